@@ -5,8 +5,9 @@
 //! the [`Contact`] that gets there first over the plan's windows.
 //!
 //! `wire` and `flood` spread what each node says of its links, and `graph` holds the result.
-//! `routes` searches it for now. `planner` searches it for later, with `calendar` and `clock`.
+//! `routes` searches it for now. `planner` searches it for later, with `bookings`, `calendar` and `clock`.
 
+mod bookings;
 mod calendar;
 mod clock;
 mod flood;
@@ -17,6 +18,7 @@ mod router;
 mod routes;
 mod wire;
 
+pub use bookings::least_crossing_time;
 pub use planner::{Contact, Journey};
 pub use port::LinkState;
 pub use router::Router;

@@ -7,26 +7,20 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 use std::time::Duration;
 
-use harbor_region::{Link, LinkId, NodeId, Window};
+use harbor_bundle::Lane;
+use harbor_region::{LinkId, NodeId, Window};
 
+use crate::bookings::{Bookings, Turn, sending_micros};
 use crate::calendar::{Call, MAX_MICROS};
 use crate::graph::{Edge, Graph};
 use crate::wire::Report;
-
-/// Bounds the work and memory that a backlog can cause. It is six weeks of hourly calls.
-const MAX_CALLS_AHEAD: usize = 1024;
-
-/// The share of a link's rate that is left after TCP and IP headers.
-const GOODPUT_PERCENT: u128 = 95;
-
-/// What BPv7 and TCPCL add to each bundle, about.
-const FRAMING_BYTES: u128 = 100;
 
 /// A bundle that needs a route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Journey {
     pub target: NodeId,
     pub bytes: u32,
+    pub lane: Lane,
     /// The neighbour that has just handed it over. It is not sent straight back if there is another
     /// way, as the two may disagree about how full a window is.
     pub from: Option<NodeId>,
@@ -58,14 +52,14 @@ pub(crate) struct View<'a> {
 struct Leg {
     from: NodeId,
     edge: Edge,
-    /// The start of the call that it takes. `None` on a link that is open with no end in sight.
-    call: Option<i64>,
+    /// `None` on a link that is open with no end in sight.
+    turn: Option<Turn>,
     sent: i64,
 }
 
 impl Leg {
-    fn booking(&self) -> Option<((LinkId, u8, i64), i64)> {
-        Some(((self.edge.link, self.edge.end, self.call?), self.sent))
+    fn last_call(&self) -> Option<i64> {
+        self.turn.map(|turn| turn.last.start)
     }
 
     fn arrival(&self) -> i64 {
@@ -95,15 +89,16 @@ impl Tree {
 struct Terms {
     sure: bool,
     not_via: Option<NodeId>,
+    lane: Lane,
     size_class: u32,
 }
 
 #[derive(Default)]
 pub(crate) struct Planner {
-    /// For each direction of a link and start of a call: when all that is booked will have left.
-    busy_until: BTreeMap<(LinkId, u8, i64), i64>,
-    /// The last turn given out on each of our own open windows. Those bundles are with the carrier.
-    under_way: BTreeMap<LinkId, Leg>,
+    /// By link, and by the end that sends.
+    bookings: BTreeMap<(LinkId, u8), Bookings>,
+    /// The last turn given out in each lane of our own open windows. Those bundles are with the carrier.
+    under_way: BTreeMap<(LinkId, Lane), (Edge, Turn)>,
     trees: BTreeMap<Terms, Tree>,
 }
 
@@ -111,21 +106,30 @@ impl Planner {
     /// Forgets every search, and every booking but those of bundles that are already leaving.
     pub fn reset(&mut self, graph: &Graph, now: i64) {
         self.trees.clear();
-        self.under_way.retain(|_, leg| graph.is_up(&leg.edge) && leg.call <= Some(now) && now < leg.sent);
-        self.busy_until = self.under_way.values().filter_map(Leg::booking).collect();
+        self.bookings.clear();
+        self.under_way
+            .retain(|_, (edge, turn)| graph.is_up(edge) && turn.first.start <= now && now < turn.end);
+        for (&(link, lane), &(edge, turn)) in &self.under_way {
+            self.bookings.entry((link, edge.end)).or_default().book(lane, Turn { start: now, ..turn });
+        }
     }
 
     pub fn route(&mut self, view: &View, journey: Journey, book: bool) -> Option<Contact> {
-        let size_class = journey.bytes.max(1).ilog2();
+        let (lane, size_class) = (journey.lane, journey.bytes.max(1).ilog2());
         let choices = [(true, journey.from), (true, None), (false, journey.from), (false, None)];
         let (path, sure) = choices.into_iter().find_map(|(sure, not_via)| {
-            Some((self.path(view, Terms { sure, not_via, size_class }, journey)?, sure))
+            Some((self.path(view, Terms { sure, not_via, lane, size_class }, journey)?, sure))
         })?;
         let (first, last) = (path.first()?, path.last()?);
-        let ready = view.graph.is_up(&first.edge) && first.call.is_none_or(|start| start <= view.now);
+        let ready =
+            view.graph.is_up(&first.edge) && first.turn.is_none_or(|turn| turn.first.start <= view.now);
         if book {
-            self.busy_until.extend(path.iter().filter_map(Leg::booking));
-            self.under_way.extend((ready && first.call.is_some()).then_some((first.edge.link, *first)));
+            for (edge, turn) in path.iter().filter_map(|leg| Some((leg.edge, leg.turn?))) {
+                self.bookings.entry((edge.link, edge.end)).or_default().book(lane, turn);
+            }
+            if let Some(turn) = first.turn.filter(|_| ready) {
+                self.under_way.insert((first.edge.link, lane), (first.edge, turn));
+            }
         }
         Some(Contact {
             link: first.edge.link,
@@ -139,26 +143,26 @@ impl Planner {
         if let Some(tree) = self.trees.get(&terms) {
             let mut path = tree.path(journey.target);
             let holds = match &mut path {
-                Some(path) => self.retime(view, path, journey.bytes),
+                Some(path) => self.retime(view, path, journey),
                 None => journey.bytes >= tree.bytes,
             };
             if holds {
                 return path;
             }
         }
-        self.busy_until.retain(|_, until| *until > view.now);
-        let tree = self.search(view, terms, journey.bytes);
+        self.bookings.values_mut().for_each(|bookings| bookings.forget_before(view.now));
+        let tree = self.search(view, terms, journey);
         let path = tree.path(journey.target);
         self.trees.insert(terms, tree);
         path
     }
 
     /// Brings a cached path up to date, and says whether it still catches its calls.
-    fn retime(&self, view: &View, path: &mut [Leg], bytes: u32) -> bool {
+    fn retime(&self, view: &View, path: &mut [Leg], journey: Journey) -> bool {
         let mut time = view.now;
         for leg in path {
-            match self.cross(view, leg.from, leg.edge, time, bytes) {
-                Some(fresh) if fresh.call <= leg.call => *leg = fresh,
+            match self.cross(view, leg.from, leg.edge, time, journey) {
+                Some(fresh) if fresh.last_call() <= leg.last_call() => *leg = fresh,
                 _ => return false,
             }
             time = leg.arrival();
@@ -168,9 +172,9 @@ impl Planner {
 
     /// Dijkstra's search by arrival. A later arrival in fewer hops is followed too, because waiting
     /// for a window may make it a tie.
-    fn search(&self, view: &View, terms: Terms, bytes: u32) -> Tree {
+    fn search(&self, view: &View, terms: Terms, journey: Journey) -> Tree {
         let count = view.graph.node_count();
-        let mut tree = Tree { bytes, legs: Vec::new(), last_leg: vec![None; count] };
+        let mut tree = Tree { bytes: journey.bytes, legs: Vec::new(), last_leg: vec![None; count] };
         let mut fewest_hops = vec![u32::MAX; count];
         let mut open = BinaryHeap::from([Reverse((view.now, 0, view.me, None))]);
         while let Some(Reverse((time, hops, node, place))) = open.pop() {
@@ -186,7 +190,7 @@ impl Planner {
                 if barred || !view.may_use(node, &edge, terms.sure) {
                     continue;
                 }
-                if let Some(leg) = self.cross(view, node, edge, time, bytes) {
+                if let Some(leg) = self.cross(view, node, edge, time, journey) {
                     open.push(Reverse((leg.arrival(), hops + 1, peer, Some(tree.legs.len() as u32))));
                     tree.legs.push((leg, place));
                 }
@@ -196,26 +200,17 @@ impl Planner {
     }
 
     /// The first turn on a link for a bundle that gets to it at `time`.
-    fn cross(&self, view: &View, from: NodeId, edge: Edge, time: i64, bytes: u32) -> Option<Leg> {
+    fn cross(&self, view: &View, from: NodeId, edge: Edge, time: i64, journey: Journey) -> Option<Leg> {
         let link = view.graph.link(&edge);
-        let sending = sending_micros(link, bytes);
         let Some(window) = link.window.filter(|window| !view.is_open_unplanned(from, &edge, window)) else {
-            return Some(Leg { from, edge, call: None, sent: time + sending });
+            return Some(Leg { from, edge, turn: None, sent: time + sending_micros(link, journey.bytes) });
         };
-        let first = Call::at(&window, time);
-        if sending > first.end - first.start {
-            return None;
-        }
-        let seen_down = view.reachable[from.index()] && !view.graph.is_up(&edge);
-        std::iter::successors(Some(first), |call| Some(call.next()))
-            .take(MAX_CALLS_AHEAD)
-            .take_while(|call| call.start < 2 * MAX_MICROS)
-            .filter(|call| !(seen_down && call.late() <= view.now))
-            .find_map(|call| {
-                let free = self.busy_until.get(&(edge.link, edge.end, call.start)).unwrap_or(&call.start);
-                let sent = time.max(*free) + sending;
-                (sent <= call.end).then_some(Leg { from, edge, call: Some(call.start), sent })
-            })
+        let next = Call::at(&window, time);
+        let is_missed = view.reachable[from.index()] && !view.graph.is_up(&edge) && next.late() <= view.now;
+        let first = if is_missed { next.next() } else { next };
+        let bookings = self.bookings.get(&(edge.link, edge.end)).unwrap_or(Bookings::NONE);
+        let turn = bookings.turn(link, journey.lane, journey.bytes, first, time)?;
+        Some(Leg { from, edge, turn: Some(turn), sent: turn.end })
     }
 }
 
@@ -238,10 +233,4 @@ impl View<'_> {
     fn is_open_unplanned(&self, from: NodeId, edge: &Edge, window: &Window) -> bool {
         self.reachable[from.index()] && self.graph.is_up(edge) && Call::explaining(window, self.now).is_none()
     }
-}
-
-fn sending_micros(link: &Link, bytes: u32) -> i64 {
-    let bits = 8 * (u128::from(bytes) + FRAMING_BYTES);
-    let micros = bits * 1_000_000 * 100 / (u128::from(link.rate_bps.max(1)) * GOODPUT_PERCENT);
-    micros.min(MAX_MICROS as u128) as i64
 }

@@ -16,6 +16,8 @@ pub enum Fault {
     BadBundle,
     BadCrc,
     BadPayload,
+    /// Pieces that don't add up to the bundle that they name.
+    BadPieces,
     /// The peer is no unrevoked neighbour on the link that it names.
     Stranger,
     /// A proof or a tag is wrong.
@@ -49,6 +51,7 @@ impl Fault {
             Self::BadBundle => "bad_bundle",
             Self::BadCrc => "bad_crc",
             Self::BadPayload => "bad_payload",
+            Self::BadPieces => "bad_pieces",
             Self::Stranger => "stranger",
             Self::Forged => "forged",
             Self::OutOfTurn => "out_of_turn",

@@ -20,9 +20,9 @@ use crate::wire::payload::Key;
 use crate::wire::tcpcl::{self, Init, Message};
 use crate::{Connection, Fault};
 
-/// Version 1 of the extension promises that a transfer is acknowledged only once it is on disk, and
-/// that custody marks vouch for the acknowledgements.
-const VERSION: u8 = 1;
+/// The extension promises that a transfer is acknowledged only once it is on disk, and that custody
+/// marks vouch for the acknowledgements. Its version moves with that of the payloads.
+const VERSION: u8 = 2;
 /// The dialler's proof is an empty mark, of about 100 bytes.
 const LARGEST_PROOF_BYTES: u64 = 256;
 /// With smaller segments, a foreign peer would have us send mostly headers.

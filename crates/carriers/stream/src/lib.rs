@@ -2,8 +2,9 @@
 //!
 //! A connection starts as a `handshake`, and becomes the `session` of one `link`. The session's
 //! sender loads a bundle and writes it in the `wire` format. The neighbour's receiver hands it to
-//! its node and, once it is on disk, returns a custody mark. This file only finds the link or the
-//! handshake that each call is for, and keeps the tick that they all share.
+//! its node and, once it is on disk, returns a custody mark. A large bundle comes in pieces, which
+//! gather in the link's `remnants` over as many sessions as it takes. This file only finds the link or
+//! the handshake that each call is for, and keeps the tick that they all share.
 
 mod fault;
 mod handshake;
@@ -11,6 +12,7 @@ mod io;
 mod link;
 mod neighbour;
 mod outbox;
+mod remnants;
 mod session;
 mod wire;
 
@@ -208,6 +210,7 @@ impl Streams {
             self.fail_handshakes(Fault::HandshakeTimeout, |handshake| now - handshake.last_step >= patience);
         }
         for link in &mut self.links {
+            link.remnants.expire(now);
             let is_answered = |handshake: &Handshake| {
                 let is_lively = now - handshake.last_step < HEARTBEAT + link.neighbour.round_trip();
                 handshake.link == Some(link.neighbour.link) && handshake.is_greeted() && is_lively

@@ -8,6 +8,7 @@ use harbor_carrier::{Arrival, Parcel, Shelf, Verdict};
 
 use crate::neighbour::Neighbour;
 use crate::outbox::Outbox;
+use crate::remnants::Remnants;
 use crate::session::Session;
 use crate::wire::tcpcl::KEEPALIVE_MESSAGE;
 use crate::{Fault, LinkEvent, LinkState, Output};
@@ -22,6 +23,7 @@ const AT_ONCE: Option<Instant> = Some(Instant::ZERO);
 pub struct Link {
     pub neighbour: Neighbour,
     pub session: Option<Box<Session>>,
+    pub remnants: Remnants,
     pub state: LinkState,
     /// When [`Link::drive`] next has work, besides the heartbeat.
     pub due: Option<Instant>,
@@ -33,7 +35,16 @@ pub struct Link {
 impl Link {
     pub fn new(neighbour: Neighbour) -> Self {
         let (up_since, held_until) = (Instant::ZERO, Instant::ZERO);
-        Self { neighbour, session: None, state: LinkState::Down, due: None, up_since, flaps: 0, held_until }
+        Self {
+            neighbour,
+            session: None,
+            remnants: Remnants::default(),
+            state: LinkState::Down,
+            due: None,
+            up_since,
+            flaps: 0,
+            held_until,
+        }
     }
 
     pub fn begin(&mut self, now: Instant, session: Session, outbox: &mut Outbox) {
@@ -47,6 +58,7 @@ impl Link {
         self.due = None;
         self.change(LinkState::Down, outbox);
         session.end(fault, outbox);
+        self.remnants.end_session();
         self.flaps =
             if now - self.up_since < STEADY { (self.flaps + 1).min(HOLD_DOWN_S.len() - 1) } else { 0 };
         self.held_until = now + Duration::from_secs(HOLD_DOWN_S[self.flaps]);
@@ -97,7 +109,7 @@ impl Link {
 
     pub fn receive(&mut self, now: Instant, bytes: &[u8], outbox: &mut Outbox) {
         let Some(session) = &mut self.session else { return };
-        match session.receive(now, bytes, &self.neighbour, outbox) {
+        match session.receive(now, bytes, &self.neighbour, &mut self.remnants, outbox) {
             Ok(has_work) if has_work || self.state == LinkState::Suspect => self.due = AT_ONCE,
             Ok(_) => {}
             Err(fault) => self.end(now, fault, outbox),
@@ -106,7 +118,7 @@ impl Link {
 
     pub fn drive(&mut self, now: Instant, shelf: &mut dyn Shelf, outbox: &mut Outbox) {
         let Some(session) = &mut self.session else { return };
-        match session.drive(now, &self.neighbour, shelf, outbox) {
+        match session.drive(now, &self.neighbour, &mut self.remnants, shelf, outbox) {
             Ok((state, due)) => {
                 self.due = due;
                 self.change(state, outbox);

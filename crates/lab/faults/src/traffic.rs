@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Class;
-use harbor_region::{Channel, Link, NodeKind, Region};
+use harbor_region::{Channel, NodeKind, Region};
 use harbor_scenario::{Action, Body, Message, MessageId, Resident, ResidentId, Step};
 
 use crate::dice::Dice;
@@ -30,12 +30,8 @@ pub(crate) fn contacts(dice: &mut Dice, residents: usize) -> Vec<(ResidentId, Re
 /// Messages in bursts, and never so many bytes that the calm is too short to carry them.
 pub(crate) fn sends(dice: &mut Dice, region: &Region, residents: usize, storm: Duration) -> Vec<Step> {
     let smallest_store = region.nodes.iter().map(|node| node.storage_bytes as usize).min().unwrap_or(0);
-    // A bundle is never split, so it must fit every store, and every window of every link.
-    let largest_bytes = region
-        .links
-        .iter()
-        .filter_map(bytes_a_window)
-        .fold(smallest_store / 8, |most, bytes| most.min(bytes / 2));
+    // Custody is of whole bundles, so each must fit every store.
+    let largest_bytes = smallest_store / 8;
     let mut spare_bytes = region.channels.iter().map(bytes_an_hour).min().unwrap_or(usize::MAX);
     let (large_share, short_lived_share) = (dice.pick(&[0.0, 0.1, 0.6]), dice.pick(&[0.0, 0.0, 0.3]));
     let mut steps = Vec::new();
@@ -63,10 +59,6 @@ pub(crate) fn sends(dice: &mut Dice, region: &Region, residents: usize, storm: D
         }
     }
     steps
-}
-
-fn bytes_a_window(link: &Link) -> Option<usize> {
-    Some((link.window?.open.as_secs() * link.rate_bps / 8) as usize)
 }
 
 /// What one modem can send in an hour, at no more than a tenth of the channel's time.

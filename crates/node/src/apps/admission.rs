@@ -137,11 +137,15 @@ impl<D: Disk> Node<D> {
         }
         let target = self.directory.sole_place(plea.to).unwrap_or(plea.to.home);
         let (bytes, life) = (plea.body_bytes, plea.lifetime.duration());
-        let mut places = self.directory.claimants(plea.to).map(|claimant| claimant.at).chain([target]);
-        if places.any(|at| self.network.reaches(at) || self.network.shares_island(at)) {
+        let places: Vec<_> =
+            self.directory.claimants(plea.to).map(|claimant| claimant.at).chain([target]).collect();
+        if places.iter().all(|&at| self.network.is_too_far(now, at, bytes, life)) {
+            return Some(RETRY_AFTER);
+        }
+        if places.iter().any(|&at| self.network.reaches(at) || self.network.shares_island(at)) {
             return None;
         }
-        let window = self.network.contact(now, target, bytes);
+        let window = self.network.contact(now, target, Lane::Bulk, bytes);
         if window.is_some_and(|window| window.sure && window.wait < life) {
             return None;
         }

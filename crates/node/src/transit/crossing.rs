@@ -1,9 +1,12 @@
 //! Ways that need both a planned window and the radios. The router knows only of links, and the radio
 //! only of what is always there, so each sees just its own part of such a way.
 
+use std::time::Duration;
+
 use harbor_bundle::{Instant, Lane};
 use harbor_radio::Way;
-use harbor_region::{NodeId, Region};
+use harbor_region::{Link, NodeId, Region};
+use harbor_routing::least_crossing_time;
 
 use super::Network;
 
@@ -16,17 +19,7 @@ pub struct Lands {
 
 impl Lands {
     fn of(region: &Region) -> Self {
-        let (mut land_of, _) = region.components(|link| link.window.is_none());
-        for channel in &region.channels {
-            for (place, &a) in channel.members.iter().enumerate() {
-                for &b in channel.members[..place].iter().filter(|&&b| region.in_range(channel, a, b)) {
-                    let (old, new) = (land_of[a.index()], land_of[b.index()]);
-                    if old != new {
-                        land_of.iter_mut().filter(|land| **land == old).for_each(|land| *land = new);
-                    }
-                }
-            }
-        }
+        let land_of = joined(region, |link| link.window.is_none(), true);
         let parted = region.links.iter().filter(|link| land_of[link.a.index()] != land_of[link.b.index()]);
         let crossings = parted.flat_map(|link| [(link.a, link.b), (link.b, link.a)]).collect();
         Self { land_of, crossings }
@@ -50,14 +43,49 @@ impl Lands {
     }
 }
 
+/// For each node, a number that it shares with all that these links, and perhaps the radios, join it to.
+fn joined(region: &Region, takes: impl Fn(&Link) -> bool, takes_radios: bool) -> Vec<usize> {
+    let (mut set_of, _) = region.components(takes);
+    for channel in region.channels.iter().filter(|_| takes_radios) {
+        for (place, &a) in channel.members.iter().enumerate() {
+            for &b in &channel.members[..place] {
+                let (old, new) = (set_of[a.index()], set_of[b.index()]);
+                if old != new && region.in_range(channel, a, b) {
+                    set_of.iter_mut().filter(|set| **set == old).for_each(|set| *set = new);
+                }
+            }
+        }
+    }
+    set_of
+}
+
 impl Network {
+    /// Whether bulk could not get there within its life, even with every link and node working.
+    pub fn is_too_far(&mut self, now: Instant, target: NodeId, bytes: u32, life: Duration) -> bool {
+        let (plan, me) = (self.config.plan.clone(), self.config.id);
+        if target == me || plan.key(target).is_none() {
+            return false;
+        }
+        let is_parted = |set_of: &[usize]| set_of[me.index()] != set_of[target.index()];
+        let contact = self.contact(now, target, Lane::Bulk, bytes).filter(|contact| contact.sure);
+        if let Some(contact) = contact.filter(|_| is_parted(&self.lands().land_of)) {
+            return contact.wait >= life;
+        }
+        let is_quick = |link: &Link| least_crossing_time(link, bytes).is_some_and(|time| time < life);
+        let takes_radios = self.radio_time(bytes).is_some_and(|time| time < life);
+        !plan.region.links.iter().all(is_quick) && is_parted(&joined(&plan.region, is_quick, takes_radios))
+    }
+
+    fn lands(&mut self) -> &Lands {
+        self.lands.get_or_insert_with(|| Lands::of(&self.config.plan.region))
+    }
+
     /// The node to make for, if the target lies beyond a window: its far end where links lead there,
     /// or else its near end by radio. Each node on the way asks again.
     pub fn waypoint(&mut self, now: Instant, target: NodeId) -> Option<NodeId> {
-        let plan = &self.config.plan;
-        plan.key(target)?;
-        let crossings =
-            self.lands.get_or_insert_with(|| Lands::of(&plan.region)).toward(self.config.id, target);
+        self.config.plan.key(target)?;
+        let me = self.config.id;
+        let crossings = self.lands().toward(me, target);
         let mut far_ends = crossings.iter().map(|&(_, far)| far);
         far_ends.find(|&far| self.is_surely_served(now, far)).or_else(|| {
             let mut near_ends = crossings.iter().map(|&(near, _)| near);

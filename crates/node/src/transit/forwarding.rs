@@ -261,7 +261,7 @@ impl<D: Disk> Node<D> {
 
     pub(super) fn journey(&self, key: Key, entry: &Entry) -> Journey {
         let (bytes, from) = (self.custody.sealed_bytes(key, entry), self.queues.senders.get(&key).copied());
-        Journey { target: entry.course.target, bytes, from }
+        Journey { target: entry.course.target, bytes, lane: entry.lane, from }
     }
 
     fn take_link(&mut self, now: Instant, key: Key, entry: &Entry, link: LinkId, via: NodeId) {

@@ -53,7 +53,7 @@ pub struct Network {
     pub files: Files,
     pub router: Router,
     modems: BTreeSet<ChannelId>,
-    /// Worked out when a target is first found blocked.
+    /// Worked out when first needed.
     pub(super) lands: Option<Lands>,
     /// Targets for which no exit is believed until then.
     pub(super) disputed: FxHashMap<NodeId, Instant>,

@@ -41,8 +41,8 @@ impl Network {
     }
 
     /// The earliest way over planned windows for a bundle that no neighbour has just handed over.
-    pub fn contact(&mut self, now: Instant, target: NodeId, bytes: u32) -> Option<Contact> {
-        self.contact_for(now, Journey { target, bytes, from: None })
+    pub fn contact(&mut self, now: Instant, target: NodeId, lane: Lane, bytes: u32) -> Option<Contact> {
+        self.contact_for(now, Journey { target, bytes, lane, from: None })
     }
 
     pub fn contact_for(&mut self, now: Instant, journey: Journey) -> Option<Contact> {
@@ -103,7 +103,7 @@ impl Network {
 
     pub(super) fn is_surely_served(&mut self, now: Instant, target: NodeId) -> bool {
         self.reaches(target)
-            || self.contact(now, target, TYPICAL_TEXT_BYTES).is_some_and(|contact| contact.sure)
+            || self.contact(now, target, Lane::Text, TYPICAL_TEXT_BYTES).is_some_and(|contact| contact.sure)
     }
 
     pub fn radio_wait(&mut self, now: Instant, target: NodeId) -> Option<Duration> {
@@ -139,7 +139,7 @@ impl Network {
         if self.reaches(target) {
             return Outlook::Fast;
         }
-        let window = self.contact(now, target, TYPICAL_TEXT_BYTES).filter(|contact| contact.sure);
+        let window = self.contact(now, target, Lane::Text, TYPICAL_TEXT_BYTES).filter(|contact| contact.sure);
         let waits = [window.map(|contact| contact.wait), self.radio_wait(now, target)];
         let is_last_mile = self.radio.is_wide();
         waits.into_iter().flatten().min().map_or(Outlook::NoPath, |wait| Outlook::Slow { wait, is_last_mile })

@@ -1,5 +1,6 @@
 //! Contacts over planned windows.
 
+use harbor_bundle::Lane;
 use harbor_region::Medium::{Fiber, Wifi};
 use harbor_region::{LinkId, NodeId};
 use harbor_routing::{Contact, Journey};
@@ -12,7 +13,7 @@ fn harbor() -> Net {
 }
 
 fn to(target: u16, bytes: u32) -> Journey {
-    Journey { target: NodeId(target), bytes, from: None }
+    Journey { target: NodeId(target), bytes, lane: Lane::Bulk, from: None }
 }
 
 fn ask(net: &mut Net, at: usize, journey: Journey) -> Option<Contact> {
@@ -54,9 +55,17 @@ fn a_short_window_is_filled_but_not_overbooked() {
     let hours: Vec<_> = waits.map(|contact| contact.wait.as_secs() / 3600).collect();
     // A minute at 10 Mbit/s holds 75 MB, less headers.
     assert_eq!(hours, [vec![0; 71], vec![1; 71], vec![2; 58]].concat());
-    assert_eq!(step(&mut net, 1, 3), Some((1, false, 559)), "a small bundle still fits the first call");
-    assert_eq!(ask(&mut net, 1, to(3, 80_000_000)), None);
-    assert!(ask(&mut net, 1, to(3, 70_000_000)).is_some());
+    let text = ask(&mut net, 1, Journey { lane: Lane::Text, ..to(3, 4096) }).unwrap();
+    assert_eq!((net.now + text.wait).as_secs_f64() as u64, 500, "a text passes all that bulk");
+}
+
+#[test]
+fn a_bundle_books_as_many_calls_as_it_needs() {
+    let net = &mut Net::new(vec![call(0, 1, 100)]);
+    let mut hours = |bytes| Some(net.routers[0].book(net.now, to(1, bytes))?.wait.as_secs() / 3600);
+    assert_eq!([200_000_000, 10_000_000, 10_000_000].map(&mut hours), [2, 2, 3].map(Some));
+    let slow = harbor_region::Link { rate_bps: 100, ..call(0, 1, 100) };
+    assert_eq!(ask(&mut Net::new(vec![slow]), 0, to(1, 8_000_000)), None, "it would take over a year");
 }
 
 #[test]
@@ -131,8 +140,9 @@ fn what_is_already_leaving_keeps_its_volume_through_a_change() {
     turn(net, 200.5, 1, true);
     assert!(net.routers[1].book(net.now, to(3, 60_000_000)).unwrap().ready);
     turn(net, 202.0, 0, false);
-    assert!(!ask(net, 1, to(3, 20_000_000)).unwrap().ready);
+    let catches_ferry = |net: &mut Net| ask(net, 1, to(3, 20_000_000)).unwrap().wait.as_secs() < 3600;
+    assert!(!catches_ferry(net));
     turn(net, 203.0, 1, false);
     turn(net, 204.0, 1, true);
-    assert!(ask(net, 1, to(3, 20_000_000)).unwrap().ready, "the drop sent them back");
+    assert!(catches_ferry(net), "the drop sent them back");
 }

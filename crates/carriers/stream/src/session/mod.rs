@@ -1,6 +1,7 @@
 //! An established session: the [`sender`] and the [`receiver`] of transfers, and the [`watchdog`]
 //! that says whether the peer is still there.
 
+mod leaving;
 mod queues;
 mod receiver;
 mod sender;
@@ -12,11 +13,12 @@ use harbor_carrier::Shelf;
 
 use crate::neighbour::Neighbour;
 use crate::outbox::Outbox;
+use crate::remnants::Remnants;
 use crate::wire::payload::Key;
 use crate::wire::tcpcl::{self, Message};
 use crate::{Connection, Fault, LinkState};
 pub use queues::MOST_TICKETS;
-use receiver::Receiver;
+use receiver::{ForSender, Receiver, Segment};
 use sender::Sender;
 pub use watchdog::HEARTBEAT;
 use watchdog::Watchdog;
@@ -86,6 +88,7 @@ impl Session {
         now: Instant,
         bytes: &[u8],
         neighbour: &Neighbour,
+        remnants: &mut Remnants,
         outbox: &mut Outbox,
     ) -> Result<bool, Fault> {
         self.watchdog.hear(now);
@@ -93,11 +96,11 @@ impl Session {
             if bytes == tcpcl::KEEPALIVE_MESSAGE {
                 return Ok(false);
             }
-            self.unread = self.read(now, bytes, neighbour, outbox)?.to_vec();
+            self.unread = self.read(now, bytes, neighbour, remnants, outbox)?.to_vec();
         } else {
             let mut buffer = std::mem::take(&mut self.unread);
             buffer.extend_from_slice(bytes);
-            let rest = self.read(now, &buffer, neighbour, outbox)?;
+            let rest = self.read(now, &buffer, neighbour, remnants, outbox)?;
             self.unread = if rest.len() == buffer.len() { buffer } else { rest.to_vec() };
         }
         Ok(true)
@@ -109,19 +112,22 @@ impl Session {
         now: Instant,
         mut input: &'a [u8],
         neighbour: &Neighbour,
+        remnants: &mut Remnants,
         outbox: &mut Outbox,
     ) -> Result<&'a [u8], Fault> {
         while let Some(message) = Message::take(&mut input, SEGMENT_MRU)? {
             match message {
                 Message::Segment { flags, transfer, data } => {
-                    if let Some(mark) =
-                        self.receiver.receive(now, flags, transfer, data, neighbour, outbox)?
-                    {
-                        self.sender.handle_mark(now, mark, outbox);
+                    let segment = Segment { flags, transfer, data };
+                    match self.receiver.receive(now, segment, neighbour, remnants, outbox)? {
+                        Some(ForSender::Mark(mark)) => self.sender.handle_mark(now, mark, outbox),
+                        Some(ForSender::Remnants(list)) => self.sender.head_starts.replace(list),
+                        None => {}
                     }
                 }
-                // Anyone on the path could write these, so from our own nodes only marks count.
-                Message::Ack { .. } | Message::Refuse { .. } if self.peer == Peer::Own => {}
+                // Anyone on the path could write these, so from our own nodes only marks release custody.
+                Message::Ack { transfer, .. } if self.peer == Peer::Own => remnants.note_read(transfer),
+                Message::Refuse { .. } if self.peer == Peer::Own => {}
                 Message::Ack { flags, transfer, .. } if flags & tcpcl::END != 0 => {
                     self.sender.handle_foreign_answer(now, transfer, true, outbox);
                 }
@@ -141,13 +147,14 @@ impl Session {
         &mut self,
         now: Instant,
         neighbour: &Neighbour,
+        remnants: &mut Remnants,
         shelf: &mut dyn Shelf,
         outbox: &mut Outbox,
     ) -> Result<(LinkState, Option<Instant>), Fault> {
         if self.sender.control.has_overflowed {
             return Err(Fault::ControlOverflow);
         }
-        self.receiver.answer(now, &mut self.writer);
+        self.receiver.answer(now, remnants, &mut self.writer);
         self.sender.send(now, &mut self.writer, shelf, outbox);
         if let Some(bytes) = self.writer.take() {
             outbox.write(self.connection, bytes);

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_carrier::Ticket;
 
+use super::leaving::Leaving;
 use crate::LARGEST_CONTROL_BYTES;
 
 /// Enough to fill a fast link between two drives. The rest of a backlog waits in the node.
@@ -20,6 +21,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 #[derive(Default)]
 pub struct LaneQueue {
     pub tickets: VecDeque<Ticket>,
+    /// The bundle that is partly sent.
+    pub leaving: Option<Box<Leaving>>,
     pub paused_until: Instant,
     last_pause: Duration,
 }

@@ -6,8 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
-use harbor_bundle::{Instant, Kind};
+use harbor_bundle::{Bundle, BundleId, Instant};
 use harbor_carrier::{Arrival, Event, Verdict};
 
 use super::sender::MOST_TRANSFERS;
@@ -15,9 +14,10 @@ use super::writer::Writer;
 use super::{Peer, Terms, transfer_mru};
 use crate::neighbour::Neighbour;
 use crate::outbox::{Outbox, shrink_if_empty};
+use crate::remnants::{MOST_REMNANTS, Remnants};
 use crate::wire::bpv7;
 use crate::wire::payload::{Key, Payload};
-use crate::wire::tcpcl::{END, Message, NO_RESOURCES, NOT_ACCEPTABLE, START};
+use crate::wire::tcpcl::{END, Message, NO_RESOURCES, NOT_ACCEPTABLE, RETRANSMIT, START};
 use crate::{Fault, LinkEvent};
 
 /// The peer's two windows, and as many marks again for ours.
@@ -26,6 +26,18 @@ const MOST_UNANSWERED: usize = 4 * MOST_TRANSFERS;
 const REASSURANCE: Duration = Duration::from_millis(100);
 /// An arrival holds the session's serial above this many bits, and a count of segments below.
 const COUNT_BITS: u32 = 48;
+
+pub struct Segment<'a> {
+    pub flags: u8,
+    pub transfer: u64,
+    pub data: &'a [u8],
+}
+
+/// What the peer says of our own transfers.
+pub enum ForSender {
+    Mark(Mark),
+    Remnants(Vec<(BundleId, u32)>),
+}
 
 /// The peer's custody mark.
 pub struct Mark {
@@ -52,8 +64,10 @@ struct Unanswered {
     /// `None` until the node has settled it.
     answer: Option<Answer>,
     is_urgent: bool,
-    /// False for a mark, or two nodes would mark each other's marks for ever.
+    /// False for answers, or two nodes would mark each other's marks for ever.
     earns_mark: bool,
+    /// The remnant that it is the rest of.
+    completes: Option<BundleId>,
 }
 
 pub struct Receiver {
@@ -62,8 +76,6 @@ pub struct Receiver {
     next_transfer: u64,
     /// The transfer whose last segment has yet to come, and its bytes so far.
     partial: Option<(u64, Vec<u8>)>,
-    /// The sealed bytes that have come ahead of their bundle.
-    pieces: Vec<u8>,
     unanswered: VecDeque<Unanswered>,
     /// The arrival that stands for the front of `unanswered`.
     front: u64,
@@ -71,6 +83,7 @@ pub struct Receiver {
     reassure_at: Instant,
     answered_transfers: u64,
     owes_mark: bool,
+    owes_remnants: bool,
 }
 
 impl Receiver {
@@ -80,7 +93,6 @@ impl Receiver {
             peer: terms.peer,
             next_transfer: 0,
             partial: None,
-            pieces: Vec::new(),
             unanswered: VecDeque::new(),
             front: u64::from(serial) << COUNT_BITS,
             unanswered_urgent: 0,
@@ -88,18 +100,18 @@ impl Receiver {
             answered_transfers: 0,
             // An empty mark is the dialler's proof.
             owes_mark: neighbour.we_dial(),
+            owes_remnants: true,
         }
     }
 
     pub fn receive(
         &mut self,
         now: Instant,
-        flags: u8,
-        transfer: u64,
-        data: &[u8],
+        Segment { flags, transfer, data }: Segment,
         neighbour: &Neighbour,
+        remnants: &mut Remnants,
         outbox: &mut Outbox,
-    ) -> Result<Option<Mark>, Fault> {
+    ) -> Result<Option<ForSender>, Fault> {
         let mut bytes = match (self.partial.take(), flags & START != 0) {
             (None, true) => Vec::new(),
             (Some((started, bytes)), false) if started == transfer => bytes,
@@ -110,17 +122,26 @@ impl Receiver {
             return Err(Fault::TooLong);
         }
         let answer = Some(Answer::Ack);
-        let mut segment = Unanswered { flags, transfer, length, answer, is_urgent: false, earns_mark: false };
+        let mut segment = Unanswered {
+            flags,
+            transfer,
+            length,
+            answer,
+            is_urgent: false,
+            earns_mark: false,
+            completes: None,
+        };
         let is_whole = flags & (START | END) == START | END;
         if !is_whole {
             bytes.extend_from_slice(data);
         }
-        let mut mark = None;
+        let mut for_sender = None;
         if flags & END == 0 {
             self.partial = Some((transfer, bytes));
         } else {
-            match self.deliver(if is_whole { data } else { &bytes }, &mut segment, neighbour, outbox) {
-                Ok(found) => mark = found,
+            let bundle = if is_whole { data } else { &bytes };
+            match self.deliver(now, bundle, &mut segment, neighbour, remnants, outbox) {
+                Ok(found) => for_sender = found,
                 Err(fault) if self.peer == Peer::Own => return Err(fault),
                 // A relay also carries what strangers send us, and is not to blame for it.
                 Err(fault) => {
@@ -134,56 +155,68 @@ impl Receiver {
         }
         self.unanswered_urgent += usize::from(segment.is_urgent);
         self.unanswered.push_back(segment);
-        Ok(mark)
+        Ok(for_sender)
     }
 
     fn deliver(
         &mut self,
+        now: Instant,
         bundle: &[u8],
         segment: &mut Unanswered,
         neighbour: &Neighbour,
+        remnants: &mut Remnants,
         outbox: &mut Outbox,
-    ) -> Result<Option<Mark>, Fault> {
+    ) -> Result<Option<ForSender>, Fault> {
         let (number, payload) = self.key.open(bpv7::payload(bundle)?)?;
         let is_own = self.peer == Peer::Own;
         if is_own && (number != self.next_transfer || number != segment.transfer) {
             return Err(Fault::OutOfTurn);
         }
         self.next_transfer += 1;
-        segment.earns_mark = !matches!(payload, Payload::Mark { .. });
+        segment.earns_mark = !matches!(payload, Payload::Mark { .. } | Payload::Remnants(_));
         match payload {
-            Payload::Bundle { offset, mut bundle } => {
-                if offset > 0 {
-                    self.add_piece(offset, &bundle.envelope.sealed)?;
-                    bundle.envelope.sealed = Bytes::from(std::mem::take(&mut self.pieces));
-                }
-                if !bundle.envelope.is_within_limits() {
-                    return Err(Fault::TooLong);
-                }
-                (segment.answer, segment.is_urgent) = (None, bundle.lane().is_urgent());
-                let arrival = Arrival(self.front + self.unanswered.len() as u64);
-                outbox.events.push_back(Event::Arrived { arrival, from: neighbour.node, bundle });
-            }
+            Payload::Bundle(bundle) => self.hand_over(bundle, segment, neighbour, outbox)?,
             Payload::Control(message) => {
                 outbox.link_events.push_back(LinkEvent::Control { link: neighbour.link, message });
             }
-            Payload::Piece { offset, sealed } if is_own => self.add_piece(offset, &sealed)?,
-            Payload::Mark { answered, refused } if is_own && refused.is_sorted() => {
-                return Ok(Some(Mark { answered, refused }));
+            _ if !is_own => return Err(Fault::BadPayload),
+            Payload::Piece { id, lifetime, offset, sealed } => {
+                remnants.add(now, id, lifetime, offset, &sealed)?
             }
-            Payload::Piece { .. } | Payload::Mark { .. } => return Err(Fault::BadPayload),
+            Payload::Rest { id, offset, mut bundle } => {
+                remnants.add(now, id, bundle.envelope.lifetime, offset, &bundle.envelope.sealed)?;
+                segment.completes = Some(id);
+                if remnants.complete(id, &mut bundle.envelope) {
+                    self.hand_over(bundle, segment, neighbour, outbox)?;
+                } else {
+                    outbox.count(Fault::BadPieces);
+                    segment.answer = Some(Answer::Refuse(RETRANSMIT));
+                }
+            }
+            Payload::Mark { answered, refused } if refused.is_sorted() => {
+                return Ok(Some(ForSender::Mark(Mark { answered, refused })));
+            }
+            Payload::Remnants(list) if list.len() <= MOST_REMNANTS => {
+                return Ok(Some(ForSender::Remnants(list)));
+            }
+            Payload::Mark { .. } | Payload::Remnants(_) => return Err(Fault::BadPayload),
         }
         Ok(None)
     }
 
-    fn add_piece(&mut self, offset: u32, sealed: &[u8]) -> Result<(), Fault> {
-        if offset as usize != self.pieces.len() {
-            return Err(Fault::BadPayload);
-        }
-        if self.pieces.len() + sealed.len() > Kind::Bulk.largest_sealed_bytes() {
+    fn hand_over(
+        &self,
+        bundle: Bundle,
+        segment: &mut Unanswered,
+        neighbour: &Neighbour,
+        outbox: &mut Outbox,
+    ) -> Result<(), Fault> {
+        if !bundle.envelope.is_within_limits() {
             return Err(Fault::TooLong);
         }
-        self.pieces.extend_from_slice(sealed);
+        (segment.answer, segment.is_urgent) = (None, bundle.lane().is_urgent());
+        let arrival = Arrival(self.front + self.unanswered.len() as u64);
+        outbox.events.push_back(Event::Arrived { arrival, from: neighbour.node, bundle });
         Ok(())
     }
 
@@ -198,15 +231,17 @@ impl Receiver {
         true
     }
 
-    pub fn answer(&mut self, now: Instant, writer: &mut Writer) {
-        let mut refused = Vec::new();
+    pub fn answer(&mut self, now: Instant, remnants: &mut Remnants, writer: &mut Writer) {
+        let (mut refused, mut completed) = (Vec::new(), Vec::new());
         while let Some(segment) = self.unanswered.pop_front_if(|segment| segment.answer.is_some()) {
             let Unanswered { flags, transfer, length, .. } = segment;
             if let Some(Answer::Refuse(reason)) = segment.answer {
                 writer.message(Message::Refuse { reason, transfer });
                 refused.push(transfer);
+                self.owes_remnants |= segment.completes.is_some();
             } else {
                 writer.message(Message::Ack { flags, transfer, length });
+                completed.extend(segment.completes);
             }
             self.front += 1;
             self.answered_transfers += u64::from(flags & END != 0);
@@ -214,7 +249,14 @@ impl Receiver {
             self.owes_mark |= segment.earns_mark;
         }
         if std::mem::take(&mut self.owes_mark) && self.peer == Peer::Own {
-            writer.transfer(&Payload::Mark { answered: self.answered_transfers, refused });
+            let (mark, _) = writer.transfer(&Payload::Mark { answered: self.answered_transfers, refused });
+            completed.into_iter().for_each(|id| remnants.note_mark(id, mark));
+        }
+        if std::mem::take(&mut self.owes_remnants)
+            && let list = remnants.list()
+            && !list.is_empty()
+        {
+            writer.transfer(&Payload::Remnants(list));
         }
         if self.due().is_some_and(|due| now >= due) {
             writer.message(Message::Keepalive);

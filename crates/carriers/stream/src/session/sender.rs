@@ -6,10 +6,11 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Instant, Lane};
+use harbor_bundle::{Instant, Lane};
 use harbor_carrier::{Event, Parcel, Shelf, Ticket};
 
 use super::Peer;
+use super::leaving::{HeadStarts, Leaving};
 use super::queues::{ControlQueue, LaneQueue};
 use super::receiver::Mark;
 use super::watchdog::Awaited;
@@ -50,18 +51,10 @@ struct Load {
     since: Instant,
 }
 
-/// A bundle on its way out. Its envelope holds what is not yet sent.
-struct Leaving {
-    ticket: Ticket,
-    offset: u32,
-    bundle: Bundle,
-}
-
 pub struct Sender {
     lanes: [LaneQueue; Lane::ALL.len()],
     pub control: ControlQueue,
-    /// The bulk bundle that is partly sent.
-    cut: Option<Leaving>,
+    pub head_starts: HeadStarts,
     flights: VecDeque<Flight>,
     ordinary: Load,
     urgent: Load,
@@ -83,7 +76,7 @@ impl Sender {
         Self {
             lanes: Default::default(),
             control: ControlQueue::default(),
-            cut: None,
+            head_starts: HeadStarts::default(),
             flights: VecDeque::new(),
             ordinary: Load::default(),
             urgent: Load::default(),
@@ -112,45 +105,44 @@ impl Sender {
                 self.launch(now, &Payload::Control(message), None, writer);
             }
             while self.has_window(lane.is_urgent())
-                && let Some(leaving) = self.next(now, lane, shelf, outbox)
+                && let Some((payload, completed)) = self.next(now, lane, shelf, outbox)
             {
-                self.send_part(now, lane, leaving, writer);
+                self.launch(now, &payload, completed.map(|ticket| (ticket, lane)), writer);
             }
         }
     }
 
+    /// The lane's next transfer, with the ticket if that completes a bundle.
     fn next(
         &mut self,
         now: Instant,
         lane: Lane,
         shelf: &mut dyn Shelf,
         outbox: &mut Outbox,
-    ) -> Option<Leaving> {
-        if lane == Lane::Bulk && self.cut.is_some() {
-            return self.cut.take();
-        }
+    ) -> Option<(Payload, Option<Ticket>)> {
         let queue = &mut self.lanes[lane as usize];
-        while now >= queue.paused_until {
-            let ticket = queue.tickets.pop_front()?;
-            let Some(bundle) = shelf.load(now, ticket) else { continue };
-            if bundle.envelope.sealed.len() <= self.largest_sealed_bytes {
-                return Some(Leaving { ticket, offset: 0, bundle });
+        loop {
+            if let Some(mut leaving) = queue.leaving.take() {
+                if let Some(piece) = leaving.next_piece(self.piece_bytes, &mut self.head_starts) {
+                    queue.leaving = Some(leaving);
+                    return Some((piece, None));
+                }
+                let ticket = leaving.ticket;
+                if let Some(rest) = leaving.finish(now, shelf, &mut self.head_starts) {
+                    return Some((rest, Some(ticket)));
+                }
             }
-            outbox.count(Fault::TooLong);
-            outbox.events.push_back(Event::Returned(ticket));
-            queue.note_refusal(now);
-        }
-        None
-    }
-
-    fn send_part(&mut self, now: Instant, lane: Lane, leaving: Leaving, writer: &mut Writer) {
-        let Leaving { ticket, offset, mut bundle } = leaving;
-        if lane == Lane::Bulk && bundle.envelope.sealed.len() > self.piece_bytes {
-            let sealed = bundle.envelope.sealed.split_to(self.piece_bytes);
-            self.cut = Some(Leaving { ticket, offset: offset + sealed.len() as u32, bundle });
-            self.launch(now, &Payload::Piece { offset, sealed }, None, writer);
-        } else {
-            self.launch(now, &Payload::Bundle { offset, bundle }, Some((ticket, lane)), writer);
+            let ticket = queue.tickets.pop_front_if(|_| now >= queue.paused_until)?;
+            let Some(bundle) = shelf.load(now, ticket) else { continue };
+            if bundle.envelope.sealed.len() > self.largest_sealed_bytes {
+                outbox.count(Fault::TooLong);
+                outbox.events.push_back(Event::Returned(ticket));
+                queue.note_refusal(now);
+            } else if bundle.envelope.sealed.len() > self.piece_bytes {
+                queue.leaving = Some(Box::new(Leaving::new(now, ticket, bundle)));
+            } else {
+                return Some((Payload::Bundle(bundle), Some(ticket)));
+            }
         }
     }
 
@@ -244,7 +236,10 @@ impl Sender {
     /// Returns every ticket, in the order in which they would have arrived.
     pub fn return_all(self, outbox: &mut Outbox) {
         let sent = self.flights.into_iter().filter_map(|flight| Some(flight.cargo?.0));
-        let queued = self.lanes.into_iter().flat_map(|queue| queue.tickets);
-        outbox.events.extend(sent.chain(self.cut.map(|cut| cut.ticket)).chain(queued).map(Event::Returned));
+        let queued = self
+            .lanes
+            .into_iter()
+            .flat_map(|queue| queue.leaving.map(|leaving| leaving.ticket).into_iter().chain(queue.tickets));
+        outbox.events.extend(sent.chain(queued).map(Event::Returned));
     }
 }

@@ -54,7 +54,7 @@ impl Writer {
         let (transfer, start) = (self.next_transfer, self.batch.len());
         self.next_transfer += 1;
         let (lifetime, age, hops) = match payload {
-            Payload::Bundle { bundle, .. } => {
+            Payload::Bundle(bundle) | Payload::Rest { bundle, .. } => {
                 (bundle.envelope.lifetime.duration(), bundle.age, bundle.route.hops)
             }
             _ => (SIGNAL_LIFETIME, Duration::ZERO, 0),

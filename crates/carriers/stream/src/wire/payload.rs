@@ -2,24 +2,22 @@
 
 use bytes::Bytes;
 use constant_time_eq::constant_time_eq_16;
-use harbor_bundle::Bundle;
+use harbor_bundle::{Bundle, BundleId, Lifetime};
 use serde::{Deserialize, Serialize};
 
 use crate::Fault;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const TAG_BYTES: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Payload {
-    /// A bundle, less the first `offset` sealed bytes, which came as pieces.
-    Bundle {
-        offset: u32,
-        bundle: Bundle,
-    },
-    /// Sealed bytes of a large bundle. TCPCL can't interleave transfers, so only by cutting it up
-    /// can an emergency pass it.
+    Bundle(Bundle),
+    /// Sealed bytes of a large bundle. TCPCL can't interleave or resume transfers, so only by cutting
+    /// it up can an emergency pass it, or the next session go on with it.
     Piece {
+        id: BundleId,
+        lifetime: Lifetime,
         offset: u32,
         sealed: Bytes,
     },
@@ -30,6 +28,14 @@ pub enum Payload {
         answered: u64,
         refused: Vec<u64>,
     },
+    /// A bundle, less the first `offset` sealed bytes, which came as pieces.
+    Rest {
+        id: BundleId,
+        offset: u32,
+        bundle: Bundle,
+    },
+    /// How many sealed bytes of each of these bundles need not be sent again. It releases no custody.
+    Remnants(Vec<(BundleId, u32)>),
 }
 
 /// Authenticates one direction of one session.

@@ -24,6 +24,7 @@ pub const START: u8 = 2;
 /// Reasons to refuse a transfer.
 pub const COMPLETED: u8 = 1;
 pub const NO_RESOURCES: u8 = 2;
+pub const RETRANSMIT: u8 = 3;
 pub const NOT_ACCEPTABLE: u8 = 4;
 
 const CRITICAL: u8 = 1;

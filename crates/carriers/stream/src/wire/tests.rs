@@ -125,7 +125,7 @@ fn a_bundle_is_laid_out_as_documented() {
     let route =
         Route { heir: 1, redirects: 2, detours: 3, hops: 4, exit: Some(NodeId(5)), ..Route::to(NodeId(6)) };
     let (bundle, mut bytes) = (Bundle { envelope, route, age: Duration::new(8, 9) }, Vec::new());
-    Key([1; 32]).seal(10, &Payload::Bundle { offset: 0, bundle }, &mut bytes);
+    Key([1; 32]).seal(10, &Payload::Bundle(bundle), &mut bytes);
     let (envelope, route) = ([0xac, 2, 7, 1, 120, 2, b'h', b'i'], [6, 1, 2, 0, 3, 0, 4, 1, 5]);
-    assert_eq!(bytes[..bytes.len() - 16], [&[1, 10, 0, 0][..], &envelope, &route, &[8, 9]].concat());
+    assert_eq!(bytes[..bytes.len() - 16], [&[2, 10, 0][..], &envelope, &route, &[8, 9]].concat());
 }

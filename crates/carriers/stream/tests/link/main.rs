@@ -5,3 +5,4 @@ mod foreign;
 mod forgery;
 mod liveness;
 mod pair;
+mod resuming;

@@ -6,3 +6,4 @@ mod seeds;
 mod stories;
 mod traps;
 mod valley;
+mod windows;
