@@ -164,8 +164,7 @@ impl Dispatch {
             chosen.map(|(flow, queue)| (queue.head().map(|head| head.due), flow)).collect();
         flows.sort_unstable();
         for (_, flow) in flows {
-            let step = self.routes.step(Scope::Reach, is_urgent, flow.target);
-            if step.is_some_and(|step| step.exit.node != self.routes.me) {
+            if has_better_exit(&mut self.routes, flow) {
                 self.give_back(flow, &mut budget_bytes);
             }
         }
@@ -245,15 +244,23 @@ fn due(waiting: &Waiting, step: Step) -> Due {
     waiting.due.minus(head_start * u32::from(step.hops - 1))
 }
 
+/// Whether another gateway is better placed to put the flow on the air.
+pub fn has_better_exit(routes: &mut Routes, flow: Flow) -> bool {
+    routes
+        .step(Scope::Reach, flow.track.is_urgent(), flow.target)
+        .is_some_and(|step| step.exit.node != routes.me)
+}
+
 /// Whether the flow waits although its next hop is up. Only gateways wait for room, which keeps a
 /// backlog where disks are large and fiber may return. Radio nodes never do, so no two can wait on
-/// each other.
+/// each other. Nor does anyone on a scarce channel, where asking about room would use it up.
 pub fn is_resting(routes: &Routes, flow: Flow, step: Step) -> bool {
     let (modem, is_urgent) = (usize::from(step.exit.modem), flow.track.is_urgent());
     let neighbour = routes.neighbours.get(modem, step.to);
     let waits_for_room = || {
         let next = routes.next_port(step).node;
-        routes.atlas.is_wired(routes.me) && !routes.atlas.is_wired(next) && next != flow.target
+        let is_scarce = routes.atlas.layout(routes.atlas.modems(routes.me)[modem].0).is_scarce;
+        routes.atlas.is_wired(routes.me) && !routes.atlas.is_wired(next) && next != flow.target && !is_scarce
     };
     neighbour.is_refusing(is_urgent) || !is_urgent && neighbour.room >= Room::Crowded && waits_for_room()
 }

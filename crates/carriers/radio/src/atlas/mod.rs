@@ -11,6 +11,8 @@ use crate::wire::status::Port;
 
 /// Keeps a hop on even the fastest channel dearer than the search's preferences among twins.
 const LEAST_HOP_COST: u64 = 1000;
+/// An allowance of fewer full frames than this is soon spent by a few texts and their polls.
+const SCARCE_FRAMES: u32 = 256;
 
 /// It is costly to make, so nodes in one process share one.
 pub struct Atlas {
@@ -29,6 +31,8 @@ pub struct Layout {
     /// The expected airtime of a full frame, in sixteenths of a millisecond.
     pub hop_cost: u64,
     pub roles: Vec<Role>,
+    /// Its modems are short of duty rather than of turns.
+    pub is_scarce: bool,
     /// Who hears each member. Empty where everyone hears everyone.
     hearers: Vec<Vec<Member>>,
 }
@@ -95,7 +99,10 @@ impl Atlas {
         let roles = roles::assign(self, plan, id, channel);
         let frame_ms = channel.airtime(channel.frame_bytes).as_secs_f64() * 1000.0;
         let hop_cost = (16.0 * frame_ms / share_heard(channel)) as u64;
-        Layout { hop_cost: hop_cost.max(LEAST_HOP_COST), roles, hearers }
+        let allowance = channel.duty_window.mul_f64(channel.duty);
+        let is_scarce =
+            channel.duty < 1.0 && allowance < SCARCE_FRAMES * channel.airtime(channel.frame_bytes);
+        Layout { hop_cost: hop_cost.max(LEAST_HOP_COST), roles, is_scarce, hearers }
     }
 }
 

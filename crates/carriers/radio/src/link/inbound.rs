@@ -13,8 +13,8 @@ use crate::wire::seal::Key;
 
 /// Room for the largest bundle and plenty of texts. Past it, the stalest batch is forgotten.
 const MOST_PARTIAL_BYTES: usize = Kind::Bulk.largest_sealed_bytes() + (1 << 20);
-/// Longer than a sender waits for its duty allowance.
-const PARTIAL_LIFE: Duration = Duration::from_secs(2 * 3600);
+/// A photo may yield to other traffic for several of its sender's duty windows.
+const PARTIAL_LIFE: Duration = Duration::from_secs(12 * 3600);
 /// Whole batches remembered, so that a lost answer costs no second delivery.
 const MOST_RECORDS: usize = 256;
 

@@ -74,6 +74,11 @@ impl Batch {
         self.sent_pieces == 0
     }
 
+    /// About what the round under way has yet to send.
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent.len() * self.piece_bytes
+    }
+
     /// Asks the neighbour what it has.
     pub fn poll(&self) -> Piece {
         Piece { to: self.to, label: self.label, polls: true, part: None }

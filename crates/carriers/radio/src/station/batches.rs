@@ -9,8 +9,8 @@ use rand::RngExt;
 use super::duty::Need;
 use super::floor::SLOT;
 use super::telling::ANSWER_BYTES;
-use super::{Awaited, Common, Station};
-use crate::dispatch::{Limits, Pile, is_resting, patience};
+use super::{Awaited, Common, Station, TURN_PIECES};
+use crate::dispatch::{Limits, Pile, has_better_exit, is_resting, patience};
 use crate::link::outbound::{Batch, Outcome};
 use crate::queue::Due;
 use crate::stats::Tally;
@@ -41,6 +41,9 @@ const STATUS_ROOM_BYTES: usize = 44;
 const EMERGENCY_PIECES: usize = 3;
 /// Within a turn, a batch of more pieces than this is worth a poll first.
 const UNPOLLED_PIECES: u32 = 5;
+
+/// Where a second answer is dearer than time, the first waits this long for the disk, unless it is for an emergency.
+const THRIFTY_DISK_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A batch under way, and how its polls have fared.
 pub struct Sending {
@@ -113,7 +116,8 @@ impl Station {
         let batch = Batch::new(to, label, parcels, sealed, self.channel.frame_bytes);
         // A poll first finds a collision, a dead neighbour or a crowded one at little cost.
         let was_crowded = common.dispatch.routes.neighbours.get(self.modem, to).said_room >= Room::Crowded;
-        let needs_poll = !track.is_urgent() && (batch.pieces() > UNPOLLED_PIECES || was_crowded);
+        let needs_poll =
+            !track.is_urgent() && (batch.pieces() > UNPOLLED_PIECES || was_crowded) && !self.is_thrifty();
         let sending = Sending { batch, due, needs_poll, misses: 0, not_before: now, landings: 0, purposes };
         self.sending[track as usize] = Some(sending);
     }
@@ -127,7 +131,12 @@ impl Station {
             return Limits { bytes: pieces * piece_bytes - SEAL_BYTES - 4, bundles, horizon: Due(i64::MAX) };
         }
         let affordable = self.duty.available(Need::Text).as_secs_f64() / self.frame_time.as_secs_f64();
-        let pieces = (affordable as u32).min(self.turn.unwrap_or(u32::MAX)).min(self.turn_pieces) as usize;
+        // Each batch costs an answer and a part-filled frame, so a thrifty one may take several turns.
+        let (most_pieces, status_bytes) = match self.is_thrifty() {
+            true => (TURN_PIECES, 0),
+            false => (self.turn_pieces.min(self.turn.unwrap_or(u32::MAX)), STATUS_ROOM_BYTES),
+        };
+        let pieces = (affordable as u32).min(most_pieces) as usize;
         let others = common.dispatch.work(self.modem).piles.iter().filter(|other| other.to != pile.to);
         let rival = others.map(|other| other.due).chain(self.oldest_rival(common)).min();
         let mut horizon = rival.map_or(Due(i64::MAX), |rival| patience(now, rival.max(pile.due)));
@@ -136,7 +145,7 @@ impl Station {
         } else if !pile.due.is_last(now) {
             horizon = horizon.min(Due::last_from(now));
         }
-        Limits { bytes: (pieces * piece_bytes).saturating_sub(STATUS_ROOM_BYTES), bundles, horizon }
+        Limits { bytes: (pieces * piece_bytes).saturating_sub(status_bytes), bundles, horizon }
     }
 
     /// Gives whether this modem has the floor again. `is_reply` says that the answer is its
@@ -265,14 +274,15 @@ impl Station {
     }
 
     fn answer_wait(&self, track: Option<Track>) -> Duration {
-        let patience = Self::disk_patience(track.unwrap_or(Track::Long));
+        let patience = self.disk_patience(track.unwrap_or(Track::Long));
         2 * SLOT + patience + self.channel.airtime(ANSWER_BYTES) + self.floor.lag.margin()
     }
 
     /// How long an answer waits for the disk before it says only "heard". Those who might cut in
     /// on an urgent one leave it under a slot.
-    pub(super) fn disk_patience(track: Track) -> Duration {
-        Duration::from_millis(if track.is_urgent() { 7 } else { 40 })
+    pub(super) fn disk_patience(&self, track: Track) -> Duration {
+        let usual = Duration::from_millis(if track.is_urgent() { 7 } else { 40 });
+        if self.is_thrifty() && track != Track::Emergency { THRIFTY_DISK_PATIENCE } else { usual }
     }
 
     fn handle_miss(&mut self, now: Instant, Awaited { from, track, .. }: Awaited, common: &mut Common) {
@@ -288,11 +298,13 @@ impl Station {
         let misses = common.dispatch.routes.neighbours.missed(now, self.modem, from);
         let Some(mut sending) = self.sending[track as usize].take() else { return self.lose_floor() };
         sending.misses += 1;
+        self.fall_out_of_step(common);
         // The neighbour may well have an ordinary batch whole, and a second copy would be dear.
         let is_cheap_to_drop = track.is_urgent() || sending.batch.is_untouched();
+        let mute_wait = self.mute_wait(now, from, sending.misses);
         if is_cheap_to_drop || sending.misses > 2 {
             self.lose_floor();
-            let longest = self.longest_back_off(track, sending.misses);
+            let longest = self.longest_back_off(track, sending.misses).max(mute_wait.unwrap_or_default());
             sending.not_before = now + longest.mul_f64(common.rng.random());
         }
         // Asking costs the channel less, and sending again costs the bundle less.
@@ -301,7 +313,8 @@ impl Station {
             sending.batch.repeat_last_piece();
         }
 
-        let is_silent = misses >= self.misses_to_give_up() * if is_cheap_to_drop { 1 } else { 2 };
+        let is_silent =
+            mute_wait.is_none() && misses >= self.misses_to_give_up() * if is_cheap_to_drop { 1 } else { 2 };
         if is_silent {
             common.dispatch.routes.outages.neighbour_silent(now, port);
         }
@@ -330,11 +343,22 @@ impl Station {
             .unwrap_or(MOST_MISSES) as u32
     }
 
-    /// Returns the urgent batches that this modem has no duty left for, as a sibling may have.
+    /// Returns the urgent batches that this modem has no duty left for, if a sibling is better placed.
     pub fn abandon_unaffordable(&mut self, now: Instant, common: &mut Common) {
         let is_stuck =
             Track::ALL.map(|track| track.is_urgent() && !self.can_afford(Need::of(now, track, Due::at(now))));
-        self.abandon(common, |batch| is_stuck[batch.label.track as usize]);
+        let routes = &mut common.dispatch.routes;
+        let is_moot = Track::ALL.map(|track| {
+            let mut parcels = self.sending[track as usize].iter().flat_map(|sending| &sending.batch.parcels);
+            is_stuck[track as usize] && parcels.any(|parcel| has_better_exit(routes, parcel.flow))
+        });
+        self.abandon(common, |batch| is_moot[batch.label.track as usize]);
+    }
+
+    /// Returns every batch to the node, as no word of custody will reach this modem.
+    pub(super) fn abandon_all(&mut self, common: &mut Common) {
+        self.abandon(common, |_| true);
+        self.landed.drain(..).for_each(|sending| give_back(&sending, common));
     }
 
     /// Returns to the node every batch under way that `is_moot`.

@@ -97,6 +97,11 @@ impl Duty {
         }
     }
 
+    /// From now on, spending counts for this long, which must be no less than the channel's window.
+    pub fn set_window(&mut self, window: Duration) {
+        self.window = window;
+    }
+
     pub fn expire(&mut self, now: Instant) {
         if now < self.first_lapse {
             return;

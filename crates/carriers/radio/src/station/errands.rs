@@ -106,7 +106,8 @@ impl Station {
         let notice =
             owed_at.into_iter().chain(self.notice_due(now, common)).min().map(|at| (at, Errand::Notice));
         let probe = common.dispatch.wanted[self.modem].and_then(|(member, port)| {
-            Some((common.dispatch.routes.outages.next_probe(port)?, Errand::Probe(member)))
+            let paced = self.thrift.as_ref().map_or(Instant::ZERO, |thrift| thrift.next_probe);
+            Some((common.dispatch.routes.outages.next_probe(port)?.max(paced), Errand::Probe(member)))
         });
         let (at, errand) = notice.into_iter().chain(probe).min_by_key(|&(at, _)| at)?;
         let is_bad_news = errand == Errand::Notice && self.has_bad_news();
@@ -121,14 +122,15 @@ impl Station {
     fn ready(&mut self, now: Instant, common: &Common) -> [Option<(Due, Errand)>; 4] {
         let mut ready = [None; 4];
         for track in Track::ALL {
-            if let Some(&Sending { due, not_before, .. }) = self.sending[track as usize].as_ref() {
+            if let Some(&Sending { due, not_before, ref batch, .. }) = self.sending[track as usize].as_ref() {
                 // A short batch that was affordable is finished, resends and all.
                 let need = Need::of(now, track, due).min(if track == Track::Short {
                     Need::Upkeep
                 } else {
                     Need::Last
                 });
-                let may_go = self.can_afford(need) && self.is_time(now, not_before);
+                let may_go =
+                    self.can_send(need, batch.to, batch.unsent_bytes()) && self.is_time(now, not_before);
                 ready[track as usize] = may_go.then_some((due, Errand::Batch(track, None)));
             }
         }
@@ -137,13 +139,17 @@ impl Station {
             let best = &mut ready[pile.track as usize];
             if self.sending[pile.track as usize].is_none()
                 && best.is_none_or(|(due, _)| pile.due < due)
-                && self.can_afford(Need::of(now, pile.track, pile.due))
+                && self.can_send(Need::of(now, pile.track, pile.due), pile.to, pile.all_bytes)
                 && self.is_time(now, self.gathered_at(now, pile, common))
             {
                 *best = Some((pile.due, Errand::Batch(pile.track, Some(pile))));
             }
         }
         ready
+    }
+
+    fn can_send(&self, need: Need, to: Member, bytes: usize) -> bool {
+        self.can_afford(need) && self.is_worth_a_turn(need, to, bytes)
     }
 
     pub(super) fn can_afford(&self, need: Need) -> bool {

@@ -8,7 +8,7 @@ use harbor_carrier::{Arrival, Event};
 use rand::RngExt;
 
 use super::floor::{HELD, SLOT, Sign};
-use super::{Common, Polled, Station};
+use super::{Awaited, Common, Polled, Station};
 use crate::atlas::uplink;
 use crate::queue::{Due, Flow};
 use crate::track::Track;
@@ -58,6 +58,7 @@ impl Station {
         };
         let turn = self.turn;
         self.note_speaker(now, from, common);
+        self.charge(now, from, 1 + frame.len());
         let expected = self.answer_expected.take().filter(|&(member, _)| member == from);
         let late = expected
             .map(|(_, since)| (now - since).saturating_sub(SLOT + self.channel.airtime(1 + frame.len())));
@@ -155,7 +156,7 @@ impl Station {
     fn hear_mood(&mut self, now: Instant, from: Member, mood: Mood, common: &mut Common) {
         let (routes, node) = (&mut common.dispatch.routes, self.channel.members[usize::from(from)]);
         let is_wired = routes.atlas.is_wired(node);
-        routes.neighbours.set_room(now, self.modem, from, mood.room, is_wired);
+        routes.neighbours.set_room(now, self.modem, from, mood.room, is_wired && !self.is_thrifty());
         let is_fiber_back = is_wired && routes.neighbours.set_wide(routes.plan.island_of(node), mood.is_wide);
         if is_fiber_back && !routes.atlas.is_wired(routes.me) {
             // The gateways that sent these kept copies, which are now arriving by fiber.
@@ -197,6 +198,13 @@ impl Station {
         let Piece { label, polls, part, .. } = piece;
         if polls {
             self.polled = Some(Polled { by: from, label, at: now, is_fresh: true });
+            // The polls have crossed. If both ends waited, they would give up and answer at the same instant.
+            if let Some(Awaited { track: Some(track), .. }) =
+                self.awaited.take_if(|awaited| awaited.from == from)
+                && let Some(sending) = &mut self.sending[track as usize]
+            {
+                sending.needs_poll = true;
+            }
         }
         let Some((sealed, first_heard)) = part.and_then(|part| self.inbound.add(now, from, label, part))
         else {

@@ -4,6 +4,7 @@
 //! takes frames in, `errands` chooses what to say next, `speaking` loads it, `batches` follows what was
 //! sent until it is in custody, and `telling` says how things stand. `floor` gives the waiting frame
 //! its slot, `lag` widens the slots for sloppy timing, and `duty` says what may be spent.
+//! `thrift` says what to do without where that is little.
 
 mod batches;
 mod duty;
@@ -13,6 +14,7 @@ mod hearing;
 mod lag;
 mod speaking;
 mod telling;
+mod thrift;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -27,6 +29,7 @@ use self::batches::Sending;
 use self::duty::Duty;
 use self::floor::{Claim, Floor, SLOT, Sign};
 use self::telling::Told;
+use self::thrift::Thrift;
 use crate::atlas::{Layout, share_heard};
 use crate::dispatch::Dispatch;
 use crate::link::inbound::Inbound;
@@ -73,6 +76,8 @@ pub struct Station {
     loaded: Option<Loaded>,
     floor: Floor,
     pub duty: Duty,
+    /// Only on a scarce channel.
+    thrift: Option<Thrift>,
     /// The last frame on the channel was this modem's, or an answer that asked it for more.
     has_floor: bool,
     /// How many more frames the ordinary turn under way may send.
@@ -163,6 +168,7 @@ impl Station {
             loaded: None,
             floor: Floor::new(now, &channel, layout, member, turn_pieces),
             duty: Duty::new(&channel),
+            thrift: layout.is_scarce.then(Thrift::default),
             has_floor: false,
             turn: None,
             awaited: None,
@@ -264,7 +270,7 @@ impl Station {
             common.dispatch.routes.outages.clear(port);
         } else {
             common.dispatch.routes.outages.own_modem_failed(now, port);
-            self.abandon(common, |_| true);
+            self.abandon_all(common);
         }
     }
 

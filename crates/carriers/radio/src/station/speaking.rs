@@ -32,6 +32,7 @@ impl Station {
             return;
         }
         self.duty.expire(now);
+        self.review_accounts(now, common);
         self.run_timers(now, common);
         common.dispatch.survey();
         if self.awaited.is_some() {
@@ -70,12 +71,17 @@ impl Station {
             Errand::Answer => {
                 let Some(polled) = self.polled else { return false };
                 let is_settling = self.inbound.is_settling(polled.by, polled.label);
-                if is_settling && !self.is_time(now, polled.at + Self::disk_patience(polled.label.track)) {
+                if is_settling && !self.is_time(now, polled.at + self.disk_patience(polled.label.track)) {
                     return true;
                 }
                 self.draft_answer(now, common)
             }
-            Errand::Batch(track, _) if !track.is_urgent() && !self.has_floor && !self.floor.is_idle(now) => {
+            Errand::Batch(track, _)
+                if !track.is_urgent()
+                    && !self.has_floor
+                    && !self.floor.is_idle(now)
+                    && !self.is_thrifty() =>
+            {
                 let misses = self.sending[track as usize].as_ref().map_or(0, |sending| sending.misses);
                 Some(Draft { misses, ..Draft::default() })
             }
@@ -89,6 +95,7 @@ impl Station {
             }
             Errand::Probe(to) => {
                 common.dispatch.wanted[self.modem] = None;
+                self.pace_probes(now);
                 let label = Label { track: Track::Long, number: 0 };
                 let section = Some(Section::Piece(Piece { to, label, polls: true, part: None }));
                 Some(Draft { section, polls: Some((to, None)), misses: 0 })
@@ -158,7 +165,7 @@ impl Station {
         let mut is_turn_over = false;
         if !track.is_urgent() {
             // Two knocks may have collided, and each sender would take the channel for won.
-            let is_resumed = self.turn.is_none() && sending.batch.pieces() > 1;
+            let is_resumed = self.turn.is_none() && sending.batch.pieces() > 1 && self.thrift.is_none();
             // A turn has a little to spare for resends.
             let pieces_left = self.turn.get_or_insert(self.turn_pieces * 5 / 4 + 4);
             *pieces_left = pieces_left.saturating_sub(1);

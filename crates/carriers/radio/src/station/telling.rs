@@ -102,8 +102,10 @@ impl Station {
         let has_emptied = told.head.is_some()
             && self.sending.iter().all(Option::is_none)
             && self.head(now, common).is_none();
-        if is_wired && told.mood.is_wide != mood.is_wide || has_emptied {
+        if is_wired && told.mood.is_wide != mood.is_wide || has_emptied && !self.is_thrifty() {
             Some(told.at + NOTICE_GAP)
+        } else if self.is_thrifty() {
+            None
         } else {
             let gap = if mood.room == Room::Spent { Duration::ZERO } else { ROOM_NOTICE_GAP };
             (is_wired && told.mood.room != mood.room).then_some(told.at + gap)

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use harbor_bundle::Kind;
+use harbor_radio::ModemEvent;
+use harbor_region::ChannelId;
 use rand::RngExt;
 
 use crate::rig::{Rig, region, secs};
@@ -131,4 +133,17 @@ fn a_chain_of_nodes_that_keep_restarting_loses_nothing() {
         }
         rig.finish(secs(1800));
     }
+}
+
+#[test]
+fn a_modem_that_is_unplugged_returns_the_bundles_that_awaited_word_of_custody() {
+    let mut rig = Rig::pair(1, |_| {});
+    rig.hosts[1].disk_delay = secs(20);
+    let text = rig.send(0, 1, Kind::Normal, 100);
+    rig.run(secs(5));
+    assert_eq!(rig.hosts[1].arrived.len(), 1);
+    let now = rig.now;
+    rig.radio(0).handle_modem(now, ChannelId(0), ModemEvent::Detached);
+    rig.drive(0);
+    assert_eq!(rig.hosts[0].returned, [text]);
 }

@@ -138,3 +138,16 @@ fn the_rest_of_a_dead_batch_does_not_age_a_new_one() {
         assert!(rig.hosts[1].delivered[0].1.age < secs(60));
     }
 }
+
+#[test]
+fn two_nodes_whose_polls_cross_do_not_keep_answering_at_once() {
+    for (seed, at_ms) in (0..).zip((0..600).step_by(7)) {
+        let mut rig = Rig::pair(seed, |channel| channel.overhead = Duration::from_millis(300));
+        rig.send(0, 1, Kind::Normal, 60);
+        rig.run(Duration::from_millis(at_ms + 20));
+        rig.send(1, 0, Kind::Normal, 60);
+        let frames = rig.frames.len();
+        rig.finish(secs(120));
+        assert!(rig.frames[frames..].iter().all(|frame| !frame.collided), "at {at_ms} ms");
+    }
+}

@@ -11,3 +11,4 @@ mod host;
 mod priority;
 mod rig;
 mod routing;
+mod scarcity;
