@@ -11,6 +11,7 @@ use harbor_region::Channel;
 
 use crate::queue::Due;
 use crate::track::Track;
+use crate::wire::frame::Room;
 
 /// Spending is remembered in this many lumps a window, each until its last frame has lapsed.
 const LUMPS: u32 = 360;
@@ -116,6 +117,14 @@ impl Duty {
     /// The airtime that may go to this need now.
     pub fn available(&self, need: Need) -> Duration {
         self.allowance.map_or(Duration::MAX, |all| all.saturating_sub(self.spent + self.kept[need as usize]))
+    }
+
+    /// The room of a modem that has next to nothing left. It says so while it still can.
+    pub fn shortage(&self, frame_time: Duration) -> Option<Room> {
+        if self.available(Need::Emergency) < (3 * frame_time).min(self.allowance() / 20) {
+            return Some(Room::Spent);
+        }
+        (self.available(Need::Upkeep) < frame_time).then_some(Room::Crowded)
     }
 
     pub fn allowance(&self) -> Duration {

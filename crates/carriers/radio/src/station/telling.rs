@@ -45,14 +45,11 @@ impl Station {
     /// How much more this modem could take on.
     pub fn own_room(&self, common: &Common) -> Room {
         let (routes, work) = (&common.dispatch.routes, common.dispatch.work(self.modem));
-        // It says so while it still can.
-        if !self.is_working()
-            || self.duty.available(Need::Emergency) < (3 * self.frame_time).min(self.duty.allowance() / 20)
-        {
+        if !self.is_working() {
             return Room::Spent;
         }
-        if !self.can_afford(Need::Upkeep) {
-            return Room::Crowded;
+        if let Some(room) = self.duty.shortage(self.frame_time) {
+            return room;
         }
         let queued = self.airtime_for(work.text_bytes + work.all_bytes / 8);
         let mut room = self.duty.available(Need::Text);

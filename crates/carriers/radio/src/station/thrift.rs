@@ -13,7 +13,7 @@ use super::duty::{Duty, Need};
 use super::telling::ANSWER_BYTES;
 use super::{Common, Station};
 use crate::atlas::share_heard;
-use crate::wire::frame::{Member, Room};
+use crate::wire::frame::Member;
 
 /// Some of a neighbour's frames go unheard, so past this share of its allowance it may have none left.
 const MAYBE_MUTE_SHARE: f64 = 0.5;
@@ -48,13 +48,14 @@ impl Station {
         }
     }
 
-    /// Credits what has lapsed, and has routes avoid the neighbours that have nothing left.
+    /// Credits what has lapsed, and has routes avoid the neighbours that have little left.
     pub(super) fn review_accounts(&mut self, now: Instant, common: &mut Common) {
         let Some(thrift) = &mut self.thrift else { return };
-        thrift.accounts.values_mut().for_each(|account| account.expire(now));
-        let members: Vec<_> = thrift.accounts.keys().copied().collect();
-        for member in members.into_iter().filter(|&member| !self.could_answer(member)) {
-            common.dispatch.routes.neighbours.set_room(now, self.modem, member, Room::Spent, false);
+        for (&member, account) in &mut thrift.accounts {
+            account.expire(now);
+            if let Some(room) = account.shortage(self.frame_time) {
+                common.dispatch.routes.neighbours.set_room(now, self.modem, member, room, false);
+            }
         }
     }
 

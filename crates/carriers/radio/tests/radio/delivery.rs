@@ -151,3 +151,18 @@ fn two_nodes_whose_polls_cross_do_not_keep_answering_at_once() {
         assert!(rig.frames[frames..].iter().all(|frame| !frame.collided), "at {at_ms} ms");
     }
 }
+
+#[test]
+fn two_nodes_that_start_long_turns_at_one_instant_fall_out_of_step() {
+    for (seed, duty) in (0..).zip([1.0, 0.0005].repeat(40)) {
+        let mut rig = Rig::pair(seed, |channel| {
+            (channel.rate_bps, channel.frame_bytes) = (50_000, 32);
+            (channel.overhead, channel.duty) = (Duration::from_millis(5), duty);
+        });
+        rig.send_texts(0, 1, 12);
+        rig.run(Duration::from_millis(seed / 2));
+        rig.send_texts(1, 0, 12);
+        rig.finish(secs(60));
+        assert!(rig.hosts.iter().all(|host| host.returned.is_empty()));
+    }
+}
