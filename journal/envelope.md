@@ -87,7 +87,7 @@ Edwards form (42 µs), which gives the same bytes, when meeting proved to be the
   arrives at its own expiry, and its gap stayed pending for another lifetime. A property test found it. It is now 1/60.
 - **We expected a restore never to repeat a message.** The same test showed that a backup can hold a draft that
   the lost life went on to seal. Telling would need an id in every message. A hash of the text would swallow a second
-  "ok". So that case may repeat, and both residents are warned.
+  "ok". For a while that case could repeat, with a warning. [restores.md](restores.md) tells what replaced that.
 - **Handshakes evicted the key of a stuck message.** Each probe brought a new ratchet, the recipient keeps four, and
   the fifth looked like a restore and moved the message. The fault simulator found it. The two-party test had not
   asserted that no restore is reported when none happens. A sender now keeps its ratchet while an older one is in use.

@@ -31,7 +31,7 @@
  * @property {Message?} last
  */
 
-/** @typedef {"waiting" | "saved" | "delivered" | "expired" | "refused"} OwnState */
+/** @typedef {"waiting" | "saved" | "delivered" | "expired" | "refused" | "withheld"} OwnState */
 /** @typedef {"unreadable" | "pending" | "missing" | "vacant" | "key_changed" | "restored"} NoticeState */
 
 /**

@@ -13,6 +13,11 @@ const OWN_STATES = {
   delivered: { icon: "checks", text: "Delivered", meaning: "Their app has confirmed it." },
   expired: { icon: "alert", text: "Expired without confirmation", meaning: "It may still have arrived." },
   refused: { icon: "alert", text: "Not sent", meaning: "The node refused it." },
+  withheld: {
+    icon: "alert",
+    text: "May not have been sent",
+    meaning: "It was still waiting when the backup was made. It may have gone since, so it will not go by itself.",
+  },
 };
 
 /** @type {Record<NoticeState, (count: number) => string>} */
@@ -22,7 +27,7 @@ const NOTICES = {
   unreadable: () => "A message arrived that can’t be read",
   vacant: () => "",
   key_changed: () => "This name now belongs to another key. Compare safety numbers before you trust the new one.",
-  restored: () => "An app was restored from a backup. Earlier messages may be absent, or come twice.",
+  restored: () => "An app was restored from a backup. Earlier messages may be absent, out of order or repeated.",
 };
 
 /** @param {Message} message */

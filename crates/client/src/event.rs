@@ -75,6 +75,10 @@ pub enum Event {
         id: MessageId,
         pos: Option<u64>,
     },
+    /// It was a draft in the backup, so it may have been sent since. It will not be sent now.
+    Withheld {
+        id: MessageId,
+    },
 
     /// A message to show in its place. It may replace a gap that was pending or missing.
     /// `age` is how long nodes say that it travelled, which errs low and is not authenticated.
@@ -110,7 +114,7 @@ pub enum Event {
         new: ResidentKey,
     },
     /// This contact's app or ours went back to an earlier state. Messages from before this point may
-    /// be absent on one side, or come a second time. Gaps before it may be filled further down.
+    /// be absent on one side, or out of order. Gaps before it may be filled further down.
     Restored {
         contact: ResidentKey,
     },

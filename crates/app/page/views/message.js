@@ -46,7 +46,7 @@ export function bubble(message, isLate, showsPictures) {
       facts.filter(Boolean).join(" · "),
       own && el("span", { className: "state", title: own.meaning }, icon(own.icon), own.text),
     ),
-    (message.state === "refused" || message.state === "expired") && failure(message),
+    ["refused", "expired", "withheld"].includes(message.state) && failure(message),
   );
   item.dataset.id = String(id);
   return item;

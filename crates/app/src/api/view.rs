@@ -123,6 +123,8 @@ pub enum State {
     /// Ours, and no confirmation came in its lifetime. It may still have arrived.
     Expired,
     Refused,
+    /// Ours, and still waiting in the backup that was restored. It may have gone since, and will not go now.
+    Withheld,
 
     Received,
     /// Theirs and authentic, but not packed as any sound app would.

@@ -28,6 +28,7 @@ impl Store {
             Event::Accepted { id, .. } => self.advance(*id, State::Saved, None, revisions),
             Event::Delivered { id } => self.advance(*id, State::Delivered, None, revisions),
             Event::Expired { id, .. } => self.advance(*id, State::Expired, None, revisions),
+            Event::Withheld { id } => self.advance(*id, State::Withheld, None, revisions),
             Event::Refused { id, refusal } => {
                 self.advance(*id, State::Refused, Some(explain(*refusal)), revisions)
             }

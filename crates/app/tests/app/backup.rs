@@ -1,7 +1,7 @@
 //! Backing up, and carrying on from an old backup.
 
 use anyhow::Result;
-use harbor_app::api::{Base64, Cause, Command};
+use harbor_app::api::{Base64, Cause, Command, State};
 
 use crate::town::{Town, cause, file, text};
 
@@ -30,6 +30,18 @@ fn a_conversation_goes_on_from_a_backup_that_is_behind() -> Result<()> {
     ben.deliver("Ana", text("good"))?;
     assert_eq!(ben.texts("Ana")?, ["before the backup", "after the backup", "restored", "good"]);
     assert_eq!(ana.texts("Ben")?, ["before the backup", "restored", "good"]);
+    Ok(())
+}
+
+#[test]
+fn a_message_that_was_waiting_in_the_backup_is_left_to_the_resident() -> Result<()> {
+    let mut town = Town::dark()?;
+    let (mut ana, _) = town.friends()?;
+    ana.send("Ben", text("on my way"))?;
+    let Base64(backup) = ana.0.call(&Command::Backup { passphrase: PASSPHRASE.into(), with_files: true })?;
+    let mut new = town.open("new phone")?;
+    new.order(restore(&backup, PASSPHRASE))?;
+    assert_eq!(new.messages("Ben")?[0].state, State::Withheld);
     Ok(())
 }
 

@@ -70,6 +70,8 @@ impl<S: Storage> Client<S> {
     /// A new conversation, which is not in the book yet.
     pub(super) fn meet(&self, card: Card, trust: Trust, pair: Secret) -> Result<Conversation, Error> {
         let handle = self.book.next_handle().ok_or(Error::TooManyConversations)?;
-        Ok(Conversation::new(Contact { card, name: String::new(), trust }, pair, handle))
+        let mut conversation = Conversation::new(Contact { card, name: String::new(), trust }, pair, handle);
+        conversation.sending.series = self.first_series;
+        Ok(conversation)
     }
 }

@@ -20,25 +20,6 @@ use crate::{Discard, Error, Event, Purpose, Storage, Trust};
 const WRONG_CLOCK_MS: u64 = 24 * 3600 * 1000;
 
 impl<S: Storage> Client<S> {
-    /// Call once after `open` if the storage came from a backup. Without this call the apps still
-    /// recover, but only once receipts have been overdue for a while.
-    pub fn restored_from_backup(&mut self, now: Instant) -> Result<(), Error> {
-        self.profile.note_is_doubtful = true;
-        self.records.put_profile(&self.profile);
-        for handle in self.book.handles() {
-            self.with(handle, |client, conversation| {
-                client.restart_series(now, conversation)?;
-                conversation.sending.restored_ms = Some(conversation.sending.series);
-                // A desk's thousands of strangers would flood the radios. They find out when they write.
-                if matches!(conversation.contact.trust, Trust::Accepted | Trust::Verified) {
-                    conversation.sending.review_at = Some(now);
-                }
-                Ok(())
-            })?;
-        }
-        Ok(())
-    }
-
     pub(super) fn restart_series(
         &mut self,
         now: Instant,

@@ -5,6 +5,7 @@ mod handshake;
 mod link;
 mod receipts;
 mod receive;
+mod restore;
 mod review;
 mod send;
 
@@ -29,6 +30,9 @@ pub struct Client<S = MemoryStorage> {
     random: Secret,
     records: Records<S>,
     profile: Profile,
+    /// The series in which a new conversation begins. After a restore it is a fresh one, as the
+    /// conversation may be a forgotten one, in which the same words would make the same envelope.
+    first_series: u64,
     book: Book,
     outbox: Outbox,
     link: Link,
@@ -81,6 +85,7 @@ impl<S: Storage> Client<S> {
         let mut client = Self {
             random: Secret::seeded(&seed, identity.signing.as_bytes()),
             profile: records.profile(identity.card().key)?,
+            first_series: records.first_series()?,
             identity,
             records,
             book: Book::default(),

@@ -173,6 +173,10 @@ impl<S: Storage> Client<S> {
             self.events.push(Event::Restored { contact: from });
             Arrival { gap: 0..0, pos: (!is_copy).then(|| inbox.next_pos()) }
         } else if inbox.series[index].has_room_for(number) {
+            // A restored app begins every conversation in a fresh series, which is no news to a new contact.
+            if inbox.series[index].is_empty() && (!inbox.is_blank() || replaces.is_some()) {
+                self.events.push(Event::Restored { contact: from });
+            }
             let Delivery { age, envelope, .. } = incoming.delivery;
             let missing_at = GapExpiry::resolve(extras.gap_expiry, incoming.now, *age, envelope.lifetime);
             let arrival = inbox.insert(index, number, print, missing_at, is_copy);
@@ -246,7 +250,6 @@ impl<S: Storage> Client<S> {
             let lost = dropped.give_up(Instant::from_micros(u64::MAX));
             self.events.staged.extend(lost.map(|pos| Event::Missing { from, pos }));
         }
-        self.events.push(Event::Restored { contact: from });
         index
     }
 

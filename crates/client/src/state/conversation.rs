@@ -35,7 +35,7 @@ pub struct Conversation {
 /// Our direction. Its messages are numbered in a *series*, which lasts until either app is restored.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Sending {
-    /// Zero for the first, and then the Unix milliseconds at which it began.
+    /// Zero until a restore, and then the Unix milliseconds at which it began.
     pub series: u64,
     /// They have receipted something in this series.
     pub is_confirmed: bool,

@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use super::series::{Place, Series};
 use crate::seal::Print;
 
-/// Messages of an earlier series may still be on their way after two more restores.
-const MOST_SERIES: usize = 3;
+/// A message is lost if this many later series begin while it is on its way, and each restore of either
+/// app begins one or two. More would let a forgery cost more decryptions.
+const MOST_SERIES: usize = 16;
 /// After a restore, a message that is sealed anew is known for a copy if it was among this many latest.
 const MOST_PRINTS: usize = 1024;
 
@@ -65,6 +66,10 @@ impl Inbox {
         let index = self.series.partition_point(|series| series.id < id);
         self.series.insert(index, Series::new(id));
         (index, dropped)
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.last_pos == 0
     }
 
     pub fn insert(

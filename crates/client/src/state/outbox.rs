@@ -121,6 +121,12 @@ impl Outbox {
         unexpired.map(|(&serial, message)| (serial, **message)).collect()
     }
 
+    /// The messages that no node has admitted yet.
+    pub fn drafts(&self) -> Vec<(u64, MessageId)> {
+        let drafts = self.messages.iter().filter(|(_, message)| message.sealed.is_none());
+        drafts.map(|(&serial, message)| (serial, message.id)).collect()
+    }
+
     /// The sealed messages of a conversation with these numbers, in order.
     pub fn among(
         &self,

@@ -11,6 +11,8 @@ use crate::{Error, Event, RecordKey, Storage, Writes};
 const VERSION: u8 = 1;
 /// A key is a table's number above a row's.
 const ROW_BITS: u32 = 56;
+/// A row of the profile's table that only an app which has been restored has.
+const FIRST_SERIES_ROW: u64 = 1;
 
 #[derive(Clone, Copy)]
 pub enum Table {
@@ -71,6 +73,17 @@ impl<S: Storage> Records<S> {
 
     pub fn put_profile(&mut self, profile: &Profile) {
         self.put(Table::Profile, 0, &(VERSION, profile));
+    }
+
+    pub fn first_series(&self) -> Result<u64, Error> {
+        match self.storage.get(Table::Profile.key(FIRST_SERIES_ROW))? {
+            Some(_) => self.get(Table::Profile, FIRST_SERIES_ROW),
+            None => Ok(0),
+        }
+    }
+
+    pub fn put_first_series(&mut self, series: u64) {
+        self.put(Table::Profile, FIRST_SERIES_ROW, &series);
     }
 
     pub fn get<T: DeserializeOwned>(&self, table: Table, row: u64) -> Result<T, Error> {

@@ -75,6 +75,10 @@ impl Series {
         self.spans.last().map_or(1, |span| span.run.last + 1)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.spans.is_empty()
+    }
+
     pub fn has(&self, number: u32) -> bool {
         self.spans.get(self.index_of(number)).is_some_and(|span| span.run.first <= number)
     }

@@ -28,8 +28,8 @@ struct Run {
     backups: [Phone; 2],
     /// For each app, the texts that it showed in a life that a restore undid.
     undone: [Vec<String>; 2],
-    /// Texts that a restored backup held before any node had them. The app can't know if it sealed them
-    /// since, so they may come twice, though not in silence.
+    /// Texts that a backup held before any node had them, if the app was not told of its restore. It may
+    /// have sealed them since, so they may come twice, though not in silence.
     drafts: Vec<String>,
 }
 
@@ -100,13 +100,11 @@ fn play(seed: u64, restores: Restores) -> Run {
                         .iter()
                         .any(|event| matches!(event, Event::Accepted { id, .. } if *id == message))
                 };
-                run.drafts.extend(
-                    sent_in(&backup.history)
-                        .into_iter()
-                        .filter(|(id, _)| !is_accepted(*id))
-                        .map(|(_, sent)| sent.text),
-                );
-                world.restore(who, backup.clone(), restores == Restores::Told || rng.random());
+                let is_told = restores == Restores::Told || rng.random();
+                let sent = sent_in(&backup.history).into_iter();
+                run.drafts
+                    .extend(sent.filter(|(id, _)| !is_told && !is_accepted(*id)).map(|(_, sent)| sent.text));
+                world.restore(who, backup.clone(), is_told);
             }
             _ => {}
         }
@@ -153,7 +151,7 @@ fn check_promises(run: &Run, from: usize, seed: u64) {
         let is_refused = fate.iter().any(|told| told.starts_with("Overload"));
         let is_expired = fate.iter().any(|told| told.starts_with("expired"));
         assert!(
-            is_delivered || is_refused || (is_expired && expiry <= world.now),
+            is_delivered || is_refused || fate == ["withheld"] || (is_expired && expiry <= world.now),
             "seed {seed}: {text} is {fate:?}"
         );
         assert!(was_shown || !is_delivered, "seed {seed}: {text} is delivered but was never shown");
@@ -171,6 +169,7 @@ fn without_restores_every_message_is_in_its_place() {
         for from in [A, B] {
             check_promises(&run, from, seed);
             assert!(!run.world.was_warned(from), "seed {seed}: a restore is reported");
+            assert!(!run.world.history(from).iter().any(|event| matches!(event, Event::Withheld { .. })));
             let (sent, screen) = (sent_in(run.world.history(from)), run.world.screen(1 - from, from));
             let mut places = BTreeMap::new();
             for event in run.world.history(from) {

@@ -16,6 +16,7 @@ fn both_ways(test: impl Fn(World, bool)) {
 fn a_restored_senders_new_messages_are_not_swallowed() {
     both_ways(|mut world, is_told| {
         let backup = world.backup(A);
+        let is_in_backup = !world.apps[A].contacts().unwrap().is_empty();
         world.send(A, B, "one");
         world.send(A, B, "two");
         world.flush();
@@ -23,7 +24,9 @@ fn a_restored_senders_new_messages_are_not_swallowed() {
         let id = world.send(A, B, "three");
         world.calm(5);
         assert_eq!(world.screen(B, A), ["one", "two", "three"]);
-        assert!(world.is_delivered(A, id) && world.was_warned(A) && world.was_warned(B));
+        assert!(world.is_delivered(A, id) && world.was_warned(B));
+        // An app that knows of its restore has no need to find out from a contact that it has forgotten.
+        assert_eq!(world.was_warned(A), is_in_backup || !is_told);
     });
 }
 
@@ -54,6 +57,55 @@ fn the_outbox_of_a_backup_is_not_shown_twice() {
         assert_eq!(world.screen(B, A), (0..=100).map(|i| i.to_string()).collect::<Vec<_>>());
         assert!(ids.iter().all(|&id| world.is_delivered(A, id)));
     });
+}
+
+#[test]
+fn a_draft_in_a_backup_is_withheld_whether_or_not_it_has_gone_since() {
+    for has_gone in [true, false] {
+        let mut world = World::friends();
+        world.move_to(A, None);
+        let id = world.send(A, B, "ok");
+        let backup = world.backup(A);
+        if has_gone {
+            world.move_to(A, Some(HOME));
+            world.flush();
+        }
+        world.restore(A, backup, true);
+        world.move_to(A, Some(HOME));
+        world.calm(5);
+        assert_eq!(world.fate(A, id), ["withheld"]);
+        assert_eq!(world.screen(B, A).len(), usize::from(has_gone));
+    }
+}
+
+#[test]
+fn the_same_first_words_to_a_forgotten_contact_are_a_new_message() {
+    let mut world = World::strangers(3);
+    let backup = world.backup(A);
+    world.send(A, B, "help");
+    world.flush();
+    world.restore(A, backup, true);
+    world.restart(A);
+    let ids = [B, C].map(|to| world.send(A, to, "help"));
+    world.flush();
+    assert_eq!(world.screen(B, A), ["help", "help"]);
+    assert!(ids.iter().all(|&id| world.is_delivered(A, id)));
+    assert!(world.was_warned(B) && !world.was_warned(C));
+}
+
+#[test]
+fn a_forgotten_message_still_opens_after_many_restores() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    world.send(A, B, "slow");
+    let slow = world.take_one();
+    for _ in 0..7 {
+        world.wait(secs(1));
+        world.restore(A, backup.clone(), true);
+        world.flush();
+    }
+    assert!(world.hand(B, &slow));
+    assert_eq!(world.screen(B, A), ["slow"]);
 }
 
 #[test]

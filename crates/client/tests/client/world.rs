@@ -340,6 +340,7 @@ impl World {
             Event::Accepted { id, pos } if *id == message => Some(format!("accepted {pos}")),
             Event::Refused { id, refusal } if *id == message => Some(format!("{refusal:?}")),
             Event::Delivered { id } if *id == message => Some("delivered".into()),
+            Event::Withheld { id } if *id == message => Some("withheld".into()),
             Event::Expired { id, pos: None } if *id == message => Some("expired".into()),
             Event::Expired { id, pos: Some(pos) } if *id == message => Some(format!("expired {pos}")),
             _ => None,

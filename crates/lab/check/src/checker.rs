@@ -5,6 +5,7 @@ use std::path::Path;
 use harbor_region::input::quoted;
 use harbor_scenario::{Event, FileError, History, MessageId, Place, Scenario, Summary, What};
 
+use crate::backups::Backups;
 use crate::fault::{Fault, Findings};
 use crate::ledger::{Entry, Ledger, Micros, micros};
 use crate::recipient::{Conversation, Mark, Sight};
@@ -45,6 +46,7 @@ pub struct Checker<'a> {
     options: Options,
     ledger: Ledger,
     marks: Vec<Mark>,
+    backups: Backups,
     findings: Findings,
 }
 
@@ -52,7 +54,8 @@ impl<'a> Checker<'a> {
     /// Reads the whole timeline.
     pub fn new(scenario: &'a Scenario, options: Options) -> Result<Self, FileError> {
         let ledger = Ledger::read(scenario)?;
-        Ok(Self { scenario, options, ledger, marks: Vec::new(), findings: Findings::default() })
+        let (marks, backups, findings) = Default::default();
+        Ok(Self { scenario, options, ledger, marks, backups, findings })
     }
 
     /// Events must come in the history's order.
@@ -66,6 +69,14 @@ impl<'a> Checker<'a> {
             What::Shown { place, digest } => self.mark(at, place, Sight::Shown(digest)),
             What::Pending(place) => self.mark(at, place, Sight::Pending),
             What::Missing(place) => self.mark(at, place, Sight::Missing),
+            What::Withheld { ref id } => self.answer(at, id, Answer::Withheld),
+            What::Vacant(place) => self.mark(at, place, Sight::Vacant),
+            What::Restored { from, to } => self.mark(at, Place { from, to, pos: 0 }, Sight::Notice),
+            What::BackupApp(who) => self.backups.make(who, at, &self.ledger.entries, &self.marks),
+            What::RestoreApp(who) if self.ledger.restored.contains_key(&who) => {
+                self.backups.restore(who, at, &mut self.ledger.entries, &mut self.marks)
+            }
+            What::RestoreApp(_) => self.findings.add(Fault::FalseRestore, || format!("at {:?}", event.at)),
         }
     }
 
@@ -128,11 +139,10 @@ impl<'a> Checker<'a> {
             (screen, marks) = marks.split_at(marks.iter().take_while(|mark| mark_pair(mark) == pair).count());
             let conversation =
                 Conversation { scenario: self.scenario, sends, marks: screen, findings: &mut self.findings };
-            match [pair.0, pair.1].map(|who| self.ledger.restored.get(&who).copied()) {
-                [None, None] => conversation.judge(ended),
-                [_, recipient_restored] => {
-                    conversation.judge_by_content(recipient_restored, &self.ledger.rewinds)
-                }
+            if [pair.0, pair.1].iter().any(|who| self.ledger.restored.contains_key(who)) {
+                conversation.judge_by_content(ended);
+            } else {
+                conversation.judge(ended);
             }
         }
     }

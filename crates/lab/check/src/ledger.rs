@@ -7,7 +7,7 @@ use harbor_region::input::quoted;
 use harbor_scenario::{Action, Digest, FileError, Message, MessageId, Place, ResidentId, Scenario, Step};
 use rustc_hash::FxHashMap;
 
-/// From the start of the run. An entry holds seven times, and there may be millions of entries.
+/// From the start of the run. An entry holds eight times, and there may be millions of entries.
 pub(crate) type Micros = u64;
 
 /// The time of what did not happen. It compares as later than anything that did.
@@ -16,6 +16,8 @@ pub(crate) const NEVER: Micros = Micros::MAX;
 const STAMP_SLACK: Micros = 250_000;
 /// How long an app may take to report an expiry.
 pub(crate) const REPORT_WITHIN: Micros = 60_000_000;
+/// A gap may stay pending for a fiftieth of its lifetime more, as expiries travel rounded.
+const MISSING_GRACE_DIVISOR: Micros = 50;
 
 pub(crate) fn micros(span: Duration) -> Micros {
     span.as_micros() as Micros
@@ -41,6 +43,22 @@ pub(crate) struct Entry {
     pub delivered: Micros,
     pub expired: Micros,
     pub shown: Micros,
+    /// When its sender went back to a backup from before it was sent.
+    pub forgotten: Micros,
+    pub is_withheld: bool,
+    pub memory: Memory,
+}
+
+/// What the sender's app knows of a message now. A restore takes this back, and not the entry's times.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Memory {
+    pub is_accepted: bool,
+    pub is_refused: bool,
+    pub is_delivered: bool,
+    /// It was refused, delivered, expired or withheld.
+    pub is_settled: bool,
+    /// It came unanswered out of a backup, and has had no answer since.
+    pub may_withhold: bool,
 }
 
 impl Entry {
@@ -59,6 +77,9 @@ impl Entry {
             delivered: NEVER,
             expired: NEVER,
             shown: NEVER,
+            forgotten: NEVER,
+            is_withheld: false,
+            memory: Memory::default(),
             id: message.id,
         }
     }
@@ -73,7 +94,12 @@ impl Entry {
     }
 
     pub fn is_answered(&self) -> bool {
-        self.accepted != NEVER || self.is_settled()
+        self.accepted != NEVER || self.is_withheld || self.is_settled()
+    }
+
+    /// The latest that its expiry may seem to be to its recipient.
+    pub fn missing_by(&self) -> Micros {
+        self.expiry + (self.expiry - self.sent) / MISSING_GRACE_DIVISOR
     }
 
     pub fn describe(&self) -> String {
@@ -87,8 +113,6 @@ pub(crate) struct Ledger {
     pub by_id: FxHashMap<MessageId, usize>,
     /// When each app that was restored from a backup last was.
     pub restored: FxHashMap<ResidentId, Micros>,
-    /// Each restore: whose app, when its backup was made, and when it was restored.
-    pub rewinds: Vec<(ResidentId, Micros, Micros)>,
     pub first_cut: Micros,
     pub last_step: Micros,
     pub end: Micros,
@@ -97,15 +121,8 @@ pub(crate) struct Ledger {
 impl Ledger {
     pub fn read(scenario: &Scenario) -> Result<Self, FileError> {
         let (by_id, restored) = Default::default();
-        let mut ledger = Self {
-            entries: Vec::new(),
-            by_id,
-            restored,
-            rewinds: Vec::new(),
-            first_cut: NEVER,
-            last_step: 0,
-            end: 0,
-        };
+        let mut ledger =
+            Self { entries: Vec::new(), by_id, restored, first_cut: NEVER, last_step: 0, end: 0 };
         let (mut timeline, mut backups) = (scenario.timeline()?, FxHashMap::default());
         while let Some(Step { at, action }) = timeline.next().transpose()? {
             let at = micros(at);
@@ -118,10 +135,13 @@ impl Ledger {
                     ledger.entries.push(Entry::new(at, message));
                 }
                 Action::Cut { .. } => ledger.first_cut = ledger.first_cut.min(at),
-                Action::BackupApp(resident) => backups.extend([(resident, at)]),
+                Action::BackupApp(resident) => backups.extend([(resident, ledger.entries.len())]),
                 Action::RestoreApp(resident) => {
+                    let Some(&kept) = backups.get(&resident) else { continue };
                     ledger.restored.insert(resident, at);
-                    ledger.rewinds.extend(backups.get(&resident).map(|&backed_up| (resident, backed_up, at)));
+                    for entry in ledger.entries[kept..].iter_mut().filter(|entry| entry.from == resident) {
+                        entry.forgotten = entry.forgotten.min(at);
+                    }
                 }
                 _ => {}
             }

@@ -6,12 +6,14 @@
 //! A [`Checker`] notes each send in a ledger, takes the events, and then judges each message from
 //! its sender's side and each conversation from its recipient's.
 
+mod backups;
 mod checker;
 mod fault;
 mod figures;
 mod ledger;
 mod recipient;
 mod report;
+mod restored;
 mod sender;
 
 pub use checker::{Checker, Options, check, check_folder};

@@ -1,15 +1,9 @@
 //! The rules for what a recipient sees of one sender's messages.
 
-use std::collections::VecDeque;
-
-use harbor_scenario::{Digest, Place, ResidentId, Scenario};
-use rustc_hash::FxHashMap;
+use harbor_scenario::{Digest, Place, Scenario};
 
 use crate::fault::{Fault, Findings};
 use crate::ledger::{Entry, Micros, NEVER, REPORT_WITHIN, clearly_before, describe_place};
-
-/// A gap may stay pending for a fiftieth of its lifetime more, as expiries travel rounded.
-const MISSING_GRACE_DIVISOR: Micros = 50;
 
 /// One event on a recipient's screen.
 #[derive(Clone, Copy)]
@@ -24,6 +18,13 @@ pub(crate) enum Sight {
     Shown(Digest),
     Pending,
     Missing,
+    Vacant,
+    /// The app says that it or the sender's was restored. This and the next have no position.
+    Notice,
+    /// A restore has taken this many of the latest marks off the screen.
+    Undone {
+        marks: usize,
+    },
 }
 
 /// All that happened at one position.
@@ -61,49 +62,8 @@ impl Conversation<'_> {
         self.judge_gaps(&slots, ended);
     }
 
-    /// A restored backup rewinds positions, so messages can be matched only by their bodies. A
-    /// recipient who was restored has forgotten what they saw, and may be shown it again. A
-    /// restored sender can't know whether a message that its backup had yet to hand over ever left, and
-    /// must send it again.
-    pub fn judge_by_content(
-        mut self,
-        recipient_restored: Option<Micros>,
-        rewinds: &[(ResidentId, Micros, Micros)],
-    ) {
-        let mut order: Vec<_> = (0..self.sends.len()).collect();
-        order.sort_by_key(|&index| (self.sends[index].is_refused(), self.sends[index].delivered));
-        let mut unshown: FxHashMap<Digest, (VecDeque<usize>, Micros)> = FxHashMap::default();
-        for index in order {
-            unshown.entry(self.sends[index].digest).or_default().0.push_back(index);
-        }
-        let mut in_doubt = Vec::new();
-        for &(who, backed_up, restored) in rewinds {
-            let was_waiting =
-                |send: &&Entry| send.from == who && (send.sent..send.accepted).contains(&backed_up);
-            in_doubt.extend(self.sends.iter().filter(was_waiting).map(|send| (send.digest, restored)));
-        }
-        for mark in self.marks {
-            let Sight::Shown(digest) = mark.sight else { continue };
-            let Some((waiting, last_shown)) = unshown.get_mut(&digest) else {
-                self.fault(Fault::Altered, mark.place.pos);
-                continue;
-            };
-            let is_sent = |&index: &usize| !clearly_before(mark.at, self.sends[index].sent);
-            match waiting.iter().position(is_sent).and_then(|place| waiting.remove(place)) {
-                Some(index) => self.sends[index].shown = mark.at,
-                None if recipient_restored.is_some_and(|restored| *last_shown <= restored) => {}
-                None if in_doubt
-                    .extract_if(.., |&mut (of, from)| of == digest && from <= mark.at)
-                    .next()
-                    .is_some() => {}
-                None => self.fault(Fault::ShownTwice, mark.place.pos),
-            }
-            *last_shown = mark.at;
-        }
-    }
-
     /// Only a screen with some mark on it can be at fault.
-    fn fault(&mut self, fault: Fault, pos: u64) {
+    pub fn fault(&mut self, fault: Fault, pos: u64) {
         self.findings.add(fault, || describe_place(self.scenario, Place { pos, ..self.marks[0].place }));
     }
 
@@ -112,6 +72,10 @@ impl Conversation<'_> {
         let mut slots = Vec::new();
         for mark in self.marks {
             let pos = mark.place.pos;
+            if matches!(mark.sight, Sight::Vacant | Sight::Notice | Sight::Undone { .. }) {
+                self.fault(Fault::FalseRestore, pos);
+                continue;
+            }
             if !(1..=self.sends.len() as u64).contains(&pos) {
                 self.fault(Fault::Invented, pos);
                 continue;
@@ -121,10 +85,10 @@ impl Conversation<'_> {
             slot.first_marked = slot.first_marked.min(mark.at);
             match (mark.sight, slot.digest) {
                 (Sight::Shown(_), Some(_)) => self.fault(Fault::ShownTwice, pos),
-                (Sight::Pending | Sight::Missing, Some(_)) => self.fault(Fault::GapOverMessage, pos),
+                (_, Some(_)) => self.fault(Fault::GapOverMessage, pos),
                 (Sight::Shown(digest), None) => (slot.digest, slot.shown) = (Some(digest), mark.at),
                 (Sight::Missing, None) => slot.missing = slot.missing.min(mark.at),
-                (Sight::Pending, None) => {}
+                (_, None) => {}
             }
         }
         slots
@@ -172,7 +136,7 @@ impl Conversation<'_> {
         for (pos, slot) in (1..).zip(slots) {
             let Some(index) = slot.owner else { continue };
             self.sends[index].shown = slot.shown;
-            let Entry { digest, sent, expiry, .. } = self.sends[index];
+            let Entry { digest, expiry, .. } = self.sends[index];
             if slot.digest.is_some_and(|seen| seen != digest) {
                 self.fault(Fault::Altered, pos);
             }
@@ -184,7 +148,7 @@ impl Conversation<'_> {
             }
             slot.gaps_due = slot.shown.max(all_expired).saturating_add(REPORT_WITHIN);
             all_marked = all_marked.max(slot.first_marked);
-            all_expired = all_expired.max(expiry + (expiry - sent) / MISSING_GRACE_DIVISOR);
+            all_expired = all_expired.max(self.sends[index].missing_by());
         }
     }
 

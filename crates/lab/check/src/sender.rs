@@ -13,50 +13,50 @@ pub(crate) enum Answer {
     Refused(Reason),
     Delivered,
     Expired { pos: Option<u64> },
+    Withheld,
 }
 
 pub(crate) struct SenderRules {
     pub stores_fill: bool,
-    /// When the sender's app was last restored from a backup. It may then forget, or report again,
-    /// whatever it sent before.
+    /// When the sender's app was last restored from a backup.
     pub restored: Option<Micros>,
 }
 
 impl SenderRules {
-    fn remembers(&self, entry: &Entry) -> bool {
-        self.restored.is_none_or(|restored| entry.sent > restored)
-    }
-
     /// Notes an answer, and applies the rules that depend on the order of answers.
     pub fn record(&self, entry: &mut Entry, at: Micros, answer: Answer, findings: &mut Findings) {
         let pos = match answer {
             Answer::Accepted { pos } => Some(pos),
             Answer::Expired { pos } => pos,
-            Answer::Refused(_) | Answer::Delivered => None,
+            Answer::Refused(_) | Answer::Delivered | Answer::Withheld => None,
         };
+        let memory = entry.memory;
         let has_moved = entry.pos.zip(pos).is_some_and(|(old, new)| old != new);
         let breaches = [
             (Fault::BeforeItsSend, clearly_before(at, entry.sent)),
-            (Fault::TwoPositions, has_moved && self.remembers(entry)),
+            (Fault::TwoPositions, has_moved),
+            (Fault::RefusedYetCarried, memory.is_refused && !matches!(answer, Answer::Refused(_))),
             (Fault::AcceptedOversize, pos.is_some() && entry.is_oversize),
             match answer {
                 Answer::Accepted { .. } => (Fault::PositionSkipped, pos == Some(0)),
                 Answer::Refused(reason) => (Fault::RefusedWithoutCause, !self.justifies(reason, entry)),
-                Answer::Delivered => (Fault::DeliveredUnaccepted, entry.accepted == NEVER),
-                Answer::Expired { .. } => {
-                    (Fault::ExpiredAfterDelivery, entry.delivered != NEVER && self.remembers(entry))
-                }
+                Answer::Delivered => (Fault::DeliveredUnaccepted, !memory.is_accepted),
+                Answer::Expired { .. } => (Fault::ExpiredAfterDelivery, memory.is_delivered),
+                Answer::Withheld => (Fault::WithheldWithoutCause, !memory.may_withhold),
             },
         ];
         report(entry, breaches, findings);
         entry.pos = pos.or(entry.pos);
-        let first = match answer {
-            Answer::Accepted { .. } => &mut entry.accepted,
-            Answer::Refused(_) => &mut entry.refused,
-            Answer::Delivered => &mut entry.delivered,
-            Answer::Expired { .. } => &mut entry.expired,
-        };
-        *first = at.min(*first);
+        let memory = &mut entry.memory;
+        memory.may_withhold = false;
+        memory.is_settled |= !matches!(answer, Answer::Accepted { .. });
+        match answer {
+            Answer::Accepted { .. } => (memory.is_accepted, entry.accepted) = (true, entry.accepted.min(at)),
+            Answer::Refused(_) => (memory.is_refused, entry.refused) = (true, entry.refused.min(at)),
+            Answer::Delivered => (memory.is_delivered, entry.delivered) = (true, entry.delivered.min(at)),
+            Answer::Expired { .. } => entry.expired = entry.expired.min(at),
+            Answer::Withheld => entry.is_withheld = true,
+        }
     }
 
     fn justifies(&self, reason: Reason, entry: &Entry) -> bool {
@@ -69,21 +69,21 @@ impl SenderRules {
 
     /// Applies the rules that need the whole history, once `shown` is known.
     pub fn conclude(&self, entry: &Entry, ended: Micros, findings: &mut Findings) {
-        let outcome = entry.delivered.min(entry.expired);
-        if entry.is_refused() {
-            let is_carried = outcome.min(entry.accepted).min(entry.shown) != NEVER;
-            return report(
-                entry,
-                [(Fault::RefusedYetCarried, is_carried && self.remembers(entry))],
-                findings,
-            );
-        }
-        let due = entry.expiry + REPORT_WITHIN;
+        let (outcome, due) = (entry.delivered.min(entry.expired), entry.expiry + REPORT_WITHIN);
+        // A restored app must say again how a message ended, unless the message is not in the backup.
+        let is_owed_again = |restored: Micros| {
+            entry.forgotten == NEVER && !entry.memory.is_settled && due.max(restored + REPORT_WITHIN) <= ended
+        };
+        let is_late = due <= ended && due < outcome.min(entry.forgotten) && !entry.is_withheld;
+        let is_dropped = (is_late && !entry.is_refused()) || self.restored.is_some_and(is_owed_again);
+        // Only a refusal that a restore has undone can be followed by an expiry, which `record` sees to.
+        let is_carried = entry.accepted.min(entry.shown) != NEVER || outcome <= entry.refused;
         let breaches = [
+            (Fault::RefusedYetCarried, entry.is_refused() && is_carried),
             (Fault::BeforeItsSend, clearly_before(entry.shown, entry.sent)),
             (Fault::DeliveredUnshown, clearly_before(entry.delivered, entry.shown)),
             (Fault::ExpiredEarly, clearly_before(entry.expired, entry.expiry)),
-            (Fault::SilentlyDropped, due <= ended && due < outcome && self.remembers(entry)),
+            (Fault::SilentlyDropped, is_dropped),
         ];
         report(entry, breaches, findings);
     }

@@ -1,13 +1,12 @@
 //! Judges a trial. The checker knows only what must never happen, so a network that delivers
 //! nothing would satisfy it. This adds what must happen by the end of the calm.
 
-use std::collections::{BTreeMap, HashSet};
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use harbor_check::Fault;
 use harbor_scenario::{
-    Action, Digest, DiskState, FileError, Message, MessageId, ResidentId, Scenario, StartDisk, Step, What,
+    Action, Digest, DiskState, FileError, Message, MessageId, ResidentId, Scenario, StartDisk, What,
 };
 use harbor_sim::Outcome;
 
@@ -37,7 +36,7 @@ pub enum Failure {
     OverQuota(String),
     #[error("message {0} could have arrived, and was never shown")]
     Unshown(MessageId),
-    #[error("message {0} was accepted before its sender left, and was never shown")]
+    #[error("message {0} was accepted before its sender left or forgot it, and was never shown")]
     Orphaned(MessageId),
     #[error("message {0} was shown, and its sender never had the receipt")]
     Unreceipted(MessageId),
@@ -46,12 +45,21 @@ pub enum Failure {
 /// What the timeline says of the messages' prospects.
 #[derive(Default)]
 struct Prospects {
-    messages: Vec<(Duration, Message)>,
-    /// The spans of a resident's past that a restore took from their app.
-    forgotten: Vec<(ResidentId, RangeInclusive<Duration>)>,
+    messages: Vec<Message>,
+    /// The messages that were sent after a backup to which their sender then went back.
+    forgotten: HashSet<MessageId>,
+    restored: HashSet<ResidentId>,
     /// Some node lost what it had synced, so only a sender's app can be sure to have a copy.
     loses_custody: bool,
     fills_disks: bool,
+}
+
+/// What a sender's app has said of a message.
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Refused,
+    Withheld,
+    Delivered,
 }
 
 pub(crate) fn judge(
@@ -82,11 +90,16 @@ impl Prospects {
     fn read(scenario: &Scenario) -> Result<Self, FileError> {
         let (mut prospects, mut backups, mut dead) = (Self::default(), BTreeMap::new(), HashSet::new());
         for step in scenario.timeline()? {
-            let Step { at, action } = step?;
-            match action {
-                Action::Send(message) => prospects.messages.push((at, message)),
-                Action::BackupApp(resident) => _ = backups.insert(resident, at),
-                Action::RestoreApp(resident) => prospects.forgotten.push((resident, backups[&resident]..=at)),
+            match step?.action {
+                Action::Send(message) => prospects.messages.push(message),
+                Action::BackupApp(resident) => _ = backups.insert(resident, prospects.messages.len()),
+                Action::RestoreApp(resident) => {
+                    let since = prospects.messages[backups[&resident]..].iter();
+                    prospects
+                        .forgotten
+                        .extend(since.filter(|sent| sent.from == resident).map(|sent| sent.id.clone()));
+                    prospects.restored.insert(resident);
+                }
                 Action::Disk { state: DiskState::Full | DiskState::Failing, .. } => {
                     prospects.fills_disks = true
                 }
@@ -96,51 +109,52 @@ impl Prospects {
                 _ => {}
             }
         }
-        // A restored app may lack the keys for what is in custody, or take it back to seal it anew.
-        prospects.loses_custody |= !dead.is_empty() || !prospects.forgotten.is_empty();
+        prospects.loses_custody |= !dead.is_empty();
         Ok(prospects)
-    }
-
-    fn is_forgotten(&self, from: ResidentId, sent: Duration) -> bool {
-        self.forgotten.iter().any(|(who, span)| *who == from && span.contains(&sent))
     }
 
     /// Whether every message's sender left for good or forgot it, so that none need get an answer.
     fn has_no_sender(&self, departed: &[ResidentId]) -> bool {
-        self.messages
-            .iter()
-            .all(|&(sent, Message { from, .. })| departed.contains(&from) || self.is_forgotten(from, sent))
+        self.messages.iter().all(|sent| departed.contains(&sent.from) || self.forgotten.contains(&sent.id))
     }
 
     fn judge(&self, outcome: &Outcome, departed: &[ResidentId]) -> Result<Pass, Failure> {
-        let (mut accepted, mut refused, mut delivered, mut shown) =
-            <(HashSet<_>, HashSet<_>, HashSet<_>, HashSet<_>)>::default();
+        let (mut accepted, mut delivered, mut shown) = <(HashSet<_>, HashSet<_>, HashSet<_>)>::default();
+        let senders: HashMap<_, _> = self.messages.iter().map(|sent| (&sent.id, sent.from)).collect();
+        // What each app knows at the end. It must learn again whatever a restore takes from it.
+        let (mut fates, mut backups) = <(BTreeMap<_, HashMap<_, _>>, BTreeMap<_, _>)>::default();
         let mut settled = Duration::ZERO;
         for event in &outcome.history {
+            let mut tell = |id, fate| fates.entry(senders[id]).or_default().insert(id, fate);
             match &event.what {
                 What::Accepted { id, .. } => _ = accepted.insert(id),
-                What::Refused { id, .. } => _ = refused.insert(id),
-                What::Delivered { id } if delivered.insert(id) => settled = event.at,
+                What::Refused { id, .. } => _ = tell(id, Fate::Refused),
+                What::Withheld { id } => _ = tell(id, Fate::Withheld),
+                What::Delivered { id } => {
+                    tell(id, Fate::Delivered);
+                    settled = if delivered.insert(id) { event.at } else { settled };
+                }
                 What::Shown { digest, .. } if shown.insert(*digest) => settled = event.at,
+                What::BackupApp(who) => _ = backups.insert(who, fates.get(who).cloned().unwrap_or_default()),
+                What::RestoreApp(who) => _ = fates.insert(*who, backups[who].clone()),
                 _ => {}
             }
         }
-        for (sent, message @ Message { id, from, to, lifetime, .. }) in &self.messages {
-            if *lifetime < Message::DEFAULT_LIFETIME
-                || refused.contains(id)
-                || self.is_forgotten(*from, *sent)
-                || departed.contains(to)
-            {
+        for message @ Message { id, from, to, lifetime, .. } in &self.messages {
+            let fate = fates.get(from).and_then(|known| known.get(id)).copied();
+            if *lifetime < Message::DEFAULT_LIFETIME || fate == Some(Fate::Refused) || departed.contains(to) {
                 continue;
             }
             let is_shown = shown.contains(&Digest::of(&message.body_bytes()));
-            if departed.contains(from) {
-                if !is_shown && accepted.contains(id) && !self.loses_custody {
+            if departed.contains(from) || self.forgotten.contains(id) || fate == Some(Fate::Withheld) {
+                // Nobody is left to seal it anew for a recipient whose backup lacks its key.
+                let may_be_lost = self.loses_custody || self.restored.contains(to);
+                if !is_shown && accepted.contains(id) && !may_be_lost {
                     return Err(Failure::Orphaned(id.clone()));
                 }
             } else if !is_shown {
                 return Err(Failure::Unshown(id.clone()));
-            } else if !delivered.contains(id) {
+            } else if fate != Some(Fate::Delivered) {
                 return Err(Failure::Unreceipted(id.clone()));
             }
         }

@@ -46,6 +46,21 @@ pub enum What {
     },
     Pending(Place),
     Missing(Place),
+
+    /// A restored app found it unsent in its backup, and will not send it.
+    Withheld {
+        id: MessageId,
+    },
+    /// The gap proved to be a copy of a message that is shown elsewhere.
+    Vacant(Place),
+    /// The app of `to` says that it, or that of `from`, went back to a backup.
+    Restored {
+        from: ResidentId,
+        to: ResidentId,
+    },
+    /// These two mark exactly where the timeline's steps fell among the app's events.
+    BackupApp(ResidentId),
+    RestoreApp(ResidentId),
 }
 
 /// A place among the messages from one resident to another, counted from 1.
@@ -106,6 +121,11 @@ impl<W: Write> HistoryWriter<W> {
             }
             What::Pending(place) => self.at("pending", place)?,
             What::Missing(place) => self.at("missing", place)?,
+            What::Withheld { id } => self.about("withheld", id, None)?,
+            What::Vacant(place) => self.at("vacant", place)?,
+            What::Restored { from, to } => self.between("restored", *from, *to)?,
+            What::BackupApp(resident) => self.on_app("backup_app", *resident)?,
+            What::RestoreApp(resident) => self.on_app("restore_app", *resident)?,
         }
         self.out.write_all(b"}\n")
     }
@@ -121,8 +141,17 @@ impl<W: Write> HistoryWriter<W> {
     }
 
     fn at(&mut self, word: &str, place: &Place) -> io::Result<()> {
-        let (from, to) = (&self.names[place.from.index()], &self.names[place.to.index()]);
-        write!(self.out, ",\"ev\":\"{word}\",\"from\":{from},\"to\":{to},\"pos\":{}", place.pos)
+        self.between(word, place.from, place.to)?;
+        write!(self.out, ",\"pos\":{}", place.pos)
+    }
+
+    fn between(&mut self, word: &str, from: ResidentId, to: ResidentId) -> io::Result<()> {
+        let (from, to) = (&self.names[from.index()], &self.names[to.index()]);
+        write!(self.out, ",\"ev\":\"{word}\",\"from\":{from},\"to\":{to}")
+    }
+
+    fn on_app(&mut self, word: &str, resident: ResidentId) -> io::Result<()> {
+        write!(self.out, ",\"ev\":\"{word}\",\"resident\":{}", self.names[resident.index()])
     }
 }
 
@@ -152,7 +181,7 @@ impl Iterator for History {
 
 type Read = fn(Line) -> Result<What, FileError>;
 
-const EVENTS: [(&str, Read); 7] = [
+const EVENTS: [(&str, Read); 12] = [
     ("accepted", |line| Ok(What::Accepted { id: line.id()?, pos: line.pos()? })),
     ("shown", |line| {
         Ok(What::Shown { place: line.place()?, digest: Digest(line.fields.require("sha256")?.hex()?) })
@@ -160,6 +189,11 @@ const EVENTS: [(&str, Read); 7] = [
     ("delivered", |line| Ok(What::Delivered { id: line.id()? })),
     ("pending", |line| line.place().map(What::Pending)),
     ("missing", |line| line.place().map(What::Missing)),
+    ("withheld", |line| Ok(What::Withheld { id: line.id()? })),
+    ("vacant", |line| line.place().map(What::Vacant)),
+    ("restored", |line| Ok(What::Restored { from: line.resident("from")?, to: line.resident("to")? })),
+    ("backup_app", |line| line.resident("resident").map(What::BackupApp)),
+    ("restore_app", |line| line.resident("resident").map(What::RestoreApp)),
     ("expired", |line| {
         Ok(What::Expired { id: line.id()?, pos: line.fields.optional("pos", |_| line.pos())? })
     }),
@@ -187,8 +221,11 @@ impl Line<'_, '_> {
         self.fields.require("pos")?.whole(0..=u32::MAX.into())
     }
 
+    fn resident(&self, key: &'static str) -> Result<ResidentId, FileError> {
+        ResidentId::read(self.fields.require(key)?, self.residents)
+    }
+
     fn place(&self) -> Result<Place, FileError> {
-        let resident = |key| ResidentId::read(self.fields.require(key)?, self.residents);
-        Ok(Place { from: resident("from")?, to: resident("to")?, pos: self.pos()? })
+        Ok(Place { from: self.resident("from")?, to: self.resident("to")?, pos: self.pos()? })
     }
 }

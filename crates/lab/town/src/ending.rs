@@ -25,6 +25,7 @@ impl Ending {
 
     /// Give it the notes of all shards, in any order.
     pub fn observe(&mut self, note: &Note) {
+        self.unsettled += note.unsettles;
         if note.settles {
             self.unsettled = self.unsettled.saturating_sub(1);
             self.latest = self.latest.max(note.at);
@@ -36,7 +37,7 @@ impl Ending {
         self.unsettled
     }
 
-    /// It only ever moves earlier.
+    /// After the last step it only ever moves earlier.
     pub fn stops_at(&self) -> Instant {
         if self.unsettled == 0 { self.end.min(self.latest + LINGER) } else { self.end }
     }

@@ -14,6 +14,8 @@ pub struct Note {
     pub at: Instant,
     /// It is the first word that one send was refused, delivered or expired.
     pub(crate) settles: bool,
+    /// How many settled sends a restore has made unsettled again.
+    pub(crate) unsettles: u64,
     pub(crate) sight: Sight,
 }
 

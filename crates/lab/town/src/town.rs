@@ -35,6 +35,12 @@ struct App {
     awaits_drive: bool,
 }
 
+#[derive(Clone)]
+struct Backup {
+    storage: MemoryStorage,
+    unsettled: Vec<Label>,
+}
+
 #[derive(Clone, Default)]
 struct Link {
     is_open: bool,
@@ -54,9 +60,10 @@ pub struct Town {
     timers: BTreeSet<(Instant, usize)>,
     awaiting_drive: Vec<usize>,
     unattached: FxHashSet<usize>,
-    backups: FxHashMap<usize, MemoryStorage>,
+    backups: FxHashMap<usize, Backup>,
     listed_ids: Vec<MessageId>,
-    unsettled: FxHashSet<Label>,
+    /// Each with its app.
+    unsettled: FxHashMap<Label, usize>,
     /// The counters of apps that have since restarted.
     earlier_stats: Stats,
     rng: ChaCha8Rng,
@@ -84,7 +91,7 @@ impl Town {
             unattached: FxHashSet::default(),
             backups: FxHashMap::default(),
             listed_ids: Vec::new(),
-            unsettled: FxHashSet::default(),
+            unsettled: FxHashMap::default(),
             earlier_stats: Stats::default(),
             rng: ChaCha8Rng::from_seed(rng.random()),
             packets: VecDeque::new(),
@@ -144,7 +151,7 @@ impl Town {
             Task::Send { id, to, body, lifetime } => {
                 let draft =
                     Draft { id: self.label(id), to: self.directory.cards[to.index()], body, lifetime };
-                self.unsettled.insert(draft.id);
+                self.unsettled.insert(draft.id, app);
                 self.touch(app).send(now, draft)?;
             }
             Task::Move(to) => {
@@ -158,10 +165,8 @@ impl Town {
                 self.open_slot(app);
             }
             Task::Restart => self.restart(now, app, None)?,
-            Task::Backup => {
-                self.backups.insert(app, self.apps[app].client.storage().clone());
-            }
-            Task::Restore => self.restart(now, app, self.backups.get(&app).cloned())?,
+            Task::Backup => self.back_up(now, app),
+            Task::Restore => self.restore(now, app)?,
         }
         Ok(())
     }
@@ -231,6 +236,23 @@ impl Town {
         self.close_slot(app);
     }
 
+    fn back_up(&mut self, at: Instant, app: usize) {
+        let App { resident, client, .. } = &self.apps[app];
+        let unsettled = self.unsettled.iter().filter(|(_, of)| **of == app).map(|(&id, _)| id).collect();
+        self.backups.insert(app, Backup { storage: client.storage().clone(), unsettled });
+        let sight = Sight::Other(What::BackupApp(*resident));
+        self.notes.push_back(Note { at, settles: false, unsettles: 0, sight });
+    }
+
+    /// The app must settle again whatever it has settled since its backup.
+    fn restore(&mut self, at: Instant, app: usize) -> Result<(), Error> {
+        let Some(backup) = self.backups.get(&app).cloned() else { return self.restart(at, app, None) };
+        let reopened = backup.unsettled.iter().filter(|&&id| self.unsettled.insert(id, app).is_none());
+        let sight = Sight::Other(What::RestoreApp(self.apps[app].resident));
+        self.notes.push_back(Note { at, settles: false, unsettles: reopened.count() as u64, sight });
+        self.restart(at, app, Some(backup.storage))
+    }
+
     fn restart(&mut self, now: Instant, app: usize, backup: Option<MemoryStorage>) -> Result<(), Error> {
         self.leave(app);
         // The last app stands in while this one is taken apart.
@@ -278,7 +300,7 @@ impl Town {
     fn note(&mut self, at: Instant, to: ResidentId, event: Event) -> Option<Note> {
         let settles = match event {
             Event::Refused { id, .. } | Event::Delivered { id } | Event::Expired { id, .. } => {
-                self.unsettled.remove(&id)
+                self.unsettled.remove(&id).is_some()
             }
             _ => false,
         };
@@ -296,13 +318,21 @@ impl Town {
             Event::Delivered { id } => What::Delivered { id: self.id(id) },
             Event::Expired { id, pos } => What::Expired { id: self.id(id), pos },
             Event::Shown { from, pos, body, .. } => {
-                return Some(Note { at, settles, sight: Sight::Shown(place(from, pos)?, body) });
+                return Some(Note {
+                    at,
+                    settles,
+                    unsettles: 0,
+                    sight: Sight::Shown(place(from, pos)?, body),
+                });
             }
             Event::Pending { from, pos } => What::Pending(place(from, pos)?),
             Event::Missing { from, pos } => What::Missing(place(from, pos)?),
+            Event::Withheld { id } => What::Withheld { id: self.id(id) },
+            Event::Vacant { from, pos } => What::Vacant(place(from, pos)?),
+            Event::Restored { contact } => What::Restored { from: *self.directory.by_key.get(&contact)?, to },
             _ => return None,
         };
-        Some(Note { at, settles, sight: Sight::Other(what) })
+        Some(Note { at, settles, unsettles: 0, sight: Sight::Other(what) })
     }
 
     fn label(&mut self, id: MessageId) -> Label {

@@ -1,0 +1,39 @@
+//! Carrying on from a backup, with no knowledge of what the app did after it was made.
+
+use harbor_bundle::Instant;
+
+use super::{Client, next_stamp_ms};
+use crate::{Error, Event, Storage, Trust};
+
+impl<S: Storage> Client<S> {
+    /// Call once after `open` if the storage came from a backup. Without this call the apps still
+    /// recover, but only once receipts have been overdue for a while.
+    pub fn restored_from_backup(&mut self, now: Instant) -> Result<(), Error> {
+        self.profile.note_is_doubtful = true;
+        self.records.put_profile(&self.profile);
+        self.first_series = next_stamp_ms(now, self.first_series);
+        self.records.put_first_series(self.first_series);
+        self.withhold_drafts();
+        for handle in self.book.handles() {
+            self.with(handle, |client, conversation| {
+                client.restart_series(now, conversation)?;
+                conversation.sending.restored_ms = Some(conversation.sending.series);
+                // A desk's thousands of strangers would flood the radios. They find out when they write.
+                if matches!(conversation.contact.trust, Trust::Accepted | Trust::Verified) {
+                    conversation.sending.review_at = Some(now);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    /// A draft may have been sealed and sent since the backup. Only that envelope's print would let its
+    /// recipient tell a repeat from the same words written twice, so the resident must decide.
+    fn withhold_drafts(&mut self) {
+        for (serial, id) in self.outbox.drafts() {
+            self.outbox.remove(&mut self.records, serial);
+            self.events.push(Event::Withheld { id });
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! A true history passes, and each way of spoiling it is caught as the right fault.
+
+use harbor_bundle::Class;
+use harbor_check::{Fault, Options};
+use harbor_scenario::{Action, Body, Message, Place, Reason, What};
+
+use crate::play::*;
+
+#[test]
+fn an_honest_history_holds_even_when_things_come_late() {
+    honest().holds();
+    honest().with(500.0, shown(2, 2)).with(600.0, delivered(2)).holds();
+}
+
+#[test]
+fn a_message_may_be_shown_though_its_acceptance_was_lost() {
+    let play = honest().after(950.0, send(5, Class::Normal, 100)).with(951.0, shown(5, 4));
+    assert_eq!(play.report().figures.get("unshown"), Some(1.0));
+    honest().after(950.0, send(5, Class::Normal, 100)).with(951.0, shown(5, 4)).holds();
+}
+
+#[test]
+fn breaches_of_durability_are_caught() {
+    honest().without(expired(2)).breaks(Fault::SilentlyDropped);
+    honest().moving(expired(2), 163.0).breaks(Fault::SilentlyDropped);
+    honest().moving(expired(2), 90.0).breaks(Fault::ExpiredEarly);
+    honest().with(50.0, delivered(2)).breaks(Fault::DeliveredUnshown);
+    honest().moving(delivered(1), 10.0).breaks(Fault::DeliveredUnshown);
+    honest().moving(accepted(1, 1), 31.0).breaks(Fault::DeliveredUnaccepted);
+    honest().with(101.0, expired(1)).breaks(Fault::ExpiredAfterDelivery);
+    Play { ended_s: 104.0, ..honest().without(expired(2)) }.breaks(Fault::StoppedEarly);
+    Play { events: Vec::new(), ..honest() }.breaks(Fault::NothingAnswered);
+}
+
+#[test]
+fn breaches_of_exactly_once_are_caught() {
+    honest().with(40.0, shown(1, 1)).breaks(Fault::ShownTwice);
+    honest().with(40.0, accepted(1, 4)).breaks(Fault::TwoPositions);
+    honest().with(40.0, shown(1, 4)).breaks(Fault::Invented);
+}
+
+#[test]
+fn breaches_of_order_are_caught() {
+    honest().replacing(accepted(1, 1), accepted(1, 2)).breaks(Fault::OutOfOrder);
+    honest().replacing(accepted(4, 3), accepted(4, 4)).breaks(Fault::PositionSkipped);
+    honest().without(What::Pending(place(1))).breaks(Fault::GapUnmarked);
+    honest().with(200.0, What::Missing(place(1))).breaks(Fault::GapOverMessage);
+    honest().moving(What::Missing(place(2)), 90.0).breaks(Fault::MissingEarly);
+    honest().without(What::Missing(place(2))).breaks(Fault::MissingLate);
+    honest().moving(What::Missing(place(2)), 165.0).breaks(Fault::MissingLate);
+    honest().moving(What::Missing(place(2)), 164.0).holds();
+}
+
+#[test]
+fn forgeries_are_caught() {
+    honest().replacing(shown(1, 1), shown(9, 1)).breaks(Fault::Altered);
+    honest().moving(shown(1, 1), 0.0).breaks(Fault::BeforeItsSend);
+    honest().with(5.0, delivered(9)).breaks(Fault::Invented);
+    for place in [place(0), place(u64::MAX), Place { from: BEN, to: ANA, pos: 1 }] {
+        honest().with(5.0, What::Pending(place)).breaks(Fault::Invented);
+    }
+}
+
+#[test]
+fn wrong_refusals_are_caught() {
+    let refusing = |reason| honest().after(5.0, send(5, Class::Emergency, 100)).with(5.0, refused(5, reason));
+    for reason in [Reason::Overload, Reason::Quota, Reason::Invalid] {
+        refusing(reason).breaks(Fault::RefusedWithoutCause);
+    }
+    Play { options: Options { full_stores: true, ..Options::default() }, ..refusing(Reason::Quota) }.holds();
+    honest().with(103.0, expired(3)).breaks(Fault::RefusedYetCarried);
+
+    let Action::Send(message) = send(5, Class::Emergency, 100) else { unreachable!() };
+    let oversize =
+        || honest().after(5.0, Action::Send(Message { body: Body::Bytes(200), ..message.clone() }));
+    oversize().with(5.0, refused(5, Reason::Invalid)).holds();
+    oversize().with(5.0, accepted(5, 4)).breaks(Fault::AcceptedOversize);
+}
+
+#[test]
+fn figures_count_what_never_came_and_limits_bind_them() {
+    let figures = honest().report().figures;
+    for (name, value) in [
+        ("sent", 4.0),
+        ("refused", 1.0),
+        ("unshown", 1.0),
+        ("unsettled", 0.0),
+        ("radio_emergency_p99_s", 2.0),
+        ("receipt_emergency_p99_s", 4.0),
+        ("radio_normal_p50_s", 20.0),
+        ("radio_normal_p99_s", f64::INFINITY),
+    ] {
+        assert_eq!(figures.get(name), Some(value), "{name}");
+    }
+    let exceeded = |limit: &str| {
+        let options = Options { limits: vec![limit.parse().unwrap()], ..Options::default() };
+        let report = Play { options, ..honest() }.report();
+        assert_eq!(report.to_json()["holds"], report.exceeded().is_empty());
+        report.exceeded().concat()
+    };
+    assert_eq!(exceeded("unshown=1"), "");
+    assert_eq!(exceeded("radio_normal_p99_s=9"), "radio_normal_p99_s is never, over the limit of 9");
+    assert!(exceeded("unshwon=0").ends_with("the closest is unshown"));
+}

@@ -1,0 +1,94 @@
+//! A restore excuses only what the app could not know.
+
+use harbor_bundle::Class;
+use harbor_check::Fault;
+use harbor_scenario::{Action, MessageId, ResidentId, What};
+
+use crate::play::*;
+
+const NOTICE: What = What::Restored { from: ANA, to: BEN };
+
+/// The honest history, in which one app goes back at 200 s to a backup from this time.
+fn restored(who: ResidentId, backup_s: f64) -> Play {
+    let play = honest().after(backup_s, Action::BackupApp(who)).with(backup_s, What::BackupApp(who));
+    play.after(200.0, Action::RestoreApp(who)).with(200.0, What::RestoreApp(who))
+}
+
+fn withheld(id: u64) -> What {
+    What::Withheld { id: MessageId::Number(id) }
+}
+
+/// Message 5 is written at 140 s, and is still unanswered in the backup.
+fn with_draft() -> Play {
+    restored(ANA, 150.0).after(140.0, send(5, Class::Normal, 100))
+}
+
+#[test]
+fn a_restored_sender_may_reuse_positions_but_its_messages_count_once() {
+    let play = || {
+        let play = restored(ANA, 0.5).after(201.0, send(5, Class::Normal, 100));
+        play.with(201.0, accepted(5, 1)).with(203.0, delivered(5))
+    };
+    play().with(202.0, shown(5, 4)).holds();
+    play().breaks(Fault::DeliveredUnshown);
+    play().with(202.0, shown(5, 1)).breaks(Fault::ShownTwice);
+    play().with(202.0, shown(5, 4)).with(204.0, shown(1, 5)).breaks(Fault::ShownTwice);
+}
+
+#[test]
+fn a_draft_in_the_backup_is_never_shown_twice() {
+    let sent = || with_draft().with(160.0, accepted(5, 4)).with(161.0, shown(5, 4));
+    sent().with(200.0, withheld(5)).holds();
+    let again = sent().with(201.0, accepted(5, 4)).with(202.0, NOTICE).with(203.0, delivered(5));
+    again.with(202.0, shown(5, 5)).breaks(Fault::ShownTwice);
+}
+
+#[test]
+fn only_what_was_unanswered_in_the_backup_may_be_withheld() {
+    with_draft().with(200.0, withheld(5)).holds();
+    with_draft().breaks(Fault::SilentlyDropped);
+    with_draft().with(190.0, withheld(5)).breaks(Fault::WithheldWithoutCause);
+    with_draft().with(141.0, accepted(5, 4)).with(200.0, withheld(5)).breaks(Fault::WithheldWithoutCause);
+    let later = restored(ANA, 150.0).after(201.0, send(5, Class::Normal, 100));
+    later.with(202.0, withheld(5)).breaks(Fault::WithheldWithoutCause);
+}
+
+#[test]
+fn a_restored_sender_answers_for_all_that_its_backup_holds() {
+    // Messages 1 and 2 were unsettled at 25 s, and message 4 was delivered.
+    let settled_again = || restored(ANA, 25.0).with(200.0, expired(1)).with(200.0, expired(2));
+    settled_again().holds();
+    restored(ANA, 25.0).with(200.0, expired(1)).breaks(Fault::SilentlyDropped);
+    settled_again().with(200.0, expired(4)).breaks(Fault::ExpiredAfterDelivery);
+    settled_again().with(201.0, accepted(2, 7)).breaks(Fault::TwoPositions);
+    settled_again().with(201.0, expired(3)).breaks(Fault::RefusedYetCarried);
+    restored(ANA, 0.5).without(expired(2)).breaks(Fault::SilentlyDropped);
+}
+
+#[test]
+fn a_restored_recipient_may_see_again_only_what_its_backup_lacks() {
+    // Message 4 was shown at 6 s, and message 1 at 21 s.
+    let play = || restored(BEN, 10.0).with(200.0, What::Missing(place(2))).with(204.0, shown(1, 1));
+    play().holds();
+    play().with(205.0, NOTICE).with(205.0, shown(1, 4)).breaks(Fault::ShownTwice);
+    play().with(205.0, NOTICE).with(205.0, shown(4, 4)).breaks(Fault::ShownTwice);
+}
+
+#[test]
+fn order_and_gaps_are_still_judged() {
+    let play = || restored(BEN, 150.0);
+    play().with(210.0, shown(2, 4)).breaks(Fault::OutOfOrder);
+    play().with(200.0, NOTICE).with(210.0, shown(2, 4)).holds();
+    play().without(What::Pending(place(1))).breaks(Fault::GapUnmarked);
+    play().with(210.0, What::Missing(place(1))).breaks(Fault::GapOverMessage);
+    play().moving(What::Missing(place(2)), 90.0).breaks(Fault::MissingEarly);
+    play().without(What::Missing(place(2))).breaks(Fault::MissingLate);
+    play().replacing(What::Missing(place(2)), What::Vacant(place(2))).holds();
+}
+
+#[test]
+fn no_app_speaks_of_a_restore_where_there_was_none() {
+    for what in [NOTICE, What::Vacant(place(2)), What::RestoreApp(BEN)] {
+        honest().with(50.0, what).breaks(Fault::FalseRestore);
+    }
+}

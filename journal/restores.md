@@ -1,0 +1,58 @@
+# What a restore may excuse
+
+## The problem
+
+An app that is restored from a backup must neither lose nor repeat a message silently. Fault seed 543 showed a repeat: the
+backup held a draft, the draft left, and the restored app sent it again. The checker was then made to allow one repeat of
+anything not yet accepted at the backup. A review found that wider than the client's own claim, and with no need of a
+notice. Reading on, nearly every rule was waived for a restored app.
+
+## Drafts
+
+A sealed message is safe, as its second envelope names the print of the first. A draft has no print yet.
+
+| option | verdict |
+| --- | --- |
+| An id in every message | 4 B on a sealed text of about 37 B, for ever, for a rare event |
+| The second envelope names a hash of the body | It swallows a true second "ok" |
+| The hash and the numbers that the draft could have taken | A refusal or an expiry shifts the numbers, so two equal drafts are still ambiguous. Every recipient must also keep a second print of each arrival |
+| Withhold the draft, and tell the resident | Chosen. It costs no byte and has no ambiguous case. The resident has just restored the app, so is there to decide |
+
+Only the last was built. Its cost is a tap on "Send again" for a draft that had not gone.
+
+## The excuses, before and after
+
+The history now marks where each backup and restore fell among the app's events, so the checker can take its picture of
+the app back exactly. Comparing times instead would have left 0.25 s unjudged, just when redeliveries come.
+
+| before | after |
+| --- | --- |
+| One repeat of anything unaccepted at the backup | None |
+| Anything sent before the last restore could be dropped in silence | Only what was sent after the backup, and only if it was not yet due. The rest must be settled again |
+| It could have two positions | Never |
+| It could be refused and yet carried, or expire after delivery | It may expire, if the restore undid the refusal or the receipt |
+| A restored recipient could be shown anything again | Only what the restore took off the screen |
+| Order and gaps were not judged | They are. A message may be out of order only with a notice since it was sent |
+| A forgotten message did not have to arrive | If accepted, it must, like one whose sender has left |
+| Any restore by anyone excused the loss of every message whose sender had left | Only a restore of its recipient, who may lack the key |
+| A receipt counted though a restore undid it, and the run stopped there | The app must have it at the end, and the run waits |
+
+## What that found
+
+| how | cause | fix |
+| --- | --- | --- |
+| Seed 990 | Three restores, while an accepted photo waited, pushed its series out of the three that a recipient kept. It never opened | It keeps 16 |
+| Seed 3725 | The same limit marked a gap missing at once | The same |
+| Reading | A restored app that had forgotten a contact began again at message 1. The same first words, such as "help" to a desk, made the same envelope: not shown, and reported delivered. Trials can't see it, as their bodies are unique | Conversations after a restore begin in a fresh series |
+
+The last fix at first told every new contact of a restore that had nothing to do with them. Giving the notice only to
+someone who had messages already went too far: a recipient who was restored unawares to an empty backup was no longer
+warned. A message that replaces another now always brings the notice.
+
+## What remains
+
+- A replacement is known by the last 1,024 prints. Naming the old series and number would be exact, and needs a new
+  form of header. The checker does not excuse this repeat, and no trial has so many messages.
+- Nobody repairs a forgotten message, as its node drops a copy that the app doesn't claim. Keeping it would cost airtime
+  for the whole lifetime, as the app could not check the receipt.
+- Trials always tell the app of its restore. Only the client's own tests play an app that is not told.
