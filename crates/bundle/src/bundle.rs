@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Kind};
+use crate::{Envelope, Kind, Obstacle};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bundle {
@@ -16,7 +16,7 @@ pub struct Bundle {
 }
 
 /// The hints that nodes may change. False ones cost only time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
     /// The node that the bundle is bound for: the home, an heir, or where a note points.
     pub target: NodeId,
@@ -34,6 +34,10 @@ pub struct Route {
     pub hops: u8,
     /// The node that is to put it on the air. The radio doesn't carry this.
     pub exit: Option<NodeId>,
+    /// Present while it is searching for its way: the obstacles that it has met. Links and radios carry
+    /// this beside the rest, and disks and sticks don't.
+    #[serde(skip)]
+    pub search: Option<Vec<Obstacle>>,
 }
 
 /// What the origin node says of a bundle's claim on airtime.
@@ -81,6 +85,7 @@ impl Route {
             overland: false,
             hops: 0,
             exit: None,
+            search: None,
         }
     }
 }

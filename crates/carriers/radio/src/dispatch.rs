@@ -23,9 +23,6 @@ const URGENT_HEAD_START_PER_HOP: Duration = Duration::from_millis(500);
 const LEAST_PATIENCE: Duration = Duration::from_secs(30);
 const PATIENCE_SHARE: f64 = 0.02;
 
-/// By then, the radio nodes around plainly count on links that this gateway has lost.
-const DETOURS_TO_DISOWN_WIRES: u8 = 4;
-
 pub struct Dispatch {
     pub routes: Routes,
     pub queues: Queues,
@@ -159,7 +156,8 @@ impl Dispatch {
 
     /// Returns urgent or ordinary bundles that another gateway is better placed to send, oldest first.
     pub fn share_out(&mut self, is_urgent: bool, mut budget_bytes: usize) {
-        let chosen = self.queues.iter().filter(|(flow, _)| flow.track.is_urgent() == is_urgent);
+        let chosen =
+            self.queues.iter().filter(|(flow, _)| flow.track.is_urgent() == is_urgent && !flow.is_direct);
         let mut flows: Vec<_> =
             chosen.map(|(flow, queue)| (queue.head().map(|head| head.due), flow)).collect();
         flows.sort_unstable();
@@ -214,21 +212,9 @@ impl Dispatch {
         if step.needs_fiber && routes.atlas.is_wired(routes.me) && !routes.is_wide() {
             routes.outages.found(now, uplink(&routes.plan, routes.me));
         }
-        self.disown_wires(now, bundle);
         if bundle.route.detours > 0 {
             self.routes.outages.retell(modem);
         }
-    }
-
-    /// Makes it news that this gateway's links are broken, if the bundle shows that others count on them.
-    /// Gives whether it does.
-    pub fn disown_wires(&mut self, now: Instant, bundle: &Bundle) -> bool {
-        let routes = &mut self.routes;
-        let is_misled = bundle.route.detours >= DETOURS_TO_DISOWN_WIRES && routes.has_broken_wires();
-        if is_misled {
-            routes.outages.own_wires_failed(now, Port { node: routes.me, modem: Port::WIRES });
-        }
-        is_misled
     }
 }
 

@@ -19,7 +19,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Lane, Standing};
+use harbor_bundle::{Instant, Lane, Obstacle, Standing};
 use harbor_carrier::{Arrival, Carrier, Event, Parcel, Shelf, Verdict};
 use harbor_region::{ChannelId, NodeId, NodeKeys, Plan};
 use rand::SeedableRng;
@@ -29,6 +29,7 @@ pub use self::atlas::Atlas;
 use self::dispatch::Dispatch;
 pub use self::modem::{Access, ModemCommand, ModemEvent};
 use self::queue::{Flow, Waiting};
+pub use self::route::Leg;
 use self::route::{Routes, Scope};
 use self::station::{Common, Station};
 pub use self::stats::Stats;
@@ -139,13 +140,33 @@ impl Radio {
             return Way::Exit(step.exit.node);
         }
         // Siblings that have all found a neighbour silent must not refer its mail to each other.
-        match dispatch.routes.step_of(Flow { track: Track::of(lane, Standing::Fresh, 0), target, overland }) {
+        match dispatch.routes.step_of(Flow {
+            track: Track::of(lane, Standing::Fresh, 0),
+            target,
+            overland,
+            is_direct: false,
+        }) {
             Some(step) if !step.is_blocked => return Way::Here,
             Some(step) => dispatch.want(step),
             None => {}
         }
         self.has_blocked = true;
         Way::Blocked
+    }
+
+    /// How a searching bundle leaves this node, if it can. Adds the obstacles that lie on its way.
+    pub fn leg(&mut self, now: Instant, target: NodeId, obstacles: &mut Vec<Obstacle>) -> Option<Leg> {
+        self.review(now);
+        let leg = self.common.dispatch.routes.leg(target, obstacles);
+        self.has_blocked |= leg.is_none();
+        leg
+    }
+
+    /// Offers a parcel for a [`Leg::Air`].
+    pub fn offer_to_neighbour(&mut self, now: Instant, neighbour: NodeId, parcel: Parcel) {
+        let mut waiting = Waiting::new(now, neighbour, parcel.overland, &parcel);
+        waiting.flow.is_direct = true;
+        self.common.dispatch.push(waiting);
     }
 
     /// Rises whenever a target that was [`Way::Blocked`] is worth asking about again.

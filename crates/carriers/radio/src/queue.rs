@@ -32,6 +32,8 @@ pub struct Flow {
     pub track: Track,
     pub target: NodeId,
     pub overland: bool,
+    /// The target is a neighbour, and no other may take them.
+    pub is_direct: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,6 +109,7 @@ impl Waiting {
                 track: Track::of(parcel.lane, parcel.standing, parcel.sealed_bytes),
                 target,
                 overland,
+                is_direct: false,
             },
             is_deferred: !deferral.is_zero(),
             queued_at: now,

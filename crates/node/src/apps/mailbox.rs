@@ -19,9 +19,10 @@ const AWAIT_WAY: Duration = Duration::from_secs(600);
 /// Longer than a visitor's phone is usually off, as asking their home may take the radios twice.
 const AWAIT_VISITOR: Duration = Duration::from_secs(3600);
 
-/// An heir's mail starts down the order again this often. The home or an earlier heir may have been out
-/// only for a while, and the recipient's note may wait there.
-const HEIR_TERM: Duration = Duration::from_secs(4 * 3600);
+/// Mail that waits away from its home goes back there after a term of about half its age, within these
+/// limits. The home or an earlier heir may have been out only for a while, or may have a later note.
+const SHORTEST_TERM_S: u64 = 3600;
+const LONGEST_TERM_S: u64 = 4 * SHORTEST_TERM_S;
 
 #[derive(Default)]
 pub struct Mailroom {
@@ -64,21 +65,14 @@ impl<D: Disk> Node<D> {
         let claimants: Vec<_> = self.directory.claimants(entry.to).collect();
         let may_send_on = entry.course.stage < Stage::Final;
         match claimants[..] {
-            [] if entry.course.heir > 0 => self.hold_as_heir(now, key, entry),
+            _ if self.is_lodging(entry) => self.lodge(now, key, entry),
             [only] if only.at != self.id && may_send_on => {
-                if self.network.has_way(now, only.at, entry.lane) {
+                if self.network.has_way(now, only.at, entry.lane) || self.may_search(now, entry) {
                     self.tally.count("redirected");
                     self.send_on(key, entry.course.turn(only.at, entry.course.stage.next()));
                 } else {
                     self.park(now, key, AWAIT_WAY);
                 }
-            }
-            [] | [Claimant { app: None, .. }]
-                if entry.to.home != self.id
-                    && entry.course.heir == 0
-                    && entry.course.stage < Stage::Direct =>
-            {
-                self.await_visitor(now, key, entry)
             }
             _ => {
                 self.custody.set_place(key, Place::Mailbox);
@@ -90,24 +84,42 @@ impl<D: Disk> Node<D> {
         }
     }
 
-    /// The note or hint that drew a bundle here may be stale, as word of the next move can be lost. The
-    /// home knows best, and sends it back if the resident is still expected here.
-    fn await_visitor(&mut self, now: Instant, key: Key, entry: &Entry) {
-        match AWAIT_VISITOR.checked_sub(entry.age(self.custody.clock.second(now))) {
-            Some(wait) => self.park(now, key, wait.max(AWAIT_WAY)),
-            None => self.send_on(key, Course::to(entry.to.home, Stage::Direct)),
-        }
+    /// Whether a bundle has come as far as it can, to a node that is not its home and has nobody to give it to.
+    fn is_lodging(&self, entry: &Entry) -> bool {
+        let is_no_use = |claimant: Claimant| {
+            claimant.app.is_none() && (claimant.at == self.id || entry.course.stage == Stage::Final)
+        };
+        entry.to.home != self.id && self.directory.claimants(entry.to).all(is_no_use)
     }
 
-    /// Waits for the recipient's note, or for their home to come back.
-    fn hold_as_heir(&mut self, now: Instant, key: Key, entry: &Entry) {
-        if self.network.is_back(now, entry.to.home) {
-            self.send_on(key, Course::to(entry.to.home, entry.course.stage));
-        } else {
-            // Counted from the clock's zero, so that being woken in between does not put it off.
-            let into_term_s = self.custody.clock.second(now).uptime().as_secs() % HEIR_TERM.as_secs();
-            self.park(now, key, HEIR_TERM - Duration::from_secs(into_term_s));
+    /// Any note may be stale, as word of the next move can be lost, and only the home's is renewed. So
+    /// mail waits for good only there. The home sends it back if the resident is still expected here.
+    fn lodge(&mut self, now: Instant, key: Key, entry: &Entry) {
+        let (home, second) = (entry.to.home, self.custody.clock.second(now));
+        let (age, stage) = (entry.age(second), entry.course.stage);
+        let is_heir = self.keeper(entry) == Some(self.id);
+        if is_heir && self.directory.claimants(entry.to).next().is_none() && self.network.is_back(now, home) {
+            return self.send_on(key, Course::to(home, stage.min(Stage::Direct)));
         }
+        let patience = AWAIT_VISITOR.saturating_sub(age);
+        let term = if is_heir || stage >= Stage::Direct {
+            // Terms end at round times on the clock, so that being woken in between does not put them off.
+            let term_s = SHORTEST_TERM_S * (age.as_secs() / (2 * SHORTEST_TERM_S)).next_power_of_two();
+            let term_s = term_s.min(LONGEST_TERM_S);
+            patience + Duration::from_secs(term_s - (second.uptime() + patience).as_secs() % term_s)
+        } else {
+            patience
+        };
+        if term.is_zero() {
+            return self.send_home(key, entry);
+        }
+        self.custody.set_place(key, Place::Lodged(second + term));
+        self.custody.review_at(second + term);
+    }
+
+    /// Sends a bundle past all notes on the way, to its home or else the first heir that stands.
+    pub(crate) fn send_home(&mut self, key: Key, entry: &Entry) {
+        self.send_on(key, Course::to(entry.to.home, Stage::Direct));
     }
 
     fn give_turn(&mut self, now: Instant, key: Key, entry: &Entry, claimant: Claimant) {

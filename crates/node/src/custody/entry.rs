@@ -82,6 +82,8 @@ pub enum Place {
     Parked(Second),
     /// Its recipient.
     Mailbox,
+    /// Its recipient, away from their home. At this second it goes back there.
+    Lodged(Second),
     /// A receipt. It left at this second, and this is the copy for repair.
     Kept(Second),
 }

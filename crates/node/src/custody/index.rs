@@ -24,7 +24,7 @@ impl Census {
     fn count(&mut self, entry: &Entry, change: i64) {
         let add = |count: &mut u64| *count = count.strict_add_signed(change);
         match entry.place {
-            Place::Mailbox => add(&mut self.in_mailboxes),
+            Place::Mailbox | Place::Lodged(_) => add(&mut self.in_mailboxes),
             Place::Kept(_) => add(&mut self.kept),
             _ => add(&mut self.leaving[entry.lane as usize]),
         }

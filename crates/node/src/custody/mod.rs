@@ -9,6 +9,7 @@ mod entry;
 mod index;
 mod quota;
 pub mod record;
+mod searches;
 
 use std::collections::hash_map;
 use std::time::Duration;
@@ -23,6 +24,7 @@ pub use entry::{Course, Entry, Fingerprint, Marks, Place, Role, Serial, Stage};
 pub use index::Index;
 pub use quota::Claim;
 pub use record::{Record, Sender};
+pub use searches::{Search, Searches};
 
 /// How long a bundle rests after the disk has failed to read it.
 const UNREADABLE_REST: Duration = Duration::from_secs(5);
@@ -31,6 +33,7 @@ pub struct Custody<D> {
     pub store: Store<D>,
     pub index: Index,
     pub clock: Clock,
+    pub searches: Searches,
     pub quota_bytes: u64,
     /// The size of each sender's own records.
     held_bytes: FxHashMap<Sender, u64>,
@@ -67,7 +70,16 @@ impl<D: Disk> Custody<D> {
         }
         let clock = Clock { boot: now, uptime_at_boot };
         let quota_bytes = config.quota_bytes;
-        Ok(Self { store, index, clock, quota_bytes, held_bytes, serial: 0, next_review: Second::default() })
+        Ok(Self {
+            store,
+            index,
+            clock,
+            searches: Searches::default(),
+            quota_bytes,
+            held_bytes,
+            serial: 0,
+            next_review: Second::default(),
+        })
     }
 
     /// The bundle can be sent on at once, but is safe only when the store says that it is durable.
@@ -78,6 +90,7 @@ impl<D: Disk> Custody<D> {
             *self.held_bytes.entry(sender).or_default() += bytes.len() as u64;
         }
         self.index.insert(key, entry);
+        self.searches.adopt(key, record.bundle.route.search.clone());
         self.review_at(entry.expires);
         Ok(key)
     }
@@ -99,6 +112,7 @@ impl<D: Disk> Custody<D> {
             }
         }
         self.index.remove(key);
+        self.searches.end(key);
         self.store.remove(key);
     }
 
@@ -109,11 +123,14 @@ impl<D: Disk> Custody<D> {
     /// Gives back the memory of a backlog that has cleared.
     pub fn shrink(&mut self) {
         self.index.shrink();
+        self.searches.shrink();
         self.held_bytes.shrink_to(2 * self.held_bytes.len());
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.index.memory_bytes() + self.held_bytes.capacity() * size_of::<(Sender, u64)>()
+        self.index.memory_bytes()
+            + self.searches.memory_bytes()
+            + self.held_bytes.capacity() * size_of::<(Sender, u64)>()
     }
 
     pub fn read(&mut self, key: Key) -> Result<Record, Error> {
@@ -138,6 +155,7 @@ impl<D: Disk> Custody<D> {
                 bundle.route = entry.course.onto(bundle.route);
                 bundle.route.standing = entry.standing();
                 (bundle.route.overland, bundle.route.detours) = (entry.is_overland(), entry.detours());
+                bundle.route.search = self.searches.get(key).map(|search| search.obstacles.clone());
                 return Some(bundle);
             }
             Err(Error::Corrupt) => self.remove(key),
@@ -159,6 +177,7 @@ impl<D: Disk> Custody<D> {
     pub fn keep(&mut self, key: Key, since: Second) {
         self.index
             .update(key, |entry| (entry.place, entry.marks) = (Place::Kept(since), entry.marks.afresh()));
+        self.searches.end(key);
         self.store.flag(key);
     }
 

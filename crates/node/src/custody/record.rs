@@ -95,7 +95,7 @@ impl Record {
         let (exit, overland) = ((via != target).then_some(via), flags & OVERLAND != 0);
         let bundle = Bundle {
             envelope: Envelope { to, kind, lifetime: Lifetime(lifetime), sealed: Bytes::new() },
-            route: Route { target, heir, redirects, standing, detours, hops, exit, overland },
+            route: Route { target, heir, redirects, standing, detours, hops, exit, overland, search: None },
             age,
         };
         Some((Self { bundle, fingerprint, written, sender }, sealed))

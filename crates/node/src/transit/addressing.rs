@@ -10,7 +10,7 @@ use crate::Node;
 use crate::custody::{Course, Entry, Role, Stage};
 
 /// How long a target may be out of reach before its mail goes to an heir. A restart takes less.
-const GRACE: Duration = Duration::from_secs(120);
+pub(super) const GRACE: Duration = Duration::from_secs(120);
 const URGENT_GRACE: Duration = Duration::from_secs(30);
 
 impl<D: Disk> Node<D> {
@@ -50,12 +50,10 @@ impl<D: Disk> Node<D> {
                 Some(contact) => self.take_window(now, key, entry, contact),
                 None => self.park(now, key, grace_left),
             }
+        } else if self.may_search(now, entry) && self.start_search(key) {
+            self.requeue(key);
         } else if let Some(course) = self.next_heir(now, entry) {
-            self.tally.count("sent_to_heir");
-            if course.heir > 0 {
-                self.announcements.hear_of_loss(now, entry.to.home);
-            }
-            self.send_on(key, course);
+            self.send_to_heir(key, course);
             // The target may be alive beyond a window that can't be counted on, so a copy waits for that.
             if hope.is_some()
                 && entry.course.heir == 0
@@ -70,28 +68,26 @@ impl<D: Disk> Node<D> {
         }
     }
 
-    /// Sends a bundle that has circled for over an hour to the next heir. False if there is none.
-    /// The nodes around a dead target may each think that another has a way, so that none strands it.
-    pub(super) fn give_up_circling(&mut self, now: Instant, key: Key) -> bool {
-        let entry = self.custody.index.get(key).filter(|entry| !self.network.reaches(entry.course.target));
-        let Some(course) = entry.and_then(|entry| self.next_heir(now, &entry)) else { return false };
+    pub(super) fn send_to_heir(&mut self, key: Key, course: Course) {
         self.tally.count("sent_to_heir");
-        self.custody.index.update(key, |entry| entry.marks = entry.marks.afresh());
         self.send_on(key, course);
-        true
     }
 
     /// The first of the home's remaining heirs that has a way. Notes go down the same order, so mail
     /// meets them there.
     fn next_heir(&mut self, now: Instant, entry: &Entry) -> Option<Course> {
-        let Course { target, heir, stage, .. } = entry.course;
         let waits_for_window = entry.role != Role::OwnMessage && entry.tries > 0;
-        if stage == Stage::Final || waits_for_window {
+        if waits_for_window {
             return None;
         }
-        let mut heirs = (0..).zip(self.plan.heirs(entry.to.home)).skip(heir.into());
-        let (heir, &node) =
-            heirs.find(|&(_, &node)| node != target && self.network.has_way(now, node, entry.lane))?;
-        Some(Course { heir, ..Course::to(node, stage) })
+        self.heirs_left(entry).find(|course| self.network.has_way(now, course.target, entry.lane))
+    }
+
+    /// The courses that a bundle may take in place of its own, in order.
+    pub(super) fn heirs_left(&self, entry: &Entry) -> impl Iterator<Item = Course> + use<D> {
+        let Course { target, heir, stage, .. } = entry.course;
+        let heirs = (0..).zip(self.plan.heirs(entry.to.home).to_vec()).skip(heir.into());
+        let left = heirs.filter(move |&(_, node)| node != target && stage < Stage::Final);
+        left.map(move |(heir, node)| Course { heir, ..Course::to(node, stage) })
     }
 }

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Instant, Route};
+use harbor_bundle::{Bundle, Instant, Kind, Route};
 use harbor_carrier::{Arrival, Event, Verdict};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
 use super::Door;
+use super::searching::is_astray;
 use crate::Node;
 use crate::custody::{Claim, Course, Entry, Record, Role};
 use crate::promises::Promise;
@@ -19,13 +20,6 @@ const LASTING_LOOP_AGE: Duration = Duration::from_secs(120);
 
 /// It rests for an eighth of its age, within these limits, so a loop that lasts costs ever less.
 const LOOP_RESTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(300)];
-
-/// A bundle that the radios have brought back more often than this rests for longer each time.
-const FREE_DETOURS: u8 = 3;
-const DETOUR_REST: Duration = Duration::from_secs(5);
-const LONGEST_DETOUR_REST: Duration = Duration::from_secs(640);
-/// Where the count stops. The rests on the way there add up to about an hour.
-const HOPELESS_DETOURS: u8 = 15;
 
 /// Until a foreign peer's copy is presumed lost.
 const RELAYED_REST: Duration = Duration::from_secs(600);
@@ -71,18 +65,17 @@ impl<D: Disk> Node<D> {
             self.network.share_doubt(now);
         }
         let is_in_lasting_loop = bundle.route.hops >= MAX_HOPS && bundle.age >= LASTING_LOOP_AGE;
+        let is_lost = is_in_lasting_loop || is_astray(door, &bundle);
         let home = bundle.envelope.to.home;
-        if bundle.route.heir > 0 && self.plan.key(home).is_some() {
-            self.announcements.hear_of_loss(now, home);
-            if bundle.route.target == self.id {
-                self.network.hear_given_up(now, home);
-            }
+        if bundle.route.heir > 0 && bundle.route.target == self.id && self.plan.key(home).is_some() {
+            self.network.hear_given_up(now, home);
+        }
+        if bundle.envelope.kind == Kind::Note && bundle.route.target == self.id && self.can_promise() {
+            // It takes no room, as it may be all that can empty a store that is full of its resident's mail.
+            self.open_note(now, &bundle.envelope);
+            return self.promise(Promise::ToNode(door, arrival));
         }
         let rest = rest_for(&mut bundle.route, bundle.age);
-        if is_in_lasting_loop {
-            self.network.dispute_exits(now, bundle.route.target, rest.unwrap_or_default());
-        }
-        let is_hopeless = bundle.route.detours >= HOPELESS_DETOURS;
         let seeks_window = door == Door::Link && !self.network.reaches(bundle.route.target);
         match self.take_in(now, bundle) {
             Some(key) => {
@@ -90,9 +83,10 @@ impl<D: Disk> Node<D> {
                 if seeks_window {
                     self.queues.came_from(key, from);
                 }
-                if !(is_hopeless && self.give_up_circling(now, key)) {
-                    rest.inspect(|&rest| self.park(now, key, rest));
+                if is_lost {
+                    self.start_search(key);
                 }
+                rest.inspect(|&rest| self.park(now, key, rest));
                 self.promise(Promise::ToNode(door, arrival));
             }
             None => {
@@ -113,6 +107,7 @@ impl<D: Disk> Node<D> {
             self.custody.adopt_hops(key, held, bundle.route.hops);
             // Or a bundle that comes back to its origin would set out the same way again, and never rest.
             self.custody.index.update(key, |entry| entry.marks = entry.marks.after(&bundle.route));
+            self.custody.searches.adopt(key, bundle.route.search);
             self.send_on(key, course);
             return Some(key);
         }
@@ -171,6 +166,5 @@ fn rest_for(route: &mut Route, age: Duration) -> Option<Duration> {
         route.hops = 0;
         return Some((age / 8).clamp(LOOP_RESTS[0], LOOP_RESTS[1]));
     }
-    let excess = route.detours.checked_sub(FREE_DETOURS + 1)?;
-    Some((DETOUR_REST * (1 << excess.min(16))).min(LONGEST_DETOUR_REST))
+    None
 }

@@ -146,14 +146,21 @@ impl<D: Disk> Node<D> {
             self.custody.set_course(key, course);
         }
         if course.target == self.id {
+            self.custody.searches.end(key);
             return match entry.role {
-                Role::Note => self.open_note(now, key),
+                Role::Note => {
+                    let Some(bundle) = self.custody.bundle(now, key) else { return };
+                    self.open_note(now, &bundle.envelope);
+                    self.discard(key);
+                }
                 _ => self.sort_mail(now, key, &entry),
             };
         }
         let routes = self.network.routes(entry.lane);
         if let Some(link) = routes.next_hop(course.target) {
             self.take_link(now, key, &entry, link, course.target);
+        } else if let Some(search) = self.custody.searches.get(key).cloned() {
+            self.search_on(now, key, &entry, search);
         } else if course.via == self.id {
             self.take_radio(now, key, &entry);
         } else if let Some(link) = routes.next_hop(course.via) {
@@ -264,7 +271,7 @@ impl<D: Disk> Node<D> {
         Journey { target: entry.course.target, bytes, lane: entry.lane, from }
     }
 
-    fn take_link(&mut self, now: Instant, key: Key, entry: &Entry, link: LinkId, via: NodeId) {
+    pub(super) fn take_link(&mut self, now: Instant, key: Key, entry: &Entry, link: LinkId, via: NodeId) {
         if via != entry.course.via {
             self.custody.set_course(key, Course { via, ..entry.course });
         }

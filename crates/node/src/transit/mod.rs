@@ -1,7 +1,8 @@
 //! A bundle's way between nodes.
 //!
 //! It comes in through `arrivals`. `addressing` says which node it is for, and `forwarding` picks the
-//! carrier, with `crossing` where a way needs both windows and radios. `network` holds the carriers and
+//! carrier, with `crossing` where a way needs both windows and radios. A bundle that those ways fail turns to
+//! `searching`. `network` holds the carriers and
 //! the router, and answers what they can do now.
 
 mod addressing;
@@ -10,6 +11,7 @@ mod crossing;
 mod forwarding;
 mod network;
 mod outlook;
+mod searching;
 mod stick;
 
 pub use forwarding::Queues;

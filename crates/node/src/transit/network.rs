@@ -55,8 +55,6 @@ pub struct Network {
     modems: BTreeSet<ChannelId>,
     /// Worked out when first needed.
     pub(super) lands: Option<Lands>,
-    /// Targets for which no exit is believed until then.
-    pub(super) disputed: FxHashMap<NodeId, Instant>,
     /// The last reading of the plan's clock, and when it was made.
     plan_time: Option<(Instant, Duration)>,
     /// What urgent bundles go around, while a cut is suspected but not yet known.
@@ -84,7 +82,6 @@ impl Network {
             config,
             modems: BTreeSet::new(),
             lands: None,
-            disputed: FxHashMap::default(),
             plan_time: None,
             avoid: Avoid::default(),
             hearsay_until: None,

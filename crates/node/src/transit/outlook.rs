@@ -22,9 +22,6 @@ const LARGEST_RADIO_BYTES: u32 = 256 << 10;
 /// Assumed by a node with no modem of its own: 3,000 bit/s at 10% duty, less overheads.
 const USUAL_RADIO_BYTES_PER_S: f64 = 30.0;
 
-/// Well past the grace after which a blocked target's mail goes to an heir.
-const DISPUTE_LIFE: Duration = Duration::from_secs(600);
-
 /// How long another node's word that a home is gone outranks this node's own radio.
 const GIVEN_UP_FOR: Duration = Duration::from_secs(300);
 
@@ -57,23 +54,12 @@ impl Network {
             .plan
             .key(target)
             .map_or(Way::Blocked, |_| self.radio.way(now, target, lane, overland));
-        let is_disputed = || self.disputed.get(&target).is_some_and(|&until| now < until);
-        let way = if matches!(way, Way::Exit(_)) && is_disputed() { Way::Blocked } else { way };
         if way == Way::Blocked {
             self.outages.entry(target).or_default().get_or_insert(now);
         } else if let Some(since) = self.outages.get_mut(&target) {
             *since = None;
         }
         way
-    }
-
-    /// An old bundle has gone round the links, and now rests. Nodes on different channels hear of different
-    /// outages, so each may take the other for the exit. One of them must find the target blocked.
-    pub fn dispute_exits(&mut self, now: Instant, target: NodeId, rest: Duration) {
-        if !self.reaches(target) && self.config.plan.key(target).is_some() {
-            self.disputed.insert(target, now + rest + DISPUTE_LIFE);
-            self.outages.entry(target).or_default().get_or_insert(now);
-        }
     }
 
     pub fn blocked_for(&self, now: Instant, target: NodeId) -> Duration {

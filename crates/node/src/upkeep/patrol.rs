@@ -128,21 +128,17 @@ impl<D: Disk> Node<D> {
         if has_news && entry.course.target == self.id && entry.course.stage == Stage::Final {
             self.follow_resident(key, entry);
         }
-        // Its term here may be over. A restart parks everything until second zero, which ends no term.
-        let is_inherited = || {
-            entry.course.target == self.id
-                && entry.course.heir > 0
-                && self.directory.claimants(entry.to).next().is_none()
-        };
         let wakes = match entry.place {
             Place::Queued | Place::OnLink(_) => false,
             Place::Mailbox => has_news,
             Place::Booked => has_news || causes.routes,
-            Place::Parked(until) if until <= second && until != Second::default() && is_inherited() => {
-                return self.send_on(key, Course::to(entry.to.home, entry.course.stage));
+            Place::Lodged(until) if until <= second && !has_news => return self.send_home(key, entry),
+            Place::Parked(until) | Place::Lodged(until)
+                if until <= second || has_news || causes.routes || causes.openings =>
+            {
+                true
             }
-            Place::Parked(until) if until <= second || has_news || causes.routes || causes.openings => true,
-            Place::Parked(until) => return self.custody.review_at(until),
+            Place::Parked(until) | Place::Lodged(until) => return self.custody.review_at(until),
             Place::OnAir(_) => return self.review_on_air(now, causes, has_news, key, entry),
             Place::Kept(since) => return self.review_kept(now, key, entry, since),
         };
@@ -164,7 +160,11 @@ impl<D: Disk> Node<D> {
         let course = if has_news || causes.routes { self.readdress(now, entry) } else { entry.course };
         if causes.new_radio
             || course.target != entry.course.target
-            || causes.routes && self.better_window(now, key, entry, Way::Here).is_some()
+            || causes.routes
+                && match self.custody.searches.get(key) {
+                    Some(_) => self.network.reaches(course.target),
+                    None => self.better_window(now, key, entry, Way::Here).is_some(),
+                }
         {
             self.send_on(key, course.afresh());
         }

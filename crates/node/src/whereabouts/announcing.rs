@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lifetime, ResidentKey, Whereabouts};
 use harbor_region::NodeId;
-use harbor_store::{Disk, Key};
+use harbor_store::Disk;
 
 use crate::Node;
 use crate::custody::{Course, Stage};
@@ -23,11 +23,8 @@ const SETTLING: Duration = Duration::from_secs(5);
 const FIRST_REFRESH: Duration = Duration::from_secs(1800);
 const LONGEST_REFRESH: Duration = Duration::from_secs(4 * 3600);
 
-/// A note that left after its home was known to be gone did not die with it, so it waits this long.
-const SAFE_REFRESH: Duration = Duration::from_secs(12 * 3600);
-
-/// After so long with no mail by way of its heirs, a home may have come back.
-const LOSS_LIFE: Duration = Duration::from_secs(4 * 3600);
+/// A refresh after this long a wait searches, as the usual ways may have missed a home that is alive.
+const SEARCHING_REFRESH: Duration = Duration::from_secs(2 * 3600);
 
 /// A shelter may hold thousands, so it refreshes one note at a time, the longest overdue first. Those
 /// are the likeliest to have died with their home.
@@ -51,8 +48,6 @@ pub struct Announcements {
     refreshes: BTreeSet<(Instant, ResidentKey, Duration)>,
     refreshing: BTreeSet<ResidentKey>,
     refreshes_rest_until: Instant,
-    /// For each home, when mail that had been sent to its heirs first and last came here.
-    lost_homes: BTreeMap<NodeId, [Instant; 2]>,
 }
 
 impl Announcements {
@@ -63,7 +58,6 @@ impl Announcements {
             refreshes: BTreeSet::new(),
             refreshing: BTreeSet::new(),
             refreshes_rest_until: now,
-            lost_homes: BTreeMap::new(),
         }
     }
 
@@ -85,19 +79,6 @@ impl Announcements {
         if self.refreshing.insert(resident) {
             self.refreshes.insert((now + FIRST_REFRESH, resident, FIRST_REFRESH));
         }
-    }
-
-    /// Some node has given up on this home.
-    pub fn hear_of_loss(&mut self, now: Instant, home: NodeId) {
-        let [first, last] = self.lost_homes.entry(home).or_insert([now; 2]);
-        if now - std::mem::replace(last, now) > LOSS_LIFE {
-            *first = now;
-        }
-    }
-
-    /// Whether the home has been known to be gone for at least this long before `due`.
-    fn was_lost(&self, home: NodeId, due: Instant, before: Duration) -> bool {
-        self.lost_homes.get(&home).is_some_and(|&[first, _]| first + before <= due)
     }
 
     fn new_due(&self) -> Option<Instant> {
@@ -135,19 +116,17 @@ impl<D: Disk> Node<D> {
     }
 
     fn refresh_next(&mut self, now: Instant) {
-        let Some((due, resident, waited)) = self.announcements.refreshes.pop_first() else { return };
+        let Some((_, resident, waited)) = self.announcements.refreshes.pop_first() else { return };
         let is_attached = self.directory.get(&resident).is_some_and(|resident| resident.app.is_some());
         let Some(note) = self.own_note(&resident).filter(|note| is_attached && note.home != self.id) else {
             self.announcements.refreshing.remove(&resident);
             return;
         };
-        if waited < SAFE_REFRESH && self.announcements.was_lost(note.home, due, waited) {
-            self.announcements.refreshes.insert((due + (SAFE_REFRESH - waited), resident, SAFE_REFRESH));
-            return;
-        }
         if !self.network.reaches(note.home) {
             self.tally.count("notes_refreshed");
-            self.send_note(now, &note, Course::to(note.home, Stage::Direct));
+            let mut bundle = bundle_of(&note, Course::to(note.home, Stage::Direct));
+            bundle.route.search = (waited >= SEARCHING_REFRESH).then(Vec::new);
+            self.take_in(now, bundle);
             let pace = if self.network.is_radio_calm(now) { CALM_PACE } else { BUSY_PACE };
             self.announcements.refreshes_rest_until = now + pace;
         }
@@ -165,14 +144,12 @@ impl<D: Disk> Node<D> {
     }
 
     /// Reads a note that has reached the node that it was bound for.
-    pub(crate) fn open_note(&mut self, now: Instant, key: Key) {
-        let Some(bundle) = self.custody.bundle(now, key) else { return };
-        let body = bundle.envelope.sealed.strip_prefix(&[NOTE_V1]);
+    pub(crate) fn open_note(&mut self, now: Instant, envelope: &Envelope) {
+        let body = envelope.sealed.strip_prefix(&[NOTE_V1]);
         match body.and_then(|body| postcard::from_bytes(body).ok()) {
             Some(note) => _ = self.learn(now, note, None),
             None => self.tally.drop("malformed_note"),
         }
-        self.discard(key);
     }
 }
 

@@ -93,18 +93,18 @@ fn a_photo_for_a_neighbour_in_the_shelter_is_not_refused_for_their_lost_home() {
 }
 
 #[test]
-fn only_a_note_that_may_have_died_with_its_home_is_refreshed_soon() {
+fn a_note_is_refreshed_ever_less_often_also_when_its_home_is_known_to_be_out() {
     let mut rig = Rig::line(&[64; 3]);
-    let (ann, early, late) = (rig.resident(2), rig.resident(0), rig.resident(0));
-    rig.attach(early, 1);
+    let (ann, bob) = (rig.resident(2), rig.resident(0));
     rig.kill(0);
-    rig.post(ann, late, Kind::Receipt);
+    rig.post(ann, bob, Kind::Receipt);
     rig.run_s(200);
-    rig.attach(late, 1);
-    rig.run_s(6 * 3600);
-    assert_eq!(rig.tally(1, "notes_refreshed"), 1);
-    rig.run_s(7 * 3600);
-    assert_eq!(rig.tally(1, "notes_refreshed"), 3, "an heir can be lost too");
+    rig.attach(bob, 1);
+    for (count, wait_s) in (0..).zip([1800, 3600, 7200, 14_400, 14_400]) {
+        rig.run_s(wait_s - 10);
+        assert_eq!(rig.tally(1, "notes_refreshed"), count);
+        rig.run_s(10);
+    }
 }
 
 #[test]

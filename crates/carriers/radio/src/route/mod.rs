@@ -2,9 +2,11 @@
 //!
 //! Routes are the shortest in airtime over the plan, so all nodes agree on which way is forward
 //! without a word. What a node has heard only chooses among them, by backlog and by each twin's
-//! room, and steers round modems that have stopped answering.
+//! room, and steers round modems that have stopped answering. A bundle that such beliefs have led
+//! astray goes by the `chart`.
 
 pub mod backlogs;
+mod chart;
 pub mod neighbours;
 pub mod outages;
 mod search;
@@ -16,6 +18,7 @@ use harbor_bundle::Instant;
 use harbor_region::{NodeId, Plan};
 
 use self::backlogs::Backlogs;
+pub use self::chart::Leg;
 use self::neighbours::Neighbours;
 use self::outages::Outages;
 pub use self::search::{Scope, Step};
@@ -41,7 +44,7 @@ pub struct Routes {
     /// How much more this node's own modems could take.
     room: Room,
     /// By scope, and then ordinary before urgent.
-    trees: [[Option<Vec<Option<Step>>>; 2]; 3],
+    trees: [[Option<Vec<Option<Step>>>; 2]; 4],
     priced_at: Instant,
     changed: bool,
 }
@@ -77,13 +80,6 @@ impl Routes {
 
     pub fn is_wide(&self) -> bool {
         self.is_wide
-    }
-
-    /// Whether its links reach neither its whole grid nor exactly its island, as others assume they do.
-    pub fn has_broken_wires(&self) -> bool {
-        let is_expected =
-            |&&node: &&NodeId| self.is_wide || self.plan.island_of(node) == self.plan.island_of(self.me);
-        self.atlas.grid(self.me).1.iter().filter(is_expected).any(|&node| !self.reaches(node))
     }
 
     pub fn set_reach(&mut self, reachable: &[bool]) {
@@ -146,7 +142,8 @@ impl Routes {
 
     /// The first hop from one of this node's own modems.
     pub fn step_of(&mut self, flow: Flow) -> Option<Step> {
-        self.step(self.scope(flow.overland), flow.track.is_urgent(), flow.target)
+        let scope = if flow.is_direct { Scope::Neighbours } else { self.scope(flow.overland) };
+        self.step(scope, flow.track.is_urgent(), flow.target)
     }
 
     /// The neighbour's modem that a step from this node goes to.

@@ -15,8 +15,6 @@ const TELLINGS: u8 = 2;
 /// No news says that a modem is back, so a belief must lapse: soon at first, later as the outage lasts.
 const SHORTEST_LIFE: Duration = Duration::from_secs(60);
 const LONGEST_LIFE: Duration = Duration::from_secs(3600);
-/// Longer than a node rests a bundle that keeps coming back, so the news outlasts the rest.
-const WIRES_LIFE: Duration = Duration::from_secs(1500);
 /// Probes are a quarter of the outage's age apart, so a reboot is noticed soon and a wreck costs little.
 const SHORTEST_PROBE_GAP: Duration = Duration::from_secs(1);
 const LONGEST_PROBE_GAP: Duration = Duration::from_secs(600);
@@ -96,12 +94,6 @@ impl Outages {
         self.found(now, port);
     }
 
-    pub fn own_wires_failed(&mut self, now: Instant, port: Port) {
-        let outage = self.entry(now, port);
-        outage.until = Some(now + WIRES_LIFE);
-        outage.told.fill(0);
-    }
-
     pub fn own_modem_failed(&mut self, now: Instant, port: Port) {
         let outage = self.entry(now, port);
         outage.until = None;
@@ -111,7 +103,7 @@ impl Outages {
     /// Probes go so many in a row, as a run of losses ends only after some frames, however far apart.
     pub fn probe_failed(&mut self, now: Instant, port: Port, in_a_row: u32) {
         // Only a node's cheapest port is probed. If the others lapsed, it would never seem gone for long.
-        let twins = Port { modem: 0, ..port }..Port { modem: Port::WIRES, ..port };
+        let twins = Port { modem: 0, ..port }..Port { modem: Port::UPLINK, ..port };
         for silent in self.ports.range(twins).map(|(&twin, _)| twin).chain([port]).collect::<Vec<_>>() {
             self.found(now, silent);
         }

@@ -32,6 +32,8 @@ pub enum Scope {
     Overland,
     /// As `Overland`, from any node that an IP path reaches.
     Reach,
+    /// One hop from this node.
+    Neighbours,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,6 +84,9 @@ pub fn tree(routes: &Routes, scope: Scope, is_urgent: bool) -> Vec<Option<Step>>
     let sources: Vec<_> = region.node_ids().filter(is_source).collect();
     sources.iter().for_each(|source| search.costs[source.index()] = 0);
     sources.into_iter().for_each(|source| search.transmit(source, 0, None));
+    if scope == Scope::Neighbours {
+        return search.steps;
+    }
     while let Some(Reverse((cost, node))) = search.open.pop() {
         if let Some(step) = search.steps[node.index()].filter(|_| cost == search.costs[node.index()]) {
             search.follow_links(node, cost, step);
@@ -154,11 +159,8 @@ impl Search<'_> {
             // Its links lead nowhere that this node's don't.
             return;
         }
-        // A gateway whose links are broken is a last hope, and does not speak for its siblings.
-        let is_sound = outages.probes(Port { node, modem: Port::WIRES }).is_none();
-        let cost = cost + if is_sound { 0 } else { BROKEN_ISLAND_COST };
         if !self.is_island_done[island.index()] {
-            self.is_island_done[island.index()] = is_sound;
+            self.is_island_done[island.index()] = true;
             for &other in &plan.islands()[island.index()] {
                 let is_doubtful = island == plan.island_of(*me) && !atlas.modems(other).is_empty();
                 self.relax(other, cost + if is_doubtful { BROKEN_ISLAND_COST } else { 1 }, step);
@@ -171,7 +173,7 @@ impl Search<'_> {
                 || outages.probes(uplink(plan, node)).is_none()
         };
         if members.len() > 1 && !self.is_grid_done[grid] && has_fiber(node) {
-            self.is_grid_done[grid] = is_sound;
+            self.is_grid_done[grid] = true;
             let cost = cost
                 + match self.scope {
                     Scope::Seeking => FIBER_COST,
@@ -235,8 +237,7 @@ impl Search<'_> {
             let layout = atlas.layout(channel);
             let has_fiber = |&member: &Member| {
                 let port = atlas.port(plan, channel, member);
-                let is_sound = |modem| outages.probes(Port { modem, ..port }).is_none();
-                neighbours.is_wide(plan.island_of(port.node)) && is_sound(port.modem) && is_sound(Port::WIRES)
+                neighbours.is_wide(plan.island_of(port.node)) && outages.probes(port).is_none()
             };
             let members = (0..layout.roles.len() as u8).filter(|&to| layout.hears(from, to));
             let mut gateways: Vec<_> = members.filter(has_fiber).collect();

@@ -227,9 +227,6 @@ impl Station {
                 bundle.route.overland = true;
                 bundle.route.detours = (bundle.route.detours + 1).min(MOST_DETOURS);
             }
-            if common.dispatch.disown_wires(now, &bundle) {
-                self.notice_at.get_or_insert(now);
-            }
             let arrival = self.arrival(serial, place);
             let from = self.channel.members[usize::from(from)];
             common.dispatch.events.push_back(Event::Arrived { arrival, from, bundle });
@@ -240,7 +237,7 @@ impl Station {
     /// twin of that one, or an IP path joins the two.
     fn turns_back(&self, from: Member, label: Label, bundle: &Bundle, common: &mut Common) -> bool {
         let (routes, target) = (&mut common.dispatch.routes, bundle.route.target);
-        let flow = Flow { track: label.track, target, overland: bundle.route.overland };
+        let flow = Flow { track: label.track, target, overland: bundle.route.overland, is_direct: false };
         if routes.reaches(target) {
             return false;
         }

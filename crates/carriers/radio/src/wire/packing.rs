@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use harbor_bundle::{Bundle, Envelope, Kind, Lifetime, Mailbox, Route, Standing};
-use harbor_region::{NodeId, NodeKind, Region};
+use harbor_bundle::{Bundle, Envelope, Kind, Lifetime, Mailbox, Obstacle, Route, Standing};
+use harbor_region::{ChannelId, LinkId, NodeId, NodeKind, Region};
 
 use super::{Malformed, put_varint, take_bytes, take_varint, varint_bytes};
 use crate::track::Track;
@@ -23,9 +23,13 @@ const LIFETIME: u8 = 218;
 const ROUTE: u8 = 219;
 /// Sets the age in seconds.
 const AGE: u8 = 220;
+/// The next bundle is searching, and has met these obstacles. It follows any `ROUTE`.
+const SEARCH: u8 = 221;
 /// From this on, an order makes the age less by one step, two steps, and so on.
 const YOUNGER: u8 = 224;
 
+/// Where a modem's obstacle has its member, a link's has this.
+const NO_MEMBER: u8 = u8::MAX;
 /// A route's heir and detours have four bits each.
 const MOST_HEIR: u8 = 15;
 pub const MOST_DETOURS: u8 = 15;
@@ -101,6 +105,9 @@ impl Packer {
                     route.redirects,
                 ]);
             }
+            if let Some(obstacles) = &route.search {
+                put_search(&mut out, obstacles);
+            }
             self.put_home(&mut out, envelope.to.home);
             out.put_u16(envelope.to.hint);
             put_varint(&mut out, envelope.sealed.len() as u32);
@@ -111,11 +118,12 @@ impl Packer {
 
     pub fn unpack(&self, track: Track, mut bytes: Bytes) -> Result<Vec<Bundle>, Malformed> {
         let (mut bundles, mut settings, mut route) = (Vec::new(), Settings::first(track), None);
+        let mut search = None;
         while let Ok(order) = bytes.try_get_u8() {
             match order {
                 ..=ANY_NODE => {
                     let home = self.take_home(order, &mut bytes)?;
-                    bundles.push(take_bundle(&mut bytes, settings, home, route.take())?);
+                    bundles.push(take_bundle(&mut bytes, settings, home, route.take(), search.take())?);
                 }
                 STYLE => settings.style = bytes.try_get_u8()?,
                 LIFETIME => settings.lifetime = Lifetime(bytes.try_get_u8()?),
@@ -129,6 +137,7 @@ impl Packer {
                         ..Route::to(target)
                     });
                 }
+                SEARCH => search = Some(take_search(&mut bytes)?),
                 AGE => settings.age_s = take_varint(&mut bytes)?,
                 YOUNGER.. => {
                     let steps = u32::from(order - YOUNGER + 1);
@@ -178,11 +187,40 @@ fn put_age(out: &mut Vec<u8>, settings: &mut Settings, age_s: u32) {
     }
 }
 
+fn put_search(out: &mut Vec<u8>, obstacles: &[Obstacle]) {
+    out.extend([SEARCH, obstacles.len() as u8]);
+    for obstacle in obstacles {
+        let (member, number) = match *obstacle {
+            Obstacle::Link(link) => (NO_MEMBER, link.0),
+            Obstacle::Modem(channel, member) => (member, channel.0),
+        };
+        out.push(member);
+        put_varint(out, number.into());
+    }
+}
+
+fn take_search(bytes: &mut Bytes) -> Result<Vec<Obstacle>, Malformed> {
+    let count = usize::from(bytes.try_get_u8()?);
+    if count > Obstacle::MOST {
+        return Err(Malformed::Invalid("obstacles"));
+    }
+    let take = |_| {
+        let member = bytes.try_get_u8()?;
+        let number = take_varint(bytes)?.try_into().map_err(|_| Malformed::Invalid("obstacles"))?;
+        Ok(match member {
+            NO_MEMBER => Obstacle::Link(LinkId(number)),
+            _ => Obstacle::Modem(ChannelId(number), member),
+        })
+    };
+    (0..count).map(take).collect()
+}
+
 fn take_bundle(
     bytes: &mut Bytes,
     settings: Settings,
     home: NodeId,
     route: Option<Route>,
+    search: Option<Vec<Obstacle>>,
 ) -> Result<Bundle, Malformed> {
     let kind = *Kind::ALL.get(usize::from(settings.style >> 3)).ok_or(Malformed::Invalid("kind"))?;
     let standing =
@@ -193,6 +231,7 @@ fn take_bundle(
     if !envelope.is_within_limits() {
         return Err(Malformed::Invalid("length"));
     }
-    let route = Route { standing, overland: settings.style & 1 != 0, ..route.unwrap_or(Route::to(home)) };
+    let route =
+        Route { standing, overland: settings.style & 1 != 0, search, ..route.unwrap_or(Route::to(home)) };
     Ok(Bundle { envelope, route, age: Duration::from_secs(settings.age_s.into()) })
 }

@@ -51,15 +51,13 @@ pub struct Report {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Port {
     pub node: NodeId,
-    /// The modem's place among the node's, [`Port::UPLINK`] or [`Port::WIRES`].
+    /// The modem's place among the node's, or [`Port::UPLINK`].
     pub modem: u8,
 }
 
 impl Port {
     /// The fiber of the island whose first node this is.
     pub const UPLINK: u8 = u8::MAX;
-    /// This node's links, which reach less than the plan says, and not merely for a cut of all fiber.
-    pub const WIRES: u8 = u8::MAX - 1;
 }
 
 impl Span {

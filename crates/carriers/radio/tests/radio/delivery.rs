@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Kind, Lifetime, Route, Standing};
-use harbor_region::{NodeKind, Region};
+use harbor_bundle::{Bundle, Kind, Lifetime, Obstacle, Route, Standing};
+use harbor_region::{ChannelId, LinkId, NodeKind, Region};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 
@@ -31,6 +31,14 @@ fn any_bundle(rig: &mut Rig, nodes: usize) -> Bundle {
         (route.heir, route.detours) = (rng.random_range(0..16), rng.random_range(0..16));
         (route.redirects, route.hops, route.exit) = (rng.random_range(0..4), rng.random(), Some(id(0)));
     }
+    if rng.random_ratio(1, 4) {
+        let count = rng.random_range(0..=Obstacle::MOST);
+        let any = |_| match rng.random() {
+            true => Obstacle::Link(LinkId(rng.random())),
+            false => Obstacle::Modem(ChannelId(rng.random()), rng.random_range(0..250)),
+        };
+        route.search = Some((0..count).map(any).collect());
+    }
     bundle
 }
 
@@ -45,7 +53,7 @@ fn check_any_bundles(region: Region, seed: u64, count: usize) {
     assert_eq!(rig.hosts[1].arrived.len(), count);
     for (at, from, bundle) in &rig.hosts[1].arrived {
         let original = sent.iter().find(|sent| sent.envelope == bundle.envelope).expect("its original");
-        assert_eq!((*from, bundle.route), (id(0), Route { hops: 0, exit: None, ..original.route }));
+        assert_eq!((*from, &bundle.route), (id(0), &Route { hops: 0, exit: None, ..original.route.clone() }));
         let least = original.age.mul_f64(0.99).saturating_sub(secs(5));
         assert!((least..=original.age + (*at - sent_at)).contains(&bundle.age), "{:?}", bundle.age);
     }

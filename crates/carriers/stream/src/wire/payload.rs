@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use constant_time_eq::constant_time_eq_16;
-use harbor_bundle::{Bundle, BundleId, Lifetime};
+use harbor_bundle::{Bundle, BundleId, Lifetime, Obstacle};
 use serde::{Deserialize, Serialize};
 
 use crate::Fault;
@@ -43,11 +43,18 @@ pub enum Payload {
 pub struct Key(pub [u8; 32]);
 
 impl Key {
-    /// Replaces the contents of `out` with the payload, as transfer `number`.
+    /// Replaces the contents of `out` with the payload, as transfer `number`. A searching bundle's
+    /// obstacles follow it.
     pub fn seal(&self, number: u64, payload: &Payload, out: &mut Vec<u8>) {
         out.clear();
         *out = postcard::to_extend(&(VERSION, number, payload), std::mem::take(out))
             .expect("a Vec takes any number of bytes");
+        if let Payload::Bundle(bundle) | Payload::Rest { bundle, .. } = payload
+            && let Some(obstacles) = &bundle.route.search
+        {
+            *out =
+                postcard::to_extend(obstacles, std::mem::take(out)).expect("a Vec takes any number of bytes");
+        }
         let tag = self.tag(out);
         out.extend_from_slice(&tag);
     }
@@ -58,10 +65,20 @@ impl Key {
         if !constant_time_eq_16(tag, &self.tag(body)) {
             return Err(Fault::Forged);
         }
-        match postcard::take_from_bytes(body) {
-            Ok(((VERSION, number, payload), [])) => Ok((number, payload)),
-            _ => Err(Fault::BadPayload),
+        let Ok(((VERSION, number, mut payload), rest)) = postcard::take_from_bytes(body) else {
+            return Err(Fault::BadPayload);
+        };
+        if !rest.is_empty() {
+            match (&mut payload, postcard::take_from_bytes::<Vec<Obstacle>>(rest)) {
+                (Payload::Bundle(bundle) | Payload::Rest { bundle, .. }, Ok((obstacles, [])))
+                    if obstacles.len() <= Obstacle::MOST =>
+                {
+                    bundle.route.search = Some(obstacles)
+                }
+                _ => return Err(Fault::BadPayload),
+            }
         }
+        Ok((number, payload))
     }
 
     fn tag(&self, body: &[u8]) -> [u8; TAG_BYTES] {

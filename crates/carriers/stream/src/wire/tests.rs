@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::{Bundle, Envelope, Kind, Lifetime, Mailbox, Route};
-use harbor_region::NodeId;
+use harbor_bundle::{Bundle, Envelope, Kind, Lifetime, Mailbox, Obstacle, Route};
+use harbor_region::{LinkId, NodeId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -128,4 +128,17 @@ fn a_bundle_is_laid_out_as_documented() {
     Key([1; 32]).seal(10, &Payload::Bundle(bundle), &mut bytes);
     let (envelope, route) = ([0xac, 2, 7, 1, 120, 2, b'h', b'i'], [6, 1, 2, 0, 3, 0, 4, 1, 5]);
     assert_eq!(bytes[..bytes.len() - 16], [&[2, 10, 0][..], &envelope, &route, &[8, 9]].concat());
+}
+
+#[test]
+fn a_searching_bundle_keeps_its_obstacles_up_to_the_limit() {
+    let (to, sealed) = (Mailbox { home: NodeId(300), hint: 7 }, Bytes::from_static(b"hi"));
+    let envelope = Envelope { to, kind: Kind::Normal, lifetime: Lifetime::DEFAULT, sealed };
+    for count in [0, 1, Obstacle::MOST, Obstacle::MOST + 1] {
+        let route = Route { search: Some(vec![Obstacle::Link(LinkId(9)); count]), ..Route::to(NodeId(6)) };
+        let payload = Payload::Bundle(Bundle { envelope: envelope.clone(), route, age: Duration::ZERO });
+        let (key, mut bytes) = (Key([1; 32]), Vec::new());
+        key.seal(10, &payload, &mut bytes);
+        assert_eq!(key.open(&bytes).ok(), (count <= Obstacle::MOST).then_some((10, payload)));
+    }
 }
