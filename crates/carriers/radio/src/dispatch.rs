@@ -4,8 +4,9 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Instant};
-use harbor_carrier::{Event, Shelf};
+use harbor_bundle::{Bundle, Instant, Lane, Standing};
+use harbor_carrier::{Event, Parcel, Shelf};
+use harbor_region::NodeId;
 
 use crate::atlas::uplink;
 use crate::queue::{Due, Flow, Queues, Waiting};
@@ -22,6 +23,10 @@ const URGENT_HEAD_START_PER_HOP: Duration = Duration::from_millis(500);
 /// Bundles count as equally old within this time, and this share of their age on top.
 const LEAST_PATIENCE: Duration = Duration::from_secs(30);
 const PATIENCE_SHARE: f64 = 0.02;
+
+/// On a scarce channel, second copies of an emergency older than this travel as those of a text. They
+/// come until it expires if its recipient is gone, and would leave no duty for anything else.
+const STALE_AGE: Duration = Duration::from_secs(3600);
 
 pub struct Dispatch {
     pub routes: Routes,
@@ -110,7 +115,21 @@ impl Dispatch {
         self.has_new_work = true;
     }
 
-    pub fn push(&mut self, waiting: Waiting) {
+    /// `is_direct` is as in [`Flow`].
+    pub fn offer(&mut self, now: Instant, target: NodeId, is_direct: bool, parcel: Parcel) {
+        let overland = if is_direct { parcel.overland } else { self.routes.marks_overland(parcel.overland) };
+        let in_lane = |lane| {
+            let waiting = Waiting::new(now, target, overland, &Parcel { lane, ..parcel });
+            Waiting { flow: Flow { is_direct, ..waiting.flow }, ..waiting }
+        };
+        let waiting = in_lane(parcel.lane);
+        let is_stale = (parcel.lane, parcel.standing) == (Lane::Emergency, Standing::Repair)
+            && parcel.age > STALE_AGE
+            && self.routes.step_of(waiting.flow).is_some_and(|step| is_scarce(&self.routes, step));
+        self.push(if is_stale { in_lane(Lane::Text) } else { waiting });
+    }
+
+    fn push(&mut self, waiting: Waiting) {
         let Some(step) = self.routes.step_of(waiting.flow).filter(|step| !step.is_blocked) else {
             return self.events.push_back(Event::Returned(waiting.ticket));
         };
@@ -230,6 +249,11 @@ fn due(waiting: &Waiting, step: Step) -> Due {
     waiting.due.minus(head_start * u32::from(step.hops - 1))
 }
 
+/// Whether a step from this node is on a scarce channel.
+fn is_scarce(routes: &Routes, step: Step) -> bool {
+    routes.atlas.layout(routes.atlas.modems(routes.me)[usize::from(step.exit.modem)].0).is_scarce
+}
+
 /// Whether another gateway is better placed to put the flow on the air.
 pub fn has_better_exit(routes: &mut Routes, flow: Flow) -> bool {
     routes
@@ -245,8 +269,10 @@ pub fn is_resting(routes: &Routes, flow: Flow, step: Step) -> bool {
     let neighbour = routes.neighbours.get(modem, step.to);
     let waits_for_room = || {
         let next = routes.next_port(step).node;
-        let is_scarce = routes.atlas.layout(routes.atlas.modems(routes.me)[modem].0).is_scarce;
-        routes.atlas.is_wired(routes.me) && !routes.atlas.is_wired(next) && next != flow.target && !is_scarce
+        routes.atlas.is_wired(routes.me)
+            && !routes.atlas.is_wired(next)
+            && next != flow.target
+            && !is_scarce(routes, step)
     };
     neighbour.is_refusing(is_urgent) || !is_urgent && neighbour.room >= Room::Crowded && waits_for_room()
 }

@@ -28,7 +28,7 @@ use rand_chacha::ChaCha8Rng;
 pub use self::atlas::Atlas;
 use self::dispatch::Dispatch;
 pub use self::modem::{Access, ModemCommand, ModemEvent};
-use self::queue::{Flow, Waiting};
+use self::queue::Flow;
 pub use self::route::Leg;
 use self::route::{Routes, Scope};
 use self::station::{Common, Station};
@@ -164,9 +164,7 @@ impl Radio {
 
     /// Offers a parcel for a [`Leg::Air`].
     pub fn offer_to_neighbour(&mut self, now: Instant, neighbour: NodeId, parcel: Parcel) {
-        let mut waiting = Waiting::new(now, neighbour, parcel.overland, &parcel);
-        waiting.flow.is_direct = true;
-        self.common.dispatch.push(waiting);
+        self.common.dispatch.offer(now, neighbour, true, parcel);
     }
 
     /// Rises whenever a target that was [`Way::Blocked`] is worth asking about again.
@@ -273,8 +271,7 @@ impl Carrier for Radio {
     type Hop = NodeId;
 
     fn offer(&mut self, now: Instant, target: NodeId, parcel: Parcel) {
-        let dispatch = &mut self.common.dispatch;
-        dispatch.push(Waiting::new(now, target, dispatch.routes.marks_overland(parcel.overland), &parcel));
+        self.common.dispatch.offer(now, target, false, parcel);
     }
 
     fn settle(&mut self, _now: Instant, arrival: Arrival, verdict: Verdict) {

@@ -39,6 +39,12 @@ const SHARE_OF_IDLE_RADIO: f64 = 0.15;
 /// The most that is saved up: about twenty texts.
 const MAX_BUDGET_BYTES: f64 = 2048.0;
 
+/// A copy takes at most this from the budget. The rest is a debt, which holds up only other large ones.
+const LARGEST_CHARGE_BYTES: f64 = MAX_BUDGET_BYTES / 4.0;
+
+/// Each earlier try needs this much more saved up, so that mail which nobody answers can't take it all.
+const SAVINGS_A_TRY_BYTES: f64 = 64.0;
+
 /// What a copy costs besides its sealed bytes: its header, and the receipt that it earns.
 const OVERHEAD_BYTES: f64 = 40.0;
 
@@ -50,6 +56,7 @@ pub struct Airtime {
     draining_until: Instant,
     /// May fall below zero, so that a bundle of any size gets its turn.
     budget_bytes: f64,
+    debt_bytes: f64,
     gauged: Instant,
     /// Messages that wait for a receipt by radio, as counted in the last patrol and in this one.
     awaited: u32,
@@ -63,6 +70,7 @@ impl Airtime {
             worst_backlog: Duration::ZERO,
             draining_until: now,
             budget_bytes: MAX_BUDGET_BYTES / 4.0,
+            debt_bytes: 0.0,
             gauged: now,
             awaited: 0,
             awaited_so_far: 0,
@@ -94,15 +102,18 @@ impl Airtime {
     }
 
     pub fn credit_first_copy(&mut self, sealed_bytes: u32) {
-        self.earn((f64::from(sealed_bytes) + OVERHEAD_BYTES) * SHARE_OF_TRAFFIC);
+        self.earn(cost(sealed_bytes) * SHARE_OF_TRAFFIC);
     }
 
     pub fn spend(&mut self, sealed_bytes: u32) {
-        self.budget_bytes -= f64::from(sealed_bytes) + OVERHEAD_BYTES;
+        let charge = cost(sealed_bytes).min(LARGEST_CHARGE_BYTES);
+        self.budget_bytes -= charge;
+        self.debt_bytes += cost(sealed_bytes) - charge;
     }
 
-    pub fn has_budget(&self) -> bool {
-        self.budget_bytes > 0.0
+    pub fn has_budget(&self, sealed_bytes: u32, tries: u8) -> bool {
+        let savings = (SAVINGS_A_TRY_BYTES * f64::from(tries)).min(MAX_BUDGET_BYTES - LARGEST_CHARGE_BYTES);
+        self.budget_bytes > savings && (cost(sealed_bytes) <= LARGEST_CHARGE_BYTES || self.debt_bytes <= 0.0)
     }
 
     /// How long both the reported backlogs and this node's own receipts have shown no congestion.
@@ -118,9 +129,16 @@ impl Airtime {
         now >= self.draining_until && (is_calm || is_overdue || is_straggler && is_way_calm())
     }
 
+    /// Half goes to any debt, and so does all that the budget has no room for.
     fn earn(&mut self, bytes: f64) {
-        self.budget_bytes = (self.budget_bytes + bytes).min(MAX_BUDGET_BYTES);
+        let repaid = (bytes / 2.0).max(self.budget_bytes + bytes - MAX_BUDGET_BYTES).min(self.debt_bytes);
+        self.debt_bytes -= repaid;
+        self.budget_bytes = (self.budget_bytes + bytes - repaid).min(MAX_BUDGET_BYTES);
     }
+}
+
+fn cost(sealed_bytes: u32) -> f64 {
+    f64::from(sealed_bytes) + OVERHEAD_BYTES
 }
 
 #[cfg(test)]
@@ -135,6 +153,31 @@ mod tests {
         airtime.hear_receipt(heard, heard - Instant::ZERO, is_wide);
         let mut pauses = (0..7200).map(Duration::from_secs);
         pauses.find(|&pause| airtime.is_lost(heard + pause, pause, || true))
+    }
+
+    #[test]
+    fn a_photos_repair_holds_up_the_next_photo_and_no_text() {
+        let mut airtime = Airtime::new(Instant::ZERO);
+        airtime.spend(30_000);
+        airtime.earn(200.0);
+        assert!(airtime.has_budget(60, 0) && !airtime.has_budget(30_000, 0));
+        airtime.earn(32_000.0);
+        assert!(airtime.has_budget(30_000, u8::MAX));
+    }
+
+    #[test]
+    fn a_short_budget_is_shared_by_all_that_want_it() {
+        let (mut airtime, mut tries) = (Airtime::new(Instant::ZERO), [0; 10]);
+        for _ in 0..1000 {
+            airtime.earn(10.0);
+            for tries in &mut tries {
+                if airtime.has_budget(60, *tries) {
+                    airtime.spend(60);
+                    *tries += 1;
+                }
+            }
+        }
+        assert!(tries.iter().all(|tries| (9..=11).contains(tries)), "{tries:?}");
     }
 
     #[test]

@@ -179,7 +179,7 @@ impl<D: Disk> Node<D> {
             _ => transfer,
         };
         let is_lost = second >= due + slowed(BULK_SLOWNESS)
-            && airtime.has_budget()
+            && airtime.has_budget(bytes, entry.tries)
             && match entry.lane {
                 Lane::Bulk => airtime.calm_for(now) >= slowed(BULK_HOPS),
                 _ => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Kind;
+use harbor_bundle::{Kind, Standing};
 use harbor_region::{Channel, Link, Medium, NodeKind};
 
 use crate::rig::{Rig, id, node, region, secs};
@@ -95,4 +95,19 @@ fn a_slow_disk_costs_no_second_answer() {
     rig.send(0, 1, Kind::Normal, 10);
     rig.finish(secs(60));
     assert_eq!(rig.frames.len() - frames, 2);
+}
+
+#[test]
+fn a_text_passes_second_copies_of_old_emergencies_and_not_of_new_ones() {
+    for (age_s, passes) in [(60, false), (2 * HOUR_S, true)] {
+        let mut rig = Rig::pair(1, starve);
+        for _ in 0..10 {
+            let mut copy = rig.bundle(1, Kind::Emergency, 60);
+            (copy.age, copy.route.standing) = (secs(age_s), Standing::Repair);
+            rig.submit(0, copy);
+        }
+        let text = rig.send(0, 1, Kind::Normal, 60);
+        rig.finish(secs(3 * HOUR_S));
+        assert_eq!(rig.wait_of(text) < Some(secs(60)), passes);
+    }
 }
