@@ -4,7 +4,7 @@ mod mail;
 mod send;
 
 use std::fs::File;
-use std::io::{ErrorKind, IsTerminal, Read, Write};
+use std::io::{IsTerminal, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -13,6 +13,7 @@ use harbor_app::api::{Base64, Cause, Command, Conversation, LARGEST_BACKUP_BYTES
 use harbor_app::{Folder, Page, Session};
 
 use crate::files;
+use crate::output::{complain, say};
 
 const EXIT_CODES: &str = "Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no such contact, file or identity, \
     4 refused, 5 expired, 6 timed out";
@@ -104,27 +105,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Some(script) => run_script(&mut session, script),
         None => serve(&mut session, &folder, args.port.unwrap_or(0)),
     };
-    let exit = outcome.or_else(|error| {
-        let is_closed =
-            error.downcast_ref::<std::io::Error>().is_some_and(|io| io.kind() == ErrorKind::BrokenPipe);
-        match error.downcast_ref::<Problem>().map(|problem| problem.cause) {
+    let exit =
+        outcome.or_else(|error| match error.downcast_ref::<Problem>().map(|problem| problem.cause) {
             Some(Cause::NotFound | Cause::NoIdentity) => {
-                eprintln!("error: {error:#}");
+                complain(format_args!("error: {error:#}"));
                 Ok(Exit::NotFound)
             }
-            // The reader has had enough, as with `| head`.
-            _ if is_closed => Ok(Exit::Done),
             _ => Err(error),
-        }
-    })?;
+        })?;
     Ok(ExitCode::from(exit as u8))
 }
 
 /// Every change is on disk before it is shown, so Ctrl-C needs no handling.
 fn serve(session: &mut Session, folder: &Folder, port: u16) -> anyhow::Result<Exit> {
     let page = Page::serve(folder, port)?;
-    println!("Open this link, and keep it to yourself. It works until you stop the app with Ctrl-C.\n");
-    println!("  {}", page.link());
+    say!("Open this link, and keep it to yourself. It works until you stop the app with Ctrl-C.\n")?;
+    say!("  {}", page.link())?;
     session.wait_until(None, |_| false)?;
     Ok(Exit::Done)
 }
@@ -142,7 +138,7 @@ fn run_script(session: &mut Session, script: Script) -> anyhow::Result<Exit> {
         Script::Card => print_card(session)?,
         Script::Add { card, name, replace } => {
             let name = name.unwrap_or_default();
-            print(&session.call::<Conversation>(&Command::AddContact { card, name, replace })?)?;
+            print([session.call::<Conversation>(&Command::AddContact { card, name, replace })?])?;
         }
         Script::Trust { contact, level } => {
             let trust: Trust = serde_json::from_value(level.into())?;
@@ -162,14 +158,21 @@ fn run_script(session: &mut Session, script: Script) -> anyhow::Result<Exit> {
 }
 
 fn print_card(session: &Session) -> anyhow::Result<()> {
-    Ok(writeln!(std::io::stdout(), "{}", session.me()?.card)?)
+    say!("{}", session.me()?.card)?;
+    Ok(())
 }
 
-/// JSON escapes the C0 controls. The C1 controls can steer a terminal too.
-fn print(value: &impl serde::Serialize) -> anyhow::Result<()> {
+/// Prints a line of JSON for each value. False if nobody reads them any more.
+fn print<T: serde::Serialize>(values: impl IntoIterator<Item = T>) -> anyhow::Result<bool> {
+    // JSON escapes the C0 controls. The C1 controls can steer a terminal too.
     let escape = |c: char| if c.is_control() { format!("\\u{:04x}", u32::from(c)) } else { c.into() };
-    let line: String = serde_json::to_string(value)?.chars().map(escape).collect();
-    Ok(writeln!(std::io::stdout(), "{line}")?)
+    for value in values {
+        let line: String = serde_json::to_string(&value)?.chars().map(escape).collect();
+        if !say!("{line}")? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 fn passphrase() -> anyhow::Result<String> {

@@ -9,6 +9,8 @@ use harbor_bench::apps::Crowd;
 use harbor_bench::{Load, apps, hold, idle, relay};
 use indicatif::BinaryBytes;
 
+use crate::output::say;
+
 /// Hours of work for any node, and the sink's tally still fits in 1 GB.
 const MOST_BUNDLES: u64 = 1_000_000_000;
 /// A node takes no more connections than this.
@@ -91,68 +93,62 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn run_relay(program: &Path, dir: &Path, load: Load) -> anyhow::Result<()> {
     let Load { bundles, payload_bytes, in_flight } = load;
-    println!("Relaying {bundles} bundles of {payload_bytes} B, at most {in_flight} in flight");
+    say!("Relaying {bundles} bundles of {payload_bytes} B, at most {in_flight} in flight")?;
     let outcome = relay::run(program, dir, load)?;
     let elapsed_s = outcome.elapsed.as_secs_f64();
-    println!(
-        "All arrived in {elapsed_s:.2} s. The store peaked at {}",
-        BinaryBytes(outcome.peak_store_bytes)
-    );
+    say!("All arrived in {elapsed_s:.2} s. The store peaked at {}", BinaryBytes(outcome.peak_store_bytes))?;
     if let Some(usage) = outcome.usage {
         let (each_us, memory) = (1e6 * usage.cpu_s / bundles as f64, BinaryBytes(usage.peak_rss_bytes));
-        println!("The relay used {each_us:.1} µs of CPU a bundle, and at most {memory} of memory");
+        say!("The relay used {each_us:.1} µs of CPU a bundle, and at most {memory} of memory")?;
     }
-    println!("{:.0} bundles/s", bundles as f64 / elapsed_s);
+    say!("{:.0} bundles/s", bundles as f64 / elapsed_s)?;
     Ok(())
 }
 
 fn run_hold(program: &Path, dir: &Path, load: Load) -> anyhow::Result<()> {
     let Load { bundles, payload_bytes, .. } = load;
-    println!("Filling a gateway with {bundles} bundles of {payload_bytes} B, and then killing it");
+    say!("Filling a gateway with {bundles} bundles of {payload_bytes} B, and then killing it")?;
     let hold::Outcome { filling, disk_bytes, recovery, draining, usage } = hold::run(program, dir, load)?;
-    println!("It took them in {filling:.2?}, and after the crash it handed them all over in {draining:.2?}");
+    say!("It took them in {filling:.2?}, and after the crash it handed them all over in {draining:.2?}")?;
     let ratio = disk_bytes as f64 / (bundles as f64 * payload_bytes as f64);
-    println!("Its files took {}, which is {ratio:.2} times the payloads", BinaryBytes(disk_bytes));
+    say!("Its files took {}, which is {ratio:.2} times the payloads", BinaryBytes(disk_bytes))?;
     if let Some((before, after)) = usage {
         let [before, after] = [before, after].map(|usage| BinaryBytes(usage.peak_rss_bytes));
-        println!("It used at most {before} of memory before the crash, and {after} after it");
+        say!("It used at most {before} of memory before the crash, and {after} after it")?;
     }
-    println!("{:.2} s from SIGKILL to serving again", recovery.as_secs_f64());
+    say!("{:.2} s from SIGKILL to serving again", recovery.as_secs_f64())?;
     Ok(())
 }
 
 fn run_apps(program: &Path, dir: &Path, crowd: Crowd) -> anyhow::Result<()> {
     let Crowd { apps, rounds, messages_per_s, least_sync_ms } = crowd;
     let messages = f64::from(apps * rounds);
-    println!(
+    say!(
         "{apps} apps offer {messages} messages, {messages_per_s} a second. A sync takes {least_sync_ms} ms or more"
-    );
+    )?;
     let outcome = apps::run(program, dir, crowd)?;
-    println!(
-        "All were saved in {:.2?}, and shown and receipted in {:.2?}",
-        outcome.accepting, outcome.settling
-    );
+    say!("All were saved in {:.2?}, and shown and receipted in {:.2?}", outcome.accepting, outcome.settling)?;
     if let Some(usage) = outcome.usage {
         let (each_us, memory) = (1e6 * usage.cpu_s / messages, BinaryBytes(usage.peak_rss_bytes));
-        println!("The gateway used {each_us:.0} µs of CPU a message, and at most {memory} of memory");
+        say!("The gateway used {each_us:.0} µs of CPU a message, and at most {memory} of memory")?;
     }
     let [p50, p99, p100] = [50, 99, 100].map(|percent| outcome.accept_wait(percent).as_secs_f64());
-    println!("The wait for acceptance was {p50:.3} s (median), {p99:.3} s (p99), {p100:.3} s (most)");
-    println!("{:.0} messages/s", messages / outcome.accepting.as_secs_f64());
+    say!("The wait for acceptance was {p50:.3} s (median), {p99:.3} s (p99), {p100:.3} s (most)")?;
+    say!("{:.0} messages/s", messages / outcome.accepting.as_secs_f64())?;
     Ok(())
 }
 
 fn run_idle(program: &Path, dir: &Path, span: Duration) -> anyhow::Result<()> {
-    println!("Watching an idle gateway for {span:?}");
+    say!("Watching an idle gateway for {span:?}")?;
     let idle::Outcome { elapsed, written_bytes, changed_files, usage } = idle::run(program, dir, span)?;
-    println!("It wrote {written_bytes} B, and changed {changed_files} files");
+    say!("It wrote {written_bytes} B, and changed {changed_files} files")?;
     if let Some(usage) = usage {
-        println!(
+        say!(
             "It used {:.2} s of CPU, and at most {} of memory",
             usage.cpu_s,
             BinaryBytes(usage.peak_rss_bytes)
-        );
-        println!("{:.3}% of a core", 100.0 * usage.cpu_s / elapsed.as_secs_f64());
+        )?;
+        say!("{:.3}% of a core", 100.0 * usage.cpu_s / elapsed.as_secs_f64())?;
     }
     Ok(())
 }

@@ -1,11 +1,12 @@
 //! `harbor check`: judges a history against the five promises.
 
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use harbor_check::{Limit, Options, check_folder};
 use harbor_scenario::Scenario;
+
+use crate::output::say;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -27,6 +28,6 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let options = Options { full_stores: args.full_stores, limits: args.max };
     let report = check_folder(&Scenario::load(&args.scenario)?, &args.out, options)?;
-    writeln!(stdout(), "{}", if args.json { report.to_json().to_string() } else { report.to_string() })?;
+    say!("{}", if args.json { report.to_json().to_string() } else { report.to_string() })?;
     Ok(if report.holds() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

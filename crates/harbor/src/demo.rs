@@ -15,6 +15,7 @@ use harbor_run::{News, Options, Run, Stage};
 
 use self::narrator::{Narrator, print};
 use self::residents::Residents;
+use crate::output::say;
 
 /// A village's links are up within two rounds of dials.
 const SETTLING: Duration = Duration::from_secs(3);
@@ -78,11 +79,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::from(crate::run::INTERRUPTED));
     }
 
-    println!("\nThe storm is over. This is the check of everything that the apps saw:\n");
+    say!("\nThe storm is over. This is the check of everything that the apps saw:\n")?;
     let limits = ["unshown=0", "unsettled=0"].map(|limit| limit.parse().expect("a valid limit")).into();
     let report =
         harbor_check::check_folder(&scenario, &out, harbor_check::Options { full_stores: false, limits })?;
-    println!("{report}");
+    say!("{report}")?;
     Ok(if report.holds() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

@@ -1,6 +1,5 @@
 //! `harbor faults`: plays random regions through random faults.
 
-use std::io::{Write, stdout};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -9,6 +8,8 @@ use std::time::Instant;
 use anyhow::Context;
 use harbor_faults::{Trial, play_seeds};
 use indicatif::ProgressBar;
+
+use crate::output::say;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,28 +45,20 @@ fn play_many(args: &Args) -> anyhow::Result<bool> {
         play_seeds(args.seed..args.seed.saturating_add(args.count.into()), jobs, |seed, verdict| {
             bar.inc(1);
             if let Err(failure) = verdict {
-                bar.suspend(|| writeln!(stdout(), "seed {seed}: {failure}").ok());
+                bar.suspend(|| say!("seed {seed}: {failure}").ok());
             }
         });
     bar.finish_and_clear();
     let mut passes: Vec<_> =
         verdicts.iter().filter_map(|(seed, verdict)| Some((verdict.as_ref().ok()?, seed))).collect();
     passes.sort_by_key(|(pass, _)| pass.settled);
-    let (mut out, took_s) = (stdout(), began.elapsed().as_secs_f64());
+    let took_s = began.elapsed().as_secs_f64();
     let messages: usize = passes.iter().map(|(pass, _)| pass.messages).sum();
-    writeln!(
-        out,
-        "{} of {} seeds passed in {took_s:.0} s, with {messages} messages.",
-        passes.len(),
-        verdicts.len()
-    )?;
+    say!("{} of {} seeds passed in {took_s:.0} s, with {messages} messages.", passes.len(), verdicts.len())?;
     if let Some((_, slowest)) = passes.last() {
         let [p50, p99, p100] = [50, 99, 100]
             .map(|percent| passes[(passes.len() * percent).div_ceil(100) - 1].0.settled.as_secs());
-        writeln!(
-            out,
-            "Half had settled by {p50} s, 99% by {p99} s, and the last (seed {slowest}) by {p100} s."
-        )?;
+        say!("Half had settled by {p50} s, 99% by {p99} s, and the last (seed {slowest}) by {p100} s.")?;
     }
     Ok(passes.len() == verdicts.len())
 }
@@ -73,21 +66,20 @@ fn play_many(args: &Args) -> anyhow::Result<bool> {
 fn play_one(args: &Args, folder: &Path) -> anyhow::Result<bool> {
     let trial = Trial::draw(args.seed);
     let trial = if args.shrink { trial.shrink() } else { trial };
-    let (mut out, place) = (stdout(), folder.display());
+    let place = folder.display();
     trial.scenario().save(folder).with_context(|| format!("can't write {place}"))?;
     let verdict = trial.play();
     match &verdict {
-        Ok(_) => writeln!(out, "seed {} passed", args.seed)?,
-        Err(failure) => writeln!(out, "seed {}: {failure}", args.seed)?,
-    }
+        Ok(_) => say!("seed {} passed", args.seed)?,
+        Err(failure) => say!("seed {}: {failure}", args.seed)?,
+    };
     let (sync_ms, jitter_ms) = (trial.options.sync_time.as_millis(), trial.options.modem_jitter.as_millis());
-    writeln!(
-        out,
+    say!(
         "harbor sim {place} --out {place}/out --seed {} --sync-ms {sync_ms} --modem-jitter-ms {jitter_ms}",
         args.seed
     )?;
     if trial.forged.is_some() {
-        writeln!(out, "That plays it without this seed's forger, which no scenario can describe.")?;
+        say!("That plays it without this seed's forger, which no scenario can describe.")?;
     }
     Ok(verdict.is_ok())
 }

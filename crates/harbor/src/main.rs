@@ -1,5 +1,7 @@
 //! The one command. Each subcommand has a module of its own.
 
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod app;
 mod bench;
 mod check;
@@ -7,6 +9,7 @@ mod demo;
 mod faults;
 mod files;
 mod node;
+mod output;
 mod region;
 mod report;
 mod run;
@@ -18,6 +21,8 @@ mod stick;
 use std::process::ExitCode;
 
 use clap::Parser;
+
+use crate::output::complain;
 
 /// A private messenger that keeps a region talking when its internet fails.
 #[derive(Parser)]
@@ -56,7 +61,7 @@ enum Command {
 /// An error is the user's to fix, so it is printed with its causes and without a backtrace.
 fn main() -> ExitCode {
     dispatch(Command::parse()).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        complain(format_args!("error: {error:#}"));
         ExitCode::FAILURE
     })
 }

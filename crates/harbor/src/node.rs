@@ -37,6 +37,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         anyhow::ensure!(std::os::unix::process::parent_id() == parent, "the supervisor has already gone");
     }
     let logs = tracing_subscriber::fmt().with_writer(io::stderr).with_max_level(args.log).with_target(false);
+    // Otherwise a log that can't be written is reported on standard error, which panics if that is closed.
+    let logs = logs.log_internal_errors(false);
     if args.log_json {
         logs.json().flatten_event(true).init();
     } else {

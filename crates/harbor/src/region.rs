@@ -8,6 +8,8 @@ use anyhow::bail;
 use harbor_operator::{Deployment, SignOptions, audit, desk_table};
 use harbor_region::Region;
 
+use crate::output::{self, say, warn};
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -74,17 +76,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 bail!("--strict allows no warnings");
             }
             if print {
-                print!("{}", region.to_toml());
+                output::print(region.to_toml())?;
             } else {
                 let Region { nodes, links, channels, desks, .. } = &region;
                 let [nodes, links, channels, desks] = [nodes.len(), links.len(), channels.len(), desks.len()];
-                println!("Valid. Nodes: {nodes}, links: {links}, channels: {channels}, desks: {desks}.");
+                say!("Valid. Nodes: {nodes}, links: {links}, channels: {channels}, desks: {desks}.")?;
             }
         }
         Command::Keys { paths, renew } => {
             let region = Region::load(&paths.region)?;
             let made = Deployment::create(&paths.folder)?.make_keys(&region, &renew)?;
-            println!("New node keys: {made}. Keep {} private, and back it up.", paths.folder.display());
+            say!("New node keys: {made}. Keep {} private, and back it up.", paths.folder.display())?;
         }
         Command::Sign { paths, allow_unreachable, renumber } => {
             let region = Region::load(&paths.region)?;
@@ -92,14 +94,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let least_serial = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
             let serial =
                 Deployment::open(&paths.folder)?.sign(region, SignOptions { least_serial, renumber })?;
-            println!(
-                "Signed plan {serial}. Each node's folder is in {}.",
-                paths.folder.join("nodes").display()
-            );
+            say!("Signed plan {serial}. Each node's folder is in {}.", paths.folder.join("nodes").display())?;
         }
         Command::Desk { region, name, card } => {
             let (_, card) = harbor_app::parse_card(&card)?;
-            print!("{}", desk_table(&Region::load(&region)?, &name, card)?);
+            output::print(desk_table(&Region::load(&region)?, &name, card)?)?;
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -108,9 +107,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 /// Prints the audit's warnings, and returns how many there were.
 fn look_over(region: &Region, allow_unreachable: bool) -> anyhow::Result<usize> {
     let audit = audit(region);
-    audit.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    audit.warnings.iter().for_each(warn);
     match audit.unreachable {
-        Some(complaint) if allow_unreachable => eprintln!("warning: {complaint}"),
+        Some(complaint) if allow_unreachable => warn(complaint),
         Some(complaint) => bail!("{complaint}; if that is meant, sign with --allow-unreachable"),
         None => {}
     }

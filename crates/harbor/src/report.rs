@@ -1,12 +1,13 @@
 //! `harbor report`: draws a run as one HTML page.
 
-use std::io::{Write, stdout};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use harbor_check::{Options, check_folder};
 use harbor_scenario::{Scenario, Summary};
+
+use crate::output::say;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,6 +32,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let path = args.to.unwrap_or_else(|| args.out.join("report.html"));
     std::fs::write(&path, page).with_context(|| format!("cannot write {}", path.display()))?;
     let verdict = if check.holds() { "Every promise held" } else { "A promise was BROKEN" };
-    writeln!(stdout(), "{verdict}. The report is {}", path.display())?;
+    say!("{verdict}. The report is {}", path.display())?;
     Ok(ExitCode::SUCCESS)
 }

@@ -10,6 +10,8 @@ use harbor_run::{News, Options, Outcome, Run, Spread, Stage, Watcher};
 use harbor_scenario::{Outline, Scenario};
 use indicatif::{ProgressBar, ProgressStyle};
 
+use crate::output::{say, warn};
+
 /// What a shell reports for a program that Ctrl-C has ended.
 pub const INTERRUPTED: u8 = 130;
 /// The most that the scenario format allows.
@@ -59,7 +61,7 @@ struct SpreadArgs {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let scenario = Scenario::load(&args.scenario)?;
     let outline = scenario.outline()?;
-    outline.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    outline.warnings.iter().for_each(warn);
     let spread =
         args.spread.map(|SpreadArgs { here, apps_on, emulator_on, nodes_on, zero_at, first_port }| Spread {
             here,
@@ -73,7 +75,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let options = Options { program, out: args.out.clone(), seed: args.seed, settling: SETTLING, spread };
     let map = args.map.map(|port| LiveMap::serve(&scenario.region, port, None)).transpose()?;
     if let Some(map) = &map {
-        println!("The live map is at {}", map.link());
+        say!("The live map is at {}", map.link())?;
     }
 
     let bar = ProgressBar::new(outline.end.as_secs());
@@ -88,17 +90,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let Outcome { summary, was_stopped, lateness } = outcome?;
 
     let verb = if was_stopped { "Stopped after" } else { "Played" };
-    println!(
+    say!(
         "{verb} {:.1} s on {} node processes, and wrote {}",
         summary.ended_s,
         summary.nodes.len(),
         args.out.display()
-    );
+    )?;
     if !lateness.most.is_zero() {
         let (median, p99, most) = (lateness.median, lateness.p99, lateness.most);
-        println!(
+        say!(
             "Radio frames reached their last modem late by {median:.2?} (median), {p99:.2?} (p99), {most:.2?} (most)"
-        );
+        )?;
     }
     Ok(if was_stopped { ExitCode::from(INTERRUPTED) } else { ExitCode::SUCCESS })
 }

@@ -8,6 +8,8 @@ use harbor_generate::Story;
 use harbor_region::Region;
 use harbor_scenario::{REGION_FILE, Scenario};
 
+use crate::output::{say, warn};
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Which scenario to write
@@ -38,15 +40,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         scenario.save(&folder).with_context(|| format!("cannot write into {}", folder.display()))?;
     }
     let outline = scenario.outline()?;
-    outline.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
-    println!(
+    outline.warnings.iter().for_each(warn);
+    say!(
         "{} nodes, {} residents, {} pairs of contacts and {} messages, over at most {} s",
         scenario.region.nodes.len(),
         scenario.residents.len(),
         scenario.contacts.len(),
         outline.sends,
         outline.end.as_secs_f64(),
-    );
+    )?;
     Ok(ExitCode::SUCCESS)
 }
 

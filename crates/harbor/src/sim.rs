@@ -1,7 +1,6 @@
 //! `harbor sim`: plays a scenario in virtual time.
 
 use std::fs::File;
-use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
@@ -11,6 +10,8 @@ use harbor_region::{ChannelId, NodeId, Region};
 use harbor_scenario::{Outline, Scenario};
 use harbor_sim::{ChannelTrace, Options, Progress, Tap, Transmission, play_to_folder};
 use indicatif::{ProgressBar, ProgressStyle};
+
+use crate::output::{say, warn};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -44,7 +45,7 @@ struct Watcher<'a> {
 
 impl Tap for Watcher<'_> {
     fn begin(&mut self, outline: &Outline) {
-        self.bar.suspend(|| outline.warnings.iter().for_each(|warning| eprintln!("warning: {warning}")));
+        self.bar.suspend(|| outline.warnings.iter().for_each(warn));
         self.bar.set_length(self.until.map_or(outline.end, |until| until.min(outline.end)).as_secs());
         self.bar.set_message("making the residents' apps");
     }
@@ -83,7 +84,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let ended_s = played?.ended_s;
     watcher.trace.map(ChannelTrace::finish).transpose().context("can't write the trace")?;
     let (took_s, out) = (began.elapsed().as_secs_f64(), args.out.display());
-    writeln!(stdout(), "Played {ended_s:.0} s in {took_s:.1} s. The history and summary are in {out}.")?;
+    say!("Played {ended_s:.0} s in {took_s:.1} s. The history and summary are in {out}.")?;
     Ok(ExitCode::SUCCESS)
 }
 

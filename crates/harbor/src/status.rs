@@ -1,9 +1,10 @@
 //! `harbor status`: asks a running node how it is doing.
 
-use std::io::{self, Write};
 use std::process::ExitCode;
 
 use harbor_daemon::config::Listen;
+
+use crate::output::print;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,6 +19,6 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let report = harbor_daemon::fetch_report(&args.address)?;
     let text = if args.json { serde_json::to_string_pretty(&report)? + "\n" } else { report.to_string() };
-    io::stdout().write_all(text.as_bytes())?;
+    print(text)?;
     Ok(ExitCode::SUCCESS)
 }

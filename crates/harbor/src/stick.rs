@@ -10,6 +10,7 @@ use harbor_daemon::FilePort;
 use harbor_file::{Input, LARGEST_FILE_BYTES, Output, Refusal};
 
 use crate::files;
+use crate::output::{complain, say};
 
 const EXTENSION: &str = "bundles";
 
@@ -50,7 +51,7 @@ pub fn export(args: ExportArgs) -> anyhow::Result<ExitCode> {
             match port.ask(&input).await? {
                 Output::Started { passed_over: 0, .. } => {}
                 Output::Started { passed_over, .. } => {
-                    println!("Leaving {passed_over} bundles that are bound the other way (--all takes them)");
+                    say!("Leaving {passed_over} bundles that are bound the other way (--all takes them)")?;
                 }
                 Output::File { bundles, contents } => {
                     let number = numbers.next().context("the folder has run out of file names")?;
@@ -67,7 +68,7 @@ pub fn export(args: ExportArgs) -> anyhow::Result<ExitCode> {
             input = Input::Next;
         }
         File::open(&args.folder)?.sync_all()?;
-        println!("Exported {written} bundles for {} in {files} files", args.to);
+        say!("Exported {written} bundles for {} in {files} files", args.to)?;
         Ok(ExitCode::SUCCESS)
     })
 }
@@ -91,17 +92,17 @@ pub fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
                     }
                     // One stick may call at several nodes.
                     Output::Refused(refusal @ Refusal::ForAnother(_)) => {
-                        println!("Skipping {path:?}: {refusal}");
+                        say!("Skipping {path:?}: {refusal}")?;
                         continue;
                     }
                     Output::Refused(refusal) => refusal.to_string(),
                     _ => bail!("the node answered another question"),
                 },
             };
-            eprintln!("{path:?}: {problem}");
+            complain(format_args!("{path:?}: {problem}"));
             is_complete = false;
         }
-        println!("Imported {imported} bundles from {files} files");
+        say!("Imported {imported} bundles from {files} files")?;
         Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
 }

@@ -39,7 +39,9 @@ pub(super) fn follow(session: &mut Session, args: FollowArgs) -> anyhow::Result<
         if changes.is_empty() {
             return Ok(Exit::TimedOut);
         }
-        changes.iter().take(left).try_for_each(print)?;
+        if !print(changes.iter().take(left))? {
+            break;
+        }
         left = left.saturating_sub(changes.len());
     }
     Ok(Exit::Done)
@@ -58,8 +60,7 @@ fn list_conversations(session: &mut Session) -> anyhow::Result<()> {
     for skip in (0..).step_by(PAGE_ROWS) {
         let page: Vec<Conversation> =
             session.call(&Command::Conversations { search: String::new(), skip })?;
-        page.iter().try_for_each(print)?;
-        if page.len() < PAGE_ROWS {
+        if !print(&page)? || page.len() < PAGE_ROWS {
             break;
         }
     }
@@ -70,7 +71,7 @@ fn list_messages(session: &mut Session, contact: &str) -> anyhow::Result<()> {
     let (mut pages, mut before) = (Vec::new(), None);
     loop {
         let page: Vec<Message> = session.call(&Command::Messages { contact: contact.into(), before })?;
-        let Some(oldest) = page.first() else { return pages.iter().rev().flatten().try_for_each(print) };
+        let Some(oldest) = page.first() else { return print(pages.iter().rev().flatten()).map(drop) };
         before = Some(oldest.id);
         pages.push(page);
     }
@@ -79,7 +80,7 @@ fn list_messages(session: &mut Session, contact: &str) -> anyhow::Result<()> {
 pub(super) fn status(session: &mut Session) -> anyhow::Result<Exit> {
     session.me()?;
     let is_online = await_gateway(session)?;
-    print(session.status())?;
+    print([session.status()])?;
     Ok(if is_online { Exit::Done } else { Exit::TimedOut })
 }
 

@@ -10,6 +10,7 @@ use harbor_app::api::{Command, Content, Conversation, Label, Message, State, Tru
 use harbor_bundle::Class;
 
 use super::{Exit, print, read};
+use crate::output::complain;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -65,7 +66,7 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     while messages.iter().any(|message| outcome(message, args.until) == Exit::TimedOut) {
         let changes = session.next_changes(None, &mut seen, Some(deadline))?;
         if changes.is_empty() {
-            eprintln!("Timed out. The message is kept, and goes whenever the app runs: don't send it again.");
+            complain("Timed out. The message is kept, and goes whenever the app runs: don't send it again.");
             break;
         }
         for change in changes {
@@ -74,7 +75,7 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
             }
         }
     }
-    messages.iter().try_for_each(print)?;
+    print(&messages)?;
     Ok(messages.iter().map(|message| outcome(message, args.until)).max().unwrap_or(Exit::Done))
 }
 

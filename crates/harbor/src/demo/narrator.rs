@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::io::Write;
 use std::time::Duration;
 
 use harbor_bundle::Class;
 use harbor_region::{NodeId, Region};
 use harbor_run::{News, Stage};
 use harbor_scenario::{Action, Digest, Event, FileError, ResidentId, Scenario, Step, What};
+
+use crate::output::say;
 
 const COUNT_EVERY: Duration = Duration::from_secs(10);
 
@@ -153,7 +154,7 @@ fn say(at: Duration, words: impl Display) {
     print(format_args!("{:>5.1} s  {words}", at.as_secs_f64()));
 }
 
-/// A closed pipe must not end the run from inside one of its threads.
+/// A failed write must not end the run from inside one of its threads.
 pub(super) fn print(line: impl Display) {
-    let _ = writeln!(std::io::stdout(), "{line}");
+    let _ = say!("{line}");
 }

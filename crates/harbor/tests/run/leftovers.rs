@@ -61,6 +61,20 @@ fn ctrl_c_stops_every_node_and_leaves_a_summary() -> anyhow::Result<()> {
 }
 
 #[test]
+fn a_run_whose_output_nobody_reads_plays_to_its_end() -> anyhow::Result<()> {
+    let send =
+        r#"{"t": 0, "do": "send", "id": 1, "from": "ana", "to": "ben", "class": "normal", "text": "hi"}"#;
+    let hamlet = Hamlet::new(&format!("{send}\n{{\"t\": 2, \"do\": \"end\"}}"))?;
+    let (_, closed) = std::io::pipe()?;
+    let mut command = Command::new(HARBOR);
+    command.arg("run").arg(hamlet.path()).arg("--map").arg("--out").arg(hamlet.out("out"));
+    assert!(command.stdout(closed.try_clone()?).stderr(closed).status()?.success());
+    assert!(nodes(&hamlet).is_empty());
+    harbor_scenario::Summary::load(&hamlet.out("out"))?;
+    Ok(())
+}
+
+#[test]
 fn no_node_outlives_a_killed_runner() -> anyhow::Result<()> {
     end_with(Signal::KILL).map(drop)
 }
