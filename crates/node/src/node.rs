@@ -47,6 +47,7 @@ pub struct Node<D> {
 
     pub(crate) patrol: Patrol,
     pub(crate) repair: Repair,
+    pub(crate) next_tidy: Instant,
 
     pub(crate) tally: Tally,
     pub(crate) outputs: VecDeque<Output>,
@@ -94,6 +95,7 @@ impl<D: Disk> Node<D> {
             announcements: Announcements::new(now),
             patrol: Patrol::default(),
             repair: Repair::new(now),
+            next_tidy: now,
             tally,
             outputs: VecDeque::new(),
             openings: 0,
@@ -136,6 +138,7 @@ impl<D: Disk> Node<D> {
             }
         }
         self.commit(now);
+        self.tidy(now);
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

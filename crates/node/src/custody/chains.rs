@@ -5,6 +5,8 @@
 
 use harbor_store::Key;
 
+use super::pages::Pages;
+
 /// The store never has this many records.
 const END: u32 = u32::MAX;
 
@@ -12,12 +14,12 @@ pub struct Chains {
     /// The first key of each bucket. Their number is a power of two.
     heads: Vec<u32>,
     /// By key, the next key in its bucket.
-    nexts: Vec<u32>,
+    nexts: Pages<u32>,
 }
 
 impl Chains {
     pub fn new() -> Self {
-        Self { heads: vec![END], nexts: Vec::new() }
+        Self { heads: vec![END], nexts: Pages::new() }
     }
 
     pub fn buckets(&self) -> usize {
@@ -25,39 +27,34 @@ impl Chains {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        (self.heads.capacity() + self.nexts.capacity()) * size_of::<u32>()
+        self.heads.capacity() * size_of::<u32>() + self.nexts.memory_bytes()
     }
 
-    /// Starts afresh with these hashes and keys, in at least this many buckets. All keys are below `end`.
-    pub fn rebuild(&mut self, buckets: usize, end: usize, keys: impl Iterator<Item = (u64, Key)>) {
-        for (links, length) in [(&mut self.heads, buckets.next_power_of_two()), (&mut self.nexts, end)] {
-            links.clear();
-            links.resize(length, END);
-            links.shrink_to_fit();
-        }
+    /// Chains all of its keys afresh, by these hashes, in at least this many buckets.
+    pub fn rebuild(&mut self, buckets: usize, keys: impl Iterator<Item = (u64, Key)>) {
+        self.heads.clear();
+        self.heads.resize(buckets.next_power_of_two(), END);
+        self.heads.shrink_to_fit();
         keys.for_each(|(hash, key)| self.insert(hash, key));
     }
 
     /// Every key that was inserted with this hash, among others.
     pub fn candidates(&self, hash: u64) -> impl Iterator<Item = Key> {
         let key = |link: u32| (link != END).then_some(Key(link));
-        std::iter::successors(key(self.heads[self.bucket(hash)]), move |last| key(self.nexts[last.index()]))
+        std::iter::successors(key(self.heads[self.bucket(hash)]), move |last| key(self.nexts.get(*last)?))
     }
 
     /// The key must be in no chain.
     pub fn insert(&mut self, hash: u64, key: Key) {
-        if self.nexts.len() <= key.index() {
-            self.nexts.resize(key.index() + 1, END);
-        }
         let bucket = self.bucket(hash);
-        self.nexts[key.index()] = std::mem::replace(&mut self.heads[bucket], key.0);
+        self.nexts.insert(key, std::mem::replace(&mut self.heads[bucket], key.0));
     }
 
     /// The key must have been inserted with this hash.
     pub fn remove(&mut self, hash: u64, key: Key) {
-        let (bucket, next) = (self.bucket(hash), self.nexts[key.index()]);
+        let (bucket, next) = (self.bucket(hash), self.nexts.remove(key).unwrap_or(END));
         match self.candidates(hash).take_while(|&other| other != key).last() {
-            Some(previous) => self.nexts[previous.index()] = next,
+            Some(previous) => self.nexts.insert(previous, next),
             None => self.heads[bucket] = next,
         }
     }
@@ -88,7 +85,7 @@ mod tests {
                 chains.insert(hash, key);
             }
             if step % 100 == 0 {
-                chains.rebuild(rng.random_range(0..64), 100, held.iter().map(|(&key, &hash)| (hash, key)));
+                chains.rebuild(rng.random_range(0..64), held.iter().map(|(&key, &hash)| (hash, key)));
             }
             let mut found = Vec::from_iter(chains.candidates(hash));
             found.sort();

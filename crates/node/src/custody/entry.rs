@@ -23,7 +23,7 @@ pub struct Entry {
     pub place: Place,
 }
 
-const _: () = assert!(size_of::<Option<Entry>>() == 28);
+const _: () = assert!(size_of::<Entry>() == 28);
 
 /// What the radio wants to know of a bundle's route before it loads it, in one byte.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,6 +7,7 @@ use harbor_store::Key;
 use rustc_hash::FxSeededState;
 
 use super::chains::Chains;
+use super::pages::Pages;
 use super::{Entry, Fingerprint, Place};
 
 /// How many bundles are where.
@@ -35,8 +36,7 @@ impl Census {
 }
 
 pub struct Index {
-    /// The store gives out the lowest free key, so this stays dense. It never ends in `None`.
-    entries: Vec<Option<Entry>>,
+    entries: Pages<Entry>,
     by_fingerprint: Chains,
     len: usize,
     /// Secret, so that a sender can't crowd one corner of the table.
@@ -44,16 +44,13 @@ pub struct Index {
     census: Census,
 }
 
-/// Below this many entries, giving memory back is not worth a reallocation.
-const SMALL: usize = 16;
 /// The most entries to a bucket, on average. Fewer would be quicker to search, and take more memory.
 const CHAIN_LENGTH: usize = 2;
 
 impl Index {
-    /// `entries` is indexed by key.
-    pub fn new(entries: Vec<Option<Entry>>, seed: usize) -> Self {
-        let (mut census, len) = (Census::default(), entries.iter().flatten().count());
-        entries.iter().flatten().for_each(|entry| census.count(entry, 1));
+    pub fn new(entries: Pages<Entry>, seed: usize) -> Self {
+        let (mut census, len) = (Census::default(), entries.iter().count());
+        entries.iter().for_each(|(_, entry)| census.count(&entry, 1));
         let hasher = FxSeededState::with_seed(seed);
         let mut index = Self { entries, by_fingerprint: Chains::new(), len, hasher, census };
         index.rechain();
@@ -66,11 +63,11 @@ impl Index {
 
     /// One past the highest key.
     pub fn end(&self) -> usize {
-        self.entries.len()
+        self.entries.end()
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.entries.capacity() * size_of::<Option<Entry>>() + self.by_fingerprint.memory_bytes()
+        self.entries.memory_bytes() + self.by_fingerprint.memory_bytes()
     }
 
     pub fn census(&self) -> &Census {
@@ -78,7 +75,7 @@ impl Index {
     }
 
     pub fn get(&self, key: Key) -> Option<Entry> {
-        *self.entries.get(key.index())?
+        self.entries.get(key)
     }
 
     pub fn with_fingerprint(&self, fingerprint: Fingerprint) -> impl Iterator<Item = (Key, Entry)> {
@@ -90,7 +87,7 @@ impl Index {
 
     /// The key must be free.
     pub fn insert(&mut self, key: Key, entry: Entry) {
-        set_entry(&mut self.entries, key, entry);
+        self.entries.insert(key, entry);
         self.census.count(&entry, 1);
         self.len += 1;
         self.by_fingerprint.insert(self.hasher.hash_one(entry.fingerprint), key);
@@ -101,15 +98,13 @@ impl Index {
 
     /// Fits the number of buckets to the number of entries.
     fn rechain(&mut self) {
-        let keys = (0..).map(Key).zip(&self.entries);
-        let keys =
-            keys.filter_map(|(key, entry)| Some((self.hasher.hash_one(entry.as_ref()?.fingerprint), key)));
-        self.by_fingerprint.rebuild(self.len.div_ceil(CHAIN_LENGTH), self.entries.len(), keys);
+        let keys = self.entries.iter().map(|(key, entry)| (self.hasher.hash_one(entry.fingerprint), key));
+        self.by_fingerprint.rebuild(self.len.div_ceil(CHAIN_LENGTH), keys);
     }
 
     /// `change` must leave the fingerprint alone.
     pub fn update(&mut self, key: Key, change: impl FnOnce(&mut Entry)) {
-        if let Some(Some(entry)) = self.entries.get_mut(key.index()) {
+        if let Some(entry) = self.entries.get_mut(key) {
             self.census.count(entry, -1);
             change(entry);
             self.census.count(entry, 1);
@@ -117,27 +112,16 @@ impl Index {
     }
 
     pub fn remove(&mut self, key: Key) {
-        let Some(entry) = self.entries.get_mut(key.index()).and_then(Option::take) else { return };
+        let Some(entry) = self.entries.remove(key) else { return };
         self.census.count(&entry, -1);
         self.len -= 1;
         self.by_fingerprint.remove(self.hasher.hash_one(entry.fingerprint), key);
-        while self.entries.pop_if(|last| last.is_none()).is_some() {}
     }
 
     /// Gives back the memory of a backlog that has cleared.
     pub fn shrink(&mut self) {
-        if self.entries.capacity() > 4 * self.end().max(SMALL) {
-            self.entries.shrink_to_fit();
-            self.rechain();
-        } else if self.by_fingerprint.buckets() > 4 * self.len.max(SMALL) {
+        if self.by_fingerprint.buckets() > 2 * self.len.max(1) {
             self.rechain();
         }
     }
-}
-
-pub fn set_entry(entries: &mut Vec<Option<Entry>>, key: Key, entry: Entry) {
-    if entries.len() <= key.index() {
-        entries.resize(key.index() + 1, None);
-    }
-    entries[key.index()] = Some(entry);
 }

@@ -7,6 +7,7 @@ mod chains;
 mod clock;
 mod entry;
 mod index;
+mod pages;
 mod quota;
 pub mod record;
 mod searches;
@@ -50,7 +51,7 @@ impl<D: Disk> Custody<D> {
         now: Instant,
         mut other: impl FnMut(Key, &[u8]),
     ) -> Result<Self, Error> {
-        let mut entries = Vec::new();
+        let mut entries = pages::Pages::new();
         let mut held_bytes = FxHashMap::default();
         let mut uptime_at_boot = Duration::ZERO;
         let store = Store::open(disk, config, |key, bytes| {
@@ -59,7 +60,7 @@ impl<D: Disk> Custody<D> {
             if let Some(sender) = record.sender {
                 *held_bytes.entry(sender).or_default() += bytes.len() as u64;
             }
-            index::set_entry(&mut entries, key, record.entry());
+            entries.insert(key, record.entry());
         })?;
         let mut index = Index::new(entries, config.seed as usize);
         for key in (0..index.end() as u32).map(Key) {

@@ -95,18 +95,7 @@ impl<D: Disk> Node<D> {
             self.patrol.round = Some(round);
         } else {
             self.patrol.rests_until = now + SHORTEST_REST + REST_FOR_EACH_ENTRY * end as u32;
-            self.shrink();
         }
-    }
-
-    /// Gives back the memory of a backlog that has cleared.
-    fn shrink(&mut self) {
-        self.custody.shrink();
-        self.queues.shrink();
-        self.mailroom.shrink();
-        self.promises.shrink_to(2 * self.promises.len());
-        self.outputs.shrink_to(2 * self.outputs.len());
-        self.network.radio.shrink();
     }
 
     fn start_round(&mut self, now: Instant) -> Round {

@@ -204,6 +204,29 @@ fn a_corrupt_record_costs_only_itself() {
 }
 
 #[test]
+fn a_backlogs_memory_returns_though_its_last_bundle_stays() {
+    let mut rig = Rig::line(&[64; 3]);
+    let (ann, bob) = (rig.resident(0), rig.resident(2));
+    rig.cut(1);
+    rig.cut(0);
+    rig.run_s(5);
+    let before = [0, 1, 2].map(|node| rig.status(node).table_bytes);
+    (0..20_000).for_each(|_| _ = rig.post(ann, bob, Kind::Receipt));
+    rig.run_s(1);
+    let last = rig.post(ann, bob, Kind::Normal);
+    rig.run_s(1);
+    assert!(rig.status(0).table_bytes > 500_000);
+    rig.restore(0);
+    rig.restore(1);
+    rig.run_s(120);
+    assert_eq!(rig.status(0).store.bundles, 1);
+    assert!(rig.status(0).table_bytes < 16 << 10);
+    rig.release(ann, last.id());
+    rig.run_s(20);
+    assert_eq!([0, 1, 2].map(|node| rig.status(node).table_bytes), before);
+}
+
+#[test]
 fn a_backlog_clears_the_disk_shrinks_and_the_idle_node_writes_nothing() {
     let mut rig = Rig::line(&[64; 2]);
     let (ann, bob) = (rig.resident(0), rig.resident(1));
