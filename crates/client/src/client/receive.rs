@@ -87,7 +87,9 @@ impl<S: Storage> Client<S> {
         }
         let mut loan = self.book.lend(&self.records, handle)?;
         let result = self.receive_in(&mut loan.conversation, &incoming);
-        self.book.take_back(loan, matches!(result, Ok(()) | Err(Stop::Discard(Discard::Duplicate))));
+        let owes_offer = Self::hear_after_restore(now, &mut loan.conversation);
+        self.book
+            .take_back(loan, owes_offer || matches!(result, Ok(()) | Err(Stop::Discard(Discard::Duplicate))));
         result
     }
 

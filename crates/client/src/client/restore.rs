@@ -3,6 +3,7 @@
 use harbor_bundle::Instant;
 
 use super::{Client, next_stamp_ms};
+use crate::state::Conversation;
 use crate::{Error, Event, Storage, Trust};
 
 impl<S: Storage> Client<S> {
@@ -26,6 +27,18 @@ impl<S: Storage> Client<S> {
             })?;
         }
         Ok(())
+    }
+
+    /// Whoever writes is told of the restore, even if the message did not open, as the backup may lack its
+    /// key. True if an offer has become due.
+    pub(super) fn hear_after_restore(now: Instant, conversation: &mut Conversation) -> bool {
+        let sending = &mut conversation.sending;
+        let is_untold = sending.restored_ms.is_some() && sending.offer.is_none();
+        let is_due = is_untold && conversation.contact.trust != Trust::Blocked;
+        if is_due {
+            sending.review_at = Some(now);
+        }
+        is_due
     }
 
     /// A draft may have been sealed and sent since the backup. Only that envelope's print would let its

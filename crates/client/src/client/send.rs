@@ -186,14 +186,15 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn resubmit(&mut self, now: Instant, serial: u64, message: &Outgoing) -> Result<(), Error> {
-        if message.sealed.is_none() {
+        let Some(sealed) = message.sealed else {
             let key = self.book.read(&self.records, message.handle, |known| known.contact.card.key)?;
             self.ask_admission(serial, message, key.mailbox(message.to_home));
             return Ok(());
-        }
+        };
         let envelope = self.records.get(Table::Envelope, serial)?;
         let seen_at = self.book.read(&self.records, message.handle, |known| known.seen_at)?;
-        let (age, again) = (now - message.sent, message.is_accepted);
+        // The node that accepted the message may never have had the envelope that replaced it.
+        let (age, again) = (now - message.sent, message.is_accepted && !sealed.is_replacement());
         self.tell_node(ToNode::Submit(Submit { request: None, envelope, age, again, seen_at }));
         Ok(())
     }

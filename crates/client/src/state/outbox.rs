@@ -45,6 +45,12 @@ pub struct Sealed {
     pub original: Print,
 }
 
+impl Sealed {
+    pub fn is_replacement(&self) -> bool {
+        self.digests[0] ^ self.digests[1] != self.original
+    }
+}
+
 /// Serials rise in the order of sending.
 #[derive(Default)]
 pub struct Outbox {

@@ -60,6 +60,33 @@ fn the_outbox_of_a_backup_is_not_shown_twice() {
 }
 
 #[test]
+fn a_message_that_is_sealed_anew_is_submitted_as_a_first_copy() {
+    let mut world = World::friends();
+    world.send(A, B, "accepted");
+    world.take_air();
+    world.restore(A, world.backup(A), true);
+    let messages = world.air.iter().filter(|parcel| parcel.is_message());
+    assert_eq!(Vec::from_iter(messages.map(|parcel| parcel.again)), [false]);
+}
+
+#[test]
+fn a_stranger_who_writes_to_a_restored_desk_over_busy_radios_need_not_time_out() {
+    let mut world = World::strangers(3);
+    world.send(A, B, "first");
+    let first = world.take_one();
+    world.hand(B, &first);
+    let backup = world.backup(B);
+    // The handshake that follows gives A a ratchet that the backup lacks.
+    world.flush();
+    world.outlook = BUSY;
+    world.restore(B, backup, true);
+    assert!(world.air.is_empty());
+    world.send(A, B, "second");
+    world.flush();
+    assert_eq!(world.screen(B, A), ["first", "second"]);
+}
+
+#[test]
 fn a_draft_in_a_backup_is_withheld_whether_or_not_it_has_gone_since() {
     for has_gone in [true, false] {
         let mut world = World::friends();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::app::{Attach, Challenge, Delivery, Outlook, Refusal, ToApp, ToNode};
+use harbor_bundle::app::{Attach, Challenge, Delivery, Outlook, Refusal, Submit, ToApp, ToNode};
 use harbor_bundle::{BundleId, Class, Envelope, Instant, Kind};
 use harbor_client::{
     Body, Card, Client, Draft, Event, Identity, MemoryStorage, MessageId, RecordKey, Storage, StorageError,
@@ -52,6 +52,7 @@ pub struct Parcel {
     pub envelope: Envelope,
     pub written: Instant,
     pub seen_at: Option<NodeId>,
+    pub again: bool,
 }
 
 pub struct World {
@@ -184,7 +185,8 @@ impl World {
             ToNode::Submit(submit) => {
                 assert!(submit.envelope.is_within_limits());
                 let written = Instant::ZERO + ((self.now - Instant::ZERO) - submit.age);
-                let parcel = Parcel { envelope: submit.envelope, written, seen_at: submit.seen_at };
+                let Submit { envelope, seen_at, again, .. } = submit;
+                let parcel = Parcel { envelope, written, seen_at, again };
                 let id = parcel.envelope.id();
                 if parcel.is_message() {
                     self.kept.insert(id, parcel.clone());
