@@ -53,7 +53,7 @@ impl<D: Disk> Node<D> {
         } else if self.may_search(now, entry) && self.start_search(key) {
             self.requeue(key);
         } else if let Some(course) = self.next_heir(now, entry) {
-            self.send_to_heir(key, course);
+            self.send_to_heir(now, key, entry, course);
             // The target may be alive beyond a window that can't be counted on, so a copy waits for that.
             if hope.is_some()
                 && entry.course.heir == 0
@@ -68,8 +68,11 @@ impl<D: Disk> Node<D> {
         }
     }
 
-    pub(super) fn send_to_heir(&mut self, key: Key, course: Course) {
+    pub(super) fn send_to_heir(&mut self, now: Instant, key: Key, entry: &Entry, course: Course) {
         self.tally.count("sent_to_heir");
+        if course.target == self.id {
+ self.network.hear_given_up(now, entry.to.home);
+}
         self.send_on(key, course);
     }
 

@@ -73,16 +73,16 @@ impl Network {
     }
 
     /// Whether there is evidence that a node which others gave up on is alive. A radio that has never
-    /// tried it would offer a way too, and that is no evidence. Nor is this radio's opinion while other
-    /// nodes, which may be the very ones that it would use, are still giving up on it.
+    /// tried it would offer a way too, and that is no evidence. Nor is this node's opinion while it, or
+    /// others that may be the very ones that it would use, are still giving up on it.
     pub fn is_back(&mut self, now: Instant, node: NodeId) -> bool {
-        self.is_surely_served(now, node)
-            || self.outages.contains_key(&node)
-                && self.given_up.get(&node).is_none_or(|&at| now - at >= GIVEN_UP_FOR)
-                && self.radio_way(now, node, Lane::Text, false) != Way::Blocked
+        self.reaches(node)
+            || self.given_up.get(&node).is_none_or(|&at| now - at >= GIVEN_UP_FOR)
+                && (self.is_surely_served(now, node)
+                    || self.outages.contains_key(&node) && self.radio_way(now, node, Lane::Text, false) != Way::Blocked)
     }
 
-    /// Another node has found no way to this home, and has sent its mail here.
+    /// Some node has found no way to this home, and has sent its mail here.
     pub fn hear_given_up(&mut self, now: Instant, home: NodeId) {
         self.given_up.insert(home, now);
     }

@@ -97,7 +97,7 @@ impl<D: Disk> Node<D> {
             .find(|course| self.network.radio.leg(now, course.target, &mut Vec::new()).is_some());
         if let Some(course) = next {
             self.custody.searches.set(key, Search::default());
-            self.send_to_heir(key, course);
+            self.send_to_heir(now, key, entry, course);
         } else if entry.role == Role::Note && entry.course.stage == Stage::Final {
             // It only tells a node that was visited, and mail that goes there returns to the home.
             self.discard(key);
