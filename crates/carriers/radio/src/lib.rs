@@ -136,7 +136,7 @@ impl Radio {
         let (scope, dispatch) = (self.scope(overland), &mut self.common.dispatch);
         let best = dispatch.routes.step(scope, lane.is_urgent(), target);
         let best = best.filter(|step| step.exit.node != dispatch.routes.me);
-        if let Some(step) = best.filter(|step| !step.is_blocked) {
+        if let Some(step) = best.filter(|step| !step.is_blocked && !step.is_hopeless) {
             return Way::Exit(step.exit.node);
         }
         // Siblings that have all found a neighbour silent must not refer its mail to each other.
@@ -146,9 +146,9 @@ impl Radio {
             overland,
             is_direct: false,
         }) {
-            Some(step) if !step.is_blocked => return Way::Here,
-            Some(step) => dispatch.want(step),
-            None => {}
+            Some(step) if step.is_blocked => dispatch.want(step),
+            Some(step) if !step.is_hopeless => return Way::Here,
+            _ => {}
         }
         self.has_blocked = true;
         Way::Blocked

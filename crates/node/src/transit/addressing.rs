@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Lane};
-use harbor_region::NodeId;
+use harbor_region::{NodeId, Plan};
 use harbor_store::{Disk, Key};
 
 use crate::Node;
@@ -71,8 +71,8 @@ impl<D: Disk> Node<D> {
     pub(super) fn send_to_heir(&mut self, now: Instant, key: Key, entry: &Entry, course: Course) {
         self.tally.count("sent_to_heir");
         if course.target == self.id {
- self.network.hear_given_up(now, entry.to.home);
-}
+            self.network.give_up(now, entry.to.home);
+        }
         self.send_on(key, course);
     }
 
@@ -83,14 +83,14 @@ impl<D: Disk> Node<D> {
         if waits_for_window {
             return None;
         }
-        self.heirs_left(entry).find(|course| self.network.has_way(now, course.target, entry.lane))
+        heirs_left(&self.plan, entry).find(|course| self.network.has_way(now, course.target, entry.lane))
     }
+}
 
-    /// The courses that a bundle may take in place of its own, in order.
-    pub(super) fn heirs_left(&self, entry: &Entry) -> impl Iterator<Item = Course> + use<D> {
-        let Course { target, heir, stage, .. } = entry.course;
-        let heirs = (0..).zip(self.plan.heirs(entry.to.home).to_vec()).skip(heir.into());
-        let left = heirs.filter(move |&(_, node)| node != target && stage < Stage::Final);
-        left.map(move |(heir, node)| Course { heir, ..Course::to(node, stage) })
-    }
+/// The courses that a bundle may take in place of its own, in order.
+pub(super) fn heirs_left(plan: &Plan, entry: &Entry) -> impl Iterator<Item = Course> {
+    let Course { target, heir, stage, .. } = entry.course;
+    let heirs = (0..).zip(plan.heirs(entry.to.home)).skip(heir.into());
+    let left = heirs.filter(move |&(_, &node)| node != target && stage < Stage::Final);
+    left.map(move |(heir, &node)| Course { heir, ..Course::to(node, stage) })
 }

@@ -65,7 +65,7 @@ pub struct Network {
     told_radio: Option<u64>,
     /// Targets that have had no way, and since when if that is still so.
     pub(super) outages: FxHashMap<NodeId, Option<Instant>>,
-    /// When mail last came to this node as each home's heir.
+    /// For the homes whose heir this node has been: until when only an IP path shows that one is back.
     pub(super) given_up: FxHashMap<NodeId, Instant>,
 }
 

@@ -77,14 +77,21 @@ impl Network {
     /// others that may be the very ones that it would use, are still giving up on it.
     pub fn is_back(&mut self, now: Instant, node: NodeId) -> bool {
         self.reaches(node)
-            || self.given_up.get(&node).is_none_or(|&at| now - at >= GIVEN_UP_FOR)
+            || self.given_up.get(&node).is_none_or(|&until| now > until)
                 && (self.is_surely_served(now, node)
-                    || self.outages.contains_key(&node) && self.radio_way(now, node, Lane::Text, false) != Way::Blocked)
+                    || self.outages.contains_key(&node)
+                        && self.radio_way(now, node, Lane::Text, false) != Way::Blocked)
     }
 
-    /// Some node has found no way to this home, and has sent its mail here.
+    /// Another node has found no way to this home, and has sent its mail here.
     pub fn hear_given_up(&mut self, now: Instant, home: NodeId) {
-        self.given_up.insert(home, now);
+        self.given_up.insert(home, now + GIVEN_UP_FOR);
+    }
+
+    /// This node has, and is the heir itself. Only a later change can show that the home is back.
+    pub fn give_up(&mut self, now: Instant, home: NodeId) {
+        let until = self.given_up.entry(home).or_insert(now);
+        *until = now.max(*until);
     }
 
     pub(super) fn is_surely_served(&mut self, now: Instant, target: NodeId) -> bool {

@@ -12,7 +12,7 @@ use harbor_region::LinkId;
 use harbor_store::{Disk, Key};
 
 use super::Door;
-use super::addressing::GRACE;
+use super::addressing::{GRACE, heirs_left};
 use crate::Node;
 use crate::custody::{Course, Entry, Place, Role, Search, Stage};
 
@@ -58,7 +58,7 @@ impl<D: Disk> Node<D> {
         let mut obstacles = search.obstacles.clone();
         let leg = self.network.radio.leg(now, entry.course.target, &mut obstacles);
         if leg.is_some() && obstacles != search.obstacles || matches!(leg, Some(Leg::Wire(_))) {
-            search = Search { obstacles, held_since: None };
+            search = Search { obstacles: obstacles.clone(), held_since: None };
         }
         let held = now - *search.held_since.get_or_insert(now);
         self.custody.searches.set(key, search);
@@ -74,7 +74,7 @@ impl<D: Disk> Node<D> {
             }
             Some(Leg::Window(link)) => self.await_window(now, key, link, held),
             None if held < GRACE => self.park(now, key, GRACE - held),
-            None => self.search_for_heir(now, key, entry, held),
+            None => self.search_for_heir(now, key, entry, obstacles, held),
         }
     }
 
@@ -91,12 +91,23 @@ impl<D: Disk> Node<D> {
         self.requeue(key);
     }
 
-    fn search_for_heir(&mut self, now: Instant, key: Key, entry: &Entry, held: Duration) {
-        let next = self
-            .heirs_left(entry)
-            .find(|course| self.network.radio.leg(now, course.target, &mut Vec::new()).is_some());
+    fn search_for_heir(
+        &mut self,
+        now: Instant,
+        key: Key,
+        entry: &Entry,
+        mut obstacles: Vec<Obstacle>,
+        held: Duration,
+    ) {
+        // What barred the way to the target may bar others, but the next search needs room of its own.
+        if obstacles.len() > Obstacle::MOST / 2 {
+            obstacles.clear();
+        }
+        let has_way =
+            |course: &Course| self.network.radio.leg(now, course.target, &mut obstacles.clone()).is_some();
+        let next = heirs_left(&self.plan, entry).find(has_way);
         if let Some(course) = next {
-            self.custody.searches.set(key, Search::default());
+            self.custody.searches.adopt(key, Some(obstacles));
             self.send_to_heir(now, key, entry, course);
         } else if entry.role == Role::Note && entry.course.stage == Stage::Final {
             // It only tells a node that was visited, and mail that goes there returns to the home.

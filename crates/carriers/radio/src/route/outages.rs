@@ -12,9 +12,13 @@ use crate::wire::status::{Port, Span};
 
 /// A fact is said this often on each channel, by whoever speaks first, so that few miss it.
 const TELLINGS: u8 = 2;
-/// No news says that a modem is back, so a belief must lapse: soon at first, later as the outage lasts.
+/// News that a modem is back may never come, so a belief must lapse: soon at first, later as the outage lasts.
 const SHORTEST_LIFE: Duration = Duration::from_secs(60);
 const LONGEST_LIFE: Duration = Duration::from_secs(3600);
+/// A belief is held for twice the outage's age, so one this long is of more than a restart.
+const LASTING_LIFE: Duration = Duration::from_secs(400);
+/// The span that is told of a modem that is back.
+const BACK: Span = Span(0);
 /// Probes are a quarter of the outage's age apart, so a reboot is noticed soon and a wreck costs little.
 const SHORTEST_PROBE_GAP: Duration = Duration::from_secs(1);
 const LONGEST_PROBE_GAP: Duration = Duration::from_secs(600);
@@ -26,16 +30,21 @@ struct Outage {
     /// By this node's modem.
     told: Vec<u8>,
     probes: u32,
+    is_lasting: bool,
     next_probe: Instant,
 }
 
 impl Outage {
     /// Believes it until then, and makes it news again, if that at least doubles the time left.
-    fn prolong(&mut self, now: Instant, until: Instant) {
+    /// Gives whether the outage has just become a lasting one.
+    fn prolong(&mut self, now: Instant, until: Instant) -> bool {
+        let was_lasting = self.is_lasting;
+        self.is_lasting |= until - now >= LASTING_LIFE;
         if self.until.is_some_and(|old| old - now < (until - now) / 2) {
             self.until = Some(until);
             self.told.fill(0);
         }
+        self.is_lasting != was_lasting
     }
 }
 
@@ -44,6 +53,8 @@ pub struct Outages {
     /// When each neighbour that has not been heard since first failed to answer. It outlasts the belief,
     /// or the first of several dead twins would be trusted again before the last had been tried.
     unheard_since: BTreeMap<Port, Instant>,
+    /// Lasting outages that have ended, and how often that has been told, by this node's modem.
+    recoveries: BTreeMap<Port, Vec<u8>>,
     modems: usize,
     openings: u64,
     changed: bool,
@@ -51,12 +62,23 @@ pub struct Outages {
 
 impl Outages {
     pub fn new(modems: usize) -> Self {
-        Self { ports: BTreeMap::new(), unheard_since: BTreeMap::new(), modems, openings: 0, changed: false }
+        Self {
+            ports: BTreeMap::new(),
+            unheard_since: BTreeMap::new(),
+            recoveries: BTreeMap::new(),
+            modems,
+            openings: 0,
+            changed: false,
+        }
     }
 
     /// How often it has been probed, if it is out.
     pub fn probes(&self, port: Port) -> Option<u32> {
         self.ports.get(&port).map(|outage| outage.probes)
+    }
+
+    pub fn is_lasting(&self, port: Port) -> bool {
+        self.ports.get(&port).is_some_and(|outage| outage.is_lasting)
     }
 
     pub fn next_probe(&self, port: Port) -> Option<Instant> {
@@ -75,8 +97,9 @@ impl Outages {
     fn entry(&mut self, now: Instant, port: Port) -> &mut Outage {
         self.ports.entry(port).or_insert_with(|| {
             self.changed = true;
+            self.recoveries.remove(&port);
             let (told, next_probe) = (vec![0; self.modems], now + SHORTEST_PROBE_GAP);
-            Outage { since: now, until: Some(now), told, probes: 0, next_probe }
+            Outage { since: now, until: Some(now), told, probes: 0, is_lasting: false, next_probe }
         })
     }
 
@@ -86,7 +109,7 @@ impl Outages {
         let unheard_since = self.unheard_since.get(&port).copied().unwrap_or(now);
         let outage = self.entry(now, port);
         let until = now + (2 * (now - outage.since.min(unheard_since))).clamp(SHORTEST_LIFE, LONGEST_LIFE);
-        outage.prolong(now, until);
+        self.changed |= outage.prolong(now, until);
     }
 
     pub fn neighbour_silent(&mut self, now: Instant, port: Port) {
@@ -118,14 +141,26 @@ impl Outages {
     }
 
     pub fn hear(&mut self, now: Instant, modem: usize, port: Port, lasts: Span) {
+        if lasts == BACK {
+            self.clear(port);
+            if let Some(told) = self.recoveries.get_mut(&port) {
+                told[modem] = told[modem].saturating_add(1);
+            }
+            return;
+        }
         let (outage, until) = (self.entry(now, port), now + lasts.duration().min(LONGEST_LIFE));
-        outage.prolong(now, until);
+        let changed = outage.prolong(now, until);
         outage.told[modem] = outage.told[modem].saturating_add(1);
+        self.changed |= changed;
     }
 
     pub fn clear(&mut self, port: Port) {
         self.unheard_since.remove(&port);
-        if self.ports.remove(&port).is_some() {
+        if let Some(outage) = self.ports.remove(&port) {
+            // Distant nodes have been keeping mail away, and would not find out for themselves.
+            if outage.is_lasting && port.modem != Port::UPLINK {
+                self.recoveries.insert(port, vec![0; self.modems]);
+            }
             self.openings += 1;
             self.changed = true;
         }
@@ -138,12 +173,16 @@ impl Outages {
 
     /// Up to `most` facts to say on a channel now, the least told first.
     pub fn tell(&mut self, now: Instant, modem: usize, most: usize) -> Vec<(Port, Span)> {
-        let mut news: Vec<_> =
-            self.ports.iter_mut().filter(|(_, outage)| outage.told[modem] < TELLINGS).collect();
-        news.sort_by_key(|(_, outage)| outage.told[modem]);
-        let tell = |(&port, outage): (&Port, &mut Outage)| {
-            outage.told[modem] += 1;
-            (port, Span::of(outage.until.map_or(SHORTEST_LIFE, |until| until - now)))
+        let outages = self.ports.iter_mut().map(|(&port, outage)| {
+            let lasts = Span::of(outage.until.map_or(SHORTEST_LIFE, |until| until - now));
+            (port, lasts.max(Span(BACK.0 + 1)), &mut outage.told[modem])
+        });
+        let recoveries = self.recoveries.iter_mut().map(|(&port, told)| (port, BACK, &mut told[modem]));
+        let mut news: Vec<_> = outages.chain(recoveries).filter(|(.., told)| **told < TELLINGS).collect();
+        news.sort_by_key(|(.., told)| **told);
+        let tell = |(port, lasts, told): (Port, Span, &mut u8)| {
+            *told += 1;
+            (port, lasts)
         };
         news.into_iter().take(most).map(tell).collect()
     }

@@ -47,6 +47,8 @@ pub struct Step {
     /// The first hop has stopped answering.
     pub is_blocked: bool,
     pub needs_fiber: bool,
+    /// A later hop has long been silent, so an ordinary bundle would only have to come back from there.
+    pub is_hopeless: bool,
 }
 
 struct Search<'a> {
@@ -116,6 +118,9 @@ impl Search<'_> {
             let (backlog, price) = self.prices[channel.index()];
             let silence =
                 |port| outages.probes(port).map_or(0, |probes| SILENT_COST + u64::from(probes) * FIBER_COST);
+            let heeds_outages = !self.is_urgent;
+            let is_long_silent =
+                |port| heeds_outages && (outages.is_lasting(exit) || outages.is_lasting(port));
             let start = if so_far.is_none() { self.exit_cost(exit, channel, from) } else { 0 };
             let cost = cost + start + silence(exit) + layout.hop_cost + price;
             if layout.is_mesh() && cost >= self.entered[channel.index()] {
@@ -132,6 +137,7 @@ impl Search<'_> {
                     let step = Step {
                         hops: step.hops.saturating_add(1),
                         backlog: step.backlog.max(backlog),
+                        is_hopeless: step.is_hopeless || cost >= SILENT_COST && is_long_silent(port),
                         ..step
                     };
                     self.relax(port.node, cost, step);
@@ -143,6 +149,7 @@ impl Search<'_> {
                         backlog,
                         is_blocked: cost >= SILENT_COST,
                         needs_fiber: false,
+                        is_hopeless: false,
                     };
                     let preference =
                         if self.scope == Scope::Reach { 0 } else { self.neighbour_cost(modem, channel, to) };

@@ -22,7 +22,7 @@ pub struct Status {
     /// By how many seconds the first bundle that it could send now is overdue.
     pub overdue_s: Option<i16>,
     pub reports: Vec<Report>,
-    /// Each with how long to believe it.
+    /// Each with how long to believe it, or with zero if it is over.
     pub outages: Vec<(Port, Span)>,
 }
 

@@ -68,6 +68,28 @@ fn a_silent_target_is_blocked_until_it_is_back() {
 }
 
 #[test]
+fn a_distant_node_keeps_texts_from_a_target_that_is_long_silent_until_it_hears_that_it_is_back() {
+    let mut rig = Rig::new(region(&[&[0, 1], &[1, 2], &[2, 3]]), 1);
+    let chat = |rig: &mut Rig, minutes| {
+        for _ in 0..minutes {
+            rig.send_texts(2, 0, 1);
+            rig.run(secs(60));
+        }
+    };
+    rig.kill(3);
+    rig.send_texts(2, 3, 1);
+    chat(&mut rig, 2);
+    assert_eq!(way(&mut rig, 0, 3), Way::Here, "it may only be restarting");
+    chat(&mut rig, 30);
+    let now = rig.now;
+    assert_eq!(way(&mut rig, 0, 3), Way::Blocked);
+    assert_eq!(rig.radio(0).way(now, id(3), Lane::Emergency, false), Way::Here);
+    rig.start(3);
+    chat(&mut rig, 2);
+    assert_eq!(way(&mut rig, 0, 3), Way::Here);
+}
+
+#[test]
 fn a_probe_finds_that_a_cut_channel_is_back() {
     let mut rig = Rig::pair(1, |_| {});
     rig.airs[0].set_cut(rig.now, true);
