@@ -11,7 +11,8 @@ use harbor_region::Link;
 
 use crate::calendar::{Call, MAX_MICROS, micros};
 
-/// Bounds the work and memory that a backlog can cause. It is six weeks of hourly calls.
+/// Bounds the work and memory that a backlog can cause. It is six weeks of hourly calls. Later calls are
+/// taken to be free.
 const MAX_CALLS_AHEAD: usize = 1024;
 
 /// The share of a link's rate that is left after TCP and IP headers.
@@ -41,22 +42,27 @@ pub(crate) struct Bookings(BTreeMap<i64, [i64; Lane::ALL.len()]>);
 impl Bookings {
     pub const NONE: &Self = &Self(BTreeMap::new());
 
-    /// The earliest turn from `time` on, in `first` and the calls after it.
-    pub fn turn(&self, link: &Link, lane: Lane, bytes: u32, first: Call, time: i64) -> Option<Turn> {
+    /// The earliest turn from `time` on, in `first` and the calls after it. Every bundle gets one, however
+    /// late: a node that found a way for a text and none for a photo would take the target for dead and alive.
+    pub fn turn(&self, link: &Link, lane: Lane, bytes: u32, first: Call, time: i64) -> Turn {
         let (whole, opening) = (sending_micros(link, bytes), opening_micros(link));
-        let (mut left, mut begun) = (whole, None);
+        let (mut left, mut begun, mut last) = (whole, None, first);
         for call in calls(first) {
+            last = call;
             let free = self.free_at(lane, call).max(time);
             if free >= call.end {
                 continue;
             }
             let (first, start) = *begun.get_or_insert((call, free));
             if free + left <= call.end {
-                return Some(Turn { first, last: call, start, end: free + left });
+                return Turn { first, last, start, end: free + left };
             }
             left = whole.min(left - (call.end - free) + opening);
         }
-        None
+        let (first, start) = begun.unwrap_or((last, last.end));
+        let more_calls = 1 + left / (last.end - last.start - opening).max(1);
+        let end = last.end.saturating_add(more_calls.saturating_mul(last.next().start - last.start));
+        Turn { first, last, start, end: end.min(2 * MAX_MICROS) }
     }
 
     /// What it pushes out of a call is not moved to the next. That waits until all is booked again.
@@ -80,14 +86,13 @@ impl Bookings {
 }
 
 /// How long a bundle takes to cross an idle link, from the start of a call if the link has windows.
-/// `None` if that is beyond what can be booked.
-pub fn least_crossing_time(link: &Link, bytes: u32) -> Option<Duration> {
+pub fn least_crossing_time(link: &Link, bytes: u32) -> Duration {
     let mut span = sending_micros(link, bytes);
     if let Some(window) = &link.window {
         let first = Call::at(window, 0);
-        span = Bookings::NONE.turn(link, Lane::Bulk, bytes, first, first.start)?.end - first.start;
+        span = Bookings::NONE.turn(link, Lane::Bulk, bytes, first, first.start).end - first.start;
     }
-    Some(Duration::from_micros(span.unsigned_abs()))
+    Duration::from_micros(span.unsigned_abs())
 }
 
 pub(crate) fn sending_micros(link: &Link, bytes: u32) -> i64 {

@@ -68,7 +68,6 @@ impl Leg {
 }
 
 struct Tree {
-    bytes: u32,
     /// Each leg, with the place of the one before it.
     legs: Vec<(Leg, Option<u32>)>,
     last_leg: Vec<Option<u32>>,
@@ -142,11 +141,7 @@ impl Planner {
     fn path(&mut self, view: &View, terms: Terms, journey: Journey) -> Option<Vec<Leg>> {
         if let Some(tree) = self.trees.get(&terms) {
             let mut path = tree.path(journey.target);
-            let holds = match &mut path {
-                Some(path) => self.retime(view, path, journey),
-                None => journey.bytes >= tree.bytes,
-            };
-            if holds {
+            if path.as_mut().is_none_or(|path| self.retime(view, path, journey)) {
                 return path;
             }
         }
@@ -161,10 +156,11 @@ impl Planner {
     fn retime(&self, view: &View, path: &mut [Leg], journey: Journey) -> bool {
         let mut time = view.now;
         for leg in path {
-            match self.cross(view, leg.from, leg.edge, time, journey) {
-                Some(fresh) if fresh.last_call() <= leg.last_call() => *leg = fresh,
-                _ => return false,
+            let fresh = self.cross(view, leg.from, leg.edge, time, journey);
+            if fresh.last_call() > leg.last_call() {
+                return false;
             }
+            *leg = fresh;
             time = leg.arrival();
         }
         true
@@ -174,7 +170,7 @@ impl Planner {
     /// for a window may make it a tie.
     fn search(&self, view: &View, terms: Terms, journey: Journey) -> Tree {
         let count = view.graph.node_count();
-        let mut tree = Tree { bytes: journey.bytes, legs: Vec::new(), last_leg: vec![None; count] };
+        let mut tree = Tree { legs: Vec::new(), last_leg: vec![None; count] };
         let mut fewest_hops = vec![u32::MAX; count];
         let mut open = BinaryHeap::from([Reverse((view.now, 0, view.me, None))]);
         while let Some(Reverse((time, hops, node, place))) = open.pop() {
@@ -190,27 +186,26 @@ impl Planner {
                 if barred || !view.may_use(node, &edge, terms.sure) {
                     continue;
                 }
-                if let Some(leg) = self.cross(view, node, edge, time, journey) {
-                    open.push(Reverse((leg.arrival(), hops + 1, peer, Some(tree.legs.len() as u32))));
-                    tree.legs.push((leg, place));
-                }
+                let leg = self.cross(view, node, edge, time, journey);
+                open.push(Reverse((leg.arrival(), hops + 1, peer, Some(tree.legs.len() as u32))));
+                tree.legs.push((leg, place));
             }
         }
         tree
     }
 
     /// The first turn on a link for a bundle that gets to it at `time`.
-    fn cross(&self, view: &View, from: NodeId, edge: Edge, time: i64, journey: Journey) -> Option<Leg> {
+    fn cross(&self, view: &View, from: NodeId, edge: Edge, time: i64, journey: Journey) -> Leg {
         let link = view.graph.link(&edge);
         let Some(window) = link.window.filter(|window| !view.is_open_unplanned(from, &edge, window)) else {
-            return Some(Leg { from, edge, turn: None, sent: time + sending_micros(link, journey.bytes) });
+            return Leg { from, edge, turn: None, sent: time + sending_micros(link, journey.bytes) };
         };
         let next = Call::at(&window, time);
         let is_missed = view.reachable[from.index()] && !view.graph.is_up(&edge) && next.late() <= view.now;
         let first = if is_missed { next.next() } else { next };
         let bookings = self.bookings.get(&(edge.link, edge.end)).unwrap_or(Bookings::NONE);
-        let turn = bookings.turn(link, journey.lane, journey.bytes, first, time)?;
-        Some(Leg { from, edge, turn: Some(turn), sent: turn.end })
+        let turn = bookings.turn(link, journey.lane, journey.bytes, first, time);
+        Leg { from, edge, turn: Some(turn), sent: turn.end }
     }
 }
 

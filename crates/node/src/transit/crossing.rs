@@ -71,7 +71,7 @@ impl Network {
         if let Some(contact) = contact.filter(|_| is_parted(&self.lands().land_of)) {
             return contact.wait >= life;
         }
-        let is_quick = |link: &Link| least_crossing_time(link, bytes).is_some_and(|time| time < life);
+        let is_quick = |link: &Link| least_crossing_time(link, bytes) < life;
         let takes_radios = self.radio_time(bytes).is_some_and(|time| time < life);
         !plan.region.links.iter().all(is_quick) && is_parted(&joined(&plan.region, is_quick, takes_radios))
     }

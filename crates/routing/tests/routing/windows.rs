@@ -64,8 +64,15 @@ fn a_bundle_books_as_many_calls_as_it_needs() {
     let net = &mut Net::new(vec![call(0, 1, 100)]);
     let mut hours = |bytes| Some(net.routers[0].book(net.now, to(1, bytes))?.wait.as_secs() / 3600);
     assert_eq!([200_000_000, 10_000_000, 10_000_000].map(&mut hours), [2, 2, 3].map(Some));
-    let slow = harbor_region::Link { rate_bps: 100, ..call(0, 1, 100) };
-    assert_eq!(ask(&mut Net::new(vec![slow]), 0, to(1, 8_000_000)), None, "it would take over a year");
+}
+
+#[test]
+fn whether_there_is_a_contact_does_not_depend_on_size_or_backlog() {
+    let net = &mut Net::new(vec![harbor_region::Link { rate_bps: 100, ..call(0, 1, 100) }]);
+    // A call carries about 700 bytes, so this is far beyond the calls that are booked.
+    let photo = net.routers[0].book(net.now, to(1, 8_000_000)).unwrap();
+    assert!(photo.sure && (11_000..12_000).contains(&(photo.wait.as_secs() / 3600)));
+    assert!(ask(net, 0, to(1, 100)).is_some_and(|behind| behind.sure && behind.wait.as_secs() > 1000 * 3600));
 }
 
 #[test]

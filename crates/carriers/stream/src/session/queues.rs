@@ -1,11 +1,11 @@
-//! What waits for its turn on a link: a queue of tickets for each lane, and the control messages.
+//! What waits for its turn on a link: queues of tickets, and the control messages.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::Instant;
-use harbor_carrier::Ticket;
+use harbor_bundle::{Instant, Lane, Standing};
+use harbor_carrier::{Parcel, Ticket};
 
 use super::leaving::Leaving;
 use crate::LARGEST_CONTROL_BYTES;
@@ -18,8 +18,53 @@ const MOST_CONTROL_BYTES: usize = 16 << 20;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 
+/// The order of sending. A repair is most often a needless copy of a message whose receipt is late. Were
+/// it to go ahead of receipts on a slow link, it would make more of them late.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Rank {
+    Emergency,
+    UrgentReceipt,
+    Text,
+    Receipt,
+    TextRepair,
+    Bulk,
+    BulkRepair,
+}
+
+impl Rank {
+    pub const ALL: [Self; 7] = [
+        Self::Emergency,
+        Self::UrgentReceipt,
+        Self::Text,
+        Self::Receipt,
+        Self::TextRepair,
+        Self::Bulk,
+        Self::BulkRepair,
+    ];
+
+    pub fn of(parcel: &Parcel) -> Self {
+        let ranks = Self::of_lane(parcel.lane);
+        ranks[if parcel.standing == Standing::Repair { ranks.len() - 1 } else { 0 }]
+    }
+
+    /// That of first copies, and then that of repairs if it differs.
+    pub fn of_lane(lane: Lane) -> &'static [Self] {
+        match lane {
+            Lane::Emergency => &[Self::Emergency],
+            Lane::UrgentReceipt => &[Self::UrgentReceipt],
+            Lane::Text => &[Self::Text, Self::TextRepair],
+            Lane::Receipt => &[Self::Receipt],
+            Lane::Bulk => &[Self::Bulk, Self::BulkRepair],
+        }
+    }
+
+    pub fn is_urgent(self) -> bool {
+        matches!(self, Self::Emergency | Self::UrgentReceipt)
+    }
+}
+
 #[derive(Default)]
-pub struct LaneQueue {
+pub struct TicketQueue {
     pub tickets: VecDeque<Ticket>,
     /// The bundle that is partly sent.
     pub leaving: Option<Box<Leaving>>,
@@ -27,11 +72,7 @@ pub struct LaneQueue {
     last_pause: Duration,
 }
 
-impl LaneQueue {
-    pub fn room(&self) -> usize {
-        MOST_TICKETS - self.tickets.len()
-    }
-
+impl TicketQueue {
     /// A full peer refuses a whole window, which counts once.
     pub fn note_refusal(&mut self, now: Instant) {
         if now >= self.paused_until {

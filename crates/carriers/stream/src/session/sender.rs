@@ -11,7 +11,7 @@ use harbor_carrier::{Event, Parcel, Shelf, Ticket};
 
 use super::Peer;
 use super::leaving::{HeadStarts, Leaving};
-use super::queues::{ControlQueue, LaneQueue};
+use super::queues::{ControlQueue, MOST_TICKETS, Rank, TicketQueue};
 use super::receiver::Mark;
 use super::watchdog::Awaited;
 use super::writer::Writer;
@@ -39,7 +39,7 @@ struct Flight {
     transfer: u64,
     bytes: usize,
     /// The bundle that it completes.
-    cargo: Option<(Ticket, Lane)>,
+    cargo: Option<(Ticket, Rank)>,
 }
 
 /// The transfers in flight that count against one window.
@@ -52,7 +52,7 @@ struct Load {
 }
 
 pub struct Sender {
-    lanes: [LaneQueue; Lane::ALL.len()],
+    queues: [TicketQueue; Rank::ALL.len()],
     pub control: ControlQueue,
     pub head_starts: HeadStarts,
     flights: VecDeque<Flight>,
@@ -74,7 +74,7 @@ impl Sender {
             Peer::Foreign { transfer_mru, .. } => (usize::MAX, transfer_mru.saturating_sub(WRAPPING_BYTES)),
         };
         Self {
-            lanes: Default::default(),
+            queues: Default::default(),
             control: ControlQueue::default(),
             head_starts: HeadStarts::default(),
             flights: VecDeque::new(),
@@ -87,40 +87,41 @@ impl Sender {
     }
 
     pub fn room(&self, lane: Lane) -> usize {
-        self.lanes[lane as usize].room()
+        MOST_TICKETS
+            - Rank::of_lane(lane).iter().map(|&rank| self.queues[rank as usize].tickets.len()).sum::<usize>()
     }
 
     /// The caller has found room.
     pub fn offer(&mut self, parcel: Parcel) {
-        self.lanes[parcel.lane as usize].tickets.push_back(parcel.ticket);
+        self.queues[Rank::of(&parcel) as usize].tickets.push_back(parcel.ticket);
     }
 
     pub fn send(&mut self, now: Instant, writer: &mut Writer, shelf: &mut dyn Shelf, outbox: &mut Outbox) {
-        for lane in Lane::ALL {
+        for rank in Rank::ALL {
             // Control messages go behind the urgent lanes, and ahead of the rest.
-            while lane == Lane::Text
+            while rank == Rank::Text
                 && self.has_window(false)
                 && let Some(message) = self.control.pop()
             {
                 self.launch(now, &Payload::Control(message), None, writer);
             }
-            while self.has_window(lane.is_urgent())
-                && let Some((payload, completed)) = self.next(now, lane, shelf, outbox)
+            while self.has_window(rank.is_urgent())
+                && let Some((payload, completed)) = self.next(now, rank, shelf, outbox)
             {
-                self.launch(now, &payload, completed.map(|ticket| (ticket, lane)), writer);
+                self.launch(now, &payload, completed.map(|ticket| (ticket, rank)), writer);
             }
         }
     }
 
-    /// The lane's next transfer, with the ticket if that completes a bundle.
+    /// The queue's next transfer, with the ticket if that completes a bundle.
     fn next(
         &mut self,
         now: Instant,
-        lane: Lane,
+        rank: Rank,
         shelf: &mut dyn Shelf,
         outbox: &mut Outbox,
     ) -> Option<(Payload, Option<Ticket>)> {
-        let queue = &mut self.lanes[lane as usize];
+        let queue = &mut self.queues[rank as usize];
         loop {
             if let Some(mut leaving) = queue.leaving.take() {
                 if let Some(piece) = leaving.next_piece(self.piece_bytes, &mut self.head_starts) {
@@ -150,7 +151,7 @@ impl Sender {
         &mut self,
         now: Instant,
         payload: &Payload,
-        cargo: Option<(Ticket, Lane)>,
+        cargo: Option<(Ticket, Rank)>,
         writer: &mut Writer,
     ) {
         let (transfer, bytes) = writer.transfer(payload);
@@ -162,7 +163,7 @@ impl Sender {
     }
 
     fn load_of(&mut self, flight: &Flight) -> &mut Load {
-        if flight.cargo.is_some_and(|(_, lane)| lane.is_urgent()) {
+        if flight.cargo.is_some_and(|(_, rank)| rank.is_urgent()) {
             &mut self.urgent
         } else {
             &mut self.ordinary
@@ -203,8 +204,8 @@ impl Sender {
     ) {
         let load = self.load_of(&flight);
         *load = Load { bytes: load.bytes - flight.bytes, transfers: load.transfers - 1, since: now };
-        let Some((ticket, lane)) = flight.cargo else { return };
-        let queue = &mut self.lanes[lane as usize];
+        let Some((ticket, rank)) = flight.cargo else { return };
+        let queue = &mut self.queues[rank as usize];
         match success {
             Some(_) => queue.note_success(),
             None => queue.note_refusal(now),
@@ -223,21 +224,21 @@ impl Sender {
 
     /// When a paused lane may go on. A full window needs no timer: an answer opens it.
     pub fn due(&self, now: Instant) -> Option<Instant> {
-        let waiting = self.lanes.iter().filter(|queue| !queue.tickets.is_empty());
+        let waiting = self.queues.iter().filter(|queue| !queue.tickets.is_empty());
         waiting.map(|queue| queue.paused_until).filter(|&until| until > now).min()
     }
 
     pub fn shrink(&mut self) {
         shrink_if_empty(&mut self.flights);
         shrink_if_empty(&mut self.control.messages);
-        self.lanes.iter_mut().for_each(|queue| shrink_if_empty(&mut queue.tickets));
+        self.queues.iter_mut().for_each(|queue| shrink_if_empty(&mut queue.tickets));
     }
 
     /// Returns every ticket, in the order in which they would have arrived.
     pub fn return_all(self, outbox: &mut Outbox) {
         let sent = self.flights.into_iter().filter_map(|flight| Some(flight.cargo?.0));
         let queued = self
-            .lanes
+            .queues
             .into_iter()
             .flat_map(|queue| queue.leaving.map(|leaving| leaving.ticket).into_iter().chain(queue.tickets));
         outbox.events.extend(sent.chain(queued).map(Event::Returned));

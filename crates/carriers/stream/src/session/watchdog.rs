@@ -17,6 +17,8 @@ const MOST_LATENESS: Duration = Duration::from_secs(7);
 const RESEND_TIMEOUT: Duration = Duration::from_millis(200);
 /// The accepted chance that loss alone makes one heartbeat too late: once in 1.5 years for a link.
 const FALSE_ALARM_CHANCE: f64 = 2e-8;
+/// Nothing of a packet is heard until all of it has come, which on a slow link takes over a second.
+const PACKET_BYTES: usize = 1500;
 /// How late the answer to an urgent bundle may be. It allows for one resent packet.
 const OVERDUE: Duration = Duration::from_millis(250);
 /// Heartbeats are not authenticated and say nothing of the peer's disk, so answers must come too.
@@ -72,7 +74,8 @@ impl Watchdog {
             // The peer's session may begin a round trip after ours.
             last_heard: now + neighbour.round_trip(),
             has_heartbeat: !matches!(peer, Peer::Foreign { has_heartbeat: false, .. }),
-            longest_silence: HEARTBEAT + (stall + OVERSLEPT).clamp(LEAST_LATENESS, MOST_LATENESS),
+            longest_silence: longest_gap(neighbour)
+                + (stall + OVERSLEPT).clamp(LEAST_LATENESS, MOST_LATENESS),
             silence: Alarm::default(),
             suspicion: Alarm::default(),
         }
@@ -105,11 +108,16 @@ impl Watchdog {
         let mut overdue_at = sent.max(self.last_heard) + journey + OVERDUE;
         if self.has_heartbeat {
             // Where a heartbeat is missing already, the emergency need not wait for its own answer.
-            overdue_at = overdue_at.min(sent.max(self.last_heard + HEARTBEAT + OVERDUE));
+            overdue_at = overdue_at.min(sent.max(self.last_heard + longest_gap(neighbour) + OVERDUE));
         }
         Ok(match self.suspicion.pending(now, overdue_at) {
             Some(at) => (LinkState::Up, Some(due.map_or(at, |due| due.min(at)))),
             None => (LinkState::Suspect, due),
         })
     }
+}
+
+/// The longest silence of a sound link that loses nothing: a full packet starts just as a heartbeat is due.
+fn longest_gap(neighbour: &Neighbour) -> Duration {
+    HEARTBEAT + neighbour.sending_time(PACKET_BYTES)
 }

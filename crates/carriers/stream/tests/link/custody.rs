@@ -1,7 +1,7 @@
 //! Bundles cross, in order of urgency, and custody passes only once they are on disk.
 
 use bytes::Bytes;
-use harbor_bundle::{Kind, Lane};
+use harbor_bundle::{Kind, Lane, Standing};
 use harbor_carrier::{Carrier, Event, Verdict};
 use harbor_stream::{LARGEST_CONTROL_BYTES, LinkState};
 
@@ -65,6 +65,27 @@ fn an_emergency_passes_a_photo_on_a_slow_link() {
         pair.run_until(limit, |pair| !pair.b.arrived.is_empty()).unwrap();
         assert_eq!(pair.b.arrived[0].1.envelope.kind, Kind::Emergency);
     }
+}
+
+#[test]
+fn a_repair_yields_to_receipts_and_to_first_copies_of_its_lane() {
+    use Standing::{Fresh, Repair};
+    let mut pair = Pair::up(FIBER);
+    let order = [
+        (Kind::Emergency, Repair),
+        (Kind::Normal, Fresh),
+        (Kind::Receipt, Fresh),
+        (Kind::Normal, Repair),
+        (Kind::Bulk, Fresh),
+        (Kind::Bulk, Repair),
+    ];
+    for (kind, standing) in order.into_iter().rev() {
+        let mut sent = bundle(kind, 50);
+        sent.route.standing = standing;
+        pair.a.offer(pair.now, sent);
+    }
+    pair.run(seconds(1));
+    assert!(pair.b.arrived.iter().map(|(_, bundle)| (bundle.envelope.kind, bundle.route.standing)).eq(order));
 }
 
 #[test]

@@ -50,6 +50,17 @@ fn lossy_and_distant_links_stay_up_for_hours() {
 }
 
 #[test]
+fn a_packet_that_takes_over_a_second_is_no_silence() {
+    for phase_ms in (0..1000).step_by(101) {
+        let mut pair = Pair::up(SLOW);
+        pair.run(millis(phase_ms));
+        pair.send(Kind::Bulk, 5000);
+        pair.run(seconds(10));
+        assert_eq!((pair.a.states.len(), pair.b.states.len()), (1, 1));
+    }
+}
+
+#[test]
 fn a_link_that_is_worse_than_planned_seldom_drops() {
     let mut pair = Pair::up(FIBER);
     pair.set_loss(0.1);

@@ -15,6 +15,8 @@ pub const LINK: LinkId = LinkId(0);
 pub const FIBER: &str = "carrier = 'fiber'\nrate_bps = 100000000\ndelay_ms = 3\nloss = 0.0";
 pub const WIFI: &str = "carrier = 'wifi'\nrate_bps = 10000000\ndelay_ms = 5\nloss = 0.01";
 pub const SATELLITE: &str = "carrier = 'satellite'\nrate_bps = 256000\ndelay_ms = 300\nloss = 0.01";
+/// 1,200 bytes a second.
+pub const SLOW: &str = "carrier = 'satellite'\nrate_bps = 9600\ndelay_ms = 300\nloss = 0.0";
 
 pub fn millis(count: u64) -> Duration {
     Duration::from_millis(count)

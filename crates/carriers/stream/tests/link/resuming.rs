@@ -7,8 +7,6 @@ use harbor_stream::LinkState;
 
 use crate::pair::*;
 
-/// 1,200 bytes a second.
-const SLOW: &str = "carrier = 'satellite'\nrate_bps = 9600\ndelay_ms = 300\nloss = 0.0";
 const PHOTO_BYTES: usize = 100_000;
 
 fn photo() -> Bundle {

@@ -95,3 +95,17 @@ fn bulk_that_the_calls_cannot_carry_in_time_is_refused_even_while_one_is_open() 
     assert!(hopeless.into_iter().all(is_refused));
     assert!(delivered_s(&outcome, timely).is_some());
 }
+
+#[test]
+fn receipts_are_not_kept_out_of_the_window_by_copies_of_the_texts_that_they_answer() {
+    let mut coast = Coast::default();
+    let pairs = [[INLAND, ISLE], [ISLE, PORT]].into_iter().cycle().take(40);
+    let texts: Vec<_> = pairs.map(|pair| coast.send(10, pair, Class::Normal, 4000, DAY_S)).collect();
+    let outcome = coast.play();
+    for text in texts {
+        assert!(
+            delivered_s(&outcome, text).unwrap() < 15 * 300,
+            "two or three texts a call, and then the receipts"
+        );
+    }
+}
