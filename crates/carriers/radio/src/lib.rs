@@ -256,6 +256,7 @@ impl Radio {
         for (modem, station) in self.stations.iter_mut().enumerate() {
             station.duty.expect_texts(is_cut_off);
             station.room = station.own_room(&self.common);
+            self.common.dispatch.routes.set_drained(modem, station.duty.is_drained());
             two_best[1] = two_best[1].min((station.room, modem));
             two_best.sort_unstable();
         }

@@ -43,6 +43,8 @@ pub struct Routes {
     is_wide: bool,
     /// How much more this node's own modems could take.
     room: Room,
+    /// By modem: whether it has spent most of its duty.
+    is_drained: Vec<bool>,
     /// By scope, and then ordinary before urgent.
     trees: [[Option<Vec<Option<Step>>>; 2]; 4],
     priced_at: Instant,
@@ -60,6 +62,7 @@ impl Routes {
             has_ip_path: false,
             is_wide: false,
             room: Room::Open,
+            is_drained: vec![false; modems.len()],
             trees: Default::default(),
             priced_at: now,
             changed: false,
@@ -99,6 +102,12 @@ impl Routes {
     pub fn set_room(&mut self, room: Room) {
         if std::mem::replace(&mut self.room, room) != room {
             self.trees[Scope::Reach as usize] = Default::default();
+        }
+    }
+
+    pub fn set_drained(&mut self, modem: usize, is_drained: bool) {
+        if std::mem::replace(&mut self.is_drained[modem], is_drained) != is_drained {
+            self.forget_ordinary();
         }
     }
 

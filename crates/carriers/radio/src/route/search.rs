@@ -206,6 +206,10 @@ impl Search<'_> {
             // All choose alike, so that mail for one radio node gathers into full batches.
             (false, false) => 1 + u64::from(layout.role(member).takes_ordinary),
         };
+        // Of two equally short ways, a node takes the one on which its modem can still send.
+        let is_drained =
+            is_me && self.scope != Scope::Reach && self.routes.is_drained[usize::from(exit.modem)];
+        let room = if is_drained { room.max(Room::Crowded) } else { room };
         order * TWIN_COST + u64::from(!is_me) + self.room_cost(room, layout.hop_cost)
     }
 

@@ -127,6 +127,11 @@ impl Duty {
         (self.available(Need::Upkeep) < frame_time).then_some(Room::Crowded)
     }
 
+    /// Whether a long message might not be finished.
+    pub fn is_drained(&self) -> bool {
+        self.available(Need::Text) < self.allowance() / 6
+    }
+
     pub fn allowance(&self) -> Duration {
         self.allowance.unwrap_or(Duration::MAX)
     }

@@ -145,3 +145,15 @@ fn neighbours_that_gave_up_on_each_other_together_do_not_probe_in_step_for_ever(
         rig.finish(secs(300));
     }
 }
+
+#[test]
+fn a_node_whose_modem_has_spent_its_duty_sends_by_its_other_one() {
+    let mut region = region(&[&[0, 1], &[0, 1]]);
+    region.channels.iter_mut().for_each(|channel| channel.duty = 0.1);
+    let mut rig = Rig::new(region, 1);
+    // About 500 s of airtime, of which one modem may spend 360 in an hour.
+    for _ in 0..36 {
+        rig.send(0, 1, Kind::Normal, 4000);
+        rig.finish(secs(60));
+    }
+}
