@@ -189,6 +189,7 @@ impl<D: Disk> Node<D> {
                 News::ForRouter => {}
             }
         }
+        self.network.router.handle_ailing(self.custody.store.stats().failing);
         if self.network.drive_router(now) {
             heard = true;
             self.queues.reroute();

@@ -47,10 +47,10 @@ impl Port {
         self.heard = false;
     }
 
-    pub fn report(&self) -> Report {
+    pub fn report(&self, is_ailing: bool) -> Report {
         match self.state {
             LinkState::Foreign => Report::Foreign,
-            LinkState::Up if self.heard && self.shaky_until.is_some() => Report::Shaky,
+            LinkState::Up if self.heard && (is_ailing || self.shaky_until.is_some()) => Report::Shaky,
             LinkState::Up if self.heard => Report::Up,
             _ if self.missed => Report::Missed,
             _ => Report::Down,

@@ -32,6 +32,7 @@ pub struct Router {
     routes: Routes,
     detour: Option<(Avoid, Routes)>,
     has_windows: bool,
+    is_ailing: bool,
     clock: PlanClock,
     planner: Planner,
     changes: u64,
@@ -58,6 +59,7 @@ impl Router {
             routes: Routes::search(&graph, me, &Avoid::default()),
             detour: None,
             has_windows,
+            is_ailing: false,
             clock: PlanClock::new(me),
             planner: Planner::default(),
             changes: 0,
@@ -98,6 +100,14 @@ impl Router {
         // No bundle may be sent toward a dead link of our own, so this does not wait for a batch.
         self.search(now);
         self.schedule();
+    }
+
+    /// Says whether this node is unable to take custody. Others then go round it where they can.
+    pub fn handle_ailing(&mut self, is_ailing: bool) {
+        if std::mem::replace(&mut self.is_ailing, is_ailing) != is_ailing {
+            self.advertise();
+            self.schedule();
+        }
     }
 
     /// Takes a message from the router at the other end of `link`, which the carrier has authenticated.
@@ -185,7 +195,7 @@ impl Router {
     }
 
     fn advertise(&mut self) {
-        let reports = self.ports.iter().map(|port| (port.edge.name, port.report()));
+        let reports = self.ports.iter().map(|port| (port.edge.name, port.report(self.is_ailing)));
         self.flood.advertise(reports.filter(|&(_, report)| report != Report::Down).collect());
         self.stale |= self.graph.apply(self.flood.own());
     }

@@ -8,7 +8,7 @@ use harbor_region::{LinkId, Medium, NodeId};
 use crate::graph::Graph;
 use crate::wire::Report;
 
-/// Any steady path beats a flapping link, which still serves when it is the only way.
+/// Any steady path beats a shaky link, which still serves when it is the only way.
 const SHAKY_PENALTY_MICROS: u64 = 2_000_000;
 
 /// Links to treat as down, while a cut is suspected but not yet known.

@@ -29,7 +29,7 @@ pub enum Error {
 pub(crate) enum Report {
     Down,
     Up,
-    /// Up, but it has dropped repeatedly of late.
+    /// Up, but it has dropped repeatedly of late, or this end's disk is failing.
     Shaky,
     /// Up, to a bundle node that speaks no link state.
     Foreign,

@@ -8,6 +8,7 @@ use harbor_bundle::{Class, Kind};
 use harbor_node::Input;
 use harbor_radio::Atlas;
 use harbor_region::{NodeId, Plan};
+use harbor_store::Faults;
 
 use crate::rig::{FIBER, Rig, WIFI, region};
 
@@ -22,6 +23,25 @@ fn an_emergency_goes_around_a_silent_cut_before_the_cut_is_known() {
     assert_eq!((rig.apps[bob].copies_of(&emergency), rig.apps[bob].copies_of(&text)), (1, 0));
     rig.run_s(4);
     assert_eq!(rig.apps[bob].copies_of(&text), 1);
+}
+
+#[test]
+fn texts_go_round_a_node_for_as_long_as_its_disk_fails() {
+    let mut rig = Rig::new(region(&[64; 4], &[(0, 1, FIBER), (1, 3, FIBER), (0, 2, WIFI), (2, 3, WIFI)]));
+    let (ann, bob) = (rig.resident(0), rig.resident(3));
+    rig.node(1).disk_mut().set_faults(Faults { writes: true, ..Faults::default() });
+    rig.post(ann, bob, Kind::Receipt);
+    rig.run_s(1);
+    let text = rig.post(ann, bob, Kind::Normal);
+    rig.run_ms(100);
+    assert_eq!((rig.apps[bob].copies_of(&text), rig.tally(2, "received")), (1, 1));
+
+    rig.release(ann, text.id());
+    rig.node(1).disk_mut().set_faults(Faults::default());
+    rig.run_s(30);
+    let text = rig.post(ann, bob, Kind::Normal);
+    rig.run_ms(100);
+    assert_eq!((rig.apps[bob].copies_of(&text), rig.tally(2, "received")), (1, 1));
 }
 
 #[test]
