@@ -32,7 +32,7 @@ pub struct Neighbour {
     /// `None` while it is open, and for a gateway, which announces each change.
     room_until: Option<Instant>,
     /// Polls that it has not answered since it was last heard at all, and since it last answered.
-    misses: u32,
+    pub misses: u32,
     unanswered: u32,
     doubted_until: Option<Instant>,
     /// For ordinary and for urgent bundles: refusals in a row, and until when to leave it be.

@@ -115,9 +115,12 @@ impl Station {
         let parcels = taken.into_iter().map(|(waiting, _)| waiting).collect();
         let batch = Batch::new(to, label, parcels, sealed, self.channel.frame_bytes);
         // A poll first finds a collision, a dead neighbour or a crowded one at little cost.
-        let was_crowded = common.dispatch.routes.neighbours.get(self.modem, to).said_room >= Room::Crowded;
-        let needs_poll =
-            !track.is_urgent() && (batch.pieces() > UNPOLLED_PIECES || was_crowded) && !self.is_thrifty();
+        let neighbour = common.dispatch.routes.neighbours.get(self.modem, to);
+        let needs_poll = !track.is_urgent()
+            && match self.is_thrifty() {
+                true => neighbour.misses > 0,
+                false => batch.pieces() > UNPOLLED_PIECES || neighbour.said_room >= Room::Crowded,
+            };
         let sending = Sending { batch, due, needs_poll, misses: 0, not_before: now, landings: 0, purposes };
         self.sending[track as usize] = Some(sending);
     }
@@ -313,8 +316,8 @@ impl Station {
             sending.batch.repeat_last_piece();
         }
 
-        let is_silent =
-            mute_wait.is_none() && misses >= self.misses_to_give_up() * if is_cheap_to_drop { 1 } else { 2 };
+        let is_silent = mute_wait.is_none()
+            && misses >= self.misses_to_give_up() * if is_cheap_to_drop || self.is_thrifty() { 1 } else { 2 };
         if is_silent {
             common.dispatch.routes.outages.neighbour_silent(now, port);
         }
