@@ -1,0 +1,58 @@
+# Channels with little duty
+
+## The problem
+
+Seventeen of 10,000 [fault seeds](fault-simulator.md) left mail undelivered after 24 calm hours on a channel at 1% duty.
+We had blamed repair, since its copies outweighed the first ones in 13 of them. That was a symptom. Seed 8075 put 6,616
+frames on one channel for 10 messages of 474 bytes in all, and did not deliver them.
+
+Counting each modem's frames by kind found the causes, which totals by purpose had hidden.
+
+| seed | what the trace showed |
+| --- | --- |
+| 8075 | Two gateways asked a relay every minute whether it had room. Its 2,350 answers used up all that room |
+| 6061, 899 | Two polls crossed. Both ends waited, gave up at one instant, and answered into each other, over and over |
+| 4986 | The same at 50 kbit/s, where both ends then sent whole batches into each other. Duty played no part |
+| 8175 | A gateway gave an emergency back whenever its duty ran out, and began it again as soon as one frame's worth returned |
+| 7838 | Two gateways spent 901 frames on announcing their room, which changed with each announcement |
+| all | Duty returned one frame at a time, and each went on a knock or a poll. A modem with none left was polled up to 48 times, and then taken for dead |
+
+All of these rules were tuned where an allowance is 628 frames and a poll is a tenth of one. Here it was 9 to 95 frames,
+and a poll often cost nine tenths of one.
+
+## The choice
+
+On a scarce channel every exchange should carry a piece of a bundle. Then a finite backlog must drain. Nobody asks or tells
+about room, since a modem can count what it hears its neighbours send. [radio.md](../docs/radio.md) has the rules.
+
+The figures are for the 3,045 of seeds 1 to 10,000 that have a channel of at most 150 full frames an hour for each modem.
+A trial's time is when its last message settled.
+
+| design | failed | over 12 h, failures included | over 6 h | 97% within |
+| --- | --- | --- | --- | --- |
+| Before (dc32c3f) | 20 | 62 | 144 | 32,653 s |
+| Neighbours' accounts, no asking, whole turns, crossed polls | 5 | 17 | 72 | 17,772 s |
+| That, and second copies go last | 4 | 16 | 75 | 18,038 s |
+| Without that, with larger batches and a graded wait after a miss | 5 | 15 | 69 | 17,564 s |
+| And hidden senders fall out of step (chosen, b466a58) | 3 | 13 | 68 | 17,249 s |
+
+The last three failures were loops and heirs. The last row came from a test of ours: two hidden senders ran out of duty
+together, got it back together, and lost a whole turn to each other in most windows.
+
+## What it costs
+
+With no knock, an emergency may wait for one full frame in its own modem. A backlog moves on from gateways to radio nodes.
+The reference workloads have no scarce channel. Answering a crossed poll first does change their histories: on `storm`
+seeds 1 to 3 the emergency p99 moved by under 0.01 s.
+
+## Wrong guesses
+
+- **Second copies should go last.** We tried it twice, the second time on 8,678 fresh seeds with such a channel: 14 took over
+  12 h with it and 10 without, and the same two failed. Copies merge at the bottleneck, so their number is bounded already.
+  The patch is in [experiments/radio-variants](../experiments/radio-variants/README.md). Only old emergencies' copies needed
+  demoting, as they outrank first copies of texts (seed 4947).
+- **Repair's budget should follow the slowest channel on the way.** It was not built. A sender can't know that channel when
+  the recipient has moved.
+- **A random rest after fruitless rounds would end seed 4986's lockstep.** With crossed polls left alone, its test still failed.
+- **The receipts in seed 101010 were receipts.** Nine tenths of their bytes were handshakes, which silence had prompted and
+  which then lengthened it.
