@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Instant;
 use harbor_bundle::app::Outlook;
+use harbor_bundle::{Class, Instant};
 use harbor_region::NodeId;
 
 use super::Client;
@@ -16,6 +16,8 @@ const FAST_PATIENCE: Duration = Duration::from_secs(60);
 /// Over radio, silence is normal for hours in a storm, and a handshake costs as much as four texts.
 const SLOW_PATIENCE: Duration = Duration::from_secs(6 * 3600);
 const URGENT_PATIENCE: Duration = Duration::from_secs(5 * 60);
+/// Over radio an answer may be long in coming, and the next offer would void it.
+const SLOW_ANSWER: Duration = HOUR;
 /// How long a stolen ratchet stays useful while a fast path is up.
 const FAST_RENEWAL: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Over radio, a handshake waits until it adds about 1% to the conversation's bytes.
@@ -86,6 +88,11 @@ impl<S: Storage> Client<S> {
         }
         let is_waiting = self.is_waiting(conversation);
         let sending = &mut conversation.sending;
+        if let Some(waiting) = sending.waiting.as_mut().filter(|waiting| waiting.is_urgent) {
+            let mut unsettled = self.outbox.all_of(conversation.handle);
+            waiting.is_urgent =
+                unsettled.any(|(_, sent, _)| sent.class == Class::Emergency && !sent.is_expired);
+        }
         let waited = sending.waiting.map_or(Duration::ZERO, |waiting| now - waiting.since);
         let patience = match outlook {
             Outlook::Fast => FAST_PATIENCE,
@@ -96,8 +103,7 @@ impl<S: Storage> Client<S> {
             // That is only of their home, which may be gone for good while they are reached elsewhere.
             Outlook::NoPath => SLOW_PATIENCE,
         };
-        // Offers come at doubling times, however many messages are sent meanwhile.
-        let is_stuck = waited >= patience && sending.since_offer(now) >= waited / 2;
+        let is_stuck = waited >= patience && sending.since_offer(now) >= offer_gap(sending, waited, outlook);
         let renews = wants_renewal(now, sending)
             && (outlook == Outlook::Fast
                 || sending.count - sending.offered_at_count >= SLOW_RENEWAL_MESSAGES);
@@ -108,6 +114,16 @@ impl<S: Storage> Client<S> {
             self.offer(now, conversation);
         }
     }
+}
+
+/// Offers come at doubling times, however many messages are sent meanwhile. Over radio they begin at
+/// fourfold times, or those for a slow emergency would take the air that it needs.
+fn offer_gap(sending: &Sending, waited: Duration, outlook: Outlook) -> Duration {
+    if outlook == Outlook::Fast {
+        return waited / 2;
+    }
+    let least = if sending.offer.is_some() { SLOW_ANSWER } else { Duration::ZERO };
+    (waited * 3 / 4).min(SLOW_PATIENCE).max(waited / 2).max(least)
 }
 
 fn wants_renewal(now: Instant, sending: &Sending) -> bool {

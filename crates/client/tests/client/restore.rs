@@ -161,3 +161,30 @@ fn an_emergency_recovers_over_busy_radios_within_minutes() {
     world.calm(9);
     assert!(world.is_delivered(A, id));
 }
+
+/// Loses everything for this many hours, and counts the offers among it.
+fn offers_within(world: &mut World, hours: u64) -> usize {
+    world.take_air();
+    world.wait(secs(hours * 3600));
+    world.take_air().len()
+}
+
+#[test]
+fn a_slow_emergency_brings_few_offers_over_radio() {
+    let mut world = World::friends();
+    world.outlook = BUSY;
+    world.send_as(A, B, Class::Emergency, "help", Draft::DEFAULT_LIFETIME);
+    assert_eq!([1, 23].map(|hours| offers_within(&mut world, hours)), [1, 3]);
+}
+
+#[test]
+fn texts_do_not_inherit_the_haste_of_an_emergency_that_has_arrived() {
+    let mut world = World::friends();
+    world.outlook = BUSY;
+    let id = world.send_as(A, B, Class::Emergency, "help", Draft::DEFAULT_LIFETIME);
+    world.send(A, B, "slow");
+    world.air.truncate(1);
+    world.flush();
+    assert!(world.is_delivered(A, id));
+    assert_eq!(offers_within(&mut world, 5), 0);
+}
