@@ -56,3 +56,34 @@ warned. A message that replaces another now always brings the notice.
 - Nobody repairs a forgotten message, as its node drops a copy that the app doesn't claim. Keeping it would cost airtime
   for the whole lifetime, as the app could not check the receipt.
 - Trials always tell the app of its restore. Only the client's own tests play an app that is not told.
+- Series and offers are named by the millisecond. With the client's random test widened to 4,500 seeds, one failed (589):
+  it restored an app twice in one millisecond, and a message then never opened. A real restore takes longer than that.
+
+## Slow recoveries
+
+Seeds 1 to 30,000 hold 4,527 trials with a restore. With the stricter rules they broke no promise, and two causes of
+delay were the client's.
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 18363 | A 99 kB photo was sealed anew while its node was down. It was then submitted as a further copy, so the node only kept it for repair, and no receipt came in a day | A replacement is submitted as a first copy |
+| Reading | A restored app told a stranger nothing until the stranger's own timeout, which is 6 h over radio | It makes its offer when they write |
+
+The 6 h remain where the backup lacks the whole conversation, as in seed 3380. A short header names only a handle, so the
+restored app can't tell whom to ask.
+
+## Offers that swamped the radios
+
+Offers look for a restore when receipts stop. On a channel at 1% duty receipts are merely slow, and the offers made them
+slower. A conversation kept an emergency's patience of 5 min after that emergency had arrived, each partial receipt began
+the doubling again, and each offer voided the answer that was on its way.
+
+| seed | sealed bytes of handshakes, before | after |
+| --- | --- | --- |
+| 101010 | 35,544, and it failed | 4,339 |
+| 117306 | 21,910 | 10,103 |
+| 126903 | 8,498, and it failed | 3,060 |
+| 129153 | 17,370 | 10,618 |
+
+The first offer comes as early as before. The price is paid if it is lost: the second then comes after about 2 h, and
+not 16 min. No other spacing was tried.

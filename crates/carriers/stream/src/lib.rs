@@ -204,6 +204,7 @@ impl Streams {
     fn tick(&mut self, now: Instant, shelf: &mut dyn Shelf) {
         self.next_tick = now + HEARTBEAT;
         shrink_if_empty(&mut self.outbox.events);
+        shrink_if_empty(&mut self.outbox.outputs);
         if !self.handshakes.is_empty() {
             let round_trip = self.links.iter().map(|link| link.neighbour.round_trip()).max();
             let patience = DIAL_TIMEOUT + round_trip.unwrap_or_default();

@@ -7,12 +7,10 @@ use harbor_carrier::Event;
 use crate::wire::tcpcl::Message;
 use crate::{Connection, Fault, LinkEvent, Output};
 
-/// What a queue keeps of the memory that a burst made it take.
-const SPARE_ENTRIES: usize = 64;
-
+/// Gives back the memory that a burst made it take.
 pub fn shrink_if_empty<T>(queue: &mut VecDeque<T>) {
     if queue.is_empty() {
-        queue.shrink_to(SPARE_ENTRIES);
+        queue.shrink_to_fit();
     }
 }
 
