@@ -103,7 +103,7 @@ impl Product {
                     self.radio.settle(now, arrival, Verdict::Kept);
                 }
                 Event::Handed(ticket) => drop(self.held.0.remove(&ticket)),
-                Event::Returned(ticket) | Event::Relayed(ticket) => {
+                Event::Returned(ticket) | Event::Refused(ticket) | Event::Relayed(ticket) => {
                     let (since, bundle) = self.held.0.remove(&ticket).expect("a held ticket");
                     self.hold(since, bundle);
                 }

@@ -24,6 +24,7 @@ pub use clock::{Clock, Second};
 pub use entry::{Course, Entry, Fingerprint, Marks, Place, Role, Serial, Stage};
 pub use index::Index;
 pub use quota::Claim;
+use quota::Destinations;
 pub use record::{Record, Sender};
 pub use searches::{Search, Searches};
 
@@ -38,6 +39,7 @@ pub struct Custody<D> {
     pub quota_bytes: u64,
     /// The size of each sender's own records.
     held_bytes: FxHashMap<Sender, u64>,
+    destinations: Destinations,
     serial: u32,
     /// The earliest second at which some entry needs another look. The patrol resets it.
     pub next_review: Second,
@@ -53,6 +55,7 @@ impl<D: Disk> Custody<D> {
     ) -> Result<Self, Error> {
         let mut entries = pages::Pages::new();
         let mut held_bytes = FxHashMap::default();
+        let mut destinations = Destinations::new();
         let mut uptime_at_boot = Duration::ZERO;
         let store = Store::open(disk, config, |key, bytes| {
             let Some((record, _)) = Record::decode_header(bytes) else { return other(key, bytes) };
@@ -60,6 +63,7 @@ impl<D: Disk> Custody<D> {
             if let Some(sender) = record.sender {
                 *held_bytes.entry(sender).or_default() += bytes.len() as u64;
             }
+            destinations.count(&record.entry(), bytes.len() as i64);
             entries.insert(key, record.entry());
         })?;
         let mut index = Index::new(entries, config.seed as usize);
@@ -78,6 +82,7 @@ impl<D: Disk> Custody<D> {
             searches: Searches::default(),
             quota_bytes,
             held_bytes,
+            destinations,
             serial: 0,
             next_review: Second::default(),
         })
@@ -91,6 +96,7 @@ impl<D: Disk> Custody<D> {
             *self.held_bytes.entry(sender).or_default() += bytes.len() as u64;
         }
         self.index.insert(key, entry);
+        self.count_destination(key, 1);
         self.searches.adopt(key, record.bundle.route.search.clone());
         self.review_at(entry.expires);
         Ok(key)
@@ -112,6 +118,7 @@ impl<D: Disk> Custody<D> {
                 held.remove();
             }
         }
+        self.count_destination(key, -1);
         self.index.remove(key);
         self.searches.end(key);
         self.store.remove(key);
@@ -192,7 +199,15 @@ impl<D: Disk> Custody<D> {
     }
 
     pub fn set_course(&mut self, key: Key, course: Course) {
+        self.count_destination(key, -1);
         self.index.update(key, |entry| entry.course = course);
+        self.count_destination(key, 1);
+    }
+
+    fn count_destination(&mut self, key: Key, sign: i64) {
+        if let Some((entry, bytes)) = self.index.get(key).zip(self.store.record_len(key)) {
+            self.destinations.count(&entry, sign * bytes as i64);
+        }
     }
 
     pub fn park(&mut self, key: Key, until: Second) {
@@ -212,7 +227,8 @@ impl<D: Disk> Custody<D> {
             ticket: Ticket(u64::from(self.serial) << 32 | u64::from(key.0)),
             lane: entry.lane,
             sealed_bytes: self.sealed_bytes(key, entry),
-            age: entry.age(self.clock.second(now)),
+            // Or the refused, as the oldest, would fill every batch, and those that have room would never go.
+            age: if entry.was_refused() { Duration::ZERO } else { entry.age(self.clock.second(now)) },
             lifetime: entry.lifetime,
             standing: entry.standing(),
             overland: entry.is_overland(),

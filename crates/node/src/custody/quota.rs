@@ -1,16 +1,20 @@
 //! Who may use how much of the store. The less urgent the traffic, the sooner it is turned away.
 
-use harbor_bundle::Lane;
-use harbor_store::{Disk, RECORD_OVERHEAD_BYTES};
+use std::hash::BuildHasher;
 
-use super::{Custody, Sender, record};
+use harbor_bundle::{Lane, Mailbox};
+use harbor_region::NodeId;
+use harbor_store::{Disk, RECORD_OVERHEAD_BYTES};
+use rustc_hash::FxBuildHasher;
+
+use super::{Custody, Entry, Sender, record};
 
 /// Memory grows with the count of bundles, so a store is also full at this many: about 200 MiB.
 const MAX_BUNDLES: u64 = 4_000_000;
 
-/// Senders are held to their share only once the store is this full.
+/// Senders and destinations are held to their share only once the store is this full.
 const CROWDED_PERCENT: u64 = 40;
-const SENDER_SHARE_PERCENT: u64 = 10;
+const SHARE_PERCENT: u64 = 10;
 
 /// Receipts may go beyond it, or two senders at their limits could never release each other's messages.
 const RECEIPT_SHARE_PERCENT: u64 = 60;
@@ -29,6 +33,25 @@ pub enum Claim {
     /// nodes would wait on each other for ever.
     Relief,
     Emergency,
+}
+
+/// How much is held for each mailbox at each target. Those that fall in one of the slots count as one,
+/// which only holds them to their share sooner.
+pub struct Destinations(Box<[u64; 256]>);
+
+impl Destinations {
+    pub(super) fn new() -> Self {
+        Self(Box::new([0; _]))
+    }
+
+    pub(super) fn count(&mut self, entry: &Entry, change_bytes: i64) {
+        let held = &mut self.0[self.slot(entry.to, entry.course.target)];
+        *held = held.saturating_add_signed(change_bytes);
+    }
+
+    fn slot(&self, mailbox: Mailbox, target: NodeId) -> usize {
+        FxBuildHasher.hash_one((mailbox, target)) as usize % self.0.len()
+    }
 }
 
 impl Claim {
@@ -65,9 +88,19 @@ impl<D: Disk> Custody<D> {
     /// Whether a sender who also held this many more bytes would still leave room for others.
     pub fn is_within_share(&self, sender: Sender, claim: Claim, more_bytes: u64) -> bool {
         let held_bytes = self.held_bytes.get(&sender).copied().unwrap_or(0);
-        let share_percent = if claim == Claim::Relief { RECEIPT_SHARE_PERCENT } else { SENDER_SHARE_PERCENT };
-        claim == Claim::Emergency
-            || held_bytes == 0
+        let share_percent = if claim == Claim::Relief { RECEIPT_SHARE_PERCENT } else { SHARE_PERCENT };
+        claim == Claim::Emergency || self.is_fair(held_bytes, more_bytes, share_percent)
+    }
+
+    /// Whether this many more bytes for one destination would still leave room for others. Its mail may
+    /// wait for days, and all that must pass through this node would wait behind it.
+    pub fn is_within_share_of(&self, mailbox: Mailbox, target: NodeId, more_bytes: u64) -> bool {
+        let held_bytes = self.destinations.0[self.destinations.slot(mailbox, target)];
+        self.is_fair(held_bytes, more_bytes, SHARE_PERCENT)
+    }
+
+    fn is_fair(&self, held_bytes: u64, more_bytes: u64, share_percent: u64) -> bool {
+        held_bytes == 0
             || self.percent_full_with(more_bytes) < CROWDED_PERCENT
             || (held_bytes + more_bytes) * 100 <= self.quota_bytes * share_percent
     }

@@ -21,6 +21,10 @@ const LASTING_LOOP_AGE: Duration = Duration::from_secs(120);
 /// It rests for an eighth of its age, within these limits, so a loop that lasts costs ever less.
 const LOOP_RESTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(300)];
 
+/// A refused bundle rests for this part of its age, as each try costs its airtime.
+const REFUSED_REST_PART: u32 = 16;
+const LONGEST_REFUSED_REST: Duration = Duration::from_secs(3600);
+
 /// Until a foreign peer's copy is presumed lost.
 const RELAYED_REST: Duration = Duration::from_secs(600);
 
@@ -30,7 +34,10 @@ impl<D: Disk> Node<D> {
             Event::Arrived { arrival, from, bundle } => {
                 return self.receive(now, door, arrival, from, bundle);
             }
-            Event::Handed(ticket) | Event::Relayed(ticket) | Event::Returned(ticket) => ticket,
+            Event::Handed(ticket)
+            | Event::Relayed(ticket)
+            | Event::Returned(ticket)
+            | Event::Refused(ticket) => ticket,
         };
         let Some((key, entry)) = self.custody.redeem(ticket) else { return };
         self.queues.land(key);
@@ -38,6 +45,13 @@ impl<D: Disk> Node<D> {
             Event::Returned(_) => {
                 self.tally.count("returned");
                 self.send_on(key, entry.course.afresh());
+            }
+            Event::Refused(_) => {
+                self.tally.count("returned");
+                let rest = entry.age(self.custody.clock.second(now)) / REFUSED_REST_PART;
+                self.custody.set_course(key, entry.course.afresh());
+                self.custody.index.update(key, |entry| entry.marks = entry.marks.refused());
+                self.park(now, key, rest.min(LONGEST_REFUSED_REST));
             }
             Event::Relayed(_) if entry.role != Role::OwnMessage => self.park(now, key, RELAYED_REST),
             _ => {
@@ -111,13 +125,23 @@ impl<D: Disk> Node<D> {
             self.send_on(key, course);
             return Some(key);
         }
-        let (claim, bytes) = (Claim::of(bundle.lane()), bundle.envelope.sealed.len() as u64);
-        let has_room = self.custody.has_room(claim, bytes)
-            || self.custody.has_room(Claim::Relief, bytes) && self.could_leave_at_once(&bundle);
-        if !has_room || !self.can_store(claim) {
+        if !self.can_take(&bundle) {
             return None;
         }
         self.take_custody(&self.custody.record_of(now, id, bundle))
+    }
+
+    fn can_take(&mut self, bundle: &Bundle) -> bool {
+        let (claim, bytes) = (Claim::of(bundle.lane()), bundle.envelope.sealed.len() as u64);
+        // A note is what sets its mailbox's mail moving.
+        let is_fair = claim == Claim::Emergency
+            || bundle.envelope.kind == Kind::Note
+            || self.custody.is_within_share_of(bundle.envelope.to, bundle.route.target, bytes);
+        let has_room = is_fair && self.custody.has_room(claim, bytes)
+            || (is_fair || bundle.route.target == self.id)
+                && self.custody.has_room(Claim::Relief, bytes)
+                && self.could_leave_at_once(bundle);
+        has_room && self.can_store(claim)
     }
 
     fn could_leave_at_once(&mut self, bundle: &Bundle) -> bool {

@@ -232,7 +232,7 @@ impl Station {
                 );
                 for (place, parcel) in sending.batch.parcels.iter().enumerate() {
                     let is_refused = refused.get(place / 8).is_some_and(|bits| bits >> (place % 8) & 1 == 1);
-                    let event = if is_refused { Event::Returned } else { Event::Handed };
+                    let event = if is_refused { Event::Refused } else { Event::Handed };
                     common.dispatch.events.push_back(event(parcel.ticket));
                 }
                 return false;

@@ -163,7 +163,7 @@ impl Host {
                     );
                     self.handed.push(id);
                 }
-                Event::Returned(ticket) => {
+                Event::Returned(ticket) | Event::Refused(ticket) => {
                     let (since, bundle) = self.held.0.remove(&ticket).expect("a ticket that is held");
                     self.returned.push(bundle.envelope.id());
                     self.hold(since, bundle);

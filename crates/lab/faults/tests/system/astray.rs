@@ -5,13 +5,15 @@ use std::time::Duration;
 use harbor_bundle::Class;
 use harbor_region::{LinkId, NodeId, Region};
 use harbor_scenario::{
-    Action, Body, Message, MessageId, Paths, Resident, ResidentId, Scenario, StartDisk, Step,
+    Action, Body, Message, MessageId, Paths, Resident, ResidentId, Scenario, StartDisk, Step, What,
 };
+use harbor_sim::Outcome;
 
 use crate::valley::play_within;
 
 const ANN: ResidentId = ResidentId(0);
 const BOB: ResidentId = ResidentId(1);
+const CAI: ResidentId = ResidentId(2);
 const HOUR_S: u64 = 3600;
 
 const FIBER: &str = "carrier = 'fiber', rate_bps = 100000000, delay_ms = 2";
@@ -20,7 +22,7 @@ const WINDOW: &str = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every
 
 struct Story {
     region: Region,
-    /// Ann's, and then Bob's.
+    /// Ann's, and then Bob's. Cai lives at the last node.
     homes: [u16; 2],
     steps: Vec<Step>,
 }
@@ -74,13 +76,18 @@ impl Story {
     }
 
     /// Every message must be shown, and have its receipt, by then.
-    fn settles_by(mut self, end_s: u64) {
+    fn settles_by(self, end_s: u64) {
+        self.play(end_s, &["unshown=0", "unsettled=0"]);
+    }
+
+    fn play(mut self, end_s: u64, limits: &[&str]) -> Outcome {
         self.at(end_s, Action::End);
         self.steps.sort_by_key(|step| step.at);
         let resident = |(name, home): (&str, _)| Resident { name: name.into(), home: NodeId(home) };
-        let residents = ["ann", "bob"].into_iter().zip(self.homes).map(resident).collect();
+        let homes = self.homes.into_iter().chain([self.region.nodes.len() as u16 - 1]);
+        let residents = ["ann", "bob", "cai"].into_iter().zip(homes).map(resident).collect();
         let scenario = Scenario::new(self.region, residents, vec![(ANN, BOB)], self.steps);
-        play_within(&scenario, 1, &mut (), true, &["unshown=0", "unsettled=0"]);
+        play_within(&scenario, 1, &mut (), true, limits).0
     }
 }
 
@@ -141,4 +148,16 @@ fn a_note_gets_into_a_home_that_is_full_of_its_residents_mail() {
     (0..600).for_each(|_| story.send(10, [ANN, BOB], 20));
     story.go(HOUR_S, BOB, 2);
     story.settles_by(12 * HOUR_S);
+}
+
+#[test]
+fn mail_for_one_who_never_comes_back_does_not_block_the_small_nodes_that_it_waits_at() {
+    let mut story = Story::new([0, 2], &[], &[&[0, 1], &[1, 2], &[2, 3]]);
+    story.region.nodes[1..3].iter_mut().for_each(|node| node.storage_bytes = 32 << 10);
+    story.at(5, Action::Move { resident: BOB, node: None });
+    (0..80).for_each(|_| story.send(10, [ANN, BOB], 1000));
+    let id = MessageId::Number(story.steps.len() as u64);
+    story.send(4 * HOUR_S, [ANN, CAI], 1000);
+    let delivered = What::Delivered { id };
+    assert!(story.play(8 * HOUR_S, &[]).history.iter().any(|event| event.what == delivered));
 }
