@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use harbor_bundle::{Instant, ResidentKey};
+use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
@@ -69,7 +70,7 @@ impl<D: Disk> Node<D> {
             [only] if only.at != self.id && may_send_on => {
                 if self.network.has_way(now, only.at, entry.lane) || self.may_search(now, entry) {
                     self.tally.count("redirected");
-                    self.send_on(key, entry.course.turn(only.at, entry.course.stage.next()));
+                    self.send_on(key, onward(entry, only.at, entry.course.stage.next()));
                 } else {
                     self.park(now, key, AWAIT_WAY);
                 }
@@ -129,7 +130,7 @@ impl<D: Disk> Node<D> {
         if let Some(app) = claimant.app {
             self.put_in_tray(app, key, entry.lane);
         } else if claimant.at != self.id && entry.course.stage < Stage::Final {
-            match self.copy(now, key, entry.course.turn(claimant.at, Stage::Final)) {
+            match self.copy(now, key, onward(entry, claimant.at, Stage::Final)) {
                 Some(_) => self.mailroom.serve(key, claimant.key, true),
                 None => self.park(now, key, AWAIT_WAY),
             }
@@ -158,4 +159,9 @@ impl<D: Disk> Node<D> {
             self.let_go(now, key, entry);
         }
     }
+}
+
+/// The course to where a note points. The home may have a later note, so it can always send mail on.
+fn onward(entry: &Entry, at: NodeId, stage: Stage) -> Course {
+    entry.course.turn(at, if at == entry.to.home { stage.min(Stage::Direct) } else { stage })
 }

@@ -119,14 +119,16 @@ fn a_window_stands_in_for_a_dead_bridge() {
 }
 
 #[test]
-fn a_receipt_that_follows_a_trail_of_stale_notes_goes_home_in_the_end() {
-    let mut story = Story::new([0, 1], &[], &[&[0, 1, 2, 3, 4, 5, 6]]);
-    story.at(5, Action::Move { resident: BOB, node: None });
-    story.go(10, ANN, 2);
-    story.send(20, [ANN, BOB], 20);
-    (3..7).for_each(|node| story.go(u64::from(node) * 100, ANN, node));
-    story.go(900, BOB, 1);
-    story.settles_by(6 * HOUR_S);
+fn a_receipt_that_follows_a_trail_of_stale_notes_arrives_wherever_the_trail_ends() {
+    for trail in [[3, 4, 5, 6], [3, 0, 5, 6]] {
+        let mut story = Story::new([0, 1], &[], &[&[0, 1, 2, 3, 4, 5, 6]]);
+        story.at(5, Action::Move { resident: BOB, node: None });
+        story.go(10, ANN, 2);
+        story.send(20, [ANN, BOB], 20);
+        (3..).zip(trail).for_each(|(turn, node)| story.go(turn * 100, ANN, node));
+        story.go(900, BOB, 1);
+        story.settles_by(6 * HOUR_S);
+    }
 }
 
 #[test]
