@@ -49,6 +49,9 @@ const LONGEST_BULK_WAIT: Duration = Duration::from_secs(3 * 3600);
 /// It also waits for a calm this many times its airtime, in which a first copy would cross as many hops.
 const BULK_HOPS: u32 = 12;
 
+/// Other mail may trickle for ever, so after this long it does without the calm.
+const LONGEST_WAIT_FOR_CALM: Duration = Duration::from_secs(6 * 3600);
+
 pub struct Repair {
     /// For each node: whether an IP path reaches it, and since when that has been so.
     reach: Vec<(bool, Second)>,
@@ -181,7 +184,10 @@ impl<D: Disk> Node<D> {
         let is_lost = second >= due + slowed(BULK_SLOWNESS)
             && airtime.has_budget(bytes, entry.tries)
             && match entry.lane {
-                Lane::Bulk => airtime.calm_for(now) >= slowed(BULK_HOPS),
+                Lane::Bulk => {
+                    airtime.calm_for(now) >= slowed(BULK_HOPS)
+                        || second - due >= LONGEST_WAIT_FOR_CALM + transfer
+                }
                 _ => {
                     airtime.is_lost(now, second - due, || self.network.text_wait(now, target) <= CALM_BACKLOG)
                 }
