@@ -49,9 +49,43 @@ bridge at their edge, and stuck there in two ways.
 The second way is that the bridge has no duty left for receipts and repairs, which then move in bursts an hour apart.
 We blamed refreshes. Fewer of them helped on seed 2 only, and on seed 1 the bytes of notes did not fall.
 
-## Still open
+The 12 hours were later taken out. A home that had been out for only minutes looked lost too, and then did not hear of a
+move for half a day: 20 of 200 slow fault seeds settled after 12 h for that reason alone.
 
-Every sender still tries a lost home first, so all of its mail and notes pass the edge of the drowned district. A
-node that knows of the loss could address the heir at once, but must then learn when the home is back.
+## Not going to the edge
+
+Every sender tried a lost home first, so all of its mail and notes passed the edge of the drowned district. Three bridges sent
+more than any other node, and a third of all bytes were bound for dead nodes. Yet news of the silent modems had already
+reached the senders, who used it only to choose among ways. Now an outage of over 200 s blocks the way from afar.
+
+| `evacuation`, seeds 1 and 2 | p99 of later texts | the run ends at | airtime |
+| --- | --- | --- | --- |
+| Before (dc32c3f) | 5,896, 7,643 s | 23,472, 26,505 s | 94,480, 102,260 s |
+| With [searching](searching.md), and no 12 h wait | 7,210, 7,756 s | 26,033, 32,953 s | 100,560, 115,590 s |
+| Blocked from afar | 1,527, 2,092 s | 16,089, 15,994 s | 85,932, 95,043 s |
+| The same but for emergencies, and with news of a return (chosen) | 1,471, 2,532 s | 14,924, 16,233 s | 84,821, 96,436 s |
+
+A belief lapses within an hour, and then some mail goes to the edge and renews it. Without news of a return, a district that
+came back would get no new mail for that hour.
+
+The second checker counts 5 and 16 "local" refusals in the first row. We looked at all 21. Each was a photo between two
+people from one drowned district, refused as overload while the sender was in one shelter and the recipient in another, or on
+the way to it. That checker goes by homes, so the messages were not local, and the refusals were right.
+
+## Stale notes
+
+Only the home's note is refreshed. Any other node's may be stale for good, and three fault seeds stranded mail that way.
+
+| seed | what happened | rule now |
+| --- | --- | --- |
+| 2610 | A node on the way to an heir believed that the resident was still there. Only mail with no heir ever left a visited node | Mail waits for good only at its home |
+| 9444 | A trail of notes used up a receipt's stages, and it stayed where the trail ended | The same |
+| 37228 | Such a trail ended at the home, which knew better and could not send it on | Mail for the home is never final |
+| 5959 | The home's store was full of a resident's mail, and had no room for the note that would have emptied it | A note is read as it arrives |
+
+Terms away from home end at round times on the node's clock, and not at round ages. The radio rounds ages down, so a bundle that
+came straight back could otherwise fall short of the same age for ever.
+
+## Still open
 
 In a shelter of a thousand, one round of refreshes takes over eight hours.
