@@ -3,7 +3,7 @@
 ## The problem
 
 The [fault simulator](fault-simulator.md) kept finding mail that never arrived though the survivors were connected.
-Seven earlier patches had each cured one kind of loop. We logged every routing decision of the nine seeds that were
+Earlier patches had each cured one kind of loop. We logged every routing decision of the nine seeds that were
 left, and most had one cause: the radio's routes rest on beliefs, and neighbours hold different ones.
 
 | seeds | what the log showed |
@@ -30,8 +30,9 @@ Of these, 3494, 2825 and 7189 were read from their paths and shrunk trials, and 
 With the same plan and the same failures, all nodes work out the same distances. Each hop lowers the distance or adds
 a failure, and there are at most 24 of those. It also sees links, windows and radios in one graph, which nothing else does.
 
-It replaced four mechanisms: rests that grew with detours, the heir after 15 detours, disputed exits, and a gateway's
-news that its links were broken. Taking out the last changed the mean settling time of 200 slow seeds from 21,236 to 21,355 s.
+It replaced five mechanisms: rests that grew with detours, the heir after 15 detours, disputed exits, a gateway's
+news that its links were broken, and waypoints toward windows. Taking out the news changed the mean settling time of 200 slow seeds
+from 21,236 to 21,355 s. Taking out waypoints changed that of 948 seeds with windows and radios from 2,629 to 2,676 s.
 
 ## Choices within it
 

@@ -55,7 +55,7 @@ move for half a day: 20 of 200 slow fault seeds settled after 12 h for that reas
 ## Not going to the edge
 
 Every sender tried a lost home first, so all of its mail and notes passed the edge of the drowned district. Three bridges sent
-more than any other node, and a third of all bytes were bound for dead nodes. Yet news of the silent modems had already
+more than any other node, and over a quarter of all bytes were bound for dead nodes. Yet news of the silent modems had already
 reached the senders, who used it only to choose among ways. Now an outage of over 200 s blocks the way from afar.
 
 | `evacuation`, seeds 1 and 2 | p99 of later texts | the run ends at | airtime |

@@ -4,7 +4,7 @@ use harbor_region::{ChannelId, LinkId};
 use serde::{Deserialize, Serialize};
 
 /// A part of the plan that a searching bundle has found not to work.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Obstacle {
     Link(LinkId),
     /// The modem with this place among the channel's members.

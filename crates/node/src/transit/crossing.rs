@@ -4,42 +4,23 @@
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Lane};
-use harbor_radio::Way;
 use harbor_region::{Link, NodeId, Region};
 use harbor_routing::least_crossing_time;
 
 use super::Network;
 
-/// The region's lands: sets of nodes that reach each other without any window.
+/// For each node, a number that it shares with all that it can reach by the plan.
 pub struct Lands {
-    land_of: Vec<usize>,
-    /// The near and the far end of each window between two lands, in both directions.
-    crossings: Vec<(NodeId, NodeId)>,
+    without_windows: Vec<usize>,
+    with_windows: Vec<usize>,
 }
 
 impl Lands {
     fn of(region: &Region) -> Self {
-        let land_of = joined(region, |link| link.window.is_none(), true);
-        let parted = region.links.iter().filter(|link| land_of[link.a.index()] != land_of[link.b.index()]);
-        let crossings = parted.flat_map(|link| [(link.a, link.b), (link.b, link.a)]).collect();
-        Self { land_of, crossings }
-    }
-
-    /// The crossings out of a node's land that begin a way with the fewest windows to the target's.
-    fn toward(&self, from: NodeId, target: NodeId) -> Vec<(NodeId, NodeId)> {
-        let land = |node: NodeId| self.land_of[node.index()];
-        let mut reached = vec![land(target)];
-        while !reached.contains(&land(from)) {
-            let leads_in =
-                |&(near, far): &(_, _)| !reached.contains(&land(near)) && reached.contains(&land(far));
-            let ring: Vec<_> = self.crossings.iter().copied().filter(leads_in).collect();
-            let own: Vec<_> = ring.iter().copied().filter(|&(near, _)| land(near) == land(from)).collect();
-            if ring.is_empty() || !own.is_empty() {
-                return own;
-            }
-            reached.extend(ring.iter().map(|&(near, _)| land(near)));
+        Self {
+            without_windows: joined(region, |link| link.window.is_none(), true),
+            with_windows: joined(region, |_| true, true),
         }
-        Vec::new()
     }
 }
 
@@ -68,7 +49,7 @@ impl Network {
         }
         let is_parted = |set_of: &[usize]| set_of[me.index()] != set_of[target.index()];
         let contact = self.contact(now, target, Lane::Bulk, bytes).filter(|contact| contact.sure);
-        if let Some(contact) = contact.filter(|_| is_parted(&self.lands().land_of)) {
+        if let Some(contact) = contact.filter(|_| is_parted(&self.lands().without_windows)) {
             return contact.wait >= life;
         }
         let is_quick = |link: &Link| least_crossing_time(link, bytes) < life;
@@ -80,18 +61,13 @@ impl Network {
         self.lands.get_or_insert_with(|| Lands::of(&self.config.plan.region))
     }
 
-    /// The node to make for, if the target lies beyond a window: its far end where links lead there,
-    /// or else its near end by radio. Each node on the way asks again.
-    pub fn waypoint(&mut self, now: Instant, target: NodeId) -> Option<NodeId> {
-        self.config.plan.key(target)?;
+    /// Whether the target lies beyond a window, and links alone don't lead there. Only a search finds such a way.
+    pub fn needs_search(&mut self, now: Instant, target: NodeId, lane: Lane, bytes: u32) -> bool {
         let me = self.config.id;
-        let crossings = self.lands().toward(me, target);
-        let mut far_ends = crossings.iter().map(|&(_, far)| far);
-        far_ends.find(|&far| self.is_surely_served(now, far)).or_else(|| {
-            let mut near_ends = crossings.iter().map(|&(near, _)| near);
-            near_ends.find(|&near| {
-                !self.reaches(near) && self.radio_way(now, near, Lane::Text, false) != Way::Blocked
-            })
-        })
+        let is_parted = |set_of: &[usize]| set_of[me.index()] != set_of[target.index()];
+        self.config.plan.key(target).is_some()
+            && is_parted(&self.lands().without_windows)
+            && !is_parted(&self.lands().with_windows)
+            && self.contact(now, target, lane, bytes).is_none()
     }
 }

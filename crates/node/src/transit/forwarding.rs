@@ -20,6 +20,9 @@ use crate::custody::{Course, Entry, Place, Role};
 /// Bundles routed in one call of `drive`: about a millisecond's work.
 const SLICE: usize = 4096;
 
+/// A searching bundle counts as this many, as it may need the whole plan charted many times.
+const SEARCH_WORK: usize = SLICE / 8;
+
 /// Over half a day of one modem's duty. The rest wait in the index, where they cost less memory.
 const MAX_ON_AIR: u64 = 50_000;
 
@@ -110,8 +113,11 @@ impl<D: Disk> Node<D> {
     }
 
     pub(crate) fn forward(&mut self, now: Instant) {
-        for _ in 0..SLICE {
-            let Some(key) = self.next_in_turn() else { return };
+        let mut work = 0;
+        while work < SLICE
+            && let Some(key) = self.next_in_turn()
+        {
+            work += if self.custody.searches.get(key).is_some() { SEARCH_WORK } else { 1 };
             if let Some(entry) = self.custody.index.get(key).filter(|entry| entry.place == Place::Queued) {
                 self.route(now, key, entry);
             }
@@ -192,33 +198,12 @@ impl<D: Disk> Node<D> {
         let doubtful = self.network.router.routes().next_hop(target).zip(Some(target));
         match exit.or(doubtful) {
             Some((link, via)) => self.take_link(now, key, entry, link, via),
-            None => match self.network.waypoint(now, target) {
-                Some(waypoint) => self.make_for(now, key, entry, waypoint),
-                None => self.strand(now, key, entry),
-            },
-        }
-    }
-
-    /// Takes a bundle toward a window that its target lies beyond. It names no exit, as an exit would
-    /// try its own radio on the target.
-    fn make_for(&mut self, now: Instant, key: Key, entry: &Entry, waypoint: NodeId) {
-        let (target, journey) =
-            (entry.course.target, Journey { target: waypoint, ..self.journey(key, entry) });
-        if let Some(link) = self.network.router.routes().next_hop(waypoint) {
-            return self.take_link(now, key, entry, link, target);
-        }
-        if let Some(contact) = self.network.contact_for(now, journey).filter(|contact| contact.sure) {
-            return self.take_window_toward(now, key, entry, contact, journey);
-        }
-        match self.network.radio_way(now, waypoint, entry.lane, entry.is_overland()) {
-            Way::Here if self.network.radio_time(journey.bytes).is_some() => {
-                let parcel = self.custody.parcel(now, key, entry, Place::OnAir);
-                self.network.radio.offer(now, waypoint, parcel);
+            None if self.network.needs_search(now, target, entry.lane, journey.bytes)
+                && self.start_search(key) =>
+            {
+                self.requeue(key)
             }
-            Way::Exit(exit) if let Some(link) = self.network.router.routes().next_hop(exit) => {
-                self.take_link(now, key, entry, link, target)
-            }
-            _ => self.park(now, key, RADIO_REST),
+            None => self.strand(now, key, entry),
         }
     }
 
@@ -244,20 +229,9 @@ impl<D: Disk> Node<D> {
     }
 
     pub(super) fn take_window(&mut self, now: Instant, key: Key, entry: &Entry, contact: Contact) {
-        self.take_window_toward(now, key, entry, contact, self.journey(key, entry));
-    }
-
-    fn take_window_toward(
-        &mut self,
-        now: Instant,
-        key: Key,
-        entry: &Entry,
-        contact: Contact,
-        journey: Journey,
-    ) {
         // One that must queue for the link is routed again, and books then.
         if !contact.ready || self.network.streams.room(contact.link, entry.lane) > 0 {
-            self.network.router.book(now, journey);
+            self.network.router.book(now, self.journey(key, entry));
         }
         if contact.ready {
             self.take_link(now, key, entry, contact.link, entry.course.target);

@@ -1,8 +1,8 @@
 //! A bundle's way between nodes.
 //!
 //! It comes in through `arrivals`. `addressing` says which node it is for, and `forwarding` picks the
-//! carrier, with `crossing` where a way needs both windows and radios. A bundle that those ways fail turns to
-//! `searching`. `network` holds the carriers and
+//! carrier. A bundle that those ways fail turns to `searching`, as does one that `crossing` finds to need
+//! both windows and radios. `network` holds the carriers and
 //! the router, and answers what they can do now.
 
 mod addressing;

@@ -69,7 +69,7 @@ impl Network {
     pub fn has_way(&mut self, now: Instant, target: NodeId, lane: Lane) -> bool {
         self.is_surely_served(now, target)
             || self.radio_way(now, target, lane, false) != Way::Blocked
-            || self.waypoint(now, target).is_some()
+            || self.needs_search(now, target, lane, TYPICAL_TEXT_BYTES)
     }
 
     /// Whether there is evidence that a node which others gave up on is alive. A radio that has never

@@ -5,7 +5,7 @@
 //! target unless the obstacles cut that off, or grow too many.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use harbor_bundle::Obstacle;
 use harbor_region::{ChannelId, Link, LinkId, Medium, NodeId};
@@ -18,6 +18,12 @@ use crate::wire::frame::Member;
 const FIBER_COST: u64 = 1 << 40;
 /// Costs are sixteenths of a millisecond, as the atlas's are.
 const COST_OF_A_SECOND: u64 = 16_000;
+
+/// One for each node of the largest region that is planned for.
+const MOST_LEGS: usize = 1024;
+
+/// The legs worked out since beliefs last changed, by target and obstacles, with the obstacles that each adds up to.
+pub(super) type Legs = BTreeMap<(NodeId, Vec<Obstacle>), (Option<Leg>, Vec<Obstacle>)>;
 
 /// How a searching bundle leaves this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +52,22 @@ struct Chart {
 
 impl Routes {
     /// Adds the obstacles that this node knows to lie on the way. `None` if they leave no way.
-    pub fn leg(&self, target: NodeId, obstacles: &mut Vec<Obstacle>) -> Option<Leg> {
+    pub fn leg(&mut self, target: NodeId, obstacles: &mut Vec<Obstacle>) -> Option<Leg> {
+        self.absorb();
+        let question = (target, obstacles.clone());
+        if let Some((leg, all)) = self.legs.get(&question) {
+            obstacles.clone_from(all);
+            return *leg;
+        }
+        let leg = self.find_leg(target, obstacles);
+        if self.legs.len() == MOST_LEGS {
+            self.legs.clear();
+        }
+        self.legs.insert(question, (leg, obstacles.clone()));
+        leg
+    }
+
+    fn find_leg(&self, target: NodeId, obstacles: &mut Vec<Obstacle>) -> Option<Leg> {
         self.plan.key(target)?;
         while obstacles.len() <= Obstacle::MOST {
             let chart = Chart::draw(self, target, obstacles);

@@ -47,6 +47,7 @@ pub struct Routes {
     is_drained: Vec<bool>,
     /// By scope, and then ordinary before urgent.
     trees: [[Option<Vec<Option<Step>>>; 2]; 4],
+    legs: chart::Legs,
     priced_at: Instant,
     changed: bool,
 }
@@ -64,6 +65,7 @@ impl Routes {
             room: Room::Open,
             is_drained: vec![false; modems.len()],
             trees: Default::default(),
+            legs: chart::Legs::new(),
             priced_at: now,
             changed: false,
             plan,
@@ -173,11 +175,13 @@ impl Routes {
 
     fn forget_ordinary(&mut self) {
         self.trees.iter_mut().for_each(|[ordinary, _]| *ordinary = None);
+        self.legs.clear();
         self.changed = true;
     }
 
     fn forget(&mut self) {
         self.trees = Default::default();
+        self.legs.clear();
         self.changed = true;
     }
 }
