@@ -6,9 +6,10 @@ use std::sync::LazyLock;
 
 use harbor_fuzz::{CHANNEL, MAP, Rig, pair_key, pieces};
 use harbor_node::Input;
-use harbor_radio::ModemEvent;
+use harbor_radio::{ModemEvent, WIRE_VERSION};
 
-static LINK_KEY: LazyLock<[u8; 32]> = LazyLock::new(|| keyed(&pair_key("harbor radio link"), &[&[1, 0, 0]]));
+static LINK_KEY: LazyLock<[u8; 32]> =
+    LazyLock::new(|| keyed(&pair_key("harbor radio link"), &[&[WIRE_VERSION, 0, 0]]));
 
 fn keyed(key: &[u8; 32], parts: &[&[u8]]) -> [u8; 32] {
     blake3::keyed_hash(key, &parts.concat()).into()

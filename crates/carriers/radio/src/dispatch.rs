@@ -122,11 +122,13 @@ impl Dispatch {
             let waiting = Waiting::new(now, target, overland, &Parcel { lane, ..parcel });
             Waiting { flow: Flow { is_direct, ..waiting.flow }, ..waiting }
         };
-        let waiting = in_lane(parcel.lane);
+        let is_open_and_scarce = |routes: &mut Routes, flow| {
+            routes.step_of(flow).is_some_and(|step| !step.is_blocked && is_scarce(routes, step))
+        };
         let is_stale = (parcel.lane, parcel.standing) == (Lane::Emergency, Standing::Repair)
             && parcel.age > STALE_AGE
-            && self.routes.step_of(waiting.flow).is_some_and(|step| is_scarce(&self.routes, step));
-        self.push(if is_stale { in_lane(Lane::Text) } else { waiting });
+            && is_open_and_scarce(&mut self.routes, in_lane(Lane::Text).flow);
+        self.push(in_lane(if is_stale { Lane::Text } else { parcel.lane }));
     }
 
     fn push(&mut self, waiting: Waiting) {

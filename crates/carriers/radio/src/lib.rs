@@ -35,6 +35,7 @@ use self::station::{Common, Station};
 pub use self::stats::Stats;
 use self::stats::Tally;
 use self::track::Track;
+pub use self::wire::VERSION as WIRE_VERSION;
 use self::wire::frame::Room;
 use self::wire::seal::Key;
 

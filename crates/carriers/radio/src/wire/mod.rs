@@ -9,7 +9,7 @@ pub mod status;
 use bytes::{Buf, Bytes, TryGetError};
 
 /// Stated in every status, and part of every key, so that other versions' frames never verify.
-pub const VERSION: u8 = 1;
+pub const VERSION: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
