@@ -94,3 +94,11 @@ Edwards form (42 µs), which gives the same bytes, when meeting proved to be the
 - **We expected receipts to ride often.** They are 0.3% of receipt bytes: in a storm few people reply in time.
 
 Before the fix for evicted keys, with the seeds of `tests/client/random.rs` widened once, 1,000 runs without restores and 3,000 with them passed.
+
+## A gap's expiry after an outage
+
+In fault seed 54259 a message with a lifetime of 30 min lay on a dead node, and arrived 8 min after its own expiry. Its slot
+code had wrapped, so the gap before it stayed pending for another 32 min. The implied expiry is as weak, since it trusts
+the age. Both allow for an outage in proportion to the lifetime, so a message with a short one now states the exact
+second. That is 5 B, and only while an earlier message has no receipt. At the default lifetime nothing changes, and an
+outage of over about 45 min can still make a gap turn missing late. It is never early.

@@ -36,6 +36,11 @@ impl Horizon {
 
     /// What a message that was written at `sent`, and is sealed now, has to say.
     pub fn code(&self, now: Instant, sent: Instant, lifetime: Lifetime) -> Option<GapExpiry> {
+        let exact = Some(GapExpiry(SLOTS + seconds_up(self.earliest)));
+        // A node that is down counts no age. The shorter forms allow for that in proportion to the lifetime.
+        if lifetime < Lifetime::DEFAULT {
+            return exact;
+        }
         // Half of the slack is left for an age that errs low.
         let implied = sent + nominal(lifetime);
         if self.earliest <= implied && implied + nominal(lifetime) / 100 <= self.latest {
@@ -44,11 +49,7 @@ impl Horizon {
         let slot_s = slot_s(lifetime);
         let slot = seconds_up(self.earliest).div_ceil(slot_s).max(seconds_up(now) / slot_s);
         let is_prompt = from_seconds(slot * slot_s) <= self.latest.max(now) + ROUNDING;
-        Some(GapExpiry(if is_prompt && slot <= last_slot(now, lifetime) {
-            slot % SLOTS
-        } else {
-            SLOTS + seconds_up(self.earliest)
-        }))
+        if is_prompt && slot <= last_slot(now, lifetime) { Some(GapExpiry(slot % SLOTS)) } else { exact }
     }
 }
 

@@ -22,6 +22,21 @@ fn a_message_is_shown_on_arrival_behind_a_gap_that_fills_later() {
 }
 
 #[test]
+fn a_short_lived_gap_is_missing_on_time_though_a_node_counted_no_age() {
+    for (lost_s, outage_s) in [(60, 2300), (1800, 1900)] {
+        let mut world = World::friends();
+        world.send_as(A, B, Class::Normal, "lost", secs(lost_s));
+        world.take_air();
+        world.send_as(A, B, Class::Normal, "later", secs(1800));
+        let later = world.take_one();
+        world.wait(secs(outage_s));
+        world.hand(B, &Parcel { written: world.now, ..later });
+        world.wait(secs(60));
+        assert_eq!(world.screen(B, A), ["-", "later"]);
+    }
+}
+
+#[test]
 fn a_gap_is_missing_at_its_own_expiry_and_not_that_of_the_message_after_it() {
     for (lost_s, later_s, pause_s) in
         [(600, 259_200, 0), (259_200, 600, 0), (259_200, 259_200, 90_000), (600, 600, 700)]
