@@ -38,7 +38,7 @@ cost and not by a hold-down, since a hold-down longer than a link's good spells 
 - **Search over nodes, not contacts.** Windows repeat, so the next call is arithmetic and no contact list is needed.
   Plain Dijkstra on (arrival, hops) gets the tie-break wrong: it keeps only the earliest way to the port, though a slower
   way with fewer hops catches the same boat. So a later label survives if it has fewer hops.
-- **A booking is one number for each call**: when all that is booked will have left. It stands for both queued bytes
+- **A booking is one number for each call** and [lane](large-bundles.md#the-planner): when all that is booked will have left. It stands for both queued bytes
   and remaining volume, and time uses it up, so nothing has to be released.
 - **Old news is not trusted.** A port that is cut off still holds adverts saying that distant fiber is up. Believing them
   would put texts on the ferry for places that it can't reach. Ignoring all distant fiber would strand an island whose

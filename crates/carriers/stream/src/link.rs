@@ -59,8 +59,9 @@ impl Link {
         self.change(LinkState::Down, outbox);
         session.end(fault, outbox);
         self.remnants.end_session();
-        self.flaps =
-            if now - self.up_since < STEADY { (self.flaps + 1).min(HOLD_DOWN_S.len() - 1) } else { 0 };
+        // A planned call may be that short, and has no second to spare.
+        let is_flap = now - self.up_since < STEADY && self.neighbour.spec.window.is_none();
+        self.flaps = if is_flap { (self.flaps + 1).min(HOLD_DOWN_S.len() - 1) } else { 0 };
         self.held_until = now + Duration::from_secs(HOLD_DOWN_S[self.flaps]);
         if fault != Fault::Replaced {
             self.dial(now, outbox);

@@ -142,3 +142,16 @@ fn a_flapping_link_is_held_down_and_then_forgiven() {
     pair.run(seconds(10));
     assert!(flap(&mut pair) < millis(100));
 }
+
+#[test]
+fn short_calls_of_a_planned_window_are_no_flaps() {
+    let mut pair = Pair::new(&format!("{WIFI}\nevery_s = 10\nfor_s = 4\noffset_s = 0"));
+    pair.set_loss(0.0);
+    for _ in 0..10 {
+        pair.set_cut(false);
+        let wait = pair.run_until(millis(1100), Pair::is_up).unwrap();
+        pair.run(seconds(4) - wait);
+        pair.set_cut(true);
+        pair.run(seconds(6));
+    }
+}

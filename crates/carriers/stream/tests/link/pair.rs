@@ -8,7 +8,7 @@ use bytes::Bytes;
 use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lifetime, Mailbox, Route};
 use harbor_carrier::{Arrival, Carrier, Event, Parcel, Shelf, Ticket, Verdict};
 use harbor_physics::{End, Wire};
-use harbor_region::{LinkId, NodeId, NodeKeys, Plan, Region};
+use harbor_region::{Link, LinkId, NodeId, NodeKeys, Plan, Region};
 use harbor_stream::{Connection, DIAL_TIMEOUT, Input, LinkEvent, LinkState, Output, Streams};
 
 pub const LINK: LinkId = LinkId(0);
@@ -161,7 +161,8 @@ impl Pair {
         let (plan, keys) = Plan::with_seeded_keys(region(link), 1);
         let (plan, now) = (Arc::new(plan), Instant::ZERO + seconds(1000));
         let [a, b] = End::BOTH.map(|end| Side::new(&plan, end, &keys[end as usize], 0, now));
-        let wire = Wire::new(&plan.region.links[0], 1);
+        // A test opens and closes a window itself, with cuts.
+        let wire = Wire::new(&Link { window: None, ..plan.region.links[0].clone() }, 1);
         Self { now, a, b, plan, keys, meddler: Box::new(|_, _| {}), writes: Vec::new(), wire, connections: 0 }
     }
 
