@@ -55,6 +55,8 @@ warned. A message that replaces another now always brings the notice.
   form of header. The checker does not excuse this repeat, and no trial has so many messages.
 - Nobody repairs a forgotten message, as its node drops a copy that the app doesn't claim. Keeping it would cost airtime
   for the whole lifetime, as the app could not check the receipt.
+- A history doesn't say when a message was sealed, so the checker lets any unaccepted one be withheld. A client test holds
+  the client to drafts.
 - Trials always tell the app of its restore. Only the client's own tests play an app that is not told.
 - Series and offers are named by the millisecond. With the client's random test widened to 4,500 seeds, one failed (589):
   it restored an app twice in one millisecond, and a message then never opened. A real restore takes longer than that.
@@ -70,7 +72,8 @@ delay were the client's.
 | Reading | A restored app told a stranger nothing until the stranger's own timeout, which is 6 h over radio | It makes its offer when they write |
 
 The 6 h remain where the backup lacks the whole conversation, as in seed 3380. A short header names only a handle, so the
-restored app can't tell whom to ask.
+restored app can't tell whom to ask. In seed 145805 they come twice: old messages opened after all, but their run began with
+one that the sender had already settled and could no longer check.
 
 ## Offers that swamped the radios
 

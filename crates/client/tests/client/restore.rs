@@ -106,6 +106,23 @@ fn a_draft_in_a_backup_is_withheld_whether_or_not_it_has_gone_since() {
 }
 
 #[test]
+fn a_message_that_the_backup_had_sealed_is_sent_though_no_node_had_saved_it() {
+    for has_gone in [true, false] {
+        let mut world = World::friends();
+        world.saves = false;
+        let id = world.send(A, B, "sealed");
+        let backup = world.backup(A);
+        world.air.retain(|_| has_gone);
+        world.flush();
+        world.saves = true;
+        world.restore(A, backup, true);
+        world.flush();
+        assert_eq!(world.fate(A, id), ["accepted 1", "delivered"]);
+        assert_eq!(world.screen(B, A), ["sealed"]);
+    }
+}
+
+#[test]
 fn the_same_first_words_to_a_forgotten_contact_are_a_new_message() {
     let mut world = World::strangers(3);
     let backup = world.backup(A);
