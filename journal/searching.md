@@ -60,8 +60,9 @@ A way can also be shut by a node that is up. In seed 18895, mail for someone who
 nothing else passed. Senders had shares of a store, and destinations had none. Now each mailbox has one at each target. The target
 counts, or mail on its way to a home could block the same mail on its way back.
 
-That alone failed a test with 80 such texts. The refused were the oldest, so they filled every batch. A rest of a sixteenth of their
-age was too short to let others by, so they now also go to the back of the queue.
+That alone failed a test with 80 such texts. The refused were the oldest, so they filled every batch. We first had each rest for a sixteenth of
+its age and go to the back of the radio's queue. That left links out, where the share made refusals commoner: with 11 MB waiting for one
+absent resident, texts to their neighbour took 178 s over Wi-Fi, and not 0.01 s. Now one bundle tries for each destination, on any carrier.
 
 ## Still open
 

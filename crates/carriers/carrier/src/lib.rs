@@ -56,7 +56,7 @@ pub enum Event {
     Relayed(Ticket),
     /// The carrier has given up on this ticket. The node routes the bundle afresh.
     Returned(Ticket),
-    /// As `Returned`, as the next hop had no room, and another try soon would be dear. The bundle rests.
+    /// The next hop had no room for it. The node tries again, but sparingly.
     Refused(Ticket),
 }
 

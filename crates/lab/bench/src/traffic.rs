@@ -83,7 +83,7 @@ pub(crate) fn send(source: &mut Neighbour, mut load: Load, numbers: Range<u64>) 
         while let Some(event) = source.streams.poll_event() {
             match event {
                 Event::Handed(_) => (handed, progress_at) = (handed + 1, now),
-                Event::Returned(ticket) => returned.push(ticket),
+                Event::Returned(ticket) | Event::Refused(ticket) => returned.push(ticket),
                 _ => bail!("the node did not take custody: {event:?}"),
             }
             in_flight -= 1;

@@ -30,8 +30,6 @@ const _: () = assert!(size_of::<Entry>() == 28);
 pub struct Marks(u8);
 
 impl Marks {
-    const REFUSED: u8 = 1 << 7;
-
     pub fn of(route: &Route) -> Self {
         Self((route.standing as u8) << 1).after(route)
     }
@@ -39,11 +37,6 @@ impl Marks {
     /// The same standing, with what the radios have learnt on this route.
     pub fn after(self, route: &Route) -> Self {
         Self(route.detours.min(15) << 3 | self.afresh().0 | u8::from(route.overland))
-    }
-
-    /// A neighbour has had no room for it.
-    pub fn refused(self) -> Self {
-        Self(self.0 | Self::REFUSED)
     }
 
     pub fn afresh(self) -> Self {
@@ -185,11 +178,7 @@ impl Entry {
     }
 
     pub fn detours(&self) -> u8 {
-        (self.marks.0 & !Marks::REFUSED) >> 3
-    }
-
-    pub fn was_refused(&self) -> bool {
-        self.marks.0 & Marks::REFUSED != 0
+        self.marks.0 >> 3
     }
 
     pub fn standing(&self) -> Standing {

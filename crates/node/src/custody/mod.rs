@@ -227,8 +227,7 @@ impl<D: Disk> Custody<D> {
             ticket: Ticket(u64::from(self.serial) << 32 | u64::from(key.0)),
             lane: entry.lane,
             sealed_bytes: self.sealed_bytes(key, entry),
-            // Or the refused, as the oldest, would fill every batch, and those that have room would never go.
-            age: if entry.was_refused() { Duration::ZERO } else { entry.age(self.clock.second(now)) },
+            age: entry.age(self.clock.second(now)),
             lifetime: entry.lifetime,
             standing: entry.standing(),
             overland: entry.is_overland(),

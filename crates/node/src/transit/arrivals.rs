@@ -21,10 +21,6 @@ const LASTING_LOOP_AGE: Duration = Duration::from_secs(120);
 /// It rests for an eighth of its age, within these limits, so a loop that lasts costs ever less.
 const LOOP_RESTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(300)];
 
-/// A refused bundle rests for this part of its age, as each try costs its airtime.
-const REFUSED_REST_PART: u32 = 16;
-const LONGEST_REFUSED_REST: Duration = Duration::from_secs(3600);
-
 /// Until a foreign peer's copy is presumed lost.
 const RELAYED_REST: Duration = Duration::from_secs(600);
 
@@ -42,16 +38,17 @@ impl<D: Disk> Node<D> {
         let Some((key, entry)) = self.custody.redeem(ticket) else { return };
         self.queues.land(key);
         match event {
-            Event::Returned(_) => {
+            Event::Refused(_) => self.queues.refusals.note(now, door, &entry),
+            Event::Returned(_) => self.queues.refusals.allow_try(now, &entry),
+            Event::Handed(_) | Event::Relayed(_) if self.queues.refusals.end(&entry) => {
+                self.patrol.hear_of(entry.to)
+            }
+            _ => {}
+        }
+        match event {
+            Event::Returned(_) | Event::Refused(_) => {
                 self.tally.count("returned");
                 self.send_on(key, entry.course.afresh());
-            }
-            Event::Refused(_) => {
-                self.tally.count("returned");
-                let rest = entry.age(self.custody.clock.second(now)) / REFUSED_REST_PART;
-                self.custody.set_course(key, entry.course.afresh());
-                self.custody.index.update(key, |entry| entry.marks = entry.marks.refused());
-                self.park(now, key, rest.min(LONGEST_REFUSED_REST));
             }
             Event::Relayed(_) if entry.role != Role::OwnMessage => self.park(now, key, RELAYED_REST),
             _ => {

@@ -14,6 +14,7 @@ use harbor_routing::{Contact, Journey};
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
+use super::refusals::Refusals;
 use crate::Node;
 use crate::custody::{Course, Entry, Place, Role};
 
@@ -41,6 +42,7 @@ pub struct Queues {
     in_flight: BTreeMap<Key, LinkId>,
     /// The neighbours that handed over bundles which have yet to be routed for the first time.
     senders: FxHashMap<Key, NodeId>,
+    pub(super) refusals: Refusals,
 }
 
 impl Queues {
@@ -60,6 +62,7 @@ impl Queues {
 
     /// The routes have changed, so those that wait for a link may be waiting for the wrong one.
     pub fn reroute(&mut self) {
+        self.refusals.forget_all();
         for ((lane, _), mut keys) in std::mem::take(&mut self.for_links) {
             keys.append(&mut self.unrouted[lane as usize]);
             self.unrouted[lane as usize] = keys;
@@ -72,7 +75,8 @@ impl Queues {
     }
 
     /// Gives back the memory of a backlog that has cleared.
-    pub fn shrink(&mut self) {
+    pub fn shrink(&mut self, now: Instant) {
+        self.refusals.shrink(now);
         self.unrouted.iter_mut().filter(|keys| keys.is_empty()).for_each(VecDeque::shrink_to_fit);
         self.senders.shrink_to(2 * self.senders.len());
     }
@@ -161,6 +165,9 @@ impl<D: Disk> Node<D> {
                 }
                 _ => self.sort_mail(now, key, &entry),
             };
+        }
+        if let Some(wait) = self.queues.refusals.hold(now, &entry) {
+            return self.park(now, key, wait);
         }
         let routes = self.network.routes(entry.lane);
         if let Some(link) = routes.next_hop(course.target) {

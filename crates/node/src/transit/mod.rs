@@ -2,8 +2,8 @@
 //!
 //! It comes in through `arrivals`. `addressing` says which node it is for, and `forwarding` picks the
 //! carrier. A bundle that those ways fail turns to `searching`, as does one that `crossing` finds to need
-//! both windows and radios. `network` holds the carriers and
-//! the router, and answers what they can do now.
+//! both windows and radios. `refusals` holds back what a neighbour has no room for. `network` holds the
+//! carriers and the router, and answers what they can do now.
 
 mod addressing;
 mod arrivals;
@@ -11,6 +11,7 @@ mod crossing;
 mod forwarding;
 mod network;
 mod outlook;
+mod refusals;
 mod searching;
 mod stick;
 

@@ -23,6 +23,9 @@ const FREE_DETOURS: u8 = 3;
 /// may try every side of a drowned district, is kept for a bundle that is still about at this age.
 const PATIENT_AGE: Duration = Duration::from_secs(3600);
 
+/// By then an emergency's first copy has gone to an heir, and it is the repairs that search.
+const URGENT_PATIENT_AGE: Duration = Duration::from_secs(120);
+
 /// Longer than a backlog delays a bundle. It ends the loops in which no node sees a detour.
 const OVERDUE_AGE: Duration = Duration::from_secs(4 * 3600);
 
@@ -37,7 +40,8 @@ pub(super) fn is_astray(door: Door, bundle: &Bundle) -> bool {
 impl<D: Disk> Node<D> {
     /// Whether a bundle is old enough to search for a node that seems to have no way.
     pub(crate) fn may_search(&self, now: Instant, entry: &Entry) -> bool {
-        entry.age(self.custody.clock.second(now)) >= PATIENT_AGE
+        entry.age(self.custody.clock.second(now))
+            >= if entry.lane.is_urgent() { URGENT_PATIENT_AGE } else { PATIENT_AGE }
     }
 
     /// False if the bundle can't search. One that is too large for the radios has only the router's ways.

@@ -18,7 +18,7 @@ impl<D: Disk> Node<D> {
         }
         self.next_tidy = now + TIDY_EVERY;
         self.custody.shrink();
-        self.queues.shrink();
+        self.queues.shrink(now);
         self.mailroom.shrink();
         self.promises.shrink_to(2 * self.promises.len());
         self.outputs.shrink_to(2 * self.outputs.len());

@@ -103,6 +103,22 @@ fn a_full_node_pushes_back_and_loses_nothing() {
 }
 
 #[test]
+fn mail_that_a_neighbour_has_no_room_for_is_tried_sparingly_and_holds_up_no_other() {
+    let mut rig = Rig::line(&[64, 1]);
+    let (ann, bob, cai) = (rig.resident(0), rig.resident(1), rig.resident(1));
+    rig.detach(bob);
+    (0..300).for_each(|_| _ = rig.send(ann, bob, Class::Normal, 8000).unwrap());
+    rig.run_s(120);
+    let before = rig.tally(1, "pushed_back");
+    for _ in 0..60 {
+        let text = rig.post(ann, cai, Kind::Normal);
+        rig.run_s(1);
+        assert_eq!(rig.apps[cai].copies_of(&text), 1);
+    }
+    assert!(rig.tally(1, "pushed_back") - before < 10);
+}
+
+#[test]
 fn two_full_nodes_do_not_wait_on_each_other() {
     let mut rig = Rig::line(&[64, 1, 1, 64]);
     let (west, east) = (rig.resident(0), rig.resident(3));

@@ -17,6 +17,8 @@ const MOST_CONTROL_BYTES: usize = 16 << 20;
 /// A refused lane pauses this long at first, and twice as long each time that it is refused again.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+/// A lane that is not refused for this long after a pause has no backlog to hold, and starts over.
+const QUIET_SPELL: Duration = Duration::from_secs(2);
 
 /// The order of sending. A repair is most often a needless copy of a message whose receipt is late. Were
 /// it to go ahead of receipts on a slow link, it would make more of them late.
@@ -75,6 +77,9 @@ pub struct TicketQueue {
 impl TicketQueue {
     /// A full peer refuses a whole window, which counts once.
     pub fn note_refusal(&mut self, now: Instant) {
+        if now >= self.paused_until + QUIET_SPELL {
+            self.last_pause = Duration::ZERO;
+        }
         if now >= self.paused_until {
             self.last_pause = (self.last_pause * 2).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
             self.paused_until = now + self.last_pause;

@@ -210,7 +210,7 @@ impl Sender {
             Some(_) => queue.note_success(),
             None => queue.note_refusal(now),
         }
-        outbox.events.push_back(success.map_or(Event::Returned(ticket), |event| event(ticket)));
+        outbox.events.push_back(success.map_or(Event::Refused(ticket), |event| event(ticket)));
     }
 
     pub fn awaited(&self) -> Awaited {

@@ -37,7 +37,7 @@ fn custody_passes_only_once_the_node_has_settled() {
     pair.b.streams.settle(pair.now, pair.b.unsettled[1], Verdict::Full);
     pair.b.streams.settle(pair.now, pair.b.unsettled[0], Verdict::Kept);
     pair.run(millis(10));
-    assert_eq!(pair.a.fates, [Event::Handed(first), Event::Returned(second)]);
+    assert_eq!(pair.a.fates, [Event::Handed(first), Event::Refused(second)]);
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn a_full_peer_slows_its_lane_and_no_other() {
     let start = pair.now;
     while pair.now - start < seconds(60) {
         pair.run_until(seconds(9), |pair| !pair.a.fates.is_empty()).unwrap();
-        assert!(matches!(pair.a.fates.pop(), Some(Event::Returned(_))));
+        assert!(matches!(pair.a.fates.pop(), Some(Event::Refused(_))));
         pair.send(Kind::Normal, 50);
     }
     assert!(pair.b.arrived.len() < 15, "{} tries", pair.b.arrived.len());

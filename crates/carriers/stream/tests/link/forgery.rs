@@ -78,7 +78,7 @@ fn a_forged_acknowledgement_releases_nothing() {
     });
     let ticket = pair.send(Kind::Normal, 50);
     pair.run(seconds(1));
-    assert_eq!((&pair.a.fates[..], pair.a.states.len()), (&[Event::Returned(ticket)][..], 1));
+    assert_eq!((&pair.a.fates[..], pair.a.states.len()), (&[Event::Refused(ticket)][..], 1));
 }
 
 #[test]

@@ -121,7 +121,10 @@ fn a_lost_mark_or_a_full_store_does_not_cost_the_whole_photo_again() {
             Some(Verdict::Kept) => interrupt(&mut pair, |_| {}),
             _ => pair.run(seconds(3)),
         }
-        assert!(matches!(pair.a.fates[..], [Event::Returned(_)]));
+        assert!(matches!(
+            (verdict(&photo()), &pair.a.fates[..]),
+            (Some(Verdict::Kept), [Event::Returned(_)]) | (Some(Verdict::Full), [Event::Refused(_)])
+        ));
         pair.b.verdict = |_| Some(Verdict::Kept);
         assert!(finish(&mut pair) < PHOTO_BYTES / 20);
         assert_eq!(pair.b.arrived.len(), 2, "only the node can say that it still has it");
@@ -157,6 +160,6 @@ fn a_remnant_that_expires_after_it_was_announced_spoils_one_try() {
     pair.run(seconds(120));
     let tickets = [(); 2].map(|()| pair.a.offer(pair.now, brief.clone()));
     pair.run(seconds(200));
-    assert_eq!(pair.a.fates, [Event::Returned(tickets[0]), Event::Handed(tickets[1])]);
+    assert_eq!(pair.a.fates, [Event::Refused(tickets[0]), Event::Handed(tickets[1])]);
     assert_eq!((pair.b.faults("bad_pieces"), pair.b.arrived.len()), (1, 1));
 }

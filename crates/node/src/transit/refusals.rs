@@ -1,0 +1,87 @@
+//! Destinations whose mail a neighbour has had no room for.
+//!
+//! Such mail may wait for days. Were all of it tried again and again, it would fill the carriers' queues
+//! and hold up mail that has room. So one bundle tries now and then, and the rest follow once it is taken.
+
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Lane, Mailbox, Standing};
+use harbor_region::NodeId;
+use rustc_hash::FxHashMap;
+
+use super::Door;
+use crate::custody::{Entry, Role};
+
+/// Tries are this part of the refusal's age apart, within these limits. Each costs a radio its airtime.
+const GAP_PART: u32 = 8;
+const SHORTEST_GAP: Duration = Duration::from_secs(1);
+/// Well past the pause that a refusal gives the link's lane, or the lane would never be open.
+const LONGEST_GAP_BY_LINK: Duration = Duration::from_secs(15);
+const LONGEST_GAP_BY_RADIO: Duration = Duration::from_secs(1800);
+
+/// Mail for any more is held back only by the carriers.
+const MAX_DESTINATIONS: usize = 4096;
+
+/// A mailbox and its target. Each lane has its own claim on room. Repairs are kept apart, as a neighbour
+/// with no room still takes a second copy of what it holds.
+type Destination = (Mailbox, NodeId, Lane, bool);
+
+#[derive(Default)]
+pub struct Refusals(FxHashMap<Destination, Refusal>);
+
+struct Refusal {
+    since: Instant,
+    /// Also how long a try may go unanswered before another goes.
+    longest_gap: Duration,
+    next_try: Instant,
+}
+
+impl Refusals {
+    pub fn note(&mut self, now: Instant, door: Door, entry: &Entry) {
+        let is_noted = |it: &Destination| self.0.len() < MAX_DESTINATIONS || self.0.contains_key(it);
+        let Some(destination) = destination(entry).filter(is_noted) else { return };
+        let since = self.0.get(&destination).map_or(now, |refusal| refusal.since);
+        let longest_gap = if door == Door::Radio { LONGEST_GAP_BY_RADIO } else { LONGEST_GAP_BY_LINK };
+        let gap = ((now - since) / GAP_PART).clamp(SHORTEST_GAP, longest_gap);
+        self.0.insert(destination, Refusal { since, longest_gap, next_try: now + gap });
+    }
+
+    /// How long a bundle must wait, unless it may go. Then it may be the one that tries for the rest.
+    pub fn hold(&mut self, now: Instant, entry: &Entry) -> Option<Duration> {
+        let refusal = self.0.get_mut(&destination(entry)?)?;
+        if now < refusal.next_try {
+            return Some((refusal.next_try - now).max(SHORTEST_GAP));
+        }
+        refusal.next_try = now + refusal.longest_gap;
+        None
+    }
+
+    /// A bundle has come back untried.
+    pub fn allow_try(&mut self, now: Instant, entry: &Entry) {
+        if let Some(refusal) = destination(entry).and_then(|it| self.0.get_mut(&it)) {
+            refusal.next_try = now;
+        }
+    }
+
+    /// A bundle has been taken. True if others may have been waiting for that.
+    pub fn end(&mut self, entry: &Entry) -> bool {
+        !self.0.is_empty() && destination(entry).is_some_and(|it| self.0.remove(&it).is_some())
+    }
+
+    /// Other neighbours may be next now.
+    pub fn forget_all(&mut self) {
+        self.0.clear();
+    }
+
+    /// Forgets those that no bundle has tried for long.
+    pub fn shrink(&mut self, now: Instant) {
+        self.0.retain(|_, refusal| now < refusal.next_try + refusal.longest_gap);
+        self.0.shrink_to(2 * self.0.len());
+    }
+}
+
+/// Urgent bundles and notes are few, and can't wait.
+fn destination(entry: &Entry) -> Option<Destination> {
+    let destination = (entry.to, entry.course.target, entry.lane, entry.standing() == Standing::Repair);
+    (!entry.lane.is_urgent() && entry.role != Role::Note).then_some(destination)
+}
