@@ -52,13 +52,16 @@ Fiber that a node can't see costs more than any radio way. At a finite price, a 
 - Searching made `evacuation` worse: its p99 rose from 5,896 to 7,348 s. We blamed the searches, and with a tenth as many it
   was still 7,050 s. Counting bytes by sender showed that all mail for three drowned districts went in and out through three bridges.
   [whereabouts.md](whereabouts.md) has the cure, after which searches cost that run about 3% of its airtime.
+- The first version drew a chart for every bundle at every wake. One gateway that was cut off with 2,000 old texts took over 251 s of CPU
+  to simulate, where it had taken 4.7 s. Remembering legs made that 33 s, and asking first what this node reaches at all, 8.4 s.
 - We took seed 4947 for a loop, as its bundles made thousands of hops. They were siblings passing a queue to and fro over Wi-Fi, which is free.
 
 ## Stores that block the way
 
 A way can also be shut by a node that is up. In seed 18895, mail for someone who had left for good filled a 32 KiB bridge, and
 nothing else passed. Senders had shares of a store, and destinations had none. Now each mailbox has one at each target. The target
-counts, or mail on its way to a home could block the same mail on its way back.
+counts, or mail on its way to a home could block the same mail on its way back. We first counted in 256 hashed slots, and one of
+1,000 innocent mailboxes then got no share at all. The count is now exact.
 
 That alone failed a test with 80 such texts. The refused were the oldest, so they filled every batch. We first had each rest for a sixteenth of
 its age and go to the back of the radio's queue. That left links out, where the share made refusals commoner: with 11 MB waiting for one

@@ -55,7 +55,7 @@ impl<D: Disk> Custody<D> {
     ) -> Result<Self, Error> {
         let mut entries = pages::Pages::new();
         let mut held_bytes = FxHashMap::default();
-        let mut destinations = Destinations::new();
+        let mut destinations = Destinations::default();
         let mut uptime_at_boot = Duration::ZERO;
         let store = Store::open(disk, config, |key, bytes| {
             let Some((record, _)) = Record::decode_header(bytes) else { return other(key, bytes) };
@@ -63,7 +63,7 @@ impl<D: Disk> Custody<D> {
             if let Some(sender) = record.sender {
                 *held_bytes.entry(sender).or_default() += bytes.len() as u64;
             }
-            destinations.count(&record.entry(), bytes.len() as i64);
+            destinations.add(&record.entry(), bytes.len());
             entries.insert(key, record.entry());
         })?;
         let mut index = Index::new(entries, config.seed as usize);
@@ -96,7 +96,7 @@ impl<D: Disk> Custody<D> {
             *self.held_bytes.entry(sender).or_default() += bytes.len() as u64;
         }
         self.index.insert(key, entry);
-        self.count_destination(key, 1);
+        self.destinations.add(&entry, bytes.len());
         self.searches.adopt(key, record.bundle.route.search.clone());
         self.review_at(entry.expires);
         Ok(key)
@@ -118,7 +118,9 @@ impl<D: Disk> Custody<D> {
                 held.remove();
             }
         }
-        self.count_destination(key, -1);
+        if let Some(entry) = self.index.get(key) {
+            self.destinations.subtract(&entry, self.store.record_len(key).unwrap_or(0));
+        }
         self.index.remove(key);
         self.searches.end(key);
         self.store.remove(key);
@@ -132,12 +134,14 @@ impl<D: Disk> Custody<D> {
     pub fn shrink(&mut self) {
         self.index.shrink();
         self.searches.shrink();
+        self.destinations.shrink();
         self.held_bytes.shrink_to(2 * self.held_bytes.len());
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.index.memory_bytes()
             + self.searches.memory_bytes()
+            + self.destinations.memory_bytes()
             + self.held_bytes.capacity() * size_of::<(Sender, u64)>()
     }
 
@@ -199,15 +203,12 @@ impl<D: Disk> Custody<D> {
     }
 
     pub fn set_course(&mut self, key: Key, course: Course) {
-        self.count_destination(key, -1);
-        self.index.update(key, |entry| entry.course = course);
-        self.count_destination(key, 1);
-    }
-
-    fn count_destination(&mut self, key: Key, sign: i64) {
-        if let Some((entry, bytes)) = self.index.get(key).zip(self.store.record_len(key)) {
-            self.destinations.count(&entry, sign * bytes as i64);
+        if let Some(entry) = self.index.get(key).filter(|entry| entry.course.target != course.target) {
+            let bytes = self.store.record_len(key).unwrap_or(0);
+            self.destinations.subtract(&entry, bytes);
+            self.destinations.add(&Entry { course, ..entry }, bytes);
         }
+        self.index.update(key, |entry| entry.course = course);
     }
 
     pub fn park(&mut self, key: Key, until: Second) {

@@ -1,11 +1,9 @@
 //! Who may use how much of the store. The less urgent the traffic, the sooner it is turned away.
 
-use std::hash::BuildHasher;
-
 use harbor_bundle::{Lane, Mailbox};
 use harbor_region::NodeId;
 use harbor_store::{Disk, RECORD_OVERHEAD_BYTES};
-use rustc_hash::FxBuildHasher;
+use rustc_hash::FxHashMap;
 
 use super::{Custody, Entry, Sender, record};
 
@@ -35,22 +33,30 @@ pub enum Claim {
     Emergency,
 }
 
-/// How much is held for each mailbox at each target. Those that fall in one of the slots count as one,
-/// which only holds them to their share sooner.
-pub struct Destinations(Box<[u64; 256]>);
+/// How many bundles, and how many bytes, are held for each mailbox at each target.
+#[derive(Default)]
+pub struct Destinations(FxHashMap<(Mailbox, NodeId), (u32, u64)>);
 
 impl Destinations {
-    pub(super) fn new() -> Self {
-        Self(Box::new([0; _]))
+    pub(super) fn add(&mut self, entry: &Entry, bytes: usize) {
+        let held = self.0.entry((entry.to, entry.course.target)).or_default();
+        *held = (held.0 + 1, held.1 + bytes as u64);
     }
 
-    pub(super) fn count(&mut self, entry: &Entry, change_bytes: i64) {
-        let held = &mut self.0[self.slot(entry.to, entry.course.target)];
-        *held = held.saturating_add_signed(change_bytes);
+    /// A corrupt record's size is lost, so it is the count that ends an entry.
+    pub(super) fn subtract(&mut self, entry: &Entry, bytes: usize) {
+        let destination = (entry.to, entry.course.target);
+        if let Some((count @ 2.., held_bytes)) = self.0.remove(&destination) {
+            self.0.insert(destination, (count - 1, held_bytes.saturating_sub(bytes as u64)));
+        }
     }
 
-    fn slot(&self, mailbox: Mailbox, target: NodeId) -> usize {
-        FxBuildHasher.hash_one((mailbox, target)) as usize % self.0.len()
+    pub(super) fn shrink(&mut self) {
+        self.0.shrink_to(2 * self.0.len());
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.0.capacity() * size_of::<((Mailbox, NodeId), (u32, u64))>()
     }
 }
 
@@ -95,7 +101,7 @@ impl<D: Disk> Custody<D> {
     /// Whether this many more bytes for one destination would still leave room for others. Its mail may
     /// wait for days, and all that must pass through this node would wait behind it.
     pub fn is_within_share_of(&self, mailbox: Mailbox, target: NodeId, more_bytes: u64) -> bool {
-        let held_bytes = self.destinations.0[self.destinations.slot(mailbox, target)];
+        let held_bytes = self.destinations.0.get(&(mailbox, target)).map_or(0, |&(_, bytes)| bytes);
         self.is_fair(held_bytes, more_bytes, SHARE_PERCENT)
     }
 

@@ -76,20 +76,30 @@ impl<D: Disk> Node<D> {
                 let parcel = self.custody.parcel(now, key, entry, Place::OnAir);
                 self.network.radio.offer_to_neighbour(now, neighbour, parcel);
             }
-            Some(Leg::Window(link)) => self.await_window(now, key, link, held),
+            Some(Leg::Window(link)) => self.await_window(now, key, entry, link, obstacles, held),
             None if held < GRACE => self.park(now, key, GRACE - held),
             None => self.search_for_heir(now, key, entry, obstacles, held),
         }
     }
 
     /// An opening wakes the bundle. A link that stays shut for a whole period is an obstacle.
-    fn await_window(&mut self, now: Instant, key: Key, link: LinkId, held: Duration) {
+    fn await_window(
+        &mut self,
+        now: Instant,
+        key: Key,
+        entry: &Entry,
+        link: LinkId,
+        mut obstacles: Vec<Obstacle>,
+        held: Duration,
+    ) {
         let period =
             self.plan.region.links[link.index()].window.map_or(Duration::ZERO, |window| window.every);
         if held < period + GRACE {
             return self.park(now, key, period + GRACE - held);
         }
-        let mut obstacles = self.custody.searches.get(key).map_or(Vec::new(), |it| it.obstacles.clone());
+        if obstacles.len() == Obstacle::MOST {
+            return self.search_for_heir(now, key, entry, obstacles, held);
+        }
         obstacles.push(Obstacle::Link(link));
         self.custody.searches.adopt(key, Some(obstacles));
         self.requeue(key);

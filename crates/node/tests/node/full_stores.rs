@@ -119,6 +119,19 @@ fn mail_that_a_neighbour_has_no_room_for_is_tried_sparingly_and_holds_up_no_othe
 }
 
 #[test]
+fn one_mailbox_over_its_share_costs_no_other_its_own() {
+    let mut rig = Rig::line(&[64, 1, 64]);
+    let (ann, bob) = (rig.resident(0), rig.resident(1));
+    let others: Vec<_> = (0..1000).map(|_| rig.resident(2)).collect();
+    rig.detach(bob);
+    (0..60).for_each(|_| _ = rig.send(ann, bob, Class::Normal, 8000).unwrap());
+    rig.run_s(120);
+    let texts: Vec<_> = others.iter().map(|&other| rig.post(ann, other, Kind::Normal)).collect();
+    rig.run_s(30);
+    assert!(others.iter().zip(&texts).all(|(&other, text)| rig.apps[other].copies_of(text) > 0));
+}
+
+#[test]
 fn two_full_nodes_do_not_wait_on_each_other() {
     let mut rig = Rig::line(&[64, 1, 1, 64]);
     let (west, east) = (rig.resident(0), rig.resident(3));

@@ -19,11 +19,19 @@ const FIBER_COST: u64 = 1 << 40;
 /// Costs are sixteenths of a millisecond, as the atlas's are.
 const COST_OF_A_SECOND: u64 = 16_000;
 
-/// One for each node of the largest region that is planned for.
-const MOST_LEGS: usize = 1024;
+/// A few for each node of the largest region that is planned for.
+const MOST_LEGS: usize = 4096;
 
-/// The legs worked out since beliefs last changed, by target and obstacles, with the obstacles that each adds up to.
-pub(super) type Legs = BTreeMap<(NodeId, Vec<Obstacle>), (Option<Leg>, Vec<Obstacle>)>;
+/// What has been worked out since beliefs last changed.
+#[derive(Default)]
+pub(super) struct Memo {
+    /// From this node, past everything that it believes to be out. A node that is cut off needs no other.
+    outward: Option<Chart>,
+    legs: BTreeMap<(NodeId, Vec<Obstacle>), Answer>,
+}
+
+/// A leg, and the obstacles with those on its way added.
+type Answer = (Option<Leg>, Vec<Obstacle>);
 
 /// How a searching bundle leaves this node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,23 +62,32 @@ impl Routes {
     /// Adds the obstacles that this node knows to lie on the way. `None` if they leave no way.
     pub fn leg(&mut self, target: NodeId, obstacles: &mut Vec<Obstacle>) -> Option<Leg> {
         self.absorb();
+        if self.memo.outward.is_none() {
+            self.memo.outward = Some(Chart::draw(self, self.me, |obstacle| self.is_out(obstacle)));
+        }
+        self.memo
+            .outward
+            .as_ref()?
+            .next
+            .get(target.index())
+            .filter(|next| next.is_some() || target == self.me)?;
         let question = (target, obstacles.clone());
-        if let Some((leg, all)) = self.legs.get(&question) {
+        if let Some((leg, all)) = self.memo.legs.get(&question) {
             obstacles.clone_from(all);
             return *leg;
         }
         let leg = self.find_leg(target, obstacles);
-        if self.legs.len() == MOST_LEGS {
-            self.legs.clear();
+        if self.memo.legs.len() == MOST_LEGS {
+            self.memo.legs.clear();
         }
-        self.legs.insert(question, (leg, obstacles.clone()));
+        self.memo.legs.insert(question, (leg, obstacles.clone()));
         leg
     }
 
     fn find_leg(&self, target: NodeId, obstacles: &mut Vec<Obstacle>) -> Option<Leg> {
         self.plan.key(target)?;
         while obstacles.len() <= Obstacle::MOST {
-            let chart = Chart::draw(self, target, obstacles);
+            let chart = Chart::draw(self, target, |obstacle| obstacles.contains(&obstacle));
             let reached = self.plan.region.node_ids().filter(|&node| self.reaches(node));
             let exit = reached.min_by_key(|&node| (chart.distances[node.index()], node != self.me))?;
             if exit == target {
@@ -119,23 +136,29 @@ impl Routes {
     }
 
     fn obstacle_on(&self, hop: Hop) -> Option<Obstacle> {
-        match hop {
-            Hop::Link(id) => {
+        let parts = match hop {
+            Hop::Link(id) => [Obstacle::Link(id); 2],
+            Hop::Air(channel, members) => members.map(|member| Obstacle::Modem(channel, member)),
+        };
+        parts.into_iter().find(|&part| self.is_out(part))
+    }
+
+    /// Whether this node believes it of a link or modem of the plan.
+    fn is_out(&self, part: Obstacle) -> bool {
+        match part {
+            Obstacle::Link(id) => {
                 let Link { a, b, window, .. } = self.plan.region.links[id.index()];
-                (window.is_none() && self.reaches(a) != self.reaches(b)).then_some(Obstacle::Link(id))
+                window.is_none() && self.reaches(a) != self.reaches(b)
             }
-            Hop::Air(channel, members) => {
-                let is_silent = |&member: &Member| {
-                    self.outages.probes(self.atlas.port(&self.plan, channel, member)).is_some()
-                };
-                members.into_iter().find(is_silent).map(|member| Obstacle::Modem(channel, member))
+            Obstacle::Modem(channel, member) => {
+                self.outages.probes(self.atlas.port(&self.plan, channel, member)).is_some()
             }
         }
     }
 }
 
 impl Chart {
-    fn draw(Routes { plan, atlas, .. }: &Routes, target: NodeId, obstacles: &[Obstacle]) -> Self {
+    fn draw(Routes { plan, atlas, .. }: &Routes, target: NodeId, is_out: impl Fn(Obstacle) -> bool) -> Self {
         let region = &plan.region;
         let mut chart = Self {
             distances: vec![u64::MAX; region.nodes.len()],
@@ -145,7 +168,7 @@ impl Chart {
         chart.distances[target.index()] = 0;
         let mut links = vec![Vec::new(); region.nodes.len()];
         for (id, link) in (0..).map(LinkId).zip(&region.links) {
-            if !obstacles.contains(&Obstacle::Link(id)) {
+            if !is_out(Obstacle::Link(id)) {
                 links[link.a.index()].push((link.b, id));
                 links[link.b.index()].push((link.a, id));
             }
@@ -160,7 +183,7 @@ impl Chart {
             }
             for &(id, to) in atlas.modems(node) {
                 let (channel, layout) = (&region.channels[id.index()], atlas.layout(id));
-                let works = |member| !obstacles.contains(&Obstacle::Modem(id, member));
+                let works = |member| !is_out(Obstacle::Modem(id, member));
                 if !works(to) || std::mem::replace(&mut is_channel_done[id.index()], layout.is_mesh()) {
                     continue;
                 }

@@ -47,7 +47,7 @@ pub struct Routes {
     is_drained: Vec<bool>,
     /// By scope, and then ordinary before urgent.
     trees: [[Option<Vec<Option<Step>>>; 2]; 4],
-    legs: chart::Legs,
+    memo: chart::Memo,
     priced_at: Instant,
     changed: bool,
 }
@@ -65,7 +65,7 @@ impl Routes {
             room: Room::Open,
             is_drained: vec![false; modems.len()],
             trees: Default::default(),
-            legs: chart::Legs::new(),
+            memo: Default::default(),
             priced_at: now,
             changed: false,
             plan,
@@ -175,13 +175,13 @@ impl Routes {
 
     fn forget_ordinary(&mut self) {
         self.trees.iter_mut().for_each(|[ordinary, _]| *ordinary = None);
-        self.legs.clear();
+        self.memo = Default::default();
         self.changed = true;
     }
 
     fn forget(&mut self) {
         self.trees = Default::default();
-        self.legs.clear();
+        self.memo = Default::default();
         self.changed = true;
     }
 }
