@@ -46,6 +46,7 @@ two are lost as the call ends. The planner counts on 13 kB, so admission refuses
 | In seed 8649, no ordinary receipt crossed one window for 9,600 s | Receipts went behind texts, repairs are texts, and each late receipt made more repairs | Repairs go behind receipts |
 | A link at 9,600 bit/s with no planned loss dropped in the middle of each busy call | A full packet takes 1.25 s. After a pause of up to 1 s, that passed the 2 s of silence | The limit includes one packet's time |
 | On a window of 6 s in every 12, a photo got 21 kB a call | Sessions under 10 s counted as flaps, so the dialler waited 8 s and caught only the end of each call | A planned window is never held down |
+| In seed 221209, photos went from a port to an heir and back at every call | A searching bundle that was still there after one period took the window for dead, though it had opened | The wait counts from when the link last dropped |
 | `full-stores` seed 3 missed its 900 s after an unrelated change | So did 7 of the first 24 seeds before any of this work. A node with two modems kept mail for the one that had spent its duty | It prefers the other, among equally short ways. Misses fell from 28 to 16 of 64 seeds, so the story is still marginal |
 
 ## Repairs in a scarce window
@@ -68,15 +69,16 @@ and no radio in which the four differed, the mean time to settle was 1,906, 2,05
 
 ## Results
 
-The trials' bodies have no cap for windows, and every seed named above passes.
+The trials' bodies have no cap for windows, and seeds 764, 7291 and 8649 pass.
 
 | seeds | commit | played | failed |
 | --- | --- | --- | --- |
 | 1 to 10,000 | 7a3ce53 | 10,000 | None |
 | 50,001 to 60,000 | 7a3ce53 | 10,000 | 52249, a spin in the radio's dispatch; 54259, a gap marked missing too late; 59926, a full store |
-| Those of 60,001 to 100,000 that have a window | Shortly after | 7,222 | 84305, two radios that retry in step |
+| Those of 60,001 to 100,000 that have a window | Between the two | 7,222 | 84305, two radios that retry in step |
+| Those of 200,001 to 230,000 that have a window | fc828ce | 5,302 | 221209, as above |
 
-None of the four is caused by a link or a window. But the draw doesn't bound a trial's bytes by what its windows carry in
+Only the last is caused by a link or a window. But the draw doesn't bound a trial's bytes by what its windows carry in
 the calm. Seed 55649 sends 478 kB one way through 15 s in every 900, and settles at 65,607 s of the 86,400. A rarer seed
 will ask for more than its window can carry.
 

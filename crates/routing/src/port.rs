@@ -26,7 +26,7 @@ pub(crate) struct Port {
     /// from before the cut, and would draw the whole backlog toward paths that may not be there.
     pub heard: bool,
     pub missed: bool,
-    last_drop: Option<Instant>,
+    pub last_drop: Option<Instant>,
     pub shaky_until: Option<Instant>,
 }
 

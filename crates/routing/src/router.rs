@@ -165,6 +165,11 @@ impl Router {
         self.changes
     }
 
+    /// When one of this node's own links last went down, if it has ever been up.
+    pub fn last_drop(&self, link: LinkId) -> Option<Instant> {
+        self.ports.iter().find(|port| port.edge.link == link)?.last_drop
+    }
+
     pub fn routes(&self) -> &Routes {
         &self.routes
     }

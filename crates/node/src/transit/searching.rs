@@ -94,6 +94,8 @@ impl<D: Disk> Node<D> {
     ) {
         let period =
             self.plan.region.links[link.index()].window.map_or(Duration::ZERO, |window| window.every);
+        // A large bundle, or one behind a backlog, stays through many calls.
+        let held = self.network.router.last_drop(link).map_or(held, |at| held.min(now - at));
         if held < period + GRACE {
             return self.park(now, key, period + GRACE - held);
         }

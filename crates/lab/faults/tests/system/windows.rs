@@ -7,8 +7,8 @@
 use std::time::Duration;
 
 use harbor_bundle::Class;
-use harbor_region::{NodeId, Region};
-use harbor_scenario::{Action, Body, Message, MessageId, Resident, ResidentId, Scenario, Step, What};
+use harbor_region::{LinkId, NodeId, Region};
+use harbor_scenario::{Action, Body, Message, MessageId, Paths, Resident, ResidentId, Scenario, Step, What};
 use harbor_sim::Outcome;
 
 use crate::valley::play_within;
@@ -108,4 +108,17 @@ fn receipts_are_not_kept_out_of_the_window_by_copies_of_the_texts_that_they_answ
             "two or three texts a call, and then the receipts"
         );
     }
+}
+
+#[test]
+fn a_photo_that_had_to_search_keeps_to_a_window_that_takes_many_calls() {
+    let mut coast = Coast::default();
+    let near = || Paths { links: vec![LinkId(1)], channels: Vec::new() };
+    let photo = coast.send(10, [INLAND, ISLE], Class::Bulk, 100_000, DAY_S);
+    coast.steps.push(Step { at: Duration::from_secs(20), action: Action::Cut { paths: near(), from: None } });
+    coast.steps.push(Step { at: Duration::from_secs(3700), action: Action::Restore(near()) });
+    let outcome = coast.play();
+    assert!(delivered_s(&outcome, photo).is_some());
+    let counts = ["sent_to_heir", "searches"].map(|name| outcome.summary.counts[name]);
+    assert_eq!(counts, [1, 1], "it goes to an heir during the cut, searches after an hour, and then stays");
 }
