@@ -54,5 +54,8 @@ seeds 1 to 3 the emergency p99 moved by under 0.01 s.
 - **Repair's budget should follow the slowest channel on the way.** It was not built. A sender can't know that channel when
   the recipient has moved.
 - **A random rest after fruitless rounds would end seed 4986's lockstep.** With crossed polls left alone, its test still failed.
+- **Answering first had settled crossed polls.** Seed 84305 showed the other half: the second poller then answered the stale poll, which
+  ended its turn, and both began again. Of 6,000 random exchanges of long bundles on clean channels, 83 gave one up. With the random rest 89
+  did, and with the stale poll dropped 5, each jammed for a while by a hidden sender.
 - **The receipts in seed 101010 were receipts.** Nine tenths of their bytes were handshakes, which silence had prompted and
   which then lengthened it.

@@ -237,6 +237,10 @@ impl Station {
         }
         self.awaited = frame.polls.map(|(from, track)| Awaited { from, track, since: now });
         self.has_floor = true;
+        // The polls have crossed, so the other end no longer waits. An answer would only end this turn.
+        self.polled.take_if(|polled| {
+            !polled.label.track.is_urgent() && frame.polls.is_some_and(|(to, _)| to == polled.by)
+        });
         let delay = (now - frame.free_since)
             .saturating_sub(frame.airtime + SLOT * self.access.map_or(0, |access| access.slot_10ms.into()));
         if !frame.is_interrupted && frame.claim >= Claim::Chore {

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use harbor_bundle::{Bundle, Kind, Lifetime, Obstacle, Route, Standing};
 use harbor_region::{ChannelId, LinkId, NodeKind, Region};
-use rand::RngExt;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::rig::{Rig, id, node, region, secs};
 
@@ -172,5 +173,30 @@ fn two_nodes_that_start_long_turns_at_one_instant_fall_out_of_step() {
         rig.send_texts(1, 0, 12);
         rig.finish(secs(60));
         assert!(rig.hosts.iter().all(|host| host.returned.is_empty()));
+    }
+}
+
+/// A clean channel has no chance losses to break a pattern in which every turn spoils another.
+#[test]
+fn nodes_with_long_bundles_for_each_other_never_stay_in_step() {
+    for seed in 0..1500 {
+        let dice = &mut ChaCha8Rng::seed_from_u64(seed);
+        let mut region = region(&[&[0, 1, 2, 3][..dice.random_range(2..5)]]);
+        let (channel, count) = (&mut region.channels[0], region.nodes.len());
+        channel.rate_bps = *[3000, 9600, 50_000].choose(dice).unwrap();
+        channel.frame_bytes = *[32, 51, 127, 255].choose(dice).unwrap();
+        channel.overhead = Duration::from_millis(*[5, 5, 40, 300].choose(dice).unwrap());
+        let is_hidden = dice.random_bool(0.3);
+        channel.range_km = is_hidden.then_some(1.5);
+        let mut rig = Rig::new(region, seed);
+        for from in 0..count {
+            let to =
+                *[from ^ 1, from + 1].choose(dice).filter(|&&to| to < count).unwrap_or(&from.abs_diff(1));
+            rig.send(from, to, Kind::Normal, dice.random_range(20..6000));
+            rig.run(Duration::from_millis(dice.random_range(0..1500)));
+        }
+        rig.finish(secs(3600));
+        // A hidden sender can rightly be jammed for long enough to give up.
+        assert!(is_hidden || rig.hosts.iter().all(|host| host.returned.is_empty()));
     }
 }
