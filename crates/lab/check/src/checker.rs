@@ -7,7 +7,7 @@ use harbor_scenario::{Event, FileError, History, MessageId, Place, Scenario, Sum
 
 use crate::backups::Backups;
 use crate::fault::{Fault, Findings};
-use crate::ledger::{Entry, Ledger, Micros, micros};
+use crate::ledger::{Entry, Ledger, Micros, clearly_before, describe_place, micros};
 use crate::recipient::{Conversation, Mark, Sight};
 use crate::sender::{Answer, SenderRules};
 use crate::{Figures, Limit, Report};
@@ -81,6 +81,11 @@ impl<'a> Checker<'a> {
     }
 
     fn mark(&mut self, at: Micros, place: Place, sight: Sight) {
+        let is_restored =
+            |who| self.ledger.restored.get(who).is_some_and(|&(first, _)| !clearly_before(at, first));
+        if matches!(sight, Sight::Notice | Sight::Vacant) && ![place.from, place.to].iter().any(is_restored) {
+            return self.findings.add(Fault::FalseRestore, || describe_place(self.scenario, place));
+        }
         self.marks.push(Mark { place, at, sight });
     }
 
@@ -93,7 +98,7 @@ impl<'a> Checker<'a> {
     }
 
     fn rules_for(&self, entry: &Entry) -> SenderRules {
-        let restored = self.ledger.restored.get(&entry.from).copied();
+        let restored = self.ledger.restored.get(&entry.from).map(|&(_, last)| last);
         SenderRules { stores_fill: self.options.full_stores, restored }
     }
 

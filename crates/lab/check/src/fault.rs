@@ -93,7 +93,7 @@ impl Fault {
             Self::BeforeItsSend => (Authentic, "seen before it was sent"),
             Self::FalseRestore => (Authentic, "a sign of a restore where there was none"),
             Self::RefusedWithoutCause => (NeverLostToOverload, "refused for a reason that does not apply"),
-            Self::RefusedYetCarried => (NeverLostToOverload, "refused, and yet carried"),
+            Self::RefusedYetCarried => (NeverLostToOverload, "refused or withheld, and yet carried"),
             Self::AcceptedOversize => (NeverLostToOverload, "taken though over its class's size limit"),
         }
     }

@@ -7,7 +7,7 @@ use harbor_region::input::quoted;
 use harbor_scenario::{Action, Digest, FileError, Message, MessageId, Place, ResidentId, Scenario, Step};
 use rustc_hash::FxHashMap;
 
-/// From the start of the run. An entry holds eight times, and there may be millions of entries.
+/// From the start of the run. An entry holds nine times, and there may be millions of entries.
 pub(crate) type Micros = u64;
 
 /// The time of what did not happen. It compares as later than anything that did.
@@ -45,7 +45,7 @@ pub(crate) struct Entry {
     pub shown: Micros,
     /// When its sender went back to a backup from before it was sent.
     pub forgotten: Micros,
-    pub is_withheld: bool,
+    pub withheld: Micros,
     pub memory: Memory,
 }
 
@@ -53,7 +53,8 @@ pub(crate) struct Entry {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Memory {
     pub is_accepted: bool,
-    pub is_refused: bool,
+    /// It was refused or withheld, so nothing more may come of it.
+    pub is_given_up: bool,
     pub is_delivered: bool,
     /// It was refused, delivered, expired or withheld.
     pub is_settled: bool,
@@ -78,7 +79,7 @@ impl Entry {
             expired: NEVER,
             shown: NEVER,
             forgotten: NEVER,
-            is_withheld: false,
+            withheld: NEVER,
             memory: Memory::default(),
             id: message.id,
         }
@@ -94,7 +95,7 @@ impl Entry {
     }
 
     pub fn is_answered(&self) -> bool {
-        self.accepted != NEVER || self.is_withheld || self.is_settled()
+        self.accepted.min(self.withheld) != NEVER || self.is_settled()
     }
 
     /// The latest that its expiry may seem to be to its recipient.
@@ -111,8 +112,8 @@ pub(crate) struct Ledger {
     /// In send order.
     pub entries: Vec<Entry>,
     pub by_id: FxHashMap<MessageId, usize>,
-    /// When each app that was restored from a backup last was.
-    pub restored: FxHashMap<ResidentId, Micros>,
+    /// When each app that was restored from a backup first was, and last was.
+    pub restored: FxHashMap<ResidentId, (Micros, Micros)>,
     pub first_cut: Micros,
     pub last_step: Micros,
     pub end: Micros,
@@ -138,7 +139,7 @@ impl Ledger {
                 Action::BackupApp(resident) => backups.extend([(resident, ledger.entries.len())]),
                 Action::RestoreApp(resident) => {
                     let Some(&kept) = backups.get(&resident) else { continue };
-                    ledger.restored.insert(resident, at);
+                    ledger.restored.entry(resident).or_insert((at, at)).1 = at;
                     for entry in ledger.entries[kept..].iter_mut().filter(|entry| entry.from == resident) {
                         entry.forgotten = entry.forgotten.min(at);
                     }

@@ -72,10 +72,6 @@ impl Conversation<'_> {
         let mut slots = Vec::new();
         for mark in self.marks {
             let pos = mark.place.pos;
-            if matches!(mark.sight, Sight::Vacant | Sight::Notice | Sight::Undone { .. }) {
-                self.fault(Fault::FalseRestore, pos);
-                continue;
-            }
             if !(1..=self.sends.len() as u64).contains(&pos) {
                 self.fault(Fault::Invented, pos);
                 continue;

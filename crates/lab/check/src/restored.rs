@@ -81,6 +81,9 @@ impl Conversation<'_> {
                         _ => self.fault(Fault::ShownTwice, place.pos),
                     }
                 }
+                Sight::Vacant if last_notice.is_none() || counts.is_empty() => {
+                    self.fault(Fault::FalseRestore, place.pos)
+                }
                 _ => {}
             }
             let Some(index) = (place.pos as usize).checked_sub(1) else {

@@ -35,7 +35,7 @@ impl SenderRules {
         let breaches = [
             (Fault::BeforeItsSend, clearly_before(at, entry.sent)),
             (Fault::TwoPositions, has_moved),
-            (Fault::RefusedYetCarried, memory.is_refused && !matches!(answer, Answer::Refused(_))),
+            (Fault::RefusedYetCarried, memory.is_given_up && !matches!(answer, Answer::Refused(_))),
             (Fault::AcceptedOversize, pos.is_some() && entry.is_oversize),
             match answer {
                 Answer::Accepted { .. } => (Fault::PositionSkipped, pos == Some(0)),
@@ -52,10 +52,10 @@ impl SenderRules {
         memory.is_settled |= !matches!(answer, Answer::Accepted { .. });
         match answer {
             Answer::Accepted { .. } => (memory.is_accepted, entry.accepted) = (true, entry.accepted.min(at)),
-            Answer::Refused(_) => (memory.is_refused, entry.refused) = (true, entry.refused.min(at)),
+            Answer::Refused(_) => (memory.is_given_up, entry.refused) = (true, entry.refused.min(at)),
             Answer::Delivered => (memory.is_delivered, entry.delivered) = (true, entry.delivered.min(at)),
             Answer::Expired { .. } => entry.expired = entry.expired.min(at),
-            Answer::Withheld => entry.is_withheld = true,
+            Answer::Withheld => (memory.is_given_up, entry.withheld) = (true, entry.withheld.min(at)),
         }
     }
 
@@ -74,7 +74,7 @@ impl SenderRules {
         let is_owed_again = |restored: Micros| {
             entry.forgotten == NEVER && !entry.memory.is_settled && due.max(restored + REPORT_WITHIN) <= ended
         };
-        let is_late = due <= ended && due < outcome.min(entry.forgotten) && !entry.is_withheld;
+        let is_late = due <= ended && due < outcome.min(entry.forgotten).min(entry.withheld);
         let is_dropped = (is_late && !entry.is_refused()) || self.restored.is_some_and(is_owed_again);
         // Only a refusal that a restore has undone can be followed by an expiry, which `record` sees to.
         let is_carried = entry.accepted.min(entry.shown) != NEVER || outcome <= entry.refused;

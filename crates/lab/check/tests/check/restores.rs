@@ -47,6 +47,9 @@ fn a_draft_in_the_backup_is_never_shown_twice() {
 fn only_what_was_unanswered_in_the_backup_may_be_withheld() {
     with_draft().with(200.0, withheld(5)).holds();
     with_draft().breaks(Fault::SilentlyDropped);
+    with_draft().with(200.0, withheld(5)).with(201.0, accepted(5, 4)).breaks(Fault::RefusedYetCarried);
+    let overdue = restored(ANA, 150.0).after(5.0, send(5, Class::Normal, 10));
+    overdue.with(200.0, withheld(5)).breaks(Fault::SilentlyDropped);
     with_draft().with(190.0, withheld(5)).breaks(Fault::WithheldWithoutCause);
     with_draft().with(141.0, accepted(5, 4)).with(200.0, withheld(5)).breaks(Fault::WithheldWithoutCause);
     let later = restored(ANA, 150.0).after(201.0, send(5, Class::Normal, 100));
@@ -83,7 +86,8 @@ fn order_and_gaps_are_still_judged() {
     play().with(210.0, What::Missing(place(1))).breaks(Fault::GapOverMessage);
     play().moving(What::Missing(place(2)), 90.0).breaks(Fault::MissingEarly);
     play().without(What::Missing(place(2))).breaks(Fault::MissingLate);
-    play().replacing(What::Missing(place(2)), What::Vacant(place(2))).holds();
+    play().with(210.0, What::Vacant(place(2))).breaks(Fault::FalseRestore);
+    play().with(200.0, NOTICE).with(210.0, What::Vacant(place(2))).holds();
 }
 
 #[test]
@@ -91,4 +95,5 @@ fn no_app_speaks_of_a_restore_where_there_was_none() {
     for what in [NOTICE, What::Vacant(place(2)), What::RestoreApp(BEN)] {
         honest().with(50.0, what).breaks(Fault::FalseRestore);
     }
+    restored(BEN, 150.0).with(190.0, NOTICE).breaks(Fault::FalseRestore);
 }
