@@ -124,6 +124,11 @@ impl<D: Disk> Node<D> {
             work += if self.custody.searches.get(key).is_some() { SEARCH_WORK } else { 1 };
             if let Some(entry) = self.custody.index.get(key).filter(|entry| entry.place == Place::Queued) {
                 self.route(now, key, entry);
+                if let Some(entry @ Entry { place: Place::OnLink(_) | Place::OnAir(_), .. }) =
+                    self.custody.index.get(key)
+                {
+                    self.queues.refusals.note_try(now, &entry);
+                }
             }
             self.queues.senders.remove(&key);
         }

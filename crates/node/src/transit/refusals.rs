@@ -46,14 +46,17 @@ impl Refusals {
         self.0.insert(destination, Refusal { since, longest_gap, next_try: now + gap });
     }
 
-    /// How long a bundle must wait, unless it may go. Then it may be the one that tries for the rest.
-    pub fn hold(&mut self, now: Instant, entry: &Entry) -> Option<Duration> {
-        let refusal = self.0.get_mut(&destination(entry)?)?;
-        if now < refusal.next_try {
-            return Some((refusal.next_try - now).max(SHORTEST_GAP));
+    /// How long a bundle must wait, unless it may go.
+    pub fn hold(&self, now: Instant, entry: &Entry) -> Option<Duration> {
+        let refusal = self.0.get(&destination(entry)?).filter(|refusal| now < refusal.next_try)?;
+        Some((refusal.next_try - now).max(SHORTEST_GAP))
+    }
+
+    /// A bundle is with a carrier, and tries for the rest.
+    pub fn note_try(&mut self, now: Instant, entry: &Entry) {
+        if let Some(refusal) = destination(entry).and_then(|it| self.0.get_mut(&it)) {
+            refusal.next_try = now + refusal.longest_gap;
         }
-        refusal.next_try = now + refusal.longest_gap;
-        None
     }
 
     /// A bundle has come back untried.

@@ -153,6 +153,18 @@ fn a_note_gets_into_a_home_that_is_full_of_its_residents_mail() {
 }
 
 #[test]
+fn mail_that_a_full_home_refused_soon_goes_to_an_heir_when_that_home_dies() {
+    let mut story = Story::new([2, 1], &[], &[&[0, 1, 2]]);
+    story.region.nodes[1].storage_bytes = 32 << 10;
+    story.at(5, Action::Move { resident: BOB, node: None });
+    (0..30).for_each(|_| story.send(10, [ANN, BOB], 1000));
+    story.at(3 * HOUR_S, Action::Kill(vec![NodeId(1)]));
+    story.go(3 * HOUR_S, BOB, 0);
+    // The home took at most 40% of its store, and those twelve must wait for repair.
+    story.play(4 * HOUR_S, &["unshown=12"]);
+}
+
+#[test]
 fn mail_for_one_who_never_comes_back_does_not_block_the_small_nodes_that_it_waits_at() {
     let mut story = Story::new([0, 2], &[], &[&[0, 1], &[1, 2], &[2, 3]]);
     story.region.nodes[1..3].iter_mut().for_each(|node| node.storage_bytes = 32 << 10);
