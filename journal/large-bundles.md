@@ -73,7 +73,7 @@ The trials' bodies have no cap for windows, and seeds 764, 7291 and 8649 pass.
 
 | seeds | commit | played | failed |
 | --- | --- | --- | --- |
-| 1 to 10,000 | 7a3ce53 | 10,000 | None |
+| 1 to 10,000 | 7a3ce53, and again at ca0838e | 10,000 | None |
 | 50,001 to 60,000 | 7a3ce53 | 10,000 | 52249, a spin in the radio's dispatch; 54259, a gap marked missing too late; 59926, a full store |
 | Those of 60,001 to 100,000 that have a window | Between the two | 7,222 | 84305, two radios that retry in step |
 | Those of 200,001 to 230,000 that have a window | fc828ce | 5,302 | 221209, as above |
