@@ -66,6 +66,7 @@ counts, or mail on its way to a home could block the same mail on its way back. 
 That alone failed a test with 80 such texts. The refused were the oldest, so they filled every batch. We first had each rest for a sixteenth of
 its age and go to the back of the radio's queue. That left links out, where the share made refusals commoner: with 11 MB waiting for one
 absent resident, texts to their neighbour took 178 s over Wi-Fi, and not 0.01 s. Now one bundle tries for each destination, on any carrier.
+They must take turns: while the first always tried, a photo that could never fit kept ten small ones waiting for 11 h.
 
 ## Still open
 

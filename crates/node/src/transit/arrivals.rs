@@ -38,7 +38,10 @@ impl<D: Disk> Node<D> {
         let Some((key, entry)) = self.custody.redeem(ticket) else { return };
         self.queues.land(key);
         match event {
-            Event::Refused(_) => self.queues.refusals.note(now, door, &entry),
+            Event::Refused(_) => {
+                self.queues.refusals.note(now, door, key, &entry);
+                self.patrol.hear_of(entry.to);
+            }
             Event::Returned(_) => self.queues.refusals.allow_try(now, &entry),
             Event::Handed(_) | Event::Relayed(_) if self.queues.refusals.end(&entry) => {
                 self.patrol.hear_of(entry.to)

@@ -171,7 +171,7 @@ impl<D: Disk> Node<D> {
                 _ => self.sort_mail(now, key, &entry),
             };
         }
-        if let Some(wait) = self.queues.refusals.hold(now, &entry) {
+        if let Some(wait) = self.queues.refusals.hold(now, key, &entry) {
             return self.park(now, key, wait);
         }
         let routes = self.network.routes(entry.lane);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use harbor_bundle::{Instant, Lane, Mailbox, Standing};
 use harbor_region::NodeId;
+use harbor_store::Key;
 use rustc_hash::FxHashMap;
 
 use super::Door;
@@ -34,22 +35,29 @@ struct Refusal {
     /// Also how long a try may go unanswered before another goes.
     longest_gap: Duration,
     next_try: Instant,
+    /// The bundle that was refused last. They try in the order of their keys, as one may never fit.
+    last: Key,
+    /// When that order starts again, if no later bundle has tried.
+    next_round: Instant,
 }
 
 impl Refusals {
-    pub fn note(&mut self, now: Instant, door: Door, entry: &Entry) {
+    pub fn note(&mut self, now: Instant, door: Door, key: Key, entry: &Entry) {
         let is_noted = |it: &Destination| self.0.len() < MAX_DESTINATIONS || self.0.contains_key(it);
         let Some(destination) = destination(entry).filter(is_noted) else { return };
         let since = self.0.get(&destination).map_or(now, |refusal| refusal.since);
         let longest_gap = if door == Door::Radio { LONGEST_GAP_BY_RADIO } else { LONGEST_GAP_BY_LINK };
         let gap = ((now - since) / GAP_PART).clamp(SHORTEST_GAP, longest_gap);
-        self.0.insert(destination, Refusal { since, longest_gap, next_try: now + gap });
+        let (next_try, next_round) = (now + gap, now + 2 * gap + SHORTEST_GAP);
+        self.0.insert(destination, Refusal { since, longest_gap, next_try, last: key, next_round });
     }
 
     /// How long a bundle must wait, unless it may go.
-    pub fn hold(&self, now: Instant, entry: &Entry) -> Option<Duration> {
-        let refusal = self.0.get(&destination(entry)?).filter(|refusal| now < refusal.next_try)?;
-        Some((refusal.next_try - now).max(SHORTEST_GAP))
+    pub fn hold(&self, now: Instant, key: Key, entry: &Entry) -> Option<Duration> {
+        let refusal = self.0.get(&destination(entry)?)?;
+        let turn =
+            if key > refusal.last { refusal.next_try } else { refusal.next_try.max(refusal.next_round) };
+        (now < turn).then(|| (turn - now).max(SHORTEST_GAP))
     }
 
     /// A bundle is with a carrier, and tries for the rest.
@@ -62,7 +70,7 @@ impl Refusals {
     /// A bundle has come back untried.
     pub fn allow_try(&mut self, now: Instant, entry: &Entry) {
         if let Some(refusal) = destination(entry).and_then(|it| self.0.get_mut(&it)) {
-            refusal.next_try = now;
+            (refusal.next_try, refusal.next_round) = (now, now);
         }
     }
 
@@ -78,7 +86,7 @@ impl Refusals {
 
     /// Forgets those that no bundle has tried for long.
     pub fn shrink(&mut self, now: Instant) {
-        self.0.retain(|_, refusal| now < refusal.next_try + refusal.longest_gap);
+        self.0.retain(|_, refusal| now < refusal.next_try.max(refusal.next_round) + refusal.longest_gap);
         self.0.shrink_to(2 * self.0.len());
     }
 }

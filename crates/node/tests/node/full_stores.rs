@@ -132,6 +132,20 @@ fn one_mailbox_over_its_share_costs_no_other_its_own() {
 }
 
 #[test]
+fn photos_that_can_never_fit_do_not_keep_smaller_ones_from_trying() {
+    let mut rig = Rig::line(&[64, 1]);
+    let (ann, bob) = (rig.resident(0), rig.resident(1));
+    (0..2).for_each(|_| _ = rig.send(ann, bob, Class::Bulk, 900_000).unwrap());
+    for _ in 0..5 {
+        rig.run_s(307);
+        let photo = rig.send(ann, bob, Class::Bulk, 20_000).unwrap();
+        rig.run_s(90);
+        assert!(rig.apps[bob].copies_of(&photo) > 0);
+        rig.release(ann, photo.id());
+    }
+}
+
+#[test]
 fn two_full_nodes_do_not_wait_on_each_other() {
     let mut rig = Rig::line(&[64, 1, 1, 64]);
     let (west, east) = (rig.resident(0), rig.resident(3));
