@@ -16,7 +16,9 @@ keep the burst and take 2 min. That showed the same rise. The figures are `table
 | Queues tidied every 10 s | 2,342 kB | 2,957 kB | 2,598 kB |
 | That, and a paged index | 32 kB, with 8 bundles | 517 kB | 71 kB, with 25 bundles |
 
-The first and last builds gave the same history, byte for byte.
+The first and last builds gave the same history, byte for byte. On all of `three-days`, the last build's tables came to
+50 kB at 117,824 s with 18 bundles held, 8.3 MB at 134,656 s, and 62 kB at 258,792 s with 24. That is under 3 kB a bundle at
+both ends. Before, the same samples were 2.1, 14.2 and 2.9 MB.
 
 ## Causes
 
