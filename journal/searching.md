@@ -61,7 +61,8 @@ Fiber that a node can't see costs more than any radio way. At a finite price, a 
 A way can also be shut by a node that is up. In seed 18895, mail for someone who had left for good filled a 32 KiB bridge, and
 nothing else passed. Senders had shares of a store, and destinations had none. Now each mailbox has one at each target. The target
 counts, or mail on its way to a home could block the same mail on its way back. We first counted in 256 hashed slots, and one of
-1,000 innocent mailboxes then got no share at all. The count is now exact.
+1,000 innocent mailboxes then got no share at all. The count is now exact. It leaves out the copies that a node keeps for repair:
+in seed 31322, those of a sender who had left shut the only way to their recipient.
 
 That alone failed a test with 80 such texts. The refused were the oldest, so they filled every batch. We first had each rest for a sixteenth of
 its age and go to the back of the radio's queue. That left links out, where the share made refusals commoner: with 11 MB waiting for one

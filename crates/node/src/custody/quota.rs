@@ -33,18 +33,25 @@ pub enum Claim {
     Emergency,
 }
 
-/// How many bundles, and how many bytes, are held for each mailbox at each target.
+/// How many bundles, and how many bytes, are held for each mailbox at each target. This node's own
+/// residents' don't count: they have their senders' shares, and are kept for repair after they have left.
 #[derive(Default)]
 pub struct Destinations(FxHashMap<(Mailbox, NodeId), (u32, u64)>);
 
 impl Destinations {
     pub(super) fn add(&mut self, entry: &Entry, bytes: usize) {
+        if entry.is_own() {
+            return;
+        }
         let held = self.0.entry((entry.to, entry.course.target)).or_default();
         *held = (held.0 + 1, held.1 + bytes as u64);
     }
 
     /// A corrupt record's size is lost, so it is the count that ends an entry.
     pub(super) fn subtract(&mut self, entry: &Entry, bytes: usize) {
+        if entry.is_own() {
+            return;
+        }
         let destination = (entry.to, entry.course.target);
         if let Some((count @ 2.., held_bytes)) = self.0.remove(&destination) {
             self.0.insert(destination, (count - 1, held_bytes.saturating_sub(bytes as u64)));

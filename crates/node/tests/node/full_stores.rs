@@ -146,6 +146,17 @@ fn photos_that_can_never_fit_do_not_keep_smaller_ones_from_trying() {
 }
 
 #[test]
+fn copies_kept_for_repair_do_not_use_up_their_recipients_share() {
+    let mut rig = Rig::line(&[64, 1, 64]);
+    let (ann, bob) = (rig.resident(0), rig.resident(2));
+    fill(&mut rig, 1, bob);
+    rig.run_s(5);
+    let text = rig.post(ann, bob, Kind::Normal);
+    rig.run_s(3);
+    assert_eq!(rig.apps[bob].copies_of(&text), 1);
+}
+
+#[test]
 fn two_full_nodes_do_not_wait_on_each_other() {
     let mut rig = Rig::line(&[64, 1, 1, 64]);
     let (west, east) = (rig.resident(0), rig.resident(3));
