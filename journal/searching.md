@@ -73,3 +73,5 @@ They must take turns: while the first always tried, a photo that could never fit
 
 - Several absent residents can still fill a very small store between them, at 10% each.
 - Every bundle finds its obstacles anew, after its four detours. A node could lend it those of the last one.
+- Where only a search finds the way and nothing circles, a text waits an hour for it. So does an emergency's receipt, as each
+  one is new and goes to an heir: in one such region the emergency was shown in 50 s, and its receipt took 1,430 to 5,270 s.
