@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_bundle::app::{Submit, ToApp};
-use harbor_bundle::{Bundle, BundleId, Instant, Kind, ResidentKey, Route, Standing};
+use harbor_bundle::{Bundle, BundleId, Instant, Kind, Mailbox, ResidentKey, Route, Standing};
 use harbor_store::{Disk, Key};
 
 use super::AppId;
@@ -34,6 +34,7 @@ struct Need {
     sender: Sender,
     claim: Claim,
     bytes: u64,
+    to: Mailbox,
 }
 
 impl Postponed {
@@ -79,8 +80,8 @@ impl<D: Disk> Node<D> {
         let seen_at = seen_at.filter(|_| self.directory.claimants(envelope.to).next().is_none());
         let course = seen_at.map_or(Course::to(home, Stage::Open), |at| Course::to(at, Stage::Diverted));
         let bundle = Bundle { route: Route { standing, ..course.route() }, envelope, age };
-        let need =
-            Need { sender, claim: Claim::of(bundle.lane()), bytes: bundle.envelope.sealed.len() as u64 };
+        let (bytes, to) = (bundle.envelope.sealed.len() as u64, bundle.envelope.to);
+        let need = Need { sender, claim: Claim::of(bundle.lane()), bytes, to };
         let record = Record { sender: Some(sender), ..self.custody.record_of(now, id, bundle) };
         let is_reserved = reservation.is_some_and(|reserved| reserved.covers(need.claim, need.bytes));
         let can_store = self.can_store(need.claim) && (is_reserved || self.has_room_for(need));
@@ -100,7 +101,9 @@ impl<D: Disk> Node<D> {
         self.promise(Promise::ToApp(app, id));
     }
 
-    fn has_room_for(&self, Need { sender, claim, bytes }: Need) -> bool {
+    /// A message for someone who is attached here is receipted at once, and gives its room back.
+    fn has_room_for(&self, Need { sender, claim, bytes, to }: Need) -> bool {
+        let claim = if self.is_attended(to) { claim.max(Claim::Relief) } else { claim };
         self.custody.has_room(claim, bytes + self.reservations.bytes())
             && self.custody.is_within_share(sender, claim, bytes)
     }

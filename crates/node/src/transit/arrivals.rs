@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Instant, Kind, Route};
+use harbor_bundle::{Bundle, Instant, Kind, Mailbox, Route};
 use harbor_carrier::{Arrival, Event, Verdict};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
@@ -144,10 +144,15 @@ impl<D: Disk> Node<D> {
         has_room && self.can_store(claim)
     }
 
+    /// Whether an app that claims the mailbox is attached here.
+    pub(crate) fn is_attended(&self, mailbox: Mailbox) -> bool {
+        self.directory.claimants(mailbox).any(|claimant| claimant.app.is_some())
+    }
+
     fn could_leave_at_once(&mut self, bundle: &Bundle) -> bool {
         let Route { target, exit, .. } = bundle.route;
         if target == self.id {
-            return self.directory.claimants(bundle.envelope.to).any(|claimant| claimant.app.is_some());
+            return self.is_attended(bundle.envelope.to);
         }
         let link = self.network.router.routes().next_hop(exit.unwrap_or(target));
         link.is_some_and(|link| self.is_flowing(link, bundle.lane()))

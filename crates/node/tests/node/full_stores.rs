@@ -90,6 +90,20 @@ fn a_submission_that_finds_no_room_is_asked_for_again() {
 }
 
 #[test]
+fn mail_for_someone_absent_does_not_keep_an_accepted_photo_from_someone_present() {
+    let mut rig = Rig::line(&[1]);
+    let (ann, bob, carol) = (rig.resident(0), rig.resident(0), rig.resident(0));
+    rig.detach(bob);
+    fill(&mut rig, 0, bob);
+    for (to, is_saved) in [(bob, false), (carol, true)] {
+        let photo = rig.seal(ann, to, Kind::Bulk, 20_000);
+        rig.submit(ann, &photo, None, true);
+        rig.run_s(1);
+        assert_eq!(rig.apps[ann].has_saved(&photo), is_saved);
+    }
+}
+
+#[test]
 fn a_full_node_pushes_back_and_loses_nothing() {
     let mut rig = Rig::line(&[64, 1]);
     let (ann, bob) = (rig.resident(0), rig.resident(1));
