@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::{Bundle, Envelope, Kind, Lifetime, Mailbox, Obstacle, Route};
+use harbor_bundle::{Bundle, BundleId, Envelope, Kind, Lifetime, Mailbox, Obstacle, Route};
 use harbor_region::{LinkId, NodeId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -114,6 +114,33 @@ fn nonsense_under_a_right_tag_is_an_error_and_no_panic() {
         key.open(&[body, &tag.as_bytes()[..16]].concat()) == Err(Fault::BadPayload)
     });
     assert!(refusals.count() > 10_000);
+}
+
+#[test]
+fn a_damaged_piece_or_list_under_a_right_tag_is_refused_or_can_be_sent_on() {
+    let (id, lifetime, sealed) = (BundleId([7; 16]), Lifetime::DEFAULT, Bytes::from_static(b"piece"));
+    let to = Mailbox { home: NodeId(300), hint: 7 };
+    let envelope = Envelope { to, kind: Kind::Bulk, lifetime, sealed: sealed.clone() };
+    let route = Route { search: Some(vec![Obstacle::Link(LinkId(9)); 3]), ..Route::to(NodeId(6)) };
+    let bundle = Bundle { envelope, route, age: Duration::ZERO };
+    let (key, mut bytes, mut again) = (Key([1; 32]), Vec::new(), Vec::new());
+    for payload in [
+        Payload::Piece { id, lifetime, offset: 70_000, sealed },
+        Payload::Rest { id, offset: 70_000, bundle: bundle.clone() },
+        Payload::Remnants(vec![(id, 70_000); 3]),
+        Payload::Bundle(bundle),
+    ] {
+        key.seal(7, &payload, &mut bytes);
+        for body in mutants(&bytes[..bytes.len() - 16]) {
+            match key.open(&[&body, &blake3::keyed_hash(&key.0, &body).as_bytes()[..16]].concat()) {
+                Ok((number, payload)) => {
+                    key.seal(number, &payload, &mut again);
+                    assert_eq!(key.open(&again), Ok((number, payload)));
+                }
+                Err(fault) => assert_eq!(fault, Fault::BadPayload),
+            }
+        }
+    }
 }
 
 /// The layout follows from the fields of `Bundle`, so a change there needs a new version here, in the
