@@ -54,6 +54,37 @@ a node with a failing disk still advertises its links, and two such districts sp
 Beside that run, two real `harbor app` processes and their gateway kept their folders on the third machine. All 3,940
 texts that `send` had confirmed were there afterwards, once and in order.
 
+### Again, with windows and the later routing
+
+A second checker repeated both runs once bundles could resume, search and go round a failing disk. The six machines had two
+cores each, and the other two had four. The builds had no link-time optimisation. Both judges agreed on every history.
+
+| custody alone, with the same faults | sent | accepted | accepted and never shown |
+| --- | --- | --- | --- |
+| The product, at 623d7d6 | 18,000 | 16,502 | 0 |
+| Its control | 18,000 | 16,521 | 16,521 |
+| The product, at 6fb5e75 | 18,000 | 16,492 | 0 |
+| Its control | 18,000 | 16,541 | 16,466 |
+
+For the run under load, each district gained an island gateway, linked to the next machine for 6 s in every 12 at 256 kbit/s.
+Sixty photos of 600 kB, each needing at least four calls, went to and from the islands. At 6336d85, 15 of those photos were
+refused for overload, all in the last 90 s. The other 60,688 messages were shown once and reported delivered by 450 s.
+
+| seconds | fault | longest wait of a text between gateways' residents, sent about then |
+| --- | --- | --- |
+| From 5 | One disk is held to 60 operations a second | |
+| 15 to 23 | One machine loses power | 14 s |
+| 35 to 73 | One is destroyed, and replaced by an empty one | 57 s |
+| 112 to 137 | Two are cut off from the emulator, and one of them loses power | 33 s |
+| 152 to 192 | One's file system is full | 49 s |
+| 207 to 222 | One can hear and can't be heard | 16 s |
+| 230 to 237 | All six lose power | 20 s |
+| 257 to 272 | One is frozen | 15 s |
+| 287 | The machine with the slow disk loses power | 12 s |
+
+The median text took 40 ms while the disk was full. That is no comparison with the 109 s above, where two districts were full.
+Half the photos took under 135 s, and the slowest 406 s. The same faults at 2d05f91 gave 13 refusals and 60,690 delivered by 486 s.
+
 ## The full region
 
 This is the reference `storm`, seed 1: 750 nodes, 40,000 residents and 244,621 messages, ending at 900 s. Spread over nine
@@ -100,3 +131,33 @@ bodies that don't compress, up to 512 KiB of each file, and held none.
 
 Churn and Amnesia had their last receipt 130 to 170 s after their last fault, about the first wait of
 repair over radio.
+
+### The later behaviour
+
+The second checker kept those seven and their limits, searched whole files for plaintext, and added these. All but the
+last row passed at 6fb5e75.
+
+| scenario | faults | messages |
+| --- | --- | --- |
+| Photos | Photos of three or four calls cross 18 separate paths. In mid-transfer, either end or both are killed, wiped or rolled back. Also cuts, pauses, corruption, clock steps, and a sender who leaves | 755, of which 34 are photos. All delivered |
+| Scarce | Three radio hops at 1% duty, with nodes killed and wiped | 198, all delivered |
+| Mailbox | 2 MB waits for an absent resident of a 1 MiB node that all other mail must pass | 1,210. The others' 300 texts each took under 10 s |
+| Restores | 30 of 90 apps are restored 40 times, while nodes crash. The restored conversations are judged by their bodies | 3,612. None twice on a screen, and 29 drafts withheld |
+| Backup | A real app is restored twice, once with every node wiped | 114, each once and in order. Its three drafts were withheld |
+| Disk | A limit on file size makes real writes fail, at a relay and then at the sender's gateway | 58. They went round the relay, and the gateway saved none until it could write |
+| Upgrade | Nodes and apps of dc32c3f are killed with mail in mailboxes, in transit and in an outbox. The new build opens their folders and an old backup, for a while beside an old neighbour | 165 texts and a photo. Those that nodes held arrived with their sender's app off |
+| Maze | Lasting faults leave one way, by radio, a window and fiber | 22 emergencies, all shown by 208 s. **Two had no receipt at the end, at 420 s** |
+
+No promise was broken, but these were slow:
+
+| finding | since then |
+| --- | --- |
+| After its receiver restarted, a photo lost half of every call: 413 s in the simulator, against 124 s | Fixed in fc828ce |
+| Mail that a neighbour refused was sent again without rest, 152,000 times in two simulated hours, and held other texts up for 50 s | Fixed in 2d05f91 and 4447a5d |
+| In the simulated maze, an emergency waited 5,130 s before it searched and arrived | About 180 s. Ordinary texts still take up to two hours there |
+| The maze's two receipts take 1,430 to 5,270 s over four seeds in the simulator. At dc32c3f some emergencies did not arrive in a day | Open |
+| Churn missed its end of 320 s twice, with one and five texts of radio-only residents unsettled | Open, and not new. The simulator overruns 320 s in 17 of 96 seeds, against 19 at dc32c3f, and is done by 541 s in all. Five more real runs all ended by 244 s, and two of five at dc32c3f took about 500 s |
+
+Two guesses of the checker's were wrong. It expected a restored app to show no trace of what it had received since the backup,
+but those messages may stand as pending gaps. And photos that it sent in a run's first 3 s were refused for overload, as
+the promises allow, so it sent them later.
