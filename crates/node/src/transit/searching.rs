@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Instant, Obstacle};
+use harbor_bundle::{Bundle, Instant, Lane, Obstacle};
 use harbor_radio::Leg;
 use harbor_region::LinkId;
 use harbor_store::{Disk, Key};
@@ -40,8 +40,13 @@ pub(super) fn is_astray(door: Door, bundle: &Bundle) -> bool {
 impl<D: Disk> Node<D> {
     /// Whether a bundle is old enough to search for a node that seems to have no way.
     pub(crate) fn may_search(&self, now: Instant, entry: &Entry) -> bool {
-        entry.age(self.custody.clock.second(now))
-            >= if entry.lane.is_urgent() { URGENT_PATIENT_AGE } else { PATIENT_AGE }
+        let least_age = match entry.lane {
+            Lane::Emergency => URGENT_PATIENT_AGE,
+            // It has no repairs, and each fresh one would follow the last to the heir.
+            Lane::UrgentReceipt => Duration::ZERO,
+            Lane::Text | Lane::Receipt | Lane::Bulk => PATIENT_AGE,
+        };
+        entry.age(self.custody.clock.second(now)) >= least_age
     }
 
     /// False if the bundle can't search. One that is too large for the radios has only the router's ways.
