@@ -190,6 +190,11 @@ impl Radio {
         self.common.dispatch.routes.is_wide()
     }
 
+    /// Whether this node's island, or one that it hears, has such paths.
+    pub fn knows_of_fiber(&self) -> bool {
+        self.is_wide() || self.common.dispatch.routes.neighbours.knows_wide_island()
+    }
+
     /// The longest backlog known on any channel of the region, as airtime.
     pub fn busiest_backlog(&self, now: Instant) -> Duration {
         self.common.dispatch.routes.backlogs.longest(now)
@@ -252,7 +257,7 @@ impl Radio {
     fn assess_room(&mut self) {
         let routes = &self.common.dispatch.routes;
         let speaks_for_others = self.stations.len() > 1 && !routes.atlas.is_wired(routes.me);
-        let is_cut_off = !routes.is_wide() && !routes.neighbours.knows_wide_island();
+        let is_cut_off = !self.knows_of_fiber();
         let mut two_best = [(Room::Spent, usize::MAX); 2];
         for (modem, station) in self.stations.iter_mut().enumerate() {
             station.duty.expect_texts(is_cut_off);

@@ -26,6 +26,9 @@ const LONGEST_WIDE_DRAIN: Duration = Duration::from_secs(60);
 const MAX_STRAGGLERS: u32 = 16;
 const STRAGGLER_WAIT: Duration = Duration::from_secs(300);
 
+/// With the fiber up, a message's own way is a last hop, and backlogs elsewhere can't explain its wait.
+const WIDE_STRAGGLER_WAIT: Duration = Duration::from_secs(30);
+
 /// On radios that are never calm, a receipt is overdue after this many times their worst backlog.
 /// A backlog is counted in airtime, and a modem may be on the air only a tenth of the time.
 const BACKLOGS_TO_WAIT: u32 = 20;
@@ -122,10 +125,17 @@ impl Airtime {
     }
 
     /// Whether a receipt that idle radios would have brought `late` ago must have been lost.
-    pub fn is_lost(&self, now: Instant, late: Duration, is_way_calm: impl FnOnce() -> bool) -> bool {
+    pub fn is_lost(
+        &self,
+        now: Instant,
+        late: Duration,
+        has_fiber: bool,
+        is_way_calm: impl FnOnce() -> bool,
+    ) -> bool {
         let is_calm = self.calm_since.is_some_and(|since| now - since >= CALM_NEEDED);
         let is_overdue = late >= self.worst_backlog.max(CALM_BACKLOG) * BACKLOGS_TO_WAIT;
-        let is_straggler = self.awaited <= MAX_STRAGGLERS && late >= STRAGGLER_WAIT;
+        let is_straggler = self.awaited <= MAX_STRAGGLERS
+            && late >= if has_fiber { WIDE_STRAGGLER_WAIT } else { STRAGGLER_WAIT };
         now >= self.draining_until && (is_calm || is_overdue || is_straggler && is_way_calm())
     }
 
@@ -152,7 +162,17 @@ mod tests {
         let heard = Instant::ZERO + Duration::from_secs(6 * 3600);
         airtime.hear_receipt(heard, heard - Instant::ZERO, is_wide);
         let mut pauses = (0..7200).map(Duration::from_secs);
-        pauses.find(|&pause| airtime.is_lost(heard + pause, pause, || true))
+        pauses.find(|&pause| airtime.is_lost(heard + pause, pause, is_wide, || true))
+    }
+
+    #[test]
+    fn with_the_fiber_up_a_backlog_elsewhere_holds_a_lone_repair_back_only_briefly() {
+        let mut airtime = Airtime::new(Instant::ZERO);
+        airtime.gauge(Instant::ZERO, 2 * CALM_BACKLOG, 30.0);
+        let is_lost = |has_fiber, is_way_calm| {
+            airtime.is_lost(Instant::ZERO, WIDE_STRAGGLER_WAIT, has_fiber, || is_way_calm)
+        };
+        assert!(is_lost(true, true) && !is_lost(true, false) && !is_lost(false, true));
     }
 
     #[test]

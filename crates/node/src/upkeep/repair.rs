@@ -188,9 +188,9 @@ impl<D: Disk> Node<D> {
                     airtime.calm_for(now) >= slowed(BULK_HOPS)
                         || second - due >= LONGEST_WAIT_FOR_CALM + transfer
                 }
-                _ => {
-                    airtime.is_lost(now, second - due, || self.network.text_wait(now, target) <= CALM_BACKLOG)
-                }
+                _ => airtime.is_lost(now, second - due, self.network.radio.knows_of_fiber(), || {
+                    self.network.text_wait(now, target) <= CALM_BACKLOG
+                }),
             };
         if is_lost { due } else { second + GAUGE_EVERY }
     }
