@@ -85,6 +85,9 @@ impl Airtime {
         self.calm_since = (backlog <= CALM_BACKLOG).then(|| self.calm_since.unwrap_or(now));
         if self.calm_for(now) >= CALM_NEEDED {
             self.worst_backlog = backlog;
+        }
+        // Slow receipts put off the spending, and need not stop the saving too.
+        if self.is_calm(now) {
             self.earn((now - self.gauged).as_secs_f64() * radio_bytes_per_s * SHARE_OF_IDLE_RADIO);
         }
         self.worst_backlog = self.worst_backlog.max(backlog);
@@ -132,11 +135,15 @@ impl Airtime {
         has_fiber: bool,
         is_way_calm: impl FnOnce() -> bool,
     ) -> bool {
-        let is_calm = self.calm_since.is_some_and(|since| now - since >= CALM_NEEDED);
         let is_overdue = late >= self.worst_backlog.max(CALM_BACKLOG) * BACKLOGS_TO_WAIT;
         let is_straggler = self.awaited <= MAX_STRAGGLERS
             && late >= if has_fiber { WIDE_STRAGGLER_WAIT } else { STRAGGLER_WAIT };
-        now >= self.draining_until && (is_calm || is_overdue || is_straggler && is_way_calm())
+        now >= self.draining_until && (self.is_calm(now) || is_overdue || is_straggler && is_way_calm())
+    }
+
+    /// Whether the reported backlogs have been short for long enough.
+    fn is_calm(&self, now: Instant) -> bool {
+        self.calm_since.is_some_and(|since| now - since >= CALM_NEEDED)
     }
 
     /// Half goes to any debt, and so does all that the budget has no room for.
@@ -173,6 +180,17 @@ mod tests {
             airtime.is_lost(Instant::ZERO, WIDE_STRAGGLER_WAIT, has_fiber, || is_way_calm)
         };
         assert!(is_lost(true, true) && !is_lost(true, false) && !is_lost(false, true));
+    }
+
+    #[test]
+    fn the_budget_grows_on_calm_radios_while_slow_receipts_come_in() {
+        let (mut airtime, heard) = (Airtime::new(Instant::ZERO), Instant::ZERO + CALM_NEEDED);
+        airtime.gauge(Instant::ZERO, Duration::ZERO, 30.0);
+        airtime.spend(1000);
+        airtime.hear_receipt(heard, LONGEST_DRAIN, false);
+        assert!(!airtime.has_budget(60, 0));
+        airtime.gauge(heard, Duration::ZERO, 30.0);
+        assert!(airtime.has_budget(60, 0));
     }
 
     #[test]
