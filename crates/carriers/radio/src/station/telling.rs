@@ -99,10 +99,11 @@ impl Station {
         let has_emptied = told.head.is_some()
             && self.sending.iter().all(Option::is_none)
             && self.head(now, common).is_none();
-        if is_wired && told.mood.is_wide != mood.is_wide || has_emptied && !self.is_thrifty() {
+        let has_fiber_changed = is_wired && told.mood.is_wide != mood.is_wide;
+        if self.is_thrifty() {
+            has_fiber_changed.then(|| told.at + self.chore_gap(BARE_STATUS_BYTES))
+        } else if has_fiber_changed || has_emptied {
             Some(told.at + NOTICE_GAP)
-        } else if self.is_thrifty() {
-            None
         } else {
             let gap = if mood.room == Room::Spent { Duration::ZERO } else { ROOM_NOTICE_GAP };
             (is_wired && told.mood.room != mood.room).then_some(told.at + gap)

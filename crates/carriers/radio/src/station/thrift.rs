@@ -13,7 +13,7 @@ use super::duty::{Duty, Need};
 use super::telling::ANSWER_BYTES;
 use super::{Common, Station};
 use crate::atlas::share_heard;
-use crate::wire::frame::Member;
+use crate::wire::frame::{Member, PIECE_HEADER_BYTES};
 
 /// Some of a neighbour's frames go unheard, so past this share of its allowance it may have none left.
 const MAYBE_MUTE_SHARE: f64 = 0.5;
@@ -24,8 +24,8 @@ const RETRIES_A_WINDOW: u32 = 4;
 const TURNS_AN_ALLOWANCE: u32 = 4;
 /// After a miss, duty is taken to come back later by up to so many frames' time: several turns.
 const MOST_DELAY_FRAMES: u32 = 64;
-/// Probes take at most this part of the duty.
-const PROBE_PART: f64 = 16.0;
+/// Probes take at most this part of the duty, and so do notices.
+const CHORE_PART: f64 = 16.0;
 
 #[derive(Default)]
 pub struct Thrift {
@@ -91,9 +91,15 @@ impl Station {
         }
     }
 
+    /// The least time between two probes, or two notices, of this size.
+    pub(super) fn chore_gap(&self, bytes: usize) -> Duration {
+        self.channel.airtime(bytes).mul_f64(CHORE_PART / self.channel.duty)
+    }
+
     pub(super) fn pace_probes(&mut self, now: Instant) {
-        if let Some(thrift) = &mut self.thrift {
-            thrift.next_probe = now + self.channel.airtime(3).mul_f64(PROBE_PART / self.channel.duty);
+        if self.is_thrifty() {
+            let next_probe = now + self.chore_gap(PIECE_HEADER_BYTES);
+            self.thrift.iter_mut().for_each(|thrift| thrift.next_probe = next_probe);
         }
     }
 }

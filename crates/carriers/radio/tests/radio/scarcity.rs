@@ -111,3 +111,17 @@ fn a_text_passes_second_copies_of_old_emergencies_and_not_of_new_ones() {
         assert_eq!(rig.wait_of(text) < Some(secs(60)), passes);
     }
 }
+
+#[test]
+fn fiber_that_comes_and_goes_takes_little_duty() {
+    let mut rig = row_from_gateway(1, &[0, 1], secs(600));
+    let frames = rig.frames.len();
+    for minute in 0..60 {
+        let now = rig.now;
+        rig.radio(0).set_reach(now, &[true, false, minute % 2 == 1]);
+        rig.send(1, 0, Kind::Receipt, 1);
+        rig.run(secs(60));
+    }
+    let notices = rig.frames[frames..].iter().filter(|frame| frame.sender == 0 && frame.frame.len() == 12);
+    assert!((1..=7).contains(&notices.count()));
+}
