@@ -133,6 +133,13 @@ impl<D: Disk> Node<D> {
         } else if entry.role == Role::Note && entry.course.stage == Stage::Final {
             // It only tells a node that was visited, and mail that goes there returns to the home.
             self.discard(key);
+        } else if let Some(at) = self.directory.sole_place(entry.to)
+            && entry.role != Role::Note
+            && self.network.reaches(at)
+        {
+            // All that is left of the region may be a shelter that is nobody's heir.
+            self.custody.searches.end(key);
+            self.send_on(key, entry.course.turn(at, Stage::Final));
         } else if held < FAILED_REST {
             self.park(now, key, FAILED_REST - held);
         } else {

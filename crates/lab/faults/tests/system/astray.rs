@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Class;
-use harbor_region::{LinkId, NodeId, Region};
+use harbor_region::{LinkId, NodeId, NodeKind, Region};
 use harbor_scenario::{
     Action, Body, Message, MessageId, Paths, Resident, ResidentId, Scenario, StartDisk, Step, What,
 };
@@ -174,4 +174,19 @@ fn mail_for_one_who_never_comes_back_does_not_block_the_small_nodes_that_it_wait
     story.send(4 * HOUR_S, [ANN, CAI], 1000);
     let delivered = What::Delivered { id };
     assert!(story.play(8 * HOUR_S, &[]).history.iter().any(|event| event.what == delivered));
+}
+
+#[test]
+fn two_who_shelter_at_a_relay_get_their_mail_when_every_home_and_heir_is_gone() {
+    let mut story = Story::new([0, 2], &[(0, 1, FIBER), (1, 2, FIBER)], &[]);
+    story.region.nodes[1].kind = NodeKind::Relay;
+    story.at(10, Action::Kill(vec![NodeId(2)]));
+    story.go(20, ANN, 1);
+    story.at(30, Action::Kill(vec![NodeId(0)]));
+    story.at(30, Action::Move { resident: BOB, node: None });
+    story.go(40, BOB, 1);
+    story.at(50, Action::Move { resident: BOB, node: None });
+    story.send(60, [ANN, BOB], 20);
+    story.go(3 * HOUR_S, BOB, 1);
+    story.settles_by(5 * HOUR_S);
 }
