@@ -176,10 +176,14 @@ impl<D: Disk> Custody<D> {
         None
     }
 
-    /// A bundle that comes back while it is still out on a link may be in a loop, so its hops must add
-    /// up. If the write fails, the loop only goes on for longer.
-    pub fn adopt_hops(&mut self, key: Key, mut held: Record, hops: u8) {
-        let is_out = self.index.get(key).is_some_and(|entry| matches!(entry.place, Place::OnLink(_)));
+    /// A bundle that comes back may be in a loop, so its hops must add up: if it is still out on a link,
+    /// or if this is its origin and has no path for it. If the write fails, the loop only goes on for longer.
+    pub fn adopt_hops(&mut self, key: Key, mut held: Record, hops: u8, has_path: bool) {
+        let is_out = match self.index.get(key).map(|entry| entry.place) {
+            Some(Place::OnLink(_)) => true,
+            Some(Place::Kept(_)) => !has_path,
+            _ => false,
+        };
         if is_out && std::mem::replace(&mut held.bundle.route.hops, hops) != hops {
             let _ = self.store.replace(key, &held.encode());
         }

@@ -118,7 +118,7 @@ impl<D: Disk> Node<D> {
             // The sender lets go on our word, so our own handover, which may be to that very node,
             // must count for nothing. Queueing the bundle again voids it.
             self.tally.count("duplicates");
-            self.custody.adopt_hops(key, held, bundle.route.hops);
+            self.custody.adopt_hops(key, held, bundle.route.hops, self.network.reaches(course.target));
             // Or a bundle that comes back to its origin would set out the same way again, and never rest.
             self.custody.index.update(key, |entry| entry.marks = entry.marks.after(&bundle.route));
             self.custody.searches.adopt(key, bundle.route.search);
