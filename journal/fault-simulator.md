@@ -77,16 +77,33 @@ histories, byte for byte. The change to answers does nothing at their allowance 
 
 ### The 26 that fail at 8e26ba8
 
-They were grouped by each run's summary and were not shrunk, so the first row is a symptom and no proven cause. Six of
-them passed at 7254df3: 2171, 3494, 4986, 7838, 8075 and 9324.
+We had grouped them by each run's totals, and taken 17 for a backlog that repair kept alive. Traced frame by frame and decision
+by decision, they were faults of design. With the half-window cap below taken off, 43 failed and one never ended.
 
-| seeds | what is known |
-| --- | --- |
-| 821 899 2171 4339 4491 4901 4947 5709 6061 6177 6235 7838 8075 8175 8593 9324 9537 | A channel at 1% duty was on the air for over 1,000 s, and bundles are still held at the end. In 13, repairs outweigh first copies. Repair's budget follows the origin's own modem, and not the slowest channel on the way, which is the next thing to try |
-| 9412 | With three links cut, receipts circled among five gateways on one channel. Traced before the fixes for loops, which did not cure it |
-| 8649 | No radio, and a window. 155 bundles are held at the end. Cause unknown |
-| 4986 | It settles in 149 s without its forger, and with it one receipt never comes. Cause unknown |
-| 2610 2825 3494 5460 7189 9444 | Cause unknown. Each sent mail to heirs |
+| seeds | cause | where it is told |
+| --- | --- | --- |
+| 8075, 6061, 8175, 7838, 4986, 84305 and 12 more | Polls, answers and notices used up a small allowance, or two modems kept spoiling each other's turns | [scarce-duty.md](scarce-duty.md) |
+| 9412, 3494, 2825, 7189, 5460, 18895 | Nodes disagreed about what was dead, or one mailbox filled a bridge | [searching.md](searching.md) |
+| 2610, 9444 | Stale notes | [whereabouts.md](whereabouts.md) |
+| 764, 7291, 8649, 221209 | Bundles that need most of a window or more, and repairs ahead of receipts | [large-bundles.md](large-bundles.md) |
+| 18363, 54259, 101010 | Restores, and handshakes that swamped a slow channel | [restores.md](restores.md) |
+
+Fresh seeds then found these:
+
+| seeds | cause | fix |
+| --- | --- | --- |
+| 3292, 4947, 22079 | One photo's repair, or those of mail that nobody would answer, held up all others. A photo waited for a calm that never came | [repair.md](repair.md) |
+| 52249 | Our own fix for 4947 moved a copy onto a blocked way, and its node routed it again at once, for ever | Only onto an open one |
+| 59926 | Mail for someone who had left kept a sealed message out of a 32 KiB store, with its recipient attached | It may use the receipts' reserve |
+| 1019921 | The last node standing was a relay, which is nobody's heir. Mail searched for the dead home while its recipient sat there | A failed search goes where the note says |
+| 1102190 | A window made a gateway's fiber come and go, and the notices took all its duty | They are paced |
+| 1113079 | A loop through the origin began its count of hops again each time, so it never searched | The kept copy takes the count |
+
+| at | seeds 1 to 10,000 failing | fresh seeds failing |
+| --- | --- | --- |
+| c5f8470 | not run | 1 of 40,000 |
+| fe53ca1 | 0 | 11 of 110,000, six of which pass since the last three rows or a change to repair |
+| 469e908 | 0 | In [testing.md](../docs/testing.md) |
 
 ## Where the test was changed, and not the system
 
@@ -94,20 +111,26 @@ Each was later reviewed by a model that had not made the change.
 
 - **Seed 543.** A backup held a message that had yet to be handed over. It left, the app was restored, and it was shown
   again. The app can't know that it left. Matching by body would swallow a true second "ok", which is worse than a repeat
-  that comes with a notice of the restore. The checker now allows that one repeat.
+  that comes with a notice of the restore. The checker was made to allow that one repeat.
 
   *Review: weaker, narrowly, for a real exception to exactly-once that docs/client.md states.* It allows one repeat for
   each restore, only after that restore. But it covers any message that was not yet accepted at the backup, and the
   client claims the exception only for drafts. A repeat of one that was sealed and awaited its sync would pass. Nor does
   it require the notice.
-- **Seed 764.** A 43 kB photo can't cross a window of 36 kB, as bundles are never split. Trials now keep bodies to half
-  a window, and docs/node.md states the limit.
+
+  *Undone.* The app now withholds a backup's drafts, and the excuse is gone ([restores.md](restores.md)). A second review found the rules
+  around restores stricter, but for one thing: such a draft had to arrive, and now need only be reported as withheld.
+- **Seed 764.** A 43 kB photo can't cross a window of 36 kB, as bundles are never split. Trials then kept bodies to half
+  a window, and docs/node.md stated the limit.
 
   *Review: weaker, and it hides faults.* The stated limit is a whole window, and the trials stop at half. With the cap in
   `traffic.rs` at 90%, 169 of 10,000 trials draw a body over half a window, and 10 of those fail: 929, 1774, 2513, 3387,
   4217, 4960, 5243, 7291, 8022 and 8649. All but the last pass with the cap at half. With no cap, seed 764's photo is
   accepted and never shown, where a refusal would serve its sender better. That uncapped run was stopped after 10 min,
-  near seed 7,300, and why it was so slow is not known. None of this is fixed.
+  near seed 7,300, and why it was so slow is not known.
+
+  *Undone.* Transfers resume, and the cap is gone ([large-bundles.md](large-bundles.md)). A second review found that 194 of 10,000 trials
+  hold a body over half a window, and that four of those seeds fail with resuming switched off.
 - **Seed 1215.** The only sender left before writing, which the checker takes for a run that did nothing. Trials ignored
   that one rule, as liveness covers it.
 
@@ -117,10 +140,13 @@ Each was later reviewed by a model that had not made the change.
   so the story was given two hours.
 
   *Review: weaker, and now undone.* It gave every message eight times as long, and not just the photos. Its three seeds
-  now settle at 528, 660 and 590 s, so the story ends at 900 s again.
+  now settle at 528, 660 and 590 s, so the story ends at 900 s again. Five of its seeds 1 to 24 still miss that. They draw more
+  for one modem than is left of its allowance, and settle within 4,300 s.
 
 ## Wrong guesses
 
+- The trials were expected to catch any stall. A review built four by hand that they passed, each of which needs thousands of messages or
+  a body of most of a store ([searching.md](searching.md)).
 - Seed 1 looked like seed 7's livelock, as both had a fast channel and thousands of returned bundles. It was not.
 - The first fix for broken islands made a sibling's Wi-Fi cheaper than a silent modem. That would have sent a dead
   gateway's mail round its siblings for ever. It must be dearer.

@@ -64,6 +64,18 @@ Two further changes were tried and dropped:
 We first took the tail of `storm` for repair and held receipts. A trace of one channel showed otherwise: bridges were
 sending copies that had already arrived by fiber, while radio-only residents waited for a turn.
 
+## Fair shares of the budget
+
+| what went wrong | change | effect |
+| --- | --- | --- |
+| After one photo's repair the budget was in debt for 15 h, and texts waited (fault seed 3292) | A copy takes at most 512 B, and the rest is a debt for other large ones | |
+| The budget went to the lowest keys first, so mail that nobody would answer could take it all | Each earlier try needs 64 B more saved up | Ten rivals get 9 to 11 turns each |
+| Bulk waited 21 h for a calm (seed 22079) | It does without after 6 h | `storm-long` has the same history |
+| With the fiber up, old word of a backlog elsewhere held a lone text back for 300 s | 30 s, for a node that knows of fiber | In a test of constant faults, runs that overran its 320 s fell from 17 to 1 of 96. `storm` takes about 1% more airtime |
+| Each slow receipt stopped the saving for minutes, so a wiped relay's seven texts were resent one by one | Saving heeds only the reported backlogs | In a test at 1% duty, overruns of 420 s fell from about 10 to 0 of 400. `evacuation` takes 2% more airtime |
+
+The last two came from an independent check on real processes, whose limits we left as they were. The counts are from its scenarios in the simulator.
+
 ## Not tried
 
 The starting design sends a small probe for each conversation. A packed text is hardly larger than a probe would
