@@ -94,7 +94,8 @@ Fresh seeds then found these:
 | --- | --- | --- |
 | 3292, 4947, 22079 | One photo's repair, or those of mail that nobody would answer, held up all others. A photo waited for a calm that never came | [repair.md](repair.md) |
 | 52249 | Our own fix for 4947 moved a copy onto a blocked way, and its node routed it again at once, for ever | Only onto an open one |
-| 59926 | Mail for someone who had left kept a sealed message out of a 32 KiB store, with its recipient attached | It may use the receipts' reserve |
+| 59926 | Mail for someone who had left kept a sealed message out of a 32 KiB store, with its recipient attached | It may use the texts' room, and a larger share |
+| 1038300, 2062220 | Our first fix for that let it use the receipts' reserve, and its own receipt then found no room | The row above |
 | 1019921 | The last node standing was a relay, which is nobody's heir. Mail searched for the dead home while its recipient sat there | A failed search goes where the note says |
 | 1102190 | A window made a gateway's fiber come and go, and the notices took all its duty | They are paced |
 | 1113079 | A loop through the origin began its count of hops again each time, so it never searched | The kept copy takes the count |

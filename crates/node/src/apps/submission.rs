@@ -101,11 +101,15 @@ impl<D: Disk> Node<D> {
         self.promise(Promise::ToApp(app, id));
     }
 
-    /// A message for someone who is attached here is receipted at once, and gives its room back.
+    /// A message for someone who is attached here is receipted at once, and gives its room back. But it must
+    /// leave the reserve, which that receipt may need.
     fn has_room_for(&self, Need { sender, claim, bytes, to }: Need) -> bool {
-        let claim = if self.is_attended(to) { claim.max(Claim::Relief) } else { claim };
-        self.custody.has_room(claim, bytes + self.reservations.bytes())
-            && self.custody.is_within_share(sender, claim, bytes)
+        let [room, share] = match self.is_attended(to) {
+            true => [Claim::Text, Claim::Relief].map(|least| claim.max(least)),
+            false => [claim; 2],
+        };
+        self.custody.has_room(room, bytes + self.reservations.bytes())
+            && self.custody.is_within_share(sender, share, bytes)
     }
 
     pub(crate) fn recall_postponed(&mut self, now: Instant) {

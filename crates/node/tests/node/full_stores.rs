@@ -94,8 +94,10 @@ fn mail_for_someone_absent_does_not_keep_an_accepted_photo_from_someone_present(
     let mut rig = Rig::line(&[1]);
     let (ann, bob, carol) = (rig.resident(0), rig.resident(0), rig.resident(0));
     rig.detach(bob);
-    fill(&mut rig, 0, bob);
-    for (to, is_saved) in [(bob, false), (carol, true)] {
+    let sent = fill(&mut rig, 0, bob);
+    sent[..3].iter().for_each(|(from, text)| rig.release(*from, text.id()));
+    // The last would take the room that receipts need.
+    for (to, is_saved) in [(bob, false), (carol, true), (carol, false)] {
         let photo = rig.seal(ann, to, Kind::Bulk, 20_000);
         rig.submit(ann, &photo, None, true);
         rig.run_s(1);
