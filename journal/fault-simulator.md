@@ -103,8 +103,12 @@ Fresh seeds then found these:
 | at | seeds 1 to 10,000 failing | fresh seeds failing |
 | --- | --- | --- |
 | c5f8470 | not run | 1 of 40,000 |
-| fe53ca1 | 0 | 11 of 110,000, six of which pass since the last three rows or a change to repair |
-| 469e908 | 0 | In [testing.md](../docs/testing.md) |
+| fe53ca1 | 0 | 11 of 110,000, six of which pass at 469e908 |
+| 469e908 | 0 | 8 of 100,000 |
+| 2473fd1 | 0 | In [testing.md](../docs/testing.md) |
+
+Seeds 304530, 1036346, 1057025, 1062880 and 1085811, and seven from 2015412 to 2083462, still failed at 469e908 and were not traced. Most have tiny stores.
+Two (2047030 and 2049995) have about a megabyte for windows that may be unable to carry it.
 
 ## Where the test was changed, and not the system
 

@@ -72,3 +72,7 @@ No limit of a format was near: nodes, links and channels are numbered in 16 bits
 The reference `thousand`, seed 1, on one 8-core machine, once for each commit. At f477f7b everything settled by 1,003 s. At bd933a0 all was shown, but two
 texts from one radio-only resident to another were unconfirmed when the run ended at 1,200 s. One receipt was still queued, and nothing else. We guess that it waited
 for a modem's duty, since receipts leave a tenth of it unspent, but we did not trace it, and did not run it again.
+
+It settled at fe53ca1, by 914 s. But one run of `storm` seed 4 at 469e908 ended in the same way, with two texts between radio-only residents unconfirmed, and there no node
+held a receipt. So that guess may be wrong. An app holds receipts back while its node reports a slow way that is no last mile, and a radio node never reports a last mile,
+even when it knows of fiber. That is from reading, and is the next thing to try.
