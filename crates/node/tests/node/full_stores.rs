@@ -90,7 +90,7 @@ fn a_submission_that_finds_no_room_is_asked_for_again() {
 }
 
 #[test]
-fn mail_for_someone_absent_does_not_keep_an_accepted_photo_from_someone_present() {
+fn a_sealed_photo_for_someone_present_may_use_the_texts_room_and_not_the_reserve() {
     let mut rig = Rig::line(&[1]);
     let (ann, bob, carol) = (rig.resident(0), rig.resident(0), rig.resident(0));
     rig.detach(bob);

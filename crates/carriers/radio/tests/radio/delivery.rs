@@ -179,6 +179,7 @@ fn two_nodes_that_start_long_turns_at_one_instant_fall_out_of_step() {
 /// A clean channel has no chance losses to break a pattern in which every turn spoils another.
 #[test]
 fn nodes_with_long_bundles_for_each_other_never_stay_in_step() {
+    let mut jammed = 0;
     for seed in 0..1500 {
         let dice = &mut ChaCha8Rng::seed_from_u64(seed);
         let mut region = region(&[&[0, 1, 2, 3][..dice.random_range(2..5)]]);
@@ -196,7 +197,10 @@ fn nodes_with_long_bundles_for_each_other_never_stay_in_step() {
             rig.run(Duration::from_millis(dice.random_range(0..1500)));
         }
         rig.finish(secs(3600));
-        // A hidden sender can rightly be jammed for long enough to give up.
-        assert!(is_hidden || rig.hosts.iter().all(|host| host.returned.is_empty()));
+        // A hidden sender is now and then jammed for long enough to give up.
+        if rig.hosts.iter().any(|host| !host.returned.is_empty()) {
+            jammed += 1;
+            assert!(is_hidden && count > 2 && jammed <= 5);
+        }
     }
 }
