@@ -24,6 +24,7 @@ use crate::event::{Event, Events, QUEUED_EVENTS};
 use crate::links::Links;
 use crate::logbook::Logbook;
 use crate::modem::ModemHandle;
+use crate::problems::Problems;
 use crate::report::{ModemReport, Report};
 use crate::setup::Setup;
 use crate::{apps, http, links, stick};
@@ -56,6 +57,7 @@ pub struct Daemon {
     plan_clock: PlanClock,
     links: Links,
     logbook: Logbook,
+    problems: Problems,
     apps: FxHashMap<AppConnection, mpsc::UnboundedSender<Bytes>>,
     modems: BTreeMap<ChannelId, ModemHandle>,
     attached: BTreeSet<ChannelId>,
@@ -133,6 +135,7 @@ impl Daemon {
             plan_clock: PlanClock::default(),
             links: Links::new(events.0.clone()),
             logbook: Logbook::default(),
+            problems: Problems::default(),
             apps: FxHashMap::default(),
             modems: BTreeMap::new(),
             attached: BTreeSet::new(),
@@ -290,10 +293,9 @@ impl Daemon {
         self.setup.warn_of_gaps();
         for (&id, modem) in &self.setup.modems {
             let channel = self.setup.plan.region.channels[id.index()].clone();
-            self.modems.insert(
-                id,
-                ModemHandle::spawn(self.uptime, id, channel, modem.clone(), self.prompt.0.clone()),
-            );
+            let (concern, inputs) = (self.problems.concern("modem", &channel.name), self.prompt.0.clone());
+            self.modems
+                .insert(id, ModemHandle::spawn(self.uptime, id, channel, modem.clone(), inputs, concern));
         }
     }
 
@@ -311,6 +313,7 @@ impl Daemon {
             listen: self.listen,
             app_connections: self.apps.len() as u64,
             modems: self.modems.keys().map(modem).collect(),
+            problems: self.problems.list(),
             node: self.node.status(now),
         }
     }

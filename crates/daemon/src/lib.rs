@@ -10,7 +10,7 @@
 //! | `links`, `modem`, `apps` | TCP to other nodes, KISS to modems, WebSocket from apps |
 //! | [`websocket`] | The app's side of that WebSocket |
 //! | `stick` | The local socket for `harbor export` and `harbor import` |
-//! | `report`, `metrics`, `http`, `logbook` | What the operator sees |
+//! | `problems`, `report`, `metrics`, `http`, `logbook` | What the operator sees |
 
 mod apps;
 mod clock;
@@ -22,6 +22,7 @@ mod links;
 mod logbook;
 mod metrics;
 mod modem;
+mod problems;
 mod report;
 mod setup;
 mod stick;
@@ -30,5 +31,6 @@ pub mod websocket;
 pub use config::Config;
 pub use driver::{Daemon, Remote, runtime};
 pub use http::fetch_report;
+pub use problems::Problem;
 pub use report::{ModemReport, Report};
 pub use stick::FilePort;

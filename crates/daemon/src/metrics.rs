@@ -12,6 +12,7 @@ pub(crate) fn render(report: &Report) -> Result<String> {
     for (name, help, value) in [
         ("uptime_seconds", "Time since the node started", report.uptime_s as u64),
         ("plan_serial", "The serial of the signed plan in use", report.plan_serial),
+        ("problems", "Things that are wrong now", report.problems.len() as u64),
         ("reachable_nodes", "Nodes that an IP path reaches, this one included", node.reachable_nodes),
         ("attached_apps", "Residents' apps that are attached", node.attached_apps),
         ("app_connections", "Open WebSocket connections", report.app_connections),
@@ -39,6 +40,12 @@ pub(crate) fn render(report: &Report) -> Result<String> {
     page.gauges("modem_attached", "1 if the modem is connected", "channel", attached)?;
     let duty = node.radio.duty_used.iter().map(|(channel, share)| (&**channel, *share));
     page.gauges("duty_used_ratio", "The share of the duty allowance that is spent", "channel", duty)?;
+
+    let wrong = GaugeVec::new(Opts::new("problem_seconds", "How long it has been wrong"), &["part", "name"])?;
+    for problem in &report.problems {
+        wrong.with_label_values(&[&problem.part, &problem.name]).set(problem.for_s);
+    }
+    page.0.register(Box::new(wrong))?;
 
     page.counters("bundles_total", "What has happened to bundles", "event", &node.counts)?;
     page.counters("drops_total", "Input that was dropped or refused", "reason", &node.drops)?;

@@ -17,6 +17,7 @@ use tokio_serial::SerialPortBuilderExt;
 
 use crate::clock::Uptime;
 use crate::config::{Modem, Port};
+use crate::problems::Concern;
 use crate::websocket;
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
@@ -36,9 +37,11 @@ impl ModemHandle {
         channel: Channel,
         modem: Modem,
         inputs: mpsc::Sender<Input>,
+        concern: Concern,
     ) -> Self {
         let (commands, receiver) = mpsc::unbounded_channel();
-        let task = Task { uptime, id, channel, modem, commands: receiver, inputs, is_attached: false };
+        let task =
+            Task { uptime, id, channel, modem, commands: receiver, inputs, concern, is_attached: false };
         Self { commands, task: tokio::spawn(task.run()) }
     }
 
@@ -60,19 +63,15 @@ struct Task {
     modem: Modem,
     commands: mpsc::UnboundedReceiver<ModemCommand>,
     inputs: mpsc::Sender<Input>,
+    concern: Concern,
     is_attached: bool,
 }
 
 impl Task {
     async fn run(mut self) {
-        let mut logged = String::new();
         loop {
             let Err(error) = self.open().await;
-            let error = format!("{error:#}");
-            if self.is_attached || error != logged {
-                tracing::warn!(channel = self.channel.name, error, "modem unavailable");
-                logged = error;
-            }
+            self.concern.raise(error);
             if std::mem::take(&mut self.is_attached) {
                 self.tell(Input::Modem(self.id, ModemEvent::Detached)).await;
             }
@@ -112,6 +111,7 @@ impl Task {
             while let Some(event) = host.poll_event() {
                 if event == ModemEvent::Attached {
                     tracing::info!(channel = self.channel.name, "modem attached");
+                    self.concern.clear();
                     self.is_attached = true;
                 }
                 self.tell(Input::Modem(self.id, event)).await;

@@ -8,6 +8,7 @@ use harbor_node::{LinkStatus, Status};
 use indicatif::{BinaryBytes, HumanDuration};
 use serde::{Deserialize, Serialize};
 
+use crate::Problem;
 use crate::config::Listen;
 
 /// The names of the queues, in the order of `harbor_bundle::Lane::ALL`.
@@ -24,6 +25,8 @@ pub struct Report {
     pub listen: Listen,
     pub app_connections: u64,
     pub modems: Vec<ModemReport>,
+    #[serde(default)]
+    pub problems: Vec<Problem>,
     pub node: Status,
 }
 
@@ -44,9 +47,14 @@ impl Report {
 impl Display for Report {
     fn fmt(&self, out: &mut Formatter) -> fmt::Result {
         let (node, store) = (&self.node, &self.node.store);
-        let uptime = HumanDuration(Duration::try_from_secs_f64(self.uptime_s).unwrap_or_default());
+        let uptime = span(self.uptime_s);
         let (name, region) = (node.name.escape_debug(), self.region.escape_debug());
         writeln!(out, "{name} in {region} (plan {}), up for {uptime}", self.plan_serial)?;
+        writeln!(out, "\nProblems:{}", if self.problems.is_empty() { " none" } else { "" })?;
+        for Problem { part, name, cause, for_s } in &self.problems {
+            let line = format!("{part} {name}, for {}: {cause}", span(*for_s));
+            writeln!(out, "  {}", line.replace(char::is_control, " "))?;
+        }
         writeln!(out, "\nLinks: {} nodes are reachable by IP, this one included", node.reachable_nodes)?;
         for link in &node.links {
             writeln!(
@@ -80,6 +88,10 @@ impl Display for Report {
         write_counts(out, "Bytes on the air", &node.radio.air_bytes)?;
         write_counts(out, "Drops", &node.drops)
     }
+}
+
+fn span(seconds: f64) -> HumanDuration {
+    HumanDuration(Duration::try_from_secs_f64(seconds).unwrap_or_default())
 }
 
 fn state(link: &LinkStatus) -> &'static str {
