@@ -45,15 +45,8 @@ impl Folder {
         Ok(path)
     }
 
-    /// A crash may have left an unsealed copy of the database here.
-    pub(crate) fn empty_scratch(&self) -> io::Result<PathBuf> {
-        let path = self.0.join("app.db-copies");
-        if path.exists() {
-            for entry in fs::read_dir(&path)? {
-                fs::remove_file(entry?.path())?;
-            }
-        }
-        fs::create_dir_all(&path)?;
-        Ok(path)
+    /// Version 0.1 made its backups here, and a crash may have left an unsealed copy of the database.
+    pub(crate) fn remove_old_copies(&self) {
+        let _ = fs::remove_dir_all(self.0.join("app.db-copies"));
     }
 }

@@ -12,7 +12,7 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio_util::codec::{Framed, LinesCodec};
 
 use crate::api::{LONGEST_LINE_BYTES, Output, Problem, Status};
-use crate::engine::{BATCH_PACKETS, Engine, Request};
+use crate::driver::{BATCH_PACKETS, Driver, Request};
 use crate::{Folder, link};
 
 /// Pages and scripts at once. More wait their turn.
@@ -35,9 +35,9 @@ impl Host {
         let thread = std::thread::Builder::new().name("app".into()).spawn(move || {
             LocalSet::new().block_on(&runtime, async {
                 match open(&folder) {
-                    Ok((engine, listener)) => {
+                    Ok((driver, listener)) => {
                         let _ = tell.send(Ok(()));
-                        run(engine, listener, stopped).await;
+                        run(driver, listener, stopped).await;
                     }
                     Err(error) => _ = tell.send(Err(error)),
                 }
@@ -57,19 +57,19 @@ impl Drop for Host {
     }
 }
 
-fn open(folder: &Folder) -> anyhow::Result<(Engine, UnixListener)> {
-    let (engine, path) = (Engine::open(folder)?, folder.socket());
+fn open(folder: &Folder) -> anyhow::Result<(Driver, UnixListener)> {
+    let (driver, path) = (Driver::open(folder)?, folder.socket());
     // The lock is ours, so a socket that is still here has nobody behind it.
     let _ = std::fs::remove_file(&path);
-    Ok((engine, UnixListener::bind(&path).with_context(|| format!("cannot listen on {}", path.display()))?))
+    Ok((driver, UnixListener::bind(&path).with_context(|| format!("cannot listen on {}", path.display()))?))
 }
 
-async fn run(engine: Engine, listener: UnixListener, stopped: oneshot::Receiver<()>) {
+async fn run(driver: Driver, listener: UnixListener, stopped: oneshot::Receiver<()>) {
     let ((requests, asked), (traffic, heard)) = (mpsc::channel(1), mpsc::channel(BATCH_PACKETS));
-    let link = tokio::task::spawn_local(link::keep_attached(engine.addresses.subscribe(), traffic));
-    let sessions = accept(listener, requests, engine.status.subscribe());
+    let link = tokio::task::spawn_local(link::keep_attached(driver.addresses.subscribe(), traffic));
+    let sessions = accept(listener, requests, driver.status.subscribe());
     tokio::select! {
-        () = engine.run(asked, heard) => {}
+        () = driver.run(asked, heard) => {}
         () = sessions => {}
         _ = stopped => {}
     }

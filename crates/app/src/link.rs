@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use harbor_bundle::Kind;
 use harbor_bundle::app::{Packet, ToApp, ToNode};
-use harbor_daemon::websocket::{self, PacketReceiver, PacketSender};
+use harbor_socket::{PacketReceiver, PacketSender};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -71,7 +71,7 @@ async fn find(order: &[String]) -> Option<(&String, Socket)> {
 }
 
 async fn dial(address: &String) -> Option<(&String, Socket)> {
-    Some((address, timeout(DIAL_TIMEOUT, websocket::connect(address)).await.ok()?.ok()?))
+    Some((address, timeout(DIAL_TIMEOUT, harbor_socket::connect(address)).await.ok()?.ok()?))
 }
 
 /// Lasts until the link ends, or `better` answers. False if the node never took the app, or put it out.

@@ -26,10 +26,10 @@ mod problems;
 mod report;
 mod setup;
 mod stick;
-pub mod websocket;
 
 pub use config::Config;
 pub use driver::{Daemon, Remote, runtime};
+pub use harbor_socket as websocket;
 pub use http::fetch_report;
 pub use problems::Problem;
 pub use report::{ModemReport, Report};

@@ -124,7 +124,7 @@ fn clearing_erases_from_the_disk_all_but_what_is_on_its_way() -> Result<()> {
 fn a_message_that_meets_a_failing_disk_is_shown_once_when_it_works_again() -> Result<()> {
     let mut town = Town::new()?;
     let (mut ana, mut ben) = town.friends()?;
-    let saboteur = rusqlite::Connection::open(town.path("Ben/app.db"))?;
+    let saboteur = harbor_engine::Database::open(town.path("Ben/app.db"))?;
     saboteur
         .execute_batch("CREATE TRIGGER fail AFTER INSERT ON message BEGIN SELECT raise(FAIL, 'full'); END")?;
     ana.say("Ben", "one")?;

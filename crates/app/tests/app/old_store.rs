@@ -49,7 +49,7 @@ fn two_old_stores_keep_their_history_and_their_conversation() -> Result<()> {
 fn a_store_from_a_later_version_is_left_alone() -> Result<()> {
     let town = Town::dark()?;
     let database = install(&town, "Ana")?;
-    rusqlite::Connection::open(&database)?.pragma_update(None, "user_version", 99)?;
+    harbor_engine::Database::open(&database)?.pragma_update(None, "user_version", 99)?;
     let before = fs::read(&database)?;
     assert_eq!(cause(town.open("Ana")), Some(Cause::Storage));
     assert!(fs::read(&database)? == before);

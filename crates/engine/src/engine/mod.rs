@@ -1,5 +1,5 @@
-//! The loop that owns the client and the store. After each batch of inputs it commits, hands packets to
-//! the link, and publishes the status.
+//! Owns the client and the store. After each batch of inputs it commits, and only then has packets for
+//! the link and a new status.
 
 mod commands;
 mod contacts;
@@ -7,94 +7,131 @@ mod network;
 mod region;
 mod setup;
 
-use std::path::PathBuf;
-use std::time::{Duration, UNIX_EPOCH};
+use std::collections::VecDeque;
+use std::time::Duration;
 
 use harbor_bundle::Instant;
 use harbor_bundle::app::{ToApp, ToNode};
 use harbor_client::{Client, Event};
 use serde_json::Value;
-use tokio::sync::{mpsc, oneshot, watch};
 
 use self::network::Network;
 use self::region::Region;
 use crate::api::{Cause, Command, Handover, Me, Problem, Status};
-use crate::link::Traffic;
 use crate::store::Store;
-use crate::{Folder, card};
+use crate::{Database, card};
 
 /// How often the node is asked what it can do, and a failed disk is tried again.
 const TICK: Duration = Duration::from_secs(2);
-/// Packets that share a commit. Each may be a whole file, so this bounds memory too.
-pub const BATCH_PACKETS: usize = 32;
 
-pub struct Request {
-    pub command: Command,
-    pub answer: oneshot::Sender<Result<Value, Problem>>,
+/// A reading of the device's two clocks.
+#[derive(Clone, Copy, Debug)]
+pub struct Now {
+    /// Unix time, which may step either way.
+    pub wall: Instant,
+    /// Starts anywhere, and never steps.
+    pub steady: Instant,
+}
+
+pub enum Traffic {
+    Opened,
+    Packet(ToApp),
+    /// This much of a file has been written.
+    Progress {
+        percent: u8,
+    },
+    Closed,
+}
+
+/// What the driver must do with the link.
+pub enum Order {
+    Send(ToNode),
+    Close,
 }
 
 pub struct Engine {
     store: Store,
-    scratch: PathBuf,
     region: Option<Region>,
     name: String,
     /// `None` until there is an identity, and after a failure.
     client: Option<Client<Store>>,
     failure: Option<Problem>,
-    link: Option<mpsc::UnboundedSender<ToNode>>,
+    orders: VecDeque<Order>,
     network: Network,
     handover: Option<Handover>,
     /// Unix time, which never goes back within one run.
     now: Instant,
-    pub status: watch::Sender<Status>,
+    next_tick: Instant,
+    status: Status,
     /// Where the link should look for a gateway.
-    pub addresses: watch::Sender<Vec<String>>,
+    addresses: Vec<String>,
 }
 
 impl Engine {
-    pub fn open(folder: &Folder) -> Result<Self, Problem> {
+    pub fn open(database: Database, now: Now) -> Result<Self, Problem> {
         let mut engine = Self {
-            store: Store::open(&folder.database().map_err(Problem::storage)?)?,
-            scratch: folder.empty_scratch().map_err(Problem::storage)?,
+            store: Store::open(database)?,
             region: None,
             name: String::new(),
             client: None,
             failure: None,
-            link: None,
+            orders: VecDeque::new(),
             network: Network::default(),
             handover: None,
             now: Instant::ZERO,
-            status: watch::Sender::default(),
-            addresses: watch::Sender::default(),
+            next_tick: now.steady,
+            status: Status::default(),
+            addresses: Vec::new(),
         };
-        engine.read_clock();
+        engine.set_clock(now);
         engine.load()?;
         engine.drive()?;
         Ok(engine)
     }
 
-    pub async fn run(mut self, mut requests: mpsc::Receiver<Request>, mut traffic: mpsc::Receiver<Traffic>) {
-        let mut tick = tokio::time::interval(TICK);
-        tick.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut batch = Vec::new();
-        loop {
-            let wait = self.client.as_ref().and_then(Client::deadline).map_or(TICK, |at| at - self.now);
-            tokio::select! {
-                Some(Request { command, answer }) = requests.recv() => {
-                    let _ = answer.send(self.step(|engine| engine.execute(command)));
-                }
-                (1..) = traffic.recv_many(&mut batch, BATCH_PACKETS) => {
-                    let _ = self.step(|engine| batch.drain(..).try_for_each(|each| engine.handle_traffic(each)));
-                }
-                _ = tick.tick() => drop(self.step(Self::tick)),
-                () = tokio::time::sleep(wait) => drop(self.step(|_| Ok(()))),
-            }
+    pub fn handle_command(&mut self, now: Now, command: Command) -> Result<Value, Problem> {
+        self.step(now, |engine| engine.execute(command))
+    }
+
+    /// The whole batch shares a commit.
+    pub fn handle_traffic(&mut self, now: Now, batch: impl IntoIterator<Item = Traffic>) {
+        let _ = self.step(now, |engine| batch.into_iter().try_for_each(|each| engine.take_traffic(each)));
+    }
+
+    pub fn handle_timeout(&mut self, now: Now) {
+        let is_tick = now.steady >= self.next_tick;
+        if is_tick {
+            self.next_tick = now.steady + TICK;
         }
+        let _ = self.step(now, |engine| if is_tick { engine.tick() } else { Ok(()) });
+    }
+
+    /// How long after the last input, which came at `now`, [`Self::handle_timeout`] is due.
+    pub fn patience(&self, now: Now) -> Duration {
+        let client = self.client.as_ref().and_then(Client::deadline).map_or(TICK, |at| at - self.now);
+        client.min(self.next_tick - now.steady)
+    }
+
+    pub fn poll_order(&mut self) -> Option<Order> {
+        self.orders.pop_front()
+    }
+
+    pub fn status(&self) -> &Status {
+        &self.status
+    }
+
+    /// Where to look for a gateway, best first.
+    pub fn addresses(&self) -> &[String] {
+        &self.addresses
     }
 
     /// Nothing that `work` did is told to anyone until it is on disk.
-    fn step<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T, Problem>) -> Result<T, Problem> {
-        self.read_clock();
+    fn step<T>(
+        &mut self,
+        now: Now,
+        work: impl FnOnce(&mut Self) -> Result<T, Problem>,
+    ) -> Result<T, Problem> {
+        self.set_clock(now);
         let outcome = match work(self) {
             Err(problem) if problem.cause == Cause::Storage => Err(problem),
             outcome => self.drive().and(outcome),
@@ -103,14 +140,14 @@ impl Engine {
             // The client may be ahead of its disk, so it starts again from the last commit.
             (self.client, self.failure) = (None, Some(problem.clone()));
             self.close_link();
-            let revision = self.status.borrow().revision;
-            self.publish(revision);
+            self.publish(self.status.revision);
         }
         outcome
     }
 
-    fn read_clock(&mut self) {
-        self.now = self.now.max(Instant::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default());
+    fn set_clock(&mut self, now: Now) {
+        self.now = self.now.max(now.wall);
+        self.store.set_clock(now.wall);
     }
 
     fn tick(&mut self) -> Result<(), Problem> {
@@ -127,13 +164,13 @@ impl Engine {
         }
     }
 
-    fn handle_traffic(&mut self, traffic: Traffic) -> Result<(), Problem> {
-        let (Some(client), Some(region)) = (&mut self.client, &self.region) else { return Ok(()) };
+    fn take_traffic(&mut self, traffic: Traffic) -> Result<(), Problem> {
+        let (Some(client), Some(region)) = (&mut self.client, &self.region) else {
+            self.close_link();
+            return Ok(());
+        };
         match traffic {
-            Traffic::Opened(link) => {
-                self.link = Some(link);
-                client.handle_link_opened();
-            }
+            Traffic::Opened => client.handle_link_opened(),
             Traffic::Packet(ToApp::Challenge(challenge)) if !region.vouches_for(challenge.node) => {
                 self.close_link()
             }
@@ -147,7 +184,8 @@ impl Engine {
     }
 
     fn close_link(&mut self) {
-        (self.link, self.handover) = (None, None);
+        self.handover = None;
+        self.orders.push_back(Order::Close);
         self.network.detach();
         self.client.iter_mut().for_each(Client::handle_link_closed);
     }
@@ -157,7 +195,7 @@ impl Engine {
         if let Some(client) = &mut self.client {
             client.drive(self.now)?;
             while let Some(packet) = client.poll_packet() {
-                let _ = self.link.as_ref().map(|link| link.send(packet));
+                self.orders.push_back(Order::Send(packet));
             }
             while let Some(event) = client.poll_event() {
                 has_attached |= matches!(event, Event::Attached { .. });
@@ -179,19 +217,19 @@ impl Engine {
     }
 
     /// Tells the link where to look next time.
-    fn steer(&self) {
+    fn steer(&mut self) {
         if let (Some(client), Some(region)) = (&self.client, &self.region) {
             let home = client.card().home;
-            self.addresses.send_replace(region.addresses(home, self.network.gateway().unwrap_or(home)));
+            self.addresses = region.addresses(home, self.network.gateway().unwrap_or(home));
         }
     }
 
-    fn publish(&self, revision: i64) {
+    fn publish(&mut self, revision: i64) {
         let mut status = Status {
             revision,
             handover: self.handover,
             failure: self.failure.as_ref().map(Problem::to_string),
-            ..self.status.borrow().clone()
+            ..self.status.clone()
         };
         if let Some(region) = &self.region {
             status.region = Some(region.name().to_owned());
@@ -208,9 +246,7 @@ impl Engine {
                 });
             }
         }
-        if *self.status.borrow() != status {
-            self.status.send_replace(status);
-        }
+        self.status = status;
     }
 
     /// For the commands that need an identity.

@@ -19,7 +19,7 @@ impl Engine {
             Command::Rename { name } => self.rename(&name).map(done),
             Command::Backup { passphrase, with_files } => {
                 self.resident()?;
-                answer(Base64(store.backup(&passphrase, with_files, &self.scratch)?))
+                answer(Base64(store.backup(&passphrase, with_files)?))
             }
             Command::Restore { backup, passphrase } => self.restore(&backup.0, &passphrase).map(done),
 

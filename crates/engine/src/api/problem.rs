@@ -25,19 +25,19 @@ pub enum Cause {
 }
 
 impl Problem {
-    pub(crate) fn new(cause: Cause, text: impl Display) -> Self {
+    pub fn new(cause: Cause, text: impl Display) -> Self {
         Self { cause, text: text.to_string() }
     }
 
-    pub(crate) fn invalid(text: impl Display) -> Self {
+    pub fn invalid(text: impl Display) -> Self {
         Self::new(Cause::Invalid, text)
     }
 
-    pub(crate) fn no_identity() -> Self {
+    pub fn no_identity() -> Self {
         Self::new(Cause::NoIdentity, "there is no identity here yet; `harbor app init` makes one")
     }
 
-    pub(crate) fn storage(error: impl Display) -> Self {
+    pub fn storage(error: impl Display) -> Self {
         Self::new(Cause::Storage, format_args!("the app's storage failed: {error}"))
     }
 }

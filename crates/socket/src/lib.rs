@@ -1,6 +1,6 @@
 //! The WebSocket between apps and their node: each binary message is one [`Packet`].
 //!
-//! [`connect`] is the app's side. The node's side, in `apps`, shares the limits and the framing.
+//! [`connect`] is the app's side. The node's side, in the daemon, shares the limits and the framing.
 
 use std::io;
 use std::time::Duration;
@@ -25,7 +25,7 @@ const FRAGMENT_BYTES: usize = 16 << 10;
 const LARGEST_FRAME_BYTES: usize = 128 << 10;
 /// Small, as a gateway has thousands of these. It still holds a dozen ordinary packets.
 const BUFFER_BYTES: usize = 2 << 10;
-pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A phone that walks away, or a node that loses power, closes nothing. This finds it out in 30 s.
 const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
     .with_time(Duration::from_secs(15))
@@ -118,7 +118,7 @@ impl PacketReceiver {
     }
 }
 
-pub(crate) fn limits() -> WebSocketConfig {
+pub fn limits() -> WebSocketConfig {
     WebSocketConfig::default()
         .read_buffer_size(BUFFER_BYTES)
         .write_buffer_size(BUFFER_BYTES)
@@ -127,15 +127,13 @@ pub(crate) fn limits() -> WebSocketConfig {
         .max_message_size(Some(LARGEST_PACKET_BYTES))
 }
 
-pub(crate) fn tune(stream: &TcpStream) -> io::Result<()> {
+pub fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(stream).set_tcp_keepalive(&KEEPALIVE)
 }
 
 /// `None` for a ping or a pong, which the library answers.
-pub(crate) fn decode<T: Serialize + DeserializeOwned>(
-    message: &Message,
-) -> Result<Option<Packet<T>>, SocketError> {
+pub fn decode<T: Serialize + DeserializeOwned>(message: &Message) -> Result<Option<Packet<T>>, SocketError> {
     match message {
         Message::Binary(bytes) => Ok(Some(Packet::decode(bytes)?)),
         Message::Text(_) => Err(SocketError::Text),
@@ -144,7 +142,7 @@ pub(crate) fn decode<T: Serialize + DeserializeOwned>(
     }
 }
 
-pub(crate) async fn send(
+pub async fn send(
     sink: &mut (impl Sink<Message, Error = tungstenite::Error> + Unpin),
     packets: impl Iterator<Item = Bytes>,
 ) -> Result<(), SocketError> {

@@ -6,9 +6,10 @@ mod events;
 mod history;
 mod profile;
 
-use std::path::Path;
+use std::cell::Cell;
 use std::rc::Rc;
 
+use harbor_bundle::Instant;
 use harbor_client::{Event, RecordKey, Storage, StorageError, Writes};
 pub use history::Known;
 pub use profile::Profile;
@@ -30,28 +31,35 @@ const CACHED_STATEMENTS: usize = 64;
 
 /// Clones share one connection: the client writes through one, and the engine reads through another.
 #[derive(Clone)]
-pub struct Store(Rc<Connection>);
+pub struct Store {
+    db: Rc<Connection>,
+    /// Unix time, as of the input that is being handled.
+    now_ms: Rc<Cell<i64>>,
+}
 
 impl Store {
-    pub fn open(path: &Path) -> Result<Self, Problem> {
-        let db = Connection::open(path)?;
+    pub fn open(db: Connection) -> Result<Self, Problem> {
         db.execute_batch(SETTINGS)?;
         db.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
-        let store = Self(Rc::new(db));
-        if store.version("main")? == 0 {
+        let store = Self { db: Rc::new(db), now_ms: Rc::default() };
+        if store.version()? == 0 {
             let schema = include_str!("schema.sql");
-            store.0.execute_batch(&format!("BEGIN; {schema} PRAGMA user_version = {VERSION}; COMMIT"))?;
+            store.db.execute_batch(&format!("BEGIN; {schema} PRAGMA user_version = {VERSION}; COMMIT"))?;
         }
-        store.check_version("main")?;
+        store.check_version()?;
         Ok(store)
     }
 
-    fn version(&self, database: &str) -> rusqlite::Result<u32> {
-        self.0.pragma_query_value(Some(database), "user_version", |row| row.get(0))
+    pub fn set_clock(&self, wall: Instant) {
+        self.now_ms.set((wall.as_micros() / 1000).cast_signed());
     }
 
-    fn check_version(&self, database: &str) -> Result<(), Problem> {
-        match self.version(database)? {
+    fn version(&self) -> rusqlite::Result<u32> {
+        self.db.pragma_query_value(None, "user_version", |row| row.get(0))
+    }
+
+    fn check_version(&self) -> Result<(), Problem> {
+        match self.version()? {
             VERSION => Ok(()),
             other => {
                 let text =
@@ -62,11 +70,11 @@ impl Store {
     }
 
     fn run(&self, sql: &str, params: impl Params) -> rusqlite::Result<()> {
-        self.0.prepare_cached(sql)?.execute(params).map(drop)
+        self.db.prepare_cached(sql)?.execute(params).map(drop)
     }
 
     fn value<T: FromSql>(&self, sql: &str, params: impl Params) -> rusqlite::Result<Option<T>> {
-        self.0.prepare_cached(sql)?.query_row(params, |row| row.get(0)).optional()
+        self.db.prepare_cached(sql)?.query_row(params, |row| row.get(0)).optional()
     }
 
     fn rows<T>(
@@ -75,12 +83,12 @@ impl Store {
         params: impl Params,
         read: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
     ) -> rusqlite::Result<Vec<T>> {
-        self.0.prepare_cached(sql)?.query_map(params, read)?.collect()
+        self.db.prepare_cached(sql)?.query_map(params, read)?.collect()
     }
 
     /// One transaction, in which each change takes a revision of its own from the counter.
     fn revise(&self, change: impl FnOnce(&mut Revisions) -> rusqlite::Result<()>) -> rusqlite::Result<()> {
-        let transaction = self.0.unchecked_transaction()?;
+        let transaction = self.db.unchecked_transaction()?;
         let first = self.revision()?;
         let mut revisions = Revisions(first);
         change(&mut revisions)?;

@@ -68,7 +68,7 @@ impl Engine {
 
     pub(super) fn restore(&mut self, backup: &[u8], passphrase: &str) -> Result<(), Problem> {
         self.ensure_no_identity()?;
-        self.store.restore(backup, passphrase, &self.scratch)?;
+        self.store.restore(backup, passphrase)?;
         self.load()
     }
 

@@ -1,6 +1,6 @@
 //! Writes the client's events into the history.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use harbor_bundle::{Class, ResidentKey, app};
 use harbor_client::{Body, Contact, Event, MessageId};
@@ -30,7 +30,7 @@ impl Store {
             Event::Expired { id, .. } => self.advance(*id, State::Expired, None, revisions),
             Event::Withheld { id } => self.advance(*id, State::Withheld, None, revisions),
             Event::Refused { id, refusal } => {
-                self.advance(*id, State::Refused, Some(explain(*refusal)), revisions)
+                self.advance(*id, State::Refused, Some(explain(*refusal, self.now_ms.get())), revisions)
             }
 
             Event::Shown { from, pos, body, age } => {
@@ -60,8 +60,8 @@ impl Store {
         };
         let sql = "INSERT INTO message (contact, label, pos, state, at_ms, revision) VALUES (?1, ?2, ?3, ?4, ?5, ?6)
             ON CONFLICT (contact, pos) DO UPDATE SET state = ?4, revision = ?6 RETURNING id";
-        let params = (hex::encode(contact.0), label, pos, Spelt(state), now_ms(), revision);
-        self.0.prepare_cached(sql)?.query_row(params, |row| row.get(0))
+        let params = (hex::encode(contact.0), label, pos, Spelt(state), self.now_ms.get(), revision);
+        self.db.prepare_cached(sql)?.query_row(params, |row| row.get(0))
     }
 
     /// Gives a line its content. Only a message of theirs has `travelled`.
@@ -69,7 +69,10 @@ impl Store {
         let sql = "UPDATE message SET at_ms = ?2, travelled_s = ?3, is_emergency = ?4, is_unread = ?5,
             is_open = ?4 AND ?5 WHERE id = ?1";
         let travelled_s = travelled.map_or(0, |age| u32::try_from(age.as_secs()).unwrap_or(u32::MAX));
-        self.run(sql, (id, now_ms(), travelled_s, body.class() == Class::Emergency, travelled.is_some()))?;
+        self.run(
+            sql,
+            (id, self.now_ms.get(), travelled_s, body.class() == Class::Emergency, travelled.is_some()),
+        )?;
         let sql =
             "UPDATE contact SET activity = revision FROM message WHERE id = ? AND key = message.contact";
         self.run(sql, [id])?;
@@ -113,18 +116,14 @@ impl Store {
     }
 }
 
-fn explain(refusal: app::Refusal) -> Refusal {
+fn explain(refusal: app::Refusal, now_ms: i64) -> Refusal {
     let (reason, retry_after) = match refusal {
         app::Refusal::Overload { retry_after } => ("the network is too busy for files", Some(retry_after)),
         app::Refusal::Quota { retry_after } => ("there is no room to store it", Some(retry_after)),
         app::Refusal::Invalid => ("the gateway does not take this message or address", None),
     };
-    let after_ms = |wait: Duration| now_ms().saturating_add(wait.as_millis().try_into().unwrap_or(i64::MAX));
+    let after_ms = |wait: Duration| now_ms.saturating_add(wait.as_millis().try_into().unwrap_or(i64::MAX));
     Refusal { reason: reason.into(), retry_at_ms: retry_after.map(after_ms) }
-}
-
-fn now_ms() -> i64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64
 }
 
 #[cfg(test)]
@@ -138,7 +137,7 @@ mod tests {
     #[test]
     fn a_line_keeps_its_place_through_every_change_of_state() -> Result<(), StorageError> {
         use State::{Delivered, Expired, Missing, Pending, Received, Waiting};
-        let mut store = Store::open(":memory:".as_ref())?;
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
         let (from, id, body) =
             (ResidentKey([1; 32]), MessageId(u64::MAX), Body::pack(Class::Normal, b"text"));
         let to = Card { key: from, home: NodeId(0) };

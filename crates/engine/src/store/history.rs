@@ -120,7 +120,7 @@ impl Store {
     fn amend(&self, sql: &str, params: impl Params) -> rusqlite::Result<()> {
         self.revise(|revisions| {
             self.run(sql, params)?;
-            if self.0.changes() > 0 {
+            if self.db.changes() > 0 {
                 revisions.take();
             }
             Ok(())

@@ -14,7 +14,7 @@ pub struct Profile {
 
 impl Store {
     pub fn profile(&self) -> rusqlite::Result<Profile> {
-        self.0.query_row("SELECT plan, secret, home, name, is_restored FROM profile", [], |row| {
+        self.db.query_row("SELECT plan, secret, home, name, is_restored FROM profile", [], |row| {
             let identity = Option::zip(row.get(1)?, row.get(2)?);
             Ok(Profile {
                 plan: row.get(0)?,

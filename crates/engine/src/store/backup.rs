@@ -3,12 +3,12 @@
 //! It is `HARBORBK`, a version byte, a 16-byte salt, and the database under ChaCha20-Poly1305. The key is
 //! Argon2id of the passphrase and the salt, so it is used once and the nonce can be zero.
 
-use std::path::Path;
+use std::rc::Rc;
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use chacha20poly1305::aead::AeadInOut;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
-use tempfile::NamedTempFile;
+use rusqlite::{Connection, MAIN_DB, params_from_iter};
 
 use super::Store;
 use crate::api::{LARGEST_BACKUP_BYTES, Problem};
@@ -23,21 +23,21 @@ const COST: Params = match Params::new(64 << 10, 3, 4, None) {
 };
 
 impl Store {
-    /// `scratch` is a private folder for the copy.
-    pub fn backup(&self, passphrase: &str, with_files: bool, scratch: &Path) -> Result<Vec<u8>, Problem> {
+    pub fn backup(&self, passphrase: &str, with_files: bool) -> Result<Vec<u8>, Problem> {
         if passphrase.chars().count() < SHORTEST_PASSPHRASE_CHARS {
             return Err(Problem::invalid(format_args!(
                 "a passphrase needs at least {SHORTEST_PASSPHRASE_CHARS} characters"
             )));
         }
-        let copy = NamedTempFile::new_in(scratch).map_err(Problem::storage)?;
-        Store::open(copy.path())?;
-        self.with_other(copy.path(), || self.copy("main", "other", with_files))?;
-        if copy.as_file().metadata().map_err(Problem::storage)?.len() >= LARGEST_BACKUP_BYTES as u64 {
+        let mut copy = Self::open(Connection::open_in_memory()?)?;
+        copy.replace_with(self, with_files)?;
+        let mut bytes =
+            Rc::get_mut(&mut copy.db).expect("the copy has no clone").serialize(MAIN_DB)?.to_vec();
+        drop(copy);
+        if bytes.len() >= LARGEST_BACKUP_BYTES {
             return Err(Problem::invalid("the backup would be over 256 MB; leave out photos and files"));
         }
-        let (mut bytes, salt) =
-            (std::fs::read(&copy).map_err(Problem::storage)?, crate::random::<SALT_BYTES>());
+        let salt = crate::random::<SALT_BYTES>();
         cipher(passphrase, &salt)?
             .encrypt_in_place(&Nonce::default(), MARK, &mut bytes)
             .map_err(Problem::invalid)?;
@@ -45,39 +45,37 @@ impl Store {
     }
 
     /// Replaces all that is here, or nothing.
-    pub fn restore(&self, backup: &[u8], passphrase: &str, scratch: &Path) -> Result<(), Problem> {
+    pub fn restore(&self, backup: &[u8], passphrase: &str) -> Result<(), Problem> {
         let parts = backup.strip_prefix(MARK).and_then(|rest| rest.split_at_checked(SALT_BYTES));
         let (salt, sealed) =
             parts.ok_or_else(|| Problem::invalid("this is not a backup that this version can read"))?;
         let mut bytes = sealed.to_vec();
         let opened = cipher(passphrase, salt)?.decrypt_in_place(&Nonce::default(), MARK, &mut bytes);
         opened.map_err(|_| Problem::invalid("the passphrase is wrong, or the backup is damaged"))?;
-        let copy = NamedTempFile::new_in(scratch).map_err(Problem::storage)?;
-        std::fs::write(&copy, bytes).map_err(Problem::storage)?;
-        self.with_other(copy.path(), || {
-            self.check_version("other")?;
-            self.copy("other", "main", true)
-        })
-    }
-
-    fn with_other(&self, path: &Path, work: impl FnOnce() -> Result<(), Problem>) -> Result<(), Problem> {
-        self.0.execute("ATTACH ? AS other", [path.to_string_lossy()])?;
-        let outcome = work();
-        self.0.execute("DETACH other", [])?;
-        outcome
+        let mut copy = Connection::open_in_memory()?;
+        copy.deserialize_read_exact(MAIN_DB, &*bytes, bytes.len(), false)?;
+        drop(bytes);
+        // Opening brings an older backup up to this version.
+        self.replace_with(&Self::open(copy)?, true)
     }
 
     /// Only rows are copied, so a backup can bring no schema of its own. A copy always knows that it is one.
-    fn copy(&self, from: &str, to: &str, with_files: bool) -> Result<(), Problem> {
-        let transaction = self.0.unchecked_transaction()?;
+    fn replace_with(&self, source: &Self, with_files: bool) -> Result<(), Problem> {
+        let transaction = self.db.unchecked_transaction()?;
         for table in
             ["profile", "record", "contact", "message"].into_iter().chain(with_files.then_some("attachment"))
         {
-            self.0.execute_batch(&format!(
-                "DELETE FROM {to}.{table}; INSERT INTO {to}.{table} SELECT * FROM {from}.{table}"
-            ))?;
+            self.db.execute(&format!("DELETE FROM {table}"), [])?;
+            let mut select = source.db.prepare(&format!("SELECT * FROM {table}"))?;
+            let columns = select.column_count();
+            let mut insert =
+                self.db.prepare(&format!("INSERT INTO {table} VALUES ({})", vec!["?"; columns].join(",")))?;
+            let mut rows = select.query([])?;
+            while let Some(row) = rows.next()? {
+                insert.execute(params_from_iter((0..columns).map(|column| row.get_ref_unwrap(column))))?;
+            }
         }
-        self.0.execute(&format!("UPDATE {to}.profile SET is_restored = 1"), [])?;
+        self.db.execute("UPDATE profile SET is_restored = 1", [])?;
         Ok(transaction.commit()?)
     }
 }

@@ -15,7 +15,7 @@ pub use view::*;
 /// A backup passes through memory whole.
 pub const LARGEST_BACKUP_BYTES: usize = 256 << 20;
 /// The largest backup in Base64, and room for the rest of its command.
-pub(crate) const LONGEST_LINE_BYTES: usize = LARGEST_BACKUP_BYTES / 3 * 4 + (1 << 20);
+pub const LONGEST_LINE_BYTES: usize = LARGEST_BACKUP_BYTES / 3 * 4 + (1 << 20);
 /// The most rows in one answer.
 pub const PAGE_ROWS: usize = 200;
 

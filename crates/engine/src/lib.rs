@@ -1,0 +1,24 @@
+//! The resident's app, with no sockets, files or clock. `harbor app` and a phone's worker both drive it.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | [`api`] | The one interface: commands in, answers and status out |
+//! | `engine` | Runs the `harbor_client::Client`, and carries out commands |
+//! | `store` | SQLite: the client's records, the history, and backups |
+//! | `attachment`, `card` | What a file and a shared card look like in transit |
+
+pub mod api;
+mod attachment;
+mod card;
+mod engine;
+mod store;
+
+pub use card::parse as parse_card;
+pub use engine::{Engine, Now, Order, Traffic};
+pub use rusqlite::Connection as Database;
+
+fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the system has randomness");
+    bytes
+}
