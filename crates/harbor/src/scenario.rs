@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use harbor_generate::Story;
+use harbor_generate::{Map, Story};
 use harbor_region::Region;
 use harbor_scenario::{REGION_FILE, Scenario};
 
@@ -20,22 +20,28 @@ pub struct Args {
     /// The same seed gives the same files
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// How the nodes are laid out
+    #[arg(long, value_enum, default_value_t)]
+    map: Map,
     /// The size of a county, from 50 to 5000 nodes; residents and traffic grow with it
     #[arg(long)]
     nodes: Option<usize>,
     /// Write nothing, but read this scenario folder and report any mistake in it
-    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["name", "seed", "nodes"])]
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["name", "seed", "map", "nodes"])]
     validate: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder = args.validate.or(args.folder).context("no folder was given")?;
     let scenario = match (args.name, args.nodes) {
-        (Some(story), Some(nodes)) => story.generate_sized(args.seed, nodes)?,
-        (Some(story), None) => story.generate(args.seed),
+        (Some(story), Some(nodes)) => story.generate_sized(args.map, args.seed, nodes)?,
+        (Some(story), None) => story.generate_on(args.map, args.seed),
         (None, _) => Scenario::load(&folder)?,
     };
-    if args.name.is_some() {
+    if let Some(story) = args.name {
+        if story.has_own_ground() && args.map != Map::default() {
+            warn(format_args!("{story} has ground of its own, which is the same on every map"));
+        }
         spare_other_regions(&folder.join(REGION_FILE), &scenario.region.name)?;
         scenario.save(&folder).with_context(|| format!("cannot write into {}", folder.display()))?;
     }

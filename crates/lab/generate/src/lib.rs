@@ -1,4 +1,4 @@
-//! Makes the project's scenarios. The same story, seed and size always give the same scenario.
+//! Makes the project's scenarios. The same story, seed, map and size always give the same scenario.
 //!
 //! A story lays out a `Land`, settles `People` on it, and writes a `Script` of what happens.
 
@@ -16,11 +16,22 @@ use harbor_scenario::Scenario;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use stories::{county, small};
+use stories::{county, small, strains};
 
 /// From two districts, up to five times the size that the network is designed for.
 const COUNTY_NODES: RangeInclusive<usize> = 2 * county::DISTRICT_NODES..=5000;
-const COAST_NODES: usize = 300;
+
+/// Three ways to lay out the same equipment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
+pub enum Map {
+    /// Equal districts, each with its own channel, and eight bridges on each border
+    #[default]
+    Grid,
+    /// One city and ever smaller towns, joined by Wi-Fi hops and narrow trunks. Each seed draws another
+    Shore,
+    /// The grid's sites with one modem each, all on one frequency and heard within 6 km
+    Mesh,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Story {
@@ -30,6 +41,10 @@ pub enum Story {
     Blackouts,
     /// 300 texts over one radio hop, an emergency behind them, then five photos
     OneHop,
+    /// Only the texts and the emergency of one-hop
+    OneHopTexts,
+    /// Ten photos over one radio hop
+    OneHopBulk,
     /// Stores of 1 MiB fill up while a district is away, and then drain
     FullStores,
     /// A valley of radios that can't all hear each other, with bursts of loss and 1% duty
@@ -42,6 +57,18 @@ pub enum Story {
     StormCrashes,
     /// The storm with a 12-hour cut, an abuser of the emergency flag, and a second wave
     StormLong,
+    /// The long storm with 250 nodes, for quick trials
+    StormThird,
+    /// The storm with 1,000 nodes, 100,000 residents and 5,000 messages a second
+    Thousand,
+    /// storm-third, while one resident sends 8 MB as texts and another flags junk under 200 keys
+    Pests,
+    /// No burst, but three times the usual traffic for six hours with the fiber cut
+    Siege,
+    /// One desk gets two emergency texts a second for half an hour
+    Hotline,
+    /// One gateway in each district hears the radio but can't transmit
+    MuteGateways,
     /// A tenth of the county flees to shelters, and its nodes are destroyed
     Evacuation,
     /// A 6-hour cut, and an hourly ferry with a gateway aboard
@@ -63,42 +90,69 @@ pub enum SizeError {
 }
 
 impl Story {
-    /// The story at its usual size.
+    /// The story on the grid, at its usual size.
     pub fn generate(self, seed: u64) -> Scenario {
-        self.tell(seed, if self == Self::Coast { COAST_NODES } else { county::NODES })
+        self.generate_on(Map::Grid, seed)
+    }
+
+    /// The story at its usual size.
+    pub fn generate_on(self, map: Map, seed: u64) -> Scenario {
+        self.tell(map, seed, self.usual_nodes().unwrap_or_default())
     }
 
     /// The story of a county with this many nodes, rounded up to whole districts.
-    pub fn generate_sized(self, seed: u64, nodes: usize) -> Result<Scenario, SizeError> {
-        match self {
-            Self::Village
-            | Self::Blackouts
-            | Self::OneHop
-            | Self::FullStores
-            | Self::HiddenTerminals
-            | Self::ShortLifetimes => Err(SizeError::Fixed(self)),
-            _ if COUNTY_NODES.contains(&nodes) => Ok(self.tell(seed, nodes)),
-            _ => Err(SizeError::OutOfRange),
+    pub fn generate_sized(self, map: Map, seed: u64, nodes: usize) -> Result<Scenario, SizeError> {
+        match self.usual_nodes() {
+            None => Err(SizeError::Fixed(self)),
+            Some(_) if COUNTY_NODES.contains(&nodes) => Ok(self.tell(map, seed, nodes)),
+            Some(_) => Err(SizeError::OutOfRange),
         }
     }
 
-    fn tell(self, seed: u64, nodes: usize) -> Scenario {
-        let rng = ChaCha8Rng::seed_from_u64(seed);
+    /// Whether the lie of the land is the story itself, so that it is the same on every map.
+    pub fn has_own_ground(self) -> bool {
+        use Story::*;
+        matches!(self, OneHop | OneHopTexts | OneHopBulk | HiddenTerminals | ShortLifetimes | Coast)
+    }
+
+    /// `None` if the size is fixed.
+    fn usual_nodes(self) -> Option<usize> {
+        use Story::*;
+        match self {
+            Village | Blackouts | FullStores | HiddenTerminals | ShortLifetimes => None,
+            OneHop | OneHopTexts | OneHopBulk => None,
+            StormThird | Pests | Siege | Hotline | MuteGateways => Some(250),
+            Coast => Some(300),
+            Storm | StormCrashes | StormLong | Evacuation | Ferry | Quiet | ThreeDays => Some(county::NODES),
+            Thousand => Some(1000),
+        }
+    }
+
+    fn tell(self, map: Map, seed: u64, nodes: usize) -> Scenario {
+        let rng = || ChaCha8Rng::seed_from_u64(seed);
+        let (village, county) = (|| small::in_village(map, rng()), || county::on(map, nodes, None, rng()));
         let mut scenario = match self {
-            Self::Village => small::village(rng),
-            Self::Blackouts => small::blackouts(rng),
-            Self::OneHop => small::one_hop(rng),
-            Self::FullStores => small::full_stores(rng),
-            Self::HiddenTerminals => small::hidden_terminals(rng),
-            Self::ShortLifetimes => small::short_lifetimes(rng),
-            Self::Storm => county::storm(county::on_grid(nodes, rng)),
-            Self::StormCrashes => county::storm_crashes(county::on_grid(nodes, rng)),
-            Self::StormLong => county::storm_long(county::on_grid(nodes, rng)),
-            Self::Evacuation => county::evacuation(county::on_grid(nodes, rng)),
-            Self::Ferry => county::ferry(county::on_grid(nodes, rng)),
-            Self::Quiet => county::quiet(county::on_grid(nodes, rng)),
-            Self::ThreeDays => county::three_days(county::on_grid(nodes, rng)),
-            Self::Coast => county::coast(nodes, rng),
+            Self::Village => small::village(village()),
+            Self::Blackouts => small::blackouts(village()),
+            Self::OneHop => small::one_hop(small::texts().chain(small::photos(300.0, 30.0, 5)), rng()),
+            Self::OneHopTexts => small::one_hop(small::texts(), rng()),
+            Self::OneHopBulk => small::one_hop(small::photos(5.0, 20.0, 10), rng()),
+            Self::FullStores => small::full_stores(village()),
+            Self::HiddenTerminals => small::hidden_terminals(rng()),
+            Self::ShortLifetimes => small::short_lifetimes(rng()),
+            Self::Storm => county::storm(county(), 900.0),
+            Self::StormCrashes => county::storm_crashes(county()),
+            Self::StormLong | Self::StormThird => county::storm_long(county()),
+            Self::Thousand => county::storm(county::on(map, nodes, Some(100 * nodes), rng()), 1200.0),
+            Self::Pests => strains::pests(county()),
+            Self::Siege => strains::siege(county()),
+            Self::Hotline => strains::hotline(county()),
+            Self::MuteGateways => strains::mute_gateways(county()),
+            Self::Evacuation => county::evacuation(county()),
+            Self::Ferry => county::ferry(county()),
+            Self::Quiet => county::quiet(county()),
+            Self::ThreeDays => county::three_days(county()),
+            Self::Coast => county::coast(nodes, rng()),
         };
         scenario.region.name = self.to_string();
         scenario

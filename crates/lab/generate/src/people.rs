@@ -11,8 +11,6 @@ use rand_chacha::ChaCha8Rng;
 use crate::land::Land;
 use crate::texts::pick;
 
-/// Residents out of reach of any gateway, whose home is a radio node.
-const OUTLYING_SHARE: f64 = 0.03;
 /// Each resident chooses this many contacts, and is chosen by as many on average.
 const CONTACTS_CHOSEN: usize = 4;
 /// Of a resident's acquaintances. The rest live anywhere.
@@ -22,10 +20,10 @@ const NEXT_DISTRICT_SHARE: f64 = 0.30;
 const STRANGER_SHARE: f64 = 0.03;
 
 pub struct People {
-    /// The townsfolk, and then the dispatch desks.
+    /// The townsfolk, then the dispatch desks, and then any whom a story adds.
     pub residents: Vec<Resident>,
     pub contacts: BTreeSet<(ResidentId, ResidentId)>,
-    desks: Vec<ResidentId>,
+    pub desks: Vec<ResidentId>,
     district_of: Vec<usize>,
     locals: Vec<Vec<ResidentId>>,
     known: Vec<Vec<ResidentId>>,
@@ -35,8 +33,9 @@ impl People {
     /// There are at least two residents, and at least one in each district if there are enough.
     pub fn settle(land: &Land, count: usize, desks: usize, rng: &mut ChaCha8Rng) -> Self {
         let districts = land.districts.len();
-        // The largest district has about three times the people of the smallest.
-        let lots: Vec<_> = (0..districts).flat_map(|index| vec![index; rng.random_range(4..=12)]).collect();
+        // Unless the map decides, the largest district has about three times the people of the smallest.
+        let mut size = |index: usize| land.districts[index].lots.unwrap_or_else(|| rng.random_range(4..=12));
+        let lots: Vec<_> = (0..districts).flat_map(|index| vec![index; size(index)]).collect();
         let mut people = Self {
             residents: Vec::new(),
             contacts: BTreeSet::new(),
@@ -48,7 +47,8 @@ impl People {
         for number in 0..count {
             let index = if number < districts { number } else { pick(&lots, rng) };
             let district = &land.districts[index];
-            let outlying = district.radios.choose(rng).copied().filter(|_| rng.random_bool(OUTLYING_SHARE));
+            let outlying =
+                district.radios.choose(rng).copied().filter(|_| rng.random_bool(land.outlying_share));
             let id = people.add(format!("r{number:05}"), outlying.unwrap_or(pick(&district.gateways, rng)));
             people.district_of.push(index);
             people.locals[index].push(id);
@@ -68,12 +68,13 @@ impl People {
         people
     }
 
-    fn add(&mut self, name: String, home: NodeId) -> ResidentId {
+    /// Someone who knows nobody, and is in no draw.
+    pub fn add(&mut self, name: String, home: NodeId) -> ResidentId {
         self.residents.push(Resident { name, home });
         ResidentId(self.residents.len() as u32 - 1)
     }
 
-    /// How many residents are not desks.
+    /// How many townsfolk there are.
     pub fn count(&self) -> usize {
         self.known.len()
     }

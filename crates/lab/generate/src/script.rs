@@ -74,6 +74,12 @@ impl Script {
             Class::Normal => Body::Text(phrasebook.ordinary(&mut self.rng)),
             Class::Bulk => Body::Bytes(BULK_BYTES),
         };
+        Message { body, ..Self::junk(from, to, class, 0) }
+    }
+
+    /// A message of meaningless bytes, which don't compress.
+    pub fn junk(from: ResidentId, to: ResidentId, class: Class, bytes: usize) -> Message {
+        let body = Body::Bytes(bytes);
         Message { id: MessageId::Number(0), from, to, class, body, lifetime: Message::DEFAULT_LIFETIME }
     }
 

@@ -1,11 +1,22 @@
 //! Every story is a sound scenario, and has the shape that it claims.
 
-use clap::ValueEnum;
-use harbor_generate::{SizeError, Story};
-use harbor_scenario::{Action, Scenario, Step};
+use std::collections::BTreeSet;
 
-fn smallest(story: Story, seed: u64) -> Scenario {
-    story.generate_sized(seed, 50).unwrap_or_else(|_| story.generate(seed))
+use clap::ValueEnum;
+use harbor_bundle::Class;
+use harbor_generate::{Map, SizeError, Story};
+use harbor_region::{Medium, NodeKind};
+use harbor_scenario::{Action, Message, Scenario, Step};
+
+fn smallest(story: Story, map: Map) -> Scenario {
+    story.generate_sized(map, 1, 50).unwrap_or_else(|_| story.generate_on(map, 1))
+}
+
+fn sends(scenario: &Scenario) -> impl Iterator<Item = Message> + use<> {
+    steps(scenario).into_iter().filter_map(|step| match step.action {
+        Action::Send(message) => Some(message),
+        _ => None,
+    })
 }
 
 fn steps(scenario: &Scenario) -> Vec<Step> {
@@ -14,8 +25,9 @@ fn steps(scenario: &Scenario) -> Vec<Step> {
 
 #[test]
 fn every_story_survives_saving_and_has_no_oversize_message() {
-    for &story in Story::value_variants() {
-        let (scenario, folder) = (smallest(story, 1), tempfile::tempdir().unwrap());
+    let on_each_map = |&story: &Story| Map::value_variants().iter().map(move |&map| (story, map));
+    for (story, map) in Story::value_variants().iter().flat_map(on_each_map) {
+        let (scenario, folder) = (smallest(story, map), tempfile::tempdir().unwrap());
         scenario.save(folder.path()).unwrap();
         let loaded = Scenario::load(folder.path()).unwrap();
         assert_eq!(loaded.outline().unwrap().warnings, [""; 0]);
@@ -48,7 +60,54 @@ fn the_storm_is_harbor_reach_at_two_thousand_a_second() {
 
 #[test]
 fn only_a_county_can_be_resized() {
-    assert_eq!(Story::Quiet.generate_sized(1, 990).unwrap().region.nodes.len(), 1000);
-    assert_eq!(Story::Quiet.generate_sized(1, 5001).err(), Some(SizeError::OutOfRange));
-    assert_eq!(Story::Village.generate_sized(1, 100).err(), Some(SizeError::Fixed(Story::Village)));
+    assert_eq!(Story::Quiet.generate_sized(Map::Grid, 1, 990).unwrap().region.nodes.len(), 1000);
+    assert_eq!(Story::Quiet.generate_sized(Map::Grid, 1, 5001).err(), Some(SizeError::OutOfRange));
+    assert_eq!(
+        Story::Village.generate_sized(Map::Grid, 1, 100).err(),
+        Some(SizeError::Fixed(Story::Village))
+    );
+}
+
+#[test]
+fn each_seed_draws_another_shore_with_a_city_narrow_trunks_and_outlying_people() {
+    let [shore, other] = [1, 2].map(|seed| Story::Quiet.generate_on(Map::Shore, seed));
+    let region = &shore.region;
+    assert!(region.nodes.len() == 750 && *region != other.region);
+    let trunks: Vec<_> = region.channels.iter().filter(|channel| channel.range_km.is_none()).collect();
+    assert!(trunks.len() > 20 && trunks.iter().all(|trunk| (2..=6).contains(&trunk.members.len())));
+    assert!(region.links.iter().any(|link| link.medium == Medium::Wifi && link.rate_bps == 1_000_000));
+    let is_outlying = |home| region.node(home).kind == NodeKind::Radio;
+    assert!(shore.residents.iter().filter(|who| is_outlying(who.home)).count().abs_diff(4000) < 300);
+    let towns = region.channels.iter().filter(|channel| channel.range_km.is_some());
+    let sizes: BTreeSet<_> = towns
+        .map(|town| shore.residents.iter().filter(|who| town.members.contains(&who.home)).count())
+        .collect();
+    assert!(sizes.last().unwrap() / sizes.first().unwrap() >= 8, "{sizes:?}");
+}
+
+#[test]
+fn the_mesh_is_the_grids_sites_on_one_frequency() {
+    let [grid, mesh] = [Map::Grid, Map::Mesh].map(|map| Story::Quiet.generate_on(map, 1).region);
+    assert_eq!((&mesh.nodes, &mesh.links), (&grid.nodes, &grid.links));
+    let channels: Vec<_> = mesh.channels.iter().map(|one| (one.members.len(), one.range_km)).collect();
+    assert_eq!(channels, [(720, Some(6.0))]);
+}
+
+#[test]
+fn the_pests_send_eight_megabytes_as_texts_and_flag_junk_under_two_hundred_keys() {
+    let pests = smallest(Story::Pests, Map::Shore);
+    let junk =
+        sends(&pests).filter(|message| pests.residents[message.from.index()].name.starts_with("pest-"));
+    let (flagged, texts): (Vec<_>, Vec<_>) = junk.partition(|message| message.class == Class::Emergency);
+    assert_eq!(texts.iter().map(Message::body_len).sum::<usize>(), 8_192_000);
+    assert_eq!(flagged.iter().map(|message| message.from).collect::<BTreeSet<_>>().len(), 200);
+}
+
+#[test]
+fn the_hotline_is_one_desk_and_each_district_has_a_mute_gateway() {
+    let hotline = Story::Hotline.generate(1);
+    let calls: Vec<_> = sends(&hotline).filter(|message| message.class == Class::Emergency).collect();
+    assert!(calls.len().abs_diff(3600) < 200 && calls.iter().all(|call| call.to == calls[0].to));
+    let is_muting = |step: &&Step| matches!(step.action, Action::Cut { from: Some(_), .. });
+    assert_eq!(steps(&Story::MuteGateways.generate(1)).iter().filter(is_muting).count(), 10);
 }

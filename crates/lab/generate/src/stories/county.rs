@@ -10,7 +10,8 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::HOUR_S;
-use crate::land::{self, Land};
+use crate::Map;
+use crate::land::Land;
 use crate::script::Script;
 use crate::texts::pick;
 
@@ -20,26 +21,27 @@ pub const DISTRICT_NODES: usize = Land::district_nodes(RADIOS_EACH);
 /// 2,000 a second when the fiber is cut.
 pub const NODES: usize = 750;
 const RESIDENTS: usize = 40_000;
-const CALM_PER_S: f64 = 2e6 / (24.0 * HOUR_S);
+pub const CALM_PER_S: f64 = 2e6 / (24.0 * HOUR_S);
 const BURST_PER_S: f64 = 2000.0;
 const CALM_EMERGENCY_SHARE: f64 = 0.001;
-const STORM_EMERGENCY_SHARE: f64 = 0.005;
+pub const STORM_EMERGENCY_SHARE: f64 = 0.005;
 const DISTRICTS_EACH_DESK: usize = 5;
-const CUT_S: f64 = 30.0;
+pub const CUT_S: f64 = 30.0;
 const BURST_S: f64 = 120.0;
+const FLOODED_RESIDENTS: usize = 13_000;
 
 fn residents_for(land: &Land) -> usize {
     land.region.nodes.len() * RESIDENTS / NODES
 }
 
-pub fn on_grid(nodes: usize, mut rng: ChaCha8Rng) -> Script {
+pub fn on(map: Map, nodes: usize, residents: Option<usize>, mut rng: ChaCha8Rng) -> Script {
     let districts = nodes.div_ceil(DISTRICT_NODES);
-    let land = Land::settle(&land::grid(districts), RADIOS_EACH, &mut rng);
-    let residents = residents_for(&land);
+    let land = Land::settle(map, districts, RADIOS_EACH, &mut rng);
+    let residents = residents.unwrap_or(residents_for(&land));
     Script::new(land, residents, districts.div_ceil(DISTRICTS_EACH_DESK), rng)
 }
 
-fn scale(script: &Script) -> f64 {
+pub fn scale(script: &Script) -> f64 {
     script.people.count() as f64 / RESIDENTS as f64
 }
 
@@ -53,9 +55,9 @@ fn weather(script: &mut Script, restore_s: f64) {
     script.restore_fiber(restore_s);
 }
 
-pub fn storm(mut script: Script) -> Scenario {
+pub fn storm(mut script: Script, end_s: f64) -> Scenario {
     weather(&mut script, 330.0);
-    script.end(900.0)
+    script.end(end_s)
 }
 
 pub fn storm_long(mut script: Script) -> Scenario {
@@ -64,8 +66,10 @@ pub fn storm_long(mut script: Script) -> Scenario {
     if let Some(desk) = script.people.nearest_desk(&script.land.region, abuser) {
         script.stream(600.0..HOUR_S, 1.0, |script| script.message(abuser, desk, Class::Emergency));
     }
-    // A second wave of true emergencies, when the radios have spent much of their duty.
-    script.traffic(2400.0..2520.0, 5.0 * scale(&script), 1.0);
+    // A second wave of true emergencies, when the radios have spent much of their duty. It is one
+    // levee's breach, so it shrinks only with a county that is smaller than the flooded area.
+    let flooded = script.people.count().min(FLOODED_RESIDENTS);
+    script.traffic(2400.0..2520.0, 5.0 * flooded as f64 / FLOODED_RESIDENTS as f64, 1.0);
     script.end(12.0 * HOUR_S + 600.0)
 }
 
@@ -93,11 +97,12 @@ pub fn storm_crashes(mut script: Script) -> Scenario {
     script.end(1200.0)
 }
 
-/// The flood takes the first tenth of the districts. They are at one end, so the rest stay joined.
+/// The flood takes the first tenth of the districts. On the grid they are at one end, so the rest stay joined.
 pub fn evacuation(mut script: Script) -> Scenario {
     let districts = script.land.districts.clone();
     let (flooded, dry) = districts.split_at(districts.len().div_ceil(10));
-    let shelters: Vec<_> = dry.iter().step_by(6).map(|district| district.gateways[2]).collect();
+    let shelters: Vec<_> =
+        dry.iter().step_by(6).map(|district| district.gateways[2 % district.gateways.len()]).collect();
     let lost: Vec<_> = flooded.iter().flat_map(|district| district.homes()).collect();
     for resident in (0..script.people.residents.len() as u32).map(ResidentId) {
         if lost.contains(&script.people.home(resident)) {
@@ -150,8 +155,7 @@ pub fn three_days(mut script: Script) -> Scenario {
 /// All traffic between two parts of a coast crosses the same channels, so it has a third of the
 /// grid's people for each node.
 pub fn coast(nodes: usize, mut rng: ChaCha8Rng) -> Scenario {
-    let plots = land::coast(nodes.div_ceil(DISTRICT_NODES), &mut rng);
-    let land = Land::settle(&plots, RADIOS_EACH, &mut rng);
+    let land = Land::coast(nodes.div_ceil(DISTRICT_NODES), RADIOS_EACH, &mut rng);
     let residents = residents_for(&land) / 3;
     let mut script = Script::new(land, residents, 1, rng);
     weather(&mut script, 12.0 * HOUR_S);

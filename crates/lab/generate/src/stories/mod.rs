@@ -2,5 +2,6 @@
 
 pub mod county;
 pub mod small;
+pub mod strains;
 
 const HOUR_S: f64 = 3600.0;

@@ -8,17 +8,17 @@ use harbor_scenario::{Action, Body, Message, Scenario, StartDisk};
 use rand_chacha::ChaCha8Rng;
 
 use super::HOUR_S;
-use crate::land::{self, Land};
+use crate::Map;
+use crate::land::Land;
 use crate::script::Script;
 use crate::texts::pick;
 
-/// Three districts in a row, with 27 nodes, 300 residents and a desk.
-fn in_village(mut rng: ChaCha8Rng) -> Script {
-    Script::new(Land::settle(&land::grid(3), 4, &mut rng), 300, 1, rng)
+/// Three districts, with 27 nodes, 300 residents and a desk.
+pub fn in_village(map: Map, mut rng: ChaCha8Rng) -> Script {
+    Script::new(Land::settle(map, 3, 4, &mut rng), 300, 1, rng)
 }
 
-pub fn village(rng: ChaCha8Rng) -> Scenario {
-    let mut script = in_village(rng);
+pub fn village(mut script: Script) -> Scenario {
     script.traffic(0.0..6.0, 8.0, 0.02);
     script.cut_fiber(6.0);
     script.traffic(6.0..21.0, 15.0, 0.05);
@@ -29,9 +29,8 @@ pub fn village(rng: ChaCha8Rng) -> Scenario {
 }
 
 /// Senders vanish as the power fails, and their readers are away, so only custody saves the mail.
-pub fn blackouts(rng: ChaCha8Rng) -> Scenario {
+pub fn blackouts(mut script: Script) -> Scenario {
     const WAVES: usize = 6;
-    let mut script = in_village(rng);
     let nodes: Vec<_> = script.land.region.node_ids().collect();
     let readers = script.people.of_district(0).to_vec();
     let writers = [1, 2].map(|district| script.people.of_district(district)).concat();
@@ -57,7 +56,17 @@ pub fn blackouts(rng: ChaCha8Rng) -> Scenario {
     script.end(240.0)
 }
 
-pub fn one_hop(rng: ChaCha8Rng) -> Scenario {
+/// 300 texts at once, and an emergency behind them.
+pub fn texts() -> impl Iterator<Item = (f64, Class)> {
+    (0..300).map(|index| (5.0 + f64::from(index) / 100.0, Class::Normal)).chain([(15.0, Class::Emergency)])
+}
+
+pub fn photos(first_s: f64, gap_s: f64, count: u32) -> impl Iterator<Item = (f64, Class)> {
+    (0..count).map(move |index| (first_s + gap_s * f64::from(index), Class::Bulk))
+}
+
+/// Two radio nodes alone on a channel with no duty limit. Each send is in a conversation of its own.
+pub fn one_hop(sends: impl Iterator<Item = (f64, Class)>, rng: ChaCha8Rng) -> Scenario {
     let mut land = Land::empty();
     let ends = [("west", 0.0), ("east", 5.0)]
         .map(|(name, x_km)| land.node(name.into(), NodeKind::Radio, [x_km, 0.0]));
@@ -68,9 +77,6 @@ pub fn one_hop(rng: ChaCha8Rng) -> Scenario {
     let pairs: Vec<_> = script.people.contacts.iter().copied().filter(is_across).collect();
     // There is no fiber, but the figures count from the first cut.
     script.cut_fiber(5.0);
-    let texts = (0..300).map(|index| (5.0 + f64::from(index) / 100.0, Class::Normal));
-    let photos = (0..5).map(|index| (300.0 + 30.0 * f64::from(index), Class::Bulk));
-    let sends = texts.chain([(15.0, Class::Emergency)]).chain(photos);
     for ((t_s, class), &(from, to)) in sends.zip(pairs.iter().cycle()) {
         let message = script.message(from, to, class);
         script.at(t_s, Action::Send(message));
@@ -79,8 +85,7 @@ pub fn one_hop(rng: ChaCha8Rng) -> Scenario {
 }
 
 /// One district is away while about three times what its gateways can hold is sent to it.
-pub fn full_stores(rng: ChaCha8Rng) -> Scenario {
-    let mut script = in_village(rng);
+pub fn full_stores(mut script: Script) -> Scenario {
     script.land.region.nodes.iter_mut().for_each(|node| node.storage_bytes = 1 << 20);
     let (away, writers) = (script.people.of_district(0).to_vec(), script.people.of_district(1).to_vec());
     for &reader in &away {
