@@ -47,8 +47,8 @@ pub enum ToNode {
     NotMine(u64),
     /// Asks what the network can do now for mail to this home.
     AskOutlook(NodeId),
-    /// This delivery looks like a receipt that the app no longer needs, and can no longer check. It may
-    /// be another resident's.
+    /// This delivery looks like one that the app had long ago, and can no longer check. It may be
+    /// another resident's, so this is no claim to it.
     Stale(u64),
 }
 
@@ -79,7 +79,7 @@ pub struct Submit {
 pub enum ToApp {
     Challenge(Challenge),
     Attached,
-    /// The node has closed the slot: the proof failed, or the resident attached again elsewhere.
+    /// The node has closed the slot: the proof failed, or it has no room. The app may try again.
     Detached,
     Admitted {
         request: u64,
@@ -97,6 +97,11 @@ pub enum ToApp {
     },
     /// The node had no room for some submissions, and has now. Submit again all that is unsaved.
     Resubmit,
+    /// The node has closed the slot, as the same key has attached to it on another.
+    Displaced,
+    /// The node knows a note of this resident that beats the one in their `Attach`. Either another
+    /// device has the identity, or this one has gone back in time. The slot stays open.
+    LaterNote(Box<Whereabouts>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
