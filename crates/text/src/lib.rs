@@ -7,13 +7,35 @@ mod coder;
 #[doc(hidden)]
 pub mod model;
 
+use std::sync::OnceLock;
+
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::{TINFLStatus, decompress_to_vec_with_limit};
 
 use coder::{Decoder, Encoder};
 use model::{Grammar, Tables};
 
-static MODEL: Tables = Tables(include_bytes!("../model/v1.bin"));
+#[cfg(not(target_family = "wasm"))]
+pub static MODEL_FILE: &[u8] = include_bytes!("../model/v1.bin");
+
+/// A phone can call for help long before it has the model, so there it is a download of its own.
+static SUPPLIED: OnceLock<Vec<u8>> = OnceLock::new();
+
+/// Takes the bytes of `model/v1.bin`, where they are not built in. Until then [`pack`] stores.
+pub fn supply_model(file: Vec<u8>) {
+    let _ = SUPPLIED.set(file);
+}
+
+pub fn has_model() -> bool {
+    tables().is_some()
+}
+
+fn tables() -> Option<Tables<'static>> {
+    cfg_select! {
+        target_family = "wasm" => SUPPLIED.get().map(|file| Tables(file)),
+        _ => Some(Tables(MODEL_FILE)),
+    }
+}
 
 const FIRST_MARKER: u8 = 0xFC;
 const DEFLATED: u8 = 0xFE;
@@ -33,16 +55,18 @@ pub enum Error {
     UnknownFormat,
     #[error("the packed body is damaged")]
     Damaged,
+    #[error("the model has not been supplied yet")]
+    NoModel,
 }
 
 /// Packs any bytes. The result is at most one byte longer, and may be empty.
 pub fn pack(body: &[u8]) -> Vec<u8> {
-    let packed = str::from_utf8(body).ok().map(|text| {
+    let packed = str::from_utf8(body).ok().zip(tables()).map(|(text, tables)| {
         if text.len() > MAX_MODELLED_BYTES {
             return [&[DEFLATED], &*compress_to_vec(body, DEFLATE_LEVEL)].concat();
         }
         let mut encoder = Encoder::new(FIRST_MARKER);
-        Grammar::new(MODEL, &mut encoder).code(Some(&model::read(MODEL, text)), text.len());
+        Grammar::new(tables, &mut encoder).code(Some(&model::read(tables, text)), text.len());
         encoder.into_bytes()
     });
     packed.filter(|packed| packed.len() <= body.len()).unwrap_or_else(|| [&[STORED], body].concat())
@@ -58,7 +82,7 @@ pub fn unpack(packed: &[u8], limit_bytes: usize) -> Result<Vec<u8>, Error> {
         }),
         [FIRST_MARKER..=u8::MAX, ..] => Err(Error::UnknownFormat),
         [.., 0] => Err(Error::Damaged),
-        _ => Grammar::new(MODEL, &mut Decoder::new(packed, FIRST_MARKER))
+        _ => Grammar::new(tables().ok_or(Error::NoModel)?, &mut Decoder::new(packed, FIRST_MARKER))
             .code(None, limit_bytes.min(MAX_MODELLED_BYTES))
             .ok_or(Error::TooLong),
     }

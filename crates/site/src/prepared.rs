@@ -1,0 +1,40 @@
+//! The site that a county puts on its own https server, from which phones install the app.
+
+use std::collections::BTreeMap;
+
+use data_encoding::BASE64;
+use serde_json::json;
+use sha2::{Digest, Sha256};
+
+use crate::{File, PLAN};
+
+const HEAD: &str = r#"
+    <link rel="manifest" href="manifest.json" />
+    <link rel="apple-touch-icon" href="phone/icon.png" />"#;
+const SERVICE_SOURCE: &str = "phone/worker/service.js";
+/// At the top, as a service worker serves only its own folder.
+const SERVICE: &str = "service.js";
+
+/// The service worker comes last. It lists the hash of every other file, so any change is an update.
+pub fn prepared(signed_plan: &[u8]) -> Vec<File> {
+    let manifest = json!({
+        "name": "Harbor Reach",
+        "start_url": ".",
+        "display": "standalone",
+        "icons": [{ "src": "phone/icon.png", "sizes": "512x512", "type": "image/png" }],
+    });
+    let mut files = crate::on_phone("prepared", HEAD);
+    files.retain(|(name, _)| *name != SERVICE_SOURCE);
+    files.extend([
+        ("manifest.json", manifest.to_string().into_bytes().into()),
+        (PLAN, signed_plan.to_vec().into()),
+    ]);
+    let hashes: BTreeMap<_, _> = files
+        .iter()
+        .map(|(name, bytes)| (name, format!("sha256-{}", BASE64.encode(&Sha256::digest(bytes)))))
+        .collect();
+    let service =
+        crate::text(SERVICE_SOURCE).replacen("HASHES = {}", &format!("HASHES = {}", json!(hashes)), 1);
+    files.push((SERVICE, service.into_bytes().into()));
+    files
+}
