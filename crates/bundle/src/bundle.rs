@@ -25,6 +25,8 @@ pub struct Route {
     /// How often a note has sent it on, at most 3.
     pub redirects: u8,
     pub standing: Standing,
+    #[serde(skip)]
+    pub deferral: Deferral,
     /// How often it has been turned back on its way over the radios, at most 15.
     pub detours: u8,
     /// A gateway has found no fiber for it, so the radios are to carry it the whole way. Until
@@ -55,6 +57,28 @@ impl Standing {
     pub const ALL: [Self; 3] = [Self::Fresh, Self::Demoted, Self::Repair];
 }
 
+/// How much later than it was sent a bundle falls due. Every queue serves a lane in order of due time, so
+/// this is how the origin node holds a sender to their fair share, as in virtual-clock scheduling.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Deferral(pub u8);
+
+impl Deferral {
+    pub const NONE: Self = Self(0);
+    /// About six days. Larger codes mean the same.
+    pub const LONGEST: Self = Self(39);
+
+    /// Rounds down, by at most a third.
+    pub fn of(span: Duration) -> Self {
+        (1..=Self::LONGEST.0).map(Self).take_while(|code| code.duration() <= span).last().unwrap_or_default()
+    }
+
+    /// Zero, and then from a second up, two steps to each doubling.
+    pub fn duration(self) -> Duration {
+        let Some(step) = self.min(Self::LONGEST).0.checked_sub(1) else { return Duration::ZERO };
+        Duration::from_millis((1000 + 500 * u64::from(step % 2)) << (step / 2))
+    }
+}
+
 /// The order in which carriers serve bundles, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
@@ -81,6 +105,7 @@ impl Route {
             heir: 0,
             redirects: 0,
             standing: Standing::Fresh,
+            deferral: Deferral::NONE,
             detours: 0,
             overland: false,
             hops: 0,

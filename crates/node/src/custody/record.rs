@@ -95,7 +95,17 @@ impl Record {
         let (exit, overland) = ((via != target).then_some(via), flags & OVERLAND != 0);
         let bundle = Bundle {
             envelope: Envelope { to, kind, lifetime: Lifetime(lifetime), sealed: Bytes::new() },
-            route: Route { target, heir, redirects, standing, detours, hops, exit, overland, search: None },
+            route: Route {
+                target,
+                heir,
+                redirects,
+                standing,
+                detours,
+                hops,
+                exit,
+                overland,
+                ..Route::to(target)
+            },
             age,
         };
         Some((Self { bundle, fingerprint, written, sender }, sealed))
