@@ -7,7 +7,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 pub use harbor_kiss::{Dialect, Lora};
-use harbor_region::{FileError, input};
+use harbor_region::{FileError, Wiring, input};
 use serde::{Deserialize, Serialize};
 
 /// The port that IANA gives to TCPCL. The app and status ports follow it.
@@ -65,7 +65,8 @@ impl Default for Listen {
 #[serde(deny_unknown_fields)]
 pub struct Modem {
     pub port: Port,
-    pub dialect: Dialect,
+    /// Only for a channel that names no modem in the region.
+    pub dialect: Option<Dialect>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,7 +75,13 @@ pub enum Port {
     /// `HOST:PORT`.
     Tcp(String),
     /// Eight data bits, no parity, one stop bit and no flow control.
-    Serial { device: String, baud: u32 },
+    Serial {
+        device: String,
+        baud: u32,
+    },
+    /// An SX1262 on one of the boards of [`Wiring::hats`].
+    Hat(String),
+    Spi(Wiring),
 }
 
 /// How the node reads the time for planned windows. Nothing else depends on the wall clock.

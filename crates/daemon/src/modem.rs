@@ -90,6 +90,7 @@ impl Task {
                 let port = tokio_serial::new(&device, baud).open_native_async().context(device)?;
                 self.converse(port).await
             }
+            Port::Hat(_) | Port::Spi(_) => anyhow::bail!("this program has no driver for an SX1262"),
         }
     }
 
@@ -100,7 +101,12 @@ impl Task {
         // These were meant for the modem as it was before it went away.
         while self.commands.try_recv().is_ok() {}
         let first_tag = getrandom::u32()? as u16;
-        let mut host = Host::new(self.uptime.now(), self.modem.dialect, self.channel.clone(), first_tag);
+        let mut host = Host::new(
+            self.uptime.now(),
+            self.modem.dialect.unwrap_or(harbor_kiss::Dialect::KissAckmode),
+            self.channel.clone(),
+            first_tag,
+        );
         let mut buffer = [0; 1024];
         let mut commands = Vec::new();
         loop {

@@ -8,6 +8,7 @@ mod check;
 mod demo;
 mod faults;
 mod files;
+mod modem_args;
 mod node;
 mod output;
 mod region;

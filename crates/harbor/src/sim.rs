@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use harbor_region::{ChannelId, NodeId, Region};
 use harbor_scenario::{Outline, Scenario};
-use harbor_sim::{ChannelTrace, Options, Progress, Tap, Transmission, play_to_folder};
+use harbor_sim::{Assumed, ChannelTrace, Options, Progress, Tap, Transmission, play_to_folder};
 use indicatif::{ProgressBar, ProgressStyle};
 
+use crate::modem_args::{ModemArgs, one_of};
 use crate::output::{say, warn};
 
 #[derive(clap::Args)]
@@ -23,6 +24,11 @@ pub struct Args {
     /// Decides every key, loss and torn write: the same seed gives the same history
     #[arg(long, default_value_t = Options::default().seed)]
     seed: u64,
+    #[command(flatten)]
+    modem: ModemArgs,
+    /// Double these assumed numbers of the modems' profile, without telling the nodes
+    #[arg(long, value_name = "NUMBERS", value_delimiter = ',', value_parser = one_of(&Assumed::WORDS))]
+    double: Vec<Assumed>,
     /// Delay all that passes between a node and its modem by up to this, each way
     #[arg(long, value_name = "MS", default_value_t = 0)]
     modem_jitter_ms: u32,
@@ -66,11 +72,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     restart_on_huge_pages();
     let began = Instant::now();
-    let scenario = Scenario::load(&args.scenario)?;
+    let mut scenario = Scenario::load(&args.scenario)?;
+    args.modem.apply(&mut scenario.region);
     let options = Options {
         seed: args.seed,
         sync_time: Duration::from_millis(args.sync_ms.into()),
         modem_jitter: Duration::from_millis(args.modem_jitter_ms.into()),
+        doubled: args.double,
         until: args.until_s.map(|until_s| Duration::from_secs(until_s.into())),
     };
     let trace = args.trace_channel.map(|name| open_trace(&scenario.region, &name, &args.out)).transpose()?;

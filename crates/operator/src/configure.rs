@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use harbor_daemon::config::{self, Config, Listen, Lora};
+use harbor_daemon::config::{self, Config, Listen};
 use harbor_region::{Dialect, Modem, NodeId, Port, Region, Site};
 
 pub(crate) const PLAN_FILE: &str = "region.plan";
@@ -44,17 +44,14 @@ fn modem(modem: &Modem) -> config::Modem {
     let port = match modem.port.clone() {
         Port::Serial { device, baud } => config::Port::Serial { device, baud },
         Port::Tcp(address) => config::Port::Tcp(address),
+        Port::Hat(hat) => config::Port::Hat(hat),
+        Port::Spi(wiring) => config::Port::Spi(wiring),
     };
     let dialect = match modem.dialect {
-        Dialect::Kiss => config::Dialect::Kiss,
-        Dialect::KissAckmode => config::Dialect::KissAckmode,
-        Dialect::RNode(tuning) => config::Dialect::Rnode(Lora {
-            frequency_hz: tuning.frequency_hz,
-            bandwidth_hz: tuning.bandwidth_hz,
-            power_dbm: tuning.power_dbm,
-            spreading_factor: tuning.spreading_factor,
-            coding_rate: tuning.coding_rate,
-        }),
+        Dialect::Kiss => Some(config::Dialect::Kiss),
+        Dialect::KissAckmode => Some(config::Dialect::KissAckmode),
+        Dialect::RNode(tuning) => Some(config::Dialect::Rnode(tuning)),
+        Dialect::OfChannel => None,
     };
     config::Modem { port, dialect }
 }

@@ -4,22 +4,30 @@
 //! public keys, islands and heirs. The operator signs a plan into a compact file, and that file
 //! with a [`KeyFile`] is all that a node needs to know of the others.
 
+mod band;
 mod heirs;
 pub mod input;
 mod key_file;
 mod keys;
 mod map;
 mod parse;
+mod parse_radio;
 mod plan;
+mod radio;
 mod signed;
 mod site;
+mod version_1;
+mod wiring;
 mod write;
 
+pub use band::{Band, Breach};
 pub use input::FileError;
 pub use key_file::KeyFile;
 pub use keys::{NodeKeys, PairKey, PublicKey};
 pub use map::{Channel, ChannelId, Desk, Link, LinkId, Medium, Node, NodeId, NodeKind, Region, Window};
 pub use plan::{IslandId, Plan};
+pub use radio::{Airtime, ModemKind, Radio, Tuning};
 pub use signed::{OperatorId, OperatorKey, PlanError};
-pub use site::{Dialect, Modem, Port, Site, Tuning};
+pub use site::{Dialect, Modem, Port, Site};
+pub use wiring::Wiring;
 pub use write::word_for;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Site;
+use crate::{Radio, Site};
 
 macro_rules! index_type {
     ($(#[$doc:meta])* $name:ident) => {
@@ -104,8 +104,9 @@ pub struct Channel {
     pub duty: f64,
     pub duty_window: Duration,
     pub range_km: Option<f64>,
-    /// At most 250. A member's place here is its address on the air.
+    /// A member's place here is its address on the air.
     pub members: Vec<NodeId>,
+    pub radio: Radio,
 }
 
 /// A dispatch desk that the emergency button reaches.
@@ -147,13 +148,6 @@ impl Region {
     /// Whether two members of a channel are close enough to hear each other.
     pub fn in_range(&self, channel: &Channel, a: NodeId, b: NodeId) -> bool {
         channel.range_km.is_none_or(|range| self.distance_km(a, b) <= range)
-    }
-}
-
-impl Channel {
-    /// How long a frame of this size holds the channel.
-    pub fn airtime(&self, frame_bytes: usize) -> Duration {
-        self.overhead + Duration::from_micros(8_000_000 * frame_bytes as u64 / u64::from(self.rate_bps))
     }
 }
 

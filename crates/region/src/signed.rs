@@ -9,10 +9,11 @@ use std::path::Path;
 
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 
-use crate::{FileError, NodeId, NodeKeys, Plan, PublicKey, Region};
+use crate::{FileError, NodeId, NodeKeys, Plan, PublicKey, Region, version_1};
 
 const MAGIC: &[u8; 8] = b"HARBORPL";
-const VERSION: u8 = 1;
+/// Version 2 added each channel's [`crate::Radio`]. Version 1 is still read.
+const VERSION: u8 = 2;
 /// No plan is larger than the largest region file and a key for each node.
 const LARGEST_BYTES: u64 = 40 << 20;
 
@@ -27,7 +28,7 @@ pub struct OperatorKey(pub(crate) SigningKey);
 pub enum PlanError {
     #[error("this is not a signed plan; `harbor region sign` makes one")]
     NotAPlan,
-    #[error("the plan has format version {0}, and this program reads version {VERSION}")]
+    #[error("the plan has format version {0}, and this program reads versions 1 to {VERSION}")]
     Version(u8),
     #[error("the plan is damaged, or was not signed by this region's operator")]
     Signature,
@@ -43,7 +44,7 @@ impl OperatorId {
     /// Who a plan says signed it. Anyone can make that claim, so it serves only to pin a key on
     /// first use.
     pub fn claimed_by(plan: &[u8]) -> Result<Self, PlanError> {
-        Ok(split_header(plan)?.0)
+        Ok(split_header(plan)?.1)
     }
 }
 
@@ -81,12 +82,16 @@ impl Plan {
     /// Checks the signature before it decodes anything.
     pub fn open(bytes: &[u8], operator: &OperatorId) -> Result<Self, PlanError> {
         let (signed, signature) = bytes.split_last_chunk().ok_or(PlanError::NotAPlan)?;
-        let (_, body) = split_header(signed)?;
+        let (version, _, body) = split_header(signed)?;
         VerifyingKey::from_bytes(&operator.0)
             .and_then(|key| key.verify_strict(signed, &Signature::from_bytes(signature)))
             .map_err(|_| PlanError::Signature)?;
-        let (serial, region, keys): (u64, Region, Vec<Option<PublicKey>>) =
-            postcard::from_bytes(body).map_err(|_| PlanError::Malformed)?;
+        let (serial, region, keys): (u64, Region, Vec<Option<PublicKey>>) = match version {
+            1 => postcard::from_bytes(body)
+                .map(|(serial, old, keys)| (serial, version_1::Region::into(old), keys)),
+            _ => postcard::from_bytes(body),
+        }
+        .map_err(|_| PlanError::Malformed)?;
         if keys.len() != region.nodes.len() || !names_only_its_own_nodes(&region) {
             return Err(PlanError::Malformed);
         }
@@ -116,14 +121,14 @@ impl Plan {
     }
 }
 
-fn split_header(bytes: &[u8]) -> Result<(OperatorId, &[u8]), PlanError> {
+fn split_header(bytes: &[u8]) -> Result<(u8, OperatorId, &[u8]), PlanError> {
     let (&version, rest) =
         bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).ok_or(PlanError::NotAPlan)?;
-    if version != VERSION {
+    if !(1..=VERSION).contains(&version) {
         return Err(PlanError::Version(version));
     }
     let (operator, body) = rest.split_first_chunk().ok_or(PlanError::NotAPlan)?;
-    Ok((OperatorId(*operator), body))
+    Ok((version, OperatorId(*operator), body))
 }
 
 fn names_only_its_own_nodes(region: &Region) -> bool {

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ChannelId;
+use crate::{ChannelId, Tuning, Wiring};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Site {
@@ -28,8 +28,14 @@ pub struct Modem {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Port {
-    Serial { device: String, baud: u32 },
+    Serial {
+        device: String,
+        baud: u32,
+    },
     Tcp(String),
+    /// An SX1262 on a board that [`Wiring::hats`] names.
+    Hat(String),
+    Spi(Wiring),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,14 +44,6 @@ pub enum Dialect {
     /// KISS with ACKMODE, in which the modem reports each frame once it is sent.
     KissAckmode,
     RNode(Tuning),
-}
-
-/// The LoRa settings that an RNode needs before it will turn its radio on.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Tuning {
-    pub frequency_hz: u32,
-    pub bandwidth_hz: u32,
-    pub spreading_factor: u8,
-    pub coding_rate: u8,
-    pub power_dbm: u8,
+    /// Whatever the channel names as its modem.
+    OfChannel,
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use toml::Value;
 
-use crate::{Channel, Dialect, Link, Medium, Modem, Node, NodeId, NodeKind, Port, Region};
+use crate::{Band, Channel, Dialect, Link, Medium, Modem, Node, NodeId, NodeKind, Port, Region, Tuning};
 
 /// The word for a meaning, in a table of words that has one for each.
 pub fn word_for<T: PartialEq>(words: &[(&'static str, T)], meaning: T) -> &'static str {
@@ -90,19 +90,28 @@ impl<'a> Writer<'a> {
                 self.put("baud", *baud);
             }
             Port::Tcp(address) => self.put("tcp", &**address),
+            Port::Hat(hat) => self.put("hat", &**hat),
+            Port::Spi(wiring) => {
+                self.put("wiring", Value::try_from(wiring).expect("a table of plain values"))
+            }
         }
         match modem.dialect {
             Dialect::Kiss => self.put("dialect", "kiss"),
             Dialect::KissAckmode => self.put("dialect", "kiss-ackmode"),
             Dialect::RNode(tuning) => {
                 self.put("dialect", "rnode");
-                self.put("frequency_hz", tuning.frequency_hz);
-                self.put("bandwidth_hz", tuning.bandwidth_hz);
-                self.put("spreading_factor", tuning.spreading_factor);
-                self.put("coding_rate", tuning.coding_rate);
-                self.put("power_dbm", tuning.power_dbm);
+                self.tuning(tuning);
             }
+            Dialect::OfChannel => {}
         }
+    }
+
+    fn tuning(&mut self, tuning: Tuning) {
+        self.put("frequency_hz", tuning.frequency_hz);
+        self.put("bandwidth_hz", tuning.bandwidth_hz);
+        self.put("spreading_factor", tuning.spreading_factor);
+        self.put("coding_rate", tuning.coding_rate);
+        self.put("power_dbm", tuning.power_dbm);
     }
 
     fn link(&mut self, link: &Link) {
@@ -124,9 +133,22 @@ impl<'a> Writer<'a> {
     fn channel(&mut self, channel: &Channel) {
         self.table("channel");
         self.put("name", &*channel.name);
-        self.put("rate_bps", channel.rate_bps);
+        if let Some(kind) = channel.radio.modem {
+            self.put("modem", kind.word());
+        }
+        if let Some(band) = channel.radio.band {
+            self.put("band", word_for(&Band::WORDS, band));
+        }
+        if let Some(slot) = channel.radio.slot {
+            self.milliseconds("slot_ms", slot);
+        }
+        if let Some(tuning) = channel.lora() {
+            self.tuning(tuning);
+        } else {
+            self.put("rate_bps", channel.rate_bps);
+            self.milliseconds("overhead_ms", channel.overhead);
+        }
         self.number("frame_bytes", channel.frame_bytes as f64);
-        self.milliseconds("overhead_ms", channel.overhead);
         self.put("loss", channel.loss);
         self.put("burst", channel.burst);
         self.put("duty", channel.duty);

@@ -32,6 +32,7 @@ pub fn channel(members: usize, loss: f64, burst: f64) -> Channel {
         duty: 1.0,
         duty_window: Duration::from_secs(3600),
         range_km: None,
+        radio: Default::default(),
         members: (0..members as u16).map(NodeId).collect(),
     }
 }

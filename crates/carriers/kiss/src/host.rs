@@ -4,11 +4,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_radio::{Access, ModemCommand, ModemEvent};
+use harbor_modem::{Access, ModemCommand, ModemEvent};
 use harbor_region::Channel;
 
 use crate::framing::{self, Frame, Reader};
-use crate::tnc::DEFAULT_ACCESS;
 use crate::{Dialect, RnodeError, rnode, standard};
 
 /// How long an ACKMODE report may take before it counts as lost on the serial line. A frame can
@@ -60,8 +59,11 @@ impl Host {
             (ModemCommand::Access(_), Dialect::Rnode(_)) => {}
             (ModemCommand::Access(access), _) => {
                 framing::write(&mut self.out, standard::PERSISTENCE, &[&[access.persistence]]);
-                framing::write(&mut self.out, standard::SLOT_TIME, &[&[access.slot_10ms]]);
+                framing::write(&mut self.out, standard::SLOT_TIME, &[&[access.slot_time()]]);
                 self.access = Some(access);
+            }
+            (command @ (ModemCommand::Withdraw | ModemCommand::Replace(_)), _) => {
+                self.events.extend(command.refusal())
             }
             (ModemCommand::Transmit(frame), dialect) => {
                 let tag = self.next_tag;
@@ -151,7 +153,7 @@ impl Host {
 
     /// How long p-persistence takes, on average, to seize a clear channel.
     fn mean_contention(&self) -> Duration {
-        let access = self.access.unwrap_or(DEFAULT_ACCESS);
-        Duration::from_millis(10 * u64::from(access.slot_10ms) * 256 / (u64::from(access.persistence) + 1))
+        let access = self.access.unwrap_or(Access::DEFAULT);
+        Duration::from_millis(10 * u64::from(access.slot_time()) * 256 / (u64::from(access.persistence) + 1))
     }
 }

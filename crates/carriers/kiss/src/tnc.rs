@@ -1,13 +1,9 @@
 //! The modem's side of standard KISS with ACKMODE, as the emulator speaks it.
 
 use bytes::Bytes;
-use harbor_radio::Access;
 
 use crate::framing::{self, Frame, Reader};
 use crate::standard;
-
-/// The defaults that the KISS specification gives a modem.
-pub const DEFAULT_ACCESS: Access = Access { persistence: 63, slot_10ms: 10 };
 
 /// The two bytes with which a host asks to be told that a frame has left.
 pub type Tag = [u8; 2];

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_kiss::tnc::{self, Request, RequestReader};
 use harbor_kiss::{Dialect, Host, Lora, RnodeError};
-use harbor_radio::{Access, ModemCommand, ModemEvent};
+use harbor_modem::{Access, ModemCommand, ModemEvent};
 use harbor_region::Channel;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,7 +18,7 @@ const LORA: Lora = Lora {
     spreading_factor: 8,
     coding_rate: 5,
 };
-const EAGER: ModemCommand = ModemCommand::Access(Access { persistence: 255, slot_10ms: 3 });
+const EAGER: ModemCommand = ModemCommand::Access(Access::from_kiss(255, 3));
 
 fn at(ms: u64) -> Instant {
     Instant::from_micros(ms * 1000)
@@ -35,6 +35,7 @@ fn host(dialect: Dialect) -> Host {
         duty: 1.0,
         duty_window: Duration::from_secs(3600),
         range_km: None,
+        radio: Default::default(),
         members: Vec::new(),
     };
     Host::new(at(0), dialect, channel, 0x12FF)

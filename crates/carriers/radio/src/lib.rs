@@ -7,7 +7,6 @@
 mod atlas;
 mod dispatch;
 mod link;
-mod modem;
 mod queue;
 mod route;
 mod station;
@@ -21,13 +20,13 @@ use std::time::Duration;
 
 use harbor_bundle::{Instant, Lane, Obstacle, Standing};
 use harbor_carrier::{Arrival, Carrier, Event, Parcel, Shelf, Verdict};
+pub use harbor_modem::{ModemCommand, ModemEvent};
 use harbor_region::{ChannelId, NodeId, NodeKeys, Plan};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 pub use self::atlas::Atlas;
 use self::dispatch::Dispatch;
-pub use self::modem::{Access, ModemCommand, ModemEvent};
 use self::queue::Flow;
 pub use self::route::Leg;
 use self::route::{Routes, Scope};

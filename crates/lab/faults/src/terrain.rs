@@ -180,6 +180,7 @@ impl Surveyor<'_> {
                 duty_window: Duration::from_secs(3600),
                 range_km: dice.pick(&[None, None, Some(4.0), Some(7.0)]),
                 members: district.members.clone(),
+                radio: Default::default(),
             };
             if self.has_odd_radios {
                 channel.rate_bps = dice.pick(&[1200, 3000, 9600, 50_000]);

@@ -19,12 +19,23 @@ impl Duty {
         Self { window, allowance, spans: VecDeque::new(), spent: Duration::ZERO }
     }
 
-    pub(crate) fn spend(&mut self, start: Instant, end: Instant) {
+    pub(crate) fn allowance(&self) -> Duration {
+        self.allowance
+    }
+
+    /// Gives the airtime in the window that ends with this transmission, the fullest that it touches.
+    pub(crate) fn spend(&mut self, start: Instant, end: Instant) -> Duration {
         self.spans.push_back((start, end));
         self.spent += end - start;
         while let Some((from, to)) = self.spans.pop_front_if(|&mut (_, to)| to + self.window <= end) {
             self.spent -= to - from;
         }
+        self.spent - self.spans.front().map_or(Duration::ZERO, |&(from, _)| end - (from + self.window))
+    }
+
+    /// The whole airtime of the transmissions that ended since then.
+    pub(crate) fn spent_since(&self, from: Instant) -> Duration {
+        self.spans.iter().rev().take_while(|span| span.1 >= from).map(|&(start, end)| end - start).sum()
     }
 
     /// The first moment at which a frame may start, or `None` if it exceeds the whole allowance.

@@ -1,12 +1,21 @@
 //! What links and radio channels do to traffic, for the simulator and the emulator alike.
 //!
-//! An [`Air`] is one radio channel with its modems, and a [`Wire`] is one IP link. Both are state
-//! machines: the driver passes the time, which never goes back, and polls again at `deadline`.
+//! A [`Medium`] is one frequency. An [`Air`] adds modems of some [`Profile`] that contend for it,
+//! and an [`Ether`] the cables to their nodes. A [`Wire`] is one IP link. All are state machines:
+//! the driver passes the time, which never goes back, and polls again at `deadline`.
 
 mod air;
+mod cables;
 mod duty;
+mod ether;
 mod fading;
+mod medium;
+mod profile;
 mod wire;
 
-pub use air::{Air, AirEvent, AirTotals, Transmission};
+pub use air::{Air, AirEvent};
+pub use cables::{Cables, Toward};
+pub use ether::Ether;
+pub use medium::{AirTotals, Medium, ModemTotals, Signal, Transmission};
+pub use profile::{Assumed, Profile, draw};
 pub use wire::{End, Packet, Wire};

@@ -3,8 +3,8 @@
 //! At 3,000 bit/s with 40 ms of overhead, a frame of 60 bytes takes 200 ms.
 
 use harbor_bundle::Instant;
+use harbor_modem::{Access, ModemCommand, ModemEvent};
 use harbor_physics::{Air, AirEvent, Transmission};
-use harbor_radio::{Access, ModemCommand, ModemEvent};
 use harbor_region::{Channel, ChannelId, Region};
 
 const REGION: &str = r#"
@@ -52,7 +52,7 @@ impl Bench {
     }
 
     fn access(&mut self, at_ms: u64, member: usize, persistence: u8, slot_10ms: u8) {
-        self.air.handle(ms(at_ms), member, ModemCommand::Access(Access { persistence, slot_10ms }));
+        self.air.handle(ms(at_ms), member, ModemCommand::Access(Access::from_kiss(persistence, slot_10ms)));
     }
 
     /// Every byte of the frame is its sender's number.

@@ -47,8 +47,11 @@ fn draw(showings: usize) -> String {
         ended_s: 10.0,
         air_bytes: [("emergency".into(), 300), (MARKUP.into(), 100)].into(),
         // The village's modems spend 40 ms on each preamble.
-        channels: [(MARKUP.into(), ChannelSummary { frames: 25, bytes: 400, airtime_s: 5.0, collided: 0 })]
-            .into(),
+        channels: [(
+            MARKUP.into(),
+            ChannelSummary { frames: 25, bytes: 400, airtime_s: 5.0, ..Default::default() },
+        )]
+        .into(),
         backlog: vec![BacklogSample::of(0.0, [[0; 5]]), BacklogSample::of(4.0, [[1, 0, 1200, 0, 0]])],
         ..Summary::default()
     };

@@ -179,7 +179,7 @@ fn take_down(director: Director, region: &Region, ended: Duration) -> anyhow::Re
     }
     let mut lateness_us = Histogram::<u64>::new(2)?;
     for (id, record) in emulator.finish()? {
-        tally.add_channel(&region.channels[id.index()].name, record.totals);
+        tally.add_channel(region, &region.channels[id.index()], &record.totals);
         lateness_us.add(record.lateness_us)?;
     }
     if let Some(Order::Fail(error)) = orders.try_iter().find(|order| matches!(order, Order::Fail(_))) {

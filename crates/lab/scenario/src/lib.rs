@@ -17,5 +17,7 @@ pub use history::{Event, HISTORY_FILE, History, HistoryWriter, Place, Reason, Wh
 pub use message::{Body, Digest, Message, MessageId};
 pub use people::{Resident, ResidentId};
 pub use scenario::{Outline, REGION_FILE, Scenario};
-pub use summary::{BacklogSample, ChannelSummary, HoldingsSample, NodeSummary, SUMMARY_FILE, Summary};
+pub use summary::{
+    BacklogSample, ChannelSummary, HoldingsSample, ModemSummary, NodeSummary, SUMMARY_FILE, Summary,
+};
 pub use timeline::{Action, DiskState, Paths, StartDisk, Step, Timeline};

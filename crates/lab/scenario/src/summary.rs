@@ -43,6 +43,18 @@ pub struct ChannelSummary {
     pub bytes: u64,
     pub airtime_s: f64,
     pub collided: u64,
+    /// How many modems passed their duty allowance in some window.
+    pub over_duty: u64,
+    /// By the node's name.
+    pub modems: BTreeMap<String, ModemSummary>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ModemSummary {
+    pub airtime_s: f64,
+    /// The most that it sent in any duty window.
+    pub peak_duty_s: f64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

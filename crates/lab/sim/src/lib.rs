@@ -9,7 +9,7 @@
 //! | `agenda` | Whose deadline is next |
 //! | `host` | One node's machine: power, disk and clocks |
 //! | `links` | TCP connections over the IP links |
-//! | `radios` | The channels, and the cables between nodes and modems |
+//! | `radios` | The channels, as far as their nodes' hosts |
 //! | `apps` | The town, and the hop between an app and its node |
 //! | `chronicle` | The thread that turns the apps' notes into the history |
 //! | `tap` | What tests and tools may watch and tamper with |
@@ -36,7 +36,7 @@ use crate::chronicle::Chronicle;
 pub use crate::tap::{Progress, Tap};
 pub use crate::trace::ChannelTrace;
 use crate::world::World;
-pub use harbor_physics::Transmission;
+pub use harbor_physics::{Assumed, Transmission};
 
 /// The scenario's time zero on the simulator's clock. Nodes boot and links settle before it.
 pub const ZERO: Instant = Instant::from_micros(10_000_000);
@@ -49,6 +49,8 @@ pub struct Options {
     pub sync_time: Duration,
     /// All that passes between a node and its modem is delayed by up to this, and keeps its order.
     pub modem_jitter: Duration,
+    /// These numbers of the modems' profile are doubled, and the nodes are not told.
+    pub doubled: Vec<Assumed>,
     /// Stops the run at this time, if it has not stopped before.
     pub until: Option<Duration>,
 }
@@ -56,7 +58,13 @@ pub struct Options {
 impl Default for Options {
     fn default() -> Self {
         // About what a sync takes on an eMMC or a SATA flash disk.
-        Self { seed: 1, sync_time: Duration::from_millis(5), modem_jitter: Duration::ZERO, until: None }
+        Self {
+            seed: 1,
+            sync_time: Duration::from_millis(5),
+            modem_jitter: Duration::ZERO,
+            doubled: Vec::new(),
+            until: None,
+        }
     }
 }
 

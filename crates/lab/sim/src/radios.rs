@@ -1,34 +1,22 @@
-//! One radio channel, and the cables between its modems and their nodes.
+//! One radio channel, as far as its nodes' hosts.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_physics::{Air, AirEvent, AirTotals};
-use harbor_radio::{ModemCommand, ModemEvent};
+use harbor_modem::{ModemCommand, ModemEvent};
+use harbor_physics::{AirEvent, AirTotals, Ether, Profile};
 use harbor_region::{ChannelId, NodeId, Region};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::agenda::earlier;
-use crate::{Tap, ZERO};
-
-enum Delayed {
-    Command(ModemCommand),
-    Event(ModemEvent),
-}
+use crate::{Options, Tap, ZERO};
 
 pub(crate) struct Radios {
     id: ChannelId,
-    air: Air,
+    ether: Ether,
     members: Vec<NodeId>,
-    /// When the last thing on a cable arrives, by member and direction. Nothing may pass it.
-    busy_until: Vec<[Instant; 2]>,
-    jitter: Duration,
-    /// By time of arrival and then of sending, with the member.
-    on_cables: BTreeMap<(Instant, u64), (usize, Delayed)>,
-    delayed: u64,
+    places: BTreeMap<NodeId, usize>,
     arrived: VecDeque<(NodeId, ModemEvent)>,
     duplicate_chance: f64,
     heard: Vec<Bytes>,
@@ -36,48 +24,41 @@ pub(crate) struct Radios {
 }
 
 impl Radios {
-    pub(crate) fn new(region: &Region, id: ChannelId, jitter: Duration, seed: u64) -> Self {
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let members = region.channels[id.index()].members.clone();
+    pub(crate) fn new(region: &Region, id: ChannelId, options: &Options, seed: u64) -> Self {
+        let channel = &region.channels[id.index()];
+        let mut profile = Profile::of(channel);
+        options.doubled.iter().for_each(|&number| profile.double(number));
+        profile.timing.cable.jitter += options.modem_jitter;
         Self {
             id,
-            air: Air::new(region, id, rng.random()),
-            busy_until: vec![[Instant::ZERO; 2]; members.len()],
-            members,
-            jitter,
-            on_cables: BTreeMap::new(),
-            delayed: 0,
+            ether: Ether::new(region, id, profile, seed),
+            members: channel.members.clone(),
+            places: channel.members.iter().copied().zip(0..).collect(),
             arrived: VecDeque::new(),
             duplicate_chance: 0.0,
             heard: Vec::new(),
-            rng,
+            rng: ChaCha8Rng::seed_from_u64(!seed),
         }
     }
 
     /// Does nothing if the node is no member.
     pub(crate) fn set_power(&mut self, now: Instant, node: NodeId, is_on: bool) {
-        let Some(member) = self.member(node) else { return };
-        self.on_cables.retain(|_, (of, _)| *of != member);
-        if is_on {
-            self.air.power_on(now, member);
-            self.arrived.push_back((node, ModemEvent::Attached));
-        } else {
-            self.air.power_off(now, member);
+        if let Some(&member) = self.places.get(&node) {
+            self.ether.set_power(now, member, is_on);
         }
     }
 
     /// With `from`, only what that node sends.
     pub(crate) fn set_cut(&mut self, now: Instant, from: Option<NodeId>, cut: bool) {
-        match from {
-            Some(node) => {
-                self.member(node).into_iter().for_each(|member| self.air.set_cut_from(now, member, cut))
-            }
-            None => self.air.set_cut(now, cut),
+        match from.map(|node| self.places.get(&node)) {
+            Some(Some(&member)) => self.ether.air.set_cut_from(now, member, cut),
+            Some(None) => {}
+            None => self.ether.air.set_cut(now, cut),
         }
     }
 
     pub(crate) fn set_loss(&mut self, now: Instant, loss: f64) {
-        self.air.set_loss(now, loss);
+        self.ether.air.set_loss(now, loss);
     }
 
     pub(crate) fn set_duplicate_chance(&mut self, chance: f64) {
@@ -85,27 +66,19 @@ impl Radios {
     }
 
     pub(crate) fn handle(&mut self, now: Instant, node: NodeId, command: ModemCommand) {
-        match self.member(node) {
-            Some(member) if self.jitter.is_zero() => self.air.handle(now, member, command),
-            Some(member) => self.delay(now, member, Delayed::Command(command)),
-            None => {}
+        if let Some(&member) = self.places.get(&node) {
+            self.ether.handle(now, member, command);
         }
     }
 
     /// Plays what is due. Call it at the deadline and after each fault, and then poll.
     pub(crate) fn drive(&mut self, now: Instant, tap: &mut dyn Tap) {
-        while let Some(first) = self.on_cables.first_entry().filter(|first| first.key().0 <= now) {
-            match first.remove() {
-                (member, Delayed::Command(command)) => self.air.handle(now, member, command),
-                (member, Delayed::Event(event)) => self.arrived.push_back((self.members[member], event)),
-            }
-        }
-        while let Some(event) = self.air.poll(now) {
+        while let Some(event) = self.ether.poll(now) {
             match event {
                 AirEvent::Modem { member, event: ModemEvent::Heard(frame) } => {
-                    self.hear(now, member, frame, tap)
+                    self.hear(now, self.members[member], frame, tap)
                 }
-                AirEvent::Modem { member, event } => self.tell(now, member, event),
+                AirEvent::Modem { member, event } => self.arrived.push_back((self.members[member], event)),
                 AirEvent::Ended(sent) => tap.transmitted(self.id, self.members[sent.sender], &sent),
             }
         }
@@ -116,40 +89,19 @@ impl Radios {
     }
 
     pub(crate) fn deadline(&self) -> Option<Instant> {
-        earlier(self.air.deadline(), self.on_cables.first_key_value().map(|(&(due, _), _)| due))
+        self.ether.deadline()
     }
 
-    pub(crate) fn totals(&self) -> AirTotals {
-        self.air.totals()
+    pub(crate) fn totals(&self) -> &AirTotals {
+        self.ether.air.totals()
     }
 
-    fn member(&self, node: NodeId) -> Option<usize> {
-        self.members.iter().position(|&member| member == node)
-    }
-
-    fn hear(&mut self, now: Instant, member: usize, frame: Bytes, tap: &mut dyn Tap) {
-        let mut frames = std::mem::take(&mut self.heard);
+    fn hear(&mut self, now: Instant, node: NodeId, frame: Bytes, tap: &mut dyn Tap) {
         if self.duplicate_chance > 0.0 && self.rng.random::<f64>() < self.duplicate_chance {
-            frames.push(frame.clone());
+            self.heard.push(frame.clone());
         }
-        frames.push(frame);
-        tap.heard(now - ZERO, self.id, self.members[member], &mut frames);
-        frames.drain(..).for_each(|frame| self.tell(now, member, ModemEvent::Heard(frame)));
-        self.heard = frames;
-    }
-
-    fn tell(&mut self, now: Instant, member: usize, event: ModemEvent) {
-        if self.jitter.is_zero() {
-            self.arrived.push_back((self.members[member], event));
-        } else {
-            self.delay(now, member, Delayed::Event(event));
-        }
-    }
-
-    fn delay(&mut self, now: Instant, member: usize, what: Delayed) {
-        let busy_until = &mut self.busy_until[member][usize::from(matches!(what, Delayed::Event(_)))];
-        *busy_until = (now + self.jitter.mul_f64(self.rng.random())).max(*busy_until);
-        self.delayed += 1;
-        self.on_cables.insert((*busy_until, self.delayed), (member, what));
+        self.heard.push(frame);
+        tap.heard(now - ZERO, self.id, node, &mut self.heard);
+        self.arrived.extend(self.heard.drain(..).map(|frame| (node, ModemEvent::Heard(frame))));
     }
 }

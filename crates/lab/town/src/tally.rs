@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use harbor_client::{Discard, Purpose, Stats};
 use harbor_node::Status;
-use harbor_physics::AirTotals;
-use harbor_scenario::{BacklogSample, ChannelSummary, HoldingsSample, NodeSummary, Summary};
+use harbor_physics::{AirTotals, ModemTotals};
+use harbor_region::{Channel, Region};
+use harbor_scenario::{BacklogSample, ChannelSummary, HoldingsSample, ModemSummary, NodeSummary, Summary};
 
 /// Enough points for a chart as wide as a page.
 const BACKLOG_SAMPLES: u64 = 250;
@@ -48,10 +49,21 @@ impl Tally {
         self.summary.nodes.entry(name.to_owned()).or_default()
     }
 
-    pub fn add_channel(&mut self, name: &str, totals: AirTotals) {
-        let AirTotals { frames, bytes, airtime, collided, dropped } = totals;
-        let channel = ChannelSummary { frames, bytes, airtime_s: airtime.as_secs_f64(), collided };
-        self.summary.channels.insert(name.to_owned(), channel);
+    pub fn add_channel(&mut self, region: &Region, channel: &Channel, totals: &AirTotals) {
+        let AirTotals { frames, bytes, airtime, collided, dropped, ref modems } = *totals;
+        let modem = |(&node, modem): (_, &ModemTotals)| {
+            let (airtime_s, peak_duty_s) = (modem.airtime.as_secs_f64(), modem.peak_duty.as_secs_f64());
+            (region.node(node).name.clone(), ModemSummary { airtime_s, peak_duty_s })
+        };
+        let counted = ChannelSummary {
+            frames,
+            bytes,
+            airtime_s: airtime.as_secs_f64(),
+            collided,
+            over_duty: modems.iter().filter(|modem| modem.is_over_duty).count() as u64,
+            modems: channel.members.iter().zip(modems).map(modem).collect(),
+        };
+        self.summary.channels.insert(channel.name.clone(), counted);
         if dropped > 0 {
             *self.summary.drops.entry("modem_dropped_frame".into()).or_default() += dropped;
         }

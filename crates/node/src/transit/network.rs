@@ -119,7 +119,7 @@ impl Network {
         match event {
             ModemEvent::Attached => _ = self.modems.insert(channel),
             ModemEvent::Detached => _ = self.modems.remove(&channel),
-            ModemEvent::Heard(_) | ModemEvent::Left => {}
+            _ => {}
         }
         self.radio.handle_modem(now, channel, event);
     }

@@ -7,7 +7,6 @@ use harbor_carrier::{Event, Shelf};
 use rand::RngExt;
 
 use super::duty::Need;
-use super::floor::SLOT;
 use super::telling::ANSWER_BYTES;
 use super::{Awaited, Common, Station, TURN_PIECES};
 use crate::dispatch::{Limits, Pile, has_better_exit, is_resting, patience};
@@ -278,7 +277,7 @@ impl Station {
 
     fn answer_wait(&self, track: Option<Track>) -> Duration {
         let patience = self.disk_patience(track.unwrap_or(Track::Long));
-        2 * SLOT + patience + self.channel.airtime(ANSWER_BYTES) + self.floor.lag.margin()
+        2 * self.floor.slot + patience + self.channel.airtime(ANSWER_BYTES) + self.floor.lag.margin()
     }
 
     /// How long an answer waits for the disk before it says only "heard". Those who might cut in

@@ -18,11 +18,11 @@
 use std::time::Duration;
 
 use harbor_bundle::Instant;
+use harbor_modem::{Access, Spec};
 use harbor_region::Channel;
 
 use super::lag::Lag;
 use crate::atlas::{Layout, Role};
-use crate::modem::Access;
 use crate::wire::frame::Member;
 
 /// The unit of a KISS modem's slot time.
@@ -42,7 +42,7 @@ const FIRST_ORDINARY_SLOT: u32 = FIRST_GROUP_SLOT + GROUP_SLOTS + SPARE_SLOTS;
 const SPACED_RANKS: u32 = 16;
 
 /// A frame can't be taken back from a modem. This is as near as it gets.
-pub const HELD: Access = Access { persistence: 0, slot_10ms: u8::MAX };
+pub const HELD: Access = Access::HELD;
 
 /// Emergencies are counted with this half-life, to tell a wave from a single one.
 const ALARM_HALF_LIFE: Duration = Duration::from_secs(20);
@@ -93,6 +93,7 @@ pub enum Sign {
 }
 
 pub struct Floor {
+    pub slot: Duration,
     pub lag: Lag,
     role: Role,
     members: u32,
@@ -117,8 +118,10 @@ pub struct Floor {
 
 impl Floor {
     pub fn new(now: Instant, channel: &Channel, layout: &Layout, member: Member, turn_pieces: u32) -> Self {
-        let frame_time = channel.airtime(channel.frame_bytes) + 2 * SLOT;
+        let slot = Spec::of(channel).slot;
+        let frame_time = channel.airtime(channel.frame_bytes) + 2 * slot;
         Self {
+            slot,
             lag: Lag::default(),
             role: layout.role(member),
             groups: layout
@@ -132,7 +135,7 @@ impl Floor {
             is_turn_on: false,
             members: layout.roles.len() as u32,
             frame_time,
-            turn_unheard: frame_time * if layout.is_mesh() { 2 } else { turn_pieces + 1 } + 10 * SLOT,
+            turn_unheard: frame_time * if layout.is_mesh() { 2 } else { turn_pieces + 1 } + 10 * slot,
             cleared_at: now,
             reserved_until: now,
             hushed_until: now,
@@ -225,7 +228,7 @@ impl Floor {
     pub fn is_past_slots(&self, now: Instant, claim: Claim) -> bool {
         let slots =
             if claim == Claim::Emergency { FIRST_GROUP_SLOT + GROUP_SLOTS } else { 2 * FIRST_ORDINARY_SLOT };
-        now - self.cleared_at >= SLOT * (slots + self.lag.slots())
+        now - self.cleared_at >= self.slot * (slots + self.lag.slots())
     }
 
     /// Whether nobody else seems to want the channel.
@@ -279,10 +282,10 @@ impl Floor {
         let slot = if slot > FOLLOWING_SLOT { slot + self.lag.slots() } else { slot };
         // When a timer rather than a frame opens the channel, the modems' slots have long passed.
         let opens_at = self.opens_at(claim);
-        let starts_at = opens_at + SLOT * slot;
+        let starts_at = opens_at + self.slot * slot;
         if opens_at > self.cleared_at && now < starts_at {
             return (HELD, Some(starts_at));
         }
-        (Access::in_slot(slot), None)
+        (Access::after(self.slot * slot.min(255)), None)
     }
 }

@@ -21,6 +21,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
+use harbor_modem::{Access, ModemCommand, ModemEvent};
 use harbor_region::{Channel, ChannelId, NodeKeys};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -33,7 +34,6 @@ use self::thrift::Thrift;
 use crate::atlas::{Layout, share_heard};
 use crate::dispatch::Dispatch;
 use crate::link::inbound::Inbound;
-use crate::modem::{Access, ModemCommand, ModemEvent};
 use crate::stats::Tally;
 use crate::track::Track;
 use crate::wire::frame::{Label, Member, Room};
@@ -207,6 +207,7 @@ impl Station {
             }
             ModemEvent::Heard(frame) => self.hear(now, frame, common),
             ModemEvent::Left => self.handle_left(now, common),
+            ModemEvent::Withdrawn(_) | ModemEvent::Replaced(_) | ModemEvent::Duty(_) => {}
         }
     }
 
@@ -242,7 +243,7 @@ impl Station {
             !polled.label.track.is_urgent() && frame.polls.is_some_and(|(to, _)| to == polled.by)
         });
         let delay = (now - frame.free_since)
-            .saturating_sub(frame.airtime + SLOT * self.access.map_or(0, |access| access.slot_10ms.into()));
+            .saturating_sub(frame.airtime + self.access.map_or(Duration::ZERO, |access| access.wait));
         if !frame.is_interrupted && frame.claim >= Claim::Chore {
             self.floor.lag.sample(delay);
         }

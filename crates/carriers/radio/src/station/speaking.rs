@@ -5,10 +5,11 @@ use harbor_carrier::Shelf;
 use rand::RngExt;
 
 use super::duty::Need;
+use harbor_modem::{Access, ModemCommand};
+
 use super::errands::Errand;
 use super::floor::{Claim, Sign};
 use super::{Common, Loaded, STALL, Station};
-use crate::modem::{Access, ModemCommand};
 use crate::track::Track;
 use crate::wire::frame::{Answer, Label, Member, Piece, Section};
 
@@ -152,7 +153,7 @@ impl Station {
         // On an idle channel this goes at once. On a busy one its own slot applies straight after.
         let is_urgent = matches!(claim, Claim::Emergency | Claim::Prompt) && !follows && misses < 2;
         if is_urgent && self.floor.is_past_slots(now, claim) {
-            self.set_access(Access::in_slot(0), common);
+            self.set_access(Access::after(std::time::Duration::ZERO), common);
         } else {
             self.contend(now, None, common);
         }

@@ -35,6 +35,7 @@ pub fn region(channels: &[&[usize]]) -> Region {
         duty: 1.0,
         duty_window: secs(3600),
         range_km: None,
+        radio: Default::default(),
         members: members.iter().copied().map(id).collect(),
     };
     let count = channels.concat().into_iter().max().map_or(0, |last| last + 1);

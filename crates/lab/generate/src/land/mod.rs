@@ -141,6 +141,7 @@ impl Land {
             duty_window: Duration::from_secs(3600),
             range_km: None,
             members,
+            radio: Default::default(),
         });
         &mut self.region.channels[number]
     }

@@ -13,8 +13,8 @@ use std::thread::JoinHandle;
 
 use harbor_bundle::Instant;
 use harbor_kiss::tnc::{self, Request, RequestReader, Tag};
+use harbor_modem::{Access, ModemCommand, ModemEvent};
 use harbor_physics::{Air, AirEvent, AirTotals, Transmission};
-use harbor_radio::{Access, ModemCommand, ModemEvent};
 use harbor_region::NodeId;
 use hdrhistogram::Histogram;
 use rand::RngExt;
@@ -122,7 +122,7 @@ impl Channel {
                     Source::Bell if self.apply_changes(now)? => {}
                     Source::Bell => {
                         return Ok(ChannelRecord {
-                            totals: self.air.totals(),
+                            totals: self.air.totals().clone(),
                             lateness_us: self.lateness_us,
                         });
                     }
@@ -178,7 +178,7 @@ impl Channel {
             self.air.power_off(now, member);
             self.air.power_on(now, member);
             let (requests, tags) = (RequestReader::default(), VecDeque::new());
-            self.hosts[member] = Some(Host { stream, requests, access: tnc::DEFAULT_ACCESS, tags });
+            self.hosts[member] = Some(Host { stream, requests, access: Access::DEFAULT, tags });
         }
     }
 
@@ -197,7 +197,9 @@ impl Channel {
         while let Some(request) = requests.next() {
             match request {
                 Request::Persistence(persistence) => host.access.persistence = persistence,
-                Request::SlotTime(slot_10ms) => host.access.slot_10ms = slot_10ms,
+                Request::SlotTime(slot_10ms) => {
+                    host.access = Access::from_kiss(host.access.persistence, slot_10ms)
+                }
                 Request::Transmit { tag, frame } => {
                     let dropped = self.air.totals().dropped;
                     self.air.handle(now, member, ModemCommand::Transmit(frame));
@@ -254,7 +256,7 @@ impl Host {
                 let Some(tag) = self.tags.pop_front().flatten() else { return };
                 tnc::write_left(&mut bytes, tag);
             }
-            ModemEvent::Attached | ModemEvent::Detached => return,
+            _ => return,
         }
         // A frozen node's buffer overruns, as a serial port's would. The channel never waits for it.
         let _ = self.stream.write(&bytes);

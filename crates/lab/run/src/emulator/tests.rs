@@ -113,6 +113,6 @@ fn a_modem_reports_the_frame_that_left_and_not_one_that_it_dropped() {
     assert!(sent.elapsed() >= Duration::from_millis(50 + 40 + 20));
     expect(&mut a, &[0xC0, 0x0C, 0, 2, 0xC0]);
 
-    let totals = bench.emulator.finish().unwrap()[&ChannelId(0)].totals;
+    let totals = &bench.emulator.finish().unwrap()[&ChannelId(0)].totals;
     assert_eq!((totals.frames, totals.bytes, totals.dropped), (1, 2, 1));
 }

@@ -13,7 +13,7 @@ use std::thread::JoinHandle;
 use anyhow::Context;
 use harbor_bundle::Instant;
 use harbor_daemon::Config;
-use harbor_daemon::config::{Clock, Dialect, Listen, Modem, Port};
+use harbor_daemon::config::{Clock, Listen, Modem, Port};
 use harbor_node::Status;
 use harbor_region::{ChannelId, KeyFile, LinkId, NodeId, OperatorKey, Plan, Region};
 use harbor_scenario::Action;
@@ -53,7 +53,7 @@ impl Fleet {
         controls: &Controls,
     ) -> anyhow::Result<Self> {
         let nodes = options.out.join("nodes");
-        let (plan, keys) = Plan::with_seeded_keys(region.clone(), options.seed);
+        let (plan, keys) = Plan::with_seeded_keys(region.in_lab(), options.seed);
         let mut rng = ChaCha8Rng::seed_from_u64(!options.seed);
         let operator = OperatorKey::new(rng.random());
         fs::create_dir_all(&nodes)?;
@@ -153,7 +153,7 @@ fn configure(region: &Region, layout: &Layout, id: NodeId) -> Config {
     let modems = (0..).map(ChannelId).zip(&region.channels).filter_map(|(channel_id, channel)| {
         let member = channel.members.iter().position(|&member| member == id)?;
         let port = Port::Tcp(layout.modem(channel_id, member).to_string());
-        Some((channel.name.clone(), Modem { port, dialect: Dialect::KissAckmode }))
+        Some((channel.name.clone(), Modem { port, dialect: None }))
     });
     Config {
         region: Path::new("..").join(PLAN_FILE),

@@ -70,7 +70,7 @@ impl<'a> World<'a> {
         let (region, mut rng) = (&scenario.region, ChaCha8Rng::seed_from_u64(options.seed));
         let town = Town::found(scenario, rng.random(), 1, unix_time(Instant::ZERO))?.remove(0);
 
-        let (plan, keys) = Plan::with_seeded_keys(region.clone(), rng.random());
+        let (plan, keys) = Plan::with_seeded_keys(region.in_lab(), rng.random());
         let (atlas, plan) = (Arc::new(Atlas::new(&plan)), Arc::new(plan));
         let host = |(id, keys)| {
             let (plan, atlas) = (Arc::clone(&plan), Arc::clone(&atlas));
@@ -80,7 +80,7 @@ impl<'a> World<'a> {
         let hosts: Vec<_> = region.node_ids().zip(keys).map(host).collect();
         let link = |(link, id)| TcpLink::new(LinkId(id), link, rng.random());
         let links: Vec<_> = region.links.iter().zip(0..=u16::MAX).map(link).collect();
-        let channel = |id| Radios::new(region, ChannelId(id), options.modem_jitter, rng.random());
+        let channel = |id| Radios::new(&plan.region, ChannelId(id), options, rng.random());
         let channels: Vec<_> = (0..region.channels.len() as u16).map(channel).collect();
 
         let until = options.until.map_or(outline.end, |until| until.min(outline.end));
@@ -310,7 +310,7 @@ impl<'a> World<'a> {
             self.tap.freed(node);
         }
         for (channel, radios) in self.region.channels.iter().zip(&self.channels) {
-            self.tally.add_channel(&channel.name, radios.totals());
+            self.tally.add_channel(self.region, channel, radios.totals());
         }
         self.tally.add_apps(&self.apps.town().stats());
         self.tally.finish(self.now - ZERO)

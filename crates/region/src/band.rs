@@ -1,0 +1,128 @@
+//! The licence-free bands, and what each allows. The figures are from secondary sources.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Tuning;
+
+/// Whose rules a channel is checked against. The plan holds a band as its place here.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Band {
+    /// EN 300 220-2, from 863 to 870 MHz.
+    Eu868,
+    /// 47 CFR 15.247, on a fixed frequency.
+    Us915,
+    /// A licence, or rules that this program doesn't know. Nothing is checked.
+    Other,
+}
+
+/// A setting that a band doesn't allow.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Breach {
+    /// Its key in the region file.
+    pub key: &'static str,
+    pub cause: String,
+}
+
+struct SubBand {
+    low_hz: u32,
+    high_hz: u32,
+    least_width_hz: u32,
+    most_dbm: u8,
+    most_duty: f64,
+}
+
+const fn european(low_khz: u32, high_khz: u32, most_dbm: u8, most_duty: f64) -> SubBand {
+    SubBand { low_hz: 1000 * low_khz, high_hz: 1000 * high_khz, least_width_hz: 0, most_dbm, most_duty }
+}
+
+const EU868: [SubBand; 6] = [
+    european(863_000, 865_000, 14, 0.001),
+    european(865_000, 868_000, 14, 0.01),
+    european(868_000, 868_600, 14, 0.01),
+    european(868_700, 869_200, 14, 0.001),
+    european(869_400, 869_650, 27, 0.1),
+    european(869_700, 870_000, 14, 0.01),
+];
+/// A narrower channel must hop, which no driver does.
+const US915: [SubBand; 1] = [SubBand {
+    low_hz: 902_000_000,
+    high_hz: 928_000_000,
+    least_width_hz: 500_000,
+    most_dbm: 30,
+    most_duty: 1.0,
+}];
+const HOUR: Duration = Duration::from_secs(3600);
+
+impl Band {
+    pub const WORDS: [(&str, Self); 3] =
+        [("eu868", Self::Eu868), ("us915", Self::Us915), ("other", Self::Other)];
+
+    /// The band that a frequency lies in, if it is one that this program knows.
+    pub fn around(frequency_hz: u32) -> Option<Self> {
+        [Self::Eu868, Self::Us915].into_iter().find(|band| match band.parts() {
+            [first, ..] => {
+                frequency_hz >= first.low_hz && band.parts().iter().any(|part| frequency_hz <= part.high_hz)
+            }
+            [] => false,
+        })
+    }
+
+    /// The highest duty that the band allows this tuning, if it has a place for it.
+    pub fn most_duty(self, tuning: &Tuning) -> Option<f64> {
+        self.part_for(tuning).map(|part| part.most_duty)
+    }
+
+    pub fn check(self, tuning: &Tuning, duty: f64, duty_window: Duration) -> Result<(), Breach> {
+        if self == Self::Other {
+            return Ok(());
+        }
+        let name = crate::word_for(&Self::WORDS, self);
+        let Some(part) = self.part_for(tuning) else {
+            let (low, high) = edges_hz(tuning);
+            let parts: Vec<_> = self.parts().iter().map(|part| span(part.low_hz, part.high_hz)).collect();
+            let (channel, parts) = (span(low, high), parts.join(", "));
+            let cause =
+                format!("the channel covers {channel} MHz, and in {name} it must lie within one of {parts}");
+            return Err(Breach { key: "frequency_hz", cause });
+        };
+        let (key, rule) = if tuning.bandwidth_hz < part.least_width_hz {
+            ("bandwidth_hz", format!("at least {} on a fixed frequency", part.least_width_hz))
+        } else if tuning.power_dbm > part.most_dbm {
+            ("power_dbm", format!("at most {}", part.most_dbm))
+        } else if duty > part.most_duty {
+            ("duty", format!("at most {}", part.most_duty))
+        } else if duty_window.mul_f64(duty) > HOUR.mul_f64(part.most_duty) && part.most_duty < 1.0 {
+            ("duty_window_s", "at most 3600, as duty is measured over an hour".to_owned())
+        } else {
+            return Ok(());
+        };
+        Err(Breach {
+            key,
+            cause: format!("in {name} at {} MHz, \"{key}\" must be {rule}", span(part.low_hz, part.high_hz)),
+        })
+    }
+
+    fn parts(self) -> &'static [SubBand] {
+        match self {
+            Self::Eu868 => &EU868,
+            Self::Us915 => &US915,
+            Self::Other => &[],
+        }
+    }
+
+    fn part_for(self, tuning: &Tuning) -> Option<&'static SubBand> {
+        let (low, high) = edges_hz(tuning);
+        self.parts().iter().find(|part| part.low_hz <= low && high <= part.high_hz)
+    }
+}
+
+fn edges_hz(tuning: &Tuning) -> (u32, u32) {
+    let half = tuning.bandwidth_hz / 2;
+    (tuning.frequency_hz.saturating_sub(half), tuning.frequency_hz.saturating_add(half))
+}
+
+fn span(low_hz: u32, high_hz: u32) -> String {
+    format!("{} to {}", f64::from(low_hz) / 1e6, f64::from(high_hz) / 1e6)
+}

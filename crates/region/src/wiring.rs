@@ -1,0 +1,87 @@
+//! How an SX1262 is wired to a Linux board, and the wiring of common Raspberry Pi HATs.
+
+use serde::{Deserialize, Serialize};
+
+use crate::input::{FileError, Value};
+
+const DEFAULT_SPI: &str = "/dev/spidev0.0";
+const DEFAULT_GPIO: &str = "/dev/gpiochip0";
+
+/// Pins are line numbers of the GPIO chip, which on a Raspberry Pi are the BCM numbers.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Wiring {
+    #[serde(default = "default_spi")]
+    pub spi: String,
+    #[serde(default = "default_gpio")]
+    pub gpio: String,
+    pub reset: u8,
+    pub busy: u8,
+    pub dio1: u8,
+    /// Only where it is not the SPI port's own.
+    pub chip_select: Option<u8>,
+    /// Held high to receive.
+    pub rx_enable: Option<u8>,
+    /// Held high to transmit.
+    pub tx_enable: Option<u8>,
+    /// Whether the chip's DIO2 works the antenna switch.
+    #[serde(default)]
+    pub dio2_switch: bool,
+    /// The supply that the chip's DIO3 gives a TCXO. `None` for a plain crystal.
+    pub tcxo_mv: Option<u16>,
+    /// What an amplifier after the chip adds.
+    #[serde(default)]
+    pub gain_db: u8,
+}
+
+fn default_spi() -> String {
+    DEFAULT_SPI.to_owned()
+}
+
+fn default_gpio() -> String {
+    DEFAULT_GPIO.to_owned()
+}
+
+impl Wiring {
+    pub fn hats() -> Vec<(&'static str, Self)> {
+        let pins = |reset, busy, dio1| Self {
+            spi: default_spi(),
+            gpio: default_gpio(),
+            reset,
+            busy,
+            dio1,
+            chip_select: None,
+            rx_enable: None,
+            tx_enable: None,
+            dio2_switch: true,
+            tcxo_mv: Some(1800),
+            gain_db: 0,
+        };
+        vec![("waveshare", Self { chip_select: Some(21), tcxo_mv: None, ..pins(18, 20, 16) })]
+    }
+
+    pub fn of_hat(name: &str) -> Option<Self> {
+        Self::hats().into_iter().find(|hat| hat.0 == name).map(|hat| hat.1)
+    }
+
+    pub(crate) fn parse(table: &Value) -> Result<Self, FileError> {
+        const PINS: [&str; 6] = ["reset", "busy", "dio1", "chip_select", "rx_enable", "tx_enable"];
+        let rest = ["spi", "gpio", "dio2_switch", "tcxo_mv", "gain_db"];
+        let fields = table.fields()?.only(&[&PINS[..], &rest].concat())?;
+        let line = |value: &Value| Ok(value.whole(0..=255)? as u8);
+        let path = |key, default: &str| Ok(fields.optional(key, Value::text)?.unwrap_or(default).to_owned());
+        Ok(Self {
+            spi: path("spi", DEFAULT_SPI)?,
+            gpio: path("gpio", DEFAULT_GPIO)?,
+            reset: line(fields.require("reset")?)?,
+            busy: line(fields.require("busy")?)?,
+            dio1: line(fields.require("dio1")?)?,
+            chip_select: fields.optional("chip_select", line)?,
+            rx_enable: fields.optional("rx_enable", line)?,
+            tx_enable: fields.optional("tx_enable", line)?,
+            dio2_switch: fields.optional("dio2_switch", Value::flag)?.unwrap_or(false),
+            tcxo_mv: fields.optional("tcxo_mv", |value| value.whole(1600..=3300))?.map(|mv| mv as u16),
+            gain_db: fields.optional("gain_db", |value| value.whole(0..=30))?.unwrap_or(0) as u8,
+        })
+    }
+}
