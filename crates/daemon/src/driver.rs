@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,26 +12,26 @@ use harbor_bundle::Instant;
 use harbor_node::{AppConnection, Input, Node, Output};
 use harbor_radio::ModemEvent;
 use harbor_region::ChannelId;
-use harbor_store::FileDisk;
 use rustc_hash::FxHashMap;
-use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::clock::{PlanClock, Uptime};
 use crate::config::Listen;
+use crate::data::{DataFolder, spare};
 use crate::event::{Event, Events, QUEUED_EVENTS};
 use crate::links::Links;
+use crate::listener::Listener;
+use crate::local::LocalSocket;
 use crate::logbook::Logbook;
 use crate::modem::ModemHandle;
-use crate::problems::Problems;
+use crate::names::Names;
+use crate::problems::{Concern, Problems};
 use crate::report::{ModemReport, Report};
 use crate::setup::Setup;
 use crate::{apps, http, links, stick};
 
 /// The longest that one batch keeps taking inputs. Modems wait meanwhile, and their slots are 10 ms.
 const BATCH_TIME: Duration = Duration::from_millis(1);
-/// A whole shelter's apps come back at once after a restart.
-const LISTEN_BACKLOG: u32 = 4096;
 /// Descriptors for the store's files, the links and the modems, on top of the apps' connections.
 const OTHER_FILES: u64 = 1024;
 
@@ -40,7 +39,7 @@ const OTHER_FILES: u64 = 1024;
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
     // Sockets are polled after this many tasks have run, so that busy ones can't hide a modem.
     const EVENT_INTERVAL: u32 = 16;
-    // A sync, a reload, and look-ups of host names.
+    // A sync, a reload, and writes of small files.
     const BLOCKING_THREADS: usize = 16;
     tokio::runtime::Builder::new_current_thread()
         .enable_all()
@@ -50,9 +49,13 @@ pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
 }
 
 pub struct Daemon {
-    node: Node<FileDisk>,
+    node: Node<DataFolder>,
     setup: Setup,
-    listen: Listen,
+    /// What the setup lacks.
+    gaps: Vec<Concern>,
+    /// For links, apps and status.
+    listeners: [Listener; 3],
+    folder_replaced: Arc<Notify>,
     uptime: Uptime,
     plan_clock: PlanClock,
     links: Links,
@@ -97,12 +100,13 @@ impl Remote {
 
 impl Daemon {
     /// Opens the store and starts listening. Call it inside a tokio runtime.
+    ///
+    /// It fails only without a configuration, a key and a plan, or if the node is already running.
     pub fn open(config: &Path) -> anyhow::Result<Self> {
         let setup = Setup::load(config)?;
-        rlimit::increase_nofile_limit(apps::MOST_CONNECTIONS as u64 + OTHER_FILES)?;
-        let in_data = || format!("cannot open the store in {}", setup.config.data.display());
-        let disk = FileDisk::open(&setup.config.data).with_context(in_data)?;
-        setup.record_serial()?;
+        if let Err(error) = rlimit::increase_nofile_limit(apps::MOST_CONNECTIONS as u64 + OTHER_FILES) {
+            tracing::warn!(%error, "cannot raise the limit on open files");
+        }
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
         let config = harbor_node::Config {
@@ -114,28 +118,36 @@ impl Daemon {
             foreign_links: setup.foreign.clone(),
         };
         let uptime = Uptime::start();
-        let node = Node::open(config, disk, uptime.now()).with_context(in_data)?;
+        let (problems, folder_replaced, data) = (Problems::default(), Arc::default(), &setup.config.data);
+        let open = |folder| Node::open(config.clone(), folder, uptime.now());
+        let node = DataFolder::open(data, &problems, &folder_replaced, open)?;
 
         let events = mpsc::channel(QUEUED_EVENTS);
-        let wanted = setup.config.listen;
-        let (links, apps, status) = (listen(wanted.links)?, listen(wanted.apps)?, listen(wanted.status)?);
-        let listen =
-            Listen { links: links.local_addr()?, apps: apps.local_addr()?, status: status.local_addr()? };
-        tokio::spawn(links::serve(links, events.0.clone()));
-        tokio::spawn(apps::serve(apps, events.0.clone()));
-        tokio::spawn(stick::serve(setup.config.data.clone(), Remote(events.0.clone())));
-        tokio::spawn(http::serve(status, Remote(events.0.clone())));
-        tracing::info!(node = setup.name(), serial = setup.plan.serial, %listen.links, %listen.apps, %listen.status, "started");
+        let (wanted, remote) = (setup.config.listen, Remote(events.0.clone()));
+        let (to_links, to_apps, to_status) = (events.0.clone(), events.0.clone(), remote.clone());
+        let listeners = [
+            Listener::spawn(&problems, "links", wanted.links, |socket| links::serve(socket, to_links)),
+            Listener::spawn(&problems, "apps", wanted.apps, |socket| apps::serve(socket, to_apps)),
+            Listener::spawn(&problems, "status", wanted.status, |socket| http::serve(socket, to_status)),
+        ];
+        tokio::spawn(stick::serve(
+            LocalSocket::of(&setup.config),
+            problems.concern("listener", "files"),
+            remote,
+        ));
+        let names = Names::open(spare::addresses(data), problems.clone());
 
         let mut daemon = Self {
             node,
+            gaps: setup.report_on(&problems),
             setup,
-            listen,
+            listeners,
+            folder_replaced,
             uptime,
             plan_clock: PlanClock::default(),
-            links: Links::new(events.0.clone()),
+            links: Links::new(events.0.clone(), names, problems.clone()),
             logbook: Logbook::default(),
-            problems: Problems::default(),
+            problems,
             apps: FxHashMap::default(),
             modems: BTreeMap::new(),
             attached: BTreeSet::new(),
@@ -144,8 +156,15 @@ impl Daemon {
             events,
             prompt: mpsc::channel(QUEUED_EVENTS),
         };
+        let (listen, setup) = (daemon.listen(), &daemon.setup);
+        tracing::info!(node = setup.name(), serial = setup.plan.serial, %listen.links, %listen.apps, %listen.status, "started");
         daemon.open_modems();
         Ok(daemon)
+    }
+
+    /// Ends when the data folder has come back or been changed, so that only a new [`Daemon`] can use it.
+    pub fn folder_replaced(&self) -> impl Future<Output = ()> + use<> {
+        self.folder_replaced.clone().notified_owned()
     }
 
     /// Makes each sync take at least this long, so that a benchmark can stand in for a slow disk.
@@ -236,7 +255,11 @@ impl Daemon {
             match output {
                 Output::Stream(harbor_stream::Output::Dial(link)) => {
                     if let Some(address) = self.setup.dial.get(&link) {
-                        self.links.dial(link, address.clone());
+                        self.links.dial(
+                            link,
+                            &self.setup.plan.region.links[link.index()].name,
+                            address.clone(),
+                        );
                     }
                 }
                 Output::Stream(harbor_stream::Output::Write { connection, bytes }) => {
@@ -262,14 +285,16 @@ impl Daemon {
         let (job, inputs) = (self.node.disk_mut().begin_sync(), self.prompt.0.clone());
         let (least, began) = (self.least_sync_time, std::time::Instant::now());
         tokio::task::spawn_blocking(move || {
-            let outcome = job.run().inspect_err(|error| tracing::error!(%error, "cannot sync the store"));
+            let ok = job();
             std::thread::sleep(least.saturating_sub(began.elapsed()));
-            let _ = inputs.blocking_send(Input::Synced { ok: outcome.is_ok() });
+            let _ = inputs.blocking_send(Input::Synced { ok });
         });
     }
 
     fn take_up(&mut self, setup: Setup) {
         let old = std::mem::replace(&mut self.setup, setup);
+        self.gaps = self.setup.report_on(&self.problems);
+        self.links.forget_problems();
         let is_new_plan = !Arc::ptr_eq(&old.plan, &self.setup.plan);
         if is_new_plan || old.modems != self.setup.modems {
             // Channels may have new numbers, so nothing said under the old ones may reach the new plan.
@@ -290,13 +315,17 @@ impl Daemon {
     }
 
     fn open_modems(&mut self) {
-        self.setup.warn_of_gaps();
         for (&id, modem) in &self.setup.modems {
             let channel = self.setup.plan.region.channels[id.index()].clone();
             let (concern, inputs) = (self.problems.concern("modem", &channel.name), self.prompt.0.clone());
             self.modems
                 .insert(id, ModemHandle::spawn(self.uptime, id, channel, modem.clone(), inputs, concern));
         }
+    }
+
+    fn listen(&self) -> Listen {
+        let [links, apps, status] = self.listeners.each_ref().map(Listener::address);
+        Listen { links, apps, status }
     }
 
     fn report(&self, now: Instant) -> Report {
@@ -310,21 +339,11 @@ impl Daemon {
             region: region.name.clone(),
             plan_serial: self.setup.plan.serial,
             uptime_s: now.as_secs_f64(),
-            listen: self.listen,
+            listen: self.listen(),
             app_connections: self.apps.len() as u64,
             modems: self.modems.keys().map(modem).collect(),
             problems: self.problems.list(),
             node: self.node.status(now),
         }
     }
-}
-
-fn listen(address: SocketAddr) -> anyhow::Result<TcpListener> {
-    let bind = || {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(address.port() != 0)?;
-        socket.bind(address)?;
-        socket.listen(LISTEN_BACKLOG)
-    };
-    bind().with_context(|| format!("cannot listen on {address}"))
 }

@@ -5,23 +5,29 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | [`config`], `setup` | The configuration file, and what it names: keys, plan, links and modems |
+//! | [`config`], `setup`, `plans` | The configuration file, and what it names: keys, plan, links and modems |
 //! | `driver` | The loop that owns the node |
+//! | `data`, `listener`, `names` | The disk, ports and DNS, any of which a node can do without |
 //! | `links`, `modem`, `apps` | TCP to other nodes, KISS to modems, WebSocket from apps |
 //! | [`websocket`] | The app's side of that WebSocket |
-//! | `stick` | The local socket for `harbor export` and `harbor import` |
+//! | `stick`, `local` | The local socket for `harbor export` and `harbor import` |
 //! | `problems`, `report`, `metrics`, `http`, `logbook` | What the operator sees |
 
 mod apps;
 mod clock;
 pub mod config;
+mod data;
 mod driver;
 mod event;
 mod http;
 mod links;
+mod listener;
+mod local;
 mod logbook;
 mod metrics;
 mod modem;
+mod names;
+mod plans;
 mod problems;
 mod report;
 mod setup;

@@ -1,5 +1,7 @@
 //! The TCP connections of the stream carrier.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use harbor_node::Input;
 use harbor_region::LinkId;
@@ -11,6 +13,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::event::{self, Event, Events};
+use crate::names::Names;
+use crate::problems::{Concern, Problems};
 
 /// Hundreds of texts a read, and yet a full event queue holds only 4 MiB.
 const READ_BYTES: usize = 32 << 10;
@@ -34,22 +38,43 @@ pub(crate) struct Links {
     events: Events,
     sockets: FxHashMap<Connection, Socket>,
     opened: u64,
+    names: Names,
+    problems: Problems,
+    /// Why the last dial of a link failed.
+    dials: FxHashMap<LinkId, Arc<Concern>>,
 }
 
 impl Links {
-    pub fn new(events: Events) -> Self {
-        Self { events, sockets: FxHashMap::default(), opened: 0 }
+    pub fn new(events: Events, names: Names, problems: Problems) -> Self {
+        Self {
+            events,
+            sockets: FxHashMap::default(),
+            opened: 0,
+            names,
+            problems,
+            dials: FxHashMap::default(),
+        }
     }
 
-    pub fn dial(&self, link: LinkId, address: String) {
-        let events = self.events.clone();
+    pub fn dial(&mut self, link: LinkId, name: &str, address: String) {
+        let concern = self.dials.entry(link).or_insert_with(|| Arc::new(self.problems.concern("link", name)));
+        let (events, names, concern) = (self.events.clone(), self.names.clone(), concern.clone());
         tokio::spawn(async move {
-            match tokio::time::timeout(DIAL_TIMEOUT, TcpStream::connect(&address)).await {
-                Ok(Ok(stream)) => drop(events.send(Event::LinkOpened { stream, dialled: Some(link) }).await),
-                Ok(Err(error)) => tracing::debug!(address, %error, "cannot dial"),
-                Err(_) => tracing::debug!(address, "no answer to a dial"),
+            match tokio::time::timeout(DIAL_TIMEOUT, names.connect(&address)).await {
+                Ok(Ok(stream)) => {
+                    concern.clear();
+                    let _ = events.send(Event::LinkOpened { stream, dialled: Some(link) }).await;
+                }
+                Ok(Err(error)) => concern.raise(format_args!("cannot dial {address}: {error}")),
+                Err(_) => concern.raise(format_args!("cannot dial {address}: no answer")),
             }
         });
+    }
+
+    /// Links may have new numbers and addresses, or be gone.
+    pub fn forget_problems(&mut self) {
+        self.dials.clear();
+        self.names.forget_problems();
     }
 
     pub fn open(&mut self, mut stream: TcpStream) -> Connection {

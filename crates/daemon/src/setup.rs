@@ -1,20 +1,18 @@
 //! A configuration, checked against the keys and the signed plan that it names.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use harbor_radio::Atlas;
-use harbor_region::{ChannelId, KeyFile, LinkId, NodeId, NodeKeys, Plan, PlanError};
+use harbor_region::{ChannelId, KeyFile, LinkId, NodeId, NodeKeys, Plan};
 
 use crate::Config;
 use crate::config::Modem;
-
-/// In the data folder: the highest serial of any plan that this node has used, in decimal.
-const SERIAL_FILE: &str = "plan-serial";
+use crate::data::spare;
+use crate::plans::{self, Chosen, Keepsake};
+use crate::problems::{Concern, Problems};
 
 #[derive(Clone)]
 pub(crate) struct Setup {
@@ -27,6 +25,9 @@ pub(crate) struct Setup {
     pub dial: BTreeMap<LinkId, String>,
     pub foreign: Vec<LinkId>,
     pub modems: BTreeMap<ChannelId, Modem>,
+    keepsake: Keepsake,
+    /// Why the node runs on its own copy of the plan.
+    plan_fault: Option<String>,
 }
 
 impl Setup {
@@ -44,14 +45,20 @@ impl Setup {
             fixed(self) == fixed(&new),
             "a change of `key`, `data`, `listen` or `foreign` needs a restart"
         );
-        new.record_serial()?;
+        // A full disk is no reason to go on trusting a revoked node. `report_on` tries again.
+        let _ = new.keepsake.write();
         Ok(new)
     }
 
     fn read(path: &Path, current: Option<&Self>) -> anyhow::Result<Self> {
-        let config = Config::load(path)?;
+        let mut config = Config::load(path)?;
         let KeyFile { node, keys, operator } = KeyFile::load(&config.key)?;
-        let plan = Plan::load(&config.region, &operator)?;
+        let Chosen { plan, fault: plan_fault } = match current {
+            Some(_) => Chosen { plan: Plan::load(&config.region, &operator)?, fault: None },
+            None => plans::at_start(&config, &operator)?,
+        };
+        let file = if plan_fault.is_some() { spare::plan(&config.data) } else { config.region.clone() };
+        let keepsake = Keepsake::of(&file, &config.data, plan.serial, operator)?;
         let id = plan.node_with(&keys).with_context(|| {
             format!("{} has no node with the key of {node:?}, or has revoked it", config.region.display())
         })?;
@@ -77,6 +84,12 @@ impl Setup {
             let found = channels.find(|(_, channel)| channel.name == *name && channel.members.contains(&id));
             found.map(|(id, _)| id).with_context(|| unknown("channel", name))
         };
+        if plan_fault.is_some() {
+            // The configuration was written for the other plan.
+            config.dial.retain(|name, _| link_id(name).is_ok());
+            config.foreign.retain(|name| link_id(name).is_ok());
+            config.modem.retain(|name, _| channel_id(name).is_ok());
+        }
         let dial = config.dial.iter().map(|(name, address)| Ok((link_id(name)?, address.clone())));
         let modems = config.modem.iter().map(|(name, modem)| Ok((channel_id(name)?, modem.clone())));
         Ok(Self {
@@ -89,6 +102,8 @@ impl Setup {
             id,
             plan,
             atlas,
+            keepsake,
+            plan_fault,
         })
     }
 
@@ -96,45 +111,30 @@ impl Setup {
         &self.plan.region.node(self.id).name
     }
 
-    /// Refuses a plan older than one used before, as it may trust a node that was revoked since.
-    pub fn record_serial(&self) -> anyhow::Result<()> {
-        let path = self.config.data.join(SERIAL_FILE);
-        let current = match fs::read_to_string(&path) {
-            Ok(text) => text.trim().parse().with_context(|| format!("{} is damaged", path.display()))?,
-            Err(error) if error.kind() == ErrorKind::NotFound => 0,
-            Err(error) => return Err(error).with_context(|| format!("cannot read {}", path.display())),
-        };
-        let offered = self.plan.serial;
-        ensure!(offered >= current, PlanError::Stale { offered, current });
-        // A full disk is no reason to stay off the air, or to go on trusting a revoked node.
-        if offered > current
-            && let Err(error) = replace_file(&path, &format!("{offered}\n"))
-        {
-            tracing::warn!(%error, "cannot record the plan's serial");
-        }
-        Ok(())
-    }
-
+    /// Keeps the plan for the next start, and says what this setup lacks for as long as the result is held.
+    ///
     /// A link or channel without an address is not an error: its hardware may not be there yet.
-    pub fn warn_of_gaps(&self) {
+    pub fn report_on(&self, problems: &Problems) -> Vec<Concern> {
+        if self.keepsake.write().is_err() {
+            let keepsake = self.keepsake.clone();
+            tokio::spawn(spare::insist(problems.concern("plan", "copy"), move || keepsake.write()));
+        }
         let region = &self.plan.region;
-        for (id, link) in (0..).map(LinkId).zip(&region.links) {
-            if link.a == self.id && !self.dial.contains_key(&id) {
-                tracing::warn!(link = link.name, "no address to dial");
-            }
-        }
-        for (id, channel) in (0..).map(ChannelId).zip(&region.channels) {
-            if channel.members.contains(&self.id) && !self.modems.contains_key(&id) {
-                tracing::warn!(channel = channel.name, "no modem");
-            }
-        }
+        let links = (0..).map(LinkId).zip(&region.links);
+        let links = links.filter(|(id, link)| {
+            link.a == self.id && !region.node(link.b).revoked && !self.dial.contains_key(id)
+        });
+        let channels = (0..).map(ChannelId).zip(&region.channels);
+        let channels = channels
+            .filter(|(id, channel)| channel.members.contains(&self.id) && !self.modems.contains_key(id));
+        let gaps = (links.map(|(_, link)| ("link", &*link.name, "no address to dial")))
+            .chain(channels.map(|(_, channel)| ("modem", &*channel.name, "none is configured")))
+            .chain(self.plan_fault.as_deref().map(|fault| ("plan", "file", fault)));
+        let raise = |(part, name, cause): (_, &str, &str)| {
+            let concern = problems.concern(part, name);
+            concern.raise(cause);
+            concern
+        };
+        gaps.map(raise).collect()
     }
-}
-
-fn replace_file(path: &Path, text: &str) -> std::io::Result<()> {
-    let draft = path.with_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    fs::rename(draft, path)
 }

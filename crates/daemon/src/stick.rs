@@ -1,12 +1,9 @@
 //! The socket through which `harbor export` and `harbor import` reach a running node's file carrier.
 //!
 //! The command reads and writes the stick, so the node needs no access to it and never waits for it.
-//! The socket is in the node's data folder, and only the node's own user and root can connect.
 //! Each message is a version byte, a length of four bytes, and one input or output of the carrier.
 
-use std::fs::{self, Permissions};
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -14,36 +11,26 @@ use harbor_file::{Input, LARGEST_FILE_BYTES, Output};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{UnixListener, UnixStream};
+use tokio::net::UnixStream;
 
 use crate::event::Event;
+use crate::local::LocalSocket;
+use crate::problems::Concern;
 use crate::{Config, Remote};
 
-const SOCKET_FILE: &str = "files.sock";
 const VERSION: u8 = 1;
 /// A file, and the few fields beside it.
 const LARGEST_MESSAGE_BYTES: usize = LARGEST_FILE_BYTES + 64;
 /// Far longer than the slowest stick or flash card needs for one file.
 const PATIENCE: Duration = Duration::from_secs(120);
 
-/// Serves one command at a time. The node does without the socket if it can't be made.
-pub(crate) async fn serve(data: PathBuf, remote: Remote) {
-    let path = data.join(SOCKET_FILE);
-    let accept_all = async {
-        // The store's lock says that no other node is using it.
-        let _ = fs::remove_file(&path);
-        let listener = UnixListener::bind(&path)?;
-        fs::set_permissions(&path, Permissions::from_mode(0o600))?;
-        loop {
-            let Ok((mut stream, _)) = listener.accept().await else {
-                tokio::time::sleep(crate::event::ACCEPT_PAUSE).await;
-                continue;
-            };
-            while answer(&mut stream, &remote).await.is_ok() {}
-        }
-    };
-    let Err(error): std::io::Result<std::convert::Infallible> = accept_all.await;
-    tracing::warn!(%error, path = %path.display(), "export and import are not available");
+/// Serves one command at a time.
+pub(crate) async fn serve(mut socket: LocalSocket, concern: Concern, remote: Remote) {
+    socket.bind(concern).await;
+    loop {
+        let mut stream = socket.accept().await;
+        while answer(&mut stream, &remote).await.is_ok() {}
+    }
 }
 
 async fn answer(stream: &mut UnixStream, remote: &Remote) -> anyhow::Result<()> {
@@ -57,14 +44,7 @@ pub struct FilePort(UnixStream);
 impl FilePort {
     /// Connects to the running node that has this configuration file.
     pub async fn connect(config: &Path) -> anyhow::Result<Self> {
-        let path = Config::load(config)?.data.join(SOCKET_FILE);
-        let stream = UnixStream::connect(&path).await.with_context(|| {
-            format!(
-                "cannot reach the node at {}: is it running, and are you its user or root?",
-                path.display()
-            )
-        })?;
-        Ok(Self(stream))
+        Ok(Self(LocalSocket::of(&Config::load(config)?).connect().await?))
     }
 
     pub async fn ask(&mut self, input: &Input) -> anyhow::Result<Output> {

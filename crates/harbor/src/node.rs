@@ -10,6 +10,9 @@ use tokio::signal::unix::{SignalKind, signal};
 
 /// Fresh enough for a live map, and cheap enough for a thousand nodes.
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// A folder that keeps changing must leave the node time to work.
+const SHORTEST_LIFE: Duration = Duration::from_secs(3);
+const SYNC_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(after_help = "SIGHUP makes the node read its configuration and the signed region again.")]
@@ -45,20 +48,38 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         logs.init();
     }
 
+    while live(&args)? == End::Restart {
+        tracing::warn!("the data folder has changed, so the node starts again");
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+#[derive(PartialEq)]
+enum End {
+    Stop,
+    Restart,
+}
+
+/// One life of the node. Its end is a crash as far as the protocol knows, which is always safe.
+fn live(args: &Args) -> anyhow::Result<End> {
     let runtime = harbor_daemon::runtime()?;
     let outcome = runtime.block_on(async {
         let signals = Signals::catch()?;
         let mut daemon = Daemon::open(&args.config)?;
         daemon.slow_syncs_to(Duration::from_millis(args.least_sync_ms.into()));
-        let remote = daemon.remote();
+        let (remote, replaced) = (daemon.remote(), daemon.folder_replaced());
+        let restart = async {
+            tokio::join!(replaced, tokio::time::sleep(SHORTEST_LIFE));
+        };
         tokio::select! {
             never = daemon.run() => match never {},
-            outcome = attend(&remote, signals, args.supervisor.is_some()) => outcome,
+            () = restart => Ok(End::Restart),
+            outcome = attend(&remote, signals, args.supervisor.is_some()) => outcome.map(|()| End::Stop),
         }
     });
-    // A sync that is stuck on a dying disk must not keep the process alive.
-    runtime.shutdown_background();
-    outcome.map(|()| ExitCode::SUCCESS)
+    // A sync holds the folder's lock, but one that is stuck on a dying disk must not keep the process alive.
+    runtime.shutdown_timeout(if let Ok(End::Restart) = outcome { SYNC_PATIENCE } else { Duration::ZERO });
+    outcome
 }
 
 struct Signals {

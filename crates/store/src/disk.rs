@@ -3,7 +3,7 @@
 mod file;
 mod memory;
 
-use std::io;
+use std::{fmt, io};
 
 pub use file::{FileDisk, SyncJob};
 pub use memory::{Faults, MemoryDisk};
@@ -12,11 +12,16 @@ pub use memory::{Faults, MemoryDisk};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileId(pub u128);
 
+impl fmt::Display for FileId {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{:032x}.log", self.0)
+    }
+}
+
 /// A folder of append-only files. Calls return at once, as from a page cache.
 ///
 /// Syncing is the driver's job, so it is not in the trait. When [`crate::Store::drive`] asks, the
-/// driver makes every earlier change durable, creations and removals included. Whatever is on a
-/// disk when it is given to [`crate::Store::open`] must already be durable.
+/// driver makes every earlier change durable, creations and removals included.
 pub trait Disk {
     /// Every file and its length in bytes, in any order.
     fn list(&mut self) -> io::Result<Vec<(FileId, u64)>>;
@@ -32,4 +37,10 @@ pub trait Disk {
 
     /// Deletes a file. One that does not exist is no error.
     fn remove(&mut self, file: FileId) -> io::Result<()>;
+
+    /// Succeeds if the disk takes writes, and all that it held at the opening is durable. The store
+    /// calls it after reading the log, and before each new try while it is failing.
+    fn mend(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }

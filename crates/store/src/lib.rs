@@ -38,4 +38,4 @@ mod store;
 pub use disk::{Disk, Faults, FileDisk, FileId, MemoryDisk, SyncJob};
 pub use format::{MAX_RECORD_BYTES, MAX_RECORDS, RECORD_OVERHEAD_BYTES};
 pub use index::Key;
-pub use store::{Config, Error, Mark, Stats, Store};
+pub use store::{Config, Error, Mark, Stats, Store, foreign_files};

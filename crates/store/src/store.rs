@@ -15,6 +15,7 @@ use crate::log::Log;
 use crate::{Disk, Key};
 use compaction::Compaction;
 use lazy::Lazy;
+pub use recovery::foreign_files;
 
 /// Large enough that making files costs little, and small enough to read whole at opening.
 const MAX_SEGMENT_BYTES: u64 = 4 << 20;
@@ -55,7 +56,7 @@ pub enum Error {
     Corrupt,
     #[error("the store has format version {0}, which this program cannot read")]
     Version(u32),
-    #[error("the store did not make {:032x}.log: move it out of the folder", .0.0)]
+    #[error("the store did not make {0}: move it out of the folder")]
     ForeignFile(crate::FileId),
     #[error("the disk failed: {0}")]
     Disk(#[from] io::Error),
@@ -110,7 +111,8 @@ struct Retry {
 }
 
 impl<D: Disk> Store<D> {
-    /// Opens the store, and shows `replay` each record once. All of them are durable.
+    /// Opens the store, and shows `replay` each record once. All of them are covered by [`Self::mark`],
+    /// which is durable at once unless the disk is failing.
     ///
     /// The order is not that of the puts, as compaction moves records. A record that was removed
     /// after the last sync began may be among them.
@@ -119,7 +121,7 @@ impl<D: Disk> Store<D> {
         let mut log = Log::new(disk, segment_bytes, config.seed);
         let (index, damaged_bytes) = recovery::rebuild_index(&mut log)?;
         recovery::replay(&mut log, &index, replay)?;
-        Ok(Self {
+        let mut store = Self {
             counts: Stats { damaged_bytes, peak_file_bytes: log.size_bytes, ..Stats::default() },
             log,
             index,
@@ -131,7 +133,12 @@ impl<D: Disk> Store<D> {
             syncing: None,
             retry: None,
             changed: true,
-        })
+        };
+        if store.log.disk.mend().is_err() {
+            store.raise_mark();
+            store.back_off(0);
+        }
+        Ok(store)
     }
 
     /// Adds a record under the lowest free key. It is safe once [`Self::durable`] reaches [`Self::mark`].
@@ -223,7 +230,8 @@ impl<D: Disk> Store<D> {
         self.changed = false;
         self.log_lazy_changes();
         let deleted = self.compact(now_ms);
-        if let Err(error) = deleted.and_then(|()| self.log.write()) {
+        let mended = deleted.and_then(|()| if self.retry.is_some() { self.log.disk.mend() } else { Ok(()) });
+        if let Err(error) = mended.and_then(|()| self.log.write()) {
             self.counts.failed_writes += 1;
             if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
                 self.shed_dead_segments();

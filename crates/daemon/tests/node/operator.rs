@@ -32,6 +32,16 @@ async fn an_older_plan_is_refused_also_after_a_restart() -> anyhow::Result<()> {
     site.sign(REGION, 4)?;
     assert!(west.reload().await.unwrap_err().to_string().contains("serial 4"));
     assert_eq!(west.report().await?.plan_serial, 5);
+
+    let restarted = site.start("east", "")?.report().await?;
+    assert_eq!(restarted.plan_serial, 5);
+    assert!(restarted.problems.iter().any(|problem| problem.cause.contains("serial 4")));
+
+    // Without its copy of the newer plan, a node has none that it may use.
+    let config = site.configure("east", "")?;
+    std::fs::write(&config, std::fs::read_to_string(&config)?.replace("'east'", "'other'"))?;
+    std::fs::create_dir(config.with_file_name("other"))?;
+    std::fs::write(config.with_file_name("other/plan-serial"), "5\n")?;
     assert!(Daemon::open(&config).err().unwrap().to_string().contains("serial 4"));
     Ok(())
 }
@@ -61,7 +71,7 @@ async fn the_status_port_serves_a_report_and_metrics() -> anyhow::Result<()> {
     })
     .await??;
     assert!(report.to_string().starts_with("east in test (plan 3)"));
-    for line in ["harbor_plan_serial 3", r#"harbor_link_up{link="a \"cable\""} 0"#] {
+    for line in ["harbor_plan_serial 3", "harbor_problems 2", r#"harbor_link_up{link="a \"cable\""} 0"#] {
         assert!(metrics.lines().any(|found| found == line), "{metrics}");
     }
     Ok(())

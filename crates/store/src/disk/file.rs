@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -11,35 +11,76 @@ use super::{Disk, FileId};
 
 /// A full gateway has hundreds of files, and its descriptors are needed for sockets.
 const MAX_OPEN_FILES: usize = 64;
+/// Written and deleted, to learn whether the folder takes writes.
+const PROBE_FILE: &str = "probe";
 
 /// A folder of `<32 hex digits>.log` files, locked against other processes. Other files are ignored.
+///
+/// If someone else deletes a file or replaces the folder, calls fail with [`ErrorKind::NotFound`],
+/// and only a new opening helps.
 #[derive(Debug)]
 pub struct FileDisk {
-    path: PathBuf,
-    folder: Arc<File>,
-    open: BTreeMap<FileId, Arc<File>>,
+    folder: Arc<Folder>,
+    /// Every file, and how long it should be.
+    lengths: BTreeMap<FileId, u64>,
+    open: BTreeMap<FileId, Handle>,
     changed: BTreeMap<FileId, Arc<File>>,
     folder_changed: bool,
+    /// Whether all that an earlier process left in the page cache has been synced.
+    is_settled: bool,
+}
+
+#[derive(Debug)]
+struct Folder {
+    path: PathBuf,
+    handle: File,
+}
+
+#[derive(Debug)]
+struct Handle {
+    file: Arc<File>,
+    is_writable: bool,
 }
 
 /// The blocking part of one sync, to be run off the node's loop.
 #[derive(Debug)]
 #[must_use = "nothing is durable until the job has run"]
 pub struct SyncJob {
-    files: Vec<Arc<File>>,
-    folder: Option<Arc<File>>,
+    files: Vec<(Arc<File>, u64)>,
+    folder: Arc<Folder>,
+    folder_changed: bool,
 }
 
 impl SyncJob {
     /// Waits until every change made before [`FileDisk::begin_sync`] is durable.
     pub fn run(self) -> io::Result<()> {
-        self.files.iter().try_for_each(|file| file.sync_data())?;
-        self.folder.map_or(Ok(()), |folder| folder.sync_all())
+        for (file, length) in &self.files {
+            file.sync_data()?;
+            // A deleted file syncs without complaint.
+            let found = file.metadata()?;
+            if found.nlink() == 0 || found.len() != *length {
+                return Err(io::Error::other("another program has changed one of the store's files"));
+            }
+        }
+        if self.folder_changed {
+            self.folder.handle.sync_all()?;
+        }
+        self.folder.check_in_place()
+    }
+}
+
+impl Folder {
+    fn check_in_place(&self) -> io::Result<()> {
+        let (held, named) = (self.handle.metadata()?, fs::metadata(&self.path));
+        if named.is_ok_and(|named| (held.dev(), held.ino()) == (named.dev(), named.ino())) {
+            return Ok(());
+        }
+        Err(io::Error::new(ErrorKind::NotFound, "the folder has been removed or replaced"))
     }
 }
 
 impl FileDisk {
-    /// Opens or creates the folder, and syncs whatever a killed process left in the page cache.
+    /// Opens or creates the folder. It may be read-only or full: [`Disk::mend`] tells.
     pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
         let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
@@ -47,84 +88,91 @@ impl FileDisk {
         for parent in path.ancestors().skip(1).take(missing) {
             File::open(parent)?.sync_all()?;
         }
-        let folder = File::open(&path)?;
-        folder.try_lock().map_err(|error| match error {
+        let handle = File::open(&path)?;
+        handle.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => {
                 io::Error::new(ErrorKind::ResourceBusy, format!("{} is used by another node", path.display()))
             }
             TryLockError::Error(error) => error,
         })?;
-        let mut disk = Self {
-            path,
-            folder: Arc::new(folder),
+        let mut lengths = BTreeMap::new();
+        for entry in fs::read_dir(&path)? {
+            let entry = entry?;
+            if let Some(file) = entry.file_name().to_str().and_then(parse_name)
+                && entry.file_type()?.is_file()
+            {
+                lengths.insert(file, entry.metadata()?.len());
+            }
+        }
+        Ok(Self {
+            folder: Arc::new(Folder { path, handle }),
+            lengths,
             open: BTreeMap::new(),
             changed: BTreeMap::new(),
             folder_changed: false,
-        };
-        for (file, _) in disk.list()? {
-            disk.handle(file, false)?.sync_data()?;
-        }
-        disk.folder.sync_all()?;
-        Ok(disk)
+            is_settled: false,
+        })
     }
 
     /// Starts the sync that the store asked for.
     pub fn begin_sync(&mut self) -> SyncJob {
+        let changed = std::mem::take(&mut self.changed).into_iter();
         SyncJob {
-            files: std::mem::take(&mut self.changed).into_values().collect(),
-            folder: std::mem::take(&mut self.folder_changed).then(|| self.folder.clone()),
+            files: changed.map(|(file, handle)| (handle, self.lengths[&file])).collect(),
+            folder: self.folder.clone(),
+            folder_changed: std::mem::take(&mut self.folder_changed),
         }
+    }
+
+    /// Leaves a file where it is, and out of [`Disk::list`].
+    pub fn ignore(&mut self, file: FileId) {
+        self.lengths.remove(&file);
     }
 
     fn path_of(&self, file: FileId) -> PathBuf {
-        self.path.join(name_of(file))
+        self.folder.path.join(file.to_string())
     }
 
-    fn handle(&mut self, file: FileId, create: bool) -> io::Result<Arc<File>> {
-        if let Some(handle) = self.open.get(&file) {
-            return Ok(handle.clone());
+    fn handle(&mut self, file: FileId, to_write: bool) -> io::Result<Arc<File>> {
+        if let Some(handle) = self.open.get(&file).filter(|handle| handle.is_writable || !to_write) {
+            return Ok(handle.file.clone());
         }
+        let is_new = to_write && !self.lengths.contains_key(&file);
         let mut options = OpenOptions::new();
-        options.read(true).append(true).create(create).mode(0o600);
-        let handle = Arc::new(options.open(self.path_of(file))?);
-        self.folder_changed |= create;
+        options.read(true).append(to_write).create(is_new).mode(0o600);
+        let opened = Arc::new(options.open(self.path_of(file))?);
+        if is_new {
+            self.folder_changed = true;
+            self.lengths.insert(file, 0);
+        }
         if self.open.len() >= MAX_OPEN_FILES {
             self.open.pop_first();
         }
-        self.open.insert(file, handle.clone());
-        Ok(handle)
+        self.open.insert(file, Handle { file: opened.clone(), is_writable: to_write });
+        Ok(opened)
     }
 
-    fn change(&mut self, file: FileId, create: bool) -> io::Result<Arc<File>> {
-        let handle = self.handle(file, create)?;
-        self.changed.entry(file).or_insert_with(|| handle.clone());
+    fn change(&mut self, file: FileId) -> io::Result<Arc<File>> {
+        let handle = self.handle(file, true)?;
+        self.changed.insert(file, handle.clone());
         Ok(handle)
     }
-}
-
-fn name_of(file: FileId) -> String {
-    format!("{:032x}.log", file.0)
 }
 
 fn parse_name(name: &str) -> Option<FileId> {
     let file = FileId(u128::from_str_radix(name.strip_suffix(".log")?, 16).ok()?);
-    (name_of(file) == name).then_some(file)
+    (file.to_string() == name).then_some(file)
 }
 
 impl Disk for FileDisk {
     fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
-        let mut files = Vec::new();
-        for entry in fs::read_dir(&self.path)? {
-            let entry = entry?;
-            if let Some(file) = entry.file_name().to_str().and_then(parse_name) {
-                files.push((file, entry.metadata()?.len()));
-            }
-        }
-        Ok(files)
+        Ok(self.lengths.iter().map(|(file, length)| (*file, *length)).collect())
     }
 
     fn append(&mut self, file: FileId, bytes: &[u8]) -> io::Result<()> {
-        self.change(file, true)?.write_all(bytes)
+        self.change(file)?.write_all(bytes)?;
+        self.lengths.entry(file).and_modify(|length| *length += bytes.len() as u64);
+        Ok(())
     }
 
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
@@ -132,7 +180,9 @@ impl Disk for FileDisk {
     }
 
     fn truncate(&mut self, file: FileId, len: u64) -> io::Result<()> {
-        self.change(file, false)?.set_len(len)
+        self.change(file)?.set_len(len)?;
+        self.lengths.insert(file, len);
+        Ok(())
     }
 
     fn remove(&mut self, file: FileId) -> io::Result<()> {
@@ -140,8 +190,24 @@ impl Disk for FileDisk {
         self.changed.remove(&file);
         self.folder_changed = true;
         match fs::remove_file(self.path_of(file)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result,
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+            _ => self.lengths.remove(&file),
+        };
+        Ok(())
+    }
+
+    fn mend(&mut self) -> io::Result<()> {
+        self.folder.check_in_place()?;
+        // They may be of files that have since been replaced.
+        self.open.clear();
+        let probe = self.folder.path.join(PROBE_FILE);
+        let written = fs::write(&probe, [0]);
+        written.and(fs::remove_file(probe))?;
+        if !self.is_settled {
+            self.lengths.keys().try_for_each(|file| File::open(self.path_of(*file))?.sync_data())?;
+            self.folder.handle.sync_all()?;
+            self.is_settled = true;
         }
+        Ok(())
     }
 }

@@ -5,7 +5,7 @@
 use crate::format::{self, FileName, Frame, MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES};
 use crate::index::{Index, Place};
 use crate::log::Log;
-use crate::{Disk, Error, Key};
+use crate::{Disk, Error, FileId, Key};
 
 /// The largest file is the largest record alone.
 const MAX_FILE_BYTES: u64 = (MAX_RECORD_BYTES + RECORD_OVERHEAD_BYTES) as u64;
@@ -13,20 +13,33 @@ const MAX_FILE_BYTES: u64 = (MAX_RECORD_BYTES + RECORD_OVERHEAD_BYTES) as u64;
 /// Numbers count up from 1, so one this high is not ours, and would leave none for new files.
 const MAX_FILE_NUMBER: u32 = u32::MAX - (1 << 24);
 
+/// Those of a disk's files that the store can't have made. Another version's file is an error.
+pub fn foreign_files(mut files: Vec<(FileId, u64)>) -> Result<Vec<FileId>, Error> {
+    files.sort_unstable();
+    let (mut foreign, mut last_number) = (Vec::new(), 0);
+    for (file, len) in files {
+        let number = FileName::parse(file)?.number;
+        if (last_number + 1..=MAX_FILE_NUMBER).contains(&number) && len <= MAX_FILE_BYTES {
+            last_number = number;
+        } else {
+            foreign.push(file);
+        }
+    }
+    Ok(foreign)
+}
+
 /// Fills an empty log with the disk's files. Returns the index, and how many bytes were damaged.
 pub fn rebuild_index<D: Disk>(log: &mut Log<D>) -> Result<(Index, u64), Error> {
     let mut files = log.disk.list()?;
+    if let Some(file) = foreign_files(files.clone())?.pop() {
+        return Err(Error::ForeignFile(file));
+    }
     files.sort_unstable();
     let mut index = Index::default();
     let mut damaged_bytes = 0;
     let mut bytes = Vec::new();
     for (file, len) in files {
         let name = FileName::parse(file)?;
-        let numbered =
-            (1..=MAX_FILE_NUMBER).contains(&name.number) && !log.segments.contains_key(&name.number);
-        if !numbered || len > MAX_FILE_BYTES {
-            return Err(Error::ForeignFile(file));
-        }
         bytes.resize(len as usize, 0);
         log.disk.read_at(file, 0, &mut bytes)?;
         log.adopt(name, len as u32);

@@ -1,0 +1,52 @@
+//! Small files in the data folder that the node can do without, and writes again if they are lost.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use crate::problems::Concern;
+
+const REWRITE_PAUSE: Duration = Duration::from_secs(5);
+
+/// A copy of the newest signed plan that the node has used.
+pub(crate) fn plan(data: &Path) -> PathBuf {
+    data.join("spare/region.plan")
+}
+
+/// That plan's serial, in decimal.
+pub(crate) fn serial(data: &Path) -> PathBuf {
+    data.join("plan-serial")
+}
+
+/// Where each neighbour that has a host name last answered.
+pub(crate) fn addresses(data: &Path) -> PathBuf {
+    data.join("spare/addresses")
+}
+
+/// Makes the file hold these bytes, whatever stood in its place. A crash leaves the old or the new.
+pub(crate) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    if fs::read(path).is_ok_and(|old| old == bytes) {
+        return Ok(());
+    }
+    let (folder, draft) = (path.parent().unwrap_or(path), path.with_extension("new"));
+    if folder.ends_with("spare") && !folder.is_dir() {
+        let _ = fs::remove_file(folder);
+        fs::create_dir(folder)?;
+    }
+    let _ = (fs::remove_dir(path), fs::remove_dir(&draft));
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    fs::rename(draft, path)?;
+    File::open(folder)?.sync_all()
+}
+
+/// Tries `job`, which blocks, until it succeeds.
+pub(crate) async fn insist(concern: Concern, job: impl Fn() -> io::Result<()> + Clone + Send + 'static) {
+    while let Ok(Err(error)) = tokio::task::spawn_blocking(job.clone()).await {
+        concern.raise(format_args!("cannot write it: {error}"));
+        tokio::time::sleep(REWRITE_PAUSE).await;
+    }
+    concern.clear();
+}
