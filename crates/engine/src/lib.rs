@@ -6,15 +6,17 @@
 //! | `engine` | Runs the `harbor_client::Client`, and carries out commands |
 //! | `store` | SQLite: the client's records, the history, and backups |
 //! | `attachment`, `card` | What a file and a shared card look like in transit |
+//! | `words` | What a search finds |
 
 pub mod api;
 mod attachment;
 mod card;
 mod engine;
 mod store;
+mod words;
 
 pub use card::parse as parse_card;
-pub use engine::{Engine, Now, Order, Traffic};
+pub use engine::{Engine, Now, Order, Reserve, Traffic};
 pub use rusqlite::Connection as Database;
 
 fn random<const N: usize>() -> [u8; N] {

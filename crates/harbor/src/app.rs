@@ -132,7 +132,7 @@ fn run_script(session: &mut Session, script: Script) -> anyhow::Result<Exit> {
         Script::Status => return mail::status(session),
         Script::List { contact } => mail::list(session, contact)?,
         Script::Init { name, home } => {
-            session.call::<()>(&Command::CreateIdentity { name, home })?;
+            session.call::<()>(&Command::CreateIdentity { name, home, is_walk_up: false })?;
             print_card(session)?;
         }
         Script::Card => print_card(session)?,

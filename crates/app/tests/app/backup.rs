@@ -65,3 +65,55 @@ fn a_restore_that_fails_changes_nothing() -> Result<()> {
     assert_eq!(cause(new.order(Command::File { message })), Some(Cause::NotFound));
     Ok(())
 }
+
+#[test]
+fn a_restore_keeps_the_later_of_two_plans() -> Result<()> {
+    let mut town = Town::dark()?;
+    let (older, mut ana) = (town.update(), town.settle("Ana", "east")?);
+    let Base64(backup) = ana.0.call(&Command::Backup { passphrase: PASSPHRASE.into(), with_files: true })?;
+    town.staff("Dispatch")?;
+    let mut new = town.open("new phone")?;
+    new.order(town.update())?;
+    new.order(restore(&backup, PASSPHRASE))?;
+    assert_eq!(new.0.status().desks.len(), 1);
+
+    let Base64(backup) = new.0.call(&Command::Backup { passphrase: PASSPHRASE.into(), with_files: true })?;
+    let mut newest = town.open("newest phone")?;
+    newest.order(older)?;
+    newest.order(restore(&backup, PASSPHRASE))?;
+    assert_eq!(newest.0.status().desks.len(), 1);
+    Ok(())
+}
+
+#[test]
+fn what_went_to_the_old_device_is_not_said_to_be_on_its_way() -> Result<()> {
+    let mut town = Town::new()?;
+    let (mut ana, mut ben) = town.friends()?;
+    // Once they have agreed on keys, the backup can open what Ben sends later.
+    for _ in 0..3 {
+        ana.deliver("Ben", text("before the backup"))?;
+        ben.deliver("Ana", text("before the backup"))?;
+    }
+    let Base64(backup) = ana.0.call(&Command::Backup { passphrase: PASSPHRASE.into(), with_files: true })?;
+    ben.deliver("Ana", text("to the old device"))?;
+    drop(ana);
+    ben.say("Ana", "to the new device")?;
+
+    let mut ana = town.open("new phone")?;
+    ana.order(restore(&backup, PASSPHRASE))?;
+    ana.await_change(|message| message.text.as_deref() == Some("to the new device"))?;
+    let states: Vec<_> = ana.messages("Ben")?.iter().map(|message| message.state).collect();
+    assert!(states.contains(&State::Elsewhere) && !states.contains(&State::Pending), "{states:?}");
+    Ok(())
+}
+
+#[test]
+fn a_backup_of_version_1_is_restored_whole() -> Result<()> {
+    let town = Town::dark()?;
+    let mut new = town.open("new phone")?;
+    new.order(restore(include_bytes!("../stores/v1.backup"), PASSPHRASE))?;
+    assert_eq!(new.texts("Ben")?, ["Hello", "Hei på deg"]);
+    let message = new.messages("Ben")?[2].id;
+    assert_eq!(new.0.call::<Base64>(&Command::File { message })?.0, b"attached");
+    Ok(())
+}

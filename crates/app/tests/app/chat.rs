@@ -2,7 +2,6 @@
 
 use anyhow::Result;
 use harbor_app::api::{Base64, Cause, Command, Content, Label, Message, State, Trust};
-use harbor_region::{Desk, NodeId};
 use rand::{RngExt, SeedableRng};
 
 use crate::town::{Town, cause, file, text};
@@ -71,6 +70,8 @@ fn a_name_moves_to_a_new_key_only_when_asked() -> Result<()> {
 
     let new = ana.add(&other, "ben", true)?;
     assert_eq!((&*new.name, new.trust), ("Ben", Trust::Accepted));
+    let old = ana.open(&ben.card()?)?;
+    assert_eq!((&*old.name, old.trust), ("Ben (old key)", Trust::Stranger));
     for contact in [new.key, ben.card()?] {
         assert_eq!(ana.messages(&contact)?[0].state, State::KeyChanged);
     }
@@ -80,10 +81,7 @@ fn a_name_moves_to_a_new_key_only_when_asked() -> Result<()> {
 #[test]
 fn a_desk_keeps_emergencies_on_top_until_they_are_handled() -> Result<()> {
     let mut town = Town::new()?;
-    let mut desk = town.settle("Desk", "east")?;
-    let key = hex::FromHex::from_hex(&desk.0.me()?.key)?;
-    town.plan.region.desks.push(Desk { name: "Dispatch".into(), key, home: NodeId(0) });
-    desk.order(town.update())?;
+    let mut desk = town.staff("Dispatch")?;
     let ((mut ana, mut ben), mut cai) = (town.friends()?, town.settle("Cai", "west")?);
     assert_eq!(cause(ana.add(&cai, "dispatch", false)), Some(Cause::Invalid));
 
@@ -96,7 +94,7 @@ fn a_desk_keeps_emergencies_on_top_until_they_are_handled() -> Result<()> {
     };
     let (contact, revision) = (ana.card()?, i64::MAX);
     assert_eq!(
-        order_after(Command::MarkRead { contact: contact.clone(), revision })?,
+        order_after(Command::MarkRead { contact: contact.clone(), revision, in_sight: None })?,
         ["fire", "flood", "a question"]
     );
     assert_eq!(order_after(Command::MarkHandled { contact, revision })?, ["flood", "a question", "fire"]);
@@ -111,7 +109,7 @@ fn clearing_erases_from_the_disk_all_but_what_is_on_its_way() -> Result<()> {
     ben.deliver("Ana", text(SECRET))?;
     drop(ben);
     ana.say("Ben", "unconfirmed")?;
-    ana.order(Command::Clear { contact: "Ben".into() })?;
+    ana.order(Command::Clear { contact: "Ben".into(), revision: None })?;
     assert_eq!(ana.texts("Ben")?, ["unconfirmed"]);
     drop(ana);
     for name in ["Ana/app.db", "Ana/app.db-journal"] {

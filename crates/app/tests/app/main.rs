@@ -2,7 +2,10 @@
 
 mod backup;
 mod chat;
+mod emergencies;
 mod gateways;
 mod guard;
+mod marks;
+mod network_line;
 mod old_store;
 mod town;

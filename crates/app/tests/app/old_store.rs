@@ -1,4 +1,4 @@
-//! Databases that version 1 wrote must open in every later version. Their identities exist only here.
+//! Databases that each version wrote must open in every later one. Their identities exist only here.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -9,19 +9,22 @@ use harbor_app::api::{Base64, Cause, Command, Trust};
 
 use crate::town::{App, Town, cause, file, text};
 
-fn sample(name: &str) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/stores/v1-{}.db", name.to_lowercase()))
+/// The version that this app writes.
+const LATEST: u32 = 2;
+
+fn sample(version: u32, name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/stores/v{version}-{}.db", name.to_lowercase()))
 }
 
-fn install(town: &Town, name: &str) -> Result<PathBuf> {
+fn install(town: &Town, version: u32, name: &str) -> Result<PathBuf> {
     Folder::open(&town.path(name))?;
     let database = town.path(name).join("app.db");
-    fs::write(&database, fs::read(sample(name))?)?;
+    fs::write(&database, fs::read(sample(version, name))?)?;
     Ok(database)
 }
 
-fn reopen(town: &mut Town, name: &str) -> Result<App> {
-    install(town, name)?;
+fn reopen(town: &mut Town, version: u32, name: &str) -> Result<App> {
+    install(town, version, name)?;
     let mut app = town.open(name)?;
     town.plan.serial += 100;
     app.order(town.update())?;
@@ -30,8 +33,13 @@ fn reopen(town: &mut Town, name: &str) -> Result<App> {
 
 #[test]
 fn two_old_stores_keep_their_history_and_their_conversation() -> Result<()> {
+    (1..=LATEST).try_for_each(carry_on_from)
+}
+
+fn carry_on_from(version: u32) -> Result<()> {
     let mut town = Town::new()?;
-    let (mut ana, mut ben) = (reopen(&mut town, "Ana")?, reopen(&mut town, "Ben")?);
+    let (mut ana, mut ben) = (reopen(&mut town, version, "Ana")?, reopen(&mut town, version, "Ben")?);
+    assert!(ben.messages("Ana")?.iter().all(|it| (0..5000).contains(&(it.at_ms - it.written_at_ms))));
     let contacts = ana.conversations()?;
     assert_eq!((&*contacts[0].name, contacts[0].trust), ("Ben", Trust::Verified));
     assert_eq!(ana.texts("Ben")?, ["Hello", "Hei på deg"]);
@@ -48,7 +56,7 @@ fn two_old_stores_keep_their_history_and_their_conversation() -> Result<()> {
 #[test]
 fn a_store_from_a_later_version_is_left_alone() -> Result<()> {
     let town = Town::dark()?;
-    let database = install(&town, "Ana")?;
+    let database = install(&town, 1, "Ana")?;
     harbor_engine::Database::open(&database)?.pragma_update(None, "user_version", 99)?;
     let before = fs::read(&database)?;
     assert_eq!(cause(town.open("Ana")), Some(Cause::Storage));
@@ -73,7 +81,7 @@ fn write_samples() -> Result<()> {
     for (name, mut app) in [("Ana", ana), ("Ben", ben)] {
         app.order(town.update())?;
         drop(app);
-        fs::write(sample(name), fs::read(town.path(name).join("app.db"))?)?;
+        fs::write(sample(LATEST, name), fs::read(town.path(name).join("app.db"))?)?;
     }
     Ok(())
 }

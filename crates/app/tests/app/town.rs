@@ -6,11 +6,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use harbor_app::api::{
-    Base64, Cause, Command, Content, Conversation, Label, Message, Problem, State, Status,
+    Base64, Cause, Command, Content, Conversation, Label, Message, Problem, State, Status, Trust,
 };
 use harbor_app::{Folder, Session};
 use harbor_daemon::Daemon;
-use harbor_region::{KeyFile, NodeKeys, OperatorKey, Plan, Region};
+use harbor_region::{Desk, KeyFile, NodeId, NodeKeys, OperatorKey, Plan, Region};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 
@@ -101,8 +101,17 @@ impl Town {
     pub fn settle(&mut self, name: &str, home: &str) -> Result<App> {
         let mut app = self.open(name)?;
         app.order(self.update())?;
-        app.order(Command::CreateIdentity { name: name.into(), home: home.into() })?;
+        app.order(Command::CreateIdentity { name: name.into(), home: home.into(), is_walk_up: false })?;
         Ok(app)
+    }
+
+    /// A dispatch desk in the east, which the plan names from now on.
+    pub fn staff(&mut self, name: &str) -> Result<App> {
+        let mut desk = self.settle(name, "east")?;
+        let key = hex::FromHex::from_hex(&desk.0.me()?.key)?;
+        self.plan.region.desks.push(Desk { name: name.into(), key, home: NodeId(0) });
+        desk.order(self.update())?;
+        Ok(desk)
     }
 
     /// Ana in the east and Ben in the west, with each other's cards.
@@ -159,6 +168,14 @@ impl App {
         Ok(())
     }
 
+    pub fn open(&mut self, contact: &str) -> Result<Conversation> {
+        self.0.call(&Command::Open { contact: contact.into() })
+    }
+
+    pub fn trust(&mut self, contact: &str, trust: Trust) -> Result<()> {
+        self.order(Command::SetTrust { contact: contact.into(), trust })
+    }
+
     pub fn messages(&mut self, contact: &str) -> Result<Vec<Message>> {
         self.0.call(&Command::Messages { contact: contact.into(), before: None })
     }
@@ -168,12 +185,16 @@ impl App {
     }
 
     pub fn conversations(&mut self) -> Result<Vec<Conversation>> {
-        self.0.call(&Command::Conversations { search: String::new(), skip: 0 })
+        self.0.call(&Command::Conversations { search: String::new(), skip: 0, without_emergencies: false })
     }
 }
 
 pub fn text(text: &str) -> Content {
     Content::Text(text.into())
+}
+
+pub fn emergency(text: &str) -> Content {
+    Content::Emergency(text.into())
 }
 
 pub fn file(name: &str, bytes: &[u8]) -> Content {

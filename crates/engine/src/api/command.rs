@@ -18,6 +18,8 @@ pub enum Command {
     CreateIdentity {
         name: String,
         home: String,
+        #[serde(default)]
+        is_walk_up: bool,
     },
     /// Changes the name on the resident's own card.
     Rename {
@@ -33,8 +35,22 @@ pub enum Command {
         passphrase: String,
     },
 
-    /// The resident's card as rows of a QR code, with `#` for a dark module.
-    CardQr,
+    /// Keeps a draft or a setting for the page. An empty text removes it.
+    SetMemo {
+        key: String,
+        text: String,
+    },
+    /// All of them, by key.
+    Memos,
+
+    /// The resident's card, or a link to it, as rows of a QR code, with `#` for a dark module.
+    CardQr {
+        link: Option<String>,
+    },
+    /// The [`super::Offer`] of the card that is somewhere in a text.
+    ReadCard {
+        text: String,
+    },
     /// The text of the QR code in a picture that has one byte of brightness for each pixel.
     ReadQr {
         width: usize,
@@ -51,10 +67,26 @@ pub enum Command {
         contact: String,
         trust: Trust,
     },
+    /// Goes back to the trust that they had before they were blocked.
+    Unblock {
+        contact: String,
+    },
 
-    /// The first page of [`super::Conversation`]s whose name holds `search`, open emergencies first.
+    /// A page of [`super::Conversation`]s whose name holds the words of `search`, open emergencies first.
     Conversations {
         search: String,
+        skip: u32,
+        #[serde(default)]
+        without_emergencies: bool,
+    },
+    /// A page of [`super::Found`] messages that hold these words, the newest first.
+    Search {
+        words: String,
+        skip: u32,
+    },
+    /// A page of [`super::Found`] emergencies: all in order of arrival, or the handled, the latest first.
+    Emergencies {
+        only_handled: bool,
         skip: u32,
     },
     /// One [`super::Conversation`]. From now on, the status tells what the network can do for it.
@@ -65,6 +97,11 @@ pub enum Command {
     Messages {
         contact: String,
         before: Option<i64>,
+    },
+    /// The page of [`super::Message`]s that begins at this id.
+    MessagesFrom {
+        contact: String,
+        first: i64,
     },
     /// The first page of [`super::Message`]s that changed after this revision, in order of change.
     Changes {
@@ -81,20 +118,44 @@ pub enum Command {
         label: Label,
         content: Content,
     },
-    /// The resident has seen this conversation as it was at `revision`.
+    /// The copy of a failed [`super::Message`]. It is sent once, however often this is asked.
+    SendAgain {
+        message: i64,
+    },
+    /// The resident has seen this conversation as it was at `revision`: all of it, or down to the second
+    /// of two ids. An emergency counts as seen only if it is between them.
     MarkRead {
         contact: String,
         revision: i64,
+        in_sight: Option<[i64; 2]>,
     },
     /// A desk has dealt with the emergencies that this conversation had at `revision`.
     MarkHandled {
         contact: String,
         revision: i64,
     },
-    /// Erases a conversation's messages from this device, except those still on their way.
+    /// Closes one emergency, or opens it again.
+    SetHandled {
+        message: i64,
+        is_handled: bool,
+    },
+    /// Erases a conversation from this device, as it is now or was at `revision`. Messages that are still on
+    /// their way stay, and so do open emergencies.
     Clear {
         contact: String,
+        revision: Option<i64>,
     },
+    /// The same for one message.
+    Erase {
+        message: i64,
+    },
+}
+
+impl Command {
+    /// Whether it may hold megabytes.
+    pub(crate) fn is_bulky(&self) -> bool {
+        matches!(self, Self::Restore { .. } | Self::Send { content: Content::File { .. }, .. })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,6 +173,11 @@ pub struct Label(pub i64);
 impl Label {
     pub fn random() -> Self {
         Self(i64::from_le_bytes(crate::random()))
+    }
+
+    /// A step of a generator with a full period, so it meets neither its own chain nor small labels.
+    pub(crate) fn of_copy(self) -> Self {
+        Self(self.0.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1_442_695_040_888_963_407))
     }
 }
 

@@ -5,10 +5,12 @@
 
 mod command;
 mod problem;
+mod reach;
 mod view;
 
 pub use command::{Base64, Command, Content, Label};
 pub use problem::{Cause, Problem};
+pub use reach::{Pace, Phrase, Reach};
 use serde::{Deserialize, Serialize};
 pub use view::*;
 

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::Reach;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub revision: i64,
@@ -15,11 +17,33 @@ pub struct Status {
     pub gateway: Option<String>,
     /// What the network can do now, across the region.
     pub network: Reach,
-    /// The same for mail to particular nodes, by name: the homes of the conversations that are in use.
+    /// The same for the conversations that were opened last, by key.
     pub reach: BTreeMap<String, Reach>,
     pub handover: Option<Handover>,
     /// Set while the app can't use its disk. It keeps trying.
     pub failure: Option<String>,
+    pub room: Room,
+    pub attention: Attention,
+}
+
+/// What the device has room for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Room {
+    #[default]
+    Ample,
+    /// Files are not sent, and those that come stay with the node.
+    NoFiles,
+    /// Nor are ordinary texts sent.
+    OnlyEmergencies,
+}
+
+/// Counts of messages, over all conversations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Attention {
+    pub unread: u32,
+    pub open_emergencies: u32,
+    pub unseen_emergencies: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,6 +54,8 @@ pub struct Me {
     /// The name and the card, as a text to share.
     pub card: String,
     pub is_desk: bool,
+    /// The identity was made on a page that a gateway served, so that gateway may know its keys.
+    pub is_walk_up: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,24 +64,6 @@ pub struct Desk {
     pub name: String,
     /// An emergency goes to this desk unless the resident chooses otherwise.
     pub is_default: bool,
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Reach {
-    pub pace: Pace,
-    pub text: String,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Pace {
-    #[default]
-    Offline,
-    /// Attached, and the node has not said yet.
-    Unknown,
-    Fast,
-    Slow,
-    NoPath,
 }
 
 /// A file on its way from this device to the gateway.
@@ -70,15 +78,44 @@ pub struct Conversation {
     pub key: String,
     /// The resident's name for them, their desk's name, or else the start of their key.
     pub name: String,
+    pub is_named: bool,
+    /// The name that was taken from this key and given to another.
+    pub former_name: Option<String>,
     pub card: String,
     pub home: String,
     pub trust: Trust,
     pub is_desk: bool,
+    pub is_walk_up: bool,
     pub safety_number: String,
     pub unread: u32,
-    /// When the oldest emergency came that is not yet read, or at a desk not yet handled.
+    pub first_unread: Option<i64>,
+    /// Ours that were refused, expired or withheld, and have not been sent again.
+    pub failed: u32,
+    /// Those that are not yet read, or at a desk not yet handled.
+    pub open_emergencies: u32,
+    /// The one of them that was written first, and when.
+    pub emergency: Option<Message>,
     pub emergency_at_ms: Option<i64>,
+    /// The revision at which its messages were last cleared.
+    pub cleared: i64,
     pub last: Option<Message>,
+}
+
+/// A message that was looked for, and where it is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Found {
+    pub conversation: Conversation,
+    pub message: Message,
+}
+
+/// A card that was found in a text.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offer {
+    pub card: String,
+    /// The name that stood beside it, or empty.
+    pub name: String,
+    /// The resident's name for them, if they have one already.
+    pub known_as: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,9 +140,16 @@ pub struct Message {
     pub state: State,
     /// Unix time at which it was written here, or came here.
     pub at_ms: i64,
+    /// Unix time at which it was written. It is never after `at_ms`.
+    pub written_at_ms: i64,
     /// How long the nodes say that it travelled. It errs low.
     pub travelled_s: u32,
     pub is_emergency: bool,
+    /// An emergency of theirs that is not yet dealt with. Dealing with it is no change of revision.
+    pub is_open: bool,
+    pub handled_at_ms: Option<i64>,
+    /// It failed, and a copy has been sent.
+    pub is_resent: bool,
     pub text: Option<String>,
     pub file: Option<File>,
     pub refusal: Option<Refusal>,
@@ -133,7 +177,9 @@ pub enum State {
     Pending,
     /// That message's lifetime has passed.
     Missing,
-    /// This gap proved to be none. Only [`super::Command::Changes`] tells of it.
+    /// A gap from before a restore. Its message may have gone to the device that the backup came from.
+    Elsewhere,
+    /// This gap proved to be none, or this line was erased. Only [`super::Command::Changes`] tells of it.
     Vacant,
 
     /// The name of this conversation was given to another key, or taken from one.
@@ -159,6 +205,7 @@ pub struct Picture {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Refusal {
+    /// One of a few fixed sentences, which the page translates.
     pub reason: String,
     pub retry_at_ms: Option<i64>,
 }

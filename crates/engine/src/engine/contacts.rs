@@ -1,21 +1,17 @@
-//! Finding, adding and describing the people that the resident writes to.
+//! Finding, adding and trusting the people that the resident writes to.
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{Card, safety_number};
+use harbor_client::Card;
 
 use super::Engine;
 use super::setup::checked_name;
-use crate::api::{Cause, Conversation, Problem, Trust};
+use crate::api::{Cause, Conversation, Offer, Problem, Trust};
 use crate::card;
-use crate::store::Known;
-
-/// Enough of a key to tell a desk's strangers apart. It proves nothing: the safety number does that.
-const NICKNAME_DIGITS: usize = 6;
 
 impl Engine {
     /// By key, by card, or by name. A desk's name comes before a contact's, which a card can suggest.
-    pub(super) fn find(&mut self, who: &str) -> Result<Card, Problem> {
-        let (store, (_, region)) = (self.store.clone(), self.resident()?);
+    pub(super) fn find(&self, who: &str) -> Result<Card, Problem> {
+        let (store, (_, region)) = (&self.store, self.viewer()?);
         let mut key = ResidentKey([0; 32]);
         let found = if hex::decode_to_slice(who, &mut key.0).is_ok() {
             store.contact(&key)?.map(|known| known.card).or_else(|| region.desk(&key).map(|(_, card)| card))
@@ -29,9 +25,21 @@ impl Engine {
         })
     }
 
-    fn checked_card(&mut self, card: Card) -> Result<Card, Problem> {
-        let (client, region) = self.resident()?;
-        if card.key == client.card().key {
+    pub(super) fn read_card(&self, text: &str) -> Result<Offer, Problem> {
+        let (name, card) = self.their_card(text)?;
+        let known_as = self.store.contact(&card.key)?.map(|known| known.name).filter(|name| !name.is_empty());
+        Ok(Offer { card: card.to_string(), name, known_as })
+    }
+
+    /// A reply may quote the resident's own card beside the other's.
+    fn their_card(&self, text: &str) -> Result<(String, Card), Problem> {
+        let (name, card) = card::parse_other(text, Some(self.viewer()?.0.key))?;
+        Ok((name, self.checked_card(card)?))
+    }
+
+    fn checked_card(&self, card: Card) -> Result<Card, Problem> {
+        let (me, region) = self.viewer()?;
+        if card.key == me.key {
             return Err(Problem::invalid("this is your own card"));
         }
         if !region.has(card.home) {
@@ -48,16 +56,16 @@ impl Engine {
         name: &str,
         replace: bool,
     ) -> Result<Conversation, Problem> {
-        let (claimed, card) = card::parse(text)?;
-        let card = self.checked_card(card)?;
-        let mut name = checked_name(if name.trim().is_empty() { claimed } else { name })?.to_owned();
-        if let Some(holder) = self.store.contact_named(&name)?.filter(|holder| holder.card.key != card.key) {
+        let (claimed, card) = self.their_card(text)?;
+        let mut name = checked_name(if name.trim().is_empty() { &claimed } else { name })?.to_owned();
+        let holder = self.store.contact_named(&name)?.filter(|holder| holder.card.key != card.key);
+        if let Some(holder) = &holder {
             if !replace {
                 let text =
                     format_args!("you already have a contact named {:?}, with another key", holder.name);
                 return Err(Problem::new(Cause::NameTaken, text));
             }
-            name = holder.name;
+            name.clone_from(&holder.name);
         }
         let (now, (client, region)) = (self.now, self.resident()?);
         if region.desk_named(&name).is_some_and(|desk| desk.key != card.key) {
@@ -66,6 +74,10 @@ impl Engine {
             ));
         }
         client.add_contact(card, &name)?;
+        // Whoever holds the old key now is no longer the person who was verified or accepted.
+        if let Some(holder) = holder.filter(|holder| holder.trust != Trust::Blocked) {
+            client.set_trust(&holder.card.key, harbor_client::Trust::Stranger)?;
+        }
         client.drive(now)?;
         self.conversation(card)
     }
@@ -81,41 +93,14 @@ impl Engine {
         Ok(self.resident()?.0.set_trust(&key, trust)?)
     }
 
-    pub(super) fn conversations(&mut self, search: &str, skip: u32) -> Result<Vec<Conversation>, Problem> {
-        self.resident()?;
-        self.store.contacts(search.trim(), skip)?.into_iter().map(|known| self.describe(known)).collect()
-    }
-
-    /// A desk or a card can be opened before there is any conversation.
-    pub(super) fn conversation(&mut self, card: Card) -> Result<Conversation, Problem> {
-        let unmet =
-            Known { card, name: String::new(), trust: Trust::Accepted, unread: 0, emergency_at_ms: None };
-        self.describe(self.store.contact(&card.key)?.unwrap_or(unmet))
-    }
-
-    fn describe(
-        &mut self,
-        Known { card, name, trust, unread, emergency_at_ms }: Known,
-    ) -> Result<Conversation, Problem> {
-        let (key, last) = (hex::encode(card.key.0), self.store.messages(&card.key, None, 1)?.pop());
-        let (client, region) = self.resident()?;
-        let desk = region.desk(&card.key).map(|(name, _)| name);
-        Ok(Conversation {
-            name: match desk {
-                _ if !name.is_empty() => name,
-                Some(desk) => desk.to_owned(),
-                None => format!("Unknown {}", key[..NICKNAME_DIGITS].to_uppercase()),
-            },
-            key,
-            card: card.to_string(),
-            home: region.node_name(card.home),
-            // The operator's signature vouches for a desk.
-            trust: if desk.is_some() && trust == Trust::Stranger { Trust::Accepted } else { trust },
-            is_desk: desk.is_some(),
-            safety_number: safety_number(&client.card().key, &card.key),
-            unread,
-            emergency_at_ms,
-            last,
-        })
+    pub(super) fn unblock(&mut self, contact: &str) -> Result<(), Problem> {
+        let known = self.store.contact(&self.find(contact)?.key)?;
+        let Some(known) = known.filter(|known| known.trust == Trust::Blocked) else { return Ok(()) };
+        let trust = match known.unblocked_trust {
+            _ if known.former_name.is_some() => Trust::Stranger,
+            Trust::Stranger if !known.name.is_empty() => Trust::Accepted,
+            trust => trust,
+        };
+        self.set_trust(contact, trust)
     }
 }

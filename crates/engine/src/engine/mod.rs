@@ -3,8 +3,11 @@
 
 mod commands;
 mod contacts;
+mod conversations;
 mod network;
 mod region;
+mod room;
+mod sending;
 mod setup;
 
 use std::collections::VecDeque;
@@ -12,17 +15,20 @@ use std::time::Duration;
 
 use harbor_bundle::Instant;
 use harbor_bundle::app::{ToApp, ToNode};
-use harbor_client::{Client, Event};
+use harbor_client::{Card, Client, Event};
 use serde_json::Value;
 
 use self::network::Network;
 use self::region::Region;
-use crate::api::{Cause, Command, Handover, Me, Problem, Status};
+pub use self::room::Reserve;
+use crate::api::{Cause, Command, Handover, Label, Me, Problem, Room, Status};
 use crate::store::Store;
 use crate::{Database, card};
 
 /// How often the node is asked what it can do, and a failed disk is tried again.
 const TICK: Duration = Duration::from_secs(2);
+/// A file that is left unanswered holds up the texts behind it, until the app attaches anew.
+const LEFT_FILE_PAUSE: Duration = Duration::from_secs(30);
 
 /// A reading of the device's two clocks.
 #[derive(Clone, Copy, Debug)]
@@ -53,9 +59,15 @@ pub struct Engine {
     store: Store,
     region: Option<Region>,
     name: String,
+    me: Option<Card>,
+    is_walk_up: bool,
     /// `None` until there is an identity, and after a failure.
     client: Option<Client<Store>>,
     failure: Option<Problem>,
+    reserve: Box<dyn Reserve>,
+    room: Room,
+    /// When a file was first left with the node for want of room, on this attachment.
+    left_file_at: Option<Instant>,
     orders: VecDeque<Order>,
     network: Network,
     handover: Option<Handover>,
@@ -69,11 +81,21 @@ pub struct Engine {
 
 impl Engine {
     pub fn open(database: Database, now: Now) -> Result<Self, Problem> {
+        Self::with_reserve(database, Box::new(()), now)
+    }
+
+    /// It opens even if nothing can be written, so that the history can be read.
+    pub fn with_reserve(database: Database, reserve: Box<dyn Reserve>, now: Now) -> Result<Self, Problem> {
         let mut engine = Self {
             store: Store::open(database)?,
             region: None,
             name: String::new(),
+            me: None,
+            is_walk_up: false,
             client: None,
+            reserve,
+            room: Room::Ample,
+            left_file_at: None,
             failure: None,
             orders: VecDeque::new(),
             network: Network::default(),
@@ -83,13 +105,23 @@ impl Engine {
             status: Status::default(),
             addresses: Vec::new(),
         };
-        engine.set_clock(now);
-        engine.load()?;
-        engine.drive()?;
-        Ok(engine)
+        engine.reserve.top_up();
+        match engine.step(now, Self::load) {
+            Err(problem) if engine.me.is_none() => Err(problem),
+            _ => Ok(engine),
+        }
     }
 
+    /// A command that fails for want of room is tried again while room can be made, and once more without
+    /// the client, which reading doesn't need.
     pub fn handle_command(&mut self, now: Now, command: Command) -> Result<Value, Problem> {
+        while !command.is_bulky() {
+            match self.step(now, |engine| engine.execute(command.clone())) {
+                Err(problem) if problem.cause == Cause::Storage && self.failure.is_some() => break,
+                Err(problem) if problem.cause == Cause::Storage => {}
+                outcome => return outcome,
+            }
+        }
         self.step(now, |engine| engine.execute(command))
     }
 
@@ -140,7 +172,8 @@ impl Engine {
             // The client may be ahead of its disk, so it starts again from the last commit.
             (self.client, self.failure) = (None, Some(problem.clone()));
             self.close_link();
-            self.publish(self.status.revision);
+            while self.room.make(&mut *self.reserve) && self.load().is_err() {}
+            let _ = self.publish();
         }
         outcome
     }
@@ -153,6 +186,12 @@ impl Engine {
     fn tick(&mut self) -> Result<(), Problem> {
         if self.failure.is_some() {
             self.load()?;
+        }
+        if self.room != Room::Ample && self.reserve.top_up() {
+            self.room = Room::Ample;
+        }
+        if self.left_file_at.is_some_and(|at| self.room == Room::Ample || self.now - at >= LEFT_FILE_PAUSE) {
+            self.close_link();
         }
         self.ask_outlooks();
         Ok(())
@@ -174,6 +213,9 @@ impl Engine {
             Traffic::Packet(ToApp::Challenge(challenge)) if !region.vouches_for(challenge.node) => {
                 self.close_link()
             }
+            Traffic::Packet(ToApp::Deliver(delivery)) if !self.room.lets_in(delivery.envelope.kind) => {
+                self.left_file_at.get_or_insert(self.now);
+            }
             Traffic::Packet(packet) => client.handle_packet(self.now, packet)?,
             Traffic::Progress { percent } => {
                 self.handover = self.store.first_waiting_file()?.map(|message| Handover { message, percent });
@@ -184,7 +226,7 @@ impl Engine {
     }
 
     fn close_link(&mut self) {
-        self.handover = None;
+        (self.handover, self.left_file_at) = (None, None);
         self.orders.push_back(Order::Close);
         self.network.detach();
         self.client.iter_mut().for_each(Client::handle_link_closed);
@@ -200,6 +242,11 @@ impl Engine {
             while let Some(event) = client.poll_event() {
                 has_attached |= matches!(event, Event::Attached { .. });
                 self.network.observe(&event);
+                if let Event::Delivered { id } = event
+                    && let Some(message) = self.store.message_labelled(Label(id.0.cast_signed()))?
+                {
+                    self.network.hear_receipt(self.now, &message.contact);
+                }
             }
         }
         if has_attached {
@@ -212,8 +259,7 @@ impl Engine {
         {
             self.handover = None;
         }
-        self.publish(self.store.revision()?);
-        Ok(())
+        self.publish()
     }
 
     /// Tells the link where to look next time.
@@ -224,9 +270,10 @@ impl Engine {
         }
     }
 
-    fn publish(&mut self, revision: i64) {
+    /// The status is brought up to date even if the store can't be read.
+    fn publish(&mut self) -> Result<(), Problem> {
         let mut status = Status {
-            revision,
+            room: self.room,
             handover: self.handover,
             failure: self.failure.as_ref().map(Problem::to_string),
             ..self.status.clone()
@@ -234,8 +281,9 @@ impl Engine {
         if let Some(region) = &self.region {
             status.region = Some(region.name().to_owned());
             status.gateway = self.network.gateway().map(|node| region.node_name(node));
-            (status.network, status.reach) = self.network.describe(region);
-            if let Some(card) = self.client.as_ref().map(Client::card) {
+            (status.network, status.reach) =
+                self.network.describe(self.now, region, |key| self.store.longest_wait_s(key).unwrap_or(0));
+            if let Some(card) = self.me {
                 status.desks = region.desks_for(card, self.network.gateway().unwrap_or(card.home));
                 status.me = Some(Me {
                     key: hex::encode(card.key.0),
@@ -243,13 +291,24 @@ impl Engine {
                     home: region.node_name(card.home),
                     card: card::share(&self.name, card),
                     is_desk: region.desk(&card.key).is_some(),
+                    is_walk_up: self.is_walk_up,
                 });
             }
         }
         self.status = status;
+        let revision = self.store.revision()?;
+        if revision != self.status.revision {
+            (self.status.attention, self.status.revision) = (self.store.attention()?, revision);
+        }
+        Ok(())
     }
 
-    /// For the commands that need an identity.
+    /// For the commands that read.
+    fn viewer(&self) -> Result<(Card, &Region), Problem> {
+        self.me.zip(self.region.as_ref()).ok_or_else(Problem::no_identity)
+    }
+
+    /// For the commands that need the client.
     fn resident(&mut self) -> Result<(&mut Client<Store>, &Region), Problem> {
         self.client
             .as_mut()

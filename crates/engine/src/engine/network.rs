@@ -1,24 +1,36 @@
-//! The network line: what the node says that it can do now, in a resident's words.
+//! The network line: what the node says that it can do now, checked against what the resident's own
+//! messages have met.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use harbor_bundle::app::Outlook;
-use harbor_client::Event;
+use harbor_bundle::{Instant, ResidentKey};
+use harbor_client::{Card, Event};
 use harbor_region::NodeId;
 
 use super::Region;
-use crate::api::{Pace, Reach};
+use crate::api::{Pace, Phrase, Reach};
 
 /// More conversations than a resident has open at once.
 const MOST_WATCHED: usize = 8;
+/// A receipt outweighs the node's "no path" for this long.
+const PROOF_LIFE: Duration = Duration::from_secs(600);
+/// A receipt has to come back too, so a text is late only after twice its estimate and this much.
+const GRACE_S: u64 = 30;
 
 #[derive(Default)]
 pub struct Network {
     gateway: Option<NodeId>,
-    /// The homes of the conversations that were opened last.
-    watched: VecDeque<NodeId>,
+    /// The conversations that were opened last.
+    watched: VecDeque<Watched>,
     outlooks: BTreeMap<NodeId, Outlook>,
+}
+
+struct Watched {
+    card: Card,
+    /// When they last answered although there was no path to their home, as they may be somewhere else.
+    answered_at: Option<Instant>,
 }
 
 impl Network {
@@ -35,73 +47,119 @@ impl Network {
         }
     }
 
+    pub fn hear_receipt(&mut self, now: Instant, from: &str) {
+        if let Some(watched) = self.watched.iter_mut().find(|it| hex::encode(it.card.key.0) == from) {
+            watched.answered_at =
+                (self.outlooks.get(&watched.card.home) == Some(&Outlook::NoPath)).then_some(now);
+        }
+    }
+
     pub fn detach(&mut self) {
         self.gateway = None;
         self.outlooks.clear();
+        self.watched.iter_mut().for_each(|watched| watched.answered_at = None);
     }
 
     /// True if it was not watched already.
-    pub fn watch(&mut self, home: NodeId) -> bool {
-        let is_new = !self.watched.contains(&home);
-        self.watched.retain(|&other| other != home);
-        self.watched.push_front(home);
+    pub fn watch(&mut self, card: Card) -> bool {
+        let old = self.watched.iter().position(|it| it.card == card).and_then(|at| self.watched.remove(at));
+        let is_new = old.is_none();
+        self.watched.push_front(old.unwrap_or(Watched { card, answered_at: None }));
         self.watched.truncate(MOST_WATCHED);
         is_new
     }
 
     pub fn homes_of_interest(&self, region: &Region) -> BTreeSet<NodeId> {
-        let furthest = self.gateway.and_then(|here| region.furthest_from(here));
+        let landmarks = self.gateway.into_iter().flat_map(|here| region.landmarks(here));
+        let watched = self.watched.iter().map(|watched| watched.card.home);
         region
             .desks()
             .map(|(_, desk)| desk.home)
-            .chain(self.watched.iter().copied())
-            .chain(furthest)
+            .chain(watched)
+            .chain(landmarks)
+            .chain(self.gateway)
             .collect()
     }
 
-    /// The line for the whole region, and one for each watched home.
-    pub fn describe(&self, region: &Region) -> (Reach, BTreeMap<String, Reach>) {
-        let line = |homes: &[NodeId]| {
-            let outlooks: Vec<_> = homes.iter().filter_map(|home| self.outlooks.get(home).copied()).collect();
-            self.gateway.map_or_else(offline, |_| summarise(&outlooks, region.has_windows()))
+    /// The line for the whole region, and one for each watched conversation. `waited_s` tells how long
+    /// the oldest unconfirmed text has waited, to one contact or to any.
+    pub fn describe(
+        &self,
+        now: Instant,
+        region: &Region,
+        waited_s: impl Fn(Option<ResidentKey>) -> u64,
+    ) -> (Reach, BTreeMap<String, Reach>) {
+        let Some(here) = self.gateway else {
+            let offline = plain(Pace::Offline, "No gateway in reach: messages wait on this device");
+            return (offline, BTreeMap::new());
         };
-        let each = self.watched.iter().map(|&home| (region.node_name(home), line(&[home])));
-        (line(&Vec::from_iter(self.homes_of_interest(region))), each.collect())
+        let means = Means { has_windows: region.has_windows(), bytes_per_s: region.radio_bytes_per_s(here) };
+        // A gateway always reaches itself, which says nothing unless it is the only one.
+        let mut homes = self.homes_of_interest(region);
+        if homes.len() > 1 {
+            homes.remove(&here);
+        }
+        let outlooks: Vec<_> = homes.iter().filter_map(|home| self.outlooks.get(home).copied()).collect();
+        let whole = summarise(&outlooks, means, || waited_s(None));
+        let is_cut_off = whole.phrases[0].template == CUT_OFF;
+
+        let line = |&Watched { card, answered_at }: &Watched| match self.outlooks.get(&card.home) {
+            Some(Outlook::NoPath)
+                if answered_at.is_some_and(|at| now - at < PROOF_LIFE)
+                    && waited_s(Some(card.key)) < GRACE_S =>
+            {
+                plain(Pace::Unknown, "Your last message got through")
+            }
+            _ if is_cut_off => whole.clone(),
+            Some(Outlook::NoPath) => plain(Pace::NoPath, "Their area is cut off: messages to it wait"),
+            outlook => summarise(outlook.copied().as_slice(), means, || waited_s(Some(card.key))),
+        };
+        let each =
+            self.watched.iter().map(|watched| (hex::encode(watched.card.key.0), line(watched))).collect();
+        (whole, each)
     }
 }
 
-fn offline() -> Reach {
-    Reach { pace: Pace::Offline, text: "No gateway in reach: messages wait on this device".into() }
+const CUT_OFF: &str = "This gateway is cut off: messages reach only people who use it, and the rest wait";
+
+/// What the plan says of slow paths. A node doesn't say whether one is a radio or a planned window.
+#[derive(Clone, Copy, Default)]
+struct Means {
+    has_windows: bool,
+    bytes_per_s: Option<u32>,
 }
 
-/// A node doesn't say whether a slow path is a radio or a planned window, so with windows it may be either.
-fn summarise(outlooks: &[Outlook], has_windows: bool) -> Reach {
-    let wait = |outlook: &Outlook| if let Outlook::Slow { wait, .. } = *outlook { Some(wait) } else { None };
-    let (is_any_fast, is_any_cut) = (outlooks.contains(&Outlook::Fast), outlooks.contains(&Outlook::NoPath));
-    let (pace, text) = match outlooks.iter().filter_map(wait).max() {
-        Some(wait) => {
-            let means = if has_windows { "Radio or scheduled link" } else { "Radio" };
-            let scope = if is_any_fast { " to some places" } else { "" };
-            (Pace::Slow, format!("{means} only{scope}: texts take {}", roughly(wait)))
-        }
-        None if is_any_cut && is_any_fast => {
-            (Pace::NoPath, "Some places are cut off: messages to them wait".into())
-        }
-        None if is_any_cut => (Pace::NoPath, "No path now: messages wait at the gateway".into()),
-        None if is_any_fast => (Pace::Fast, "Connected: messages arrive in seconds".into()),
-        None => (Pace::Unknown, "Connected to a gateway".into()),
+fn plain(pace: Pace, text: &str) -> Reach {
+    Reach::new(pace, vec![Phrase::new(text, 0)])
+}
+
+fn summarise(outlooks: &[Outlook], means: Means, waited_s: impl Fn() -> u64) -> Reach {
+    let wait_s = |outlook: &Outlook| {
+        if let Outlook::Slow { wait, .. } = *outlook { Some(wait.as_secs()) } else { None }
     };
-    Reach { pace, text }
-}
-
-fn roughly(wait: Duration) -> String {
-    match wait.as_secs().saturating_add(30) / 60 {
-        0 => "under a minute".into(),
-        1 => "about a minute".into(),
-        minutes @ 2..10 => format!("about {minutes} minutes"),
-        minutes @ 10..90 => format!("about {} minutes", (minutes + 2) / 5 * 5),
-        minutes => format!("about {} hours", (minutes + 30) / 60),
+    let (is_any_fast, is_any_cut) = (outlooks.contains(&Outlook::Fast), outlooks.contains(&Outlook::NoPath));
+    let Some(wait_s) = outlooks.iter().filter_map(wait_s).max() else {
+        return match (is_any_fast, is_any_cut) {
+            (true, true) => plain(Pace::NoPath, "Some places are cut off: messages to them wait"),
+            (false, true) => plain(Pace::NoPath, CUT_OFF),
+            (true, false) => plain(Pace::Fast, "Connected: messages arrive in seconds"),
+            (false, false) => plain(Pace::Unknown, "At a gateway: checking the network"),
+        };
+    };
+    let estimate = match (means.has_windows, is_any_fast) {
+        (false, false) => "Radio only: texts take {span}",
+        (false, true) => "Radio only to some places: texts take {span}",
+        (true, false) => "Radio or scheduled link only: texts take {span}",
+        (true, true) => "Radio or scheduled link only to some places: texts take {span}",
+    };
+    let (mut phrases, waited_s) = (vec![Phrase::new(estimate, wait_s)], waited_s());
+    if waited_s > wait_s.saturating_mul(2).saturating_add(GRACE_S) {
+        // An estimate that the resident's own text has outlived is withdrawn.
+        phrases = vec![Phrase::new("Slow network: a text of yours has waited {span} so far", waited_s)];
     }
+    phrases.extend(is_any_cut.then(|| Phrase::new("Some places are cut off: messages to them wait", 0)));
+    let wait_s = u32::try_from(wait_s).ok();
+    Reach { wait_s, file_bytes_per_s: means.bytes_per_s, ..Reach::new(Pace::Slow, phrases) }
 }
 
 #[cfg(test)]
@@ -118,11 +176,21 @@ mod tests {
             (&[Outlook::Fast][..], "Connected: messages arrive in seconds"),
             (&[slow(5), slow(1190)], "Radio only: texts take about 20 minutes"),
             (&[Outlook::Fast, slow(10)], "Radio only to some places: texts take under a minute"),
-            (&[slow(7000), Outlook::NoPath], "Radio only: texts take about 2 hours"),
+            (
+                &[slow(7000), Outlook::NoPath],
+                "Radio only: texts take about 2 hours. Some places are cut off: messages to them wait",
+            ),
             (&[Outlook::Fast, Outlook::NoPath], "Some places are cut off: messages to them wait"),
-            (&[Outlook::NoPath], "No path now: messages wait at the gateway"),
+            (&[Outlook::NoPath], CUT_OFF),
         ] {
-            assert_eq!(summarise(outlooks, false).text, text);
+            assert_eq!(summarise(outlooks, Means::default(), || 0).text, text);
         }
+    }
+
+    #[test]
+    fn an_estimate_is_withdrawn_once_a_text_has_outlived_it() {
+        let line = |waited_s| summarise(&[slow(10)], Means::default(), || waited_s).text;
+        assert_eq!(line(40), "Radio only: texts take under a minute");
+        assert_eq!(line(200), "Slow network: a text of yours has waited about 3 minutes so far");
     }
 }

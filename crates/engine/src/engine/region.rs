@@ -12,6 +12,8 @@ use crate::api::{Desk, Problem};
 /// One desk may be flooded or cut off, but each copy costs airtime and a part of the sender's allowance.
 const DEFAULT_DESKS: usize = 3;
 
+const NEAR_LANDMARKS: usize = 2;
+
 pub struct Region {
     plan: Plan,
     operator: OperatorId,
@@ -76,10 +78,31 @@ impl Region {
         addresses.filter(|address| seen.insert(address.clone())).collect()
     }
 
-    /// The gateway that is furthest away. If mail gets there fast, the region is whole.
-    pub fn furthest_from(&self, here: NodeId) -> Option<NodeId> {
-        let gateways = self.homes().filter(|&node| self.plan.region.node(node).kind == NodeKind::Gateway);
-        gateways.max_by_key(|&node| self.distance_m(here, node))
+    /// The nearest other homes, and the furthest gateway. If mail gets to that one fast, the region is
+    /// whole, and if it gets to none of them, `here` is cut off.
+    pub fn landmarks(&self, here: NodeId) -> Vec<NodeId> {
+        let is_gateway = |node| self.plan.region.node(node).kind == NodeKind::Gateway;
+        let mut others: Vec<_> = self.homes().filter(|&node| node != here).collect();
+        // A node with only a radio is always slow to reach, which is no news about the network.
+        if others.iter().copied().any(is_gateway) {
+            others.retain(|&node| is_gateway(node));
+        }
+        others.sort_by_cached_key(|&node| self.distance_m(here, node));
+        others.iter().take(NEAR_LANDMARKS).chain(others.last()).copied().collect()
+    }
+
+    /// What one modem can keep up within its duty cycle, on the slowest channel that mail from `here`
+    /// is likely to leave by.
+    pub fn radio_bytes_per_s(&self, here: NodeId) -> Option<u32> {
+        let (channels, island) = (&self.plan.region.channels, self.plan.island_of(here));
+        let near =
+            channels.iter().filter(|it| it.members.iter().any(|&node| self.plan.island_of(node) == island));
+        near.map(|channel| {
+            let frames_per_s =
+                channel.duty * (1.0 - channel.loss) / channel.airtime(channel.frame_bytes).as_secs_f64();
+            ((frames_per_s * channel.frame_bytes as f64) as u32).max(1)
+        })
+        .min()
     }
 
     fn distance_m(&self, a: NodeId, b: NodeId) -> u64 {

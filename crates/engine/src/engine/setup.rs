@@ -1,16 +1,17 @@
 //! Starting the client: from the store, with a new identity, or from a backup.
 
-use harbor_client::{Client, LONGEST_NAME_BYTES};
+use harbor_client::{Client, Identity, LONGEST_NAME_BYTES};
 
 use super::{Engine, Region};
 use crate::api::Problem;
-use crate::store::Profile;
+use crate::store::{Profile, Store};
 
 impl Engine {
     pub(super) fn load(&mut self) -> Result<(), Problem> {
-        let Profile { plan, identity, name, is_restored } = self.store.profile()?;
+        let Profile { plan, identity, name, is_restored, is_walk_up } = self.store.profile()?;
         self.region = plan.map(|plan| Region::open(&plan)).transpose().map_err(Problem::storage)?;
-        self.name = name;
+        (self.name, self.is_walk_up) = (name, is_walk_up);
+        self.me = identity.as_ref().map(Identity::card);
         if let Some(identity) = identity {
             let mut client = Client::open(identity, self.store.clone(), crate::random(), self.now)?;
             if is_restored {
@@ -49,12 +50,18 @@ impl Engine {
         Ok(region.homes().map(|home| region.node_name(home)).collect())
     }
 
-    pub(super) fn create_identity(&mut self, name: &str, home: &str) -> Result<(), Problem> {
+    pub(super) fn create_identity(
+        &mut self,
+        name: &str,
+        home: &str,
+        is_walk_up: bool,
+    ) -> Result<(), Problem> {
         self.ensure_no_identity()?;
         self.store.set_identity(
             crate::random(),
             self.chosen_region()?.home_named(home)?,
             checked_name(name)?,
+            is_walk_up,
         )?;
         self.load()
     }
@@ -68,7 +75,14 @@ impl Engine {
 
     pub(super) fn restore(&mut self, backup: &[u8], passphrase: &str) -> Result<(), Problem> {
         self.ensure_no_identity()?;
-        self.store.restore(backup, passphrase)?;
+        let backup = Store::unseal(backup, passphrase)?;
+        // An older plan may lack the desks, or trust a node that has been revoked since.
+        if let (Some(ours), Some(theirs)) = (self.store.profile()?.plan, backup.profile()?.plan)
+            && Region::open(&theirs).is_ok_and(|region| region.successor(&ours).is_ok())
+        {
+            backup.set_plan(&ours)?;
+        }
+        self.store.restore(&backup)?;
         self.load()
     }
 

@@ -44,8 +44,8 @@ impl Store {
         Ok([MARK, &salt, &bytes].concat())
     }
 
-    /// Replaces all that is here, or nothing.
-    pub fn restore(&self, backup: &[u8], passphrase: &str) -> Result<(), Problem> {
+    /// A store in memory, with what the backup holds.
+    pub fn unseal(backup: &[u8], passphrase: &str) -> Result<Self, Problem> {
         let parts = backup.strip_prefix(MARK).and_then(|rest| rest.split_at_checked(SALT_BYTES));
         let (salt, sealed) =
             parts.ok_or_else(|| Problem::invalid("this is not a backup that this version can read"))?;
@@ -56,14 +56,22 @@ impl Store {
         copy.deserialize_read_exact(MAIN_DB, &*bytes, bytes.len(), false)?;
         drop(bytes);
         // Opening brings an older backup up to this version.
-        self.replace_with(&Self::open(copy)?, true)
+        Self::open(copy)
+    }
+
+    /// Replaces all that is here, or nothing. What was missing from the backup may have come since.
+    pub fn restore(&self, backup: &Self) -> Result<(), Problem> {
+        backup.run("UPDATE contact SET restored_at_ms = ?", [self.now_ms.get()])?;
+        backup.run("UPDATE message SET state = 'elsewhere' WHERE state = 'pending'", [])?;
+        self.replace_with(backup, true)
     }
 
     /// Only rows are copied, so a backup can bring no schema of its own. A copy always knows that it is one.
     fn replace_with(&self, source: &Self, with_files: bool) -> Result<(), Problem> {
         let transaction = self.db.unchecked_transaction()?;
-        for table in
-            ["profile", "record", "contact", "message"].into_iter().chain(with_files.then_some("attachment"))
+        for table in ["profile", "record", "contact", "message", "memo"]
+            .into_iter()
+            .chain(with_files.then_some("attachment"))
         {
             self.db.execute(&format!("DELETE FROM {table}"), [])?;
             let mut select = source.db.prepare(&format!("SELECT * FROM {table}"))?;

@@ -37,11 +37,15 @@ impl Store {
                 let id = put(from, Place::Theirs { pos: *pos }, State::Received)?;
                 self.fill(id, body, Some(*age))
             }
-            Event::Pending { from, pos } => put(from, Place::Theirs { pos: *pos }, State::Pending).map(drop),
+            Event::Pending { from, pos } => {
+                let state = if self.is_behind(from)? { State::Elsewhere } else { State::Pending };
+                put(from, Place::Theirs { pos: *pos }, state).map(drop)
+            }
             Event::Missing { from, pos } => put(from, Place::Theirs { pos: *pos }, State::Missing).map(drop),
             Event::Vacant { from, pos } => put(from, Place::Theirs { pos: *pos }, State::Vacant).map(drop),
 
-            Event::KeyChanged { old, new, .. } => {
+            Event::KeyChanged { name, old, new } => {
+                self.run("UPDATE contact SET former_name = ? WHERE key = ?", (name, hex::encode(old.0)))?;
                 put(old, Place::Notice, State::KeyChanged)?;
                 put(new, Place::Notice, State::KeyChanged).map(drop)
             }
@@ -51,6 +55,12 @@ impl Store {
         }
     }
 
+    /// Whether a gap that shows itself now may be one that the device before a restore had filled.
+    fn is_behind(&self, contact: &ResidentKey) -> rusqlite::Result<bool> {
+        let sql = "SELECT restored_at_ms IS NOT NULL FROM contact WHERE key = ?";
+        Ok(self.value(sql, [hex::encode(contact.0)])? == Some(true))
+    }
+
     /// Adds a line at the end, or changes the one at this position. Returns its id.
     fn put(&self, contact: &ResidentKey, place: Place, state: State, revision: i64) -> rusqlite::Result<i64> {
         let (label, pos) = match place {
@@ -58,8 +68,9 @@ impl Store {
             Place::Theirs { pos } => (None, Some(pos.cast_signed())),
             Place::Notice => (None, None),
         };
-        let sql = "INSERT INTO message (contact, label, pos, state, at_ms, revision) VALUES (?1, ?2, ?3, ?4, ?5, ?6)
-            ON CONFLICT (contact, pos) DO UPDATE SET state = ?4, revision = ?6 RETURNING id";
+        let sql = "INSERT INTO message (contact, label, pos, state, at_ms, written_at_ms, revision)
+            VALUES (?1, ?2, ?3, ?4, ?5, ?5, ?6) ON CONFLICT (contact, pos) DO UPDATE
+            SET state = iif(state = 'elsewhere' AND ?4 = 'missing', state, ?4), revision = ?6 RETURNING id";
         let params = (hex::encode(contact.0), label, pos, Spelt(state), self.now_ms.get(), revision);
         self.db.prepare_cached(sql)?.query_row(params, |row| row.get(0))
     }
@@ -67,14 +78,15 @@ impl Store {
     /// Gives a line its content. Only a message of theirs has `travelled`.
     fn fill(&self, id: i64, body: &Body, travelled: Option<Duration>) -> rusqlite::Result<()> {
         let sql = "UPDATE message SET at_ms = ?2, travelled_s = ?3, is_emergency = ?4, is_unread = ?5,
-            is_open = ?4 AND ?5 WHERE id = ?1";
+            is_open = ?4 AND ?5, written_at_ms = ?2 - 1000 * ?3 WHERE id = ?1";
         let travelled_s = travelled.map_or(0, |age| u32::try_from(age.as_secs()).unwrap_or(u32::MAX));
         self.run(
             sql,
             (id, self.now_ms.get(), travelled_s, body.class() == Class::Emergency, travelled.is_some()),
         )?;
-        let sql =
-            "UPDATE contact SET activity = revision FROM message WHERE id = ? AND key = message.contact";
+        let sql = "UPDATE contact SET activity = revision,
+                restored_at_ms = iif(is_unread AND written_at_ms >= restored_at_ms, NULL, restored_at_ms)
+            FROM message WHERE id = ? AND key = message.contact";
         self.run(sql, [id])?;
         match body.unpack() {
             Ok(plain) if body.class() == Class::Bulk => {
@@ -107,8 +119,10 @@ impl Store {
             harbor_client::Trust::Verified => Trust::Verified,
             harbor_client::Trust::Blocked => Trust::Blocked,
         };
-        let sql = "INSERT INTO contact VALUES (?1, ?2, ?3, ?4, ?5, ?6)
-            ON CONFLICT DO UPDATE SET home = ?2, name = ?3, folded_name = ?4, trust = ?5";
+        let sql = "INSERT INTO contact (key, home, name, folded_name, trust, activity) VALUES (?1, ?2, ?3, ?4, ?5, ?6)
+            ON CONFLICT DO UPDATE SET home = ?2, name = ?3, folded_name = ?4, trust = ?5,
+                unblocked_trust = iif(trust = 'blocked', unblocked_trust, trust),
+                former_name = iif(?3 = '', former_name, NULL)";
         self.run(
             sql,
             (hex::encode(card.key.0), card.home.0, name, name.to_lowercase(), Spelt(trust), revision),

@@ -1,63 +1,14 @@
-//! Reading the history, and the marks that the resident puts on it. Each read takes one page through an
-//! index, so a long conversation opens as fast as a short one.
+//! Reading the history. Each read takes one page through an index, so a long conversation opens as fast
+//! as a short one.
 
 use harbor_bundle::ResidentKey;
-use harbor_client::Card;
-use harbor_region::NodeId;
-use rusqlite::types::FromSqlError;
 use rusqlite::{Params, Row};
 
 use super::{Spelt, Store};
-use crate::api::{Label, Message, PAGE_ROWS, Trust};
-
-/// A contact, and what in their conversation needs attention.
-pub struct Known {
-    pub card: Card,
-    pub name: String,
-    pub trust: Trust,
-    pub unread: u32,
-    pub emergency_at_ms: Option<i64>,
-}
+use crate::api::{Attention, Label, Message, PAGE_ROWS};
+use crate::words::Query;
 
 impl Store {
-    pub fn contact(&self, key: &ResidentKey) -> rusqlite::Result<Option<Known>> {
-        Ok(self.contacts_where("key = ?", [hex::encode(key.0)])?.pop())
-    }
-
-    /// Letter case makes no difference, unless two contacts differ in nothing else.
-    pub fn contact_named(&self, name: &str) -> rusqlite::Result<Option<Known>> {
-        let clause = "folded_name = ? AND name != '' ORDER BY name = ? DESC LIMIT 1";
-        Ok(self.contacts_where(clause, (name.to_lowercase(), name))?.pop())
-    }
-
-    /// Open emergencies come first, the longest waiting on top, and the blocked come last.
-    pub fn contacts(&self, search: &str, skip: u32) -> rusqlite::Result<Vec<Known>> {
-        let clause = "instr(folded_name, ?1) OR instr(key, ?1) = 1
-            ORDER BY trust = 'blocked', emergency_at_ms NULLS LAST, activity DESC LIMIT ?2 OFFSET ?3";
-        self.contacts_where(clause, (search.to_lowercase(), PAGE_ROWS as i64, skip))
-    }
-
-    fn contacts_where(&self, clause: &str, params: impl Params) -> rusqlite::Result<Vec<Known>> {
-        let sql = format!(
-            "SELECT key, home, name, trust,
-                (SELECT count(*) FROM message INDEXED BY message_unread WHERE contact = key AND is_unread),
-                (SELECT min(at_ms) FROM message INDEXED BY message_open WHERE contact = key AND is_open)
-                    AS emergency_at_ms
-            FROM contact WHERE {clause}"
-        );
-        self.rows(&sql, params, |row| {
-            let mut key = ResidentKey([0; 32]);
-            hex::decode_to_slice(row.get::<_, String>(0)?, &mut key.0).map_err(FromSqlError::other)?;
-            Ok(Known {
-                card: Card { key, home: NodeId(row.get(1)?) },
-                name: row.get(2)?,
-                trust: row.get::<_, Spelt<_>>(3)?.0,
-                unread: row.get(4)?,
-                emergency_at_ms: row.get(5)?,
-            })
-        })
-    }
-
     /// The last `count` lines before an id, oldest first.
     pub fn messages(
         &self,
@@ -72,19 +23,51 @@ impl Store {
         Ok(messages)
     }
 
+    pub fn messages_from(&self, key: &ResidentKey, first: i64) -> rusqlite::Result<Vec<Message>> {
+        let clause = "contact = ? AND id >= ? AND state != 'vacant' ORDER BY id LIMIT ?";
+        self.messages_where(clause, (hex::encode(key.0), first, PAGE_ROWS as i64))
+    }
+
     pub fn changes(&self, key: Option<ResidentKey>, after: i64) -> rusqlite::Result<Vec<Message>> {
         let clause = "revision > ?1 AND (?2 IS NULL OR +contact = ?2) ORDER BY revision LIMIT ?3";
         self.messages_where(clause, (after, key.map(|key| hex::encode(key.0)), PAGE_ROWS as i64))
+    }
+
+    pub fn message(&self, id: i64) -> rusqlite::Result<Option<Message>> {
+        Ok(self.messages_where("id = ?", [id])?.pop())
     }
 
     pub fn message_labelled(&self, label: Label) -> rusqlite::Result<Option<Message>> {
         Ok(self.messages_where("label = ?", [label.0])?.pop())
     }
 
+    pub fn label_of(&self, id: i64) -> rusqlite::Result<Option<Label>> {
+        Ok(self.value("SELECT label FROM message WHERE id = ?", [id])?.flatten().map(Label))
+    }
+
+    /// The emergencies that came here: all in order of arrival, or else the handled, the latest first.
+    pub fn emergencies(&self, only_handled: bool, skip: u32) -> rusqlite::Result<Vec<Message>> {
+        let rest =
+            if only_handled { "AND NOT is_open ORDER BY handled_at_ms DESC, id" } else { "ORDER BY id" };
+        let clause = format!("is_emergency AND state = 'received' {rest} LIMIT ? OFFSET ?");
+        self.messages_where(&clause, (PAGE_ROWS as i64, skip))
+    }
+
+    /// The newest first. There is no index of words, as it would keep traces of what has been erased.
+    pub fn search(&self, query: &Query, skip: u32) -> rusqlite::Result<Vec<Message>> {
+        let sql = "SELECT id, coalesce(text, file ->> 'name', '') FROM message ORDER BY id DESC";
+        let mut scan = self.db.prepare_cached(sql)?;
+        let hits =
+            scan.query_map([], |row| query.finds(row.get_ref(1)?.as_str()?).then(|| row.get(0)).transpose())?;
+        let ids = hits.filter_map(Result::transpose).skip(skip as usize).take(PAGE_ROWS);
+        ids.filter_map(|id| id.and_then(|id| self.message(id)).transpose()).collect()
+    }
+
     fn messages_where(&self, clause: &str, params: impl Params) -> rusqlite::Result<Vec<Message>> {
         let sql = format!(
             "SELECT id, revision, contact, coalesce((SELECT name FROM contact WHERE key = message.contact), ''),
-                state, at_ms, travelled_s, is_emergency, text, file, refusal FROM message WHERE {clause}"
+                state, at_ms, travelled_s, is_emergency, text, file, refusal, written_at_ms, is_open,
+                handled_at_ms, is_resent FROM message WHERE {clause}"
         );
         self.rows(&sql, params, read_message)
     }
@@ -101,29 +84,23 @@ impl Store {
         )
     }
 
-    pub fn mark_read(&self, key: &ResidentKey, revision: i64) -> rusqlite::Result<()> {
-        let sql = "UPDATE message SET is_unread = 0 WHERE contact = ? AND is_unread AND revision <= ?";
-        self.amend(sql, (hex::encode(key.0), revision))
+    /// How long ago the oldest text was written that a node has and its recipient has not confirmed.
+    pub fn longest_wait_s(&self, key: Option<ResidentKey>) -> rusqlite::Result<u64> {
+        let sql = "SELECT written_at_ms FROM message INDEXED BY message_unconfirmed
+            WHERE state = 'saved' AND file IS NULL AND (?1 IS NULL OR contact = ?1) ORDER BY 1 LIMIT 1";
+        let written_ms: Option<i64> = self.value(sql, [key.map(|key| hex::encode(key.0))])?;
+        Ok(written_ms.map_or(0, |written_ms| (self.now_ms.get() - written_ms).max(0).cast_unsigned() / 1000))
     }
 
-    pub fn mark_handled(&self, key: &ResidentKey, revision: i64) -> rusqlite::Result<()> {
-        let sql = "UPDATE message SET is_open = 0 WHERE contact = ? AND is_open AND revision <= ?";
-        self.amend(sql, (hex::encode(key.0), revision))
-    }
-
-    pub fn clear(&self, key: &ResidentKey) -> rusqlite::Result<()> {
-        let sql = "DELETE FROM message WHERE contact = ? AND state NOT IN ('waiting', 'saved', 'pending')";
-        self.amend(sql, [hex::encode(key.0)])
-    }
-
-    /// Raises the revision only if a row changed, or two open pages would wake each other for ever.
-    fn amend(&self, sql: &str, params: impl Params) -> rusqlite::Result<()> {
-        self.revise(|revisions| {
-            self.run(sql, params)?;
-            if self.db.changes() > 0 {
-                revisions.take();
-            }
-            Ok(())
+    pub fn attention(&self) -> rusqlite::Result<Attention> {
+        let sql = "SELECT (SELECT count(*) FROM message INDEXED BY message_unread WHERE is_unread),
+            count(*), count(*) FILTER (WHERE is_unread) FROM message INDEXED BY message_open WHERE is_open";
+        self.db.prepare_cached(sql)?.query_row([], |row| {
+            Ok(Attention {
+                unread: row.get(0)?,
+                open_emergencies: row.get(1)?,
+                unseen_emergencies: row.get(2)?,
+            })
         })
     }
 }
@@ -141,5 +118,9 @@ fn read_message(row: &Row<'_>) -> rusqlite::Result<Message> {
         text: row.get(8)?,
         file: row.get::<_, Option<Spelt<_>>>(9)?.map(|file| file.0),
         refusal: row.get::<_, Option<Spelt<_>>>(10)?.map(|refusal| refusal.0),
+        written_at_ms: row.get(11)?,
+        is_open: row.get(12)?,
+        handled_at_ms: row.get(13)?,
+        is_resent: row.get(14)?,
     })
 }

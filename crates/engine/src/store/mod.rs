@@ -2,16 +2,19 @@
 //! transaction, so a message is shown exactly once whenever the app is stopped.
 
 mod backup;
+mod contacts;
 mod events;
 mod history;
+mod marks;
+mod memos;
 mod profile;
 
 use std::cell::Cell;
 use std::rc::Rc;
 
+pub use contacts::Known;
 use harbor_bundle::Instant;
 use harbor_client::{Event, RecordKey, Storage, StorageError, Writes};
-pub use history::Known;
 pub use profile::Profile;
 use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, OptionalExtension, Params, Row, ToSql};
@@ -21,13 +24,14 @@ use serde_json::Value;
 
 use crate::api::{Cause, Problem};
 
-const VERSION: u32 = 1;
+/// Each leads to the next version, and the first from an empty database. A released one never changes.
+const MIGRATIONS: [&str; 2] = [include_str!("migrations/1.sql"), include_str!("migrations/2.sql")];
 /// A node drops its copy on our word, so every commit is synced. Old keys and erased messages are
 /// overwritten, and the journal that held them is emptied at once, which a write-ahead log would not be.
 const SETTINGS: &str = "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL; PRAGMA secure_delete = ON;
     PRAGMA foreign_keys = ON; PRAGMA temp_store = MEMORY";
 /// More than the app has.
-const CACHED_STATEMENTS: usize = 64;
+const CACHED_STATEMENTS: usize = 96;
 
 /// Clones share one connection: the client writes through one, and the engine reads through another.
 #[derive(Clone)]
@@ -42,11 +46,7 @@ impl Store {
         db.execute_batch(SETTINGS)?;
         db.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
         let store = Self { db: Rc::new(db), now_ms: Rc::default() };
-        if store.version()? == 0 {
-            let schema = include_str!("schema.sql");
-            store.db.execute_batch(&format!("BEGIN; {schema} PRAGMA user_version = {VERSION}; COMMIT"))?;
-        }
-        store.check_version()?;
+        store.migrate()?;
         Ok(store)
     }
 
@@ -54,19 +54,19 @@ impl Store {
         self.now_ms.set((wall.as_micros() / 1000).cast_signed());
     }
 
-    fn version(&self) -> rusqlite::Result<u32> {
-        self.db.pragma_query_value(None, "user_version", |row| row.get(0))
-    }
-
-    fn check_version(&self) -> Result<(), Problem> {
-        match self.version()? {
-            VERSION => Ok(()),
-            other => {
-                let text =
-                    format_args!("the data has format version {other}, and this app reads version {VERSION}");
-                Err(Problem::new(Cause::Storage, text))
-            }
+    fn migrate(&self) -> Result<(), Problem> {
+        let version: u32 = self.db.pragma_query_value(None, "user_version", |row| row.get(0))?;
+        let latest = MIGRATIONS.len();
+        let Some(steps) = MIGRATIONS.get(version as usize..) else {
+            let text =
+                format_args!("the data has format version {version}, and this app reads up to {latest}");
+            return Err(Problem::new(Cause::Storage, text));
+        };
+        if !steps.is_empty() {
+            let steps = steps.concat();
+            self.db.execute_batch(&format!("BEGIN; {steps} PRAGMA user_version = {latest}; COMMIT"))?;
         }
+        Ok(())
     }
 
     fn run(&self, sql: &str, params: impl Params) -> rusqlite::Result<()> {

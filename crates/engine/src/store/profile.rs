@@ -10,27 +10,40 @@ pub struct Profile {
     pub identity: Option<Identity>,
     pub name: String,
     pub is_restored: bool,
+    pub is_walk_up: bool,
 }
 
 impl Store {
     pub fn profile(&self) -> rusqlite::Result<Profile> {
-        self.db.query_row("SELECT plan, secret, home, name, is_restored FROM profile", [], |row| {
-            let identity = Option::zip(row.get(1)?, row.get(2)?);
-            Ok(Profile {
-                plan: row.get(0)?,
-                identity: identity.map(|(secret, home)| Identity::new(secret, NodeId(home))),
-                name: row.get(3)?,
-                is_restored: row.get(4)?,
-            })
-        })
+        self.db.query_row(
+            "SELECT plan, secret, home, name, is_restored, is_walk_up FROM profile",
+            [],
+            |row| {
+                let identity = Option::zip(row.get(1)?, row.get(2)?);
+                Ok(Profile {
+                    plan: row.get(0)?,
+                    identity: identity.map(|(secret, home)| Identity::new(secret, NodeId(home))),
+                    name: row.get(3)?,
+                    is_restored: row.get(4)?,
+                    is_walk_up: row.get(5)?,
+                })
+            },
+        )
     }
 
     pub fn set_plan(&self, plan: &[u8]) -> rusqlite::Result<()> {
         self.run("UPDATE profile SET plan = ?", [plan])
     }
 
-    pub fn set_identity(&self, secret: [u8; 32], home: NodeId, name: &str) -> rusqlite::Result<()> {
-        self.run("UPDATE profile SET secret = ?, home = ?, name = ?", (secret, home.0, name))
+    pub fn set_identity(
+        &self,
+        secret: [u8; 32],
+        home: NodeId,
+        name: &str,
+        is_walk_up: bool,
+    ) -> rusqlite::Result<()> {
+        let sql = "UPDATE profile SET secret = ?, home = ?, name = ?, is_walk_up = ?";
+        self.run(sql, (secret, home.0, name, is_walk_up))
     }
 
     pub fn set_name(&self, name: &str) -> rusqlite::Result<()> {

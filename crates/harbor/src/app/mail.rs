@@ -58,8 +58,11 @@ pub(super) fn list(session: &mut Session, contact: Option<String>) -> anyhow::Re
 
 fn list_conversations(session: &mut Session) -> anyhow::Result<()> {
     for skip in (0..).step_by(PAGE_ROWS) {
-        let page: Vec<Conversation> =
-            session.call(&Command::Conversations { search: String::new(), skip })?;
+        let page: Vec<Conversation> = session.call(&Command::Conversations {
+            search: String::new(),
+            skip,
+            without_emergencies: false,
+        })?;
         if !print(&page)? || page.len() < PAGE_ROWS {
             break;
         }

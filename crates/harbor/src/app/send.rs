@@ -55,7 +55,8 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     // A mistyped name must stop the send before anyone has it, or a second try would repeat it.
     for contact in &contacts {
         let conversation: Conversation = session.call(&Command::Open { contact: contact.clone() })?;
-        ensure!(conversation.trust != Trust::Blocked, "{contact:?} is blocked");
+        let is_call = conversation.is_desk && args.emergency;
+        ensure!(conversation.trust != Trust::Blocked || is_call, "{contact:?} is blocked");
     }
     let send =
         |contact| session.call(&Command::Send { contact, label: Label::random(), content: content.clone() });

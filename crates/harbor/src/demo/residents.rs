@@ -44,6 +44,7 @@ impl Residents {
             let mut session = Session::open(&folder)?;
             session.call::<()>(&Command::SetRegion { plan: Base64(operator.sign(&plan)) })?;
             session.call::<()>(&Command::CreateIdentity {
+                is_walk_up: false,
                 name: name.into(),
                 home: region.node(home).name.clone(),
             })?;

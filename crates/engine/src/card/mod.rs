@@ -1,12 +1,15 @@
 //! A card as people pass it on: a name and then the card itself, as a text or a QR code.
 
+mod find;
+
+use harbor_bundle::ResidentKey;
 use harbor_client::Card;
 use qrcodegen::{QrCode, QrCodeEcc};
 
 use crate::api::Problem;
 
-/// Every version of a card starts with this.
-const MARK: &str = "HARBOR";
+/// A long thread of mail.
+const LONGEST_TEXT_BYTES: usize = 1 << 20;
 /// The page shrinks a photo to well under this before it asks.
 const MOST_PIXELS: usize = 4 << 20;
 
@@ -15,11 +18,21 @@ pub fn share(name: &str, card: Card) -> String {
 }
 
 /// The name, which is only the sender's claim and may be empty, and the card.
-pub fn parse(text: &str) -> Result<(&str, Card), Problem> {
-    // A card's digits hold no colon, so the last colon is its own, whatever the name holds.
-    let start = text.rfind(':').and_then(|colon| text[..colon].to_ascii_uppercase().rfind(MARK));
-    let (name, card) = text.split_at(start.unwrap_or(0));
-    Ok((name.trim(), card.parse().map_err(Problem::invalid)?))
+pub fn parse(text: &str) -> Result<(String, Card), Problem> {
+    parse_other(text, None)
+}
+
+/// Passes over the resident's own card, unless it is the only one.
+pub fn parse_other(text: &str, own: Option<ResidentKey>) -> Result<(String, Card), Problem> {
+    if text.len() > LONGEST_TEXT_BYTES {
+        return Err(Problem::invalid("this text is too long; copy only the part with the card"));
+    }
+    let mut cards = find::cards(text).map_err(Problem::invalid)?;
+    if cards.len() > 1 {
+        cards.retain(|(_, card)| Some(card.key) != own);
+    }
+    let several = |_| Problem::invalid("this text holds several cards; copy one at a time");
+    <[_; 1]>::try_from(cards).map(|[card]| card).map_err(several)
 }
 
 pub fn draw_qr(text: &str) -> Result<Vec<String>, Problem> {
@@ -53,10 +66,43 @@ mod tests {
     #[test]
     fn a_card_survives_being_passed_on() -> Result<(), Problem> {
         for name in ["", "Åse", "Harbor Master: Jo"] {
-            assert_eq!(parse(&share(name, card()))?, (name, card()));
+            assert_eq!(parse(&share(name, card()))?, (name.into(), card()));
         }
-        let wrapped = card().to_string().to_lowercase().replacen('a', "a\r\n", 3).replacen("a\r\n", "a", 1);
-        assert_eq!(parse(&format!("Jo\r\n{wrapped}\r\n"))?, ("Jo", card()));
+        let text = card().to_string();
+        let (mark, digits) = text.split_once(':').expect("a card has a colon");
+        let (start, end) = digits.split_at(25);
+        let wide: String = text.chars().filter_map(|c| char::from_u32(c as u32 + 0xfee0)).collect();
+        for (name, mangled) in [
+            ("Jo", format!("Jo\r\n{mark}:{start}\r\n{end}\r\n").replace(start, &start.to_lowercase())),
+            ("Jo", format!("On Monday, Jo wrote:\n> > Jo {mark}:{start}\n> > {end}\n> Sent from my phone")),
+            ("Jo", format!("“Jo {text}”. See you at 5")),
+            ("Jo", format!("*Jo* `{text}`love")),
+            ("Jo", format!("Jo HAR\u{ad}-\n{}:{start}\u{200b}{end}", &mark[3..])),
+            ("Jo", format!("Jo {mark}=3A{start}=\r\n{end}=20")),
+            ("Jo", format!("<p>Jo {mark}&#58;{start}<wbr>&shy;{end}</p>")),
+            ("Jo", format!("Jo {mark}😀{}", &digits[1..])),
+            ("Jo", format!("Jo {wide}")),
+            ("Jo", format!("Jo {mark}:{}", digits.replace('O', "0").replace('I', "1"))),
+            ("Jo Peña", format!("Add me: <https://example.org/#name=Jo%20Pe%C3%B1a&card={text}>.")),
+            ("Jo", format!("<a href=\"https://example.org/#name=Jo&amp;card={text}\">{text}</a>")),
+            (
+                "Jo P",
+                format!(
+                    "https://filter.example/?url=x%23name%3DJo%2520P%26card%3D{mark}%253A{digits}&data=05"
+                ),
+            ),
+        ] {
+            assert_eq!(parse(&mangled)?, (name.into(), card()), "{mangled}");
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn of_two_cards_only_the_residents_own_is_passed_over() -> Result<(), Problem> {
+        let own = Identity::new([4; 32], NodeId(1)).card();
+        let reply = format!("{}\n> {}", share("Jo", card()), share("Me", own));
+        assert_eq!(parse_other(&reply, Some(own.key))?, ("Jo".into(), card()));
+        assert!(parse(&reply).is_err());
         Ok(())
     }
 

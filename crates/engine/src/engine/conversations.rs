@@ -1,0 +1,84 @@
+//! Listing, searching and describing conversations.
+
+use harbor_client::{Card, safety_number};
+
+use super::{Engine, Region};
+use crate::api::{Conversation, Found, Message, PAGE_ROWS, Problem, Trust};
+use crate::store::Known;
+use crate::words::Query;
+
+/// Enough of a key to tell a desk's strangers apart. It proves nothing: the safety number does that.
+const NICKNAME_BYTES: usize = 3;
+
+impl Engine {
+    /// A search finds desks too that the resident has never written to.
+    pub(super) fn conversations(
+        &self,
+        search: &str,
+        with_emergencies: bool,
+        skip: u32,
+    ) -> Result<Vec<Conversation>, Problem> {
+        let (query, (me, region)) = (Query::new(search)?, self.viewer()?);
+        let mut contacts = self.store.contacts(with_emergencies)?;
+        if !query.is_empty() {
+            for (_, desk) in region.desks().filter(|(_, desk)| desk.key != me.key) {
+                contacts.extend(self.store.contact(&desk.key)?.is_none().then(|| Known::unmet(desk)));
+            }
+            let key_start = search.trim().to_lowercase();
+            contacts.retain(|known| {
+                let desk = region.desk(&known.card.key).map_or("", |(name, _)| name);
+                query.finds(&format!("{} {desk}", name_of(known, region)))
+                    || key_start.len() >= 2 * NICKNAME_BYTES
+                        && hex::encode(known.card.key.0).starts_with(&key_start)
+            });
+        }
+        contacts.into_iter().skip(skip as usize).take(PAGE_ROWS).map(|known| self.describe(known)).collect()
+    }
+
+    pub(super) fn conversation(&self, card: Card) -> Result<Conversation, Problem> {
+        self.describe(self.store.contact(&card.key)?.unwrap_or_else(|| Known::unmet(card)))
+    }
+
+    pub(super) fn place(&self, messages: Vec<Message>) -> Result<Vec<Found>, Problem> {
+        let place = |message: Message| {
+            Ok(Found { conversation: self.conversation(self.find(&message.contact)?)?, message })
+        };
+        messages.into_iter().map(place).collect()
+    }
+
+    fn describe(&self, known: Known) -> Result<Conversation, Problem> {
+        let ((me, region), card) = (self.viewer()?, known.card);
+        let (outstanding, is_desk) = (self.store.outstanding(&card.key)?, region.desk(&card.key).is_some());
+        let emergency = outstanding.first_open.map(|id| self.store.message(id)).transpose()?.flatten();
+        Ok(Conversation {
+            key: hex::encode(card.key.0),
+            name: name_of(&known, region),
+            is_named: is_desk || !known.name.is_empty(),
+            card: card.to_string(),
+            home: region.node_name(card.home),
+            // The operator's signature vouches for a desk.
+            trust: if is_desk && known.trust == Trust::Stranger { Trust::Accepted } else { known.trust },
+            former_name: known.former_name,
+            is_desk,
+            is_walk_up: known.is_walk_up,
+            safety_number: safety_number(&me.key, &card.key),
+            unread: outstanding.unread,
+            first_unread: outstanding.first_unread,
+            failed: outstanding.failed,
+            open_emergencies: outstanding.open_emergencies,
+            emergency_at_ms: emergency.as_ref().map(|message| message.written_at_ms),
+            emergency,
+            cleared: known.cleared,
+            last: self.store.messages(&card.key, None, 1)?.pop(),
+        })
+    }
+}
+
+fn name_of(known: &Known, region: &Region) -> String {
+    match (region.desk(&known.card.key), &known.former_name) {
+        _ if !known.name.is_empty() => known.name.clone(),
+        (Some((desk, _)), _) => desk.to_owned(),
+        (None, Some(former)) => format!("{former} (old key)"),
+        (None, None) => format!("Unknown {}", hex::encode_upper(&known.card.key.0[..NICKNAME_BYTES])),
+    }
+}

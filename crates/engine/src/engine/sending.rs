@@ -1,0 +1,78 @@
+//! Sending a message, and sending a failed one again.
+
+use harbor_bundle::Class;
+use harbor_client::{Body, Draft, MessageId};
+
+use super::Engine;
+use crate::api::{Base64, Cause, Content, Label, Message, Problem, State, Trust};
+use crate::attachment;
+
+impl Engine {
+    pub(super) fn send(
+        &mut self,
+        contact: &str,
+        label: Label,
+        content: &Content,
+    ) -> Result<Option<Message>, Problem> {
+        if self.store.message_labelled(label)?.is_none() {
+            let (to, body, now) = (self.find(contact)?, pack(content)?, self.now);
+            if !self.room.lets_out(body.class()) {
+                return Err(Problem::invalid("this device is full; free some space to send this"));
+            }
+            if self.store.contact(&to.key)?.is_some_and(|known| known.trust == Trust::Blocked) {
+                // Whoever calls a desk for help needs to hear its answer.
+                if body.class() != Class::Emergency || self.viewer()?.1.desk(&to.key).is_none() {
+                    return Err(Problem::invalid("this contact is blocked"));
+                }
+                self.unblock(contact)?;
+            }
+            let draft =
+                Draft { id: MessageId(label.0.cast_unsigned()), to, body, lifetime: Draft::DEFAULT_LIFETIME };
+            let (client, _) = self.resident()?;
+            client.send(now, draft)?;
+            client.drive(now)?;
+        }
+        Ok(self.store.message_labelled(label)?)
+    }
+
+    /// The copy's label follows from the original's, so however often this is asked there is one copy.
+    pub(super) fn send_again(&mut self, id: i64) -> Result<Option<Message>, Problem> {
+        let has_failed = |(message, _): &(Message, Label)| {
+            matches!(message.state, State::Refused | State::Expired | State::Withheld)
+        };
+        let (original, label) = Option::zip(self.store.message(id)?, self.store.label_of(id)?)
+            .filter(has_failed)
+            .ok_or_else(|| Problem::invalid("this message has not failed"))?;
+        if original.is_resent {
+            return Ok(self.store.message_labelled(label.of_copy())?);
+        }
+        let content = match (original.file, original.text.unwrap_or_default()) {
+            (Some(file), _) => Content::File { name: file.name, bytes: self.file(id)? },
+            (None, text) if original.is_emergency => Content::Emergency(text),
+            (None, text) => Content::Text(text),
+        };
+        let copy = self.send(&original.contact, label.of_copy(), &content)?;
+        self.store.mark_resent(id)?;
+        Ok(copy)
+    }
+
+    pub(super) fn file(&self, message: i64) -> Result<Base64, Problem> {
+        let absent = || Problem::new(Cause::NotFound, "this file is not on this device");
+        self.store.file(message)?.map(Base64).ok_or_else(absent)
+    }
+}
+
+fn pack(content: &Content) -> Result<Body, Problem> {
+    let (class, text) = match content {
+        Content::File { name, bytes } => {
+            return Ok(Body::pack(Class::Bulk, &attachment::wrap(name, &bytes.0)?));
+        }
+        Content::Text(text) => (Class::Normal, text),
+        Content::Emergency(text) => (Class::Emergency, text),
+    };
+    let (bytes, most) = (text.len(), class.largest_body_bytes());
+    if !(1..=most).contains(&bytes) {
+        return Err(Problem::invalid(format_args!("this text has {bytes} bytes, and may have 1 to {most}")));
+    }
+    Ok(Body::pack(class, text.as_bytes()))
+}

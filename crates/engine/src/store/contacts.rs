@@ -1,0 +1,114 @@
+//! Reading contacts, and what in each one's conversation needs attention.
+
+use harbor_bundle::ResidentKey;
+use harbor_client::Card;
+use harbor_region::NodeId;
+use rusqlite::types::FromSqlError;
+use rusqlite::{Params, Row};
+
+use super::{Spelt, Store};
+use crate::api::Trust;
+
+pub struct Known {
+    pub card: Card,
+    pub name: String,
+    pub former_name: Option<String>,
+    pub trust: Trust,
+    pub unblocked_trust: Trust,
+    pub cleared: i64,
+    pub is_walk_up: bool,
+}
+
+#[derive(Default)]
+pub struct Outstanding {
+    pub unread: u32,
+    pub first_unread: Option<i64>,
+    pub open_emergencies: u32,
+    /// The one that was written first.
+    pub first_open: Option<i64>,
+    pub failed: u32,
+}
+
+const OLDEST_OPEN: &str = "FROM message INDEXED BY message_open WHERE contact = key AND is_open
+    ORDER BY written_at_ms, id LIMIT 1";
+
+impl Known {
+    /// A desk or a card, before there is any conversation.
+    pub fn unmet(card: Card) -> Self {
+        let trust = Trust::Accepted;
+        Self {
+            card,
+            name: String::new(),
+            former_name: None,
+            trust,
+            unblocked_trust: trust,
+            cleared: 0,
+            is_walk_up: false,
+        }
+    }
+}
+
+impl Store {
+    pub fn contact(&self, key: &ResidentKey) -> rusqlite::Result<Option<Known>> {
+        Ok(self.contacts_where("key = ?", [hex::encode(key.0)])?.pop())
+    }
+
+    /// Letter case makes no difference, unless two contacts differ in nothing else.
+    pub fn contact_named(&self, name: &str) -> rusqlite::Result<Option<Known>> {
+        let clause = "folded_name = ? AND name != '' ORDER BY name = ? DESC LIMIT 1";
+        Ok(self.contacts_where(clause, (name.to_lowercase(), name))?.pop())
+    }
+
+    /// Open emergencies come first, in order of writing, even from someone who has been blocked since.
+    /// Otherwise the blocked come last.
+    pub fn contacts(&self, with_emergencies: bool) -> rusqlite::Result<Vec<Known>> {
+        let clause = format!(
+            "? OR NOT EXISTS (SELECT 1 {OLDEST_OPEN}) ORDER BY (SELECT written_at_ms {OLDEST_OPEN}) NULLS LAST,
+                (SELECT id {OLDEST_OPEN}), trust = 'blocked', activity DESC"
+        );
+        self.contacts_where(&clause, [with_emergencies])
+    }
+
+    fn contacts_where(&self, clause: &str, params: impl Params) -> rusqlite::Result<Vec<Known>> {
+        let sql = format!(
+            "SELECT key, home, name, former_name, trust, unblocked_trust, cleared, is_walk_up
+            FROM contact WHERE {clause}"
+        );
+        self.rows(&sql, params, read_known)
+    }
+
+    pub fn outstanding(&self, key: &ResidentKey) -> rusqlite::Result<Outstanding> {
+        let sql = format!(
+            "SELECT unread.count, unread.first,
+                (SELECT count(*) FROM message INDEXED BY message_open WHERE contact = key AND is_open),
+                (SELECT id {OLDEST_OPEN}),
+                (SELECT count(*) FROM message INDEXED BY message_failed
+                    WHERE contact = key AND state IN ('refused', 'expired', 'withheld') AND NOT is_resent)
+            FROM (SELECT ?1 AS key), (SELECT count(*) AS count, min(id) AS first
+                FROM message INDEXED BY message_unread WHERE contact = ?1 AND is_unread) AS unread"
+        );
+        self.db.prepare_cached(&sql)?.query_row([hex::encode(key.0)], |row| {
+            Ok(Outstanding {
+                unread: row.get(0)?,
+                first_unread: row.get(1)?,
+                open_emergencies: row.get(2)?,
+                first_open: row.get(3)?,
+                failed: row.get(4)?,
+            })
+        })
+    }
+}
+
+fn read_known(row: &Row<'_>) -> rusqlite::Result<Known> {
+    let mut key = ResidentKey([0; 32]);
+    hex::decode_to_slice(row.get_ref(0)?.as_str()?, &mut key.0).map_err(FromSqlError::other)?;
+    Ok(Known {
+        card: Card { key, home: NodeId(row.get(1)?) },
+        name: row.get(2)?,
+        former_name: row.get(3)?,
+        trust: row.get::<_, Spelt<_>>(4)?.0,
+        unblocked_trust: row.get::<_, Spelt<_>>(5)?.0,
+        cleared: row.get(6)?,
+        is_walk_up: row.get(7)?,
+    })
+}
