@@ -26,6 +26,7 @@ pub struct Driver {
     link: Option<mpsc::UnboundedSender<ToNode>>,
     pub status: watch::Sender<Status>,
     pub addresses: watch::Sender<Vec<String>>,
+    pub plan: watch::Sender<Option<std::sync::Arc<harbor_region::Plan>>>,
 }
 
 impl Driver {
@@ -34,8 +35,8 @@ impl Driver {
         let (database, started) =
             (Database::open(folder.database().map_err(Problem::storage)?)?, std::time::Instant::now());
         let engine = Engine::open(database, now(started))?;
-        let (status, addresses) = Default::default();
-        let mut driver = Self { engine, started, link: None, status, addresses };
+        let (status, addresses, plan) = Default::default();
+        let mut driver = Self { engine, started, link: None, status, addresses, plan };
         driver.flush();
         Ok(driver)
     }
@@ -88,6 +89,7 @@ impl Driver {
         if *self.status.borrow() != *self.engine.status() {
             self.status.send_replace(self.engine.status().clone());
         }
+        self.plan.send_replace(self.engine.plan().cloned());
         if *self.addresses.borrow() != self.engine.addresses() {
             self.addresses.send_replace(self.engine.addresses().to_vec());
         }

@@ -66,7 +66,11 @@ fn open(folder: &Folder) -> anyhow::Result<(Driver, UnixListener)> {
 
 async fn run(driver: Driver, listener: UnixListener, stopped: oneshot::Receiver<()>) {
     let ((requests, asked), (traffic, heard)) = (mpsc::channel(1), mpsc::channel(BATCH_PACKETS));
-    let link = tokio::task::spawn_local(link::keep_attached(driver.addresses.subscribe(), traffic));
+    let link = tokio::task::spawn_local(link::keep_attached(
+        driver.addresses.subscribe(),
+        driver.plan.subscribe(),
+        traffic,
+    ));
     let sessions = accept(listener, requests, driver.status.subscribe());
     tokio::select! {
         () = driver.run(asked, heard) => {}

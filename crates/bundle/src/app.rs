@@ -1,4 +1,4 @@
-//! What an app and its node say to each other. Each WebSocket message is one [`Packet`].
+//! What an app and its node say to each other. `harbor-applink` carries these packets, and has their version.
 //!
 //! A connection may carry many apps. Each has a slot number that the connecting side chooses.
 
@@ -10,10 +10,10 @@ use harbor_region::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{BundleId, Class, Envelope, Kind, Lifetime, Mailbox, ResidentKey, Signature, Whereabouts};
+use crate::{
+    BundleId, Class, Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey, Signature, Whereabouts,
+};
 
-/// The first byte of every packet.
-pub const VERSION: u8 = 1;
 pub const LARGEST_PACKET_BYTES: usize = Kind::Bulk.largest_sealed_bytes() + 256;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,21 +155,31 @@ impl Challenge {
     }
 }
 
-#[derive(Debug, thiserror::Error)]
-pub enum PacketError {
-    #[error("the packet is not of protocol version {VERSION}")]
-    Version,
-    #[error("malformed packet: {0}")]
-    Malformed(postcard::Error),
+/// What a node's wall clock reads as a link opens. An app checks its own against it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayClock {
+    pub unix: Instant,
+    /// Changes whenever the node starts, as its clock may have stood still meanwhile.
+    pub run: u64,
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("malformed packet: {0}")]
+pub struct PacketError(postcard::Error);
 
 impl<T: Serialize + DeserializeOwned> Packet<T> {
     pub fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![VERSION]).expect("a packet always encodes").into()
+        postcard::to_allocvec(self).expect("a packet always encodes").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, PacketError> {
-        let body = bytes.strip_prefix(&[VERSION]).ok_or(PacketError::Version)?;
-        postcard::from_bytes(body).map_err(PacketError::Malformed)
+        postcard::from_bytes(bytes).map_err(PacketError)
+    }
+}
+
+/// For a connection that carries one app.
+impl From<ToNode> for Packet<ToNode> {
+    fn from(body: ToNode) -> Self {
+        Self { slot: 0, body }
     }
 }

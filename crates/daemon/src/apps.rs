@@ -1,177 +1,163 @@
-//! The node's side of the apps' WebSockets, within a fixed amount of memory.
+//! The node's side of the apps' links, within a fixed amount of memory.
 //!
-//! Anyone may connect, and a packet may be 8 MiB long. So each connection may buffer only a short
-//! packet, and long ones take turns.
+//! Anyone may connect, and a file may be 8 MiB long. So each connection may buffer only one record,
+//! and files take turns.
 
-use std::future::poll_fn;
-use std::io;
-use std::pin::Pin;
+use std::convert::Infallible;
+use std::future::pending;
+use std::pin::pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
 
-use futures_util::StreamExt;
+use futures_util::future::{Fuse, FutureExt};
+use harbor_applink::{Event as Heard, Gateway, LinkError, NodeEnd};
+use harbor_bundle::Instant;
+use harbor_bundle::app::GatewayClock;
 use harbor_node::{AppConnection, Input};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use harbor_socket::{Connection, HANDSHAKE_TIMEOUT, Pipe, SocketError, WebSocket, fresh_seed};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{Instant, timeout, timeout_at};
-use tokio_tungstenite::WebSocketStream;
-use tokio_tungstenite::tungstenite::Message;
+use tokio::time::{sleep_until, timeout};
 
 use crate::event::{self, Event, Events};
-use crate::websocket::{self, HANDSHAKE_TIMEOUT, SocketError};
+use crate::setup::Setup;
 
 /// Twice what the busiest shelter is expected to bring.
 pub(crate) const MOST_CONNECTIONS: usize = 4096;
-/// The longest ordinary text fits, so that no text ever waits for a turn.
-const SHORT_PACKET_BYTES: usize = 10 << 10;
-const LONG_PACKETS_AT_ONCE: usize = 2;
+const FILES_AT_ONCE: usize = 2;
 /// Enough for 8 MiB on poor Wi-Fi.
 const TURN_TIMEOUT: Duration = Duration::from_secs(120);
-/// A masked control frame's header.
-const PING_HEADER_BYTES: usize = 6;
-const PACKETS_A_WRITE: usize = 64;
 
-pub(crate) async fn serve(listener: TcpListener, events: Events) {
-    let places = Arc::new(Semaphore::new(MOST_CONNECTIONS));
-    let turns = Arc::new(Semaphore::new(LONG_PACKETS_AT_ONCE));
-    for connection in (0..).map(AppConnection) {
-        let stream = event::accept(&listener).await;
-        let Ok(place) = places.clone().try_acquire_owned() else {
-            let _ = events.send(Event::Input(Input::Malformed("app_connection_limit"))).await;
-            continue;
+/// What all of the apps' connections share, whatever carries them.
+pub(crate) struct Door {
+    keys: harbor_region::NodeKeys,
+    node: harbor_region::NodeId,
+    pub plan_serial: AtomicU64,
+    run: u64,
+    events: Events,
+    places: Arc<Semaphore>,
+    turns: Arc<Semaphore>,
+    connections: AtomicU64,
+}
+
+impl Door {
+    pub fn new(setup: &Setup, events: Events) -> anyhow::Result<Arc<Self>> {
+        Ok(Arc::new(Self {
+            keys: setup.keys.clone(),
+            node: setup.id,
+            plan_serial: setup.plan.serial.into(),
+            run: getrandom::u64()?,
+            events,
+            places: Arc::new(Semaphore::new(MOST_CONNECTIONS)),
+            turns: Arc::new(Semaphore::new(FILES_AT_ONCE)),
+            connections: 0.into(),
+        }))
+    }
+
+    /// A place for one more connection, to be held while it lasts.
+    pub async fn admit(&self) -> Option<OwnedSemaphorePermit> {
+        let place = self.places.clone().try_acquire_owned().ok();
+        if place.is_none() {
+            self.tell(Input::Malformed("app_connection_limit")).await;
+        }
+        place
+    }
+
+    /// Serves the apps at the other end of a pipe, until it fails. Returns why it did.
+    pub async fn attend(&self, pipe: &mut impl Pipe) -> SocketError {
+        let connection = AppConnection(self.connections.fetch_add(1, Ordering::Relaxed));
+        let Err(error) = self.converse(connection, pipe).await;
+        self.count(&error).await;
+        self.tell(Input::AppClosed(connection)).await;
+        error
+    }
+
+    async fn converse(&self, id: AppConnection, pipe: &mut impl Pipe) -> Result<Infallible, SocketError> {
+        let clock =
+            GatewayClock { unix: Instant::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default(), run: self.run };
+        let gateway =
+            Gateway { node: self.node, plan_serial: self.plan_serial.load(Ordering::Relaxed), clock };
+        let mut connection =
+            Connection::new(NodeEnd::answer(Instant::ZERO, fresh_seed()?, &self.keys, gateway), pipe);
+        connection.pushes_back = true;
+        let (writer, mut outgoing) = mpsc::unbounded_channel();
+        self.events
+            .send(Event::AppOpened { connection: id, writer })
+            .await
+            .map_err(|_| SocketError::Closed)?;
+
+        let (mut queued, mut turn) = (pin!(Fuse::terminated()), None);
+        loop {
+            let turn_ends = turn.as_ref().map(|&(_, ends)| ends);
+            let heard = tokio::select! {
+                heard = connection.exchange(&mut outgoing) => heard?,
+                Ok(permit) = &mut queued => {
+                    turn = Some((permit, tokio::time::Instant::now() + TURN_TIMEOUT));
+                    connection.link.grant_turn();
+                    continue;
+                }
+                () = async { match turn_ends { Some(ends) => sleep_until(ends).await, None => pending().await } } => {
+                    return Err(SocketError::TimedOut);
+                }
+            };
+            let event = match heard {
+                Heard::Packet(packet) => Event::Input(Input::App(id, packet)),
+                Heard::File(packet) => {
+                    let (turn, _) = turn.take().expect("a file's pieces are taken only in its turn");
+                    Event::LongPacket { connection: id, packet, turn }
+                }
+                Heard::WantsTurn => {
+                    queued.set(self.turns.clone().acquire_owned().fuse());
+                    continue;
+                }
+                Heard::Opened(_) | Heard::Progress { .. } => continue,
+            };
+            self.events.send(event).await.map_err(|_| SocketError::Closed)?;
+        }
+    }
+
+    async fn count(&self, error: &SocketError) {
+        tracing::debug!(%error, "app connection ended");
+        let reason = match error {
+            SocketError::Closed | SocketError::Rebuffed | SocketError::Io(_) => return,
+            SocketError::TimedOut | SocketError::Link(LinkError::Silent) => "app_stalled",
+            SocketError::Protocol(_) => "app_websocket",
+            SocketError::Link(LinkError::Version { .. }) => "app_of_another_version",
+            SocketError::Link(_) => "app_packet",
         };
-        let (events, turns) = (events.clone(), turns.clone());
+        self.tell(Input::Malformed(reason)).await;
+    }
+
+    async fn tell(&self, input: Input) {
+        let _ = self.events.send(Event::Input(input)).await;
+    }
+}
+
+pub(crate) async fn serve(listener: TcpListener, door: Arc<Door>) {
+    loop {
+        let stream = event::accept(&listener).await;
+        let Some(place) = door.admit().await else { continue };
+        let door = door.clone();
         tokio::spawn(async move {
-            let Err(error) = converse(connection, stream, turns, &events).await;
-            tracing::debug!(connection = connection.0, %error, "app connection ended");
-            if let Some(reason) = drop_reason(&error) {
-                let _ = events.send(Event::Input(Input::Malformed(reason))).await;
+            // Boxed, so that the handshake's state is not a part of the task for all its life.
+            match Box::pin(upgrade(stream)).await {
+                Ok(mut socket) => {
+                    if let SocketError::Link(error @ LinkError::Version { .. }) =
+                        door.attend(&mut socket).await
+                    {
+                        socket.refuse(error).await;
+                    }
+                }
+                Err(error) => door.count(&error).await,
             }
-            let _ = events.send(Event::Input(Input::AppClosed(connection))).await;
             drop(place);
         });
     }
 }
 
-fn drop_reason(error: &SocketError) -> Option<&'static str> {
-    match error {
-        SocketError::Closed | SocketError::Io(_) => None,
-        SocketError::TimedOut => Some("app_stalled"),
-        SocketError::Protocol(_) => Some("app_websocket"),
-        SocketError::Text | SocketError::Packet(_) => Some("app_packet"),
-    }
-}
-
-/// Nothing is read while a write waits, so an app that doesn't read can't pile up answers.
-async fn converse(
-    connection: AppConnection,
-    stream: TcpStream,
-    turns: Arc<Semaphore>,
-    events: &Events,
-) -> Result<std::convert::Infallible, SocketError> {
-    websocket::tune(&stream)?;
-    let stream = Metered { stream, allowance: SHORT_PACKET_BYTES };
-    // Boxed, so that the handshake's state is not a part of the task for all its life.
-    let handshake = Box::pin(tokio_tungstenite::accept_async_with_config(stream, Some(websocket::limits())));
-    let mut reader = Reader { socket: timeout(HANDSHAKE_TIMEOUT, handshake).await??, turns, turn: None };
-    reader.socket.get_mut().allowance = SHORT_PACKET_BYTES;
-
-    let (writer, mut outgoing) = mpsc::unbounded_channel();
-    let mut event = Event::AppOpened { connection, writer };
-    let mut packets = Vec::new();
-    loop {
-        events.send(event).await.map_err(|_| SocketError::Closed)?;
-        event = loop {
-            tokio::select! {
-                biased;
-                1.. = outgoing.recv_many(&mut packets, PACKETS_A_WRITE) => {
-                    websocket::send(&mut reader.socket, packets.drain(..)).await?;
-                }
-                event = reader.next_packet(connection) => break event?,
-            }
-        };
-    }
-}
-
-struct Reader {
-    socket: WebSocketStream<Metered>,
-    turns: Arc<Semaphore>,
-    /// Held while a long packet is read, with the time when it runs out.
-    turn: Option<(OwnedSemaphorePermit, Instant)>,
-}
-
-impl Reader {
-    /// Safe to cancel.
-    async fn next_packet(&mut self, connection: AppConnection) -> Result<Event, SocketError> {
-        loop {
-            let message = match self.turn {
-                Some((_, ends)) => timeout_at(ends, self.next_message()).await??,
-                None => self.next_message().await?,
-            };
-            let Some(message) = message else {
-                let turn = self.turns.clone().acquire_owned().await.map_err(|_| SocketError::Closed)?;
-                self.turn = Some((turn, Instant::now() + TURN_TIMEOUT));
-                self.socket.get_mut().allowance = usize::MAX;
-                continue;
-            };
-            let allowance = &mut self.socket.get_mut().allowance;
-            let Some(packet) = websocket::decode(&message)? else {
-                *allowance = allowance.saturating_add(PING_HEADER_BYTES + message.len());
-                continue;
-            };
-            *allowance = SHORT_PACKET_BYTES;
-            return Ok(match self.turn.take() {
-                Some((turn, _)) => Event::LongPacket { connection, packet, turn },
-                None => Event::Input(Input::App(connection, packet)),
-            });
-        }
-    }
-
-    /// `None` if the allowance runs out first.
-    async fn next_message(&mut self) -> Result<Option<Message>, SocketError> {
-        poll_fn(|context| match self.socket.poll_next_unpin(context) {
-            Poll::Ready(message) => Poll::Ready(Ok(Some(message.ok_or(SocketError::Closed)??))),
-            Poll::Pending if self.socket.get_ref().allowance == 0 => Poll::Ready(Ok(None)),
-            Poll::Pending => Poll::Pending,
-        })
-        .await
-    }
-}
-
-/// A stream that seems to have nothing more to read once its allowance is spent.
-struct Metered {
-    stream: TcpStream,
-    allowance: usize,
-}
-
-impl AsyncRead for Metered {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        if self.allowance == 0 {
-            return Poll::Pending;
-        }
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
-        self.allowance = self.allowance.saturating_sub(buffer.filled().len() - before);
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl AsyncWrite for Metered {
-    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.stream).poll_write(context, bytes)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_flush(context)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
-    }
+async fn upgrade(stream: TcpStream) -> Result<WebSocket, SocketError> {
+    harbor_socket::tune(&stream)?;
+    let handshake = tokio_tungstenite::accept_async_with_config(stream, Some(harbor_socket::limits()));
+    Ok(WebSocket(timeout(HANDSHAKE_TIMEOUT, handshake).await??))
 }

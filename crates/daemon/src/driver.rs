@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Context;
-use bytes::Bytes;
 use harbor_bundle::Instant;
+use harbor_bundle::app::{Packet, ToApp};
 use harbor_node::{AppConnection, Input, Node, Output};
 use harbor_radio::ModemEvent;
 use harbor_region::ChannelId;
@@ -61,7 +62,8 @@ pub struct Daemon {
     links: Links,
     logbook: Logbook,
     problems: Problems,
-    apps: FxHashMap<AppConnection, mpsc::UnboundedSender<Bytes>>,
+    apps: FxHashMap<AppConnection, mpsc::UnboundedSender<Packet<ToApp>>>,
+    door: Arc<apps::Door>,
     modems: BTreeMap<ChannelId, ModemHandle>,
     attached: BTreeSet<ChannelId>,
     /// For the file carrier's answer to the input that it has.
@@ -124,7 +126,8 @@ impl Daemon {
 
         let events = mpsc::channel(QUEUED_EVENTS);
         let (wanted, remote) = (setup.config.listen, Remote(events.0.clone()));
-        let (to_links, to_apps, to_status) = (events.0.clone(), events.0.clone(), remote.clone());
+        let door = apps::Door::new(&setup, events.0.clone())?;
+        let (to_links, to_apps, to_status) = (events.0.clone(), door.clone(), remote.clone());
         let listeners = [
             Listener::spawn(&problems, "links", wanted.links, |socket| links::serve(socket, to_links)),
             Listener::spawn(&problems, "apps", wanted.apps, |socket| apps::serve(socket, to_apps)),
@@ -149,6 +152,7 @@ impl Daemon {
             logbook: Logbook::default(),
             problems,
             apps: FxHashMap::default(),
+            door,
             modems: BTreeMap::new(),
             attached: BTreeSet::new(),
             file_reply: None,
@@ -273,7 +277,7 @@ impl Daemon {
                 }
                 Output::App(connection, packet) => {
                     if let Some(writer) = self.apps.get(&connection) {
-                        let _ = writer.send(packet.encode());
+                        let _ = writer.send(packet);
                     }
                 }
                 Output::Sync => self.sync(),
@@ -295,6 +299,7 @@ impl Daemon {
         let old = std::mem::replace(&mut self.setup, setup);
         self.gaps = self.setup.report_on(&self.problems);
         self.links.forget_problems();
+        self.door.plan_serial.store(self.setup.plan.serial, Ordering::Relaxed);
         let is_new_plan = !Arc::ptr_eq(&old.plan, &self.setup.plan);
         if is_new_plan || old.modems != self.setup.modems {
             // Channels may have new numbers, so nothing said under the old ones may reach the new plan.

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use harbor_bundle::app::{Packet, ToNode};
+use harbor_bundle::app::{Packet, ToApp, ToNode};
 use harbor_node::{AppConnection, Input};
 use harbor_region::LinkId;
 use tokio::net::{TcpListener, TcpStream};
@@ -27,7 +26,7 @@ pub(crate) enum Event {
     },
     AppOpened {
         connection: AppConnection,
-        writer: mpsc::UnboundedSender<Bytes>,
+        writer: mpsc::UnboundedSender<Packet<ToApp>>,
     },
     /// `turn` lets the next long packet be read, once the node has dealt with this one.
     LongPacket {

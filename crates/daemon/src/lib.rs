@@ -9,7 +9,6 @@
 //! | `driver` | The loop that owns the node |
 //! | `data`, `listener`, `names` | The disk, ports and DNS, any of which a node can do without |
 //! | `links`, `modem`, `apps` | TCP to other nodes, KISS to modems, WebSocket from apps |
-//! | [`websocket`] | The app's side of that WebSocket |
 //! | `stick`, `local` | The local socket for `harbor export` and `harbor import` |
 //! | `problems`, `report`, `metrics`, `http`, `logbook` | What the operator sees |
 
@@ -35,7 +34,6 @@ mod stick;
 
 pub use config::Config;
 pub use driver::{Daemon, Remote, runtime};
-pub use harbor_socket as websocket;
 pub use http::fetch_report;
 pub use problems::Problem;
 pub use report::{ModemReport, Report};

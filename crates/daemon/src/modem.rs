@@ -18,7 +18,6 @@ use tokio_serial::SerialPortBuilderExt;
 use crate::clock::Uptime;
 use crate::config::{Modem, Port};
 use crate::problems::Concern;
-use crate::websocket;
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
 /// A modem that takes neither a connection nor a frame within this time has hung.
@@ -83,7 +82,7 @@ impl Task {
         match self.modem.port.clone() {
             Port::Tcp(address) => {
                 let stream = timeout(PORT_TIMEOUT, TcpStream::connect(&address)).await?.context(address)?;
-                websocket::tune(&stream)?;
+                harbor_socket::tune(&stream)?;
                 self.converse(stream).await
             }
             Port::Serial { device, baud } => {

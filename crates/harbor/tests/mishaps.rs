@@ -54,19 +54,19 @@ fn start(rig: &Rig) -> Result<NodeProcess> {
 }
 
 async fn leave_a_text(node: &NodeProcess, from: u8) -> Result<()> {
-    let mut sender = Resident::attach(resident(from), node.listen.apps).await?;
+    let mut sender = Resident::attach(resident(from), node).await?;
     sender.send(resident(9).card(), Class::Normal, b"All well").await
 }
 
 async fn collect_the_text(node: &NodeProcess) -> Result<()> {
-    ensure!(Resident::attach(resident(9), node.listen.apps).await?.read().await? == b"All well");
+    ensure!(Resident::attach(resident(9), node).await?.read().await? == b"All well");
     Ok(())
 }
 
 /// The emergency is shown, and its sender is never told that it is saved.
 async fn pass_an_emergency_unsaved(node: &NodeProcess) -> Result<()> {
-    let mut sender = Resident::attach(resident(2), node.listen.apps).await?;
-    let mut desk = Resident::attach(resident(3), node.listen.apps).await?;
+    let mut sender = Resident::attach(resident(2), node).await?;
+    let mut desk = Resident::attach(resident(3), node).await?;
     sender.write(desk.card(), Class::Emergency, b"The roof is off")?;
     let ends = Instant::now() + Duration::from_secs(2);
     while let Some(event) = sender.next_event(ends).await? {

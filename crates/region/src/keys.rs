@@ -33,6 +33,11 @@ impl NodeKeys {
         PublicKey(x25519_dalek::PublicKey::from(&self.secret).to_bytes())
     }
 
+    /// For the Noise library, which does its own Diffie-Hellman.
+    pub fn secret_bytes(&self) -> &[u8; 32] {
+        self.secret.as_bytes()
+    }
+
     pub fn pair_with(&self, peer: &PublicKey) -> PairKey {
         PairKey(self.secret.diffie_hellman(&peer.0.into()).to_bytes())
     }

@@ -47,7 +47,8 @@ fn the_app_leaves_a_gateway_that_is_revoked() -> Result<()> {
     ana.await_status(|status| status.gateway.as_deref() == Some("east"))?;
     let (mut region, serial) = (town.plan.region.clone(), town.plan.serial);
     region.nodes[EAST].revoked = true;
-    town.plan = Plan::unkeyed(region);
+    let keys = region.node_ids().map(|node| town.plan.key(node).copied()).collect();
+    town.plan = Plan::new(region, keys);
     town.plan.serial = serial;
     ana.order(town.update())?;
     ana.await_status(|status| status.gateway.as_deref() == Some("west"))

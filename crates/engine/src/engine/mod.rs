@@ -157,6 +157,11 @@ impl Engine {
         &self.addresses
     }
 
+    /// What a gateway must prove itself against.
+    pub fn plan(&self) -> Option<&std::sync::Arc<harbor_region::Plan>> {
+        self.region.as_ref().map(|region| &region.plan)
+    }
+
     /// Nothing that `work` did is told to anyone until it is on disk.
     fn step<T>(
         &mut self,

@@ -1,6 +1,7 @@
 //! What the app takes from the signed plan: where the gateways are, and who the desks are.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use harbor_bundle::ResidentKey;
 use harbor_client::Card;
@@ -15,7 +16,7 @@ const DEFAULT_DESKS: usize = 3;
 const NEAR_LANDMARKS: usize = 2;
 
 pub struct Region {
-    plan: Plan,
+    pub plan: Arc<Plan>,
     operator: OperatorId,
 }
 
@@ -23,13 +24,13 @@ impl Region {
     /// Trusts the operator that the plan names.
     pub fn open(signed: &[u8]) -> Result<Self, PlanError> {
         let operator = OperatorId::claimed_by(signed)?;
-        Ok(Self { plan: Plan::open(signed, &operator)?, operator })
+        Ok(Self { plan: Plan::open(signed, &operator)?.into(), operator })
     }
 
     pub fn successor(&self, signed: &[u8]) -> Result<Self, PlanError> {
         let plan = Plan::open(signed, &self.operator)?;
         plan.succeeds(&self.plan)?;
-        Ok(Self { plan, operator: self.operator })
+        Ok(Self { plan: plan.into(), operator: self.operator })
     }
 
     pub fn name(&self) -> &str {

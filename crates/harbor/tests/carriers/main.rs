@@ -27,7 +27,7 @@ fn card(home: NodeId) -> Card {
 }
 
 async fn attach(home: NodeId, node: &NodeProcess) -> anyhow::Result<Resident> {
-    Resident::attach(identity(home), node.listen.apps).await
+    Resident::attach(identity(home), node).await
 }
 
 /// Bytes that don't compress.

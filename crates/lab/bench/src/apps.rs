@@ -70,7 +70,7 @@ pub fn run(program: &Path, folder: &Path, crowd: Crowd) -> Result<Outcome> {
 async fn measure(gateway: &NodeProcess, crowd: Crowd) -> Result<Outcome> {
     let mut attaching = JoinSet::new();
     for _ in 0..crowd.apps {
-        attaching.spawn(Resident::attach(Identity::new(fresh_secret()?, GATEWAY), gateway.listen.apps));
+        attaching.spawn(Resident::attach(Identity::new(fresh_secret()?, GATEWAY), gateway));
     }
     let residents: Vec<_> = attaching.join_all().await.into_iter().collect::<Result<_>>()?;
     let connections = gateway.report()?.app_connections;

@@ -44,7 +44,7 @@ pub fn run(program: &Path, folder: &Path, idle: Duration) -> Result<Outcome> {
 async fn measure(rig: &Rig, gateway: &NodeProcess, west: &NodeProcess, idle: Duration) -> Result<Outcome> {
     let all_nodes = 1 + NEIGHBOURS.len() as u64;
     gateway.await_reach(all_nodes).await?;
-    let mut here = Resident::attach(Identity::new(fresh_secret()?, GATEWAY), gateway.listen.apps).await?;
+    let mut here = Resident::attach(Identity::new(fresh_secret()?, GATEWAY), gateway).await?;
     rest(&mut here, SETTLING).await?;
 
     let (before, files_before) = (gateway.report()?.node, rig.files(GATEWAY)?);
@@ -55,8 +55,7 @@ async fn measure(rig: &Rig, gateway: &NodeProcess, west: &NodeProcess, idle: Dur
 
     // A node that had gone to sleep for good would have the best figures of all.
     ensure!(after.reachable_nodes == all_nodes, "the idle gateway lost a link");
-    let mut there =
-        Resident::attach(Identity::new(fresh_secret()?, NEIGHBOURS[0].0), west.listen.apps).await?;
+    let mut there = Resident::attach(Identity::new(fresh_secret()?, NEIGHBOURS[0].0), west).await?;
     there.send(here.card(), Class::Normal, TEXT).await?;
     ensure!(here.read().await? == TEXT, "a message was altered");
 

@@ -1,25 +1,23 @@
 //! A real client, on its own connection to a real node.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use harbor_bundle::app::{Packet, ToApp};
+use harbor_bundle::app::ToApp;
 use harbor_bundle::{Class, Instant};
 use harbor_client::{Body, Card, Client, Draft, Event, Identity, MemoryStorage, MessageId};
-use harbor_daemon::websocket::{self, PacketReceiver, PacketSender};
+use harbor_socket::AppConnection;
 
-use crate::PATIENCE;
 use crate::rig::fresh_secret;
+use crate::{NodeProcess, PATIENCE};
 
 pub struct Resident {
     /// How long a delivery waits before the client gets it.
     pub reading_delay: Duration,
     unread: VecDeque<(Instant, ToApp)>,
     client: Client,
-    sender: PacketSender,
-    receiver: PacketReceiver,
+    connection: AppConnection,
     sent: u64,
 }
 
@@ -28,19 +26,16 @@ fn now() -> Instant {
 }
 
 impl Resident {
-    /// `address` is the node's port for apps.
-    pub async fn attach(identity: Identity, address: SocketAddr) -> Result<Self> {
-        let (sender, receiver) = websocket::connect(&address.to_string()).await?;
+    pub fn attach(identity: Identity, node: &NodeProcess) -> impl Future<Output = Result<Self>> + use<> {
+        let (address, plan) = (node.listen.apps.to_string(), node.plan.clone());
+        async move { Self::greet(identity, harbor_socket::connect(&address, plan).await?.0).await }
+    }
+
+    async fn greet(identity: Identity, connection: AppConnection) -> Result<Self> {
         let mut client = Client::open(identity, MemoryStorage::default(), fresh_secret()?, now())?;
         client.handle_link_opened();
-        let mut resident = Self {
-            reading_delay: Duration::ZERO,
-            unread: VecDeque::new(),
-            client,
-            sender,
-            receiver,
-            sent: 0,
-        };
+        let mut resident =
+            Self { reading_delay: Duration::ZERO, unread: VecDeque::new(), client, connection, sent: 0 };
         resident.wait(|event| matches!(event, Event::Attached { .. }).then_some(())).await?;
         Ok(resident)
     }
@@ -81,8 +76,10 @@ impl Resident {
                 self.client.handle_packet(now(), delivery)?;
             }
             self.client.drive(now())?;
-            let packets = Vec::from_iter(std::iter::from_fn(|| self.client.poll_packet()));
-            self.sender.send(packets.into_iter().map(|body| Packet { slot: 0, body })).await?;
+            while let Some(packet) = self.client.poll_packet() {
+                self.connection.link.send(&packet.into());
+            }
+            self.connection.drain().await?;
             let (event, left) =
                 (self.client.poll_event(), until.saturating_duration_since(std::time::Instant::now()));
             if event.is_some() || left.is_zero() {
@@ -91,8 +88,10 @@ impl Resident {
             let deadlines =
                 self.client.deadline().into_iter().chain(self.unread.front().map(|(due, _)| *due));
             let wait = deadlines.map(|deadline| deadline - now()).fold(left, Duration::min);
-            if let Ok(packet) = tokio::time::timeout(wait, self.receiver.receive()).await {
-                match packet?.body {
+            if let Ok(heard) = tokio::time::timeout(wait, self.connection.next()).await
+                && let Some(packet) = heard?.into_packet()
+            {
+                match packet.body {
                     delivery @ ToApp::Deliver(_) => {
                         self.unread.push_back((now() + self.reading_delay, delivery))
                     }

@@ -110,7 +110,7 @@ impl Rig {
             .spawn()
             .with_context(|| format!("cannot start {}", self.program.display()))?;
         let mut reports = BufReader::new(child.stdout.take().expect("it was piped")).lines();
-        let mut process = NodeProcess { child, listen: config.listen };
+        let mut process = NodeProcess { child, listen: config.listen, plan: self.plan.clone() };
         let first = reports.next().context("the node stopped as it started")??;
         process.listen = serde_json::from_str::<Report>(&first)?.listen;
         // A node stops if nobody reads its reports.
@@ -123,6 +123,7 @@ impl Rig {
 pub struct NodeProcess {
     child: Child,
     pub listen: Listen,
+    pub(crate) plan: Arc<Plan>,
 }
 
 impl NodeProcess {

@@ -99,7 +99,8 @@ impl Run {
         let emulator = Emulator::start(clock, region, options.seed, &mut layout, &locations, &watcher)?;
         let fleet =
             Fleet::create(region, &options, &layout, !missed.is_zero(), &located, &watcher, &controls)?;
-        let apps = towns.map(|towns| Apps::start(clock, towns, &locations, &controls)).transpose()?;
+        let apps =
+            towns.map(|towns| Apps::start(clock, towns, &fleet.plan, &locations, &controls)).transpose()?;
         let (tally, is_stopped) = (Default::default(), false);
         let mut director =
             Director { clock, emulator, fleet, apps, script, orders, watcher, tally, is_stopped };

@@ -36,6 +36,7 @@ struct Member {
 }
 
 pub(crate) struct Fleet {
+    pub plan: Arc<Plan>,
     members: BTreeMap<NodeId, Member>,
     rng: ChaCha8Rng,
     thread: JoinHandle<BTreeMap<NodeId, NodeRecord>>,
@@ -94,7 +95,7 @@ impl Fleet {
         let thread = std::thread::Builder::new()
             .name("fleet".into())
             .spawn(move || runtime.block_on(keep_all).into_iter().flatten().collect())?;
-        Ok(Self { members, rng, thread })
+        Ok(Self { plan: plan.into(), members, rng, thread })
     }
 
     pub fn ids(&self) -> Vec<NodeId> {

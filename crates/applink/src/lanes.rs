@@ -1,0 +1,119 @@
+//! The order in which packets leave. Each lane keeps its own order, and passes those below it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::Kind;
+use harbor_bundle::app::{Packet, ToApp, ToNode};
+use harbor_region::NodeId;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// The longest ordinary text fits, so that only files go in pieces.
+pub const SHORT_PACKET_BYTES: usize = 10 << 10;
+
+/// One direction's packets, and the ways of the end that sends them.
+pub trait Speech: Serialize + DeserializeOwned {
+    type Reply: Speech;
+    /// A silence this long is broken with a ping.
+    const QUIET: Duration;
+    /// A ping that has no answer for this long ends the link.
+    const PATIENCE: Duration;
+
+    /// False for emergencies, and for every packet on which one may depend.
+    fn can_wait(&self) -> bool;
+
+    /// Whether a person is watching it go.
+    fn shows_progress(&self) -> bool {
+        false
+    }
+
+    /// The node that it says it is from.
+    fn claimed_node(&self) -> Option<NodeId> {
+        None
+    }
+}
+
+fn is_urgent(kind: Kind) -> bool {
+    matches!(kind, Kind::Emergency | Kind::UrgentReceipt)
+}
+
+impl Speech for ToNode {
+    type Reply = ToApp;
+    const QUIET: Duration = Duration::from_secs(3);
+    const PATIENCE: Duration = Duration::from_secs(8);
+
+    /// What undoes a submission stays behind it.
+    fn can_wait(&self) -> bool {
+        match self {
+            Self::Submit(submit) => !is_urgent(submit.envelope.kind),
+            other => matches!(other, Self::Release(_) | Self::Detach),
+        }
+    }
+
+    fn shows_progress(&self) -> bool {
+        matches!(self, Self::Submit(submit) if !submit.again)
+    }
+}
+
+impl Speech for ToApp {
+    type Reply = ToNode;
+    const QUIET: Duration = Duration::from_secs(15);
+    /// A phone may be slow to commit, and a node loses little by waiting.
+    const PATIENCE: Duration = Duration::from_secs(30);
+
+    fn can_wait(&self) -> bool {
+        matches!(self, Self::Deliver(delivery) if !is_urgent(delivery.envelope.kind))
+    }
+
+    fn claimed_node(&self) -> Option<NodeId> {
+        if let Self::Challenge(challenge) = self { Some(challenge.node) } else { None }
+    }
+}
+
+#[derive(Default)]
+pub struct Lanes {
+    pub prompt: VecDeque<Bytes>,
+    pub ordinary: VecDeque<Bytes>,
+    pub files: VecDeque<File>,
+}
+
+pub struct File {
+    pub rest: Bytes,
+    pub total_bytes: usize,
+    pub shows_progress: bool,
+    pub turn: Turn,
+}
+
+/// A file's first piece waits until the other side has room for all of it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Turn {
+    Unasked,
+    Asked,
+    Granted,
+}
+
+impl Lanes {
+    pub fn push<T: Speech>(&mut self, packet: &Packet<T>) {
+        let bytes = packet.encode();
+        if bytes.len() > SHORT_PACKET_BYTES {
+            let (total_bytes, shows_progress) = (bytes.len(), packet.body.shows_progress());
+            self.files.push_back(File { rest: bytes, total_bytes, shows_progress, turn: Turn::Unasked });
+        } else if packet.body.can_wait() {
+            self.ordinary.push_back(bytes);
+        } else {
+            self.prompt.push_back(bytes);
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.prompt.is_empty() && self.ordinary.is_empty() && self.files.is_empty()
+    }
+}
+
+impl File {
+    pub fn percent(&self) -> u8 {
+        (100 - (self.rest.len() * 100).div_ceil(self.total_bytes)) as u8
+    }
+}

@@ -1,0 +1,32 @@
+//! The link between an app and its node: who the node is, who goes first, and whether it is still there.
+//!
+//! It has no I/O. A driver moves its *records* over anything that is reliable and ordered, one to a
+//! WebSocket message or a data channel's message. docs/app-link.md has the format.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `link` | The state machine |
+//! | `noise` | The handshake, against the plan's key for the node |
+//! | `lanes` | The order in which packets leave |
+//! | `window` | How much may be under way, and how long an answer may take |
+
+mod error;
+mod lanes;
+mod link;
+mod noise;
+mod window;
+
+use harbor_bundle::app::{ToApp, ToNode};
+
+pub use error::LinkError;
+pub use lanes::Speech;
+pub use link::{Event, Link};
+pub use noise::Gateway;
+
+/// The first byte of each side's first record. It covers the packets too.
+pub const VERSION: u8 = 2;
+/// What every browser's data channel takes as one message.
+pub const LARGEST_RECORD_BYTES: usize = 16 << 10;
+
+pub type AppEnd = Link<ToNode>;
+pub type NodeEnd = Link<ToApp>;

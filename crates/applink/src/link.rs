@@ -1,0 +1,307 @@
+//! One end of the link. Give it any number of inputs, and poll until `None`. After an error, close the
+//! connection and drop it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use harbor_bundle::Instant;
+use harbor_bundle::app::{LARGEST_PACKET_BYTES, Packet, ToApp, ToNode};
+use harbor_region::{NodeId, NodeKeys, Plan};
+use serde::{Deserialize, Serialize};
+use snow::{HandshakeState, TransportState};
+
+use crate::lanes::{Lanes, SHORT_PACKET_BYTES, Turn};
+use crate::window::Window;
+use crate::{Gateway, LARGEST_RECORD_BYTES, LinkError, Speech, noise};
+
+const TAG_BYTES: usize = 16;
+/// What a record has for packets and pieces, less the tag and the chunks that go beside them.
+const ROOM_BYTES: usize = LARGEST_RECORD_BYTES - 64;
+/// A chunk's type and length.
+const CHUNK_HEADER_BYTES: usize = 3;
+/// An end that has this many answers waiting should read no more questions.
+const MOST_PROMPT_PACKETS: usize = 1024;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event<T> {
+    /// For an app: the plan vouches for the other end.
+    Opened(Gateway),
+    Packet(Packet<T>),
+    /// A packet that came in pieces. It ends its turn.
+    File(Packet<T>),
+    /// For an app: this much of a new file has left.
+    Progress {
+        percent: u8,
+    },
+    /// For a node: a file waits for [`Link::grant_turn`].
+    WantsTurn,
+}
+
+impl<T> Event<T> {
+    pub fn into_packet(self) -> Option<Packet<T>> {
+        if let Self::Packet(packet) | Self::File(packet) = self { Some(packet) } else { None }
+    }
+}
+
+/// A record's plaintext is any number of these.
+#[derive(Serialize, Deserialize)]
+enum Chunk<'a> {
+    Packet(&'a [u8]),
+    Ping,
+    Pongs(u32),
+    /// A packet of this length would like to follow in pieces.
+    Announce(u32),
+    Go,
+    Piece(&'a [u8]),
+}
+
+enum Phase {
+    Dialling(Box<HandshakeState>, Arc<Plan>),
+    Listening(Box<HandshakeState>, Gateway),
+    Open(Box<TransportState>),
+    Failed,
+}
+
+struct Incoming {
+    bytes: Vec<u8>,
+    total_bytes: usize,
+    is_granted: bool,
+}
+
+/// It sends `T`. Time is any clock that never steps.
+pub struct Link<T: Speech> {
+    phase: Phase,
+    handshake: Option<Vec<u8>>,
+    /// On an app's end, the node that the handshake proved.
+    node: Option<NodeId>,
+    lanes: Lanes,
+    window: Window,
+    incoming: Option<Incoming>,
+    owed_pongs: u32,
+    owes_go: bool,
+    owes_ping: bool,
+    last_heard: Instant,
+    events: VecDeque<Event<T::Reply>>,
+}
+
+impl Link<ToNode> {
+    /// `seed` must be fresh randomness. No packet leaves until the node has proved a key of this plan.
+    pub fn dial(now: Instant, seed: [u8; 32], plan: Arc<Plan>) -> Self {
+        let (handshake, record) = noise::dial(seed);
+        Self { handshake: Some(record), ..Self::new(now, Phase::Dialling(Box::new(handshake), plan)) }
+    }
+}
+
+impl Link<ToApp> {
+    /// `seed` must be fresh randomness.
+    pub fn answer(now: Instant, seed: [u8; 32], keys: &NodeKeys, gateway: Gateway) -> Self {
+        Self::new(now, Phase::Listening(Box::new(noise::listen(seed, keys)), gateway))
+    }
+}
+
+impl<T: Speech> Link<T> {
+    fn new(now: Instant, phase: Phase) -> Self {
+        Self {
+            phase,
+            handshake: None,
+            node: None,
+            lanes: Lanes::default(),
+            window: Window::new(),
+            incoming: None,
+            owed_pongs: 0,
+            owes_go: false,
+            owes_ping: false,
+            last_heard: now,
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn send(&mut self, packet: &Packet<T>) {
+        self.lanes.push(packet);
+    }
+
+    /// Every packet has left in a record.
+    pub fn is_drained(&self) -> bool {
+        self.lanes.is_empty()
+    }
+
+    /// A node reads nothing while this holds, so that an app that doesn't read can't pile up answers.
+    pub fn is_backed_up(&self) -> bool {
+        self.lanes.prompt.len() >= MOST_PROMPT_PACKETS
+    }
+
+    pub fn grant_turn(&mut self) {
+        if let Some(incoming) = self.incoming.as_mut().filter(|incoming| !incoming.is_granted) {
+            incoming.bytes.reserve_exact(incoming.total_bytes);
+            (incoming.is_granted, self.owes_go) = (true, true);
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event<T::Reply>> {
+        self.events.pop_front()
+    }
+
+    pub fn deadline(&self) -> Instant {
+        match (&self.phase, self.window.waiting_since()) {
+            (Phase::Open(_), Some(since)) => since + T::PATIENCE,
+            (Phase::Open(_), None) => self.last_heard + T::QUIET,
+            _ => self.last_heard + T::PATIENCE,
+        }
+    }
+
+    /// Hand over the records that have come first: a device that slept has not been left in silence.
+    pub fn handle_timeout(&mut self, now: Instant) -> Result<(), LinkError> {
+        if now < self.deadline() {
+            return Ok(());
+        }
+        if !matches!(self.phase, Phase::Open(_)) || self.window.waiting_since().is_some() {
+            return Err(LinkError::Silent);
+        }
+        // Counted from now, even if the driver can't write it.
+        self.window.ping(now);
+        self.owes_ping = true;
+        Ok(())
+    }
+
+    pub fn handle_message(&mut self, now: Instant, record: &[u8]) -> Result<(), LinkError> {
+        if record.len() > LARGEST_RECORD_BYTES {
+            return Err(LinkError::Malformed);
+        }
+        self.last_heard = now;
+        self.phase = Phase::Open(match std::mem::replace(&mut self.phase, Phase::Failed) {
+            Phase::Dialling(handshake, plan) => {
+                let (keys, gateway) = noise::verify(*handshake, record, &plan)?;
+                self.node = Some(gateway.node);
+                self.events.push_back(Event::Opened(gateway));
+                Box::new(keys)
+            }
+            Phase::Listening(handshake, gateway) => {
+                // An app of another version can at least read ours.
+                self.handshake = Some(vec![crate::VERSION]);
+                let (keys, reply) = noise::answer(*handshake, record, &gateway)?;
+                self.handshake = Some(reply);
+                Box::new(keys)
+            }
+            Phase::Open(mut keys) => {
+                let mut plain = vec![0; record.len()];
+                let length = keys.read_message(record, &mut plain).map_err(|_| LinkError::Forged)?;
+                let mut rest = &plain[..length];
+                while !rest.is_empty() {
+                    let (chunk, more) = postcard::take_from_bytes(rest).map_err(|_| LinkError::Malformed)?;
+                    self.take_chunk(now, &chunk).ok_or(LinkError::Malformed)?;
+                    rest = more;
+                }
+                keys
+            }
+            Phase::Failed => return Err(LinkError::Malformed),
+        });
+        Ok(())
+    }
+
+    /// `None` if it breaks the rules.
+    fn take_chunk(&mut self, now: Instant, chunk: &Chunk<'_>) -> Option<()> {
+        match *chunk {
+            Chunk::Packet(bytes) => self.events.push_back(Event::Packet(self.decode(bytes)?)),
+            Chunk::Ping => self.owed_pongs = self.owed_pongs.checked_add(1)?,
+            Chunk::Pongs(count) => self.window.hear_pongs(now, count)?,
+            Chunk::Announce(length) => {
+                let total_bytes = length as usize;
+                let is_long = (SHORT_PACKET_BYTES + 1..=LARGEST_PACKET_BYTES).contains(&total_bytes);
+                (is_long && self.incoming.is_none()).then_some(())?;
+                self.incoming = Some(Incoming { bytes: Vec::new(), total_bytes, is_granted: false });
+                // An app has one link, and so always has room.
+                match self.node {
+                    Some(_) => self.grant_turn(),
+                    None => self.events.push_back(Event::WantsTurn),
+                }
+            }
+            Chunk::Go => {
+                self.lanes.files.front_mut().filter(|file| file.turn == Turn::Asked)?.turn = Turn::Granted
+            }
+            Chunk::Piece(piece) => {
+                let incoming = self.incoming.as_mut().filter(|incoming| incoming.is_granted)?;
+                let left = (incoming.total_bytes - incoming.bytes.len()).checked_sub(piece.len())?;
+                incoming.bytes.extend(piece);
+                if let Some(whole) = self.incoming.take_if(|_| left == 0) {
+                    self.events.push_back(Event::File(self.decode(&whole.bytes)?));
+                }
+            }
+        }
+        Some(())
+    }
+
+    fn decode(&self, bytes: &[u8]) -> Option<Packet<T::Reply>> {
+        let packet = Packet::<T::Reply>::decode(bytes).ok()?;
+        // Or a captured node could pass on another's challenge, and get a proof and a note for that one.
+        packet.body.claimed_node().is_none_or(|claimed| Some(claimed) == self.node).then_some(packet)
+    }
+
+    /// The next record to write. Poll only when it can be written, as nothing passes it after that.
+    pub fn poll_message(&mut self, now: Instant) -> Option<Bytes> {
+        if let Some(record) = self.handshake.take() {
+            return Some(record.into());
+        }
+        if !matches!(self.phase, Phase::Open(_)) {
+            return None;
+        }
+        let plain = self.fill_record(now);
+        let Phase::Open(keys) = &mut self.phase else { return None };
+        (!plain.is_empty()).then(|| {
+            let mut record = vec![0; plain.len() + TAG_BYTES];
+            keys.write_message(&plain, &mut record).expect("a record is within Noise's limits");
+            record.into()
+        })
+    }
+
+    fn fill_record(&mut self, now: Instant) -> Vec<u8> {
+        let mut plain = Vec::new();
+        if self.owed_pongs > 0 {
+            put(&mut plain, &Chunk::Pongs(std::mem::take(&mut self.owed_pongs)));
+        }
+        if std::mem::take(&mut self.owes_go) {
+            put(&mut plain, &Chunk::Go);
+        }
+        if std::mem::take(&mut self.owes_ping) {
+            put(&mut plain, &Chunk::Ping);
+        }
+        loop {
+            let may_wait = self.lanes.prompt.is_empty() && self.window.has_room();
+            let lane = if may_wait { &mut self.lanes.ordinary } else { &mut self.lanes.prompt };
+            let fits = |packet: &mut Bytes| plain.len() + CHUNK_HEADER_BYTES + packet.len() <= ROOM_BYTES;
+            let Some(packet) = lane.pop_front_if(fits) else { break };
+            put(&mut plain, &Chunk::Packet(&packet));
+            self.window.spend(packet.len());
+        }
+        if self.lanes.prompt.is_empty() && self.lanes.ordinary.is_empty() {
+            self.fill_with_file(&mut plain);
+        }
+        if self.window.wants_ping() {
+            self.window.ping(now);
+            put(&mut plain, &Chunk::Ping);
+        }
+        plain
+    }
+
+    fn fill_with_file(&mut self, plain: &mut Vec<u8>) {
+        let Some(file) = self.lanes.files.front_mut() else { return };
+        if file.turn == Turn::Unasked {
+            put(plain, &Chunk::Announce(file.total_bytes as u32));
+            file.turn = Turn::Asked;
+        } else if file.turn == Turn::Granted && self.window.has_room() {
+            let room = ROOM_BYTES.saturating_sub(plain.len()).min(self.window.piece_bytes());
+            let before = file.percent();
+            let piece = file.rest.split_to(room.min(file.rest.len()));
+            put(plain, &Chunk::Piece(&piece));
+            self.window.spend(piece.len());
+            if file.shows_progress && file.percent() > before {
+                self.events.push_back(Event::Progress { percent: file.percent() });
+            }
+            self.lanes.files.pop_front_if(|file| file.rest.is_empty());
+        }
+    }
+}
+
+fn put(plain: &mut Vec<u8>, chunk: &Chunk<'_>) {
+    *plain = postcard::to_extend(chunk, std::mem::take(plain)).expect("a vector always has room");
+}

@@ -1,0 +1,271 @@
+//! Two ends on a modelled wire, whose buffers are endless, in virtual time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_applink::{AppEnd, Event, Gateway, LARGEST_RECORD_BYTES, Link, LinkError, NodeEnd, Speech};
+use harbor_bundle::app::{Challenge, Delivery, GatewayClock, Packet, Submit, ToApp, ToNode};
+use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox};
+use harbor_region::{NodeId, NodeKeys, Plan, Region};
+
+const TICK: Duration = Duration::from_millis(5);
+const QUAY: NodeId = NodeId(0);
+const HILL: NodeId = NodeId(1);
+
+fn plan(seed: u64) -> (Arc<Plan>, Vec<NodeKeys>) {
+    let node =
+        |name| format!("{{ name = '{name}', kind = 'gateway', x_km = 0, y_km = 0, storage_mib = 64 }}");
+    let region = Region::parse(&format!("name = 'test'\nnode = [{}, {}]", node("quay"), node("hill")));
+    let (plan, keys) = Plan::with_seeded_keys(region.expect("a sound region"), seed);
+    (Arc::new(plan), keys)
+}
+
+fn gateway(node: NodeId) -> Gateway {
+    Gateway { node, plan_serial: 0, clock: GatewayClock { unix: Instant::from_micros(7), run: 9 } }
+}
+
+/// An end, what it has heard, and the wire away from it.
+struct Side<T: Speech> {
+    end: Link<T>,
+    heard: Vec<(Instant, Event<T::Reply>)>,
+    wire: VecDeque<(Instant, Bytes)>,
+    written: Vec<u8>,
+}
+
+impl<T: Speech> Side<T> {
+    fn new(end: Link<T>) -> Self {
+        Self { end, heard: Vec::new(), wire: VecDeque::new(), written: Vec::new() }
+    }
+
+    fn step(
+        &mut self,
+        now: Instant,
+        from: &mut VecDeque<(Instant, Bytes)>,
+        rate_bps: u64,
+    ) -> Result<(), LinkError> {
+        while let Some((_, record)) = from.pop_front_if(|(due, _)| *due <= now) {
+            self.end.handle_message(now, &record)?;
+        }
+        self.end.handle_timeout(now)?;
+        while let Some(record) = self.end.poll_message(now) {
+            assert!(record.len() <= LARGEST_RECORD_BYTES);
+            let start = self.wire.back().map_or(now, |&(due, _)| due.max(now));
+            self.written.extend(&record);
+            self.wire.push_back((
+                start + Duration::from_micros(record.len() as u64 * 8_000_000 / rate_bps),
+                record,
+            ));
+        }
+        self.heard.extend(std::iter::from_fn(|| self.end.poll_event()).map(|event| (now, event)));
+        Ok(())
+    }
+
+    fn heard_at(&self, body: T::Reply) -> Option<Instant>
+    where
+        T::Reply: PartialEq,
+    {
+        let is_it =
+            |event: &_| matches!(event, Event::Packet(packet) | Event::File(packet) if packet.body == body);
+        self.heard.iter().find(|(_, event)| is_it(event)).map(|&(at, _)| at)
+    }
+
+    fn send(&mut self, body: T) {
+        self.end.send(&Packet { slot: 0, body });
+    }
+}
+
+struct Pair {
+    now: Instant,
+    app: Side<ToNode>,
+    node: Side<ToApp>,
+    rate_bps: u64,
+    grants_turns: bool,
+    is_frozen: bool,
+}
+
+impl Pair {
+    fn with(keys: &NodeKeys, gateway: Gateway) -> Self {
+        let now = Instant::ZERO;
+        let app = Side::new(AppEnd::dial(now, [1; 32], plan(1).0));
+        let node = Side::new(NodeEnd::answer(now, [2; 32], keys, gateway));
+        Self { now, app, node, rate_bps: 2_000_000, grants_turns: true, is_frozen: false }
+    }
+
+    fn new() -> Self {
+        Self::with(&plan(1).1[0], gateway(QUAY))
+    }
+
+    fn run(&mut self, seconds: f64) -> Result<(), LinkError> {
+        let until = self.now + Duration::from_secs_f64(seconds);
+        while self.now < until {
+            self.now += TICK;
+            self.app.step(self.now, &mut self.node.wire, self.rate_bps)?;
+            if self.grants_turns {
+                self.node.end.grant_turn();
+            }
+            if !self.is_frozen {
+                self.node.step(self.now, &mut self.app.wire, self.rate_bps)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn envelope(kind: Kind, bytes: usize) -> Envelope {
+    let sealed = (0..bytes).map(|at| (at % 251) as u8).collect();
+    Envelope { to: Mailbox { home: QUAY, hint: 1 }, kind, lifetime: Lifetime::DEFAULT, sealed }
+}
+
+fn submit(kind: Kind, bytes: usize) -> ToNode {
+    let envelope = envelope(kind, bytes);
+    ToNode::Submit(Submit { request: None, envelope, age: Duration::ZERO, again: false, seen_at: None })
+}
+
+fn deliver(kind: Kind, bytes: usize) -> ToApp {
+    ToApp::Deliver(Delivery {
+        number: 1,
+        envelope: envelope(kind, bytes),
+        age: Duration::ZERO,
+        urgent: false,
+    })
+}
+
+#[test]
+fn any_node_of_the_plan_is_known_by_its_key_and_nothing_crosses_in_clear() -> Result<(), LinkError> {
+    let mut pair = Pair::with(&plan(1).1[1], gateway(HILL));
+    pair.app.send(submit(Kind::Normal, 100));
+    pair.run(1.0)?;
+    assert_eq!(pair.app.heard[0].1, Event::Opened(gateway(HILL)));
+    assert!(pair.node.heard_at(submit(Kind::Normal, 100)).is_some());
+    assert!(!pair.app.written.windows(8).any(|bytes| bytes == [1, 2, 3, 4, 5, 6, 7, 8]));
+    Ok(())
+}
+
+#[test]
+fn a_false_hotspot_gets_no_packet_and_is_not_heard() {
+    let newer = Gateway { plan_serial: 1, ..gateway(NodeId(2)) };
+    for (keys, claim, error) in [
+        (&plan(2).1[0], gateway(QUAY), LinkError::Impostor),
+        (&plan(1).1[1], gateway(QUAY), LinkError::Impostor),
+        (&plan(2).1[0], newer, LinkError::UnknownToOldPlan),
+    ] {
+        let mut pair = Pair::with(keys, claim);
+        pair.app.send(ToNode::Hello);
+        pair.node.send(ToApp::Attached);
+        assert_eq!(pair.run(1.0), Err(error));
+        assert!(pair.app.end.poll_event().is_none() && pair.app.end.poll_message(pair.now).is_none());
+        assert!(pair.node.heard.is_empty());
+    }
+}
+
+#[test]
+fn a_node_cannot_pass_on_anothers_challenge() {
+    let mut pair = Pair::new();
+    pair.node.send(ToApp::Challenge(Challenge { node: HILL, nonce: [0; 16] }));
+    assert_eq!(pair.run(1.0), Err(LinkError::Malformed));
+}
+
+#[test]
+fn an_altered_repeated_or_dropped_record_ends_the_link() -> Result<(), LinkError> {
+    type Wire = VecDeque<(Instant, Bytes)>;
+    let alter: fn(&mut Wire) = |wire| wire[0].1 = wire[0].1.iter().map(|byte| byte ^ 1).collect();
+    for meddle in [alter, |wire| wire.push_front(wire[0].clone()), |wire| drop(wire.pop_front())] {
+        let mut pair = Pair::new();
+        pair.run(1.0)?;
+        for _ in 0..2 {
+            pair.node.send(ToApp::Resubmit);
+            pair.node.step(pair.now, &mut pair.app.wire, pair.rate_bps)?;
+        }
+        meddle(&mut pair.node.wire);
+        assert_eq!(pair.run(1.0), Err(LinkError::Forged));
+    }
+    Ok(())
+}
+
+#[test]
+fn each_end_names_the_others_version() {
+    let Pair { now, mut app, mut node, .. } = Pair::new();
+    let error = node.end.handle_message(now, &[1, 0, 0]).expect_err("it is the first release's greeting");
+    assert!(error.to_string().ends_with("update the app"), "{error}");
+    assert_eq!(node.end.poll_message(now).as_deref(), Some(&[harbor_applink::VERSION][..]));
+    assert_eq!(app.end.handle_message(now, &[3]), Err(LinkError::Version { app: 2, gateway: 3 }));
+}
+
+#[test]
+fn an_emergency_passes_files_and_texts_both_ways() -> Result<(), LinkError> {
+    const FILE_BYTES: usize = 5_700_000;
+    for (rate_bps, most_s) in [(2_000_000, 0.4), (200_000, 0.7)] {
+        let mut pair = Pair { rate_bps, ..Pair::new() };
+        pair.app.send(submit(Kind::Bulk, FILE_BYTES));
+        pair.node.send(deliver(Kind::Bulk, FILE_BYTES));
+        for round in 0..4 {
+            pair.run(3.3)?;
+            for _ in 0..round * 300 {
+                pair.app.send(submit(Kind::Normal, 100));
+                pair.node.send(deliver(Kind::Normal, 100));
+            }
+            pair.app.send(submit(Kind::Emergency, round));
+            pair.node.send(deliver(Kind::Emergency, round));
+            pair.run(most_s)?;
+            assert!(pair.node.heard_at(submit(Kind::Emergency, round)).is_some(), "up at {rate_bps}");
+            assert!(pair.app.heard_at(deliver(Kind::Emergency, round)).is_some(), "down at {rate_bps}");
+        }
+        pair.run(2.0 * FILE_BYTES as f64 * 8.0 / rate_bps as f64 - pair.now.as_secs_f64())?;
+        assert!(pair.node.heard_at(submit(Kind::Bulk, FILE_BYTES)).is_some());
+        assert!(pair.app.heard_at(deliver(Kind::Bulk, FILE_BYTES)).is_some());
+        assert!(pair.app.heard.iter().any(|(_, event)| *event == Event::Progress { percent: 100 }));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_file_alone_fills_the_wire() -> Result<(), LinkError> {
+    for rate_bps in [100_000, 2_000_000, 50_000_000] {
+        let mut pair = Pair { rate_bps, ..Pair::new() };
+        pair.app.send(submit(Kind::Bulk, 8_000_000));
+        pair.run(1.05 * 64e6 / rate_bps as f64 + 0.1)?;
+        assert!(pair.node.heard_at(submit(Kind::Bulk, 8_000_000)).is_some(), "at {rate_bps}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_file_that_waits_for_its_turn_holds_up_no_text() -> Result<(), LinkError> {
+    let mut pair = Pair { grants_turns: false, ..Pair::new() };
+    [submit(Kind::Bulk, 50_000), submit(Kind::Bulk, 60_000)].into_iter().for_each(|file| pair.app.send(file));
+    pair.run(100.0)?;
+    pair.app.send(submit(Kind::Normal, Kind::Normal.largest_sealed_bytes()));
+    pair.run(1.0)?;
+    assert!(matches!(pair.node.heard[..], [(_, Event::WantsTurn), (_, Event::Packet(_))]));
+    pair.grants_turns = true;
+    pair.run(1.0)?;
+    assert!(pair.node.heard_at(submit(Kind::Bulk, 60_000)).is_some() && pair.app.end.is_drained());
+    Ok(())
+}
+
+#[test]
+fn a_frozen_gateway_is_noticed_within_12_s_at_any_moment_and_a_quiet_one_is_kept() -> Result<(), LinkError> {
+    for (quiet_s, is_uploading) in
+        [0.0, 0.1, 1.0, 2.9, 3.1, 600.0].into_iter().flat_map(|s| [(s, false), (s, true)])
+    {
+        let mut pair = Pair::new();
+        pair.run(quiet_s)?;
+        if is_uploading {
+            pair.app.send(submit(Kind::Bulk, 1 << 20));
+            pair.run(0.5)?;
+        }
+        pair.is_frozen = true;
+        assert_eq!(pair.run(12.0), Err(LinkError::Silent));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_app_that_slept_asks_before_it_gives_up() -> Result<(), LinkError> {
+    let mut pair = Pair::new();
+    pair.run(1.0)?;
+    pair.now += Duration::from_secs(3600);
+    pair.run(60.0)
+}
