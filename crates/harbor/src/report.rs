@@ -31,7 +31,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let page = harbor_report::page(&scenario, &Summary::load(&args.out)?, &check)?;
     let path = args.to.unwrap_or_else(|| args.out.join("report.html"));
     std::fs::write(&path, page).with_context(|| format!("cannot write {}", path.display()))?;
-    let verdict = if check.holds() { "Every promise held" } else { "A promise was BROKEN" };
-    say!("{verdict}. The report is {}", path.display())?;
+    say!("{} The report is {}", check.verdict(), path.display())?;
     Ok(ExitCode::SUCCESS)
 }

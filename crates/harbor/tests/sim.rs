@@ -25,3 +25,21 @@ fn the_record_is_the_same_on_any_number_of_threads() {
     assert!(!refused.status.success());
     assert!(String::from_utf8_lossy(&refused.stderr).contains("no channel named \"none\""));
 }
+
+#[test]
+fn a_record_of_another_scenario_is_refused_and_a_short_one_is_unfinished() {
+    let folder = tempfile::tempdir().unwrap();
+    let said = |args: &str| {
+        let output = harbor(folder.path(), "1", &Vec::from_iter(args.split(' ')));
+        (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
+    assert!(said("scenario village ours").0 && said("scenario village theirs --seed 2").0);
+    assert!(said("sim ours --out out --until 20").0);
+    for command in ["check", "report"] {
+        let (succeeded, words) = said(&format!("{command} theirs out"));
+        assert!(!succeeded && words.contains("another scenario"), "{words}");
+        let (succeeded, words) = said(&format!("{command} ours out"));
+        assert!(words.contains("UNFINISHED") && !words.contains("BROKEN"), "{words}");
+        assert_eq!(succeeded, command == "report");
+    }
+}

@@ -3,14 +3,15 @@
 use std::path::Path;
 
 use harbor_region::input::quoted;
-use harbor_scenario::{Event, FileError, History, MessageId, Place, Scenario, Summary, What};
+use harbor_scenario::{Event, FileError, History, MessageId, Place, SUMMARY_FILE, Scenario, Summary, What};
+use rustc_hash::FxHashSet;
 
 use crate::backups::Backups;
 use crate::fault::{Fault, Findings};
 use crate::ledger::{Entry, Ledger, Micros, clearly_before, describe_place, micros};
 use crate::recipient::{Conversation, Mark, Sight};
 use crate::sender::{Answer, SenderRules};
-use crate::{Figures, Limit, Report};
+use crate::{Figures, Limit, Report, Unfinished};
 
 #[derive(Clone, Debug, Default)]
 pub struct Options {
@@ -33,12 +34,28 @@ pub fn check<'a>(
 
 /// Checks the history and summary that playing a scenario left in the folder `out`.
 pub fn check_folder(scenario: &Scenario, out: &Path, options: Options) -> Result<Report, FileError> {
-    let (summary, history) = (Summary::load(out)?, History::open(out, &scenario.residents)?);
+    let summary = Summary::load(out)?;
+    if !is_of(scenario, &summary)? {
+        let words = "this is the record of another scenario, or this one has changed since it was played";
+        return Err(FileError::new(words).in_file(&out.join(SUMMARY_FILE)));
+    }
+    let history = History::open(out, &scenario.residents)?;
     let mut checker = Checker::new(scenario, options)?;
     for event in history {
         checker.record(&event?);
     }
     Ok(checker.finish(&summary))
+}
+
+/// A summary without a fingerprint can be told only by its names.
+fn is_of(scenario: &Scenario, summary: &Summary) -> Result<bool, FileError> {
+    if let Some(played) = &summary.scenario {
+        return Ok(*played == scenario.fingerprint()?);
+    }
+    let nodes = FxHashSet::from_iter(scenario.region.nodes.iter().map(|node| &node.name));
+    let channels = FxHashSet::from_iter(scenario.region.channels.iter().map(|channel| &channel.name));
+    Ok(summary.nodes.keys().all(|name| nodes.contains(name))
+        && summary.channels.keys().all(|name| channels.contains(name)))
 }
 
 pub struct Checker<'a> {
@@ -106,26 +123,27 @@ impl<'a> Checker<'a> {
         let ended = (summary.ended_s * 1e6).round() as Micros;
         // Sorting the entries voids this index, and the sorts need the room.
         self.ledger.by_id = Default::default();
-        self.judge_length(ended);
+        let unfinished = self.judge_length(ended);
         self.judge_conversations(ended);
         for entry in &self.ledger.entries {
             self.rules_for(entry).conclude(entry, ended, &mut self.findings);
         }
         let figures = Figures::of(self.scenario, &self.ledger, summary);
-        Report { figures, broken: self.findings.0, limits: self.options.limits }
+        let over_duty = summary.channels.values().map(|channel| channel.over_duty).sum();
+        Report { figures, broken: self.findings.0, over_duty, unfinished, limits: self.options.limits }
     }
 
     /// A run that stops early, or does nothing, would otherwise keep every promise.
-    fn judge_length(&mut self, ended: Micros) {
+    fn judge_length(&mut self, ended: Micros) -> Option<Unfinished> {
         let Ledger { entries, last_step, end, .. } = &self.ledger;
         let due = *if entries.iter().all(Entry::is_settled) { last_step } else { end };
         if ended < due {
-            let (ended_s, due_s) = (ended as f64 / 1e6, due as f64 / 1e6);
-            self.findings.add(Fault::StoppedEarly, || format!("at {ended_s} s, and not {due_s} s"));
+            return Some(Unfinished { ended_s: ended as f64 / 1e6, due_s: due as f64 / 1e6 });
         }
         if !entries.is_empty() && !entries.iter().any(Entry::is_answered) {
             self.findings.add(Fault::NothingAnswered, || entries[0].describe());
         }
+        None
     }
 
     fn judge_conversations(&mut self, ended: Micros) {

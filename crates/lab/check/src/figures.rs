@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use harbor_bundle::Class;
-use harbor_region::Plan;
+use harbor_region::{NodeId, Plan};
 use harbor_scenario::{NodeSummary, Scenario, Summary};
 
+use crate::Unshown;
 use crate::ledger::{Entry, Ledger, Micros, NEVER};
 
 /// The rush of messages that follows the first cut.
@@ -22,6 +23,20 @@ pub struct Figures {
     pub waits: BTreeMap<&'static str, Waits>,
     /// From send to shown, over the whole run, for drawing.
     pub curves: BTreeMap<Cohort, Curve>,
+    /// The messages of those curves, one by one.
+    pub trips: Vec<Trip>,
+    /// For each class that has any, the most urgent first.
+    pub unshown: Vec<Unshown>,
+}
+
+/// One message's way from its sender's home to its recipient's.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Trip {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub class: Class,
+    /// Infinite if it was never shown.
+    pub wait_s: f32,
 }
 
 /// Messages that can be expected to wait alike.
@@ -73,7 +88,24 @@ impl Figures {
         }
         let is_abuse =
             |entry: &Entry| entry.class == Class::Emergency && flagged[entry.from.index()] > ABUSE_COUNT;
-        Self { totals, waits: waits(ledger, is_local, is_abuse), curves: curves(ledger, is_local, is_abuse) }
+        let trip = |entry: &Entry| Trip {
+            from: scenario.residents[entry.from.index()].home,
+            to: scenario.residents[entry.to.index()].home,
+            class: entry.class,
+            wait_s: seconds(wait(entry, entry.shown)) as f32,
+        };
+        Self {
+            totals,
+            waits: waits(ledger, is_local, is_abuse),
+            curves: curves(ledger, is_local, is_abuse),
+            trips: ledger
+                .entries
+                .iter()
+                .filter(|entry| !entry.is_refused() && !is_abuse(entry))
+                .map(trip)
+                .collect(),
+            unshown: unshown(ledger),
+        }
     }
 
     /// Every figure under its flat name, such as `unshown` or `radio_emergency_p99_s`.
@@ -90,6 +122,16 @@ impl Figures {
     pub fn get(&self, name: &str) -> Option<f64> {
         self.named().find(|figure| figure.0 == name).map(|figure| figure.1)
     }
+}
+
+fn unshown(ledger: &Ledger) -> Vec<Unshown> {
+    let count = |class| {
+        let is_owed = |entry: &&Entry| !(entry.is_oversize || class == Class::Bulk && entry.is_refused());
+        let owed = ledger.entries.iter().filter(|entry| entry.class == class).filter(is_owed);
+        let count = owed.clone().filter(|entry| entry.shown == NEVER).count() as u64;
+        (count > 0).then(|| Unshown { class, count, of: owed.count() as u64 })
+    };
+    [Class::Emergency, Class::Normal, Class::Bulk].into_iter().filter_map(count).collect()
 }
 
 fn costs(summary: &Summary) -> impl Iterator<Item = (&'static str, f64)> {
@@ -165,8 +207,9 @@ fn wait(entry: &Entry, until: Micros) -> Micros {
 /// Nearest-rank percentiles of at least one wait, to the millisecond.
 fn percentiles_s<const N: usize>(mut waits: Vec<Micros>, percents: [usize; N]) -> [f64; N] {
     waits.sort_unstable();
-    percents.map(|percent| match waits[(waits.len() * percent).div_ceil(100) - 1] {
-        NEVER => f64::INFINITY,
-        wait => (wait as f64 / 1e3).round() / 1e3,
-    })
+    percents.map(|percent| seconds(waits[(waits.len() * percent).div_ceil(100) - 1]))
+}
+
+fn seconds(wait: Micros) -> f64 {
+    if wait == NEVER { f64::INFINITY } else { (wait as f64 / 1e3).round() / 1e3 }
 }

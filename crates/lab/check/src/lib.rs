@@ -15,8 +15,10 @@ mod recipient;
 mod report;
 mod restored;
 mod sender;
+mod verdict;
 
 pub use checker::{Checker, Options, check, check_folder};
 pub use fault::{Breach, Fault, Promise};
-pub use figures::{Cohort, Curve, Figures, Waits};
+pub use figures::{Cohort, Curve, Figures, Trip, Waits};
 pub use report::{Limit, Report};
+pub use verdict::{Unfinished, Unshown, Verdict};

@@ -7,7 +7,7 @@ use std::str::FromStr;
 use harbor_region::input::{closest, quoted};
 use serde_json::{Value, json};
 
-use crate::{Breach, Fault, Figures, Promise};
+use crate::{Breach, Fault, Figures, Promise, Unfinished, Verdict};
 
 /// The most that a figure may be. It is written `FIGURE=NUMBER`.
 #[derive(Clone, Debug, PartialEq)]
@@ -32,13 +32,16 @@ impl FromStr for Limit {
 pub struct Report {
     pub figures: Figures,
     pub broken: BTreeMap<Fault, Breach>,
+    /// How many modems passed their duty allowance.
+    pub over_duty: u64,
+    pub unfinished: Option<Unfinished>,
     pub limits: Vec<Limit>,
 }
 
 impl Report {
-    /// Whether every promise was kept, and every limit.
+    /// Whether the run was whole, and kept every promise, allowance and limit. Messages may still be unshown.
     pub fn holds(&self) -> bool {
-        self.broken.is_empty() && self.exceeded().is_empty()
+        matches!(self.verdict(), Verdict::Held | Verdict::Unshown(_))
     }
 
     /// A complaint for each limit that was passed. A limit on a figure that the run lacks fails too.
@@ -72,6 +75,7 @@ impl Report {
         });
         json!({
             "holds": self.holds(),
+            "verdict": self.verdict().word(),
             "figures": figures.collect::<Value>(),
             "broken": broken.collect::<Value>(),
             "exceeded": self.exceeded(),
@@ -97,17 +101,13 @@ impl fmt::Display for Report {
         writeln!(f)?;
         for promise in Promise::ALL {
             let is_kept = self.breaches_of(promise).next().is_none();
-            writeln!(f, "{promise:<30}{}", if is_kept { "held" } else { "BROKEN" })?;
+            let kept = if self.unfinished.is_some() { "held so far" } else { "held" };
+            writeln!(f, "{promise:<30}{}", if is_kept { kept } else { "BROKEN" })?;
             for (fault, Breach { count, example }) in self.breaches_of(promise) {
                 writeln!(f, "  {fault}: {count}, such as {example}")?;
             }
         }
-        let exceeded = self.exceeded();
-        exceeded.iter().try_for_each(|complaint| writeln!(f, "{complaint}"))?;
-        f.write_str(match (self.broken.is_empty(), exceeded.is_empty()) {
-            (true, true) => "Every promise held.",
-            (true, false) => "FAILED: the promises held, but a limit did not.",
-            (false, _) => "FAILED: a promise was broken.",
-        })
+        self.exceeded().iter().try_for_each(|complaint| writeln!(f, "{complaint}"))?;
+        self.verdict().fmt(f)
     }
 }

@@ -79,6 +79,9 @@ pub(crate) fn judge(
     if let Some((fault, breach)) = report.broken.iter().find(|(fault, _)| !is_excused(**fault)) {
         return Err(Failure::Broken(format!("{fault}: {}", breach.example)));
     }
+    if report.over_duty > 0 || report.unfinished.is_some() {
+        return Err(Failure::Broken(report.verdict().to_string()));
+    }
     let peak_bytes = |name| outcome.summary.nodes.get(name).map_or(0, |node| node.peak_store_bytes);
     match nodes.iter().find(|node| peak_bytes(&node.name) > node.storage_bytes) {
         Some(node) => Err(Failure::OverQuota(node.name.clone())),

@@ -74,11 +74,8 @@ fn heading(scenario: &Scenario, summary: &Summary, check: &Report) -> Markup {
                     (words::span(summary.ended_s))
                 }
             }
-            @if check.holds() {
-                p.badge.good { "Every promise held" }
-            } @else {
-                p.badge.bad { "A promise was broken" }
-            }
+            @let verdict = check.verdict();
+            p.badge.(if verdict == harbor_check::Verdict::Held { "good" } else { "bad" }) { (verdict) }
         }
     }
 }

@@ -68,7 +68,7 @@ fn page(scenario: &Scenario, events: &[Event], summary: &Summary) -> String {
 #[test]
 fn it_shows_the_runs_own_figures() {
     let page = draw(1);
-    assert!(page.contains(">Every promise held<") && !page.contains(">broken<"));
+    assert!(page.contains(">Every promise held.<") && !page.contains(">broken<"));
     assert!(page.contains("between islands</dt><dd>2.5 s<"));
     assert!(page.contains("text, at most 1,200") && page.contains("<rect class=\"outage\""));
     assert!(page.contains("link fiber cut") && !page.contains("link wifi cut"));
@@ -81,7 +81,7 @@ fn it_shows_the_runs_own_figures() {
 #[test]
 fn a_broken_promise_is_named_and_a_lost_message_waits_for_ever() {
     let page = draw(2);
-    assert!(page.contains(">A promise was broken<") && page.contains("1 × shown more than once"));
+    assert!(page.contains("a promise was broken.<") && page.contains("1 × shown more than once"));
     assert!(draw(0).contains("between islands</dt><dd>never<"));
 }
 

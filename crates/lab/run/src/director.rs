@@ -90,7 +90,7 @@ impl Director {
 
     /// Returns when the run is over, or has been stopped.
     pub fn play(&mut self, zero: Instant, outline: &Outline) -> anyhow::Result<()> {
-        let (mut next_tick, mut next_sample) = (zero, zero);
+        let mut next_tick = zero;
         while !self.is_stopped {
             let now = self.clock.now();
             let is_due =
@@ -108,9 +108,8 @@ impl Director {
                 }));
                 next_tick = now + TICK;
             }
-            if now >= next_sample {
+            if now >= zero + self.tally.sampling.due() {
                 self.tally.sample_backlog(now - zero, self.fleet.statuses());
-                next_sample = now + Tally::sampling_period(outline.end);
             }
             if now >= stops_at {
                 break;
@@ -127,11 +126,13 @@ impl Director {
     fn take_cue(&mut self, zero: Instant, cue: Cue) {
         match cue {
             Cue::Errand(errand) => {
+                self.tally.sampling.handle_errand();
                 if let Some(apps) = &self.apps {
                     apps.act(errand);
                 }
             }
             Cue::Action(action) => {
+                self.tally.sampling.handle_fault();
                 // The links come first, so that they hide the closing of a killed node's sockets.
                 self.emulator.act(&action);
                 self.fleet.act(&action);

@@ -4,6 +4,7 @@
 //! history of [`Event`]s and a [`Summary`]. Every name is resolved to a number on the way in, and
 //! the long files are streamed. docs/scenarios.md describes the formats.
 
+mod air;
 mod history;
 mod lines;
 mod message;
@@ -12,6 +13,7 @@ mod scenario;
 mod summary;
 mod timeline;
 
+pub use air::{AirCourse, AirLog, ModemCourse};
 pub use harbor_region::FileError;
 pub use history::{Event, HISTORY_FILE, History, HistoryWriter, Place, Reason, What};
 pub use message::{Body, Digest, Message, MessageId};

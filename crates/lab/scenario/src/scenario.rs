@@ -9,6 +9,7 @@ use std::time::Duration;
 use harbor_region::input::quoted;
 use harbor_region::{FileError, Region};
 use rustc_hash::FxHashSet;
+use sha2::{Digest as _, Sha256};
 
 use crate::timeline::write_step;
 use crate::{Action, Resident, ResidentId, StartDisk, Step, Timeline, people};
@@ -102,6 +103,21 @@ impl Scenario {
         let warn = |key| format!("{TIMELINE_FILE}: the key {key} means nothing here, and is ignored");
         outline.warnings = timeline.ignored_keys().into_iter().map(warn).collect();
         Ok(outline)
+    }
+
+    /// Tells one scenario from another by who lives where and what happens, however its files were
+    /// saved. The region's rates and modems are left out, as a run may be given others.
+    pub fn fingerprint(&self) -> Result<String, FileError> {
+        let mut hash = Sha256::new();
+        self.region.nodes.iter().for_each(|node| hash.update(format!("{:?}", node.name)));
+        self.residents.iter().for_each(|who| hash.update(format!("{:?}{}", who.name, who.home.0)));
+        let mut line = Vec::new();
+        for step in self.timeline()? {
+            line.clear();
+            write_step(&mut line, &self.region, &self.residents, &step?).map_err(FileError::new)?;
+            hash.update(&line);
+        }
+        Ok(crate::Digest::of(&hash.finalize()).to_string())
     }
 
     /// Writes the scenario into another folder than its own, which is made if need be.

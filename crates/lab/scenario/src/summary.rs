@@ -8,6 +8,8 @@ use harbor_bundle::Lane;
 use harbor_region::{FileError, input};
 use serde::{Deserialize, Serialize};
 
+use crate::AirCourse;
+
 pub const SUMMARY_FILE: &str = "summary.json";
 /// Far more than the largest region's counters take.
 const LARGEST_FILE_MIB: u64 = 256;
@@ -15,6 +17,9 @@ const LARGEST_FILE_MIB: u64 = 256;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
     pub ended_s: f64,
+    /// The [`crate::Scenario::fingerprint`] of what was played.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scenario: Option<String>,
     /// Bytes put on the air by all nodes, by purpose.
     #[serde(default)]
     pub air_bytes: BTreeMap<String, u64>,
@@ -33,6 +38,8 @@ pub struct Summary {
     pub backlog: Vec<BacklogSample>,
     #[serde(default)]
     pub holdings: Vec<HoldingsSample>,
+    #[serde(default)]
+    pub air: AirCourse,
 }
 
 /// As the emulator counted it.
@@ -64,6 +71,8 @@ pub struct NodeSummary {
     pub peak_dedup_bytes: u64,
     pub peak_store_bytes: u64,
     pub end_store_bytes: u64,
+    /// The most bundles that had yet to leave it at any sample.
+    pub peak_queued: u64,
     /// All that it wrote to its disk, which is what wears flash.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub written_bytes: Option<u64>,
@@ -94,8 +103,11 @@ pub struct HoldingsSample {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BacklogSample {
     pub t: f64,
-    /// By class.
+    /// On running nodes, by class.
     pub bundles: BTreeMap<String, u64>,
+    /// On nodes that are down, as they last reported.
+    #[serde(default)]
+    pub stranded: u64,
 }
 
 impl BacklogSample {
@@ -115,7 +127,11 @@ impl BacklogSample {
             };
             *bundles.entry(class.to_owned()).or_default() += sum;
         }
-        Self { t, bundles }
+        Self { t, bundles, stranded: 0 }
+    }
+
+    pub fn total(&self) -> u64 {
+        self.bundles.values().sum::<u64>() + self.stranded
     }
 }
 

@@ -107,7 +107,12 @@ pub fn play_to_folder(
     out: &Path,
 ) -> Result<Summary, Error> {
     let mut history = HistoryWriter::create(out, &scenario.residents)?;
-    let summary = play_into(scenario, options, tap, |event| history.write(&event))?;
+    let summary = std::thread::scope(|scope| {
+        let fingerprint = scope.spawn(|| scenario.fingerprint());
+        let summary = play_into(scenario, options, tap, |event| history.write(&event))?;
+        let fingerprint = fingerprint.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+        Ok::<_, Error>(Summary { scenario: Some(fingerprint), ..summary })
+    })?;
     history.flush()?;
     summary.save(out)?;
     Ok(summary)

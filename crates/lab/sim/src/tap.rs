@@ -7,7 +7,7 @@ use harbor_bundle::app::{ToApp, ToNode};
 use harbor_node::Status;
 use harbor_physics::Transmission;
 use harbor_region::{ChannelId, LinkId, NodeId};
-use harbor_scenario::Outline;
+use harbor_scenario::{AirLog, Outline};
 use harbor_store::MemoryDisk;
 
 #[derive(Clone, Copy, Debug)]
@@ -51,3 +51,21 @@ pub trait Tap {
 }
 
 impl Tap for () {}
+
+/// Stands between a channel and the run's tap, and logs each frame.
+pub(crate) struct LoggedAir<'a> {
+    pub log: &'a mut AirLog,
+    pub tap: &'a mut dyn Tap,
+}
+
+impl Tap for LoggedAir<'_> {
+    fn transmitted(&mut self, channel: ChannelId, from: NodeId, sent: &Transmission) {
+        let [start_s, end_s] = [sent.start, sent.end].map(|at| (at - crate::ZERO).as_secs_f64());
+        self.log.add(channel, sent.sender, start_s..end_s);
+        self.tap.transmitted(channel, from, sent);
+    }
+
+    fn heard(&mut self, at: Duration, channel: ChannelId, by: NodeId, frames: &mut Vec<Bytes>) {
+        self.tap.heard(at, channel, by, frames);
+    }
+}

@@ -10,25 +10,23 @@ use harbor_physics::{AirTotals, ModemTotals};
 use harbor_region::{Channel, Region};
 use harbor_scenario::{BacklogSample, ChannelSummary, HoldingsSample, ModemSummary, NodeSummary, Summary};
 
-/// Enough points for a chart as wide as a page.
-const BACKLOG_SAMPLES: u64 = 250;
+use crate::Sampling;
 
 #[derive(Default)]
 pub struct Tally {
+    pub sampling: Sampling,
     summary: Summary,
+    /// What each node had yet to send when it was last seen.
+    queued: BTreeMap<String, u64>,
 }
 
 impl Tally {
-    /// How often to sample the backlog in a run of this length.
-    pub fn sampling_period(end: Duration) -> Duration {
-        Duration::from_secs(end.as_secs().div_ceil(BACKLOG_SAMPLES).max(1))
-    }
-
     /// Takes the last status of each life of a node, as its counters start afresh at a boot.
     pub fn add_life(&mut self, status: &Status) {
         add_all(&mut self.summary.air_bytes, &status.radio.air_bytes);
         add_all(&mut self.summary.drops, &status.drops);
         add_all(&mut self.summary.counts, &status.counts);
+        self.note_queue(status);
         let node = self.node(&status.name);
         node.peak_dedup_bytes = node.peak_dedup_bytes.max(status.peak_dedup_bytes);
         node.peak_store_bytes = node.peak_store_bytes.max(status.store.peak_disk_bytes);
@@ -80,10 +78,20 @@ impl Tally {
             sum.disk_bytes += status.store.disk_bytes;
             sum.table_bytes += status.table_bytes;
             sum.dedup_bytes += status.dedup_bytes;
+            self.note_queue(status);
             status.queued
         });
-        self.summary.backlog.push(BacklogSample::of(at.as_secs_f64(), queues));
+        let mut sample = BacklogSample::of(at.as_secs_f64(), queues);
+        sample.stranded = self.queued.values().sum::<u64>() - sample.total();
+        self.sampling.handle_sample(at, sample.total());
+        self.summary.backlog.push(sample);
         self.summary.holdings.push(sum);
+    }
+
+    fn note_queue(&mut self, status: &Status) {
+        let (queued, node) = (status.queued.iter().sum(), self.node(&status.name));
+        node.peak_queued = node.peak_queued.max(queued);
+        self.queued.insert(status.name.clone(), queued);
     }
 
     pub fn finish(self, ended: Duration) -> Summary {

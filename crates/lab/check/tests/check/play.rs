@@ -6,7 +6,7 @@ use harbor_bundle::Class;
 use harbor_check::{Fault, Options, Report, check};
 use harbor_region::{NodeId, Region};
 use harbor_scenario::{Action, Body, Digest, Event, Message, MessageId, Paths, Place, Reason, Resident};
-use harbor_scenario::{ResidentId, Scenario, Step, Summary, What};
+use harbor_scenario::{ChannelSummary, ResidentId, Scenario, Step, Summary, What};
 
 pub const ANA: ResidentId = ResidentId(0);
 pub const BEN: ResidentId = ResidentId(1);
@@ -15,6 +15,7 @@ pub struct Play {
     pub steps: Vec<(f64, Action)>,
     pub events: Vec<(f64, What)>,
     pub ended_s: f64,
+    pub over_duty: u64,
     pub options: Options,
 }
 
@@ -76,6 +77,7 @@ pub fn honest() -> Play {
             (103.0, What::Missing(place(2))),
         ],
         ended_s: 1000.0,
+        over_duty: 0,
         options: Options::default(),
     }
 }
@@ -118,7 +120,9 @@ impl Play {
         let events: Vec<_> = self.events.into_iter().map(|(t, what)| Event { at: at(t), what }).collect();
         let scenario =
             Scenario::new(Region::parse(nodes).expect("valid"), residents.into(), Vec::new(), steps);
-        let summary = Summary { ended_s: self.ended_s, ..Summary::default() };
+        let channels =
+            [("air".into(), ChannelSummary { over_duty: self.over_duty, ..Default::default() })].into();
+        let summary = Summary { ended_s: self.ended_s, channels, ..Summary::default() };
         check(&scenario, &events, &summary, self.options).expect("a sound timeline")
     }
 

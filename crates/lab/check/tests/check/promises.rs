@@ -28,7 +28,6 @@ fn breaches_of_durability_are_caught() {
     honest().moving(delivered(1), 10.0).breaks(Fault::DeliveredUnshown);
     honest().moving(accepted(1, 1), 31.0).breaks(Fault::DeliveredUnaccepted);
     honest().with(101.0, expired(1)).breaks(Fault::ExpiredAfterDelivery);
-    Play { ended_s: 104.0, ..honest().without(expired(2)) }.breaks(Fault::StoppedEarly);
     Play { events: Vec::new(), ..honest() }.breaks(Fault::NothingAnswered);
 }
 
@@ -101,4 +100,27 @@ fn figures_count_what_never_came_and_limits_bind_them() {
     assert_eq!(exceeded("unshown=1"), "");
     assert_eq!(exceeded("radio_normal_p99_s=9"), "radio_normal_p99_s is never, over the limit of 9");
     assert!(exceeded("unshwon=0").ends_with("the closest is unshown"));
+}
+
+#[test]
+fn the_last_line_claims_no_more_than_is_true() {
+    let ending = |play: Play| {
+        let report = play.report();
+        (report.holds(), report.broken.len(), report.to_string().lines().last().unwrap().to_owned())
+    };
+    let whole = || honest().with(500.0, shown(2, 2));
+    assert_eq!(ending(whole()), (true, 0, "Every promise held.".into()));
+    assert_eq!(ending(honest()), (true, 0, "NEVER SHOWN: 1 of 2 texts.".into()));
+    let stuck = whole().after(950.0, send(5, Class::Emergency, 100)).with(950.0, accepted(5, 4));
+    assert_eq!(ending(stuck), (true, 0, "NEVER SHOWN: 1 of 2 emergencies.".into()));
+    assert_eq!(
+        ending(Play { over_duty: 2, ..whole() }),
+        (false, 0, "FAILED: 2 modems passed their duty allowance.".into())
+    );
+
+    let words = "UNFINISHED: the run was stopped at 104.0 s of 1000.0 s, so it proves nothing.";
+    assert_eq!(ending(Play { ended_s: 104.0, ..honest().without(expired(2)) }), (false, 0, words.into()));
+    assert_eq!(ending(Play { ended_s: 0.5, events: Vec::new(), ..honest() }).1, 0);
+    let broken_before = Play { ended_s: 104.0, ..honest().without(expired(2)).with(40.0, shown(1, 1)) };
+    assert_eq!(ending(broken_before), (false, 1, "FAILED: a promise was broken.".into()));
 }

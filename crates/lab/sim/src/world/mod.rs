@@ -3,13 +3,12 @@
 mod actions;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use harbor_bundle::Instant;
 use harbor_node::{AppConnection, Config, Input, Output};
 use harbor_radio::Atlas;
 use harbor_region::{ChannelId, LinkId, NodeId, Plan, Region};
-use harbor_scenario::{Scenario, StartDisk, Summary};
+use harbor_scenario::{AirLog, Scenario, StartDisk, Summary};
 use harbor_town::{Cue, Ending, Script, Tally, Town};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -20,6 +19,7 @@ use crate::chronicle::Chronicle;
 use crate::host::Host;
 use crate::links::{TcpLink, link_of};
 use crate::radios::Radios;
+use crate::tap::LoggedAir;
 use crate::{Error, Options, Progress, Tap, ZERO};
 
 /// Nodes boot at random within this, so that their timers are out of step as real ones are.
@@ -49,7 +49,7 @@ pub(crate) struct World<'a> {
     ending: Ending,
     until: Instant,
     tally: Tally,
-    sampling_period: Duration,
+    air: AirLog,
     region: &'a Region,
     rng: ChaCha8Rng,
     tap: &'a mut dyn Tap,
@@ -97,7 +97,7 @@ impl<'a> World<'a> {
             ending: Ending::new(&outline, unix_time(ZERO)),
             until: ZERO + until,
             tally: Tally::default(),
-            sampling_period: Tally::sampling_period(until),
+            air: AirLog::new(region),
             region,
             rng,
             tap,
@@ -182,7 +182,7 @@ impl<'a> World<'a> {
 
     fn serve_channel(&mut self, id: ChannelId) {
         let now = self.now;
-        self.channels[id.index()].drive(now, self.tap);
+        self.channels[id.index()].drive(now, &mut LoggedAir { log: &mut self.air, tap: self.tap });
         while let Some((node, event)) = self.channels[id.index()].poll() {
             self.touch(node).handle(now, Input::Modem(id, event));
         }
@@ -213,6 +213,11 @@ impl<'a> World<'a> {
     }
 
     fn serve_script(&mut self) -> Result<(), Error> {
+        match self.next_cue {
+            Some(Cue::Errand(_)) => self.tally.sampling.handle_errand(),
+            _ => self.tally.sampling.handle_fault(),
+        }
+        self.schedule_sample();
         match self.next_cue.take() {
             Some(Cue::Errand(errand)) => self.apps.act(self.now, errand)?,
             Some(Cue::Action(action)) => self.act(action)?,
@@ -286,7 +291,11 @@ impl<'a> World<'a> {
         });
         self.tally.sample_backlog(at, statuses);
         self.tap.progress(Progress { at, unsettled: self.ending.unsettled() });
-        self.schedule(Single::Sampler, Some(self.now + self.sampling_period));
+        self.schedule_sample();
+    }
+
+    fn schedule_sample(&mut self) {
+        self.schedule(Single::Sampler, Some(self.now.max(ZERO + self.tally.sampling.due())));
     }
 
     /// Records what the node has counted since it started, and its disk as it now is.
@@ -313,6 +322,7 @@ impl<'a> World<'a> {
             self.tally.add_channel(self.region, channel, radios.totals());
         }
         self.tally.add_apps(&self.apps.town().stats());
-        self.tally.finish(self.now - ZERO)
+        let ended = self.now - ZERO;
+        Summary { air: self.air.course(self.region, ended.as_secs_f64()), ..self.tally.finish(ended) }
     }
 }
