@@ -34,7 +34,7 @@ fn a_record_of_another_scenario_is_refused_and_a_short_one_is_unfinished() {
         (output.status.success(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     };
     assert!(said("scenario village ours").0 && said("scenario village theirs --seed 2").0);
-    assert!(said("sim ours --out out --until 20").0);
+    assert!(said("sim ours --out out --until-s 20").0);
     for command in ["check", "report"] {
         let (succeeded, words) = said(&format!("{command} theirs out"));
         assert!(!succeeded && words.contains("another scenario"), "{words}");
