@@ -8,17 +8,16 @@
 //! | module | job |
 //! | --- | --- |
 //! | `apps` | Attachment, admission and the emergency allowance. At the far end, mailboxes |
-//! | `custody` | The bundle's record on disk, its entry in memory, and the quota |
-//! | `promises` | Acknowledgements, which wait for the disk |
+//! | `custody` | The bundle's record on disk, its entry in memory, the quota, and acknowledgements, which wait for the disk |
 //! | `transit` | Which node it is for, which carrier takes it, and its arrival at the next node |
 //! | `whereabouts` | Where its recipient has gone |
 //! | `upkeep` | Its expiry, and its repair if no receipt comes |
 
 mod apps;
+mod context;
 mod custody;
 mod io;
 mod node;
-mod promises;
 mod status;
 mod transit;
 mod upkeep;

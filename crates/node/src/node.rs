@@ -1,23 +1,23 @@
 //! The state machine that a driver runs, and the order in which its parts get their turns.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
 use harbor_bundle::Instant;
+use harbor_bundle::app::ToApp;
+use harbor_carrier::Verdict;
 use harbor_radio::Atlas;
 use harbor_region::{NodeId, Plan};
 use harbor_store::Disk;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::apps::{Mailroom, Police, Postponed, Reservations, Sessions, Trays};
-use crate::custody::Custody;
-use crate::promises::{Promise, Promises};
+use crate::apps::Apps;
+use crate::context::Context;
+use crate::custody::{Ack, Custody};
 use crate::status::Tally;
-use crate::transit::{Door, Network, News, Queues};
-use crate::upkeep::{Patrol, Repair};
-use crate::whereabouts::{Announcements, Directory, Gossip};
+use crate::transit::{Ingress, Network, Transit, Turn};
+use crate::whereabouts::{Directory, Whereabouts};
 use crate::{Config, Input, Output};
 
 /// Carriers may answer an offer at once. After this many rounds of that, `drive` returns for a while.
@@ -27,32 +27,11 @@ const MAX_ROUNDS: usize = 3;
 pub struct Node<D> {
     pub(crate) id: NodeId,
     pub(crate) plan: Arc<Plan>,
-    pub(crate) rng: ChaCha20Rng,
     pub(crate) custody: Custody<D>,
-    pub(crate) promises: Promises,
-
-    pub(crate) sessions: Sessions,
-    pub(crate) reservations: Reservations,
-    pub(crate) postponed: Postponed,
-    pub(crate) police: Police,
-    pub(crate) mailroom: Mailroom,
-    pub(crate) trays: Trays,
-
-    pub(crate) network: Network,
-    pub(crate) queues: Queues,
-
-    pub(crate) directory: Directory,
-    pub(crate) gossip: Gossip,
-    pub(crate) announcements: Announcements,
-
-    pub(crate) patrol: Patrol,
-    pub(crate) repair: Repair,
-    pub(crate) next_tidy: Instant,
-
+    pub(crate) apps: Apps,
+    pub(crate) transit: Transit,
     pub(crate) tally: Tally,
-    pub(crate) outputs: VecDeque<Output>,
-    /// The radio's count of openings when the patrol was last told.
-    openings: u64,
+    wants_sync: bool,
     /// The last `drive` stopped before the carriers had seen all that it did.
     unfinished: bool,
 }
@@ -67,101 +46,85 @@ impl<D: Disk> Node<D> {
         let mut needless = Vec::new();
         let store_config = harbor_store::Config { quota_bytes, seed: rng.random() };
         let mut custody =
-            Custody::open(disk, store_config, now, |key, bytes| match directory.replay(key, bytes) {
+            Custody::open(id, disk, store_config, now, |key, bytes| match directory.replay(key, bytes) {
                 Some(superseded) => needless.extend(superseded),
                 // It may be a later version's, so it stays.
                 None => tally.drop("unknown_record"),
             })
             .map_err(io::Error::other)?;
         needless.into_iter().for_each(|key| custody.store.remove(key));
-        let mut police = Police::default();
-        police.set_desks(&plan.region.desks);
-        Ok(Self {
-            id,
-            plan,
-            network: Network::new(now, config, &mut rng),
-            rng,
-            custody,
-            promises: Promises::new(),
-            sessions: Sessions::default(),
-            reservations: Reservations::default(),
-            postponed: Postponed::default(),
-            police,
-            mailroom: Mailroom::default(),
-            trays: Trays::default(),
-            queues: Queues::default(),
-            directory,
-            gossip: Gossip::default(),
-            announcements: Announcements::new(now),
-            patrol: Patrol::default(),
-            repair: Repair::new(now),
-            next_tidy: now,
-            tally,
-            outputs: VecDeque::new(),
-            openings: 0,
-            unfinished: true,
-        })
+        let apps = Apps::new(&plan, Whereabouts::new(now, directory), rng.random());
+        let transit = Transit::new(now, config, rng.random());
+        Ok(Self { id, plan, custody, apps, transit, tally, wants_sync: false, unfinished: true })
     }
 
     pub fn handle(&mut self, now: Instant, input: Input) {
         match input {
-            Input::Stream(input) => self.network.streams.handle(now, input),
-            Input::Modem(channel, event) => self.network.handle_modem(now, channel, event),
-            Input::File(input) => self.network.files.handle(input),
-            Input::App(connection, packet) => self.handle_app(now, connection, packet),
-            Input::AppClosed(connection) => self.handle_app_closed(connection),
+            Input::Stream(input) => self.transit.network.streams.handle(now, input),
+            Input::Modem(channel, event) => self.transit.network.handle_modem(now, channel, event),
+            Input::File(input) => self.transit.network.files.handle(input),
+            Input::App(connection, packet) => {
+                let (apps, mut cx) = self.context(now);
+                apps.handle(&mut cx, connection, packet);
+            }
+            Input::AppClosed(connection) => self.apps.handle_closed(connection),
             Input::Malformed(reason) => self.tally.drop(reason),
-            Input::Synced { ok } => self.handle_synced(now, ok),
-            Input::PlanTime(reading) => self.network.handle_plan_time(now, reading),
+            Input::Synced { ok } => self.custody.handle_synced(now, ok),
+            Input::PlanTime(reading) => self.transit.network.handle_plan_time(now, reading),
             Input::Plan(plan, atlas) => self.set_plan(now, plan, atlas),
         }
     }
 
     /// Call it after `open`, after each batch of inputs, and at the deadline. Then drain the outputs.
     pub fn drive(&mut self, now: Instant) {
-        self.listen(now);
-        self.reservations.drop_stale(now);
-        self.recall_postponed(now);
-        self.recall_after_corruption(now);
-        self.announce(now);
-        self.patrol(now);
+        self.turn().listen(now);
+        self.turn().patrol(now);
         for _ in 0..MAX_ROUNDS {
-            self.forward(now);
-            self.deliver(now);
-            self.gossip(now);
-            self.keep_promises(now);
-            self.network.drive_carriers(now, &mut self.custody);
-            self.drive_files(now);
-            self.unfinished = self.listen(now);
+            self.turn().forward(now);
+            let (apps, mut cx) = self.context(now);
+            apps.drive(&mut cx);
+            while let Some(ack) = self.custody.poll_ack() {
+                match ack {
+                    Ack::ToNode(ingress, arrival) => {
+                        self.transit.network.settle(now, ingress, arrival, Verdict::Kept)
+                    }
+                    Ack::ToApp(app, id) => self.apps.tell(app, ToApp::Saved(id)),
+                }
+            }
+            self.transit.network.drive_carriers(now, &mut self.custody);
+            self.turn().drive_files(now);
+            self.unfinished = self.turn().listen(now);
             if !self.unfinished {
                 break;
             }
         }
-        self.commit(now);
-        self.tidy(now);
+        self.wants_sync |= self.custody.commit(now);
+        self.turn().tidy(now);
+    }
+
+    /// The answer to the last [`Input::File`], once a drive has made it.
+    pub fn poll_file_answer(&mut self) -> Option<harbor_file::Output> {
+        self.transit.network.files.poll_output()
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        let Network { streams, radio, .. } = &mut self.network;
+        let Network { streams, radio, .. } = &mut self.transit.network;
         let modem = radio.poll_modem().map(|(channel, command)| Output::Modem(channel, command));
-        modem.or_else(|| self.outputs.pop_front()).or_else(|| streams.poll_output().map(Output::Stream))
+        modem
+            .or_else(|| self.apps.poll_output().map(|(connection, packet)| Output::App(connection, packet)))
+            .or_else(|| std::mem::take(&mut self.wants_sync).then_some(Output::Sync))
+            .or_else(|| streams.poll_output().map(Output::Stream))
     }
 
     /// It is in the past while a long job is being done in slices.
     pub fn deadline(&self) -> Option<Instant> {
-        if self.unfinished || self.has_routing_to_do() {
+        if self.unfinished {
             return Some(Instant::ZERO);
         }
         let deadlines = [
-            self.network.deadline(),
-            self.commit_deadline(),
-            self.patrol_deadline(),
-            self.reservations.deadline(),
-            self.postponed.deadline(),
-            self.recall_deadline(),
-            self.trays.deadline(),
-            self.announcements.deadline(),
-            self.gossip.deadline(),
+            self.transit.deadline(&self.custody),
+            self.custody.commit_deadline(),
+            self.apps.deadline(&self.custody),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -176,43 +139,23 @@ impl<D: Disk> Node<D> {
         self.custody.store.into_disk()
     }
 
-    /// Acts on all that the carriers and the router have to say. True if there was anything.
-    fn listen(&mut self, now: Instant) -> bool {
-        let mut heard = false;
-        while let Some(news) = self.network.poll_news(now) {
-            heard = true;
-            match news {
-                News::Met(link) => self.greet(link),
-                News::Doubt => self.hedge(),
-                News::Whereabouts(link, message) => self.hear_gossip(now, link, &message),
-                News::Malformed => self.tally.drop("malformed_control"),
-                News::ForRouter => {}
-            }
-        }
-        self.network.router.handle_ailing(self.custody.store.stats().failing);
-        if self.network.drive_router(now) {
-            heard = true;
-            self.queues.reroute();
-            self.patrol.routes_changed();
-            self.repair.set_reach(self.custody.clock.second(now), self.network.router.routes().reachable());
-        }
-        if std::mem::replace(&mut self.openings, self.network.radio.openings()) != self.openings {
-            self.patrol.radio_opened();
-        }
-        while let Some((door, event)) = self.network.poll_event() {
-            heard = true;
-            self.handle_carrier_event(now, door, event);
-        }
-        heard
+    fn turn(&mut self) -> Turn<'_, D> {
+        self.transit.turn(&mut self.custody, &mut self.apps, &mut self.tally)
+    }
+
+    fn context(&mut self, now: Instant) -> (&mut Apps, Context<'_, D>) {
+        self.transit.network.bulk_on_air =
+            self.custody.index.census().on_air[harbor_bundle::Lane::Bulk as usize];
+        let (custody, tally) = (&mut self.custody, &mut self.tally);
+        (&mut self.apps, Context { now, me: self.id, custody, routes: &mut self.transit.network, tally })
     }
 
     fn set_plan(&mut self, now: Instant, plan: Arc<Plan>, atlas: Arc<Atlas>) {
-        self.listen(now);
-        self.police.set_desks(&plan.region.desks);
-        self.network.set_plan(now, plan.clone(), atlas, &mut self.rng);
+        self.turn().listen(now);
+        self.apps.set_plan(&plan);
+        self.transit.set_plan(now, plan.clone(), atlas);
         self.plan = plan;
         // The old radio's senders still hold what it had not acknowledged.
-        self.promises.retain(|(_, promise)| !matches!(promise, Promise::ToNode(Door::Radio, _)));
-        self.patrol.radio_replaced();
+        self.custody.retain_acks(|ack| !matches!(ack, Ack::ToNode(Ingress::Radio, _)));
     }
 }

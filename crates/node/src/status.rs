@@ -78,9 +78,9 @@ impl Tally {
 impl<D: Disk> Node<D> {
     pub fn status(&self, now: Instant) -> Status {
         let (region, census) = (&self.plan.region, self.custody.index.census());
-        let (store, radio) = (self.custody.store.stats(), self.network.radio.stats(now));
-        let links = self.network.links().map(|id| {
-            let (link, state) = (&region.links[id.index()], self.network.streams.state(id));
+        let (store, radio) = (self.custody.store.stats(), self.transit.network.radio.stats(now));
+        let links = self.transit.network.links().map(|id| {
+            let (link, state) = (&region.links[id.index()], self.transit.network.streams.state(id));
             LinkStatus {
                 name: link.name.clone(),
                 peer: region.node(if link.a == self.id { link.b } else { link.a }).name.clone(),
@@ -96,15 +96,16 @@ impl<D: Disk> Node<D> {
         ];
         let drops = named("", self.tally.drops.clone())
             .chain(named("store_", store_drops))
-            .chain(named("stream_", self.network.streams.faults()))
-            .chain(named("file_", self.network.files.faults()))
+            .chain(named("stream_", self.transit.network.streams.faults()))
+            .chain(named("file_", self.transit.network.files.faults()))
             .chain(named("radio_", radio.drops.clone()));
-        let (dedup_bytes, peak_dedup_bytes) = self.police.memory_bytes();
+        let (dedup_bytes, peak_dedup_bytes) = self.apps.memory_bytes();
         Status {
             name: region.node(self.id).name.clone(),
             links: links.collect(),
-            reachable_nodes: region.node_ids().filter(|&node| self.network.reaches(node)).count() as u64,
-            attached_apps: self.sessions.len() as u64,
+            reachable_nodes: region.node_ids().filter(|&node| self.transit.network.reaches(node)).count()
+                as u64,
+            attached_apps: self.apps.attached() as u64,
             queued: census.leaving,
             in_mailboxes: census.in_mailboxes,
             kept_for_repair: census.kept,
@@ -117,7 +118,7 @@ impl<D: Disk> Node<D> {
                 quota_bytes: self.custody.quota_bytes,
                 failing: store.failing,
             },
-            table_bytes: (self.custody.memory_bytes() + self.queues.memory_bytes()) as u64,
+            table_bytes: (self.custody.memory_bytes() + self.transit.queues.memory_bytes()) as u64,
             dedup_bytes: dedup_bytes as u64,
             peak_dedup_bytes: peak_dedup_bytes as u64,
             counts: named("", self.tally.counts.clone()).collect(),

@@ -9,11 +9,9 @@ use harbor_bundle::{Class, Instant, Kind, Lane, Lifetime, Mailbox, ResidentKey, 
 use harbor_store::Disk;
 
 use super::AppId;
-use crate::Node;
+use super::Apps;
+use crate::context::Context;
 use crate::custody::{Claim, Sender};
-
-/// Bulk is kept off the radios while texts would wait longer than this on its way.
-const CROWDED_WAIT: Duration = Duration::from_secs(60);
 
 /// When to try again, where nothing gives a better guess.
 const RETRY_AFTER: Duration = Duration::from_secs(300);
@@ -25,7 +23,7 @@ const RESERVATION_LIFE: Duration = Duration::from_secs(60);
 const MAX_RESERVATIONS: usize = 1 << 15;
 
 /// An app's request to send.
-pub struct Plea {
+pub struct Request {
     pub sender: ResidentKey,
     pub class: Class,
     pub body_bytes: u32,
@@ -97,62 +95,59 @@ impl Reservations {
     }
 }
 
-impl<D: Disk> Node<D> {
-    pub(super) fn admit(&mut self, now: Instant, app: AppId, request: u64, plea: &Plea) {
-        let sealed_bytes = u64::from(plea.body_bytes) + Kind::SEALING_BYTES as u64;
-        let is_allowed = self.police.standing(now, &plea.sender, Kind::Emergency) == Standing::Fresh;
-        let claim = match plea.class {
+impl Apps {
+    pub(super) fn admit<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, request: u64, asked: &Request) {
+        let sealed_bytes = u64::from(asked.body_bytes) + Kind::SEALING_BYTES as u64;
+        let is_allowed = self.allowances.standing(cx.now, &asked.sender, Kind::Emergency) == Standing::Fresh;
+        let claim = match asked.class {
             Class::Emergency if is_allowed => Claim::Emergency,
             Class::Emergency | Class::Normal => Claim::Text,
             Class::Bulk => Claim::Bulk,
         };
         // The size is that of the packed body, and packing may add a byte.
-        let refusal = if plea.body_bytes as usize > plea.class.largest_body_bytes() + 1 {
+        let refusal = if asked.body_bytes as usize > asked.class.largest_body_bytes() + 1 {
             Some(("refused_invalid", Refusal::Invalid))
-        } else if !self.may_reserve(app, &plea.sender, claim, sealed_bytes) {
+        } else if !self.may_reserve(cx, app, &asked.sender, claim, sealed_bytes) {
             Some(("refused_quota", Refusal::Quota { retry_after: RETRY_AFTER }))
         } else {
-            self.overload(now, plea)
+            self.overload(cx, asked)
                 .map(|retry_after| ("refused_overload", Refusal::Overload { retry_after }))
         };
         if let Some((reason, refusal)) = refusal {
-            self.tally.drop(reason);
+            cx.tally.drop(reason);
             self.tell(app, ToApp::Refused { request, refusal });
         } else {
-            self.reservations.reserve(now, app, request, claim, sealed_bytes);
+            self.reservations.reserve(cx.now, app, request, claim, sealed_bytes);
             self.tell(app, ToApp::Admitted { request });
         }
     }
 
-    fn may_reserve(&self, app: AppId, sender: &ResidentKey, claim: Claim, sealed_bytes: u64) -> bool {
+    fn may_reserve<D: Disk>(
+        &self,
+        cx: &mut Context<D>,
+        app: AppId,
+        sender: &ResidentKey,
+        claim: Claim,
+        sealed_bytes: u64,
+    ) -> bool {
         let own_bytes = sealed_bytes + self.reservations.bytes_by_app.get(&app).unwrap_or(&0);
-        self.custody.has_room(claim, sealed_bytes + self.reservations.bytes)
-            && self.custody.is_within_share(Sender::of(sender), claim, own_bytes)
+        cx.custody.has_room(claim, sealed_bytes + self.reservations.bytes)
+            && cx.custody.is_within_share(Sender::of(sender), claim, own_bytes)
     }
 
     /// When to try again, if this is bulk that would crowd out texts or could not arrive in time.
-    fn overload(&mut self, now: Instant, plea: &Plea) -> Option<Duration> {
-        if plea.class != Class::Bulk {
+    fn overload<D: Disk>(&mut self, cx: &mut Context<D>, asked: &Request) -> Option<Duration> {
+        if asked.class != Class::Bulk {
             return None;
         }
-        let target = self.directory.sole_place(plea.to).unwrap_or(plea.to.home);
-        let (bytes, life) = (plea.body_bytes, plea.lifetime.duration());
-        let places: Vec<_> =
-            self.directory.claimants(plea.to).map(|claimant| claimant.at).chain([target]).collect();
-        if places.iter().all(|&at| self.network.is_too_far(now, at, bytes, life)) {
-            return Some(RETRY_AFTER);
-        }
-        if places.iter().any(|&at| self.network.reaches(at) || self.network.shares_island(at)) {
+        let target = self.whereabouts.directory.sole_place(asked.to).unwrap_or(asked.to.home);
+        let (bytes, life) = (asked.body_bytes, asked.lifetime.duration());
+        let mut places =
+            self.whereabouts.directory.claimants(asked.to).map(|claimant| claimant.at).chain([target]);
+        if places.any(|at| cx.routes.estimate(cx.now, at, Lane::Bulk, bytes).is_some_and(|wait| wait < life))
+        {
             return None;
         }
-        let window = self.network.contact(now, target, Lane::Bulk, bytes);
-        if window.is_some_and(|window| window.sure && window.wait < life) {
-            return None;
-        }
-        let wait = self.network.text_wait(now, target);
-        let bulk_ahead = self.custody.index.census().on_air[Lane::Bulk as usize];
-        let fits =
-            self.network.radio_time(bytes).is_some_and(|time| time.mul_f64(bulk_ahead as f64 + 1.0) < life);
-        (wait > CROWDED_WAIT || !fits).then_some(wait.max(RETRY_AFTER))
+        Some(cx.routes.estimate(cx.now, target, Lane::Text, 0).unwrap_or_default().max(RETRY_AFTER))
     }
 }

@@ -5,12 +5,12 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Instant, ResidentKey};
+use harbor_bundle::Lane;
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
-use rustc_hash::FxHashMap;
 
-use crate::Node;
+use super::Apps;
+use crate::context::Context;
 use crate::custody::{Course, Entry, Place, Role, Stage};
 use crate::whereabouts::Claimant;
 
@@ -25,83 +25,80 @@ const AWAIT_VISITOR: Duration = Duration::from_secs(3600);
 const SHORTEST_TERM_S: u64 = 3600;
 const LONGEST_TERM_S: u64 = 4 * SHORTEST_TERM_S;
 
-#[derive(Default)]
-pub struct Mailroom {
-    /// Only for bundles that one answer did not settle.
-    rounds: FxHashMap<Key, Round>,
-}
-
-/// The claimants who have had their turn at one bundle.
-#[derive(Default)]
-struct Round {
-    served: Vec<ResidentKey>,
-    /// One of them took it, or was sent a copy.
-    placed: bool,
-}
-
-impl Mailroom {
-    /// Gives every claimant another turn.
-    pub fn forget(&mut self, key: Key) {
-        self.rounds.remove(&key);
-    }
-
-    pub fn shrink(&mut self) {
-        self.rounds.shrink_to(2 * self.rounds.len());
-    }
-
-    pub(super) fn has_served(&self, key: Key, resident: &ResidentKey) -> bool {
-        self.rounds.get(&key).is_some_and(|round| round.served.contains(resident))
-    }
-
-    pub(super) fn serve(&mut self, key: Key, resident: ResidentKey, placed: bool) {
-        let round = self.rounds.entry(key).or_default();
-        round.served.push(resident);
-        round.placed |= placed;
-    }
-}
-
-impl<D: Disk> Node<D> {
+impl Apps {
     /// Deals with a bundle that is bound for this node.
-    pub(crate) fn sort_mail(&mut self, now: Instant, key: Key, entry: &Entry) {
-        let claimants: Vec<_> = self.directory.claimants(entry.to).collect();
+    pub fn receive<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+        if entry.role == Role::Note {
+            let Some(bundle) = cx.custody.bundle(cx.now, key) else { return };
+            self.whereabouts.open_note(cx, &bundle.envelope);
+            return cx.custody.discard(key);
+        }
+        let claimants: Vec<_> = self.whereabouts.directory.claimants(entry.to).collect();
         let may_send_on = entry.course.stage < Stage::Final;
         match claimants[..] {
-            _ if self.is_lodging(entry) => self.lodge(now, key, entry),
-            [only] if only.at != self.id && may_send_on => {
-                if self.network.has_way(now, only.at, entry.lane) || self.may_search(now, entry) {
-                    self.tally.count("redirected");
-                    self.send_on(key, onward(entry, only.at, entry.course.stage.next()));
+            _ if self.is_lodging(cx, entry) => self.lodge(cx, key, entry),
+            [only] if only.at != cx.me && may_send_on => {
+                if cx.routes.has_route(cx.now, only.at)
+                    || entry.age(cx.custody.clock.second(cx.now)) >= patience(entry.lane)
+                {
+                    cx.tally.count("redirected");
+                    cx.custody.send_on(key, onward(entry, only.at, entry.course.stage.next()));
                 } else {
-                    self.park(now, key, AWAIT_WAY);
+                    cx.custody.rest(cx.now, key, AWAIT_WAY);
                 }
             }
             _ => {
-                self.custody.set_place(key, Place::Mailbox);
+                cx.custody.set_place(key, Place::Mailbox);
                 for claimant in claimants {
-                    self.give_turn(now, key, entry, claimant);
+                    self.give_turn(cx, key, entry, claimant);
                 }
-                self.close_round(now, key, entry);
+                self.close_round(cx, key, entry);
             }
+        }
+    }
+
+    /// The patrol's look at a bundle that waits here for its recipient, in a mailbox or lodged.
+    pub fn review<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        key: Key,
+        entry: &Entry,
+        has_news: bool,
+        has_new_routes: bool,
+    ) {
+        // Mail that could be sent no further may follow its only claimant's next move. Each such step
+        // takes a new note, so it can't loop.
+        if has_news
+            && entry.course.stage == Stage::Final
+            && self.whereabouts.directory.sole_place(entry.to).is_some_and(|at| at != cx.me)
+        {
+            cx.custody.set_course(key, Course { stage: Stage::Direct, ..entry.course });
+        }
+        match entry.place {
+            _ if has_news => cx.custody.requeue(key),
+            Place::Lodged(until) if until <= cx.custody.clock.second(cx.now) => {
+                cx.custody.send_on(key, Course::to(entry.to.home, Stage::Direct));
+            }
+            Place::Lodged(_) if has_new_routes => cx.custody.requeue(key),
+            Place::Lodged(until) => cx.custody.review_at(until),
+            _ => {}
         }
     }
 
     /// Whether a bundle has come as far as it can, to a node that is not its home and has nobody to give it to.
-    fn is_lodging(&self, entry: &Entry) -> bool {
+    fn is_lodging<D: Disk>(&self, cx: &mut Context<D>, entry: &Entry) -> bool {
         let is_no_use = |claimant: Claimant| {
-            claimant.app.is_none() && (claimant.at == self.id || entry.course.stage == Stage::Final)
+            claimant.app.is_none() && (claimant.at == cx.me || entry.course.stage == Stage::Final)
         };
-        entry.to.home != self.id && self.directory.claimants(entry.to).all(is_no_use)
+        entry.to.home != cx.me && self.whereabouts.directory.claimants(entry.to).all(is_no_use)
     }
 
     /// Any note may be stale, as word of the next move can be lost, and only the home's is renewed. So
     /// mail waits for good only there. The home sends it back if the resident is still expected here.
-    fn lodge(&mut self, now: Instant, key: Key, entry: &Entry) {
-        let (home, second) = (entry.to.home, self.custody.clock.second(now));
+    fn lodge<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+        let second = cx.custody.clock.second(cx.now);
         let (age, stage) = (entry.age(second), entry.course.stage);
-        let is_heir = self.keeper(entry) == Some(self.id);
-        if is_heir && self.directory.claimants(entry.to).next().is_none() && self.network.is_back(now, home) {
-            return self.send_on(key, Course::to(home, stage.min(Stage::Direct)));
-        }
+        let is_heir = cx.routes.keeper(cx.now, entry.to.home) == Some(cx.me);
         let patience = AWAIT_VISITOR.saturating_sub(age);
         let term = if is_heir || stage >= Stage::Direct {
             // Terms end at round times on the clock, so that being woken in between does not put them off.
@@ -112,51 +109,52 @@ impl<D: Disk> Node<D> {
             patience
         };
         if term.is_zero() {
-            return self.send_home(key, entry);
+            return cx.custody.send_on(key, Course::to(entry.to.home, Stage::Direct));
         }
-        self.custody.set_place(key, Place::Lodged(second + term));
-        self.custody.review_at(second + term);
+        cx.custody.set_place(key, Place::Lodged(second + term));
+        cx.custody.review_at(second + term);
     }
 
-    /// Sends a bundle past all notes on the way, to its home or else the first heir that stands.
-    pub(crate) fn send_home(&mut self, key: Key, entry: &Entry) {
-        self.send_on(key, Course::to(entry.to.home, Stage::Direct));
-    }
-
-    fn give_turn(&mut self, now: Instant, key: Key, entry: &Entry, claimant: Claimant) {
-        if self.mailroom.has_served(key, &claimant.key) {
+    fn give_turn<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry, claimant: Claimant) {
+        if cx.custody.offers.has_served(key, &claimant.key) {
             return;
         }
         if let Some(app) = claimant.app {
-            self.put_in_tray(app, key, entry.lane);
-        } else if claimant.at != self.id && entry.course.stage < Stage::Final {
-            match self.copy(now, key, onward(entry, claimant.at, Stage::Final)) {
-                Some(_) => self.mailroom.serve(key, claimant.key, true),
-                None => self.park(now, key, AWAIT_WAY),
+            self.offer(app, key, entry.lane);
+        } else if claimant.at != cx.me && entry.course.stage < Stage::Final {
+            match cx.custody.copy(
+                cx.now,
+                key,
+                onward(entry, claimant.at, Stage::Final),
+                cx.routes.reaches(claimant.at),
+            ) {
+                Some(_) => cx.custody.offers.serve(key, claimant.key, true),
+                None => cx.custody.rest(cx.now, key, AWAIT_WAY),
             }
         }
     }
 
     /// Lets go of a bundle if no claimant is still owed a turn.
-    pub(super) fn close_round(&mut self, now: Instant, key: Key, entry: &Entry) {
-        let Some(round) = self.mailroom.rounds.get(&key) else { return };
+    pub(super) fn close_round<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
+        let Some(round) = cx.custody.offers.round(key) else { return };
         let stage = entry.course.stage;
         let is_owed = |claimant: Claimant| {
-            (claimant.at == self.id || stage < Stage::Final) && !round.served.contains(&claimant.key)
+            (claimant.at == cx.me || stage < Stage::Final) && !round.served.contains(&claimant.key)
         };
-        if self.directory.claimants(entry.to).any(is_owed) {
+        if self.whereabouts.directory.claimants(entry.to).any(is_owed) {
             return;
         }
 
         if round.placed {
-            self.let_go(now, key, entry);
-        } else if let Some(home) = self.keeper(entry).filter(|&home| home != self.id && stage < Stage::Final)
+            cx.custody.let_go(cx.now, key, entry);
+        } else if let Some(home) =
+            cx.routes.keeper(cx.now, entry.to.home).filter(|&home| home != cx.me && stage < Stage::Final)
         {
             // A note has drawn it here, but it is for another resident of the same mailbox.
-            self.send_on(key, entry.course.turn(home, stage.next().max(Stage::Direct)));
+            cx.custody.send_on(key, Course::to(home, stage.next().max(Stage::Direct)));
         } else if entry.role == Role::OwnMessage {
             // No second copy will come to give them another turn, unless repair sends this one.
-            self.let_go(now, key, entry);
+            cx.custody.let_go(cx.now, key, entry);
         }
     }
 }
@@ -164,4 +162,13 @@ impl<D: Disk> Node<D> {
 /// The course to where a note points. The home may have a later note, so it can always send mail on.
 fn onward(entry: &Entry, at: NodeId, stage: Stage) -> Course {
     entry.course.turn(at, if at == entry.to.home { stage.min(Stage::Direct) } else { stage })
+}
+
+/// The age at which mail sets out for a place that seems to have no route.
+fn patience(lane: Lane) -> Duration {
+    Duration::from_secs(match lane {
+        Lane::Emergency => 120,
+        Lane::UrgentReceipt => 0,
+        Lane::Text | Lane::Receipt | Lane::Bulk => 3600,
+    })
 }

@@ -1,28 +1,34 @@
 //! What a node does for the apps attached to it.
 //!
 //! An app proves its key (`sessions`), asks leave to send (`admission`), and hands its message over
-//! (`submission`, within the limits of `policing`). At the far end, `mailbox` works out whose a bundle
-//! may be, and `trays` hands it to their apps.
+//! (`submission`, within its `allowance`). At the far end, `mailbox` works out whose a bundle may be,
+//! and `delivery` hands it to their apps.
 
 mod admission;
+mod allowance;
+mod delivery;
 mod mailbox;
-mod policing;
 mod sessions;
 mod submission;
-mod trays;
 
-use harbor_bundle::Instant;
+use std::collections::VecDeque;
+
 use harbor_bundle::app::{Packet, ToApp, ToNode};
+use harbor_bundle::{Instant, Mailbox};
+use harbor_region::Plan;
 use harbor_store::Disk;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 
-use crate::{AppConnection, Node, Output};
-pub use admission::Reservations;
-pub use mailbox::Mailroom;
-pub use policing::Police;
-pub use sessions::Sessions;
-pub use submission::Postponed;
-use trays::Answer;
-pub use trays::Trays;
+use crate::AppConnection;
+use crate::context::Context;
+use crate::custody::Custody;
+use crate::whereabouts::Whereabouts;
+use admission::{Request, Reservations};
+use allowance::Allowances;
+use delivery::{Answer, Deliveries};
+use sessions::Sessions;
+use submission::Postponed;
 
 /// One slot of one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,37 +37,117 @@ pub struct AppId {
     slot: u32,
 }
 
-impl<D: Disk> Node<D> {
-    pub(crate) fn handle_app(&mut self, now: Instant, connection: AppConnection, packet: Packet<ToNode>) {
+pub struct Apps {
+    pub whereabouts: Whereabouts,
+    rng: ChaCha20Rng,
+    sessions: Sessions,
+    reservations: Reservations,
+    postponed: Postponed,
+    allowances: Allowances,
+    deliveries: Deliveries,
+    outputs: VecDeque<(AppConnection, Packet<ToApp>)>,
+}
+
+impl Apps {
+    pub fn new(plan: &Plan, whereabouts: Whereabouts, seed: [u8; 32]) -> Self {
+        let mut apps = Self {
+            whereabouts,
+            rng: ChaCha20Rng::from_seed(seed),
+            sessions: Sessions::default(),
+            reservations: Reservations::default(),
+            postponed: Postponed::default(),
+            allowances: Allowances::default(),
+            deliveries: Deliveries::default(),
+            outputs: VecDeque::new(),
+        };
+        apps.set_plan(plan);
+        apps
+    }
+
+    pub fn set_plan(&mut self, plan: &Plan) {
+        self.allowances.set_desks(&plan.region.desks);
+    }
+
+    pub fn handle<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        connection: AppConnection,
+        packet: Packet<ToNode>,
+    ) {
         let app = AppId { connection, slot: packet.slot };
         match (packet.body, self.sessions.resident(app)) {
-            (ToNode::Hello, _) => self.challenge(app),
-            (ToNode::Attach(attach), _) => self.attach(now, app, &attach),
+            (ToNode::Hello, _) => self.challenge(cx, app),
+            (ToNode::Attach(attach), _) => self.attach(cx, app, &attach),
             (ToNode::Detach, _) => self.detach(app),
-            (_, None) => self.tally.drop("app_not_attached"),
+            (_, None) => cx.tally.drop("app_not_attached"),
             (ToNode::Admit { request, class, body_bytes, to, lifetime }, Some(sender)) => {
-                let plea = admission::Plea { sender, class, body_bytes, to, lifetime };
-                self.admit(now, app, request, &plea);
+                self.admit(cx, app, request, &Request { sender, class, body_bytes, to, lifetime });
             }
-            (ToNode::Submit(submit), Some(sender)) => self.submit(now, app, sender, submit),
-            (ToNode::Release(id), Some(sender)) => self.release(now, &sender, id),
+            (ToNode::Submit(submit), Some(sender)) => self.submit(cx, app, sender, submit),
+            (ToNode::Release(id), Some(sender)) => self.release(cx, &sender, id),
             (ToNode::Taken(number), Some(resident)) => {
-                self.hear_answer(now, app, resident, number, Answer::Taken)
+                self.hear_answer(cx, app, resident, number, Answer::Taken)
             }
             (ToNode::NotMine(number), Some(resident)) => {
-                self.hear_answer(now, app, resident, number, Answer::NotMine)
+                self.hear_answer(cx, app, resident, number, Answer::NotMine)
             }
             (ToNode::Stale(number), Some(resident)) => {
-                self.hear_answer(now, app, resident, number, Answer::Stale)
+                self.hear_answer(cx, app, resident, number, Answer::Stale)
             }
             (ToNode::AskOutlook(to_home), Some(_)) => {
-                let outlook = self.network.outlook(now, to_home);
+                let outlook = cx.routes.outlook(cx.now, to_home);
                 self.tell(app, ToApp::Outlook { to_home, outlook });
             }
         }
     }
 
-    pub(crate) fn tell(&mut self, app: AppId, body: ToApp) {
-        self.outputs.push_back(Output::App(app.connection, Packet { slot: app.slot, body }));
+    /// Runs the timers, and hands out mail. Call it after each turn of routing.
+    pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>) {
+        while let Some(app) = self.whereabouts.poll_superseded() {
+            self.dismiss(app);
+        }
+        self.reservations.drop_stale(cx.now);
+        self.recall_postponed(cx);
+        self.recall_after_corruption(cx);
+        self.deliver(cx);
+        self.whereabouts.drive(cx);
+    }
+
+    pub fn deadline<D: Disk>(&self, custody: &Custody<D>) -> Option<Instant> {
+        let deadlines = [
+            self.reservations.deadline(),
+            self.postponed.deadline(),
+            self.recall_deadline(custody),
+            self.deliveries.deadline(),
+            self.whereabouts.deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    pub fn poll_output(&mut self) -> Option<(AppConnection, Packet<ToApp>)> {
+        self.outputs.pop_front()
+    }
+
+    pub fn tell(&mut self, app: AppId, body: ToApp) {
+        self.outputs.push_back((app.connection, Packet { slot: app.slot, body }));
+    }
+
+    /// Whether an app that claims the mailbox is attached here.
+    pub fn is_attended(&self, mailbox: Mailbox) -> bool {
+        self.whereabouts.directory.claimants(mailbox).any(|claimant| claimant.app.is_some())
+    }
+
+    pub fn attached(&self) -> usize {
+        self.sessions.len()
+    }
+
+    /// The size of all that outlasts a bundle: now, and at its largest.
+    pub fn memory_bytes(&self) -> (usize, usize) {
+        self.allowances.memory_bytes()
+    }
+
+    /// Gives back the memory of a backlog that has cleared.
+    pub fn shrink(&mut self) {
+        self.outputs.shrink_to(2 * self.outputs.len());
     }
 }

@@ -10,9 +10,11 @@ use rand::RngExt;
 use rustc_hash::FxHashSet;
 
 use super::AppId;
-use super::trays::Tray;
-use crate::custody::Sender;
-use crate::{AppConnection, Node};
+use super::Apps;
+use super::delivery::Window;
+use crate::AppConnection;
+use crate::context::Context;
+use crate::custody::{Custody, Sender};
 
 /// More than a whole region's residents.
 const MAX_SESSIONS: usize = 1 << 17;
@@ -38,7 +40,7 @@ pub struct Session {
     pub has_just_moved: bool,
     /// Bundles from before `since` that the app has submitted again.
     pub resubmitted: FxHashSet<Key>,
-    pub tray: Tray,
+    pub window: Window,
 }
 
 impl Sessions {
@@ -55,37 +57,37 @@ impl Sessions {
     }
 }
 
-impl<D: Disk> Node<D> {
-    pub(super) fn challenge(&mut self, app: AppId) {
+impl Apps {
+    pub(super) fn challenge<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId) {
         self.detach(app);
         if self.sessions.challenged.len() >= MAX_CHALLENGES
             && let Some((oldest, _)) = self.sessions.challenged.pop_first()
         {
-            self.turn_away(oldest, "too_many_apps");
+            self.turn_away(cx, oldest, "too_many_apps");
         }
-        let challenge = Challenge { node: self.id, nonce: self.rng.random() };
+        let challenge = Challenge { node: cx.me, nonce: self.rng.random() };
         self.sessions.challenged.insert(app, challenge);
         self.tell(app, ToApp::Challenge(challenge));
     }
 
-    pub(super) fn attach(&mut self, now: Instant, app: AppId, attach: &Attach) {
+    pub(super) fn attach<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, attach: &Attach) {
         if !self.sessions.challenged.remove(&app).is_some_and(|challenge| challenge.is_met_by(attach)) {
-            return self.turn_away(app, "bad_attach_proof");
+            return self.turn_away(cx, app, "bad_attach_proof");
         }
         if self.sessions.len() >= MAX_SESSIONS {
-            return self.turn_away(app, "too_many_apps");
+            return self.turn_away(cx, app, "too_many_apps");
         }
-        if let Some(earlier) = self.directory.get(&attach.key).and_then(|resident| resident.app) {
+        if let Some(earlier) = self.whereabouts.directory.get(&attach.key).and_then(|resident| resident.app) {
             self.dismiss(earlier);
         }
-        let has_just_moved = self.welcome(now, app, attach);
+        let has_just_moved = self.whereabouts.welcome(cx, app, attach);
         let session = Session {
             resident: attach.key,
             mailbox: attach.key.mailbox(attach.home),
-            since: now,
+            since: cx.now,
             has_just_moved,
             resubmitted: FxHashSet::default(),
-            tray: Tray::default(),
+            window: Window::default(),
         };
         self.sessions.attached.insert(app, session);
         self.tell(app, ToApp::Attached);
@@ -94,42 +96,43 @@ impl<D: Disk> Node<D> {
     pub(super) fn detach(&mut self, app: AppId) {
         self.sessions.challenged.remove(&app);
         if let Some(session) = self.sessions.attached.remove(&app) {
-            self.directory.set_app(&session.resident, None);
+            if self.whereabouts.directory.get(&session.resident).is_some_and(|known| known.app == Some(app)) {
+                self.whereabouts.directory.set_app(&session.resident, None);
+            }
             self.reservations.forget(app);
             self.postponed.forget(app);
         }
     }
 
     /// Closes a slot from this end.
-    pub(crate) fn dismiss(&mut self, app: AppId) {
+    pub fn dismiss(&mut self, app: AppId) {
         self.detach(app);
         self.tell(app, ToApp::Detached);
     }
 
-    fn turn_away(&mut self, app: AppId, reason: &'static str) {
-        self.tally.drop(reason);
+    fn turn_away<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, reason: &'static str) {
+        cx.tally.drop(reason);
         self.dismiss(app);
     }
 
-    pub(crate) fn recall_deadline(&self) -> Option<Instant> {
+    pub fn recall_deadline<D: Disk>(&self, custody: &Custody<D>) -> Option<Instant> {
         let (known, next) = self.sessions.recalled;
-        (self.custody.store.stats().corrupt_records > known).then_some(next)
+        (custody.store.stats().corrupt_records > known).then_some(next)
     }
 
     /// A corrupt record may have been a sender's only copy here, and no longer says whose. So every
     /// sender attaches again, which has them submit all that is unsettled.
-    pub(crate) fn recall_after_corruption(&mut self, now: Instant) {
-        if self.recall_deadline().is_none_or(|due| now < due) {
+    pub fn recall_after_corruption<D: Disk>(&mut self, cx: &mut Context<D>) {
+        if self.recall_deadline(cx.custody).is_none_or(|due| cx.now < due) {
             return;
         }
-        self.sessions.recalled = (self.custody.store.stats().corrupt_records, now + RECALL_REST);
+        self.sessions.recalled = (cx.custody.store.stats().corrupt_records, cx.now + RECALL_REST);
         let sessions = self.sessions.attached.iter();
-        let senders =
-            sessions.filter(|(_, session)| self.custody.holds_any_of(Sender::of(&session.resident)));
+        let senders = sessions.filter(|(_, session)| cx.custody.holds_any_of(Sender::of(&session.resident)));
         senders.map(|(&app, _)| app).collect::<Vec<_>>().into_iter().for_each(|app| self.dismiss(app));
     }
 
-    pub(crate) fn handle_app_closed(&mut self, connection: AppConnection) {
+    pub fn handle_closed(&mut self, connection: AppConnection) {
         let slots = AppId { connection, slot: 0 }..=AppId { connection, slot: u32::MAX };
         let challenged = self.sessions.challenged.range(slots.clone()).map(|(&app, _)| app);
         let apps: Vec<_> =

@@ -11,9 +11,10 @@ use harbor_bundle::{Bundle, BundleId, Instant, Kind, Mailbox, ResidentKey, Route
 use harbor_store::{Disk, Key};
 
 use super::AppId;
-use crate::Node;
+use super::Apps;
+use crate::context::Context;
+use crate::custody::Ack;
 use crate::custody::{Claim, Course, Entry, Record, Sender, Stage};
-use crate::promises::Promise;
 
 /// An app then submits its whole outbox, so it is not asked often.
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(2);
@@ -55,100 +56,105 @@ impl Postponed {
     }
 }
 
-impl<D: Disk> Node<D> {
-    pub(super) fn submit(&mut self, now: Instant, app: AppId, resident: ResidentKey, submit: Submit) {
+impl Apps {
+    pub(super) fn submit<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        app: AppId,
+        resident: ResidentKey,
+        submit: Submit,
+    ) {
         let Submit { request, envelope, age, again, seen_at } = submit;
         let reservation = request.and_then(|request| self.reservations.redeem(app, request));
         if !envelope.is_within_limits() || envelope.kind == Kind::Note {
-            return self.tally.drop("bad_submission");
+            return cx.tally.drop("bad_submission");
         }
         let (id, kind, sender) = (envelope.id(), envelope.kind, Sender::of(&resident));
-        if self.can_promise()
-            && let Some((key, _)) = self.custody.find(id, Entry::is_own)
+        if cx.custody.can_acknowledge()
+            && let Some((key, _)) = cx.custody.find(id, Entry::is_own)
             && let Some(session) = self.sessions.get_mut(app)
         {
             session.resubmitted.insert(key);
-            return self.promise(Promise::ToApp(app, id));
+            return cx.custody.acknowledge(Ack::ToApp(app, id));
         }
 
-        let standing = match self.police.standing(now, &resident, kind) {
+        let standing = match self.allowances.standing(cx.now, &resident, kind) {
             Standing::Fresh if again => Standing::Repair,
             standing => standing,
         };
         let home = envelope.to.home;
         // A signed note outranks the app's hearsay.
-        let seen_at = seen_at.filter(|_| self.directory.claimants(envelope.to).next().is_none());
+        let seen_at = seen_at.filter(|_| self.whereabouts.directory.claimants(envelope.to).next().is_none());
         let course = seen_at.map_or(Course::to(home, Stage::Open), |at| Course::to(at, Stage::Diverted));
         let bundle = Bundle { route: Route { standing, ..course.route() }, envelope, age };
         let (bytes, to) = (bundle.envelope.sealed.len() as u64, bundle.envelope.to);
         let need = Need { sender, claim: Claim::of(bundle.lane()), bytes, to };
-        let record = Record { sender: Some(sender), ..self.custody.record_of(now, id, bundle) };
+        let record = Record { sender: Some(sender), ..cx.custody.record_of(cx.now, id, bundle) };
         let is_reserved = reservation.is_some_and(|reserved| reserved.covers(need.claim, need.bytes));
-        let can_store = self.can_store(need.claim) && (is_reserved || self.has_room_for(need));
-        let Some(key) = can_store.then(|| self.take_custody(&record)).flatten() else {
-            self.tally.drop("submission_postponed");
-            return self.postponed.add(now, app, need);
+        let can_store = cx.custody.can_store(need.claim) && (is_reserved || self.has_room_for(cx, need));
+        let Some(key) = can_store.then(|| cx.custody.take(&record)).flatten() else {
+            cx.tally.drop("submission_postponed");
+            return self.postponed.add(cx.now, app, need);
         };
 
-        self.police.charge(now, &resident, kind);
-        self.tally.count(if standing == Standing::Demoted { "submitted_demoted" } else { "submitted" });
+        self.allowances.charge(cx.now, &resident, kind);
+        cx.tally.count(if standing == Standing::Demoted { "submitted_demoted" } else { "submitted" });
         // A sender who has just moved left a copy with their last node, and only an emergency can't wait
         // to learn its fate. Otherwise this node has lost its own disk, and with it the first copy.
         let has_just_moved = self.sessions.get_mut(app).is_some_and(|session| session.has_just_moved);
         if again && has_just_moved && matches!(kind, Kind::Normal | Kind::Bulk) {
-            self.keep_for_repair(now, key);
+            cx.custody.let_go(cx.now, key, &record.entry());
         }
-        self.promise(Promise::ToApp(app, id));
+        cx.custody.acknowledge(Ack::ToApp(app, id));
     }
 
     /// A message for someone who is attached here is receipted at once, and gives its room back. But it must
     /// leave the reserve, which that receipt may need.
-    fn has_room_for(&self, Need { sender, claim, bytes, to }: Need) -> bool {
+    fn has_room_for<D: Disk>(&self, cx: &mut Context<D>, Need { sender, claim, bytes, to }: Need) -> bool {
         let [room, share] = match self.is_attended(to) {
             true => [Claim::Text, Claim::Relief].map(|least| claim.max(least)),
             false => [claim; 2],
         };
-        self.custody.has_room(room, bytes + self.reservations.bytes())
-            && self.custody.is_within_share(sender, share, bytes)
+        cx.custody.has_room(room, bytes + self.reservations.bytes())
+            && cx.custody.is_within_share(sender, share, bytes)
     }
 
-    pub(crate) fn recall_postponed(&mut self, now: Instant) {
-        if self.postponed.next_look.take_if(|look| *look <= now).is_none() {
+    pub fn recall_postponed<D: Disk>(&mut self, cx: &mut Context<D>) {
+        if self.postponed.next_look.take_if(|look| *look <= cx.now).is_none() {
             return;
         }
         for (app, need) in std::mem::take(&mut self.postponed.needs) {
-            if self.can_store(need.claim) && self.has_room_for(need) {
+            if cx.custody.can_store(need.claim) && self.has_room_for(cx, need) {
                 self.tell(app, ToApp::Resubmit);
             } else {
-                self.postponed.add(now, app, need);
+                self.postponed.add(cx.now, app, need);
             }
         }
     }
 
     /// Drops the sender's bundle, also if it has not yet left.
-    pub(super) fn release(&mut self, now: Instant, resident: &ResidentKey, id: BundleId) {
-        match self.custody.find(id, Entry::is_own) {
+    pub(super) fn release<D: Disk>(&mut self, cx: &mut Context<D>, resident: &ResidentKey, id: BundleId) {
+        match cx.custody.find(id, Entry::is_own) {
             Some((key, record)) if record.sender == Some(Sender::of(resident)) => {
-                self.tally.count("released");
-                self.note_receipt(now, key);
-                self.discard(key);
+                cx.tally.count("released");
+                cx.custody.release(key);
             }
-            Some(_) => self.tally.drop("release_by_another"),
+            Some(_) => cx.tally.drop("release_by_another"),
             None => {}
         }
     }
 
     /// Whether the sender no longer counts on this node's copy. Either their new node has one, or they
     /// have attached here and not asked for it, so a crash must have swallowed their `Release`.
-    pub(crate) fn is_disowned(&mut self, now: Instant, key: Key) -> bool {
-        let Ok(Record { sender: Some(sender), written, .. }) = self.custody.read(key) else { return false };
-        let Some(claimant) = self.directory.sender(sender) else { return false };
+    pub fn is_disowned<D: Disk>(&mut self, cx: &mut Context<D>, key: Key) -> bool {
+        let Ok(Record { sender: Some(sender), written, .. }) = cx.custody.read(key) else { return false };
+        let Some(claimant) = self.whereabouts.directory.sender(sender) else { return false };
         let Some(session) = claimant.app.and_then(|app| self.sessions.get_mut(app)) else {
-            return claimant.has_note && claimant.at != self.id;
+            return claimant.has_note && claimant.at != cx.me;
         };
         // Records keep whole milliseconds.
-        written + Duration::from_millis(1) <= self.custody.clock.uptime(session.since)
-            && now - session.since >= RESUBMISSION_TIME
+        written + Duration::from_millis(1) <= cx.custody.clock.uptime(session.since)
+            && cx.now - session.since >= RESUBMISSION_TIME
             && !session.resubmitted.contains(&key)
     }
 }

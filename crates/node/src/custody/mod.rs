@@ -3,26 +3,32 @@
 //! Nothing is remembered of a bundle once it is let go. "Seen before" is no reason to discard one,
 //! as it may rightly come back, so the only duplicates that a node knows are those that it holds.
 
+mod acks;
 mod chains;
 mod clock;
 mod entry;
 mod index;
+mod moves;
+mod offers;
 mod pages;
 mod quota;
 pub mod record;
 mod searches;
 
-use std::collections::hash_map;
+use std::collections::{VecDeque, hash_map};
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, BundleId, Instant};
+use harbor_bundle::{Bundle, BundleId, Instant, Lane, Mailbox};
 use harbor_carrier::{Parcel, Shelf, Ticket};
-use harbor_store::{Disk, Error, Key, Store};
-use rustc_hash::FxHashMap;
+use harbor_region::NodeId;
+use harbor_store::{Disk, Error, Key, Mark, Store};
+use rustc_hash::{FxHashMap, FxHashSet};
 
+pub use acks::Ack;
 pub use clock::{Clock, Second};
 pub use entry::{Course, Entry, Fingerprint, Marks, Place, Role, Serial, Stage};
 pub use index::Index;
+use offers::Offers;
 pub use quota::Claim;
 use quota::Destinations;
 pub use record::{Record, Sender};
@@ -32,6 +38,16 @@ pub use searches::{Search, Searches};
 const UNREADABLE_REST: Duration = Duration::from_secs(5);
 
 pub struct Custody<D> {
+    me: NodeId,
+    /// Keys that wait to be routed, by lane. One is stale unless its place is [`Place::Queued`].
+    pub unrouted: [VecDeque<Key>; Lane::ALL.len()],
+    /// Mailboxes whose mail may have somewhere new to go. The patrol takes them.
+    pub news: FxHashSet<Mailbox>,
+    /// Messages whose receipts have come since repair last looked.
+    pub released: Vec<Entry>,
+    pub offers: Offers,
+    /// In the order of their marks.
+    acks: VecDeque<(Mark, Ack)>,
     pub store: Store<D>,
     pub index: Index,
     pub clock: Clock,
@@ -48,6 +64,7 @@ pub struct Custody<D> {
 impl<D: Disk> Custody<D> {
     /// Indexes every bundle on the disk, and shows `other` each record that is not a bundle.
     pub fn open(
+        me: NodeId,
         disk: D,
         config: harbor_store::Config,
         now: Instant,
@@ -76,6 +93,12 @@ impl<D: Disk> Custody<D> {
         let clock = Clock { boot: now, uptime_at_boot };
         let quota_bytes = config.quota_bytes;
         Ok(Self {
+            me,
+            unrouted: Default::default(),
+            news: FxHashSet::default(),
+            released: Vec::new(),
+            offers: Offers::default(),
+            acks: VecDeque::new(),
             store,
             index,
             clock,
@@ -89,7 +112,7 @@ impl<D: Disk> Custody<D> {
     }
 
     /// The bundle can be sent on at once, but is safe only when the store says that it is durable.
-    pub fn insert(&mut self, record: &Record) -> Result<Key, Error> {
+    fn insert(&mut self, record: &Record) -> Result<Key, Error> {
         let (bytes, entry) = (record.encode(), record.entry());
         let key = self.store.put(&bytes)?;
         if let Some(sender) = record.sender {
@@ -108,7 +131,7 @@ impl<D: Disk> Custody<D> {
         Record { bundle, fingerprint, written, sender: None }
     }
 
-    pub fn remove(&mut self, key: Key) {
+    pub fn discard(&mut self, key: Key) {
         if self.index.get(key).is_some_and(|entry| entry.is_own())
             && let Some(Record { sender: Some(sender), .. }) = self.read(key).ok()
             && let hash_map::Entry::Occupied(mut held) = self.held_bytes.entry(sender)
@@ -122,6 +145,7 @@ impl<D: Disk> Custody<D> {
             self.destinations.subtract(&entry, self.store.record_len(key).unwrap_or(0));
         }
         self.index.remove(key);
+        self.offers.forget(key);
         self.searches.end(key);
         self.store.remove(key);
     }
@@ -133,6 +157,9 @@ impl<D: Disk> Custody<D> {
     /// Gives back the memory of a backlog that has cleared.
     pub fn shrink(&mut self) {
         self.index.shrink();
+        self.offers.shrink();
+        self.acks.shrink_to(2 * self.acks.len());
+        self.unrouted.iter_mut().filter(|keys| keys.is_empty()).for_each(VecDeque::shrink_to_fit);
         self.searches.shrink();
         self.destinations.shrink();
         self.held_bytes.shrink_to(2 * self.held_bytes.len());
@@ -140,6 +167,7 @@ impl<D: Disk> Custody<D> {
 
     pub fn memory_bytes(&self) -> usize {
         self.index.memory_bytes()
+            + self.unrouted.iter().map(VecDeque::capacity).sum::<usize>() * size_of::<Key>()
             + self.searches.memory_bytes()
             + self.destinations.memory_bytes()
             + self.held_bytes.capacity() * size_of::<(Sender, u64)>()
@@ -170,7 +198,7 @@ impl<D: Disk> Custody<D> {
                 bundle.route.search = self.searches.get(key).map(|search| search.obstacles.clone());
                 return Some(bundle);
             }
-            Err(Error::Corrupt) => self.remove(key),
+            Err(Error::Corrupt) => self.discard(key),
             Err(_) => self.park(key, self.clock.second(now) + UNREADABLE_REST),
         }
         None

@@ -6,14 +6,14 @@ use harbor_bundle::{Instant, Lane};
 use harbor_region::{NodeId, Plan};
 use harbor_store::{Disk, Key};
 
-use crate::Node;
 use crate::custody::{Course, Entry, Role, Stage};
+use crate::transit::Turn;
 
 /// How long a target may be out of reach before its mail goes to an heir. A restart takes less.
 pub(super) const GRACE: Duration = Duration::from_secs(120);
 const URGENT_GRACE: Duration = Duration::from_secs(30);
 
-impl<D: Disk> Node<D> {
+impl<D: Disk> Turn<'_, D> {
     /// The recipient's home, or the heir that stands in for it as far as this bundle has found.
     pub(crate) fn keeper(&self, entry: &Entry) -> Option<NodeId> {
         self.plan.heirs(entry.to.home).get(usize::from(entry.course.heir)).copied()
@@ -28,16 +28,8 @@ impl<D: Disk> Node<D> {
         if course.heir > 0 && self.keeper(entry) == Some(course.target) && self.network.reaches(home) {
             course = Course::to(home, course.stage);
         }
-        let Some(at) = self.directory.sole_place(entry.to).filter(|&at| at != course.target) else {
-            return course;
-        };
-        let follows = match course.stage {
-            _ if entry.role == Role::Note => false,
-            Stage::Open => self.network.has_way(now, at, entry.lane),
-            Stage::Diverted => self.network.reaches(at),
-            Stage::Direct | Stage::Final => false,
-        };
-        if follows { course.turn(at, Stage::Diverted) } else { course }
+        let (apps, mut cx) = self.context(now);
+        apps.whereabouts.address(&mut cx, &Entry { course, ..*entry })
     }
 
     /// Deals with a bundle whose target neither IP, nor a sure window, nor the radio reaches.
@@ -48,23 +40,23 @@ impl<D: Disk> Node<D> {
         if !grace_left.is_zero() {
             match hope.filter(|contact| contact.ready) {
                 Some(contact) => self.take_window(now, key, entry, contact),
-                None => self.park(now, key, grace_left),
+                None => self.custody.rest(now, key, grace_left),
             }
         } else if self.may_search(now, entry) && self.start_search(key) {
-            self.requeue(key);
+            self.custody.requeue(key);
         } else if let Some(course) = self.next_heir(now, entry) {
             self.send_to_heir(now, key, entry, course);
             // The target may be alive beyond a window that can't be counted on, so a copy waits for that.
             if hope.is_some()
                 && entry.course.heir == 0
-                && let Some(copy) = self.copy(now, key, entry.course)
+                && let Some(copy) = self.custody.copy(now, key, entry.course, false)
             {
                 self.custody.index.update(copy, |copy| copy.tries = 1);
             }
         } else if let Some(contact) = hope {
             self.take_window(now, key, entry, contact);
         } else {
-            self.park(now, key, GRACE);
+            self.custody.rest(now, key, GRACE);
         }
     }
 
@@ -73,7 +65,7 @@ impl<D: Disk> Node<D> {
         if course.target == self.id {
             self.network.give_up(now, entry.to.home);
         }
-        self.send_on(key, course);
+        self.custody.send_on(key, course);
     }
 
     /// The first of the home's remaining heirs that has a way. Notes go down the same order, so mail
@@ -83,7 +75,7 @@ impl<D: Disk> Node<D> {
         if waits_for_window {
             return None;
         }
-        heirs_left(&self.plan, entry).find(|course| self.network.has_way(now, course.target, entry.lane))
+        heirs_left(self.plan, entry).find(|course| self.network.has_way(now, course.target, entry.lane))
     }
 }
 

@@ -2,16 +2,16 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Instant, Kind, Mailbox, Route};
+use harbor_bundle::{Bundle, Instant, Kind, Route};
 use harbor_carrier::{Arrival, Event, Verdict};
 use harbor_region::NodeId;
-use harbor_store::{Disk, Key};
+use harbor_store::Disk;
 
-use super::Door;
+use super::Ingress;
 use super::searching::is_astray;
-use crate::Node;
-use crate::custody::{Claim, Course, Entry, Record, Role};
-use crate::promises::Promise;
+use crate::custody::Ack;
+use crate::custody::Role;
+use crate::transit::Turn;
 
 /// Longer than any true path. A bundle that has made this many is caught in a passing loop.
 const MAX_HOPS: u8 = 96;
@@ -24,11 +24,11 @@ const LOOP_RESTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(3
 /// Until a foreign peer's copy is presumed lost.
 const RELAYED_REST: Duration = Duration::from_secs(600);
 
-impl<D: Disk> Node<D> {
-    pub(crate) fn handle_carrier_event(&mut self, now: Instant, door: Door, event: Event) {
+impl<D: Disk> Turn<'_, D> {
+    pub(crate) fn handle_carrier_event(&mut self, now: Instant, ingress: Ingress, event: Event) {
         let ticket = match event {
             Event::Arrived { arrival, from, bundle } => {
-                return self.receive(now, door, arrival, from, bundle);
+                return self.receive(now, ingress, arrival, from, bundle);
             }
             Event::Handed(ticket)
             | Event::Relayed(ticket)
@@ -39,29 +39,37 @@ impl<D: Disk> Node<D> {
         self.queues.land(key);
         match event {
             Event::Refused(_) => {
-                self.queues.refusals.note(now, door, key, &entry);
-                self.patrol.hear_of(entry.to);
+                self.queues.refusals.note(now, ingress, key, &entry);
+                _ = self.custody.news.insert(entry.to);
             }
             Event::Returned(_) => self.queues.refusals.allow_try(now, &entry),
             Event::Handed(_) | Event::Relayed(_) if self.queues.refusals.end(&entry) => {
-                self.patrol.hear_of(entry.to)
+                _ = self.custody.news.insert(entry.to)
             }
             _ => {}
         }
         match event {
             Event::Returned(_) | Event::Refused(_) => {
                 self.tally.count("returned");
-                self.send_on(key, entry.course.afresh());
+                self.custody.send_on(key, entry.course.afresh());
             }
-            Event::Relayed(_) if entry.role != Role::OwnMessage => self.park(now, key, RELAYED_REST),
+            Event::Relayed(_) if entry.role != Role::OwnMessage => self.custody.rest(now, key, RELAYED_REST),
             _ => {
                 self.tally.count("forwarded");
-                self.let_go(now, key, &entry);
+                self.credit_first_copy(key, &entry);
+                self.custody.let_go(now, key, &entry);
             }
         }
     }
 
-    fn receive(&mut self, now: Instant, door: Door, arrival: Arrival, from: NodeId, mut bundle: Bundle) {
+    fn receive(
+        &mut self,
+        now: Instant,
+        ingress: Ingress,
+        arrival: Arrival,
+        from: NodeId,
+        mut bundle: Bundle,
+    ) {
         let needless = if !bundle.envelope.is_within_limits() {
             Some("oversized")
         } else {
@@ -69,7 +77,7 @@ impl<D: Disk> Node<D> {
         };
         if let Some(reason) = needless {
             self.tally.drop(reason);
-            return self.network.settle(now, door, arrival, Verdict::Kept);
+            return self.network.settle(now, ingress, arrival, Verdict::Kept);
         }
         if bundle.lane().is_urgent()
             && bundle.route.exit.is_some()
@@ -79,19 +87,33 @@ impl<D: Disk> Node<D> {
             self.network.share_doubt(now);
         }
         let is_in_lasting_loop = bundle.route.hops >= MAX_HOPS && bundle.age >= LASTING_LOOP_AGE;
-        let is_lost = is_in_lasting_loop || is_astray(door, &bundle);
+        let is_lost = is_in_lasting_loop || is_astray(ingress, &bundle);
         let home = bundle.envelope.to.home;
         if bundle.route.heir > 0 && bundle.route.target == self.id && self.plan.key(home).is_some() {
             self.network.hear_given_up(now, home);
         }
-        if bundle.envelope.kind == Kind::Note && bundle.route.target == self.id && self.can_promise() {
+        if bundle.envelope.kind == Kind::Note
+            && bundle.route.target == self.id
+            && self.custody.can_acknowledge()
+        {
             // It takes no room, as it may be all that can empty a store that is full of its resident's mail.
-            self.open_note(now, &bundle.envelope);
-            return self.promise(Promise::ToNode(door, arrival));
+            let (apps, mut cx) = self.context(now);
+            apps.whereabouts.open_note(&mut cx, &bundle.envelope);
+            return self.custody.acknowledge(Ack::ToNode(ingress, arrival));
         }
         let rest = rest_for(&mut bundle.route, bundle.age);
-        let seeks_window = door == Door::Link && !self.network.reaches(bundle.route.target);
-        match self.take_in(now, bundle) {
+        let seeks_window = ingress == Ingress::Link && !self.network.reaches(bundle.route.target);
+        let (Route { target, exit, hops, .. }, to) = (bundle.route.clone(), bundle.envelope.to);
+        if let Some((key, held)) =
+            self.custody.find(bundle.envelope.id(), |held| held.course.target == target)
+        {
+            self.tally.count("duplicates");
+            self.custody.adopt_hops(key, held, hops, self.network.reaches(target));
+        }
+        let link = self.network.router.routes().next_hop(exit.unwrap_or(target));
+        let is_flowing = link.is_some_and(|link| self.is_flowing(link, bundle.lane()));
+        let can_leave = || if target == self.id { self.apps.is_attended(to) } else { is_flowing };
+        match self.custody.take_in(now, bundle, can_leave) {
             Some(key) => {
                 self.tally.count("received");
                 if seeks_window {
@@ -100,92 +122,14 @@ impl<D: Disk> Node<D> {
                 if is_lost {
                     self.start_search(key);
                 }
-                rest.inspect(|&rest| self.park(now, key, rest));
-                self.promise(Promise::ToNode(door, arrival));
+                rest.inspect(|&rest| self.custody.rest(now, key, rest));
+                self.custody.acknowledge(Ack::ToNode(ingress, arrival));
             }
             None => {
                 self.tally.drop("pushed_back");
-                self.network.settle(now, door, arrival, Verdict::Full);
+                self.network.settle(now, ingress, arrival, Verdict::Full);
             }
         }
-    }
-
-    /// Takes custody of a bundle that no app here has sent, unless there is no room.
-    pub(crate) fn take_in(&mut self, now: Instant, bundle: Bundle) -> Option<Key> {
-        let (id, course) = (bundle.envelope.id(), Course::of(&bundle.route));
-        // Copies that are bound for different nodes are both needed.
-        if let Some((key, held)) = self.custody.find(id, |held| held.course.target == course.target) {
-            // The sender lets go on our word, so our own handover, which may be to that very node,
-            // must count for nothing. Queueing the bundle again voids it.
-            self.tally.count("duplicates");
-            self.custody.adopt_hops(key, held, bundle.route.hops, self.network.reaches(course.target));
-            // Or a bundle that comes back to its origin would set out the same way again, and never rest.
-            self.custody.index.update(key, |entry| entry.marks = entry.marks.after(&bundle.route));
-            self.custody.searches.adopt(key, bundle.route.search);
-            self.send_on(key, course);
-            return Some(key);
-        }
-        if !self.can_take(&bundle) {
-            return None;
-        }
-        self.take_custody(&self.custody.record_of(now, id, bundle))
-    }
-
-    fn can_take(&mut self, bundle: &Bundle) -> bool {
-        let (claim, bytes) = (Claim::of(bundle.lane()), bundle.envelope.sealed.len() as u64);
-        // A note is what sets its mailbox's mail moving.
-        let is_fair = claim == Claim::Emergency
-            || bundle.envelope.kind == Kind::Note
-            || self.custody.is_within_share_of(bundle.envelope.to, bundle.route.target, bytes);
-        let has_room = is_fair && self.custody.has_room(claim, bytes)
-            || (is_fair || bundle.route.target == self.id)
-                && self.custody.has_room(Claim::Relief, bytes)
-                && self.could_leave_at_once(bundle);
-        has_room && self.can_store(claim)
-    }
-
-    /// Whether an app that claims the mailbox is attached here.
-    pub(crate) fn is_attended(&self, mailbox: Mailbox) -> bool {
-        self.directory.claimants(mailbox).any(|claimant| claimant.app.is_some())
-    }
-
-    fn could_leave_at_once(&mut self, bundle: &Bundle) -> bool {
-        let Route { target, exit, .. } = bundle.route;
-        if target == self.id {
-            return self.is_attended(bundle.envelope.to);
-        }
-        let link = self.network.router.routes().next_hop(exit.unwrap_or(target));
-        link.is_some_and(|link| self.is_flowing(link, bundle.lane()))
-    }
-
-    pub(crate) fn take_custody(&mut self, record: &Record) -> Option<Key> {
-        let key = self.custody.insert(record).ok()?;
-        // The key's last bundle may have been dropped as corrupt, in the middle of a round.
-        self.mailroom.forget(key);
-        self.queues.push(key, record.bundle.lane());
-        Some(key)
-    }
-
-    /// Makes a second copy of a held bundle, with a course of its own.
-    pub(crate) fn copy(&mut self, now: Instant, key: Key, course: Course) -> Option<Key> {
-        let mut bundle = self.custody.bundle(now, key)?;
-        bundle.route = course.onto(bundle.route);
-        self.take_in(now, bundle)
-    }
-
-    /// Ends this node's part in carrying a bundle. A resident's own message stays for repair.
-    pub(crate) fn let_go(&mut self, now: Instant, key: Key, entry: &Entry) {
-        if entry.role != Role::OwnMessage {
-            return self.discard(key);
-        }
-        self.mailroom.forget(key);
-        self.keep_for_repair(now, key);
-    }
-
-    pub(crate) fn discard(&mut self, key: Key) {
-        self.mailroom.forget(key);
-        self.queues.land(key);
-        self.custody.remove(key);
     }
 }
 

@@ -15,8 +15,8 @@ use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
 use super::refusals::Refusals;
-use crate::Node;
-use crate::custody::{Course, Entry, Place, Role};
+use crate::custody::{Course, Entry, Place, Role, Stage};
+use crate::transit::Turn;
 
 /// Bundles routed in one call of `drive`: about a millisecond's work.
 const SLICE: usize = 4096;
@@ -35,7 +35,6 @@ const FLOWING_ROOM: usize = harbor_stream::MOST_TICKETS - 32;
 
 #[derive(Default)]
 pub struct Queues {
-    unrouted: [VecDeque<Key>; Lane::ALL.len()],
     /// Bundles that found no room on their link. No queue here is empty.
     for_links: BTreeMap<(Lane, LinkId), VecDeque<Key>>,
     /// Urgent bundles that are out on a link, and must not be left there if it falls under suspicion.
@@ -46,8 +45,8 @@ pub struct Queues {
 }
 
 impl Queues {
-    pub fn push(&mut self, key: Key, lane: Lane) {
-        self.unrouted[lane as usize].push_back(key);
+    pub fn link_with_room(&self, network: &super::Network) -> Option<(Lane, LinkId)> {
+        self.for_links.keys().copied().find(|&(lane, link)| network.streams.room(link, lane) > 0)
     }
 
     /// Two ports that disagree about a window must not pass a bundle back and forth.
@@ -61,59 +60,36 @@ impl Queues {
     }
 
     /// The routes have changed, so those that wait for a link may be waiting for the wrong one.
-    pub fn reroute(&mut self) {
+    pub fn reroute(&mut self, unrouted: &mut [VecDeque<Key>]) {
         self.refusals.forget_all();
         for ((lane, _), mut keys) in std::mem::take(&mut self.for_links) {
-            keys.append(&mut self.unrouted[lane as usize]);
-            self.unrouted[lane as usize] = keys;
+            keys.append(&mut unrouted[lane as usize]);
+            unrouted[lane as usize] = keys;
         }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let keys: usize = self.unrouted.iter().chain(self.for_links.values()).map(VecDeque::capacity).sum();
+        let keys: usize = self.for_links.values().map(VecDeque::capacity).sum();
         keys * size_of::<Key>() + self.senders.capacity() * size_of::<(Key, NodeId)>()
     }
 
     /// Gives back the memory of a backlog that has cleared.
     pub fn shrink(&mut self, now: Instant) {
         self.refusals.shrink(now);
-        self.unrouted.iter_mut().filter(|keys| keys.is_empty()).for_each(VecDeque::shrink_to_fit);
         self.senders.shrink_to(2 * self.senders.len());
     }
 }
 
-impl<D: Disk> Node<D> {
-    /// Has a bundle routed afresh on this course. Any handover of it is void.
-    pub(crate) fn send_on(&mut self, key: Key, course: Course) {
-        self.mailroom.forget(key);
-        self.custody.set_course(key, course);
-        self.requeue(key);
-    }
-
-    pub(crate) fn requeue(&mut self, key: Key) {
-        if let Some(entry) = self.custody.index.get(key) {
-            self.custody.set_place(key, Place::Queued);
-            self.queues.push(key, entry.lane);
-        }
-    }
-
-    pub(crate) fn park(&mut self, now: Instant, key: Key, rest: Duration) {
-        self.custody.park(key, self.custody.clock.second(now) + rest);
-    }
-
+impl<D: Disk> Turn<'_, D> {
     /// Sends urgent bundles around a suspect link. What it was given is on the wire, and may yet arrive.
     pub(crate) fn hedge(&mut self) {
         let doubtful = self.queues.in_flight.extract_if(.., |_, link| self.network.avoids(*link));
         for key in doubtful.map(|(key, _)| key).collect::<Vec<_>>() {
             if let Some(Entry { place: Place::OnLink(_), course, .. }) = self.custody.index.get(key) {
                 self.tally.count("hedged");
-                self.send_on(key, course.afresh());
+                self.custody.send_on(key, course.afresh());
             }
         }
-    }
-
-    pub(crate) fn has_routing_to_do(&self) -> bool {
-        self.queues.unrouted.iter().any(|keys| !keys.is_empty()) || self.link_with_room().is_some()
     }
 
     pub(crate) fn forward(&mut self, now: Instant) {
@@ -138,20 +114,20 @@ impl<D: Disk> Node<D> {
         self.network.streams.room(link, lane) >= FLOWING_ROOM
     }
 
-    fn link_with_room(&self) -> Option<(Lane, LinkId)> {
-        self.queues.for_links.keys().copied().find(|&(lane, link)| self.network.streams.room(link, lane) > 0)
-    }
-
     fn next_in_turn(&mut self) -> Option<Key> {
-        let lane = Lane::ALL.into_iter().find(|&lane| !self.queues.unrouted[lane as usize].is_empty());
-        match self.link_with_room().filter(|&(waiting, _)| lane.is_none_or(|lane| waiting <= lane)) {
+        let lane = self.custody.unrouted_lane();
+        match self
+            .queues
+            .link_with_room(self.network)
+            .filter(|&(waiting, _)| lane.is_none_or(|lane| waiting <= lane))
+        {
             Some(queue) => {
                 let mut keys = self.queues.for_links.remove(&queue)?;
                 let key = keys.pop_front();
                 self.queues.for_links.extend((!keys.is_empty()).then_some((queue, keys)));
                 key
             }
-            None => self.queues.unrouted[lane? as usize].pop_front(),
+            None => self.custody.unrouted[lane? as usize].pop_front(),
         }
     }
 
@@ -162,17 +138,21 @@ impl<D: Disk> Node<D> {
         }
         if course.target == self.id {
             self.custody.searches.end(key);
-            return match entry.role {
-                Role::Note => {
-                    let Some(bundle) = self.custody.bundle(now, key) else { return };
-                    self.open_note(now, &bundle.envelope);
-                    self.discard(key);
+            let home = entry.to.home;
+            if course.heir > 0 && self.keeper(&entry) == Some(self.id) && entry.role != Role::Note {
+                if self.apps.whereabouts.directory.claimants(entry.to).next().is_none()
+                    && self.network.is_back(now, home)
+                {
+                    self.network.stands_in.remove(&home);
+                    return self.custody.send_on(key, Course::to(home, course.stage.min(Stage::Direct)));
                 }
-                _ => self.sort_mail(now, key, &entry),
-            };
+                self.network.stands_in.insert(home);
+            }
+            let (apps, mut cx) = self.context(now);
+            return apps.receive(&mut cx, key, &entry);
         }
         if let Some(wait) = self.queues.refusals.hold(now, key, &entry) {
-            return self.park(now, key, wait);
+            return self.custody.rest(now, key, wait);
         }
         let routes = self.network.routes(entry.lane);
         if let Some(link) = routes.next_hop(course.target) {
@@ -200,7 +180,7 @@ impl<D: Disk> Node<D> {
             _ if self.network.radio_time(journey.bytes).is_none() => {
                 return match self.network.contact_for(now, journey) {
                     Some(contact) => self.take_window(now, key, entry, contact),
-                    None => self.park(now, key, RADIO_REST),
+                    None => self.custody.rest(now, key, RADIO_REST),
                 };
             }
             Way::Here => return self.take_radio(now, key, entry),
@@ -213,7 +193,7 @@ impl<D: Disk> Node<D> {
             None if self.network.needs_search(now, target, entry.lane, journey.bytes)
                 && self.start_search(key) =>
             {
-                self.requeue(key)
+                self.custody.requeue(key)
             }
             None => self.strand(now, key, entry),
         }
@@ -276,7 +256,7 @@ impl<D: Disk> Node<D> {
             return self.take_slow_way(now, key, entry);
         }
         if !entry.lane.is_urgent() && self.custody.index.census().on_air.iter().sum::<u64>() >= MAX_ON_AIR {
-            return self.park(now, key, RADIO_REST);
+            return self.custody.rest(now, key, RADIO_REST);
         }
         self.custody.set_course(key, Course { via: self.id, ..entry.course });
         let parcel = self.custody.parcel(now, key, entry, Place::OnAir);

@@ -14,7 +14,9 @@ mod outlook;
 mod refusals;
 mod searching;
 mod stick;
+mod turn;
 
 pub use forwarding::Queues;
-pub use network::{Door, FOR_ROUTER, Network, News};
+pub use network::{FOR_ROUTER, Ingress, Network, News};
 pub use outlook::CALM_BACKLOG;
+pub use turn::{Transit, Turn};

@@ -29,7 +29,7 @@ const HEARSAY_LIFE: Duration = Duration::from_millis(2500);
 
 /// The carrier by which a bundle came in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Door {
+pub enum Ingress {
     Link,
     Radio,
     File,
@@ -53,6 +53,9 @@ pub struct Network {
     pub files: Files,
     pub router: Router,
     modems: BTreeSet<ChannelId>,
+    pub bulk_on_air: u64,
+    /// The homes whose mail has come to this node as their heir.
+    pub(super) stands_in: BTreeSet<NodeId>,
     /// Worked out when first needed.
     pub(super) lands: Option<Lands>,
     /// The last reading of the plan's clock, and when it was made.
@@ -81,6 +84,8 @@ impl Network {
             router: Router::new(config.plan.clone(), config.id),
             config,
             modems: BTreeSet::new(),
+            bulk_on_air: 0,
+            stands_in: BTreeSet::new(),
             lands: None,
             plan_time: None,
             avoid: Avoid::default(),
@@ -135,8 +140,17 @@ impl Network {
         links.filter(|(_, link)| link.a == self.config.id || link.b == self.config.id).map(|(id, _)| id)
     }
 
-    pub fn send_whereabouts(&mut self, link: LinkId, message: &[u8]) {
-        self.send_control(link, FOR_WHEREABOUTS, message);
+    pub fn peer(&self, link: LinkId) -> NodeId {
+        let link = &self.config.plan.region.links[link.index()];
+        if link.a == self.config.id { link.b } else { link.a }
+    }
+
+    pub fn send_whereabouts(&mut self, neighbour: NodeId, message: &[u8]) -> bool {
+        let is_up =
+            |link: &LinkId| self.peer(*link) == neighbour && self.streams.state(*link) != LinkState::Down;
+        let links: Vec<_> = self.links().filter(is_up).collect();
+        links.iter().for_each(|&link| self.send_control(link, FOR_WHEREABOUTS, message));
+        !links.is_empty()
     }
 
     /// Drain this before [`Self::poll_event`], so that returned bundles avoid a dead link.
@@ -153,20 +167,20 @@ impl Network {
         })
     }
 
-    pub fn poll_event(&mut self) -> Option<(Door, Event)> {
-        let by_link = self.streams.poll_event().map(|event| (Door::Link, event));
-        by_link.or_else(|| self.radio.poll_event().map(|event| (Door::Radio, event))).or_else(|| {
+    pub fn poll_event(&mut self) -> Option<(Ingress, Event)> {
+        let by_link = self.streams.poll_event().map(|event| (Ingress::Link, event));
+        by_link.or_else(|| self.radio.poll_event().map(|event| (Ingress::Radio, event))).or_else(|| {
             // What becomes of a copy on a stick changes nothing here.
             let mut events = std::iter::from_fn(|| self.files.poll_event());
-            events.find(|event| matches!(event, Event::Arrived { .. })).map(|event| (Door::File, event))
+            events.find(|event| matches!(event, Event::Arrived { .. })).map(|event| (Ingress::File, event))
         })
     }
 
-    pub fn settle(&mut self, now: Instant, door: Door, arrival: Arrival, verdict: Verdict) {
-        match door {
-            Door::Link => self.streams.settle(now, arrival, verdict),
-            Door::Radio => self.radio.settle(now, arrival, verdict),
-            Door::File => self.files.settle(now, arrival, verdict),
+    pub fn settle(&mut self, now: Instant, ingress: Ingress, arrival: Arrival, verdict: Verdict) {
+        match ingress {
+            Ingress::Link => self.streams.settle(now, arrival, verdict),
+            Ingress::Radio => self.radio.settle(now, arrival, verdict),
+            Ingress::File => self.files.settle(now, arrival, verdict),
         }
     }
 

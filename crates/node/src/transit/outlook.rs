@@ -109,10 +109,6 @@ impl Network {
         self.radio_wait(now, target).unwrap_or_else(|| self.radio.busiest_backlog(now))
     }
 
-    pub fn is_radio_calm(&self, now: Instant) -> bool {
-        self.radio.busiest_backlog(now) <= CALM_BACKLOG
-    }
-
     pub fn radio_bytes_per_s(&self) -> f64 {
         Some(self.radio.sustained_bytes_per_s()).filter(|rate| *rate > 0.0).unwrap_or(USUAL_RADIO_BYTES_PER_S)
     }
@@ -136,5 +132,52 @@ impl Network {
         let waits = [window.map(|contact| contact.wait), self.radio_wait(now, target)];
         let is_last_mile = self.radio.is_wide();
         waits.into_iter().flatten().min().map_or(Outlook::NoPath, |wait| Outlook::Slow { wait, is_last_mile })
+    }
+}
+
+impl crate::context::Routes for Network {
+    fn reaches(&self, node: NodeId) -> bool {
+        self.reaches(node)
+    }
+
+    fn has_route(&mut self, now: Instant, node: NodeId) -> bool {
+        self.has_way(now, node, Lane::Text)
+    }
+
+    fn keeper(&mut self, now: Instant, home: NodeId) -> Option<NodeId> {
+        let (plan, me) = (self.config.plan.clone(), self.config.id);
+        if self.stands_in.contains(&home) && !self.reaches(home) {
+            return Some(me);
+        }
+        // Bundles find the heir for themselves, starting from the home.
+        let mut keepers = plan.heirs(home).iter().filter(|&&node| node == home || node != me);
+        keepers.any(|&node| self.has_way(now, node, Lane::Text)).then_some(home)
+    }
+
+    fn estimate(&mut self, now: Instant, target: NodeId, lane: Lane, bytes: u32) -> Option<Duration> {
+        if lane != Lane::Bulk {
+            return Some(self.text_wait(now, target));
+        }
+        let mut lives = (0..75).map(|step| Duration::from_secs_f64(1.2_f64.powi(step)));
+        let least = lives.find(|&life| !self.is_too_far(now, target, bytes, life))?;
+        if self.reaches(target) || self.shares_island(target) {
+            return Some(least);
+        }
+        let window =
+            self.contact(now, target, lane, bytes).filter(|window| window.sure).map(|window| window.wait);
+        let is_crowded = self.text_wait(now, target) > 2 * CALM_BACKLOG;
+        let by_radio = self
+            .radio_time(bytes)
+            .filter(|_| !is_crowded)
+            .map(|time| time.mul_f64(self.bulk_on_air as f64 + 1.0));
+        window.into_iter().chain(by_radio).min().map(|wait| wait.max(least))
+    }
+
+    fn outlook(&mut self, now: Instant, target: NodeId) -> Outlook {
+        self.outlook(now, target)
+    }
+
+    fn send_control(&mut self, neighbour: NodeId, message: &[u8]) -> bool {
+        self.send_whereabouts(neighbour, message)
     }
 }

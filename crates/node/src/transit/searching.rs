@@ -11,10 +11,10 @@ use harbor_radio::Leg;
 use harbor_region::LinkId;
 use harbor_store::{Disk, Key};
 
-use super::Door;
+use super::Ingress;
 use super::addressing::{GRACE, heirs_left};
-use crate::Node;
 use crate::custody::{Course, Entry, Place, Role, Search, Stage};
+use crate::transit::Turn;
 
 /// News of a dead modem turns a bundle back a few times, and then its way is clear.
 const FREE_DETOURS: u8 = 3;
@@ -33,11 +33,11 @@ const OVERDUE_AGE: Duration = Duration::from_secs(4 * 3600);
 const FAILED_REST: Duration = Duration::from_secs(3600);
 
 /// Whether a bundle has just come in by a way that is leading it nowhere.
-pub(super) fn is_astray(door: Door, bundle: &Bundle) -> bool {
-    door == Door::Radio && (bundle.route.detours > FREE_DETOURS || bundle.age >= OVERDUE_AGE)
+pub(super) fn is_astray(ingress: Ingress, bundle: &Bundle) -> bool {
+    ingress == Ingress::Radio && (bundle.route.detours > FREE_DETOURS || bundle.age >= OVERDUE_AGE)
 }
 
-impl<D: Disk> Node<D> {
+impl<D: Disk> Turn<'_, D> {
     /// Whether a bundle is old enough to search for a node that seems to have no way.
     pub(crate) fn may_search(&self, now: Instant, entry: &Entry) -> bool {
         let least_age = match entry.lane {
@@ -74,7 +74,7 @@ impl<D: Disk> Node<D> {
         match leg {
             Some(Leg::Wire(exit)) => match self.network.routes(entry.lane).next_hop(exit) {
                 Some(link) => self.take_link(now, key, entry, link, exit),
-                None => self.park(now, key, GRACE),
+                None => self.custody.rest(now, key, GRACE),
             },
             Some(Leg::Air(neighbour)) => {
                 self.custody.set_course(key, Course { via: self.id, ..entry.course });
@@ -82,7 +82,7 @@ impl<D: Disk> Node<D> {
                 self.network.radio.offer_to_neighbour(now, neighbour, parcel);
             }
             Some(Leg::Window(link)) => self.await_window(now, key, entry, link, obstacles, held),
-            None if held < GRACE => self.park(now, key, GRACE - held),
+            None if held < GRACE => self.custody.rest(now, key, GRACE - held),
             None => self.search_for_heir(now, key, entry, obstacles, held),
         }
     }
@@ -102,14 +102,14 @@ impl<D: Disk> Node<D> {
         // A large bundle, or one behind a backlog, stays through many calls.
         let held = self.network.router.last_drop(link).map_or(held, |at| held.min(now - at));
         if held < period + GRACE {
-            return self.park(now, key, period + GRACE - held);
+            return self.custody.rest(now, key, period + GRACE - held);
         }
         if obstacles.len() == Obstacle::MOST {
             return self.search_for_heir(now, key, entry, obstacles, held);
         }
         obstacles.push(Obstacle::Link(link));
         self.custody.searches.adopt(key, Some(obstacles));
-        self.requeue(key);
+        self.custody.requeue(key);
     }
 
     fn search_for_heir(
@@ -126,25 +126,25 @@ impl<D: Disk> Node<D> {
         }
         let has_way =
             |course: &Course| self.network.radio.leg(now, course.target, &mut obstacles.clone()).is_some();
-        let next = heirs_left(&self.plan, entry).find(has_way);
+        let next = heirs_left(self.plan, entry).find(has_way);
         if let Some(course) = next {
             self.custody.searches.adopt(key, Some(obstacles));
             self.send_to_heir(now, key, entry, course);
         } else if entry.role == Role::Note && entry.course.stage == Stage::Final {
             // It only tells a node that was visited, and mail that goes there returns to the home.
-            self.discard(key);
-        } else if let Some(at) = self.directory.sole_place(entry.to)
+            self.custody.discard(key);
+        } else if let Some(at) = self.apps.whereabouts.directory.sole_place(entry.to)
             && entry.role != Role::Note
             && self.network.reaches(at)
         {
             // All that is left of the region may be a shelter that is nobody's heir.
             self.custody.searches.end(key);
-            self.send_on(key, entry.course.turn(at, Stage::Final));
+            self.custody.send_on(key, entry.course.turn(at, Stage::Final));
         } else if held < FAILED_REST {
-            self.park(now, key, FAILED_REST - held);
+            self.custody.rest(now, key, FAILED_REST - held);
         } else {
             self.custody.searches.set(key, Search::default());
-            self.send_home(key, entry);
+            self.custody.send_on(key, Course::to(entry.to.home, Stage::Direct));
         }
     }
 }

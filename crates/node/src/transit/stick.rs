@@ -6,8 +6,8 @@ use harbor_bundle::{Bundle, Instant, Route};
 use harbor_carrier::{Carrier, Parcel, Shelf, Ticket};
 use harbor_store::{Disk, Key};
 
-use crate::Node;
 use crate::custody::{Custody, Place};
+use crate::transit::Turn;
 
 /// A copy's ticket is its bare key. If the key has passed to another bundle, that one is copied.
 struct Copies<'a, D>(&'a mut Custody<D>);
@@ -19,17 +19,12 @@ impl<D: Disk> Shelf for Copies<'_, D> {
     }
 }
 
-impl<D: Disk> Node<D> {
-    /// The answer to the last [`crate::Input::File`], once a drive has made it.
-    pub fn poll_file_answer(&mut self) -> Option<harbor_file::Output> {
-        self.network.files.poll_output()
-    }
-
+impl<D: Disk> Turn<'_, D> {
     pub(crate) fn drive_files(&mut self, now: Instant) {
         if self.network.files.wants_offers() {
             self.offer_copies(now);
         }
-        self.network.files.drive(now, &mut Copies(&mut self.custody));
+        self.network.files.drive(now, &mut Copies(self.custody));
     }
 
     fn offer_copies(&mut self, now: Instant) {

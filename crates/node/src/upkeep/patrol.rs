@@ -8,8 +8,8 @@ use harbor_radio::Way;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashSet;
 
-use crate::Node;
-use crate::custody::{Course, Entry, Place, Second, Stage};
+use crate::custody::{Custody, Entry, Place, Second};
+use crate::transit::Turn;
 
 /// Entries visited in one call of `drive`.
 const SLICE: usize = 4096;
@@ -44,6 +44,17 @@ struct Round {
 }
 
 impl Patrol {
+    pub fn deadline<D>(&self, custody: &Custody<D>) -> Option<Instant> {
+        let due = if self.round.is_some() || self.pending.any() || !custody.news.is_empty() {
+            Instant::ZERO
+        } else if custody.next_review != Second::NEVER {
+            custody.clock.start_of(custody.next_review)
+        } else {
+            return None;
+        };
+        Some(due.max(self.rests_until))
+    }
+
     pub fn routes_changed(&mut self) {
         self.pending.routes = true;
     }
@@ -55,10 +66,6 @@ impl Patrol {
     pub fn radio_replaced(&mut self) {
         self.pending.new_radio = true;
     }
-
-    pub fn hear_of(&mut self, mailbox: Mailbox) {
-        self.pending.mailboxes.insert(mailbox);
-    }
 }
 
 impl Causes {
@@ -67,20 +74,9 @@ impl Causes {
     }
 }
 
-impl<D: Disk> Node<D> {
-    pub(crate) fn patrol_deadline(&self) -> Option<Instant> {
-        let due = if self.patrol.round.is_some() || self.patrol.pending.any() {
-            Instant::ZERO
-        } else if self.custody.next_review != Second::NEVER {
-            self.custody.clock.start_of(self.custody.next_review)
-        } else {
-            return None;
-        };
-        Some(due.max(self.patrol.rests_until))
-    }
-
+impl<D: Disk> Turn<'_, D> {
     pub(crate) fn patrol(&mut self, now: Instant) {
-        if self.patrol_deadline().is_none_or(|due| now < due) {
+        if self.patrol.deadline(self.custody).is_none_or(|due| now < due) {
             return;
         }
         let mut round = self.patrol.round.take().unwrap_or_else(|| self.start_round(now));
@@ -104,43 +100,31 @@ impl<D: Disk> Node<D> {
         if self.custody.index.census().kept > 0 {
             self.gauge_radios(now);
         }
+        self.patrol.pending.mailboxes = std::mem::take(&mut self.custody.news);
         Round { causes: std::mem::take(&mut self.patrol.pending), next: 0 }
     }
 
     fn visit(&mut self, now: Instant, second: Second, causes: &Causes, key: Key, entry: &Entry) {
         if entry.expires <= second {
             self.tally.drop("expired");
-            return self.discard(key);
+            return self.custody.discard(key);
         }
         self.custody.review_at(entry.expires);
         let has_news = causes.mailboxes.contains(&entry.to);
-        if has_news && entry.course.target == self.id && entry.course.stage == Stage::Final {
-            self.follow_resident(key, entry);
-        }
         let wakes = match entry.place {
             Place::Queued | Place::OnLink(_) => false,
-            Place::Mailbox => has_news,
-            Place::Booked => has_news || causes.routes,
-            Place::Lodged(until) if until <= second && !has_news => return self.send_home(key, entry),
-            Place::Parked(until) | Place::Lodged(until)
-                if until <= second || has_news || causes.routes || causes.openings =>
-            {
-                true
+            Place::Mailbox | Place::Lodged(_) => {
+                let (apps, mut cx) = self.context(now);
+                return apps.review(&mut cx, key, entry, has_news, causes.routes || causes.openings);
             }
-            Place::Parked(until) | Place::Lodged(until) => return self.custody.review_at(until),
+            Place::Booked => has_news || causes.routes,
+            Place::Parked(until) if until <= second || has_news || causes.routes || causes.openings => true,
+            Place::Parked(until) => return self.custody.review_at(until),
             Place::OnAir(_) => return self.review_on_air(now, causes, has_news, key, entry),
             Place::Kept(since) => return self.review_kept(now, key, entry, since),
         };
         if wakes {
-            self.requeue(key);
-        }
-    }
-
-    /// Mail that could be sent no further may follow its only claimant's next move. Each such step
-    /// takes a new note, so it can't loop.
-    fn follow_resident(&mut self, key: Key, entry: &Entry) {
-        if self.directory.sole_place(entry.to).is_some_and(|at| at != self.id) {
-            self.custody.set_course(key, Course { stage: Stage::Direct, ..entry.course });
+            self.custody.requeue(key);
         }
     }
 
@@ -155,7 +139,7 @@ impl<D: Disk> Node<D> {
                     None => self.better_window(now, key, entry, Way::Here).is_some(),
                 }
         {
-            self.send_on(key, course.afresh());
+            self.custody.send_on(key, course.afresh());
         }
     }
 }

@@ -10,9 +10,9 @@ use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
 use super::airtime::Airtime;
-use crate::Node;
-use crate::custody::{Course, Entry, Place, Second, Stage};
+use crate::custody::{Entry, Place, Role, Second};
 use crate::transit::CALM_BACKLOG;
+use crate::transit::Turn;
 
 /// The first wait for a receipt, which doubles with each try up to the longest.
 struct Patience {
@@ -79,21 +79,16 @@ impl Patience {
     }
 }
 
-impl<D: Disk> Node<D> {
-    pub(crate) fn keep_for_repair(&mut self, now: Instant, key: Key) {
-        let Some(entry) = self.custody.index.get(key) else { return };
-        if entry.tries == 0 && entry.course.exit().is_some() {
-            self.repair.airtime.credit_first_copy(self.custody.sealed_bytes(key, &entry));
+impl<D: Disk> Turn<'_, D> {
+    pub(crate) fn credit_first_copy(&mut self, key: Key, entry: &Entry) {
+        if entry.role == Role::OwnMessage && entry.tries == 0 && entry.course.exit().is_some() {
+            self.repair.airtime.credit_first_copy(self.custody.sealed_bytes(key, entry));
         }
-        let second = self.custody.clock.second(now);
-        self.custody.keep(key, second);
-        self.custody
-            .review_at(second + if entry.lane.is_urgent() { URGENT_BY_IP.first } else { BY_IP.first });
     }
 
     /// Learns from how long a message's receipt took.
-    pub(crate) fn note_receipt(&mut self, now: Instant, key: Key) {
-        if let Some(Entry { place: Place::Kept(since), course, .. }) = self.custody.index.get(key)
+    pub(crate) fn note_receipt(&mut self, now: Instant, entry: Entry) {
+        if let Entry { place: Place::Kept(since), course, .. } = entry
             && !self.network.reaches(course.target)
         {
             let waited = self.custody.clock.second(now) - since;
@@ -107,14 +102,16 @@ impl<D: Disk> Node<D> {
     }
 
     pub(super) fn review_kept(&mut self, now: Instant, key: Key, entry: &Entry, since: Second) {
-        let course = self.repair_course(now, entry);
+        let (apps, mut cx) = self.context(now);
+        let course = apps.whereabouts.address_repair(&mut cx, entry);
         let due = self.repair_due(now, key, entry, since, course.target);
         if self.custody.clock.second(now) < due {
             return self.custody.review_at(due);
         }
-        if self.is_disowned(now, key) {
+        let (apps, mut cx) = self.context(now);
+        if apps.is_disowned(&mut cx, key) {
             self.tally.count("disowned");
-            return self.discard(key);
+            return self.custody.discard(key);
         }
         if self.network.reaches(course.target) {
             self.tally.count("repairs_by_ip");
@@ -128,22 +125,7 @@ impl<D: Disk> Node<D> {
         self.custody
             .index
             .update(key, |entry| entry.tries = entry.tries.checked_add(1).unwrap_or(u8::MAX - 1));
-        self.send_on(key, course);
-    }
-
-    /// A note may be stale, or be that of another resident with the same mailbox. So every other try
-    /// leaves it to the home or its heirs, if any of them has a way.
-    fn repair_course(&mut self, now: Instant, entry: &Entry) -> Course {
-        let home = entry.to.home;
-        let noted = self.directory.sole_place(entry.to).filter(|&at| at != home);
-        let mut keepers = self.plan.heirs(home).iter().filter(|&&node| node == home || node != self.id);
-        let asks_home = !entry.tries.is_multiple_of(2)
-            && (noted.is_none() || keepers.any(|&node| self.network.has_way(now, node, entry.lane)));
-        match noted {
-            _ if asks_home => Course::to(home, Stage::Direct),
-            Some(at) if self.network.has_way(now, at, entry.lane) => Course::to(at, Stage::Diverted),
-            _ => Course::to(home, Stage::Open),
-        }
+        self.custody.send_on(key, course);
     }
 
     fn repair_due(&mut self, now: Instant, key: Key, entry: &Entry, since: Second, target: NodeId) -> Second {

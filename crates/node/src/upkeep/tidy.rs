@@ -5,23 +5,21 @@ use std::time::Duration;
 use harbor_bundle::Instant;
 use harbor_store::Disk;
 
-use crate::Node;
+use crate::transit::Turn;
 
 /// Seldom enough that a busy node hardly notices growing its queues again.
 const TIDY_EVERY: Duration = Duration::from_secs(10);
 
-impl<D: Disk> Node<D> {
+impl<D: Disk> Turn<'_, D> {
     /// It sets no deadline. Whatever wakes the node will do, be it only a neighbour's heartbeat.
     pub(crate) fn tidy(&mut self, now: Instant) {
-        if now < self.next_tidy {
+        if now < *self.next_tidy {
             return;
         }
-        self.next_tidy = now + TIDY_EVERY;
+        *self.next_tidy = now + TIDY_EVERY;
         self.custody.shrink();
         self.queues.shrink(now);
-        self.mailroom.shrink();
-        self.promises.shrink_to(2 * self.promises.len());
-        self.outputs.shrink_to(2 * self.outputs.len());
+        self.apps.shrink();
         self.network.radio.shrink();
     }
 }

@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lifetime, ResidentKey, Whereabouts};
+use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lane, Lifetime, ResidentKey, Whereabouts as Note};
 use harbor_region::NodeId;
 use harbor_store::Disk;
 
-use crate::Node;
+use super::Whereabouts;
+use crate::context::Context;
 use crate::custody::{Course, Stage};
 
 /// The first byte of a note's envelope.
@@ -22,9 +23,6 @@ const SETTLING: Duration = Duration::from_secs(5);
 /// The wait between refreshes doubles from the first to the longest.
 const FIRST_REFRESH: Duration = Duration::from_secs(1800);
 const LONGEST_REFRESH: Duration = Duration::from_secs(4 * 3600);
-
-/// A refresh after this long a wait searches, as the usual ways may have missed a home that is alive.
-const SEARCHING_REFRESH: Duration = Duration::from_secs(2 * 3600);
 
 /// A shelter may hold thousands, so it refreshes one note at a time, the longest overdue first. Those
 /// are the likeliest to have died with their home.
@@ -90,70 +88,70 @@ impl Announcements {
     }
 }
 
-impl<D: Disk> Node<D> {
-    pub(crate) fn announce(&mut self, now: Instant) {
+impl Whereabouts {
+    pub fn announce<D: Disk>(&mut self, cx: &mut Context<D>) {
         for _ in 0..SLICE {
-            if self.announcements.new_due().is_some_and(|due| due <= now) {
-                self.announce_next(now);
-            } else if self.announcements.refresh_due().is_some_and(|due| due <= now) {
-                self.refresh_next(now);
+            if self.announcements.new_due().is_some_and(|due| due <= cx.now) {
+                self.announce_next(cx);
+            } else if self.announcements.refresh_due().is_some_and(|due| due <= cx.now) {
+                self.refresh_next(cx);
             } else {
                 return;
             }
         }
     }
 
-    fn announce_next(&mut self, now: Instant) {
+    fn announce_next<D: Disk>(&mut self, cx: &mut Context<D>) {
         let Some((resident, previous)) = self.announcements.new.pop_first() else { return };
-        let Some(note) = self.own_note(&resident) else { return };
+        let Some(note) = self.own_note(cx, &resident) else { return };
         // Heirs stand in for a home, but nobody stands in for a node that was only visited.
         let visited = previous.filter(|&node| node != note.home).map(|node| Course::to(node, Stage::Final));
         let mut courses = [Course::to(note.home, Stage::Direct)].into_iter().chain(visited);
-        if !courses.all(|course| self.send_note(now, &note, course)) {
+        if !courses.all(|course| self.send_note(cx, &note, course)) {
             self.announcements.new.insert(resident, previous);
-            self.announcements.new_rests_until = now + FULL_REST;
+            self.announcements.new_rests_until = cx.now + FULL_REST;
         }
     }
 
-    fn refresh_next(&mut self, now: Instant) {
+    fn refresh_next<D: Disk>(&mut self, cx: &mut Context<D>) {
         let Some((_, resident, waited)) = self.announcements.refreshes.pop_first() else { return };
         let is_attached = self.directory.get(&resident).is_some_and(|resident| resident.app.is_some());
-        let Some(note) = self.own_note(&resident).filter(|note| is_attached && note.home != self.id) else {
+        let Some(note) = self.own_note(cx, &resident).filter(|note| is_attached && note.home != cx.me) else {
             self.announcements.refreshing.remove(&resident);
             return;
         };
-        if !self.network.reaches(note.home) {
-            self.tally.count("notes_refreshed");
-            let mut bundle = bundle_of(&note, Course::to(note.home, Stage::Direct));
-            bundle.route.search = (waited >= SEARCHING_REFRESH).then(Vec::new);
-            self.take_in(now, bundle);
-            let pace = if self.network.is_radio_calm(now) { CALM_PACE } else { BUSY_PACE };
-            self.announcements.refreshes_rest_until = now + pace;
+        if !cx.routes.reaches(note.home) {
+            cx.tally.count("notes_refreshed");
+            cx.custody.take_in(cx.now, bundle_of(&note, Course::to(note.home, Stage::Direct)), || false);
+            let wait = cx.routes.estimate(cx.now, note.home, Lane::Text, 0);
+            let pace = if wait.is_some_and(|wait| wait <= CALM_PACE) { CALM_PACE } else { BUSY_PACE };
+            self.announcements.refreshes_rest_until = cx.now + pace;
         }
         let wait = (waited * 2).min(LONGEST_REFRESH);
-        self.announcements.refreshes.insert((now + wait, resident, wait));
+        self.announcements.refreshes.insert((cx.now + wait, resident, wait));
     }
 
-    fn own_note(&self, resident: &ResidentKey) -> Option<Whereabouts> {
-        self.directory.get(resident)?.note.filter(|note| note.at == self.id)
+    fn own_note<D: Disk>(&self, cx: &mut Context<D>, resident: &ResidentKey) -> Option<Note> {
+        self.directory.get(resident)?.note.filter(|note| note.at == cx.me)
     }
 
     /// False if the store has no room. A node that an IP path reaches has heard the note by gossip.
-    fn send_note(&mut self, now: Instant, note: &Whereabouts, course: Course) -> bool {
-        self.network.reaches(course.target) || self.take_in(now, bundle_of(note, course)).is_some()
+    fn send_note<D: Disk>(&mut self, cx: &mut Context<D>, note: &Note, course: Course) -> bool {
+        cx.routes.reaches(course.target)
+            || cx.custody.take_in(cx.now, bundle_of(note, course), || false).is_some()
     }
 
     /// Reads a note that has reached the node that it was bound for.
-    pub(crate) fn open_note(&mut self, now: Instant, envelope: &Envelope) {
+    pub fn open_note<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) {
         let body = envelope.sealed.strip_prefix(&[NOTE_V1]);
         match body.and_then(|body| postcard::from_bytes(body).ok()) {
-            Some(note) => _ = self.learn(now, note, None),
-            None => self.tally.drop("malformed_note"),
+            Some(note) => _ = self.learn(cx, note, None),
+            None => cx.tally.drop("malformed_note"),
         }
     }
 }
 
-fn bundle_of(note: &Whereabouts, course: Course) -> Bundle {
+fn bundle_of(note: &Note, course: Course) -> Bundle {
     let sealed = postcard::to_extend(note, vec![NOTE_V1]).expect("a note always encodes").into();
     let envelope =
         Envelope { to: note.mailbox(), kind: Kind::Note, lifetime: Lifetime::at_least(NOTE_LIFE), sealed };

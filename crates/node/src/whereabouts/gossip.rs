@@ -4,13 +4,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, ResidentKey, Whereabouts};
-use harbor_region::LinkId;
+use harbor_bundle::{Instant, ResidentKey, Whereabouts as Note};
+use harbor_region::NodeId;
 use harbor_store::Disk;
-use harbor_stream::LinkState;
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use super::Whereabouts;
+use crate::context::Context;
 
 /// The receiver checks each new note's signature, so a batch costs it about 3 ms.
 const BATCH: usize = 64;
@@ -20,15 +20,15 @@ const PACE: Duration = Duration::from_millis(20);
 #[derive(Serialize, Deserialize)]
 enum Message {
     Digest(u128),
-    Notes(Vec<Whereabouts>),
+    Notes(Vec<Note>),
 }
 
 #[derive(Default)]
 pub struct Gossip {
-    /// New notes, each with the link that it came by.
-    fresh: Vec<(Whereabouts, Option<LinkId>)>,
-    /// Every link that has been up. Where the neighbour is being sent all notes: the last one sent.
-    neighbours: BTreeMap<LinkId, Option<Cursor>>,
+    /// New notes, each with the neighbour that it came by.
+    fresh: Vec<(Note, Option<NodeId>)>,
+    /// Every neighbour that has been up. Where the neighbour is being sent all notes: the last one sent.
+    neighbours: BTreeMap<NodeId, Option<Cursor>>,
     next_batch: Option<Instant>,
 }
 
@@ -36,63 +36,64 @@ pub struct Gossip {
 struct Cursor(Option<ResidentKey>);
 
 impl Gossip {
-    pub fn spread(&mut self, note: Whereabouts, from: Option<LinkId>) {
+    pub fn spread(&mut self, note: Note, from: Option<NodeId>) {
         self.fresh.push((note, from));
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.next_batch
+        if self.fresh.is_empty() { self.next_batch } else { Some(Instant::ZERO) }
     }
 }
 
-impl<D: Disk> Node<D> {
-    pub(crate) fn greet(&mut self, link: LinkId) {
-        self.gossip.neighbours.insert(link, None);
-        self.say(link, &Message::Digest(self.directory.digest()));
+impl Whereabouts {
+    pub fn greet<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId) {
+        self.gossip.neighbours.insert(neighbour, None);
+        self.say(cx, neighbour, &Message::Digest(self.directory.digest()));
     }
 
-    pub(crate) fn hear_gossip(&mut self, now: Instant, link: LinkId, bytes: &[u8]) {
+    pub fn hear_gossip<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId, bytes: &[u8]) {
         match postcard::from_bytes(bytes) {
             Ok(Message::Digest(digest)) if digest == self.directory.digest() => {}
             Ok(Message::Digest(_)) => {
-                self.gossip.neighbours.insert(link, Some(Cursor(None)));
-                self.gossip.next_batch.get_or_insert(now);
+                self.gossip.neighbours.insert(neighbour, Some(Cursor(None)));
+                self.gossip.next_batch.get_or_insert(cx.now);
             }
             Ok(Message::Notes(notes)) if notes.len() <= BATCH => {
-                notes.into_iter().for_each(|note| _ = self.learn(now, note, Some(link)));
+                notes.into_iter().for_each(|note| _ = self.learn(cx, note, Some(neighbour)));
             }
-            Ok(Message::Notes(_)) | Err(_) => self.tally.drop("malformed_gossip"),
+            Ok(Message::Notes(_)) | Err(_) => cx.tally.drop("malformed_gossip"),
         }
     }
 
-    pub(crate) fn gossip(&mut self, now: Instant) {
-        let is_due = self.gossip.next_batch.take_if(|next| *next <= now).is_some();
+    pub fn gossip<D: Disk>(&mut self, cx: &mut Context<D>) {
+        let is_due = self.gossip.next_batch.take_if(|next| *next <= cx.now).is_some();
         if self.gossip.fresh.is_empty() && !is_due {
             return;
         }
         let fresh = std::mem::take(&mut self.gossip.fresh);
-        self.gossip.neighbours.retain(|&link, _| self.network.streams.state(link) != LinkState::Down);
-        for (link, cursor) in self.gossip.neighbours.clone() {
+        for (neighbour, cursor) in self.gossip.neighbours.clone() {
             let unheard: Vec<_> =
-                fresh.iter().filter(|(_, from)| *from != Some(link)).map(|(note, _)| *note).collect();
-            unheard.chunks(BATCH).for_each(|notes| self.say(link, &Message::Notes(notes.to_vec())));
+                fresh.iter().filter(|(_, from)| *from != Some(neighbour)).map(|(note, _)| *note).collect();
+            unheard.chunks(BATCH).for_each(|notes| self.say(cx, neighbour, &Message::Notes(notes.to_vec())));
             if let Some(cursor) = cursor.filter(|_| is_due) {
-                self.catch_up(now, link, cursor);
+                self.catch_up(cx, neighbour, cursor);
             }
         }
     }
 
-    fn catch_up(&mut self, now: Instant, link: LinkId, Cursor(last): Cursor) {
+    fn catch_up<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId, Cursor(last): Cursor) {
         let notes: Vec<_> = self.directory.notes_after(last).take(BATCH).collect();
-        self.gossip.neighbours.insert(link, notes.last().map(|note| Cursor(Some(note.key))));
+        self.gossip.neighbours.insert(neighbour, notes.last().map(|note| Cursor(Some(note.key))));
         if !notes.is_empty() {
-            self.say(link, &Message::Notes(notes));
-            self.gossip.next_batch = Some(now + PACE);
+            self.say(cx, neighbour, &Message::Notes(notes));
+            self.gossip.next_batch = Some(cx.now + PACE);
         }
     }
 
-    fn say(&mut self, link: LinkId, message: &Message) {
+    fn say<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId, message: &Message) {
         let bytes = postcard::to_allocvec(message).expect("gossip always encodes");
-        self.network.send_whereabouts(link, &bytes);
+        if !cx.routes.send_control(neighbour, &bytes) {
+            self.gossip.neighbours.remove(&neighbour);
+        }
     }
 }

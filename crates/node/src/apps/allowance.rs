@@ -22,7 +22,7 @@ const FORGET_AFTER: Duration = Duration::from_secs(3600);
 const MAX_ACCOUNTS: usize = 14_000;
 
 #[derive(Default)]
-pub struct Police {
+pub struct Allowances {
     desks: FxHashSet<ResidentKey>,
     accounts: FxHashMap<Sender, Account>,
     next_pruning: Instant,
@@ -39,7 +39,7 @@ struct Account {
     receipts: u32,
 }
 
-impl Police {
+impl Allowances {
     pub fn set_desks(&mut self, desks: &[Desk]) {
         self.desks = desks.iter().map(|desk| ResidentKey(desk.key)).collect();
     }

@@ -10,7 +10,8 @@ use harbor_bundle::{Instant, Lane, ResidentKey};
 use harbor_store::{Disk, Key};
 
 use super::AppId;
-use crate::Node;
+use super::Apps;
+use crate::context::Context;
 use crate::custody::{Fingerprint, Place, Stage};
 
 /// What one app may have unanswered. Urgent bundles are not held to the limit in bytes.
@@ -28,7 +29,7 @@ const SLICE: usize = 2048;
 
 /// One app's deliveries.
 #[derive(Default)]
-pub struct Tray {
+pub struct Window {
     waiting: [VecDeque<Key>; Lane::ALL.len()],
     unanswered: Vec<Offer>,
 }
@@ -48,17 +49,17 @@ struct Offer {
 }
 
 #[derive(Default)]
-pub struct Trays {
+pub struct Deliveries {
     /// Apps that may have something to be handed.
     due: VecDeque<AppId>,
-    deliveries: u64,
+    count: u64,
     /// Unanswered large deliveries, oldest first: their numbers, their sizes and the ends of their turns.
     large: VecDeque<(u64, u32, Instant)>,
     /// Apps whose next bundle waits for room among those.
     behind_large: Vec<AppId>,
 }
 
-impl Trays {
+impl Deliveries {
     pub fn deadline(&self) -> Option<Instant> {
         if self.due.is_empty() { self.large.front().map(|&(.., until)| until) } else { Some(Instant::ZERO) }
     }
@@ -71,9 +72,10 @@ impl Trays {
         }
     }
 
-    fn has_room(&mut self, app: AppId, tray: &Tray, lane: Lane, bytes: u32) -> bool {
-        let unanswered_bytes: u32 = tray.unanswered.iter().map(|offer| offer.bytes).sum();
-        if tray.unanswered.len() >= WINDOW_BUNDLES || !lane.is_urgent() && unanswered_bytes >= WINDOW_BYTES {
+    fn has_room(&mut self, app: AppId, window: &Window, lane: Lane, bytes: u32) -> bool {
+        let unanswered_bytes: u32 = window.unanswered.iter().map(|offer| offer.bytes).sum();
+        if window.unanswered.len() >= WINDOW_BUNDLES || !lane.is_urgent() && unanswered_bytes >= WINDOW_BYTES
+        {
             return false;
         }
         let large_bytes = || self.large.iter().map(|&(_, bytes, _)| bytes).sum::<u32>();
@@ -85,58 +87,58 @@ impl Trays {
     }
 }
 
-impl<D: Disk> Node<D> {
-    pub(super) fn put_in_tray(&mut self, app: AppId, key: Key, lane: Lane) {
+impl Apps {
+    pub(super) fn offer(&mut self, app: AppId, key: Key, lane: Lane) {
         let Some(session) = self.sessions.get_mut(app) else { return };
-        let waiting = &mut session.tray.waiting[lane as usize];
+        let waiting = &mut session.window.waiting[lane as usize];
         if waiting.is_empty() {
-            self.trays.due.push_back(app);
+            self.deliveries.due.push_back(app);
         }
         waiting.push_back(key);
     }
 
-    pub(crate) fn deliver(&mut self, now: Instant) {
-        self.trays.end_large_turns(|_, until| until <= now);
+    pub fn deliver<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.deliveries.end_large_turns(|_, until| until <= cx.now);
         for _ in 0..SLICE {
-            let Some(app) = self.trays.due.pop_front() else { return };
-            if self.deliver_next(now, app).is_some() {
-                self.trays.due.push_back(app);
+            let Some(app) = self.deliveries.due.pop_front() else { return };
+            if self.deliver_next(cx, app).is_some() {
+                self.deliveries.due.push_back(app);
             }
         }
     }
 
-    /// `None` if the app can be handed nothing more for now.
-    fn deliver_next(&mut self, now: Instant, app: AppId) -> Option<()> {
+    /// `None` if the app can be handed nothing more for cx.now.
+    fn deliver_next<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId) -> Option<()> {
         let session = self.sessions.get_mut(app)?;
-        let (resident, tray) = (session.resident, &mut session.tray);
+        let (resident, window) = (session.resident, &mut session.window);
         let (lane, key) =
-            Lane::ALL.into_iter().find_map(|lane| Some((lane, *tray.waiting[lane as usize].front()?)))?;
-        let entry = self.custody.index.get(key).filter(|entry| {
+            Lane::ALL.into_iter().find_map(|lane| Some((lane, *window.waiting[lane as usize].front()?)))?;
+        let entry = cx.custody.index.get(key).filter(|entry| {
             let is_out = |offer: &Offer| (offer.key, offer.fingerprint) == (key, entry.fingerprint);
             (entry.place, entry.to) == (Place::Mailbox, session.mailbox)
-                && !tray.unanswered.iter().any(is_out)
-                && !self.mailroom.has_served(key, &resident)
+                && !window.unanswered.iter().any(is_out)
+                && !cx.custody.offers.has_served(key, &resident)
         });
-        let bytes = entry.map_or(0, |entry| self.custody.sealed_bytes(key, &entry));
-        if !self.trays.has_room(app, tray, lane, bytes) {
+        let bytes = entry.map_or(0, |entry| cx.custody.sealed_bytes(key, &entry));
+        if !self.deliveries.has_room(app, window, lane, bytes) {
             return None;
         }
-        let waiting = &mut tray.waiting[lane as usize];
+        let waiting = &mut window.waiting[lane as usize];
         waiting.pop_front();
         if waiting.is_empty() {
             waiting.shrink_to_fit();
         }
         if let Some(entry) = entry
-            && let Some(bundle) = self.custody.bundle(now, key)
+            && let Some(bundle) = cx.custody.bundle(cx.now, key)
         {
-            self.trays.deliveries += 1;
-            let (number, urgent) = (self.trays.deliveries, entry.lane == Lane::Emergency);
-            tray.unanswered.push(Offer { number, key, fingerprint: entry.fingerprint, bytes });
+            self.deliveries.count += 1;
+            let (number, urgent) = (self.deliveries.count, entry.lane == Lane::Emergency);
+            window.unanswered.push(Offer { number, key, fingerprint: entry.fingerprint, bytes });
             if bytes > WINDOW_BYTES {
-                self.trays.large.push_back((number, bytes, now + LARGE_TURN));
+                self.deliveries.large.push_back((number, bytes, cx.now + LARGE_TURN));
             }
             if urgent {
-                self.police.credit_urgent_delivery(now, &resident);
+                self.allowances.credit_urgent_delivery(cx.now, &resident);
             }
             self.tell(
                 app,
@@ -146,35 +148,36 @@ impl<D: Disk> Node<D> {
         Some(())
     }
 
-    pub(super) fn hear_answer(
+    pub(super) fn hear_answer<D: Disk>(
         &mut self,
-        now: Instant,
+        cx: &mut Context<D>,
         app: AppId,
         resident: ResidentKey,
         number: u64,
         answer: Answer,
     ) {
         let Some(session) = self.sessions.get_mut(app) else { return };
-        let Some(offer) = session.tray.unanswered.extract_if(.., |offer| offer.number == number).next()
+        let Some(offer) = session.window.unanswered.extract_if(.., |offer| offer.number == number).next()
         else {
-            return self.tally.drop("answer_to_no_delivery");
+            return cx.tally.drop("answer_to_no_delivery");
         };
-        self.trays.end_large_turns(|large, _| large == number);
-        if session.tray.waiting.iter().any(|keys| !keys.is_empty()) {
-            self.trays.due.push_back(app);
+        self.deliveries.end_large_turns(|large, _| large == number);
+        if session.window.waiting.iter().any(|keys| !keys.is_empty()) {
+            self.deliveries.due.push_back(app);
         }
-        self.tally.count(if answer == Answer::NotMine { "declined" } else { "delivered" });
+        cx.tally.count(if answer == Answer::NotMine { "declined" } else { "delivered" });
         // The bundle may have left since, and its key may be another's.
-        if let Some(entry) = self.custody.index.get(offer.key)
+        if let Some(entry) = cx.custody.index.get(offer.key)
             && (entry.fingerprint, entry.to) == (offer.fingerprint, session.mailbox)
-            && entry.course.target == self.id
+            && entry.course.target == cx.me
             && !matches!(entry.place, Place::Kept(_))
         {
             // Only the home or its heir knows everyone who shares a mailbox, so a guess must pass through it.
-            let is_diverted = entry.course.stage == Stage::Diverted && self.keeper(&entry) != Some(self.id);
+            let is_diverted = entry.course.stage == Stage::Diverted
+                && cx.routes.keeper(cx.now, entry.to.home) != Some(cx.me);
             let is_placed = answer == Answer::Taken || answer == Answer::Stale && !is_diverted;
-            self.mailroom.serve(offer.key, resident, is_placed);
-            self.close_round(now, offer.key, &entry);
+            cx.custody.offers.serve(offer.key, resident, is_placed);
+            self.close_round(cx, offer.key, &entry);
         }
     }
 }

@@ -1,0 +1,61 @@
+//! Group commit: acknowledgements wait here until the store says that their bundles are durable.
+//!
+//! Nothing else says `Kept` to a node or `Saved` to an app for a bundle that is still needed.
+
+use harbor_bundle::{BundleId, Instant};
+use harbor_carrier::Arrival;
+use harbor_store::Disk;
+
+use super::{Claim, Custody};
+use crate::apps::AppId;
+use crate::transit::Ingress;
+
+/// Bounds the memory of what waits for a slow disk. It is over half a second of a relay's work.
+const MAX_ACKS: usize = 1 << 17;
+
+pub enum Ack {
+    ToNode(Ingress, Arrival),
+    ToApp(AppId, BundleId),
+}
+
+impl<D: Disk> Custody<D> {
+    pub fn can_acknowledge(&self) -> bool {
+        self.acks.len() < MAX_ACKS
+    }
+
+    /// Whether the disk is keeping up well enough to be given one more bundle.
+    pub fn can_store(&self, claim: Claim) -> bool {
+        self.can_acknowledge() && self.disk_allows(claim)
+    }
+
+    /// Acknowledges a bundle once all that has been stored so far is durable.
+    pub fn acknowledge(&mut self, ack: Ack) {
+        self.acks.push_back((self.store.mark(), ack));
+    }
+
+    pub fn poll_ack(&mut self) -> Option<Ack> {
+        let durable = self.store.durable();
+        self.acks.pop_front_if(|(mark, _)| *mark <= durable).map(|(_, ack)| ack)
+    }
+
+    pub fn retain_acks(&mut self, keeps: impl Fn(&Ack) -> bool) {
+        self.acks.retain(|(_, ack)| keeps(ack));
+    }
+
+    /// True if the driver must start a sync.
+    pub fn commit(&mut self, now: Instant) -> bool {
+        self.store.drive(store_ms(now))
+    }
+
+    pub fn handle_synced(&mut self, now: Instant, ok: bool) {
+        self.store.handle_sync(store_ms(now), ok);
+    }
+
+    pub fn commit_deadline(&self) -> Option<Instant> {
+        self.store.deadline_ms().map(|ms| Instant::from_micros(ms.saturating_mul(1000)))
+    }
+}
+
+fn store_ms(now: Instant) -> u64 {
+    now.as_micros() / 1000
+}

@@ -1,0 +1,101 @@
+//! A bundle's moves within the node: in, on to its next target, and out.
+
+use std::time::Duration;
+
+use harbor_bundle::{Bundle, Instant, Kind, Lane};
+use harbor_store::{Disk, Key};
+
+use super::{Claim, Course, Custody, Entry, Place, Record, Role};
+
+/// When the patrol first looks at a copy that is kept for repair.
+const FIRST_URGENT_REVIEW: Duration = Duration::from_secs(3);
+const FIRST_REVIEW: Duration = Duration::from_secs(10);
+
+impl<D: Disk> Custody<D> {
+    /// Takes custody of a bundle that no app here has sent, unless there is no room. One that `can_leave`
+    /// again at once may use the reserve.
+    pub fn take_in(&mut self, now: Instant, bundle: Bundle, can_leave: impl FnOnce() -> bool) -> Option<Key> {
+        let (id, course) = (bundle.envelope.id(), Course::of(&bundle.route));
+        // Copies that are bound for different nodes are both needed.
+        if let Some((key, _)) = self.find(id, |held| held.course.target == course.target) {
+            // Or a bundle that comes back to its origin would set out the same way again, and never rest.
+            self.index.update(key, |entry| entry.marks = entry.marks.after(&bundle.route));
+            self.searches.adopt(key, bundle.route.search);
+            // The sender lets go on our word, so our own handover, which may be to that very node,
+            // must count for nothing. Queueing the bundle again voids it.
+            self.send_on(key, course);
+            return Some(key);
+        }
+        if !self.can_take(&bundle, can_leave) {
+            return None;
+        }
+        self.take(&self.record_of(now, id, bundle))
+    }
+
+    fn can_take(&self, bundle: &Bundle, can_leave: impl FnOnce() -> bool) -> bool {
+        let (claim, bytes) = (Claim::of(bundle.lane()), bundle.envelope.sealed.len() as u64);
+        // A note is what sets its mailbox's mail moving.
+        let is_fair = claim == Claim::Emergency
+            || bundle.envelope.kind == Kind::Note
+            || self.is_within_share_of(bundle.envelope.to, bundle.route.target, bytes);
+        let has_room = is_fair && self.has_room(claim, bytes)
+            || (is_fair || bundle.route.target == self.me)
+                && self.has_room(Claim::Relief, bytes)
+                && can_leave();
+        has_room && self.can_store(claim)
+    }
+
+    /// Stores a record, whatever the quota says, and has it routed.
+    pub fn take(&mut self, record: &Record) -> Option<Key> {
+        let key = self.insert(record).ok()?;
+        self.unrouted[record.bundle.lane() as usize].push_back(key);
+        Some(key)
+    }
+
+    /// Makes a second copy of a held bundle, with a course of its own.
+    pub fn copy(&mut self, now: Instant, key: Key, course: Course, can_leave: bool) -> Option<Key> {
+        let mut bundle = self.bundle(now, key)?;
+        bundle.route = course.onto(bundle.route);
+        self.take_in(now, bundle, || can_leave)
+    }
+
+    /// Has a bundle routed afresh on this course. Any handover of it is void.
+    pub fn send_on(&mut self, key: Key, course: Course) {
+        self.offers.forget(key);
+        self.set_course(key, course);
+        self.requeue(key);
+    }
+
+    pub fn requeue(&mut self, key: Key) {
+        if let Some(entry) = self.index.get(key) {
+            self.set_place(key, Place::Queued);
+            self.unrouted[entry.lane as usize].push_back(key);
+        }
+    }
+
+    /// The most urgent lane in which a key waits to be routed.
+    pub fn unrouted_lane(&self) -> Option<Lane> {
+        Lane::ALL.into_iter().find(|&lane| !self.unrouted[lane as usize].is_empty())
+    }
+
+    pub fn rest(&mut self, now: Instant, key: Key, span: Duration) {
+        self.park(key, self.clock.second(now) + span);
+    }
+
+    /// Ends this node's part in carrying a bundle. A resident's own message stays for repair.
+    pub fn let_go(&mut self, now: Instant, key: Key, entry: &Entry) {
+        if entry.role != Role::OwnMessage {
+            return self.discard(key);
+        }
+        let second = self.clock.second(now);
+        self.offers.forget(key);
+        self.keep(key, second);
+        self.review_at(second + if entry.lane.is_urgent() { FIRST_URGENT_REVIEW } else { FIRST_REVIEW });
+    }
+
+    /// Discards a message whose sender has its receipt.
+    pub fn release(&mut self, key: Key) {
+        self.released.extend(self.index.get(key));
+        self.discard(key);
+    }
+}
