@@ -22,7 +22,7 @@ pub struct Wiring {
     pub chip_select: Option<u8>,
     /// Held high to receive.
     pub rx_enable: Option<u8>,
-    /// Held high to transmit.
+    /// Held high to transmit. If it is `rx_enable` too, it is always high.
     pub tx_enable: Option<u8>,
     /// Whether the chip's DIO2 works the antenna switch.
     #[serde(default)]
@@ -43,6 +43,7 @@ fn default_gpio() -> String {
 }
 
 impl Wiring {
+    /// The pins are those that Meshtastic's `bin/config.d` gives for each board.
     pub fn hats() -> Vec<(&'static str, Self)> {
         let pins = |reset, busy, dio1| Self {
             spi: default_spi(),
@@ -57,7 +58,23 @@ impl Wiring {
             tcxo_mv: Some(1800),
             gain_db: 0,
         };
-        vec![("waveshare", Self { chip_select: Some(21), tcxo_mv: None, ..pins(18, 20, 16) })]
+        let selected = Self { chip_select: Some(21), ..pins(18, 20, 16) };
+        vec![
+            ("waveshare", Self { rx_enable: Some(6), tx_enable: Some(6), tcxo_mv: None, ..selected.clone() }),
+            ("waveshare-pico", selected.clone()),
+            (
+                "meshadv",
+                Self {
+                    rx_enable: Some(12),
+                    tx_enable: Some(13),
+                    dio2_switch: false,
+                    gain_db: 10,
+                    ..selected
+                },
+            ),
+            ("meshadv-mini", Self { rx_enable: Some(12), ..pins(24, 20, 16) }),
+            ("rak6421", pins(16, 24, 22)),
+        ]
     }
 
     pub fn of_hat(name: &str) -> Option<Self> {

@@ -2,15 +2,26 @@
 //!
 //! The carrier gives [`ModemCommand`]s and takes [`ModemEvent`]s. A [`Spec`] tells it what a
 //! channel's modems can do and how quickly, and a [`Ledger`] how much airtime the law leaves it.
+//!
+//! Beneath the carrier, a [`Gate`] enforces the duty limit and a [`Driver`] works the device. Drivers
+//! share a [`Hold`] where they time each frame themselves, and an [`Estimate`] where they are blind.
 
+mod budget;
 mod command;
+mod driver;
 mod estimate;
+mod gate;
+mod hold;
 mod ledger;
 mod spec;
 mod timing;
 
+pub use budget::{Past, Record};
 pub use command::{Access, ModemCommand, ModemEvent};
+pub use driver::{Driver, Fault, Reception};
 pub use estimate::{Estimate, Window};
+pub use gate::{Gate, GateOutput};
+pub use hold::Hold;
 pub use ledger::{Ledger, Lump, Statement};
 pub use spec::{Contention, Spec};
 pub use timing::{Delay, Timing};

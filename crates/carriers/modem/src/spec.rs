@@ -46,7 +46,7 @@ impl Spec {
             slot: channel.radio.slot.unwrap_or(Duration::from_millis(least_slot_ms as u64)),
             timing,
             least_bytes: if kind == ModemKind::Kiss { LEAST_AX25_BYTES } else { 1 },
-            most_bytes: channel.frame_bytes,
+            most_bytes: channel.frame_bytes - usize::from(kind == ModemKind::Kiss),
             window: (kind == ModemKind::RNode).then(|| Window::new(symbol.unwrap_or_default())),
             airtime: channel.airtime_rule(),
         }
@@ -54,7 +54,8 @@ impl Spec {
 
     /// How long a frame of this size holds the channel, with all that the modem and driver add.
     pub fn airtime(&self, bytes: usize) -> Duration {
-        self.airtime.of(bytes.max(self.least_bytes))
+        // Padding begins with a marker, which even a long frame has.
+        self.airtime.of((bytes + usize::from(self.kind == ModemKind::Kiss)).max(self.least_bytes))
     }
 
     pub fn contention(&self) -> Contention {

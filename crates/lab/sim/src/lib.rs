@@ -10,6 +10,7 @@
 //! | `host` | One node's machine: power, disk and clocks |
 //! | `links` | TCP connections over the IP links |
 //! | `radios` | The channels, as far as their nodes' hosts |
+//! | `gates` | Each host's duty gates |
 //! | `apps` | The town, and the hop between an app and its node |
 //! | `chronicle` | The thread that turns the apps' notes into the history |
 //! | `tap` | What tests and tools may watch and tamper with |
@@ -18,6 +19,7 @@
 mod agenda;
 mod apps;
 mod chronicle;
+mod gates;
 mod host;
 mod links;
 mod radios;

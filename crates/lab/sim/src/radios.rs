@@ -4,17 +4,21 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_modem::{ModemCommand, ModemEvent};
+use harbor_modem::{GateOutput, ModemCommand, ModemEvent};
 use harbor_physics::{AirEvent, AirTotals, Ether, Profile};
 use harbor_region::{ChannelId, NodeId, Region};
+use harbor_scenario::StartDisk;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::agenda::earlier;
+use crate::gates::Gates;
 use crate::{Options, Tap, ZERO};
 
 pub(crate) struct Radios {
     id: ChannelId,
     ether: Ether,
+    gates: Gates,
     members: Vec<NodeId>,
     places: BTreeMap<NodeId, usize>,
     arrived: VecDeque<(NodeId, ModemEvent)>,
@@ -32,6 +36,7 @@ impl Radios {
         Self {
             id,
             ether: Ether::new(region, id, profile, seed),
+            gates: Gates::new(channel, options.sync_time),
             members: channel.members.clone(),
             places: channel.members.iter().copied().zip(0..).collect(),
             arrived: VecDeque::new(),
@@ -41,10 +46,12 @@ impl Radios {
         }
     }
 
-    /// Does nothing if the node is no member.
-    pub(crate) fn set_power(&mut self, now: Instant, node: NodeId, is_on: bool) {
+    /// Does nothing if the node is no member. `disk` is `None` for a loss of power.
+    pub(crate) fn set_power(&mut self, now: Instant, node: NodeId, disk: Option<StartDisk>) {
         if let Some(&member) = self.places.get(&node) {
-            self.ether.set_power(now, member, is_on);
+            self.ether.set_power(now, member, disk.is_some());
+            self.gates.set_power(now, member, disk);
+            self.serve_gate(now, member);
         }
     }
 
@@ -67,18 +74,29 @@ impl Radios {
 
     pub(crate) fn handle(&mut self, now: Instant, node: NodeId, command: ModemCommand) {
         if let Some(&member) = self.places.get(&node) {
-            self.ether.handle(now, member, command);
+            if let Some(gate) = self.gates.of(member) {
+                gate.handle_command(now, command);
+            }
+            self.serve_gate(now, member);
         }
     }
 
     /// Plays what is due. Call it at the deadline and after each fault, and then poll.
     pub(crate) fn drive(&mut self, now: Instant, tap: &mut dyn Tap) {
+        while let Some(member) = self.gates.due(now) {
+            self.serve_gate(now, member);
+        }
         while let Some(event) = self.ether.poll(now) {
             match event {
                 AirEvent::Modem { member, event: ModemEvent::Heard(frame) } => {
                     self.hear(now, self.members[member], frame, tap)
                 }
-                AirEvent::Modem { member, event } => self.arrived.push_back((self.members[member], event)),
+                AirEvent::Modem { member, event } => {
+                    if let Some(gate) = self.gates.of(member) {
+                        gate.handle_event(now, event);
+                    }
+                    self.serve_gate(now, member);
+                }
                 AirEvent::Ended(sent) => tap.transmitted(self.id, self.members[sent.sender], &sent),
             }
         }
@@ -88,12 +106,26 @@ impl Radios {
         self.arrived.pop_front()
     }
 
-    pub(crate) fn deadline(&self) -> Option<Instant> {
-        self.ether.deadline()
+    pub(crate) fn deadline(&self, now: Instant) -> Option<Instant> {
+        if self.arrived.is_empty() {
+            earlier(self.ether.deadline(), self.gates.deadline())
+        } else {
+            Some(now)
+        }
     }
 
     pub(crate) fn totals(&self) -> &AirTotals {
         self.ether.air.totals()
+    }
+
+    fn serve_gate(&mut self, now: Instant, member: usize) {
+        while let Some(output) = self.gates.poll(now, member) {
+            match output {
+                GateOutput::ToDriver(command) => self.ether.handle(now, member, command),
+                GateOutput::ToNode(event) => self.arrived.push_back((self.members[member], event)),
+                GateOutput::Record(_) => {}
+            }
+        }
     }
 
     fn hear(&mut self, now: Instant, node: NodeId, frame: Bytes, tap: &mut dyn Tap) {

@@ -60,18 +60,19 @@ impl World<'_> {
         if let Err(source) = self.touch(node).start(now, disk) {
             return Err(Error::Boot { node: self.region.node(node).name.clone(), at: now - ZERO, source });
         }
-        self.set_power(node, true);
+        self.set_power(node, Some(disk));
         Ok(())
     }
 
     fn kill(&mut self, node: NodeId) {
         self.close_books(node);
         self.touch(node).kill();
-        self.set_power(node, false);
+        self.set_power(node, None);
     }
 
-    fn set_power(&mut self, node: NodeId, is_on: bool) {
-        let now = self.now;
+    /// `disk` is `None` for a loss of power.
+    fn set_power(&mut self, node: NodeId, disk: Option<StartDisk>) {
+        let (now, is_on) = (self.now, disk.is_some());
         let links =
             self.region.links.iter().zip(0..=u16::MAX).filter(|(link, _)| link.a == node || link.b == node);
         let channels = self
@@ -84,7 +85,7 @@ impl World<'_> {
             links: links.map(|(_, id)| LinkId(id)).collect(),
             channels: channels.map(|(_, id)| ChannelId(id)).collect(),
         };
-        self.change(paths, |link| link.set_power(now, node, is_on), |air| air.set_power(now, node, is_on));
+        self.change(paths, |link| link.set_power(now, node, is_on), |air| air.set_power(now, node, disk));
         self.apps.set_link(now, node, is_on);
         self.schedule(Single::Apps, self.apps.deadline());
     }

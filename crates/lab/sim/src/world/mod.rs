@@ -186,7 +186,7 @@ impl<'a> World<'a> {
         while let Some((node, event)) = self.channels[id.index()].poll() {
             self.touch(node).handle(now, Input::Modem(id, event));
         }
-        self.agenda.set(id.index(), self.channels[id.index()].deadline());
+        self.agenda.set(id.index(), self.channels[id.index()].deadline(now));
     }
 
     fn serve_link(&mut self, id: LinkId) {
@@ -269,7 +269,7 @@ impl<'a> World<'a> {
             Output::Modem(id, command) => {
                 let channel = &mut self.channels[id.index()];
                 channel.handle(now, node, command);
-                self.agenda.set(id.index(), channel.deadline());
+                self.agenda.set(id.index(), channel.deadline(now));
             }
             Output::App(_, mut packet) => {
                 self.tap.to_app(at, node, &mut packet.body);

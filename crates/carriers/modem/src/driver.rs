@@ -1,0 +1,31 @@
+//! What every device's driver offers to the loop that runs it.
+
+use harbor_bundle::Instant;
+
+use crate::{ModemCommand, ModemEvent};
+
+/// Why a driver has given up. The cure for each is to open and set up the device afresh.
+pub type Fault = Box<dyn std::error::Error + Send + Sync>;
+
+/// How well a frame was heard.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Reception {
+    pub rssi_dbm: f32,
+    pub snr_db: f32,
+}
+
+/// One life of one device, from its opening to its first fault.
+pub trait Driver {
+    /// Frames must fit the channel, as the [`crate::Gate`] sees to.
+    fn handle_command(&mut self, now: Instant, command: ModemCommand);
+
+    /// Call it at the deadline and after every input, and then poll.
+    fn drive(&mut self, now: Instant) -> Result<(), Fault>;
+
+    fn deadline(&self) -> Option<Instant>;
+
+    fn poll_event(&mut self) -> Option<ModemEvent>;
+
+    /// The newest report that has not been taken, from a device that makes them.
+    fn take_reception(&mut self) -> Option<Reception>;
+}

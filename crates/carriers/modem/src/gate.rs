@@ -1,0 +1,219 @@
+//! The hard stop between the radio carrier and a driver: no frame passes that the law may forbid.
+//!
+//! Commands go down through it and events come up. A frame that doesn't fit waits here, in order.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::Instant;
+use harbor_region::{Channel, ModemKind};
+
+use crate::budget::Budget;
+use crate::{Access, ModemCommand, ModemEvent, Past, Record, Spec};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum GateOutput {
+    ToDriver(ModemCommand),
+    ToNode(ModemEvent),
+    /// Make it durable in place of the last, and then call [`Gate::handle_recorded`].
+    Record(Record),
+}
+
+/// A `Withdraw` or `Replace` whose answer the node has yet to get.
+enum Question {
+    /// So many were taken back here. The driver's count is of the frames numbered below `before`.
+    Withdraw {
+        held: usize,
+        before: u64,
+    },
+    /// Both airtimes are set aside until the driver says which frame stays.
+    Replace {
+        serial: u64,
+        airtime: Duration,
+    },
+    Answered(ModemEvent),
+}
+
+pub struct Gate {
+    spec: Spec,
+    budget: Budget,
+    is_attached: bool,
+    /// Direwolf never reads its settings again for a frame that it has, so a frame is parked here.
+    is_parked: bool,
+    held: VecDeque<Bytes>,
+    /// The serial and airtime of each frame that the driver has.
+    passed: VecDeque<(u64, Duration)>,
+    serials: u64,
+    questions: VecDeque<Question>,
+    outputs: VecDeque<GateOutput>,
+}
+
+impl Gate {
+    pub fn new(now: Instant, channel: &Channel, past: Past) -> Self {
+        Self {
+            spec: Spec::of(channel),
+            budget: Budget::new(now, channel, past),
+            is_attached: false,
+            is_parked: false,
+            held: VecDeque::new(),
+            passed: VecDeque::new(),
+            serials: 0,
+            questions: VecDeque::new(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    /// Whether the allowance is lowered because the airtime spent before a start is unknown.
+    pub fn is_in_doubt(&self) -> bool {
+        self.budget.is_in_doubt()
+    }
+
+    /// Commands for a modem that is not attached are dropped.
+    pub fn handle_command(&mut self, now: Instant, command: ModemCommand) {
+        match command {
+            _ if !self.is_attached => {}
+            ModemCommand::Access(access) => {
+                self.is_parked = self.spec.kind == ModemKind::Kiss && access == Access::HELD;
+                if !self.is_parked {
+                    self.outputs.push_back(GateOutput::ToDriver(command));
+                }
+            }
+            ModemCommand::Transmit(frame) => {
+                let has_room = self.held.len() + self.passed.len() < self.spec.frames_held();
+                self.held.extend((has_room && self.fits(&frame)).then_some(frame));
+            }
+            ModemCommand::Withdraw => {
+                let held = self.held.drain(..).count();
+                self.questions.push_back(Question::Withdraw { held, before: self.serials });
+                self.outputs.push_back(GateOutput::ToDriver(command));
+            }
+            ModemCommand::Replace(frame) => self.replace(now, frame),
+        }
+        self.release(now);
+    }
+
+    pub fn handle_event(&mut self, now: Instant, mut event: ModemEvent) {
+        match &mut event {
+            ModemEvent::Attached | ModemEvent::Detached => {
+                self.abandon(now);
+                self.is_attached = event == ModemEvent::Attached;
+            }
+            ModemEvent::Left => {
+                self.passed.pop_front().into_iter().for_each(|(_, airtime)| self.budget.spend(now, airtime))
+            }
+            ModemEvent::Withdrawn(count) => {
+                let Some(Question::Withdraw { held, before }) = self.questions.pop_front() else { return };
+                let end = self.passed.partition_point(|frame| frame.0 < before);
+                let withdrawn = self.passed.drain(end.saturating_sub(*count)..end);
+                withdrawn.for_each(|(_, airtime)| self.budget.refund(airtime));
+                *count += held;
+            }
+            ModemEvent::Replaced(is_replaced) => {
+                let Some(Question::Replace { serial, mut airtime }) = self.questions.pop_front() else {
+                    return;
+                };
+                if let Some(frame) = self.passed.iter_mut().find(|frame| *is_replaced && frame.0 == serial) {
+                    std::mem::swap(&mut frame.1, &mut airtime);
+                }
+                self.budget.refund(airtime);
+            }
+            ModemEvent::Heard(_) | ModemEvent::Duty(_) => {}
+        }
+        let is_attachment = event == ModemEvent::Attached;
+        self.outputs.push_back(GateOutput::ToNode(event));
+        if is_attachment {
+            self.state_duty(now);
+        }
+        self.release(now);
+    }
+
+    /// Also after a write has failed, as a broken disk is no reason to fall silent.
+    pub fn handle_recorded(&mut self) {
+        self.budget.handle_recorded();
+    }
+
+    /// Call it at the deadline and after every other call, until it gives `None`.
+    pub fn poll(&mut self, now: Instant) -> Option<GateOutput> {
+        if self.outputs.is_empty() {
+            if self.budget.drive(now) && self.is_attached {
+                self.state_duty(now);
+            }
+            self.release(now);
+        }
+        self.outputs.pop_front().or_else(|| self.budget.poll_record(now).map(GateOutput::Record))
+    }
+
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        self.budget.deadline(now, self.held.front().map(|frame| self.spec.airtime(frame.len())))
+    }
+
+    /// The record for a clean stop, which need not run ahead.
+    pub fn close(mut self, now: Instant) -> Record {
+        self.abandon(now);
+        self.budget.record(now, Duration::ZERO)
+    }
+
+    fn fits(&self, frame: &Bytes) -> bool {
+        (1..=self.spec.most_bytes).contains(&frame.len())
+    }
+
+    fn replace(&mut self, now: Instant, frame: Bytes) {
+        let (airtime, fits) = (self.spec.airtime(frame.len()), self.fits(&frame));
+        // After a `Withdraw`, only a frame that was given since can be the newest.
+        let withdrawn_below = self.questions.iter().filter_map(|question| match question {
+            Question::Withdraw { before, .. } => Some(*before),
+            _ => None,
+        });
+        let least_serial = withdrawn_below.max().unwrap_or(0);
+        let question = match (self.held.back_mut(), self.passed.back()) {
+            (Some(newest), _) if fits => {
+                *newest = frame;
+                Question::Answered(ModemEvent::Replaced(true))
+            }
+            (None, Some(&(serial, _)))
+                if fits && serial >= least_serial && self.budget.take(now, airtime) =>
+            {
+                self.outputs.push_back(GateOutput::ToDriver(ModemCommand::Replace(frame)));
+                Question::Replace { serial, airtime }
+            }
+            _ => Question::Answered(ModemEvent::Replaced(false)),
+        };
+        self.questions.push_back(question);
+    }
+
+    /// Passes on the answers whose turn has come, and the frames that fit.
+    fn release(&mut self, now: Instant) {
+        while let Some(Question::Answered(event)) =
+            self.questions.pop_front_if(|question| matches!(question, Question::Answered(_)))
+        {
+            self.outputs.push_back(GateOutput::ToNode(event));
+        }
+        while let Some(frame) = self
+            .held
+            .pop_front_if(|frame| !self.is_parked && self.budget.take(now, self.spec.airtime(frame.len())))
+        {
+            self.passed.push_back((self.serials, self.spec.airtime(frame.len())));
+            self.serials += 1;
+            self.outputs.push_back(GateOutput::ToDriver(ModemCommand::Transmit(frame)));
+        }
+    }
+
+    /// A modem that has gone may yet send what it was given.
+    fn abandon(&mut self, now: Instant) {
+        let replacements = self.questions.drain(..).filter_map(|question| match question {
+            Question::Replace { airtime, .. } => Some(airtime),
+            _ => None,
+        });
+        let owed: Duration = self.passed.drain(..).map(|frame| frame.1).chain(replacements).sum();
+        if !owed.is_zero() {
+            self.budget.spend(now + owed, owed);
+        }
+        self.held.clear();
+        self.is_parked = false;
+    }
+
+    fn state_duty(&mut self, now: Instant) {
+        self.outputs.push_back(GateOutput::ToNode(ModemEvent::Duty(self.budget.statement(now))));
+    }
+}
