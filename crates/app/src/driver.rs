@@ -1,19 +1,25 @@
-//! Runs the engine on this machine's clocks, between the sessions and the link.
+//! Runs the engine on this machine's clocks, between the sessions and the sockets.
 
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use harbor_bundle::Instant;
-use harbor_bundle::app::ToNode;
-use harbor_engine::{Database, Engine, Now, Order};
+use harbor_engine::link::{App, News};
+use harbor_engine::{Database, Engine, Now};
+use rustix::time::{ClockId, clock_gettime};
 use serde_json::Value;
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::Folder;
 use crate::api::{Command, Problem, Status};
-use crate::link::Traffic;
+use crate::link::{DIALS_AT_ONCE, Sockets};
 
-/// Packets that share a commit. Each may be a whole file, so this bounds memory too.
-pub const BATCH_PACKETS: usize = 32;
+/// Records that share a commit.
+const BATCH_RECORDS: usize = 64;
+/// It goes on while the machine sleeps.
+const STEADY_CLOCK: ClockId = cfg_select! {
+    target_os = "linux" => ClockId::Boottime,
+    _ => ClockId::Monotonic,
+};
 
 pub struct Request {
     pub command: Command,
@@ -21,84 +27,77 @@ pub struct Request {
 }
 
 pub struct Driver {
-    engine: Engine,
-    started: std::time::Instant,
-    link: Option<mpsc::UnboundedSender<ToNode>>,
+    app: App,
+    sockets: Sockets,
+    news: mpsc::Receiver<News>,
     pub status: watch::Sender<Status>,
-    pub addresses: watch::Sender<Vec<String>>,
-    pub plan: watch::Sender<Option<std::sync::Arc<harbor_region::Plan>>>,
 }
 
 impl Driver {
     pub fn open(folder: &Folder) -> Result<Self, Problem> {
         folder.remove_old_copies();
-        let (database, started) =
-            (Database::open(folder.database().map_err(Problem::storage)?)?, std::time::Instant::now());
-        let engine = Engine::open(database, now(started))?;
-        let (status, addresses, plan) = Default::default();
-        let mut driver = Self { engine, started, link: None, status, addresses, plan };
-        driver.flush();
-        Ok(driver)
+        let database = Database::open(folder.database().map_err(Problem::storage)?)?;
+        let app = App::new(Engine::open(database, now())?, DIALS_AT_ONCE, now());
+        let ((sender, news), status) =
+            (mpsc::channel(BATCH_RECORDS), watch::Sender::new(app.status().clone()));
+        Ok(Self { app, sockets: Sockets::new(sender), news, status })
     }
 
-    pub async fn run(mut self, mut requests: mpsc::Receiver<Request>, mut traffic: mpsc::Receiver<Traffic>) {
-        let mut batch = Vec::new();
+    /// Safe to cancel.
+    pub async fn run(&mut self, mut requests: mpsc::Receiver<Request>) {
         loop {
+            self.flush();
             tokio::select! {
                 Some(Request { command, answer }) = requests.recv() => {
-                    let outcome = self.engine.handle_command(now(self.started), command);
+                    let outcome = self.app.handle_command(now(), command);
                     self.flush();
                     let _ = answer.send(outcome);
                 }
-                (1..) = traffic.recv_many(&mut batch, BATCH_PACKETS) => self.take(batch.drain(..)),
-                () = tokio::time::sleep(self.engine.patience(now(self.started))) => {
-                    self.engine.handle_timeout(now(self.started));
-                }
+                () = self.wait() => {}
             }
-            self.flush();
+            self.keep_time().await;
         }
     }
 
-    fn take(&mut self, batch: impl Iterator<Item = Traffic>) {
-        let mut heard = Vec::new();
-        for traffic in batch {
-            let next = match traffic {
-                Traffic::Opened(link) => {
-                    // What the engine has to say about the last link must not go to this one.
-                    self.engine.handle_traffic(now(self.started), heard.drain(..));
-                    self.flush();
-                    self.link = Some(link);
-                    harbor_engine::Traffic::Opened
-                }
-                Traffic::Packet(packet) => harbor_engine::Traffic::Packet(packet),
-                Traffic::Progress { percent } => harbor_engine::Traffic::Progress { percent },
-                Traffic::Closed => harbor_engine::Traffic::Closed,
-            };
-            heard.push(next);
+    /// Returns once the last packets have left.
+    pub async fn finish(mut self) {
+        while !self.app.is_drained() {
+            self.wait().await;
+            self.keep_time().await;
+            self.flush();
         }
-        self.engine.handle_traffic(now(self.started), heard);
+        drop(self.news);
+        self.sockets.close().await;
+    }
+
+    async fn wait(&mut self) {
+        let mut batch = Vec::new();
+        let _ =
+            tokio::time::timeout(self.app.patience(now()), self.news.recv_many(&mut batch, BATCH_RECORDS))
+                .await;
+        self.app.handle_news(now(), batch);
+    }
+
+    /// What came during a long command is read first, or the gateway would seem to have been silent.
+    async fn keep_time(&mut self) {
+        if self.app.patience(now()).is_zero() {
+            self.flush();
+            self.wait().await;
+            self.app.handle_timeout(now());
+        }
     }
 
     fn flush(&mut self) {
-        while let Some(order) = self.engine.poll_order() {
-            match order {
-                Order::Send(packet) => _ = self.link.as_ref().map(|link| link.send(packet)),
-                Order::Close => self.link = None,
-            }
+        while let Some(action) = self.app.poll_action() {
+            self.sockets.obey(action);
         }
-        if *self.status.borrow() != *self.engine.status() {
-            self.status.send_replace(self.engine.status().clone());
-        }
-        self.plan.send_replace(self.engine.plan().cloned());
-        if *self.addresses.borrow() != self.engine.addresses() {
-            self.addresses.send_replace(self.engine.addresses().to_vec());
+        if *self.status.borrow() != *self.app.status() {
+            self.status.send_replace(self.app.status().clone());
         }
     }
 }
 
-fn now(started: std::time::Instant) -> Now {
-    Now {
-        wall: Instant::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default(),
-        steady: Instant::ZERO + started.elapsed(),
-    }
+fn now() -> Now {
+    let steady = Duration::try_from(clock_gettime(STEADY_CLOCK)).unwrap_or_default();
+    Now { wall: Instant::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default(), steady: Instant::ZERO + steady }
 }

@@ -11,9 +11,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, LocalSet};
 use tokio_util::codec::{Framed, LinesCodec};
 
-use crate::api::{LONGEST_LINE_BYTES, Output, Problem, Status};
-use crate::driver::{BATCH_PACKETS, Driver, Request};
-use crate::{Folder, link};
+use crate::Folder;
+use crate::api::{LONGEST_LINE_BYTES, Output, Status};
+use crate::driver::{Driver, Request};
 
 /// Pages and scripts at once. More wait their turn.
 const MOST_SESSIONS: usize = 256;
@@ -64,20 +64,15 @@ fn open(folder: &Folder) -> anyhow::Result<(Driver, UnixListener)> {
     Ok((driver, UnixListener::bind(&path).with_context(|| format!("cannot listen on {}", path.display()))?))
 }
 
-async fn run(driver: Driver, listener: UnixListener, stopped: oneshot::Receiver<()>) {
-    let ((requests, asked), (traffic, heard)) = (mpsc::channel(1), mpsc::channel(BATCH_PACKETS));
-    let link = tokio::task::spawn_local(link::keep_attached(
-        driver.addresses.subscribe(),
-        driver.plan.subscribe(),
-        traffic,
-    ));
+async fn run(mut driver: Driver, listener: UnixListener, stopped: oneshot::Receiver<()>) {
+    let (requests, asked) = mpsc::channel(1);
     let sessions = accept(listener, requests, driver.status.subscribe());
     tokio::select! {
-        () = driver.run(asked, heard) => {}
+        () = driver.run(asked) => {}
         () = sessions => {}
         _ = stopped => {}
     }
-    let _ = tokio::time::timeout(FAREWELL, link).await;
+    let _ = tokio::time::timeout(FAREWELL, driver.finish()).await;
 }
 
 async fn accept(listener: UnixListener, requests: mpsc::Sender<Request>, status: watch::Receiver<Status>) {
@@ -134,9 +129,9 @@ async fn serve(
 }
 
 async fn answer(line: &str, requests: &mpsc::Sender<Request>) -> Option<Output> {
-    let command = match serde_json::from_str(line) {
+    let command = match line.parse() {
         Ok(command) => command,
-        Err(error) => return Some(Output::Problem(Problem::invalid(format_args!("not a command: {error}")))),
+        Err(problem) => return Some(Output::Problem(problem)),
     };
     let (answer, answered) = oneshot::channel();
     requests.send(Request { command, answer }).await.ok()?;

@@ -9,7 +9,7 @@
 //! | `session`, `web` | Its two callers: scripts, and the page in `page/` |
 //! | `folder`, `host` | The private folder, its lock and its socket |
 //! | `driver` | Runs the `harbor_engine::Engine` on this machine's clocks |
-//! | `link` | Finds a gateway, and moves packets |
+//! | `link` | Its WebSockets to gateways, and look-ups of their names |
 
 mod driver;
 mod folder;

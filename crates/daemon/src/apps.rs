@@ -14,13 +14,16 @@ use futures_util::future::{Fuse, FutureExt};
 use harbor_applink::{Event as Heard, Gateway, LinkError, NodeEnd};
 use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
+use harbor_gateway::{Pages, Place};
 use harbor_node::{AppConnection, Input};
 use harbor_socket::{Connection, HANDSHAKE_TIMEOUT, Pipe, SocketError, WebSocket, fresh_seed};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{sleep_until, timeout};
 
 use crate::event::{self, Event, Events};
+use crate::phones;
+use crate::problems::Concern;
 use crate::setup::Setup;
 
 /// Twice what the busiest shelter is expected to bring.
@@ -34,6 +37,8 @@ pub(crate) struct Door {
     keys: harbor_region::NodeKeys,
     node: harbor_region::NodeId,
     pub plan_serial: AtomicU64,
+    pub place: watch::Sender<Place>,
+    pages: Pages,
     run: u64,
     events: Events,
     places: Arc<Semaphore>,
@@ -43,10 +48,13 @@ pub(crate) struct Door {
 
 impl Door {
     pub fn new(setup: &Setup, events: Events) -> anyhow::Result<Arc<Self>> {
+        let place = watch::Sender::new(phones::place(setup));
         Ok(Arc::new(Self {
             keys: setup.keys.clone(),
             node: setup.id,
             plan_serial: setup.plan.serial.into(),
+            pages: Pages::start(place.subscribe())?,
+            place,
             run: getrandom::u64()?,
             events,
             places: Arc::new(Semaphore::new(MOST_CONNECTIONS)),
@@ -134,12 +142,16 @@ impl Door {
     }
 }
 
-pub(crate) async fn serve(listener: TcpListener, door: Arc<Door>) {
+pub(crate) async fn serve(listener: TcpListener, door: Arc<Door>, channels: Concern) {
+    if let Ok(address) = listener.local_addr() {
+        tokio::spawn(phones::serve(address, door.clone(), channels));
+    }
     loop {
         let stream = event::accept(&listener).await;
         let Some(place) = door.admit().await else { continue };
         let door = door.clone();
         tokio::spawn(async move {
+            let Some(stream) = Box::pin(door.pages.divert(stream)).await else { return };
             // Boxed, so that the handshake's state is not a part of the task for all its life.
             match Box::pin(upgrade(stream)).await {
                 Ok(mut socket) => {

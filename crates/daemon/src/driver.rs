@@ -33,8 +33,8 @@ use crate::{apps, http, links, stick};
 
 /// The longest that one batch keeps taking inputs. Modems wait meanwhile, and their slots are 10 ms.
 const BATCH_TIME: Duration = Duration::from_millis(1);
-/// Descriptors for the store's files, the links and the modems, on top of the apps' connections.
-const OTHER_FILES: u64 = 1024;
+/// Descriptors for the store's files, the links, the modems and pages, on top of the apps' connections.
+const OTHER_FILES: u64 = 1024 + harbor_gateway::MOST_PAGE_CONNECTIONS as u64;
 
 /// The runtime that a daemon is meant for: one thread, and a few more only while they block.
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
@@ -128,9 +128,10 @@ impl Daemon {
         let (wanted, remote) = (setup.config.listen, Remote(events.0.clone()));
         let door = apps::Door::new(&setup, events.0.clone())?;
         let (to_links, to_apps, to_status) = (events.0.clone(), door.clone(), remote.clone());
+        let channels = problems.concern("listener", "phones");
         let listeners = [
             Listener::spawn(&problems, "links", wanted.links, |socket| links::serve(socket, to_links)),
-            Listener::spawn(&problems, "apps", wanted.apps, |socket| apps::serve(socket, to_apps)),
+            Listener::spawn(&problems, "apps", wanted.apps, |socket| apps::serve(socket, to_apps, channels)),
             Listener::spawn(&problems, "status", wanted.status, |socket| http::serve(socket, to_status)),
         ];
         tokio::spawn(stick::serve(
@@ -299,6 +300,7 @@ impl Daemon {
         let old = std::mem::replace(&mut self.setup, setup);
         self.gaps = self.setup.report_on(&self.problems);
         self.links.forget_problems();
+        self.door.place.send_replace(crate::phones::place(&self.setup));
         self.door.plan_serial.store(self.setup.plan.serial, Ordering::Relaxed);
         let is_new_plan = !Arc::ptr_eq(&old.plan, &self.setup.plan);
         if is_new_plan || old.modems != self.setup.modems {

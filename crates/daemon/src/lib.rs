@@ -26,6 +26,7 @@ mod logbook;
 mod metrics;
 mod modem;
 mod names;
+mod phones;
 mod plans;
 mod problems;
 mod report;

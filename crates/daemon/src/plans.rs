@@ -44,14 +44,14 @@ fn recorded_serial(data: &Path) -> u64 {
 pub(crate) struct Keepsake {
     data: PathBuf,
     serial: u64,
-    signed: Vec<u8>,
+    pub signed: bytes::Bytes,
     operator: OperatorId,
 }
 
 impl Keepsake {
     pub fn of(file: &Path, data: &Path, serial: u64, operator: OperatorId) -> anyhow::Result<Self> {
         let signed = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-        Ok(Self { data: data.into(), serial, signed, operator })
+        Ok(Self { data: data.into(), serial, signed: signed.into(), operator })
     }
 
     pub fn write(&self) -> std::io::Result<()> {
@@ -59,7 +59,7 @@ impl Keepsake {
         static TURN: Mutex<()> = Mutex::new(());
         let _turn = TURN.lock().unwrap_or_else(PoisonError::into_inner);
         let path = spare::plan(&self.data);
-        if fs::read(&path).ok().as_ref() != Some(&self.signed) {
+        if fs::read(&path).ok().as_deref() != Some(&*self.signed) {
             if Plan::load(&path, &self.operator).is_ok_and(|kept| kept.serial > self.serial) {
                 return Ok(());
             }

@@ -25,7 +25,7 @@ pub(crate) struct Setup {
     pub dial: BTreeMap<LinkId, String>,
     pub foreign: Vec<LinkId>,
     pub modems: BTreeMap<ChannelId, Modem>,
-    keepsake: Keepsake,
+    pub keepsake: Keepsake,
     /// Why the node runs on its own copy of the plan.
     plan_fault: Option<String>,
 }

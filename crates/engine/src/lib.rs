@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | [`api`] | The one interface: commands in, answers and status out |
 //! | `engine` | Runs the `harbor_client::Client`, and carries out commands |
+//! | [`link`] | Finds a gateway and keeps the engine attached, through a driver's sockets |
 //! | `store` | SQLite: the client's records, the history, and backups |
 //! | `attachment`, `card` | What a file and a shared card look like in transit |
 //! | `words` | What a search finds |
@@ -12,6 +13,7 @@ pub mod api;
 mod attachment;
 mod card;
 mod engine;
+pub mod link;
 mod store;
 mod words;
 

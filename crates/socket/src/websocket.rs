@@ -32,15 +32,19 @@ const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
 
 pub type AppConnection = Connection<ToNode, WebSocket>;
 
+/// The bare pipe to `HOST:PORT`.
+pub async fn open(address: &str) -> Result<WebSocket, SocketError> {
+    let stream = TcpStream::connect(address).await?;
+    tune(&stream)?;
+    let url = format!("ws://{address}/");
+    Ok(WebSocket(tokio_tungstenite::client_async_with_config(url, stream, Some(limits())).await?.0))
+}
+
 /// Connects to `HOST:PORT`, and returns once whoever answers has proved to be a node of the plan.
 pub async fn connect(address: &str, plan: Arc<Plan>) -> Result<(AppConnection, Gateway), SocketError> {
     let handshake = async {
-        let stream = TcpStream::connect(address).await?;
-        tune(&stream)?;
-        let url = format!("ws://{address}/");
-        let (socket, _) = tokio_tungstenite::client_async_with_config(url, stream, Some(limits())).await?;
-        let mut connection =
-            Connection::new(AppEnd::dial(Instant::ZERO, fresh_seed()?, plan), WebSocket(socket));
+        let socket = open(address).await?;
+        let mut connection = Connection::new(AppEnd::dial(Instant::ZERO, fresh_seed()?, plan), socket);
         match connection.next().await {
             Ok(Event::Opened(gateway)) => Ok((connection, gateway)),
             Ok(_) => Err(LinkError::Malformed.into()),

@@ -41,6 +41,41 @@ fn the_app_moves_when_its_gateway_dies() -> Result<()> {
 }
 
 #[test]
+fn a_gateway_that_hangs_is_given_up_within_15_s() -> Result<()> {
+    let mut town = Town::new()?;
+    let (mut ana, _ben) = town.friends()?;
+    ana.deliver("Ben", text("all well"))?;
+    // The node has one thread, and its sockets stay open while that waits.
+    let (_thaw, frozen) = std::sync::mpsc::channel::<()>();
+    town.nodes[EAST].as_ref().context("a node")?.spawn(async move { frozen.recv() });
+    let limit = std::time::Instant::now() + std::time::Duration::from_secs(15);
+    assert!(ana.0.wait_until(Some(limit), |status| status.gateway.as_deref() != Some("east"))?);
+    ana.deliver("Ben", text("the roof is off"))
+}
+
+#[test]
+fn a_gateway_that_the_plan_does_not_place_is_found_by_a_typed_address_and_remembered() -> Result<()> {
+    let mut town = Town::new()?;
+    let [_, west] = [EAST, WEST].map(|node| town.plan.region.nodes[node].site.apps.take());
+    let mut ana = town.settle("Ana", "east")?;
+    assert_eq!(cause(ana.order(Command::AddGateway { address: "the church".into() })), Some(Cause::Invalid));
+    ana.order(Command::AddGateway { address: format!("http://{}/", west.context("an address")?) })?;
+    ana.await_status(|status| status.gateway.as_deref() == Some("west"))?;
+    drop(ana);
+    town.open("Ana")?.await_status(|status| status.gateway.as_deref() == Some("west"))
+}
+
+#[test]
+fn the_app_says_why_a_gateway_is_of_no_use() -> Result<()> {
+    let mut town = Town::new()?;
+    town.plan = Plan::with_seeded_keys(town.plan.region.clone(), 2).0;
+    let mut ana = town.settle("Ana", "east")?;
+    ana.await_status(|status| {
+        status.turned_away.as_ref().is_some_and(|why| why.contains("not a gateway of this"))
+    })
+}
+
+#[test]
 fn the_app_leaves_a_gateway_that_is_revoked() -> Result<()> {
     let mut town = Town::new()?;
     let mut ana = town.settle("Ana", "east")?;

@@ -50,7 +50,10 @@ async fn bad_connections_are_counted_and_the_node_carries_on() -> anyhow::Result
     let site = Site::new()?;
     let node = site.start("east", "")?;
     let address = node.report().await?.listen.apps.to_string();
-    TcpStream::connect(&address).await?.write_all(b"GET / HTTP/1.1\r\nHost: node\r\n\r\n").await?;
+    TcpStream::connect(&address)
+        .await?
+        .write_all(b"GET / HTTP/1.1\r\nHost: node\r\nUpgrade: other\r\n\r\n")
+        .await?;
     raw_socket(&address).await?.send(Message::text("hello")).await?;
     raw_socket(&address).await?.send(Message::binary(vec![harbor_applink::VERSION; 9])).await?;
     let drops = |report: &harbor_daemon::Report, reason| report.node.drops.get(reason).copied();

@@ -3,6 +3,7 @@
 use data_encoding::BASE64;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::Problem;
 use super::Trust;
 
 /// Wherever a command has a `contact`, it takes a key, a card, or the name of a contact or a desk.
@@ -12,6 +13,10 @@ pub enum Command {
     /// Takes the region's signed plan. Once there is an identity, only a later plan of the same operator.
     SetRegion {
         plan: Base64,
+    },
+    /// Another place to look for a gateway: `HOST`, `HOST:PORT`, or the link on its poster.
+    AddGateway {
+        address: String,
     },
     /// The names of the nodes that can be a home.
     Homes,
@@ -194,5 +199,13 @@ impl<'de> Deserialize<'de> for Base64 {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let text = String::deserialize(deserializer)?;
         BASE64.decode(text.as_bytes()).map(Self).map_err(serde::de::Error::custom)
+    }
+}
+
+impl std::str::FromStr for Command {
+    type Err = Problem;
+
+    fn from_str(line: &str) -> Result<Self, Problem> {
+        serde_json::from_str(line).map_err(|error| Problem::invalid(format_args!("not a command: {error}")))
     }
 }

@@ -15,6 +15,8 @@ pub struct Status {
     pub desks: Vec<Desk>,
     /// The node that the app is attached to.
     pub gateway: Option<String>,
+    /// While there is none: why the last thing that answered was of no use, such as another region's gateway.
+    pub turned_away: Option<String>,
     /// What the network can do now, across the region.
     pub network: Reach,
     /// The same for the conversations that were opened last, by key.

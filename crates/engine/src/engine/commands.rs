@@ -13,6 +13,7 @@ impl Engine {
         let store = self.store.clone();
         match command {
             Command::SetRegion { plan } => self.set_region(&plan.0).map(done),
+            Command::AddGateway { address } => self.add_gateway(&address).map(done),
             Command::Homes => answer(self.homes()?),
             Command::CreateIdentity { name, home, is_walk_up } => {
                 self.create_identity(&name, &home, is_walk_up).map(done)

@@ -4,6 +4,7 @@
 mod commands;
 mod contacts;
 mod conversations;
+mod gateways;
 mod network;
 mod region;
 mod room;
@@ -13,6 +14,7 @@ mod setup;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use harbor_applink::Gateway;
 use harbor_bundle::Instant;
 use harbor_bundle::app::{ToApp, ToNode};
 use harbor_client::{Card, Client, Event};
@@ -22,6 +24,7 @@ use self::network::Network;
 use self::region::Region;
 pub use self::room::Reserve;
 use crate::api::{Cause, Command, Handover, Label, Me, Problem, Room, Status};
+use crate::link::Book;
 use crate::store::Store;
 use crate::{Database, card};
 
@@ -40,7 +43,9 @@ pub struct Now {
 }
 
 pub enum Traffic {
-    Opened,
+    Opened(Gateway),
+    /// Why something that answered is of no use to the app.
+    TurnedAway(String),
     Packet(ToApp),
     /// This much of a file has been written.
     Progress {
@@ -49,7 +54,7 @@ pub enum Traffic {
     Closed,
 }
 
-/// What the driver must do with the link.
+/// What must be done with the link.
 pub enum Order {
     Send(ToNode),
     Close,
@@ -75,8 +80,7 @@ pub struct Engine {
     now: Instant,
     next_tick: Instant,
     status: Status,
-    /// Where the link should look for a gateway.
-    addresses: Vec<String>,
+    book: Book,
 }
 
 impl Engine {
@@ -103,9 +107,10 @@ impl Engine {
             now: Instant::ZERO,
             next_tick: now.steady,
             status: Status::default(),
-            addresses: Vec::new(),
+            book: Book::default(),
         };
         engine.reserve.top_up();
+        engine.load_book();
         match engine.step(now, Self::load) {
             Err(problem) if engine.me.is_none() => Err(problem),
             _ => Ok(engine),
@@ -150,16 +155,6 @@ impl Engine {
 
     pub fn status(&self) -> &Status {
         &self.status
-    }
-
-    /// Where to look for a gateway, best first.
-    pub fn addresses(&self) -> &[String] {
-        &self.addresses
-    }
-
-    /// What a gateway must prove itself against.
-    pub fn plan(&self) -> Option<&std::sync::Arc<harbor_region::Plan>> {
-        self.region.as_ref().map(|region| &region.plan)
     }
 
     /// Nothing that `work` did is told to anyone until it is on disk.
@@ -214,7 +209,11 @@ impl Engine {
             return Ok(());
         };
         match traffic {
-            Traffic::Opened => client.handle_link_opened(),
+            Traffic::Opened(_) => {
+                self.status.turned_away = None;
+                client.handle_link_opened();
+            }
+            Traffic::TurnedAway(why) => self.status.turned_away = Some(why),
             Traffic::Packet(ToApp::Challenge(challenge)) if !region.vouches_for(challenge.node) => {
                 self.close_link()
             }
@@ -225,14 +224,18 @@ impl Engine {
             Traffic::Progress { percent } => {
                 self.handover = self.store.first_waiting_file()?.map(|message| Handover { message, percent });
             }
-            Traffic::Closed => self.close_link(),
+            Traffic::Closed => self.forget_link(),
         }
         Ok(())
     }
 
     fn close_link(&mut self) {
-        (self.handover, self.left_file_at) = (None, None);
         self.orders.push_back(Order::Close);
+        self.forget_link();
+    }
+
+    fn forget_link(&mut self) {
+        (self.handover, self.left_file_at) = (None, None);
         self.network.detach();
         self.client.iter_mut().for_each(Client::handle_link_closed);
     }
@@ -255,7 +258,6 @@ impl Engine {
             }
         }
         if has_attached {
-            self.steer();
             self.ask_outlooks();
             return self.drive();
         }
@@ -265,14 +267,6 @@ impl Engine {
             self.handover = None;
         }
         self.publish()
-    }
-
-    /// Tells the link where to look next time.
-    fn steer(&mut self) {
-        if let (Some(client), Some(region)) = (&self.client, &self.region) {
-            let home = client.card().home;
-            self.addresses = region.addresses(home, self.network.gateway().unwrap_or(home));
-        }
     }
 
     /// The status is brought up to date even if the store can't be read.

@@ -1,12 +1,11 @@
 //! What the app takes from the signed plan: where the gateways are, and who the desks are.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use harbor_bundle::ResidentKey;
 use harbor_client::Card;
 use harbor_region::input::Names;
-use harbor_region::{NodeId, NodeKind, OperatorId, Plan, PlanError, Site};
+use harbor_region::{NodeId, NodeKind, OperatorId, Plan, PlanError};
 
 use crate::api::{Desk, Problem};
 
@@ -69,16 +68,6 @@ impl Region {
         Ok(homes[names.find(name).map_err(Problem::invalid)?])
     }
 
-    /// Where nodes listen for apps: the home first, and then the nearest to where the app last was.
-    pub fn addresses(&self, home: NodeId, near: NodeId) -> Vec<String> {
-        let mut nodes: Vec<_> = self.plan.region.node_ids().filter(|&node| self.vouches_for(node)).collect();
-        nodes.sort_by_key(|&node| (node != home, self.distance_m(near, node)));
-        // Gateways with a Wi-Fi of their own may all have the same address.
-        let mut seen = BTreeSet::new();
-        let addresses = nodes.into_iter().filter_map(|node| app_address(&self.plan.region.node(node).site));
-        addresses.filter(|address| seen.insert(address.clone())).collect()
-    }
-
     /// The nearest other homes, and the furthest gateway. If mail gets to that one fast, the region is
     /// whole, and if it gets to none of them, `here` is cut off.
     pub fn landmarks(&self, here: NodeId) -> Vec<NodeId> {
@@ -137,14 +126,4 @@ impl Region {
         };
         desks.into_iter().enumerate().map(describe).collect()
     }
-}
-
-/// A node that listens on every interface is reached at the host that other nodes dial.
-fn app_address(site: &Site) -> Option<String> {
-    let apps = site.apps?;
-    if !apps.ip().is_unspecified() {
-        return Some(apps.to_string());
-    }
-    let (host, _) = site.address.as_ref()?.rsplit_once(':')?;
-    Some(format!("{host}:{}", apps.port()))
 }

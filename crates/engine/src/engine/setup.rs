@@ -22,7 +22,6 @@ impl Engine {
             self.client = Some(client);
         }
         self.failure = None;
-        self.steer();
         Ok(())
     }
 
@@ -41,7 +40,6 @@ impl Engine {
             self.close_link();
         }
         self.region = Some(region);
-        self.steer();
         Ok(())
     }
 

@@ -1,0 +1,41 @@
+//! What the link needs of the engine, to find a gateway.
+
+use std::sync::Arc;
+
+use harbor_region::{NodeId, Plan};
+
+use super::Engine;
+use crate::api::Problem;
+use crate::link::Book;
+
+/// The memo that holds the book. Its number is the format's version.
+const BOOK_KEY: &str = "gateways.1";
+
+impl Engine {
+    /// `None` while there is no client to attach.
+    pub(crate) fn bearings(&self) -> Option<(&Arc<Plan>, NodeId, &Book)> {
+        Some((&self.region.as_ref()?.plan, self.client.as_ref()?.card().home, &self.book))
+    }
+
+    pub(crate) fn revise_book(&mut self, change: impl FnOnce(&mut Book, &Plan)) {
+        let (before, Some(region)) = (self.book.clone(), &self.region) else { return };
+        change(&mut self.book, &region.plan);
+        // The book only saves time, so a full disk must not stop the link.
+        if self.book != before
+            && let Ok(text) = serde_json::to_string(&self.book)
+        {
+            let _ = self.store.set_memo(BOOK_KEY, &text);
+        }
+    }
+
+    pub(super) fn load_book(&mut self) {
+        let text = self.store.memos().ok().and_then(|mut memos| memos.remove(BOOK_KEY));
+        self.book = text.and_then(|text| serde_json::from_str(&text).ok()).unwrap_or_default();
+    }
+
+    pub(super) fn add_gateway(&mut self, address: &str) -> Result<(), Problem> {
+        let mut outcome = Err(Problem::invalid("the app needs the region's signed plan first"));
+        self.revise_book(|book, _| outcome = book.add_typed(address));
+        outcome
+    }
+}

@@ -1,0 +1,214 @@
+//! A Noise link on each open socket. The engine hears only of the one that the dialler chooses.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use harbor_applink::{AppEnd, Event, Gateway, LinkError};
+use harbor_bundle::app::{Delivery, ToApp, ToNode};
+use harbor_bundle::{Instant, Kind};
+use harbor_region::{NodeId, Plan};
+
+use super::dialler::{Dialler, Step};
+use super::{Action, Socket};
+use crate::{Order, Traffic};
+
+/// A node that answers pings may still have stopped serving.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
+const REBUFFED: &str = "a gateway hung up at the greeting, as those of the first release do";
+
+struct Line {
+    link: AppEnd,
+    gateway: Option<Gateway>,
+}
+
+struct InUse {
+    socket: Socket,
+    node: NodeId,
+    /// While the node owes an answer to our `Hello`.
+    attach_by: Option<Instant>,
+    /// Mail that can't be read until a phone has the text model. The node keeps it meanwhile.
+    unread: Vec<Delivery>,
+}
+
+pub struct Lines {
+    pub dialler: Dialler,
+    pub actions: VecDeque<Action>,
+    open: BTreeMap<Socket, Line>,
+    in_use: Option<InUse>,
+    traffic: Vec<Traffic>,
+    arrival: Option<(String, NodeId)>,
+}
+
+impl Lines {
+    pub fn new(dials_at_once: usize) -> Self {
+        let (actions, open, in_use, traffic, arrival) = Default::default();
+        Self { dialler: Dialler::new(dials_at_once), actions, open, in_use, traffic, arrival }
+    }
+
+    pub fn handle_opened(&mut self, now: Instant, socket: Socket, plan: &Arc<Plan>) {
+        if self.dialler.is_trying(socket) {
+            self.open.insert(
+                socket,
+                Line { link: AppEnd::dial(now, crate::random(), plan.clone()), gateway: None },
+            );
+        }
+    }
+
+    pub fn handle_closed(&mut self, now: Instant, socket: Socket) {
+        if self.open.get(&socket).is_some_and(|line| line.gateway.is_none()) {
+            self.complain(REBUFFED.into());
+        }
+        self.end(now, socket, false);
+    }
+
+    pub fn handle_record(&mut self, now: Instant, socket: Socket, record: &[u8]) {
+        let Some(line) = self.open.get_mut(&socket) else { return };
+        match line.link.handle_message(now, record) {
+            Ok(()) => self.take_events(now, socket),
+            Err(error) => self.fail(now, socket, error),
+        }
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) {
+        let Some(InUse { socket, attach_by, .. }) = self.in_use else { return };
+        let is_late = attach_by.is_some_and(|at| at <= now);
+        if is_late || self.open.get_mut(&socket).is_none_or(|line| line.link.handle_timeout(now).is_err()) {
+            self.fail(now, socket, LinkError::Silent);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let attach_by = self.in_use.as_ref().and_then(|it| it.attach_by);
+        [self.dialler.deadline(), attach_by, self.link().map(AppEnd::deadline)].into_iter().flatten().min()
+    }
+
+    pub fn obey(&mut self, now: Instant, order: Order) {
+        let Some(in_use) = &mut self.in_use else { return };
+        let socket = in_use.socket;
+        match order {
+            Order::Send(packet) => {
+                if packet == ToNode::Hello {
+                    in_use.attach_by = Some(now + ATTACH_TIMEOUT);
+                }
+                self.open.entry(socket).and_modify(|line| line.link.send(&packet.into()));
+            }
+            Order::Close => self.end(now, socket, false),
+        }
+    }
+
+    /// The engine must have heard all earlier traffic, and its orders must have been obeyed. So nothing
+    /// that it says of one link goes to the next.
+    pub fn poll_traffic(&mut self, now: Instant, is_attached: bool) -> Vec<Traffic> {
+        while self.traffic.is_empty()
+            && let Some(step) = self.dialler.poll(now, is_attached && self.is_drained())
+        {
+            match step {
+                Step::Dial(socket, candidate) => self.actions.push_back(Action::Dial(socket, candidate)),
+                Step::Abandon(socket) => self.close(socket),
+                Step::Choose(socket) => self.choose(socket),
+            }
+        }
+        for socket in Vec::from_iter(self.open.keys().copied()) {
+            while let Some(record) = self.open.get_mut(&socket).and_then(|line| line.link.poll_message(now)) {
+                self.actions.push_back(Action::Write(socket, record));
+            }
+            self.take_events(now, socket);
+        }
+        if let Some(in_use) = self.in_use.as_mut().filter(|_| harbor_text::has_model()) {
+            self.traffic
+                .extend(in_use.unread.drain(..).map(|delivery| Traffic::Packet(ToApp::Deliver(delivery))));
+        }
+        std::mem::take(&mut self.traffic)
+    }
+
+    /// Where a node has just taken the app.
+    pub fn take_arrival(&mut self) -> Option<(String, NodeId)> {
+        self.arrival.take()
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.link().is_none_or(AppEnd::is_drained)
+    }
+
+    fn link(&self) -> Option<&AppEnd> {
+        Some(&self.open.get(&self.in_use.as_ref()?.socket)?.link)
+    }
+
+    fn choose(&mut self, socket: Socket) {
+        let gateway =
+            self.open.get(&socket).and_then(|line| line.gateway).expect("only a proved line is chosen");
+        let new = InUse { socket, node: gateway.node, attach_by: None, unread: Vec::new() };
+        if let Some(old) = self.in_use.replace(new) {
+            self.close(old.socket);
+            self.traffic.push(Traffic::Closed);
+        }
+        self.traffic.push(Traffic::Opened(gateway));
+    }
+
+    fn take_events(&mut self, now: Instant, socket: Socket) {
+        while let Some(line) = self.open.get_mut(&socket)
+            && let Some(event) = line.link.poll_event()
+        {
+            match event {
+                Event::Opened(gateway) => {
+                    line.gateway = Some(gateway);
+                    self.dialler.handle_proved(now, socket, gateway.node);
+                }
+                Event::Packet(packet) | Event::File(packet) => self.take_packet(now, socket, packet.body),
+                Event::Progress { percent } => self.traffic.push(Traffic::Progress { percent }),
+                Event::WantsTurn => {}
+            }
+        }
+    }
+
+    fn take_packet(&mut self, now: Instant, socket: Socket, packet: ToApp) {
+        let Some(in_use) = self.in_use.as_mut().filter(|in_use| in_use.socket == socket) else { return };
+        match packet {
+            ToApp::Detached => return self.end(now, socket, true),
+            ToApp::Deliver(delivery)
+                if !matches!(delivery.envelope.kind, Kind::Receipt | Kind::UrgentReceipt)
+                    && !harbor_text::has_model() =>
+            {
+                return in_use.unread.push(delivery);
+            }
+            ToApp::Attached => {
+                in_use.attach_by = None;
+                self.arrival = self.dialler.address().map(|address| (address.to_owned(), in_use.node));
+                self.dialler.handle_welcome();
+            }
+            ToApp::Displaced => in_use.attach_by = None,
+            _ => {}
+        }
+        self.traffic.push(Traffic::Packet(packet));
+    }
+
+    fn fail(&mut self, now: Instant, socket: Socket, error: LinkError) {
+        self.end(now, socket, true);
+        if error != LinkError::Silent {
+            self.complain(error.to_string());
+        }
+    }
+
+    fn complain(&mut self, why: String) {
+        if self.in_use.is_none() {
+            self.traffic.push(Traffic::TurnedAway(why));
+        }
+    }
+
+    fn end(&mut self, now: Instant, socket: Socket, is_letdown: bool) {
+        match self.in_use.take_if(|in_use| in_use.socket == socket) {
+            Some(in_use) => {
+                self.dialler.handle_lost(now, is_letdown || in_use.attach_by.is_some());
+                self.traffic.push(Traffic::Closed);
+            }
+            None => self.dialler.handle_failed(now, socket),
+        }
+        self.close(socket);
+    }
+
+    fn close(&mut self, socket: Socket) {
+        self.open.remove(&socket);
+        self.actions.push_back(Action::Close(socket));
+    }
+}

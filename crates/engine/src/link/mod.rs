@@ -1,0 +1,174 @@
+//! The whole app, as a driver sees it: the engine, kept attached to a gateway through the driver's sockets.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `book` | Where gateways may be |
+//! | `dialler` | Which to try, and which to take |
+//! | `lines` | The Noise link on each socket |
+
+mod book;
+mod dialler;
+mod lines;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::Instant;
+use harbor_region::{NodeId, Plan};
+use serde_json::Value;
+
+pub(crate) use self::book::Book;
+pub use self::book::{Candidate, SHARED_ADDRESS, names};
+use self::lines::Lines;
+use crate::api::{Command, Problem, Status};
+use crate::{Engine, Now};
+
+/// Names are looked up while DNS works, for the day when it doesn't.
+const RESOLVE_EVERY: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Socket(pub u32);
+
+/// What the driver must do. A socket carries whole records, reliably and in order.
+#[derive(Debug)]
+pub enum Action {
+    Dial(Socket, Candidate),
+    Write(Socket, Bytes),
+    Close(Socket),
+    /// Look up this `HOST:PORT`, if the driver can.
+    Resolve(String),
+}
+
+#[derive(Debug)]
+pub enum News {
+    Opened(Socket),
+    Heard(Socket, Bytes),
+    Closed(Socket),
+    Resolved(String, Vec<SocketAddr>),
+    /// The device may be on another network now.
+    Moved,
+}
+
+/// What the candidates were worked out from.
+struct Aim {
+    plan: Arc<Plan>,
+    home: NodeId,
+    book: Book,
+}
+
+pub struct App {
+    engine: Engine,
+    lines: Lines,
+    aim: Option<Aim>,
+    /// The gateway that the app was last at.
+    near: Option<NodeId>,
+    next_resolve: Instant,
+}
+
+impl App {
+    /// `dials_at_once` is how many sockets the driver can afford for a search.
+    pub fn new(engine: Engine, dials_at_once: usize, now: Now) -> Self {
+        let (lines, next_resolve) = (Lines::new(dials_at_once), now.steady + RESOLVE_EVERY);
+        let mut app = Self { engine, lines, aim: None, near: None, next_resolve };
+        app.settle(now);
+        app
+    }
+
+    pub fn handle_command(&mut self, now: Now, command: Command) -> Result<Value, Problem> {
+        let outcome = self.engine.handle_command(now, command);
+        self.settle(now);
+        outcome
+    }
+
+    /// The whole batch shares a commit.
+    pub fn handle_news(&mut self, now: Now, batch: impl IntoIterator<Item = News>) {
+        for news in batch {
+            match (news, &self.aim) {
+                (News::Opened(socket), Some(aim)) => self.lines.handle_opened(now.steady, socket, &aim.plan),
+                (News::Opened(socket) | News::Closed(socket), _) => {
+                    self.lines.handle_closed(now.steady, socket)
+                }
+                (News::Heard(socket, record), _) => self.lines.handle_record(now.steady, socket, &record),
+                (News::Moved, _) => self.lines.dialler.start_afresh(now.steady),
+                (News::Resolved(name, addresses), _) => {
+                    self.engine.revise_book(|book, plan| book.add_resolved(plan, name, addresses));
+                }
+            }
+        }
+        self.settle(now);
+    }
+
+    /// Hand over the news that has come first: a device that slept has not been left in silence.
+    pub fn handle_timeout(&mut self, now: Now) {
+        self.lines.handle_timeout(now.steady);
+        self.engine.handle_timeout(now);
+        if now.steady >= self.next_resolve {
+            self.next_resolve = now.steady + RESOLVE_EVERY;
+            self.resolve(|_| true);
+        }
+        self.settle(now);
+    }
+
+    /// How long after the last input, which came at `now`, [`Self::handle_timeout`] is due.
+    pub fn patience(&self, now: Now) -> Duration {
+        let engine = self.engine.patience(now);
+        self.lines.deadline().map_or(engine, |at| engine.min(at - now.steady))
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.lines.actions.pop_front()
+    }
+
+    pub fn status(&self) -> &Status {
+        self.engine.status()
+    }
+
+    /// Every packet has been given to the driver.
+    pub fn is_drained(&self) -> bool {
+        self.lines.is_drained()
+    }
+
+    fn settle(&mut self, now: Now) {
+        loop {
+            while let Some(order) = self.engine.poll_order() {
+                self.lines.obey(now.steady, order);
+            }
+            self.take_aim(now.steady);
+            let traffic = self.lines.poll_traffic(now.steady, self.engine.status().gateway.is_some());
+            if traffic.is_empty() {
+                break;
+            }
+            self.engine.handle_traffic(now, traffic);
+        }
+        if let Some((address, node)) = self.lines.take_arrival() {
+            self.near = Some(node);
+            self.engine.revise_book(|book, _| book.last = Some(address.clone()));
+            self.resolve(|name| name == address);
+            self.take_aim(now.steady);
+        }
+    }
+
+    fn take_aim(&mut self, now: Instant) {
+        let Some((plan, home, book)) = self.engine.bearings() else {
+            self.aim = None;
+            return self.lines.dialler.aim(now, NodeId(0), &[]);
+        };
+        let old = self.aim.as_ref().filter(|aim| Arc::ptr_eq(&aim.plan, plan));
+        if old.is_some_and(|aim| aim.home == home && aim.book == *book) {
+            return;
+        }
+        self.lines.dialler.aim(now, home, &book.candidates(plan, home, self.near.unwrap_or(home)));
+        let (is_new_plan, book) = (old.is_none(), book.clone());
+        self.aim = Some(Aim { plan: plan.clone(), home, book: book.clone() });
+        if is_new_plan {
+            self.resolve(|name| !book.knows(name));
+        }
+    }
+
+    fn resolve(&mut self, is_wanted: impl Fn(&str) -> bool) {
+        let names = self.aim.iter().flat_map(|aim| names(&aim.plan));
+        self.lines.actions.extend(names.filter(|name| is_wanted(name)).map(Action::Resolve));
+    }
+}

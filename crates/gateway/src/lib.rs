@@ -1,0 +1,22 @@
+//! A gateway's ways in for phones. Both share the number of the node's app port.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `pages` | Over TCP: the walk-up page, the poster, and what a captive-portal window shows |
+//! | [`channels`] | Over UDP: WebRTC data channels, for pages from https, which may not open `ws://` |
+//!
+//! Each runs on a thread of its own, so that no download or handshake takes the node's time.
+
+pub mod channels;
+mod pages;
+
+use std::io;
+
+pub use pages::{MOST_CONNECTIONS as MOST_PAGE_CONNECTIONS, Pages, Place};
+
+fn on_own_thread<F: Future>(name: &str, work: impl FnOnce() -> F + Send + 'static) -> io::Result<()> {
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build()?;
+    let run = move || drop(runtime.block_on(async { work().await }));
+    std::thread::Builder::new().name(name.into()).spawn(run).map(drop)
+}

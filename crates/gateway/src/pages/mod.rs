@@ -1,0 +1,103 @@
+//! Serves the walk-up page on the app port, to whatever asks for no WebSocket.
+
+mod notices;
+mod pacing;
+mod routes;
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::TcpStream;
+use tokio::sync::{Semaphore, mpsc, watch};
+
+use self::routes::Routes;
+
+/// A browser opens six, so this is a hundred phones loading at once.
+const SERVED_CONNECTIONS: usize = 600;
+/// These cost only a descriptor each.
+const WAITING_CONNECTIONS: usize = 2400;
+pub const MOST_CONNECTIONS: usize = SERVED_CONNECTIONS + WAITING_CONNECTIONS;
+/// For a request's head, and so also for an idle connection.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// The least that hyper allows.
+const BUFFER_BYTES: usize = 8 << 10;
+/// A browser names its `Upgrade` within the first few hundred bytes.
+const PEEKED_BYTES: usize = 2 << 10;
+const PEEK_PAUSE: Duration = Duration::from_millis(20);
+
+/// What differs from one gateway to the next.
+#[derive(Clone)]
+pub struct Place {
+    pub node_name: String,
+    pub signed_plan: Bytes,
+}
+
+/// Pages are served until its last clone is dropped.
+#[derive(Clone)]
+pub struct Pages(mpsc::Sender<std::net::TcpStream>);
+
+impl Pages {
+    pub fn start(place: watch::Receiver<Place>) -> io::Result<Self> {
+        let (sender, streams) = mpsc::channel(WAITING_CONNECTIONS);
+        crate::on_own_thread("pages", || serve(streams, Arc::new(Routes::new(place))))?;
+        Ok(Self(sender))
+    }
+
+    /// Gives the connection back, unread, unless it asks for a page or says nothing.
+    pub async fn divert(&self, stream: TcpStream) -> Option<TcpStream> {
+        if !tokio::time::timeout(HEAD_TIMEOUT, wants_page(&stream)).await.ok()?.ok()? {
+            return Some(stream);
+        }
+        let _ = self.0.try_send(stream.into_std().ok()?);
+        None
+    }
+}
+
+async fn wants_page(stream: &TcpStream) -> io::Result<bool> {
+    loop {
+        stream.readable().await?;
+        let mut bytes = vec![0; PEEKED_BYTES];
+        let count = stream.peek(&mut bytes).await?;
+        let mut headers = vec![httparse::EMPTY_HEADER; 64];
+        let Ok(parsed) = httparse::Request::new(&mut headers).parse(&bytes[..count]) else {
+            return Ok(false);
+        };
+        if count == 0 || headers.iter().any(|header| header.name.eq_ignore_ascii_case("upgrade")) {
+            return Ok(false);
+        }
+        if parsed.is_complete() || count == PEEKED_BYTES {
+            return Ok(true);
+        }
+        tokio::time::sleep(PEEK_PAUSE).await;
+    }
+}
+
+async fn serve(mut streams: mpsc::Receiver<std::net::TcpStream>, routes: Arc<Routes>) -> Option<()> {
+    let places = Arc::new(Semaphore::new(SERVED_CONNECTIONS));
+    loop {
+        let (stream, routes) = (streams.recv().await?, routes.clone());
+        let place = places.clone().acquire_owned().await.ok()?;
+        tokio::spawn(async move {
+            if let Err(error) = converse(stream, routes).await {
+                tracing::debug!(%error, "page connection ended");
+            }
+            drop(place);
+        });
+    }
+}
+
+async fn converse(stream: std::net::TcpStream, routes: Arc<Routes>) -> io::Result<()> {
+    pacing::yield_to_mail(&stream)?;
+    let (local, routes) = (stream.local_addr()?, &routes);
+    let answer = |request| async move { Ok::<_, Infallible>(routes.answer(request, local).await) };
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(BUFFER_BYTES);
+    let stream = TokioIo::new(TcpStream::from_std(stream)?);
+    builder.serve_connection(stream, service_fn(answer)).await.map_err(io::Error::other)
+}

@@ -1,0 +1,52 @@
+//! Two pages with no script. `address` is always an IP address and a port, and so holds no markup.
+//!
+//! The Spanish, Haitian Creole and Chinese are model-translated.
+
+use qrcodegen::{QrCode, QrCodeEcc};
+
+const QUIET_MODULES: i32 = 4;
+
+/// A captive-portal window forgets everything when it closes, so it must never make an identity.
+pub fn portal(address: &str) -> String {
+    let steps = [
+        ("en", "Stay on this Wi-Fi, even with no internet. Then open this address in your browser."),
+        ("es", "Quédese en este Wi-Fi, aunque no tenga internet. Luego abra esta dirección en su navegador."),
+        ("ht", "Rete sou Wi-Fi sa a, menm san entènèt. Apre sa, louvri adrès sa a nan navigatè ou."),
+        ("zh", "即使没有互联网，也请保持连接此 Wi-Fi。然后在浏览器中打开此地址。"),
+    ];
+    page(steps, address, "")
+}
+
+pub fn poster(address: &str) -> String {
+    let steps = [
+        ("en", "To call for help or write to family: join this place’s Wi-Fi, and scan the code."),
+        (
+            "es",
+            "Para pedir ayuda o escribir a su familia: conéctese al Wi-Fi de este lugar y escanee el código.",
+        ),
+        ("ht", "Pou mande sekou oswa ekri fanmi ou: konekte sou Wi-Fi kote sa a, epi eskane kòd la."),
+        ("zh", "如需求助或联系家人：请连接此处的 Wi-Fi，然后扫描二维码。"),
+    ];
+    let code =
+        QrCode::encode_text(&format!("http://{address}/"), QrCodeEcc::Quartile).expect("an address fits");
+    let modules = (0..code.size()).flat_map(|y| (0..code.size()).map(move |x| (x, y)));
+    let dark = modules.filter(|&(x, y)| code.get_module(x, y));
+    let path: String = dark.map(|(x, y)| format!("M{x} {y}h1v1h-1z")).collect();
+    let side = code.size() + 2 * QUIET_MODULES;
+    let picture = format!(
+        r#"<svg role="img" aria-label="QR code" viewBox="-{QUIET_MODULES} -{QUIET_MODULES} {side} {side}"
+        shape-rendering="crispEdges" style="max-height:55vh"><path d="{path}"/></svg>"#
+    );
+    page(steps, address, &picture)
+}
+
+fn page(steps: [(&str, &str); 4], address: &str, picture: &str) -> String {
+    let steps = steps.map(|(language, text)| format!(r#"<p lang="{language}">{text}</p>"#)).concat();
+    format!(
+        r#"<!doctype html><html lang="en"><meta charset="utf-8"><title>Harbor Reach</title>
+<meta name="viewport" content="width=device-width, initial-scale=1">
+<body style="font:1.2rem sans-serif;text-align:center;background:#fff;color:#000">
+<h1>Harbor Reach</h1>{steps}{picture}<h2 style="user-select:all">http://{address}/</h2>
+<small>Translated by a language model.</small>"#
+    )
+}

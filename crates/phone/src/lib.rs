@@ -1,0 +1,170 @@
+//! The engine's driver in a phone's browser. `scripts/build-wasm.sh` builds it, and `page/phone/worker/` runs it.
+//!
+//! The worker gives it any number of inputs and then a [`Phone::turn`]. It holds back all that its
+//! [`Host`] was told until the browser has stored what the turn wrote.
+
+use std::collections::BTreeMap;
+
+use harbor_bundle::Instant;
+use harbor_engine::api::{Base64, Command, Output, Status};
+use harbor_engine::link::{Action, App, News, Socket};
+use harbor_engine::{Database, Engine, Now, Reserve};
+use wasm_bindgen::prelude::*;
+
+/// Each is a peer connection, which is costly.
+const DIALS_AT_ONCE: usize = 6;
+/// The BLAKE3 hash of the text model. With any other bytes, texts would be garbled both ways.
+const MODEL_HASH: &str = "c3118a37e0205b5d6929980757fae17e323cd98480e274b15e3a97832c8d3062";
+
+#[wasm_bindgen]
+extern "C" {
+    #[derive(Clone)]
+    pub type Host;
+    #[wasm_bindgen(method, js_name = wallMs)]
+    fn wall_ms(this: &Host) -> f64;
+    #[wasm_bindgen(method, js_name = steadyMs)]
+    fn steady_ms(this: &Host) -> f64;
+    #[wasm_bindgen(method, js_name = topUp)]
+    fn top_up_reserve(this: &Host) -> bool;
+    #[wasm_bindgen(method, js_name = spend)]
+    fn spend_reserve(this: &Host) -> Option<f32>;
+    /// One line of the interface, for the page.
+    #[wasm_bindgen(method)]
+    fn say(this: &Host, line: &str);
+    #[wasm_bindgen(method)]
+    fn dial(this: &Host, socket: u32, address: &str);
+    #[wasm_bindgen(method)]
+    fn write(this: &Host, socket: u32, record: Vec<u8>);
+    #[wasm_bindgen(method)]
+    fn close(this: &Host, socket: u32);
+    #[wasm_bindgen(js_namespace = console, js_name = error)]
+    fn complain(text: &str);
+}
+
+impl Host {
+    fn now(&self) -> Now {
+        let instant = |ms: f64| Instant::from_micros((ms * 1000.0) as u64);
+        Now { wall: instant(self.wall_ms()), steady: instant(self.steady_ms()) }
+    }
+}
+
+impl Reserve for Host {
+    fn top_up(&mut self) -> bool {
+        self.top_up_reserve()
+    }
+
+    fn spend(&mut self) -> Option<f32> {
+        self.spend_reserve()
+    }
+}
+
+/// False if these are not the model's bytes.
+#[wasm_bindgen]
+pub fn supply_model(file: Vec<u8>) -> bool {
+    if blake3::hash(&file).to_hex().as_str() == MODEL_HASH {
+        harbor_text::supply_model(file);
+    }
+    harbor_text::has_model()
+}
+
+#[wasm_bindgen]
+pub struct Phone {
+    app: App,
+    host: Host,
+    news: Vec<News>,
+    told: Option<Status>,
+}
+
+#[wasm_bindgen]
+impl Phone {
+    /// The database is in the private file system, or in the worker's stand-in for it.
+    pub async fn open(host: Host) -> Result<Phone, JsError> {
+        std::panic::set_hook(Box::new(|panic| complain(&panic.to_string())));
+        #[cfg(target_family = "wasm")]
+        {
+            use sqlite_wasm_vfs::sahpool::{OpfsSAHPoolCfgBuilder, install};
+            // The database and its journal.
+            let pool = OpfsSAHPoolCfgBuilder::new().directory("store").initial_capacity(2).build();
+            install::<sqlite_wasm_rs::WasmOsCallback>(&pool, true).await?;
+        }
+        let engine = Engine::with_reserve(Database::open("app.db")?, Box::new(host.clone()), host.now())?;
+        Ok(Self { app: App::new(engine, DIALS_AT_ONCE, host.now()), host, news: Vec::new(), told: None })
+    }
+
+    /// Takes what came with the page: the plan, the address of the gateway that served it, and the JSON of
+    /// what the plan's names resolved to. A plan that is older than ours, or another region's, is passed over.
+    pub fn introduce(&mut self, plan: Vec<u8>, gateway: Option<String>, names: &str) -> Result<(), JsError> {
+        let outcome = self.app.handle_command(self.host.now(), Command::SetRegion { plan: Base64(plan) });
+        if self.app.status().region.is_none() {
+            outcome?;
+        }
+        if let Some(address) = gateway {
+            self.app.handle_command(self.host.now(), Command::AddGateway { address })?;
+        }
+        let names: BTreeMap<_, _> = serde_json::from_str(names).unwrap_or_default();
+        self.news.extend(names.into_iter().map(|(name, addresses)| News::Resolved(name, addresses)));
+        Ok(())
+    }
+
+    /// A status comes before the answer to the command that changed it.
+    pub fn command(&mut self, line: &str) {
+        let outcome = line.parse().and_then(|command| self.app.handle_command(self.host.now(), command));
+        self.tell_status();
+        self.say(&outcome.map_or_else(Output::Problem, Output::Answer));
+    }
+
+    pub fn opened(&mut self, socket: u32) {
+        self.news.push(News::Opened(Socket(socket)));
+    }
+
+    pub fn heard(&mut self, socket: u32, record: Vec<u8>) {
+        self.news.push(News::Heard(Socket(socket), record.into()));
+    }
+
+    pub fn closed(&mut self, socket: u32) {
+        self.news.push(News::Closed(Socket(socket)));
+    }
+
+    pub fn moved(&mut self) {
+        self.news.push(News::Moved);
+    }
+
+    /// Returns the milliseconds until the next turn is due.
+    pub fn turn(&mut self) -> f64 {
+        let now = self.host.now();
+        self.app.handle_news(now, self.news.drain(..));
+        if self.app.patience(now).is_zero() {
+            self.app.handle_timeout(now);
+        }
+        while let Some(action) = self.app.poll_action() {
+            match action {
+                Action::Dial(socket, candidate) => self.host.dial(socket.0, &candidate.address),
+                Action::Write(socket, record) => self.host.write(socket.0, record.into()),
+                Action::Close(socket) => self.host.close(socket.0),
+                // A page can't see what a name resolves to.
+                Action::Resolve(_) => {}
+            }
+        }
+        self.tell_status();
+        (self.app.patience(now).as_secs_f64() * 1000.0).ceil()
+    }
+
+    fn tell_status(&mut self) {
+        if self.told.as_ref() != Some(self.app.status()) {
+            self.told = Some(self.app.status().clone());
+            self.say(&Output::Status(Box::new(self.app.status().clone())));
+        }
+    }
+
+    fn say(&self, output: &Output) {
+        self.host.say(&serde_json::to_string(output).expect("an output is plain data"));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_hash_is_that_of_the_model() {
+        assert_eq!(blake3::hash(harbor_text::MODEL_FILE).to_hex().as_str(), super::MODEL_HASH);
+    }
+}
