@@ -1,14 +1,19 @@
-//! `harbor region`: from a region file to the folders that its nodes run from.
+//! `harbor region`: from a list of sites to the folders that its nodes run from.
+
+mod convert;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
 
 use anyhow::bail;
-use harbor_operator::{Deployment, SignOptions, audit, desk_table};
-use harbor_region::Region;
+use harbor_operator::{Deployment, RegionFile, SignOptions, audit};
+use harbor_region::input::quoted;
+use harbor_region::{Region, Survey};
 
-use crate::output::{self, say, warn};
+use crate::output::{self, complain, say, warn};
+
+const SIGN_AGAIN: &str = "It takes effect once you sign, and hand out the new plan.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,7 +23,13 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Look for typing mistakes, unreachable nodes and single points of failure
+    /// Draft a region file from a list of sites, in CSV, a workbook or GeoJSON
+    Import(convert::ImportArgs),
+    /// Print the region as GeoJSON, for a mapping program
+    Export(convert::ExportArgs),
+    /// Write a copy of the region that runs on this one machine, to practise on
+    Loopback(convert::LoopbackArgs),
+    /// Look for typing mistakes, settings that can't work, and single points of failure
     Validate {
         /// The region file
         region: PathBuf,
@@ -48,7 +59,7 @@ enum Command {
         #[arg(long)]
         renumber: bool,
     },
-    /// Print the entry that lists a dispatch desk in the region file
+    /// List a dispatch desk in the region file, or give a listed one a new card
     Desk {
         /// The region file
         region: PathBuf,
@@ -56,6 +67,16 @@ enum Command {
         name: String,
         /// The desk's contact card, as `harbor app card` prints it
         card: String,
+    },
+    /// Mark a lost or stolen node as revoked in the region file
+    Revoke {
+        /// The region file
+        region: PathBuf,
+        /// The node's name
+        name: String,
+        /// The name is a dispatch desk's, which is taken off the list
+        #[arg(long)]
+        desk: bool,
     },
 }
 
@@ -69,18 +90,19 @@ struct Paths {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.command {
+        Command::Import(args) => convert::import(args)?,
+        Command::Export(args) => convert::export(args)?,
+        Command::Loopback(args) => convert::loopback(args)?,
         Command::Validate { region, strict, print } => {
-            let region = Region::load(&region)?;
-            let warnings = look_over(&region, false)?;
+            let survey = Survey::load(&region)?;
+            let warnings = look_over(&survey.region, false)?;
             if strict && warnings > 0 {
                 bail!("--strict allows no warnings");
             }
             if print {
-                output::print(region.to_toml())?;
+                output::print(survey.to_toml())?;
             } else {
-                let Region { nodes, links, channels, desks, .. } = &region;
-                let [nodes, links, channels, desks] = [nodes.len(), links.len(), channels.len(), desks.len()];
-                say!("Valid. Nodes: {nodes}, links: {links}, channels: {channels}, desks: {desks}.")?;
+                say!("Valid. {}", counts(&survey.region))?;
             }
         }
         Command::Keys { paths, renew } => {
@@ -98,16 +120,38 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Command::Desk { region, name, card } => {
             let (_, card) = harbor_app::parse_card(&card)?;
-            output::print(desk_table(&Region::load(&region)?, &name, card)?)?;
+            let mut file = RegionFile::open(&region)?;
+            let did = if file.set_desk(&name, card)? { "Listed" } else { "Changed" };
+            file.save()?;
+            // Not on standard output, which a script may be appending to the region file.
+            complain(format_args!("{did} the desk {}. {SIGN_AGAIN}", quoted(&name)));
+        }
+        Command::Revoke { region, name, desk } => {
+            let mut file = RegionFile::open(&region)?;
+            if desk {
+                file.remove_desk(&name)?
+            } else {
+                file.revoke(&name)?
+            }
+            file.save()?;
+            say!("Revoked {}. {SIGN_AGAIN}", quoted(&name))?;
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn counts(Region { nodes, links, channels, desks, .. }: &Region) -> String {
+    let [nodes, links, channels, desks] = [nodes.len(), links.len(), channels.len(), desks.len()];
+    format!("Nodes: {nodes}, links: {links}, channels: {channels}, desks: {desks}.")
 }
 
 /// Prints the audit's warnings, and returns how many there were.
 fn look_over(region: &Region, allow_unreachable: bool) -> anyhow::Result<usize> {
     let audit = audit(region);
     audit.warnings.iter().for_each(warn);
+    if !audit.errors.is_empty() {
+        bail!("{}", audit.errors.join("\nerror: "));
+    }
     match audit.unreachable {
         Some(complaint) if allow_unreachable => warn(complaint),
         Some(complaint) => bail!("{complaint}; if that is meant, sign with --allow-unreachable"),

@@ -10,7 +10,7 @@ pub(crate) const KEY_FILE: &str = "node.key";
 
 /// Its paths are relative, so the node's folder may be put anywhere.
 pub(crate) fn configure(region: &Region, node: NodeId) -> Config {
-    let (site, defaults) = (&region.node(node).site, Listen::default());
+    let site = &region.node(node).site;
     let dialled = region.links.iter().filter(|link| link.a == node && !region.node(link.b).revoked);
     let dial =
         dialled.filter_map(|link| Some((link.name.clone(), region.node(link.b).site.address.clone()?)));
@@ -19,11 +19,7 @@ pub(crate) fn configure(region: &Region, node: NodeId) -> Config {
         region: PLAN_FILE.into(),
         key: KEY_FILE.into(),
         data: "data".into(),
-        listen: Listen {
-            links: links_listener(site),
-            apps: site.apps.unwrap_or(defaults.apps),
-            status: site.status.unwrap_or(defaults.status),
-        },
+        listen: listeners(site),
         dial: dial.collect(),
         foreign: Vec::new(),
         modem: site.modems.iter().map(named).collect(),
@@ -31,8 +27,14 @@ pub(crate) fn configure(region: &Region, node: NodeId) -> Config {
     }
 }
 
+pub(crate) fn listeners(site: &Site) -> Listen {
+    let defaults = Listen::default();
+    let (apps, status) = (site.apps.unwrap_or(defaults.apps), site.status.unwrap_or(defaults.status));
+    Listen { links: links_listener(site), apps, status }
+}
+
 /// A node listens beyond loopback only on an IP address that the operator wrote down.
-pub(crate) fn links_listener(site: &Site) -> SocketAddr {
+fn links_listener(site: &Site) -> SocketAddr {
     let address = site.address.as_deref().unwrap_or_default();
     site.listen.or_else(|| address.parse().ok()).unwrap_or_else(|| {
         let (default, port) = (Listen::default().links, address.rsplit_once(':'));

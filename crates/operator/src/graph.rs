@@ -1,5 +1,7 @@
 //! Who can reach whom in a region, and what a single failure would cut off.
 
+use std::collections::BTreeMap;
+
 use harbor_region::{LinkId, Medium, NodeId, NodeKind, Region};
 use petgraph::algo::articulation_points::articulation_points;
 use petgraph::graph::{NodeIndex, UnGraph};
@@ -78,6 +80,32 @@ impl Graph {
         spots.sort_unstable();
         spots
     }
+}
+
+/// Who is cut off from the main part of a region while the fiber is down.
+pub struct Isolation {
+    /// With every node standing.
+    pub always: Vec<NodeId>,
+    /// Who else is, for each node whose loss alone splits the region.
+    pub by_loss: BTreeMap<NodeId, Vec<NodeId>>,
+}
+
+impl Isolation {
+    pub fn of(region: &Region) -> Self {
+        let graph = Graph::of(region, false);
+        let always = graph.stranded(None);
+        let by_loss = graph.weak_spots().into_iter().filter_map(|spot| match spot {
+            Part::Node(node) => Some((node, without(graph.stranded(Some(spot)), &always))),
+            _ => None,
+        });
+        Self { by_loss: by_loss.collect(), always }
+    }
+}
+
+/// Both lists are in the file's order.
+pub(crate) fn without(mut nodes: Vec<NodeId>, others: &[NodeId]) -> Vec<NodeId> {
+    nodes.retain(|node| others.binary_search(node).is_err());
+    nodes
 }
 
 fn vertex(node: NodeId) -> NodeIndex {

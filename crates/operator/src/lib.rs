@@ -1,14 +1,24 @@
-//! Takes a region file to the folders that its nodes run from.
+//! Takes a list of sites to a region file, and that to the folders that its nodes run from.
 //!
-//! [`audit`] looks for weak spots in the map. A [`Deployment`] is the operator's private folder: it
-//! makes keys, signs the plan, and writes each node's configuration.
+//! [`import`] drafts the region, [`audit`] looks for faults and weak spots in it, and a [`RegionFile`]
+//! edits it. A [`Deployment`] is the operator's private folder: it makes keys, signs the plan, and
+//! writes each node's configuration.
 
 mod audit;
 mod configure;
 mod deployment;
-mod desk;
+mod edit;
+mod export;
 mod graph;
+mod import;
+mod loopback;
+mod spectrum;
 
 pub use audit::{Audit, audit};
 pub use deployment::{Deployment, SignOptions};
-pub use desk::desk_table;
+pub use edit::RegionFile;
+pub use export::to_geojson;
+pub use graph::Isolation;
+pub use import::{ImportOptions, Imported, import};
+pub use loopback::on_loopback;
+pub use spectrum::on_free_frequency;

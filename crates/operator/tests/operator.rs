@@ -4,9 +4,8 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use harbor_client::Identity;
 use harbor_daemon::Config;
-use harbor_operator::{Deployment, SignOptions, audit, desk_table};
+use harbor_operator::{Deployment, SignOptions, audit};
 use harbor_region::{KeyFile, NodeId, Plan, Region};
 
 const RING: &str = include_str!("../../../docs/examples/three-nodes.toml");
@@ -37,7 +36,8 @@ fn boot(deployment: &Deployment, name: &str) -> (Config, KeyFile, Plan) {
 #[test]
 fn the_audit_passes_a_ring_and_names_each_weak_spot() {
     let ring = audit(&region(RING));
-    assert_eq!((ring.unreachable, ring.warnings), (None, Vec::new()));
+    assert_eq!((ring.unreachable, ring.errors), (None, Vec::new()));
+    assert!(matches!(&ring.warnings[..], [only] if only.contains("no [[desk]]")));
 
     let warnings = |text: &str| audit(&region(text)).warnings.join("\n");
     let farm = warnings(&format!("{RING}{FARM}"));
@@ -103,12 +103,4 @@ fn signing_refuses_what_running_nodes_would_misread() {
     shorter.links.remove(0);
     assert!(refusal(shorter.clone()).contains("--renumber"));
     assert_eq!(deployment.sign(shorter, SignOptions { least_serial: 9, renumber: true }).unwrap(), 9);
-}
-
-#[test]
-fn a_desks_card_becomes_its_entry() {
-    let card = Identity::new([3; 32], NodeId(2)).card();
-    let table = desk_table(&region(RING), "County \"911\"", card).unwrap();
-    let desk = &region(&format!("{RING}{table}")).desks[0];
-    assert_eq!((&*desk.name, desk.key, desk.home), ("County \"911\"", card.key.0, NodeId(2)));
 }

@@ -1,10 +1,12 @@
 //! The operator's map of a region, and the keys that it vouches for.
 //!
-//! A [`Region`] is the parsed file. A [`Plan`] adds what every node works out from it alike:
+//! A [`Region`] is the parsed file, and a [`Survey`] adds the parts of it that are never signed.
+//! A [`Plan`] adds what every node works out from it alike:
 //! public keys, islands and heirs. The operator signs a plan into a compact file, and that file
 //! with a [`KeyFile`] is all that a node needs to know of the others.
 
 mod band;
+mod desk_key;
 mod heirs;
 pub mod input;
 mod key_file;
@@ -13,9 +15,11 @@ mod map;
 mod parse;
 mod parse_radio;
 mod plan;
+mod position;
 mod radio;
 mod signed;
 mod site;
+mod survey;
 mod version_1;
 mod wiring;
 mod write;
@@ -26,8 +30,10 @@ pub use key_file::KeyFile;
 pub use keys::{NodeKeys, PairKey, PublicKey};
 pub use map::{Channel, ChannelId, Desk, Link, LinkId, Medium, Node, NodeId, NodeKind, Region, Window};
 pub use plan::{IslandId, Plan};
+pub use position::{Axis, Position};
 pub use radio::{Airtime, ModemKind, Radio, Tuning};
 pub use signed::{OperatorId, OperatorKey, PlanError};
 pub use site::{Dialect, Modem, Port, Site};
+pub use survey::{LARGEST_REGION_MIB, MOST_RESIDENTS, Survey};
 pub use wiring::Wiring;
 pub use write::word_for;

@@ -145,13 +145,54 @@ impl Region {
         (a.x_km - b.x_km).hypot(a.y_km - b.y_km)
     }
 
+    /// A name for a new link or channel between two nodes.
+    pub fn unused_name(&self, ends: [NodeId; 2]) -> String {
+        // At four bytes a letter, two of these and a number still fit in a name.
+        let [a, b] = ends.map(|end| String::from_iter(self.node(end).name.chars().take(23)));
+        let links = self.links.iter().map(|link| &link.name);
+        let taken = links.chain(self.channels.iter().map(|channel| &channel.name));
+        let mut names =
+            [format!("{a} to {b}")].into_iter().chain((2..).map(|count| format!("{a} to {b} {count}")));
+        names.find(|name| !taken.clone().any(|old| old == name)).expect("the numbers never run out")
+    }
+
     /// Whether two members of a channel are close enough to hear each other.
     pub fn in_range(&self, channel: &Channel, a: NodeId, b: NodeId) -> bool {
         channel.range_km.is_none_or(|range| self.distance_km(a, b) <= range)
     }
 }
 
+impl Node {
+    /// With the storage that is usual for its kind, and no addresses.
+    pub fn new(name: String, kind: NodeKind, [x_km, y_km]: [f64; 2]) -> Self {
+        let storage_mib: u64 = match kind {
+            NodeKind::Relay => 65_536,
+            NodeKind::Gateway => 2048,
+            NodeKind::Radio => 16,
+        };
+        Self {
+            name,
+            kind,
+            x_km,
+            y_km,
+            storage_bytes: storage_mib << 20,
+            revoked: false,
+            site: Site::default(),
+        }
+    }
+}
+
 impl Link {
+    /// Always up, with the rate, delay and loss that are usual for its medium.
+    pub fn usual(name: String, [a, b]: [NodeId; 2], medium: Medium) -> Self {
+        let (rate_bps, delay_ms, loss) = match medium {
+            Medium::Fiber => (1_000_000_000, 2, 0.0),
+            Medium::Wifi => (10_000_000, 5, 0.01),
+            Medium::Satellite => (256_000, 300, 0.01),
+        };
+        Self { name, a, b, medium, rate_bps, delay: Duration::from_millis(delay_ms), loss, window: None }
+    }
+
     /// Whether the link is expected to outlast a fiber cut, and so joins its ends into one island.
     pub fn is_lasting(&self) -> bool {
         self.medium != Medium::Fiber && self.window.is_none()

@@ -1,14 +1,13 @@
-//! Reads `region.toml`. Every limit on a region is stated here or in `parse_radio`.
+//! Reads `region.toml`. Every limit on a region is stated here, in `parse_radio` or in `survey`.
 
 use std::net::SocketAddr;
 use std::path::Path;
 
-use crate::input::{self, Fields, FileError, Names, Value};
+use crate::input::{Fields, FileError, Names, Value};
 use crate::parse_radio::{channel, modem};
 use crate::{Band, Channel, ChannelId, Desk, Link, Medium, Node, NodeId, NodeKind, Region, Site, Window};
+use crate::{Survey, desk_key};
 
-/// Room for the most nodes and links that a region may have, with comments.
-const LARGEST_FILE_MIB: u64 = 32;
 /// Nodes, links and channels are numbered in 16 bits.
 const MOST_NUMBERED: usize = 65_000;
 const MOST_DESKS: usize = 1000;
@@ -17,11 +16,14 @@ pub(crate) const FARTHEST_KM: f64 = 100_000.0;
 
 impl Region {
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        input::load(path, LARGEST_FILE_MIB, Self::parse)
+        Ok(Survey::load(path)?.region)
     }
 
     pub fn parse(text: &str) -> Result<Self, FileError> {
-        let root = Value::from_toml(text)?;
+        Ok(Survey::parse(text)?.region)
+    }
+
+    pub(crate) fn read(root: &Value) -> Result<Self, FileError> {
         let file = root.fields()?.only(&["name", "band", "node", "link", "channel", "desk"])?;
         let node_names = names_in(file, "node", MOST_NUMBERED)?;
         let channel_names = names_in(file, "channel", MOST_NUMBERED)?;
@@ -86,6 +88,9 @@ fn node(
         "kind",
         "x_km",
         "y_km",
+        "latitude",
+        "longitude",
+        "residents",
         "storage_mib",
         "revoked",
         "address",
@@ -178,5 +183,5 @@ fn desk(table: &Value, names: &Names, nodes: &[Node]) -> Result<Desk, FileError>
     if nodes[home.index()].kind == NodeKind::Relay {
         return Err(fields.require("home")?.expected("a gateway or radio node"));
     }
-    Ok(Desk { name: name(fields)?, key: fields.require("key")?.hex()?, home })
+    Ok(Desk { name: name(fields)?, key: desk_key::read(fields.require("key")?)?, home })
 }

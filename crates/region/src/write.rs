@@ -5,6 +5,7 @@ use std::time::Duration;
 use toml::Value;
 
 use crate::{Band, Channel, Dialect, Link, Medium, Modem, Node, NodeId, NodeKind, Port, Region, Tuning};
+use crate::{Position, Survey};
 
 /// The word for a meaning, in a table of words that has one for each.
 pub fn word_for<T: PartialEq>(words: &[(&'static str, T)], meaning: T) -> &'static str {
@@ -14,15 +15,25 @@ pub fn word_for<T: PartialEq>(words: &[(&'static str, T)], meaning: T) -> &'stat
 impl Region {
     /// [`Region::parse`] reads it back as the same region.
     pub fn to_toml(&self) -> String {
-        let mut out = Writer { region: self, text: String::new() };
-        out.put("name", &*self.name);
-        self.nodes.iter().for_each(|node| out.node(node));
-        self.links.iter().for_each(|link| out.link(link));
-        self.channels.iter().for_each(|channel| out.channel(channel));
-        for desk in &self.desks {
+        Survey::from(self.clone()).to_toml()
+    }
+}
+
+impl Survey {
+    /// [`Survey::parse`] reads it back as the same survey.
+    pub fn to_toml(&self) -> String {
+        let region = &self.region;
+        let mut out = Writer { region, text: String::new() };
+        out.put("name", &*region.name);
+        for (index, node) in region.nodes.iter().enumerate() {
+            out.node(node, self.positions.get(index), self.residents[index]);
+        }
+        region.links.iter().for_each(|link| out.link(link));
+        region.channels.iter().for_each(|channel| out.channel(channel));
+        for desk in &region.desks {
             out.table("desk");
             out.put("name", &*desk.name);
-            out.put("key", hex::encode(desk.key));
+            out.put("key", desk.key_text());
             out.put("home", out.name_of(desk.home));
         }
         out.text
@@ -59,12 +70,20 @@ impl<'a> Writer<'a> {
         &self.region.node(node).name
     }
 
-    fn node(&mut self, node: &Node) {
+    fn node(&mut self, node: &Node, position: Option<&Position>, residents: Option<u32>) {
         self.table("node");
         self.put("name", &*node.name);
         self.put("kind", word_for(&NodeKind::WORDS, node.kind));
-        self.put("x_km", node.x_km);
-        self.put("y_km", node.y_km);
+        if let Some(position) = position {
+            self.put("latitude", position.latitude);
+            self.put("longitude", position.longitude);
+        } else {
+            self.put("x_km", node.x_km);
+            self.put("y_km", node.y_km);
+        }
+        if let Some(residents) = residents {
+            self.put("residents", residents);
+        }
         self.number("storage_mib", node.storage_bytes as f64 / f64::from(1 << 20));
         if node.revoked {
             self.put("revoked", true);

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use harbor_region::input::{self, Names, Value, quoted, same_word};
+use harbor_region::input::{self, Csv, Names, Value, quoted, same_word};
 use harbor_region::{FileError, NodeId, NodeKind, Region};
 use rustc_hash::FxHashSet;
 
@@ -10,9 +10,6 @@ use rustc_hash::FxHashSet;
 const MOST_RESIDENTS: usize = 2_000_000;
 /// Room for several contacts for each of that many residents.
 const LARGEST_FILE_MIB: u64 = 256;
-/// How far down a file its header may be, below titles and notes.
-const HEADER_WITHIN_ROWS: usize = 50;
-const SEPARATORS: [u8; 4] = *b",;\t|";
 
 /// A resident's place in [`crate::Scenario::residents`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -79,50 +76,24 @@ fn read_rows(
     mut take: impl FnMut([&str; 2]) -> Result<(), String>,
 ) -> Result<(), FileError> {
     input::load(path, LARGEST_FILE_MIB, |text| {
-        let (mut reader, places) = below_header(text, columns)?;
-        let mut row = csv::StringRecord::new();
-        while reader.read_record(&mut row).map_err(FileError::new)? {
-            if row.iter().all(|cell| cell.trim().is_empty()) {
-                continue;
-            }
-            let cells = places.map(|place| row.get(place).unwrap_or_default().trim());
+        let header = |row: &[&str]| {
+            let [a, b] = columns.map(|column| row.iter().position(|cell| same_word(cell, column)));
+            Some([a?, b?])
+        };
+        let (places, mut csv) = Csv::below_header(text, header).ok_or_else(|| {
+            let (wanted, first) = (columns.join(","), quoted(text.lines().next().unwrap_or_default()));
+            FileError::new(format!("no header has the columns {wanted}; the file begins {first}")).on_line(1)
+        })?;
+        while let Some((line, row)) = csv.next_row()? {
+            let cells = places.map(|place| row.get(place).copied().unwrap_or_default());
             let result = match cells.iter().position(|cell| cell.is_empty()) {
                 Some(empty) => Err(format!("the column {:?} is empty", columns[empty])),
                 None => take(cells),
             };
-            result.map_err(|cause| FileError::new(cause).on_line(last_line_read(text, &reader)))?;
+            result.map_err(|cause| FileError::new(cause).on_line(line))?;
         }
         Ok(())
     })
-}
-
-/// A row's own position is that of any blank lines before it, so this counts back from its end.
-fn last_line_read(text: &str, reader: &csv::Reader<&[u8]>) -> usize {
-    let read = text.as_bytes()[..reader.position().byte() as usize].trim_ascii_end();
-    1 + read.iter().filter(|&&byte| byte == b'\n').count()
-}
-
-/// The header settles the separator: it is the one that splits some row into the wanted columns.
-fn below_header<'a>(
-    text: &'a str,
-    columns: [&str; 2],
-) -> Result<(csv::Reader<&'a [u8]>, [usize; 2]), FileError> {
-    for separator in SEPARATORS {
-        let mut reader = csv::ReaderBuilder::new()
-            .delimiter(separator)
-            .has_headers(false)
-            .flexible(true)
-            .from_reader(text.as_bytes());
-        let header = reader.records().take(HEADER_WITHIN_ROWS).flatten().find_map(|row| {
-            let [a, b] = columns.map(|column| row.iter().position(|cell| same_word(cell, column)));
-            Some([a?, b?])
-        });
-        if let Some(places) = header {
-            return Ok((reader, places));
-        }
-    }
-    let (wanted, first) = (columns.join(","), quoted(text.lines().next().unwrap_or_default()));
-    Err(FileError::new(format!("no header has the columns {wanted}; the file begins {first}")).on_line(1))
 }
 
 pub(crate) fn write_rows<'a>(

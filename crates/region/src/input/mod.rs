@@ -2,6 +2,7 @@
 //!
 //! Region files, key files, nodes' configurations and timelines are all read through here.
 
+mod csv;
 mod fields;
 mod names;
 mod value;
@@ -13,6 +14,7 @@ use std::path::{Path, PathBuf};
 
 use encoding_rs_io::DecodeReaderBytesBuilder;
 
+pub use self::csv::{Csv, HEADER_WITHIN_ROWS};
 pub use fields::Fields;
 pub use names::{Names, closest, same_word};
 pub use value::{Data, Value};

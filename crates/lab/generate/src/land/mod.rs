@@ -5,7 +5,7 @@ mod shore;
 
 use std::time::Duration;
 
-use harbor_region::{Channel, Link, Medium, Node, NodeId, NodeKind, Region, Site, Window};
+use harbor_region::{Channel, Link, Medium, Node, NodeId, NodeKind, Region, Window};
 use rand_chacha::ChaCha8Rng;
 
 use crate::Map;
@@ -97,34 +97,14 @@ impl Land {
         relay
     }
 
-    pub fn node(&mut self, name: String, kind: NodeKind, [x_km, y_km]: [f64; 2]) -> NodeId {
-        let storage_mib = match kind {
-            NodeKind::Relay => 65_536,
-            NodeKind::Gateway => 2048,
-            NodeKind::Radio => 16,
-        };
-        let storage_bytes = storage_mib << 20;
-        self.region.nodes.push(Node {
-            name,
-            kind,
-            x_km,
-            y_km,
-            storage_bytes,
-            revoked: false,
-            site: Site::default(),
-        });
+    pub fn node(&mut self, name: String, kind: NodeKind, spot_km: [f64; 2]) -> NodeId {
+        self.region.nodes.push(Node::new(name, kind, spot_km));
         NodeId(self.region.nodes.len() as u16 - 1)
     }
 
     pub fn link(&mut self, medium: Medium, a: NodeId, b: NodeId, window: Option<Window>) -> &mut Link {
-        let (rate_bps, delay_ms, loss) = match medium {
-            Medium::Fiber => (1_000_000_000, 2, 0.0),
-            Medium::Wifi => (10_000_000, 5, 0.01),
-            Medium::Satellite => (256_000, 300, 0.01),
-        };
         let name = format!("{}~{}", self.region.node(a).name, self.region.node(b).name);
-        let delay = Duration::from_millis(delay_ms);
-        self.region.links.push_mut(Link { name, a, b, medium, rate_bps, delay, loss, window })
+        self.region.links.push_mut(Link { window, ..Link::usual(name, [a, b], medium) })
     }
 
     /// A LoRa channel at 10% duty, on which everyone hears everyone.

@@ -1,0 +1,99 @@
+//! Looks for what is well formed in a region file, but can't work, or is unwise or unfinished.
+
+mod addresses;
+mod ground;
+mod radios;
+mod reach;
+
+use std::collections::BTreeSet;
+
+use harbor_region::input::quoted;
+use harbor_region::{NodeId, Region};
+
+const MOST_NAMES_LISTED: usize = 5;
+/// Less than a few of the largest texts, with their receipts.
+const LEAST_STORAGE_BYTES: u64 = 256 << 10;
+
+#[derive(Debug, Default)]
+pub struct Audit {
+    /// Says which nodes no path reaches, if there are any.
+    pub unreachable: Option<String>,
+    /// What no network could run on.
+    pub errors: Vec<String>,
+    pub warnings: Vec<String>,
+}
+
+pub fn audit(region: &Region) -> Audit {
+    let mut auditor = Auditor { region, found: Audit::default() };
+    auditor.ground();
+    auditor.reach();
+    auditor.links();
+    auditor.radios();
+    auditor.addresses();
+    auditor.desks();
+    let cramped = auditor.those(|node| region.node(node).storage_bytes < LEAST_STORAGE_BYTES);
+    auditor.warn_of(&cramped, "\"storage_mib\" leaves next to no room for mail at");
+    auditor.found
+}
+
+struct Auditor<'a> {
+    region: &'a Region,
+    found: Audit,
+}
+
+impl Auditor<'_> {
+    fn name(&self, node: NodeId) -> String {
+        quoted(&self.region.node(node).name)
+    }
+
+    fn list(&self, nodes: &[NodeId]) -> Option<String> {
+        let names =
+            Vec::from_iter(nodes.iter().take(MOST_NAMES_LISTED).map(|&node| self.name(node))).join(", ");
+        match nodes.len() {
+            0 => None,
+            1..=MOST_NAMES_LISTED => Some(names),
+            count => Some(format!("{names} and {} more", count - MOST_NAMES_LISTED)),
+        }
+    }
+
+    fn warn_of(&mut self, nodes: &[NodeId], complaint: &str) {
+        self.found.warnings.extend(self.list(nodes).map(|nodes| format!("{complaint} {nodes}")));
+    }
+
+    fn refuse(&mut self, nodes: &[NodeId], complaint: &str) {
+        self.found.errors.extend(self.list(nodes).map(|nodes| format!("{complaint} {nodes}")));
+    }
+
+    fn live(&self, nodes: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+        let live = nodes.into_iter().filter(|&node| !self.region.node(node).revoked);
+        live.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    fn those(&self, test: impl Fn(NodeId) -> bool) -> Vec<NodeId> {
+        self.live(self.region.node_ids().filter(|&node| test(node)))
+    }
+
+    fn desks(&mut self) {
+        let (region, Audit { errors, warnings, .. }) = (self.region, &mut self.found);
+        if region.desks.is_empty() {
+            warnings.push(
+                "there is no [[desk]] for the emergency button to reach; `harbor region desk` adds one"
+                    .into(),
+            );
+        }
+        for (index, desk) in region.desks.iter().enumerate() {
+            let name = quoted(&desk.name);
+            if !desk.has_possible_key() {
+                errors.push(format!(
+                    "the key of desk {name} is mistyped; `harbor region desk` writes it from the desk's card"
+                ));
+            }
+            if let Some(twin) = region.desks[..index].iter().find(|other| other.key == desk.key) {
+                warnings.push(format!("desk {name} has the same key as desk {}", quoted(&twin.name)));
+            }
+            if region.node(desk.home).revoked {
+                warnings.push(format!("the home of desk {name} is revoked"));
+            }
+        }
+    }
+}

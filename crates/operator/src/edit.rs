@@ -1,0 +1,107 @@
+//! Changes the region file itself, and keeps its comments and layout.
+
+use std::fs;
+use std::io::Write;
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use harbor_client::Card;
+use harbor_region::input::{self, Names, quoted, same_word};
+use harbor_region::{Desk, LARGEST_REGION_MIB, Region};
+use tempfile::NamedTempFile;
+use toml_edit::{ArrayOfTables, DocumentMut, Item, Table, Value};
+
+pub struct RegionFile<'a> {
+    path: &'a Path,
+    region: Region,
+    document: DocumentMut,
+    has_crlf: bool,
+}
+
+impl<'a> RegionFile<'a> {
+    pub fn open(path: &'a Path) -> anyhow::Result<Self> {
+        let text = input::load(path, LARGEST_REGION_MIB, |text| Ok(text.to_owned()))?;
+        let region = Region::parse(&text).map_err(|error| error.in_file(path))?;
+        Ok(Self {
+            path,
+            region,
+            document: text.replace("\r\n", "\n").parse()?,
+            has_crlf: text.contains("\r\n"),
+        })
+    }
+
+    /// A desk of this name gets the card's key and home. Returns whether the desk is new.
+    pub fn set_desk(&mut self, name: &str, card: Card) -> anyhow::Result<bool> {
+        let home = self
+            .region
+            .nodes
+            .get(card.home.index())
+            .context("the card's home is not a node of this region")?;
+        let desk = Desk { name: name.trim().to_owned(), key: card.key.0, home: card.home };
+        let (home, old) = (home.name.clone(), self.desk_names().get(name));
+        let tables = self.tables("desk");
+        if old.is_none() {
+            tables.push(Table::from_iter([("name", &desk.name)]));
+        }
+        let table = tables.get_mut(old.unwrap_or(tables.len() - 1)).context("the desk has no table")?;
+        put(table, "key", desk.key_text());
+        put(table, "home", home);
+        Ok(old.is_none())
+    }
+
+    pub fn remove_desk(&mut self, name: &str) -> anyhow::Result<()> {
+        let index = self.desk_names().find(name).map_err(anyhow::Error::msg)?;
+        self.tables("desk").remove(index);
+        Ok(())
+    }
+
+    pub fn revoke(&mut self, name: &str) -> anyhow::Result<()> {
+        let names = Names::of("node", self.region.nodes.iter().map(|node| &*node.name));
+        let index = names.find(name).map_err(anyhow::Error::msg)?;
+        put(self.tables("node").get_mut(index).context("the node has no table")?, "revoked", true);
+        Ok(())
+    }
+
+    /// Replaces the file whole or not at all, as UTF-8, and only with one that still reads.
+    pub fn save(self) -> anyhow::Result<()> {
+        let text = self.document.to_string();
+        Region::parse(&text).map_err(|error| anyhow::anyhow!("{}; the file is unchanged", error.cause))?;
+        let (path, shown) = (self.path.canonicalize()?, quoted(&self.path.to_string_lossy()));
+        let permissions = fs::metadata(&path)?.permissions();
+        ensure!(!permissions.readonly(), "{shown} is read-only");
+        let write = || {
+            let mut draft = NamedTempFile::new_in(path.parent().unwrap_or(Path::new("/")))?;
+            draft.write_all(if self.has_crlf { text.replace('\n', "\r\n") } else { text }.as_bytes())?;
+            draft.as_file().set_permissions(permissions)?;
+            draft.as_file().sync_all()?;
+            std::io::Result::Ok(draft.persist(&path).map(drop)?)
+        };
+        write().with_context(|| format!("cannot write {shown}"))
+    }
+
+    fn desk_names(&self) -> Names {
+        Names::of("desk", self.region.desks.iter().map(|desk| &*desk.name))
+    }
+
+    /// A list that was typed inline, or as a lone table, is rewritten in the usual form.
+    fn tables(&mut self, key: &str) -> &mut ArrayOfTables {
+        let key = as_typed(&self.document, key);
+        let item = &mut self.document[&key];
+        let tables = std::mem::take(item).into_array_of_tables();
+        *item = Item::ArrayOfTables(tables.unwrap_or_else(|lone| lone.into_table().into_iter().collect()));
+        item.as_array_of_tables_mut().expect("it was just made one")
+    }
+}
+
+fn as_typed(table: &Table, key: &str) -> String {
+    table.iter().map(|entry| entry.0).find(|typed| same_word(typed, key)).unwrap_or(key).to_owned()
+}
+
+/// A comment at the end of the line stays.
+fn put(table: &mut Table, key: &str, value: impl Into<Value>) {
+    let (key, mut value) = (as_typed(table, key), value.into());
+    if let Some(old) = table.get(&key).and_then(Item::as_value) {
+        value.decor_mut().clone_from(old.decor());
+    }
+    table[&key] = Item::Value(value);
+}

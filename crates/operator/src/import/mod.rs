@@ -1,0 +1,65 @@
+//! Turns a list of sites into a first region: nodes, the links between them, and radio channels.
+
+mod columns;
+mod sheet;
+mod sites;
+mod wiring;
+
+use std::path::Path;
+
+use harbor_region::{Band, FileError, ModemKind, Region, Survey};
+
+use self::columns::Column;
+use self::sheet::Sheet;
+
+#[derive(Clone, Copy, Debug)]
+pub struct ImportOptions {
+    pub band: Band,
+    /// A kind that the host tunes.
+    pub modem: ModemKind,
+    /// The first frequency and the duty, for a band whose rules this program doesn't know.
+    pub other: Option<(u32, f64)>,
+    pub range_km: f64,
+    /// If the list states no Wi-Fi links, gateways this near each other get them.
+    pub wifi_km: f64,
+}
+
+pub struct Imported {
+    pub survey: Survey,
+    /// For the user: what was passed over, and what was assumed.
+    pub notes: Vec<String>,
+}
+
+pub fn import(path: &Path, options: &ImportOptions) -> Result<Imported, FileError> {
+    Sheet::load(path).and_then(|sheet| build(&sheet, path, options)).map_err(|error| error.in_file(path))
+}
+
+fn build(sheet: &Sheet, path: &Path, options: &ImportOptions) -> Result<Imported, FileError> {
+    let mut notes = sheet.notes.clone();
+    let sites = sites::sites(sheet, &mut notes)?;
+    let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+    let region = Region { name, nodes: sites.iter().map(wiring::node).collect(), ..Region::default() };
+    let (positions, residents) = sites.iter().map(|site| (site.position, site.residents)).unzip();
+    let mut survey = Survey::new(region, positions, residents);
+
+    let mut ties = sites::ties(sheet, &sites)?;
+    if !sheet.header.has(Column::Wifi) && sheet.lines.is_empty() {
+        let guessed = wiring::wifi_between_neighbours(&survey.region, options.wifi_km);
+        let (count, km) = (guessed.len(), options.wifi_km);
+        notes.extend((count > 0).then(|| {
+            format!(
+                "assumed {count} Wi-Fi links between gateways within {km} km; check each for line of sight"
+            )
+        }));
+        ties.extend(guessed);
+    }
+    wiring::add_links(&mut survey.region, &ties);
+    wiring::add_channels(&mut survey.region, &sites, options).map_err(FileError::new)?;
+    if sites.iter().all(|site| site.residents.is_none()) {
+        notes
+            .push("there are no \"residents\", so `harbor plan` will have to guess where people live".into());
+    }
+    // Whatever the region file would refuse, such as a malformed host, is refused before it is written.
+    let survey = Survey::parse(&survey.to_toml()).map_err(|error| FileError::new(error.cause))?;
+    Ok(Imported { survey, notes })
+}

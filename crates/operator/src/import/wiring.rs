@@ -1,0 +1,142 @@
+//! The equipment that a list of sites leaves unsaid: storage, addresses, links and channels.
+
+use std::collections::BTreeSet;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
+
+use harbor_daemon::config::Listen;
+use harbor_region::input::{Names, quoted};
+use harbor_region::{
+    Band, Channel, ChannelId, Dialect, Link, Medium, Modem, ModemKind, Node, NodeId, NodeKind,
+};
+use harbor_region::{Port, Radio, Region, Tuning, Wiring};
+use petgraph::unionfind::UnionFind;
+
+use super::ImportOptions;
+use super::sites::{Site, Tie};
+use crate::spectrum::on_free_frequency;
+
+/// What every node takes on a Wi-Fi network of its own.
+const OWN_WIFI: Ipv4Addr = Ipv4Addr::new(10, 73, 0, 1);
+const ONE_CHANNEL: &str = "mesh";
+const ASSUMED_LOSS: f64 = 0.05;
+const FRAME_BYTES: usize = 200;
+const BAUD: u32 = 115_200;
+
+pub fn node(site: &Site) -> Node {
+    let (ports, any) = (Listen::default(), IpAddr::from(Ipv4Addr::UNSPECIFIED));
+    let address = Some(site.host).filter(|host| !host.is_empty()).map(|host| match host.parse() {
+        Ok(ip) => SocketAddr::new(ip, ports.links.port()).to_string(),
+        Err(_) if host.contains(':') => host.to_owned(),
+        Err(_) => format!("{host}:{}", ports.links.port()),
+    });
+    let named = address.as_ref().filter(|address| address.parse::<SocketAddr>().is_err());
+    let listen =
+        named.and_then(|address| Some(SocketAddr::new(any, address.rsplit_once(':')?.1.parse().ok()?)));
+    let apps = SocketAddr::new(if address.is_some() { any } else { OWN_WIFI.into() }, ports.apps.port());
+    let apps = (site.kind != NodeKind::Relay).then_some(apps);
+    Node {
+        site: harbor_region::Site { address, listen, apps, ..Default::default() },
+        ..Node::new(site.name.to_owned(), site.kind, [0.0; 2])
+    }
+}
+
+/// The shortest links that join each cluster of gateways, and then the shortest that join it
+/// again, so that one link may fail.
+pub fn wifi_between_neighbours(region: &Region, reach_km: f64) -> Vec<Tie> {
+    let gateways: Vec<_> =
+        region.node_ids().filter(|&id| region.node(id).kind == NodeKind::Gateway).collect();
+    let pairs = gateways
+        .iter()
+        .enumerate()
+        .flat_map(|(index, &a)| gateways[index + 1..].iter().map(move |&b| [a, b]));
+    let km = |&[a, b]: &[NodeId; 2]| region.distance_km(a, b);
+    let mut pairs: Vec<_> = pairs.filter(|pair| reach_km > 0.0 && km(pair) <= reach_km).collect();
+    pairs.sort_by(|a, b| km(a).total_cmp(&km(b)));
+    let mut forests = [(); 2].map(|()| UnionFind::new(region.nodes.len()));
+    pairs.retain(|[a, b]| forests.iter_mut().any(|forest| forest.union(a.index(), b.index())));
+    pairs.into_iter().map(|ends| Tie { ends, medium: Medium::Wifi, rate_bps: None }).collect()
+}
+
+/// A link that both of its ends list is made once. The end with no address dials.
+pub fn add_links(region: &mut Region, ties: &[Tie]) {
+    let mut seen = BTreeSet::new();
+    for &Tie { ends: [a, b], medium, rate_bps } in ties {
+        if seen.insert((a.min(b), a.max(b), medium as u8)) {
+            let has_address = |end| region.node(end).site.address.is_some();
+            let ends = if has_address(a) && !has_address(b) { [b, a] } else { [a, b] };
+            let usual = Link::usual(region.unused_name(ends), ends, medium);
+            region.links.push(Link { rate_bps: rate_bps.unwrap_or(usual.rate_bps), ..usual });
+        }
+    }
+}
+
+/// The channels that the sites name, or else one for them all. The largest get the best frequencies.
+pub fn add_channels(region: &mut Region, sites: &[Site], options: &ImportOptions) -> Result<(), String> {
+    let is_stated = sites.iter().any(|site| !site.channels.is_empty());
+    let (mut names, mut channels) = (Names::new("channel", sites.len().max(100)), Vec::<Channel>::new());
+    for (id, site) in (0..).map(NodeId).zip(sites) {
+        let unstated = (!is_stated && site.kind != NodeKind::Relay).then_some(ONE_CHANNEL);
+        for name in site.channels.iter().copied().chain(unstated) {
+            let index = names.get(name).unwrap_or(channels.len());
+            if index == channels.len() {
+                names.add(name)?;
+                channels.push(channel(name, options));
+            }
+            if channels[index].members.last() != Some(&id) {
+                channels[index].members.push(id);
+            }
+        }
+    }
+    channels.sort_by_key(|channel| std::cmp::Reverse(channel.members.len()));
+    for mut channel in channels {
+        // Whoever names a channel for just two sites has a path between them in mind.
+        channel.range_km.take_if(|_| is_stated && channel.members.len() == 2);
+        let name = quoted(&channel.name);
+        let channel = on_free_frequency(region, channel)
+            .ok_or_else(|| format!("the band has no frequency left for the channel {name}"))?;
+        let id = ChannelId(region.channels.len() as u16);
+        for member in &channel.members {
+            let modems = &mut region.nodes[member.index()].site.modems;
+            let port = port(options.modem, modems.len());
+            modems.extend(port.map(|port| Modem { channel: id, port, dialect: Dialect::OfChannel }));
+        }
+        region.channels.push(channel);
+    }
+    Ok(())
+}
+
+/// Each tuning gives between 3 and 4 kbit/s.
+fn channel(name: &str, options: &ImportOptions) -> Channel {
+    let (frequency_hz, duty) = options.other.unwrap_or((Tuning::LAB.frequency_hz, 1.0));
+    let tuning = match options.band {
+        Band::Us915 => Tuning { bandwidth_hz: 500_000, spreading_factor: 10, ..Tuning::LAB },
+        Band::Eu868 | Band::Other => Tuning { frequency_hz, ..Tuning::LAB },
+    };
+    let mut channel = Channel {
+        name: name.to_owned(),
+        rate_bps: tuning.rate_bps(),
+        frame_bytes: FRAME_BYTES,
+        overhead: Duration::ZERO,
+        loss: ASSUMED_LOSS,
+        burst: 1.0,
+        duty,
+        duty_window: Duration::from_secs(3600),
+        range_km: Some(options.range_km),
+        members: Vec::new(),
+        radio: Radio { band: Some(options.band), ..Radio::default() },
+    };
+    channel.equip(options.modem, Some(tuning));
+    channel
+}
+
+/// Where Linux puts a node's first modem of this kind, its second, and so on. Only its builder knows
+/// the pins of a second SX1262, so that is left for the audit to ask for.
+fn port(kind: ModemKind, index: usize) -> Option<Port> {
+    let serial = |stem| Some(Port::Serial { device: format!("/dev/{stem}{index}"), baud: BAUD });
+    match kind {
+        ModemKind::Sx1262 => (index == 0).then(|| Port::Hat(Wiring::hats()[0].0.to_owned())),
+        ModemKind::MeshCore => serial("ttyACM"),
+        _ => serial("ttyUSB"),
+    }
+}

@@ -1,0 +1,75 @@
+//! All that a region file says, with the parts that only the operator's own tools need.
+
+use std::path::Path;
+
+use crate::input::{self, Fields, FileError, Value};
+use crate::{Axis, Position, Region};
+
+/// Room for the most nodes and links that a region may have, with comments.
+pub const LARGEST_REGION_MIB: u64 = 32;
+/// At one node. The whole network is designed for a tenth of this.
+pub const MOST_RESIDENTS: u32 = 1_000_000;
+
+/// Only `region` is signed, so residents never learn a site's coordinates or population from a plan.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Survey {
+    pub region: Region,
+    /// For each node, or for none if the file has a flat grid.
+    pub positions: Vec<Position>,
+    /// For each node.
+    pub residents: Vec<Option<u32>>,
+}
+
+impl From<Region> for Survey {
+    fn from(region: Region) -> Self {
+        Self { positions: Vec::new(), residents: vec![None; region.nodes.len()], region }
+    }
+}
+
+impl Survey {
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        input::load(path, LARGEST_REGION_MIB, Self::parse)
+    }
+
+    pub fn parse(text: &str) -> Result<Self, FileError> {
+        let root = Value::from_toml(text)?;
+        let region = Region::read(&root)?;
+        let (file, mut positions) = (root.fields()?, Vec::new());
+        let is_on_earth = file.each("node", |table| position(table.fields()?))?.iter().any(Option::is_some);
+        let residents = file.each("node", |table| {
+            let fields = table.fields()?;
+            if is_on_earth {
+                let complaint =
+                    || fields.error("\"latitude\" and \"longitude\" are missing, and other nodes have them");
+                let position = position(fields)?.ok_or_else(complaint)?;
+                positions.push(position);
+                position
+                    .check_near(positions[0], &region.nodes[0].name)
+                    .map_err(|cause| fields.error(cause))?;
+            }
+            fields.optional("residents", |value| Ok(value.whole(0..=MOST_RESIDENTS.into())? as u32))
+        })?;
+        Ok(Self::new(region, positions, residents))
+    }
+
+    /// Puts the nodes on a grid whose origin is the first, as that one is never moved or removed.
+    pub fn new(mut region: Region, positions: Vec<Position>, residents: Vec<Option<u32>>) -> Self {
+        for (node, position) in region.nodes.iter_mut().zip(&positions) {
+            [node.x_km, node.y_km] = position.on_grid(positions[0]);
+        }
+        Self { region, positions, residents }
+    }
+}
+
+fn position(fields: Fields) -> Result<Option<Position>, FileError> {
+    if fields.get("latitude").or(fields.get("longitude")).is_none() {
+        return Ok(None);
+    }
+    if let Some(km) = fields.get("x_km").or(fields.get("y_km")) {
+        return Err(
+            km.error("a node has \"latitude\" and \"longitude\", or \"x_km\" and \"y_km\", but not both")
+        );
+    }
+    let read = |axis: Axis| axis.read(fields.require(axis.word())?);
+    Ok(Some(Position { latitude: read(Axis::Latitude)?, longitude: read(Axis::Longitude)? }))
+}
