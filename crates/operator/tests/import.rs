@@ -50,7 +50,7 @@ fn a_sheet_as_people_save_it_reads_like_a_clean_one() {
     for typed in [
         "\u{feff}Our sites;;\r\n;;\r\nSite name;Lat. (°N);Long. (°W);Population;Kind;Fibre to;Owner\r\n\
          Quay;41,5;70,75;1.200;;hill, TOP;Jo\r\n\r\nHill, top;41,525;70,725;30;Radio node;Quay\r\nTotal;;;1.230\r\n",
-        "X\tY\tName\tPeople\tKind\tFiber\n70°45'W\t41°30'N\tQuay\t1 200\tGateway\tHill, top\n\
+        "X\tY\tName\tPeople\tKind\tFiber\n(deg)\t(deg)\n70°45'W\t41°30'N\tQuay\t1 200\tGateway\tHill, top\n\
          W 70 43 30\t41°31′30″\tHill, top\t30.0\tradio\t-\n* as of May\n",
         "name|coordinates|residents|kind|fiber\nQuay|41.5, -70.75|1,200||Hill, top\nHill, top|41.525 -70.725|30|radio\n",
     ] {

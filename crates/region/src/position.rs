@@ -95,7 +95,8 @@ impl Axis {
             Self::Latitude => (90.0, "41.52 or 41°31'12\"N"),
             Self::Longitude => (180.0, "-70.67 or 70°40'12\"W"),
         };
-        self.degrees(text.trim()).filter(|degrees| degrees.abs() <= most).ok_or_else(|| {
+        let degrees = text.trim().parse().ok().or_else(|| self.degrees(text.trim()));
+        degrees.filter(|degrees| degrees.abs() <= most).ok_or_else(|| {
             format!("{} is not a {} from -{most} to {most}, such as {example}", quoted(text), self.word())
         })
     }

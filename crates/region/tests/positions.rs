@@ -37,7 +37,7 @@ fn an_angle_reads_alike_however_it_is_written() {
         "33.510.000",
         "--3",
         "nan",
-        "1e1",
+        "inf",
         "N 3 S",
     ] {
         assert!(Axis::Latitude.parse(text).is_err(), "{text}");

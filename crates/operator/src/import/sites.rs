@@ -16,7 +16,7 @@ const LINK_COLUMNS: [(Column, Medium); 3] =
 pub struct Site<'a> {
     origin: Origin,
     row: &'a [String],
-    pub name: &'a str,
+    pub name: String,
     pub position: Position,
     pub kind: NodeKind,
     pub residents: Option<u32>,
@@ -41,34 +41,35 @@ pub fn sites<'a>(sheet: &'a Sheet, notes: &mut Vec<String>) -> Result<Vec<Site<'
     for (origin, row) in &sheet.rows {
         if is_remark(header, row) {
             let text = row.iter().find(|cell| !cell.is_empty()).map_or("", String::as_str);
-            notes.push(
-                origin.error(format!("skipped {}, which has no coordinates", quoted(text))).to_string(),
-            );
+            notes.push(origin.error(format!("skipped {}, which is not a site", quoted(text))).to_string());
         } else if row != header.headings() {
             let site = site(header, *origin, row).map_err(|cause| origin.error(cause))?;
             let unique = names
-                .get(site.name)
-                .map_or(Ok(()), |_| Err(format!("there is already a site named {}", quoted(site.name))));
-            unique.and_then(|()| names.add(site.name)).map_err(|cause| origin.error(cause))?;
+                .get(&site.name)
+                .map_or(Ok(()), |_| Err(format!("there is already a site named {}", quoted(&site.name))));
+            unique.and_then(|()| names.add(&site.name)).map_err(|cause| origin.error(cause))?;
             sites.push(site);
         }
     }
     let first = sites.first().ok_or_else(|| FileError::new("there are no sites below the header"))?;
     for site in &sites {
-        site.position.check_near(first.position, first.name).map_err(|cause| site.origin.error(cause))?;
+        site.position.check_near(first.position, &first.name).map_err(|cause| site.origin.error(cause))?;
     }
     Ok(sites)
 }
 
-/// A heading, a footnote or a total.
+/// A heading, a footnote, a total, or a row of units.
 fn is_remark(header: &Header, row: &[String]) -> bool {
-    let places = [Column::Angle(Axis::Latitude), Column::Angle(Axis::Longitude), Column::Position];
-    let mut filled = row.iter().filter(|cell| !cell.is_empty());
-    let is_total = |cell: &String| {
+    let (name, filled) =
+        (header.cell(row, Column::Name), Vec::from_iter(row.iter().filter(|cell| !cell.is_empty())));
+    let is_total = |cell: &str| {
         ["total", "totals", "sum"].iter().any(|word| same_word(cell.trim_end_matches(':'), word))
     };
-    let is_placeless = places.iter().all(|&column| header.cell(row, column).is_empty());
-    filled.clone().count() == 1 || is_placeless && filled.any(is_total)
+    let is_nameless = items(name).is_empty() || name.starts_with(['(', '[']);
+    let has_digits = filled.iter().any(|cell| cell.contains(|c: char| c.is_ascii_digit()));
+    filled.len() == 1
+        || is_total(name)
+        || is_nameless && (!has_digits || filled.iter().any(|cell| is_total(cell)))
 }
 
 fn site<'a>(header: &Header, origin: Origin, row: &'a [String]) -> Result<Site<'a>, String> {
@@ -87,7 +88,9 @@ fn site<'a>(header: &Header, origin: Origin, row: &'a [String]) -> Result<Site<'
     if kind == NodeKind::Relay && residents.is_some_and(|count| count > 0) {
         return Err("a relay only forwards, so it has no residents".into());
     }
-    let (name, host, channels) = (cell(Column::Name), cell(Column::Address), items(cell(Column::Channels)));
+    // A name may be wrapped within its cell.
+    let name = Vec::from_iter(cell(Column::Name).split_whitespace()).join(" ");
+    let (host, channels) = (cell(Column::Address), items(cell(Column::Channels)));
     Ok(Site { origin, row, name, position, kind, residents, host, channels })
 }
 
@@ -128,7 +131,7 @@ fn items(cell: &str) -> Vec<&str> {
 }
 
 pub fn ties(sheet: &Sheet, sites: &[Site]) -> Result<Vec<Tie>, FileError> {
-    let (names, mut ties) = (Names::of("site", sites.iter().map(|site| site.name)), Vec::new());
+    let (names, mut ties) = (Names::of("site", sites.iter().map(|site| &*site.name)), Vec::new());
     let mut tie = |origin: Origin, ends: [usize; 2], medium, rate_bps| {
         ties.push(Tie { ends: ends.map(|end| NodeId(end as u16)), medium, rate_bps });
         if ends[0] == ends[1] { Err(origin.error("a site can't have a link to itself")) } else { Ok(()) }

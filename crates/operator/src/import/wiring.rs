@@ -37,7 +37,7 @@ pub fn node(site: &Site) -> Node {
     let apps = (site.kind != NodeKind::Relay).then_some(apps);
     Node {
         site: harbor_region::Site { address, listen, apps, ..Default::default() },
-        ..Node::new(site.name.to_owned(), site.kind, [0.0; 2])
+        ..Node::new(site.name.clone(), site.kind, [0.0; 2])
     }
 }
 
