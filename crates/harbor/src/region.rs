@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::UNIX_EPOCH;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use harbor_operator::{Deployment, RegionFile, SignOptions, audit};
 use harbor_region::input::quoted;
 use harbor_region::{Region, Survey};
@@ -29,6 +29,11 @@ enum Command {
     Export(convert::ExportArgs),
     /// Write a copy of the region that runs on this one machine, to practise on
     Loopback(convert::LoopbackArgs),
+    /// Play the radio channels of such a copy, until Ctrl-C
+    Air {
+        /// The region file that `loopback` wrote
+        region: PathBuf,
+    },
     /// Look for typing mistakes, settings that can't work, and single points of failure
     Validate {
         /// The region file
@@ -93,6 +98,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Command::Import(args) => convert::import(args)?,
         Command::Export(args) => convert::export(args)?,
         Command::Loopback(args) => convert::loopback(args)?,
+        Command::Air { region } => {
+            let channels = harbor_run::Channels::serve(&Region::load(&region)?);
+            let _channels = channels.context("cannot play the radios of this region")?;
+            say!("The radios are on the air. Ctrl-C ends them.")?;
+            loop {
+                std::thread::park();
+            }
+        }
         Command::Validate { region, strict, print } => {
             let survey = Survey::load(&region)?;
             let warnings = look_over(&survey.region, false)?;

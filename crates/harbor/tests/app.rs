@@ -139,7 +139,8 @@ fn the_card_that_an_app_prints_lists_it_as_a_desk() -> Result<()> {
     hamlet.write("region.toml", &region)?;
     let mut command = Command::new(env!("CARGO_BIN_EXE_harbor"));
     command.current_dir(&hamlet.folder).args(["region", "desk", "region.toml", "Dispatch", &card]);
-    let table = String::from_utf8(command.output()?.stdout)?;
-    assert_eq!(Region::parse(&(region + &table))?.desks.len(), 1);
+    // A script that still appends the output to the file must add nothing.
+    assert_eq!(command.output()?.stdout, b"");
+    assert_eq!(Region::load(&hamlet.folder.path().join("region.toml"))?.desks.len(), 1);
     Ok(())
 }

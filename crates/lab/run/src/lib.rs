@@ -20,6 +20,7 @@ mod run;
 mod usage;
 mod watch;
 
+pub use emulator::Channels;
 pub use layout::Spread;
 pub use run::{Lateness, Options, Outcome, Run};
 pub use usage::{Usage, usage};

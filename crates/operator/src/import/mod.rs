@@ -48,7 +48,7 @@ fn build(sheet: &Sheet, path: &Path, options: &ImportOptions) -> Result<Imported
         let (count, km) = (guessed.len(), options.wifi_km);
         notes.extend((count > 0).then(|| {
             format!(
-                "assumed {count} Wi-Fi links between gateways within {km} km; check each for line of sight"
+                "assumed Wi-Fi between gateways within {km} km ({count} in all); check each for line of sight"
             )
         }));
         ties.extend(guessed);

@@ -1,5 +1,6 @@
 //! The link emulator. Nodes reach each other only through it, and see only sockets and modems.
 
+mod alone;
 mod channel;
 mod link;
 #[cfg(test)]
@@ -18,6 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 
+pub use self::alone::Channels;
 use self::channel::ChannelHandle;
 pub(crate) use self::channel::ChannelRecord;
 use self::link::Link;
