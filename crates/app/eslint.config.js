@@ -9,7 +9,7 @@ export default [
   js.configs.recommended,
   { rules: { eqeqeq: "error", "prefer-const": ["error", { destructuring: "all" }], "no-eval": "error" } },
   {
-    files: ["app/page/**", "lab/report/src/**"],
+    files: ["app/page/**", "draw/src/**"],
     languageOptions: { globals: globals.browser },
     rules: { "no-restricted-properties": ["error", ...MARKUP.map((property) => ({ property }))] },
   },

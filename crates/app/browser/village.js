@@ -7,7 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 
-const HARBOR = process.env.HARBOR ?? join(import.meta.dirname, "../../../target/debug/harbor");
+export const HARBOR = process.env.HARBOR ?? join(import.meta.dirname, "../../../target/debug/harbor");
 
 export class Village {
   folder = mkdtempSync(join(tmpdir(), "harbor-"));
@@ -19,11 +19,14 @@ export class Village {
   ana = { link: "", home: "" };
   ben = { link: "", home: "" };
   desk = { link: "", home: "" };
+  /** The live map's link. */
+  map = "";
 
   async ready() {
     for (const resident of [this.ana, this.ben, this.desk]) {
       [, resident.home, resident.link] = await this.#demo.said(/ at (\S+) +(http:\S+)/);
     }
+    [, this.map] = await this.#demo.said(/live map: (\S+)/);
     await this.#demo.said(/All is calm/);
   }
 

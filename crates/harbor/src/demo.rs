@@ -42,8 +42,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     scenario.save(&out.join("scenario"))?;
 
     let program = std::env::current_exe()?;
-    let run =
-        Run::new(Options { program, out: out.clone(), seed: args.seed, settling: SETTLING, spread: None });
+    let run = Run::new(Options {
+        program,
+        out: out.clone(),
+        seed: args.seed,
+        settling: SETTLING,
+        spread: None,
+        revives: true,
+    });
     let map = LiveMap::serve(&scenario.region, 0, args.stay.then(|| run.controls()))?;
     let (narrator, invitation) =
         (Mutex::new(Narrator::new(&scenario)?), invitation(&residents, &map, args.stay));

@@ -72,7 +72,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             zero: Duration::from_secs(zero_at),
         });
     let program = std::env::current_exe()?;
-    let options = Options { program, out: args.out.clone(), seed: args.seed, settling: SETTLING, spread };
+    let options = Options {
+        program,
+        out: args.out.clone(),
+        seed: args.seed,
+        settling: SETTLING,
+        spread,
+        revives: false,
+    };
     let map = args.map.map(|port| LiveMap::serve(&scenario.region, port, None)).transpose()?;
     if let Some(map) = &map {
         say!("The live map is at {}", map.link())?;

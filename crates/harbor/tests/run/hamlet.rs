@@ -59,8 +59,14 @@ impl Hamlet {
     }
 
     pub fn play(&self, out: &str, spread: Option<Spread>) -> anyhow::Result<Outcome> {
-        let options =
-            Options { program: HARBOR.into(), out: self.out(out), seed: 1, settling: Duration::ZERO, spread };
+        let options = Options {
+            program: HARBOR.into(),
+            out: self.out(out),
+            seed: 1,
+            settling: Duration::ZERO,
+            spread,
+            revives: false,
+        };
         Run::new(options).play(&self.scenario, &self.scenario.outline()?, Arc::new(|_| {}))
     }
 

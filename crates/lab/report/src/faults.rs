@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use harbor_draw::Scene;
 use harbor_region::{ChannelId, LinkId, NodeId};
 use harbor_scenario::Action;
 
@@ -25,6 +26,12 @@ impl Faults {
             Action::Kill(nodes) | Action::Pause(nodes) => self.nodes.extend(nodes),
             _ => {}
         }
+    }
+
+    pub fn show(&self, scene: &mut Scene) {
+        scene.cut_links.extend(&self.links);
+        self.channels.iter().for_each(|id| scene.channels[id.index()].is_cut = true);
+        self.nodes.iter().for_each(|id| scene.nodes[id.index()].is_down = true);
     }
 
     fn mend(&mut self, action: &Action) {

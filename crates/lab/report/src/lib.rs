@@ -1,25 +1,21 @@
 //! Draws a run: one self-contained HTML [`page`] afterwards, and a [`LiveMap`] meanwhile.
 //!
-//! Both are rendered here, as HTML and SVG, through templates that escape every name and text.
+//! Both are made of the same charts, and of `harbor_draw`'s map and tables.
 //!
 //! | module | job |
 //! | --- | --- |
 //! | `report` | The page, and the promise check on it |
 //! | `live` | Follows a run, and serves its map on localhost |
-//! | `map` | Nodes, links and channels, for both |
-//! | `charts` | Waits, backlog and airtime |
+//! | `looks` | A run's summary as a scene for the map |
+//! | [`charts`] | Waits by class and by place, channels and modems over time, backlog and airtime |
 //! | `faults` | What the timeline has cut, killed or frozen |
-//! | `parts`, `words` | Cards and tiles, and numbers as people read them |
 
-mod charts;
+pub mod charts;
 mod faults;
 mod live;
-mod map;
-mod parts;
+mod looks;
 mod report;
-mod words;
 
 pub use live::LiveMap;
+pub use looks::scene_of;
 pub use report::page;
-
-const STYLE: &str = concat!(include_str!("page.css"), include_str!("drawings.css"));

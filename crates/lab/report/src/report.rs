@@ -1,24 +1,24 @@
 //! The report: one page that needs no other file, no script and no network.
 
 use harbor_bundle::Class;
-use harbor_check::{Breach, Cohort, Promise, Report};
-use harbor_region::Region;
+use harbor_check::{Breach, Cohort, Promise, Report, Verdict};
+use harbor_draw::parts::{card, gauge, tiles};
+use harbor_draw::{Row, Scene, frame, node_table, words};
 use harbor_scenario::{FileError, Scenario, Step, Summary};
 use indicatif::BinaryBytes;
-use maud::{DOCTYPE, Markup, PreEscaped, html};
+use maud::{Markup, html};
 
 use crate::charts::{self, Backlog};
 use crate::faults::{Course, Faults};
-use crate::map::Scene;
-use crate::parts::{card, tiles};
-use crate::{STYLE, words};
+use crate::looks::scene_of;
 
-/// A second line of defence behind the templates' escaping: nothing runs, and nothing is fetched.
-const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
 /// Half of the page's width.
 const BACKLOG_SIZE: (f64, f64) = (520.0, 300.0);
 
-const MAP_NOTE: &str = "Point at a node, link or channel for its figures.";
+const MAP_NOTE: &str = "Everything at its worst. Point at a node, link or channel for its figures.";
+const PLACES_NOTE: &str = "From send to shown, between districts, the slowest first. A district is the gateways of \
+    one island and the nodes nearest to them, and is named after its first gateway.";
+const NODES_NOTE: &str = "The longest queue first. A name leads to its node on the map.";
 const WAITS_NOTE: &str = "The share of messages shown within each time from their send. An island is what \
     stays joined without fiber or radio. Refusals, and senders who abuse the emergency flag, are left out.";
 const BACKLOG_NOTE: &str = "Bundles that had yet to leave the nodes that held them.";
@@ -36,31 +36,31 @@ pub fn page(scenario: &Scenario, summary: &Summary, check: &Report) -> Result<St
         course.follow(at.as_secs_f64(), &action);
         suffered.suffer(&action);
     }
-    let backlog = Backlog { samples: &summary.backlog, cuts_s: &course.cuts_s, span_s: 0.0..summary.ended_s };
-    let page = html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta http-equiv="Content-Security-Policy" content=(POLICY);
-                meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (region.name) ": run report" }
-                style { (PreEscaped(STYLE)) }
-            }
-            body { main {
-                (heading(scenario, summary, check))
-                (headlines(check))
-                (card("Map", MAP_NOTE, map(region, summary, &suffered)))
-                (card("Waits by class", WAITS_NOTE, charts::waits(&check.figures.curves)))
-                div.pair {
-                    (card("Backlog over time", BACKLOG_NOTE, charts::backlog(backlog, BACKLOG_SIZE)))
-                    (card("Airtime by purpose", AIRTIME_NOTE, charts::airtime(region, summary)))
-                }
-                (card("The promises", PROMISES_NOTE, promises(check)))
-            } }
-        }
+    let mut scene = scene_of(region, summary);
+    suffered.show(&mut scene);
+    let until_s = summary.eventful_s();
+    let samples = &summary.backlog[..summary.backlog.partition_point(|sample| sample.t <= until_s)];
+    let backlog = Backlog { samples, cuts_s: &course.cuts_s, span_s: 0.0..until_s };
+    let calm = if until_s < summary.ended_s {
+        " It stayed under 2% of its peak for the rest of the run."
+    } else {
+        ""
     };
-    Ok(page.into_string())
+    let content = html! {
+        (heading(scenario, summary, check))
+        (headlines(check))
+        (card("Map", MAP_NOTE, scene.draw()))
+        (card("Waits by class", WAITS_NOTE, charts::waits(&check.figures.curves)))
+        (card("Waits by place", PLACES_NOTE, charts::places(&scene, &check.figures.trips)))
+        (charts::strain(&scene, &summary.air))
+        div.pair {
+            (card("Backlog over time", &[BACKLOG_NOTE, calm].concat(), charts::backlog(backlog, BACKLOG_SIZE)))
+            (card("Airtime by purpose", AIRTIME_NOTE, charts::airtime(region, summary)))
+        }
+        (card("Nodes", NODES_NOTE, nodes(&scene, summary)))
+        (card("The promises", PROMISES_NOTE, promises(check)))
+    };
+    Ok(frame::standalone(&format!("{}: run report", region.name), content))
 }
 
 fn heading(scenario: &Scenario, summary: &Summary, check: &Report) -> Markup {
@@ -75,7 +75,12 @@ fn heading(scenario: &Scenario, summary: &Summary, check: &Report) -> Markup {
                 }
             }
             @let verdict = check.verdict();
-            p.badge.(if verdict == harbor_check::Verdict::Held { "good" } else { "bad" }) { (verdict) }
+            @let mood = match verdict {
+                Verdict::Held => "good",
+                Verdict::Unfinished(_) => "warning",
+                _ => "bad",
+            };
+            p.badge.(mood) { (verdict) }
         }
     }
 }
@@ -85,7 +90,7 @@ fn headlines(check: &Report) -> Markup {
         ("Sent", "sent"),
         ("Delivered", "delivered"),
         ("Refused", "refused"),
-        ("Expired", "expired"),
+        ("Never shown", "unshown"),
         ("Not yet settled", "unsettled"),
     ];
     let counts =
@@ -96,22 +101,27 @@ fn headlines(check: &Report) -> Markup {
     tiles(counts.into_iter().chain(wait))
 }
 
-fn map(region: &Region, summary: &Summary, faults: &Faults) -> Markup {
-    let airtimes_s = region
-        .channels
-        .iter()
-        .map(|channel| summary.channels.get(&channel.name).map_or(0.0, |it| it.airtime_s));
-    let stores =
-        region.nodes.iter().map(|node| summary.nodes.get(&node.name).map_or(0, |it| it.peak_store_bytes));
-    let scene = Scene {
-        region,
-        faults,
-        busy: airtimes_s.map(|airtime_s| airtime_s / summary.ended_s.max(1.0)).collect(),
-        loads: stores.map(|bytes| (bytes, format!("stored at most {}", BinaryBytes(bytes)))).collect(),
-        full_load: 0,
-        meanings: ["peak store", "cut for a time", "down for a time"],
+fn nodes(scene: &Scene, summary: &Summary) -> Markup {
+    let mut nodes = Vec::from_iter(scene.region.node_ids());
+    nodes.sort_by_key(|id| std::cmp::Reverse(scene.nodes[id.index()].load));
+    let row = |node: harbor_region::NodeId| {
+        let (look, name) = (&scene.nodes[node.index()], &scene.region.node(node).name);
+        let counted = summary.nodes.get(name).cloned().unwrap_or_default();
+        let modems = summary.channels.values().filter_map(|channel| channel.modems.get(name));
+        let cells = vec![
+            html! { (words::count(look.load)) },
+            html! { (words::span(modems.fold(0.0, |sum, modem| sum + modem.airtime_s))) },
+            gauge(look.duty),
+            html! { (BinaryBytes(counted.peak_store_bytes)) },
+            html! { @if look.is_down { span.bad { (scene.meanings[2]) } } },
+        ];
+        Row { node, cells }
     };
-    scene.draw()
+    node_table(
+        scene,
+        &["Longest queue", "On the air", "Peak duty", "Peak store", "Faults"],
+        nodes.into_iter().map(row),
+    )
 }
 
 fn promises(check: &Report) -> Markup {
@@ -120,7 +130,7 @@ fn promises(check: &Report) -> Markup {
             @for promise in Promise::ALL {
                 li {
                     @if check.breaches_of(promise).next().is_none() {
-                        span.badge.good { "held" }
+                        span.badge.good { @if check.unfinished.is_some() { "so far" } @else { "held" } }
                     } @else {
                         span.badge.bad { "broken" }
                     }

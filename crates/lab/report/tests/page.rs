@@ -89,7 +89,7 @@ fn a_broken_promise_is_named_and_a_lost_message_waits_for_ever() {
 fn names_stay_text_and_nothing_is_fetched() {
     let page = draw(2);
     assert!(page.contains("&lt;script&gt;alert(&quot;&amp;&quot;)"));
-    for outside in ["<script", "http:", "https:", "src=", "href=", "url(", "@import"] {
+    for outside in ["<script", "http:", "https:", "src=", "href=\"/", "href=\"h", "url(", "@import"] {
         assert!(!page.contains(outside), "{outside}");
     }
 }

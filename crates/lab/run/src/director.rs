@@ -79,11 +79,11 @@ impl Director {
                 self.clock.now() < gives_up,
                 "time zero can't come: {starting} nodes are not up, and {unattached} apps are not attached"
             );
-            self.await_order(self.clock.now() + TICK)?;
+            self.settle_until(self.clock.now() + TICK)?;
         }
         let zero = agreed.unwrap_or_else(|| (started + settling).max(self.clock.now() + LEAST_SETTLING));
         while self.clock.now() < zero && !self.is_stopped {
-            self.await_order(zero)?;
+            self.settle_until(zero)?;
         }
         Ok(zero)
     }
@@ -139,6 +139,14 @@ impl Director {
                 (self.watcher)(News::Action(self.clock.now() - zero, &action));
             }
         }
+    }
+
+    /// Before time zero, the only step that is taken is to start a node again.
+    fn settle_until(&mut self, until: Instant) -> anyhow::Result<()> {
+        if let Some(action @ Action::Start { .. }) = self.await_order(until)? {
+            self.fleet.act(&action);
+        }
+        Ok(())
     }
 
     /// Sleeps until this time, or until an order comes.

@@ -3,11 +3,13 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
+use std::sync::{Arc, Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use harbor_bundle::Instant;
 use harbor_region::Region;
-use harbor_scenario::{Action, DiskState, HistoryWriter, Outline, SUMMARY_FILE, Scenario, Summary};
+use harbor_scenario::{Action, AirLog, DiskState, HistoryWriter, Outline, SUMMARY_FILE, Scenario, Summary};
 use harbor_town::{Script, Town};
 use hdrhistogram::Histogram;
 
@@ -34,6 +36,8 @@ pub struct Options {
     /// How long before time zero the nodes start, if they are ready by then.
     pub settling: Duration,
     pub spread: Option<Spread>,
+    /// A node that someone kills starts again after a while. Otherwise that fails the run.
+    pub revives: bool,
 }
 
 pub struct Outcome {
@@ -72,6 +76,9 @@ impl Run {
         let Self { options, controls, orders } = self;
         let (region, clock) = (&scenario.region, Clock::new());
         refuse_disk_faults(scenario)?;
+        let fingerprint = scenario.fingerprint()?;
+        let air = Arc::new(Air { log: Mutex::new(AirLog::new(region)), zero: OnceLock::new() });
+        let watcher = air.clone().watching(watcher);
         let _lock = lock_folder(&options.out)?;
         // An earlier run's summary must not pass for this one's, should this one fail.
         let _ = fs::remove_file(options.out.join(SUMMARY_FILE));
@@ -109,6 +116,7 @@ impl Run {
             director.start_nodes(missed)?;
             let zero = director.await_zero(layout.zero, options.settling)?;
             director.emulator.set_zero(zero);
+            air.zero.get_or_init(|| zero);
             if region.links.iter().any(|link| link.window.is_some()) {
                 director.fleet.set_zero(zero);
             }
@@ -120,10 +128,33 @@ impl Run {
             anyhow::Ok(clock.now() - zero)
         };
         let ended = play();
-        let outcome = take_down(director, region, *ended.as_ref().unwrap_or(&Duration::ZERO));
-        let outcome = ended.and(outcome)?;
+        let outcome = take_down(director, region, &air, *ended.as_ref().unwrap_or(&Duration::ZERO));
+        let mut outcome = ended.and(outcome)?;
+        outcome.summary.scenario = Some(fingerprint);
         outcome.summary.save(&options.out).context("cannot write the summary")?;
         Ok(outcome)
+    }
+}
+
+/// The frames of the channels that are played here, from time zero on.
+struct Air {
+    log: Mutex<AirLog>,
+    zero: OnceLock<Instant>,
+}
+
+impl Air {
+    fn watching(self: Arc<Self>, next: Watcher) -> Watcher {
+        Arc::new(move |news| {
+            if let (News::Frame(channel, frame), Some(&zero)) = (news, self.zero.get()) {
+                let [start_s, end_s] = [frame.start, frame.end].map(|at| (at - zero).as_secs_f64());
+                self.log.lock().unwrap_or_else(PoisonError::into_inner).add(
+                    channel,
+                    frame.sender,
+                    start_s..end_s,
+                );
+            }
+            next(news);
+        })
     }
 }
 
@@ -167,7 +198,7 @@ fn plan_descriptors(layout: &Layout) -> anyhow::Result<usize> {
     })
 }
 
-fn take_down(director: Director, region: &Region, ended: Duration) -> anyhow::Result<Outcome> {
+fn take_down(director: Director, region: &Region, air: &Air, ended: Duration) -> anyhow::Result<Outcome> {
     let Director { emulator, fleet, apps, orders, watcher, mut tally, is_stopped, .. } = director;
     watcher(News::Stage(Stage::Stopping));
     apps.into_iter().flat_map(Apps::finish).for_each(|town| tally.add_apps(&town.stats()));
@@ -188,5 +219,6 @@ fn take_down(director: Director, region: &Region, ended: Duration) -> anyhow::Re
     }
     let at = |quantile| Duration::from_micros(lateness_us.value_at_quantile(quantile));
     let lateness = Lateness { median: at(0.5), p99: at(0.99), most: at(1.0) };
-    Ok(Outcome { summary: tally.finish(ended), was_stopped: is_stopped, lateness })
+    let air = air.log.lock().unwrap_or_else(PoisonError::into_inner).clone();
+    Ok(Outcome { summary: tally.finish(ended, region, air), was_stopped: is_stopped, lateness })
 }

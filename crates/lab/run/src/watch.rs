@@ -56,7 +56,7 @@ pub(crate) enum Order {
 pub struct Controls(pub(crate) mpsc::Sender<Order>);
 
 impl Controls {
-    /// Takes a step now, as if it were in the timeline. Before time zero, it is ignored.
+    /// Takes a step now, as if it were in the timeline. Before time zero, only a start is taken.
     pub fn act(&self, action: Action) {
         let _ = self.0.send(Order::Act(action));
     }

@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 /// A few frames long.
 const FIRST_STEP_S: f64 = 2.0;
 /// When a run outgrows this many steps, they become twice as long.
-const MOST_STEPS: usize = 128;
+const MOST_STEPS: usize = 1024;
+/// As many as a page has room for.
+const MOST_COURSE_STEPS: usize = 128;
 /// More than any page lists.
 const MOST_MODEMS: usize = 32;
 
@@ -49,7 +51,7 @@ impl AirLog {
 
     /// Whatever part of a frame came before time zero is left out.
     pub fn add(&mut self, channel: ChannelId, member: usize, frame_s: Range<f64>) {
-        self.reach(frame_s.end);
+        self.reach(frame_s.end, MOST_STEPS);
         let (steps, step_s) = (&mut self.airtimes[channel.index()][member], self.step_s);
         let last = (frame_s.end / step_s) as usize;
         steps.resize(steps.len().max(last + 1), 0.0);
@@ -60,7 +62,7 @@ impl AirLog {
     }
 
     pub fn course(mut self, region: &Region, until_s: f64) -> AirCourse {
-        self.reach(until_s);
+        self.reach(until_s, MOST_COURSE_STEPS);
         let (step_s, count) = (self.step_s, (until_s / self.step_s).ceil() as usize);
         let mut course = AirCourse { step_s, ..AirCourse::default() };
         for (channel, members) in region.channels.iter().zip(&mut self.airtimes) {
@@ -82,8 +84,8 @@ impl AirLog {
         course
     }
 
-    fn reach(&mut self, at_s: f64) {
-        while at_s >= self.step_s * MOST_STEPS as f64 {
+    fn reach(&mut self, at_s: f64, most_steps: usize) {
+        while at_s >= self.step_s * most_steps as f64 {
             self.step_s *= 2.0;
             for steps in self.airtimes.iter_mut().flatten() {
                 *steps = steps.chunks(2).map(|pair| pair.iter().sum()).collect();

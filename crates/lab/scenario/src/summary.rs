@@ -13,6 +13,8 @@ use crate::AirCourse;
 pub const SUMMARY_FILE: &str = "summary.json";
 /// Far more than the largest region's counters take.
 const LARGEST_FILE_MIB: u64 = 256;
+/// A backlog under this part of its peak is a line along a chart's foot.
+const NOTABLE_BACKLOG_DIVISOR: u64 = 50;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Summary {
@@ -141,6 +143,17 @@ impl Summary {
         input::load(&out.join(SUMMARY_FILE), LARGEST_FILE_MIB, |text| {
             serde_json::from_str(text).map_err(FileError::new)
         })
+    }
+
+    /// How much of the run is worth drawing: a little past the last time that the backlog was worth seeing.
+    pub fn eventful_s(&self) -> f64 {
+        let least =
+            self.backlog.iter().map(BacklogSample::total).max().unwrap_or(0) / NOTABLE_BACKLOG_DIVISOR;
+        let last_s = self.backlog.iter().rfind(|sample| sample.total() >= least).map(|sample| sample.t);
+        last_s
+            .map(|last_s| 1.25 * last_s + 60.0)
+            .filter(|&until_s| until_s < self.ended_s)
+            .unwrap_or(self.ended_s)
     }
 
     pub fn save(&self, out: &Path) -> io::Result<()> {

@@ -53,3 +53,24 @@ fn the_trace_agrees_with_the_summary() {
     let channel = &summary.channels[&scenario.region.channels[1].name];
     assert_eq!((summary.ended_s, channel.frames, channel.bytes), (20.0, frames.len() as u64, bytes));
 }
+
+#[test]
+fn a_crash_does_not_look_like_a_drain() {
+    use harbor_scenario::{Action, Scenario, Step};
+
+    let story = Story::Village.generate(1);
+    let backlog = |scenario| play(scenario, &Options::default(), &mut ()).unwrap().summary.backlog;
+    let fullest = backlog(&story).into_iter().max_by_key(|sample| sample.total()).unwrap();
+    let crash = Duration::from_secs_f64(fullest.t + 0.001);
+    let mut steps: Vec<_> =
+        story.timeline().unwrap().map(Result::unwrap).take_while(|step| step.at < crash).collect();
+    steps.push(Step { at: crash, action: Action::Kill(story.region.node_ids().collect()) });
+    steps.push(Step { at: 2 * crash, action: Action::End });
+    let blackout =
+        Scenario::new(story.region.clone(), story.residents.clone(), story.contacts.clone(), steps);
+    let last = backlog(&blackout).pop().unwrap();
+    assert!(
+        last.t > fullest.t && last.stranded == last.total() && 10 * last.stranded > 9 * fullest.total(),
+        "{last:?}"
+    );
+}

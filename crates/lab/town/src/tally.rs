@@ -8,7 +8,9 @@ use harbor_client::{Discard, Purpose, Stats};
 use harbor_node::Status;
 use harbor_physics::{AirTotals, ModemTotals};
 use harbor_region::{Channel, Region};
-use harbor_scenario::{BacklogSample, ChannelSummary, HoldingsSample, ModemSummary, NodeSummary, Summary};
+use harbor_scenario::{
+    AirLog, BacklogSample, ChannelSummary, HoldingsSample, ModemSummary, NodeSummary, Summary,
+};
 
 use crate::Sampling;
 
@@ -94,8 +96,9 @@ impl Tally {
         self.queued.insert(status.name.clone(), queued);
     }
 
-    pub fn finish(self, ended: Duration) -> Summary {
-        Summary { ended_s: ended.as_secs_f64(), ..self.summary }
+    pub fn finish(mut self, ended: Duration, region: &Region, air: AirLog) -> Summary {
+        self.summary.ended_s = ended.as_secs_f64();
+        Summary { air: air.course(region, self.summary.eventful_s()), ..self.summary }
     }
 }
 

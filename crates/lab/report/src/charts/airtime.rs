@@ -7,8 +7,8 @@ use harbor_region::Region;
 use harbor_scenario::Summary;
 use maud::{Markup, html};
 
-use crate::parts::{nothing, tenth};
-use crate::words;
+use harbor_draw::parts::{nothing, tenth};
+use harbor_draw::words;
 
 /// The purposes that carry residents' mail, named as in the style sheet. All others are overhead.
 const MAIL: [(&str, &str); 4] =

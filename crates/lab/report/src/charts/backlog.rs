@@ -5,13 +5,19 @@ use std::ops::Range;
 use harbor_scenario::BacklogSample;
 use maud::{Markup, html};
 
-use super::{Plot, round_step};
-use crate::parts::{nothing, points, swatch, tenth};
-use crate::words;
+use super::Plot;
+use harbor_draw::parts::{nothing, points, round_step, swatch, tenth};
+use harbor_draw::words;
 
 /// From the bottom up: each class's name in a sample and in the style sheet, and its name for people.
-const CLASSES: [(&str, &str); 4] =
-    [("emergency", "emergency"), ("normal", "text"), ("bulk", "bulk"), ("receipt", "receipts")];
+const CLASSES: [(&str, &str); 5] = [
+    ("emergency", "emergency"),
+    ("normal", "text"),
+    ("bulk", "bulk"),
+    ("receipt", "receipts"),
+    (STRANDED, "on nodes that are down"),
+];
+const STRANDED: &str = "stranded";
 const TIME_STEPS_S: [f64; 11] =
     [5.0, 10.0, 30.0, 60.0, 120.0, 300.0, 600.0, 1800.0, 3600.0, 10_800.0, 21_600.0];
 const TICK_SPACING: f64 = 75.0;
@@ -30,7 +36,10 @@ pub fn backlog(Backlog { samples, cuts_s, span_s }: Backlog, size: (f64, f64)) -
         return nothing("The backlog has not been sampled.");
     }
     let (plot, length_s) = (Plot { width: size.0, height: size.1 }, span_s.end - span_s.start);
-    let held = |sample: &BacklogSample, class: &str| sample.bundles.get(class).copied().unwrap_or(0);
+    let held = |sample: &BacklogSample, class: &str| match class {
+        STRANDED => sample.stranded,
+        _ => sample.bundles.get(class).copied().unwrap_or(0),
+    };
     let stacked =
         |sample, layers| CLASSES[..layers].iter().map(|class| held(sample, class.0) as f64).sum::<f64>();
     let peak = samples.iter().map(|sample| stacked(sample, CLASSES.len())).fold(4.0, f64::max);
@@ -68,7 +77,7 @@ pub fn backlog(Backlog { samples, cuts_s, span_s }: Backlog, size: (f64, f64)) -
         ul.legend {
             @for (class, name) in CLASSES {
                 @let most = samples.iter().map(|sample| held(sample, class)).max().unwrap_or(0);
-                li { (swatch(&format!("band {class}"))) (name) ", at most " (words::count(most)) }
+                @if most > 0 { li { (swatch(&format!("band {class}"))) (name) ", at most " (words::count(most)) } }
             }
             @if !cuts_s.is_empty() { li { (swatch("band outage")) "a link or channel is cut" } }
         }

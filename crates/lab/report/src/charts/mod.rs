@@ -2,26 +2,24 @@
 
 mod airtime;
 mod backlog;
+mod places;
+mod strain;
 mod waits;
 
+use harbor_draw::parts::tenth;
 use maud::{Markup, html};
 
 pub use self::airtime::airtime;
 pub use self::backlog::{Backlog, backlog};
+pub use self::places::places;
+pub use self::strain::strain;
 pub use self::waits::waits;
-use crate::parts::tenth;
 
 /// Room for the ticks' labels.
 const LEFT: f64 = 58.0;
 const RIGHT: f64 = 24.0;
 const TOP: f64 = 12.0;
 const BOTTOM: f64 = 26.0;
-
-/// The least of 1, 2, 5, 10, 20, ... (or their tenths, and so on) that is at least `least`.
-pub fn round_step(least: f64) -> f64 {
-    let power = 10f64.powf(least.log10().floor());
-    [1.0, 2.0, 5.0].map(|digit| digit * power).into_iter().find(|&step| step >= least).unwrap_or(10.0 * power)
-}
 
 /// A label, and its place on an axis from 0 to 1.
 type Tick = (f64, String);

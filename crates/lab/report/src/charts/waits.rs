@@ -7,8 +7,8 @@ use harbor_check::{Cohort, Curve};
 use maud::{Markup, html};
 
 use super::Plot;
-use crate::parts::{nothing, points, swatch};
-use crate::words;
+use harbor_draw::parts::{nothing, points, swatch};
+use harbor_draw::words;
 
 const PLOT: Plot = Plot { width: 560.0, height: 290.0 };
 /// The axis is logarithmic, and runs from the first of these to the first that holds every wait.

@@ -3,6 +3,7 @@
 //! The page itself holds nothing of the run but its name. Its script posts to `/scene` with the
 //! link's token, and shows the answer. Buttons post to `/fiber/cut` and `/fiber/restore`.
 
+mod scene;
 mod view;
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -14,16 +15,16 @@ use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::middleware::{self, Next};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
+use harbor_draw::frame::{self, SCRIPT, STYLE};
 use harbor_localweb::{Guard, Server};
 use harbor_region::{Medium, Region};
 use harbor_run::{Controls, Watcher};
 use harbor_scenario::{Action, Paths};
-use maud::{DOCTYPE, html};
+use maud::html;
 
 use self::view::View;
-use crate::STYLE;
 
-const SCRIPT: &str = include_str!("live.js");
+const REDRAW_EVERY_MS: u32 = 500;
 
 /// It serves for as long as it lives.
 pub struct LiveMap {
@@ -86,38 +87,19 @@ async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next) ->
 }
 
 async fn shell(State(shared): State<Arc<Shared>>) -> Html<String> {
-    let page = html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (shared.region.name) ": live map" }
-                link rel="stylesheet" href="/style.css";
-                script type="module" src="/live.js" {}
-            }
-            body { main {
-                header {
-                    h1 { (shared.region.name) }
-                    p #state .badge role="status" { "Connecting" }
-                    @if shared.controls.is_some() {
-                        div.buttons {
-                            button value="/fiber/cut" { "Cut the fiber" }
-                            button value="/fiber/restore" { "Restore the fiber" }
-                        }
-                    }
-                }
-                div #scene {}
-            } }
+    let buttons = html! {
+        @if shared.controls.is_some() {
+            button value="fiber/cut" { "Cut the fiber" }
+            button value="fiber/restore" { "Restore the fiber" }
         }
     };
-    Html(page.into_string())
+    Html(frame::live(&shared.region.name, REDRAW_EVERY_MS, buttons))
 }
 
 async fn scene(State(shared): State<Arc<Shared>>) -> Html<String> {
     // The radios' threads take this lock too, so the drawing is done on a copy.
     let view = shared.view().clone();
-    Html(view.draw(&shared.region).into_string())
+    Html(scene::draw(view, &shared.region))
 }
 
 async fn act(State(shared): State<Arc<Shared>>, action: fn(Paths) -> Action) -> StatusCode {

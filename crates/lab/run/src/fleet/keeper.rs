@@ -1,6 +1,7 @@
 //! Looks after one node through all of its lives, and takes the timeline's steps on it in order.
 
 use std::path::PathBuf;
+use std::process::ExitStatus;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,16 +10,18 @@ use harbor_daemon::Config;
 use harbor_daemon::config::Listen;
 use harbor_node::Status;
 use harbor_region::NodeId;
-use harbor_scenario::StartDisk;
+use harbor_scenario::{Action, StartDisk};
 use rustix::process::Signal;
 use tokio::sync::{mpsc, watch};
 
 use super::folder::Folder;
 use super::process::Process;
-use crate::watch::{News, Watcher};
+use crate::watch::{Controls, News, Watcher};
 
 /// How long a node may take to give its last report. A thousand do so at once.
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Long enough to watch the network do without the node.
+const REVIVE_AFTER: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy)]
 pub(super) enum Order {
@@ -53,6 +56,8 @@ pub(super) struct Keeper {
     /// `None` while the node is down.
     pub status: watch::Sender<Option<Arc<Status>>>,
     pub watcher: Watcher,
+    /// With these, a node that someone else kills is reported as killed, and later started again.
+    pub revival: Option<Controls>,
     pub process: Option<Process>,
     /// The configuration has changed since the process read it.
     pub is_stale: bool,
@@ -70,7 +75,7 @@ impl Keeper {
                 },
                 has_reported = next_report(&mut self.process) => match has_reported? {
                     true => self.publish(),
-                    false => return self.explain_crash().await,
+                    false => self.handle_death().await?,
                 },
             }
             // Until its first report, SIGHUP would kill the process.
@@ -149,15 +154,15 @@ impl Keeper {
         }
     }
 
-    async fn kill(&mut self) -> anyhow::Result<()> {
-        let Some(mut process) = self.process.take() else { return Ok(()) };
+    async fn kill(&mut self) -> anyhow::Result<Option<ExitStatus>> {
+        let Some(mut process) = self.process.take() else { return Ok(None) };
         // First, as its ports may pass to any other program.
         self.location.send_replace(None);
         self.status.send_replace(None);
         self.record.lives.extend(process.last_report.take().map(|report| report.node));
-        process.kill().await?;
+        let status = process.kill().await?;
         self.record.disk_bytes.push(self.folder.disk_bytes()?);
-        Ok(())
+        Ok(Some(status))
     }
 
     async fn stop(mut self) -> anyhow::Result<NodeRecord> {
@@ -172,9 +177,20 @@ impl Keeper {
         Ok(self.record)
     }
 
-    async fn explain_crash(mut self) -> anyhow::Result<NodeRecord> {
-        let status = self.process.take().context("no process")?.kill().await?;
-        bail!("it stopped by itself ({status}); see {}", self.folder.log().display())
+    async fn handle_death(&mut self) -> anyhow::Result<()> {
+        let has_run = self.status.borrow().is_some();
+        let status = self.kill().await?.context("no process")?;
+        let was_killed = has_run && status.code().is_none_or(|code| code == 0);
+        let Some(controls) = self.revival.clone().filter(|_| was_killed) else {
+            bail!("it stopped by itself ({status}); see {}", self.folder.log().display())
+        };
+        let nodes = vec![self.id];
+        controls.act(Action::Kill(nodes.clone()));
+        tokio::spawn(async move {
+            tokio::time::sleep(REVIVE_AFTER).await;
+            controls.act(Action::Start { nodes, disk: StartDisk::Kept });
+        });
+        Ok(())
     }
 }
 

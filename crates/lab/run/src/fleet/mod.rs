@@ -77,6 +77,7 @@ impl Fleet {
                 location: locations[id.index()].clone(),
                 status: watch::Sender::new(None),
                 watcher: watcher.clone(),
+                revival: options.revives.then(|| controls.clone()),
                 process: None,
                 is_stale: false,
                 record: NodeRecord::default(),

@@ -322,7 +322,6 @@ impl<'a> World<'a> {
             self.tally.add_channel(self.region, channel, radios.totals());
         }
         self.tally.add_apps(&self.apps.town().stats());
-        let ended = self.now - ZERO;
-        Summary { air: self.air.course(self.region, ended.as_secs_f64()), ..self.tally.finish(ended) }
+        self.tally.finish(self.now - ZERO, self.region, self.air)
     }
 }

@@ -14,8 +14,17 @@ const MARGIN: f64 = 48.0;
 const LEAST_EXTENT_KM: f64 = 0.01;
 /// A name's size in the style sheet's font, erring large.
 const LETTER: Point = (6.6, 13.0);
-/// With more nodes than this, names would hide the network. Tooltips still have them.
+/// With more nodes than this in view, names would hide the network. Tooltips still have them.
 const MOST_NAMED_NODES: usize = 120;
+/// The style sheet has a rule for each.
+pub const ZOOMS: [u8; 4] = [1, 2, 4, 8];
+
+pub struct Name {
+    pub node: NodeId,
+    pub least_zoom: u8,
+    /// From the node to the name's middle, whatever the zoom.
+    pub offset: Point,
+}
 
 pub struct Layout {
     pub height: f64,
@@ -45,31 +54,40 @@ impl Layout {
         self.places[node.index()]
     }
 
-    /// The middle of each name that can stand beside its node without covering another name or node.
-    pub fn names(&self, region: &Region) -> Vec<(NodeId, Point)> {
-        if region.nodes.len() > MOST_NAMED_NODES {
-            return Vec::new();
-        }
+    /// Each name that can stand beside its node, at some zoom, without covering another name or node.
+    pub fn names(&self, region: &Region) -> Vec<Name> {
         let mut nodes = Vec::from_iter(region.node_ids().filter(|&id| !region.node(id).revoked));
-        let mut taken = Vec::from_iter(nodes.iter().map(|&id| (self.place(id), (self.mark, self.mark))));
         nodes.sort_by_key(|&id| region.node(id).kind == NodeKind::Radio);
-        let find_room = |id| {
-            let half = (LETTER.0 * region.node(id).name.chars().count() as f64 / 2.0, LETTER.1 / 2.0);
-            let ((x, y), gap) = (self.place(id), self.mark + 3.0);
-            let (across, down) = (half.0 + gap, half.1 + gap);
-            let middle = [(x, y + down), (x, y - down), (x + across, y), (x - across, y)].into_iter().find(
-                |middle| {
+        let (mut names, mut unnamed) = (Vec::<Name>::new(), nodes.clone());
+        let half = |id| (LETTER.0 * region.node(id).name.chars().count() as f64 / 2.0, LETTER.1 / 2.0);
+        for zoom in
+            ZOOMS.into_iter().filter(|&zoom| nodes.len() <= MOST_NAMED_NODES * usize::from(zoom).pow(2))
+        {
+            let scale = f64::from(zoom);
+            let at = |id, offset: Point| {
+                (self.place(id).0 * scale + offset.0, self.place(id).1 * scale + offset.1)
+            };
+            let mut taken =
+                Vec::from_iter(nodes.iter().map(|&id| (at(id, (0.0, 0.0)), (self.mark, self.mark))));
+            taken.extend(names.iter().map(|name| (at(name.node, name.offset), half(name.node))));
+            unnamed.retain(|&node| {
+                let (half, gap) = (half(node), self.mark + 4.0);
+                let fits = |offset: &Point| {
+                    let middle = at(node, *offset);
                     let is_clear = |(other, reach): &(Point, Point)| {
                         (middle.0 - other.0).abs() >= half.0 + reach.0
                             || (middle.1 - other.1).abs() >= half.1 + reach.1
                     };
-                    (half.0..WIDTH - half.0).contains(&middle.0) && taken.iter().all(is_clear)
-                },
-            )?;
-            taken.push((middle, half));
-            Some((id, middle))
-        };
-        nodes.into_iter().filter_map(find_room).collect()
+                    (half.0..WIDTH * scale - half.0).contains(&middle.0) && taken.iter().all(is_clear)
+                };
+                let (across, down) = (half.0 + gap, half.1 + gap);
+                let found = [(0.0, down), (0.0, -down), (across, 0.0), (-across, 0.0)].into_iter().find(fits);
+                taken.extend(found.map(|offset| (at(node, offset), half)));
+                names.extend(found.map(|offset| Name { node, least_zoom: zoom, offset }));
+                found.is_none()
+            });
+        }
+        names
     }
 }
 

@@ -1,0 +1,113 @@
+// The report and the live map, in a real browser.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { pathToFileURL } from "node:url";
+
+import axe from "axe-core";
+
+import { LAPTOP, PHONE, launch } from "./screen.js";
+import { HARBOR, Village } from "./village.js";
+
+/** @type {import("playwright-core").Browser} */
+let browser;
+before(async () => (browser = await launch()));
+after(() => browser.close());
+
+/** @param {import("playwright-core").Page} page */
+async function assertAccessible(page) {
+  const rules = await page.evaluate(`${axe.source}; axe.run().then((it) => it.violations.map((rule) => rule.id))`);
+  assert.deepEqual(rules, []);
+}
+
+/**
+ * Zooms in, and follows the table's last name to its node.
+ * @param {import("playwright-core").Page} page
+ */
+async function assertZoomsAndFinds(page) {
+  const map = page.getByRole("img", { name: "Map of the region" });
+  const width = async () => (await map.boundingBox())?.width ?? 0;
+  const whole = await width();
+  await page.getByLabel("4×").check();
+  assert.equal(Math.round((await width()) / whole), 4);
+
+  const link = page.getByRole("region", { name: "Table of nodes" }).getByRole("link").last();
+  const ring = page.locator(`${await link.getAttribute("href")} .found`);
+  await link.click();
+  await ring.waitFor({ state: "visible" });
+  const [box, window] = [await ring.boundingBox(), page.viewportSize()];
+  assert(box && window && box.x > 0 && box.y > 0 && box.x < window.width && box.y < window.height, JSON.stringify(box));
+}
+
+test("the report zooms and finds a node without any script, and fits a phone", async (context) => {
+  const cwd = mkdtempSync(join(tmpdir(), "harbor-"));
+  context.after(() => rmSync(cwd, { recursive: true }));
+  for (const words of ["scenario village in", "sim in --out out", "report in out"]) {
+    execFileSync(HARBOR, words.split(" "), { cwd, stdio: "ignore" });
+  }
+  const link = pathToFileURL(join(cwd, "out/report.html")).href;
+  const page = await browser.newPage({ ...LAPTOP, javaScriptEnabled: false });
+  await page.goto(link);
+  for (const name of ["Waits by place", "Channels", "Modems"]) {
+    const card = page.locator("section", { has: page.getByRole("heading", { name, exact: true }) });
+    assert((await card.getByRole("rowheader").count()) > 1, name);
+  }
+  await assertZoomsAndFinds(page);
+
+  for (const colorScheme of /** @type {const} */ (["light", "dark"])) {
+    const phone = await browser.newPage({ ...PHONE, colorScheme });
+    await phone.goto(link);
+    assert.equal(await phone.evaluate(() => document.documentElement.scrollWidth), PHONE.viewport.width);
+    await assertAccessible(phone);
+  }
+});
+
+/**
+ * The process of one of this village's nodes.
+ * @param {Village} village
+ */
+function someNode(village) {
+  const isOurs = (/** @type {string} */ pid) => {
+    try {
+      return readFileSync(`/proc/${pid}/cmdline`, "utf8").includes(join(village.folder, "demo/nodes/0001"));
+    } catch {
+      return false;
+    }
+  };
+  return Number(readdirSync("/proc").find(isOurs));
+}
+
+test("the live map outlasts failed requests, and shows faults that nobody scripted", async (context) => {
+  const village = new Village();
+  context.after(() => village.close());
+  await village.ready();
+  const page = await browser.newPage(LAPTOP);
+  page.setDefaultTimeout(120_000);
+  page.on("pageerror", assert.ifError);
+  await page.goto(village.map);
+  const says = (/** @type {RegExp} */ hasText) => page.getByRole("status").filter({ hasText }).waitFor();
+  await says(/Nothing is cut/);
+  await assertAccessible(page);
+  await assertZoomsAndFinds(page);
+
+  await page.route("**/scene", (route) => route.abort());
+  await says(/No answer since/);
+  await page.unrouteAll();
+  await says(/Nothing is cut/);
+  assert(await page.getByLabel("4×").isChecked());
+
+  process.kill(someNode(village), "SIGSTOP");
+  await says(/1 node down/);
+  process.kill(someNode(village), "SIGCONT");
+  await says(/Nothing is cut/);
+  process.kill(someNode(village), "SIGKILL");
+  await says(/1 node down/);
+  await says(/Nothing is cut/);
+
+  await page.getByRole("button", { name: "Cut the fiber" }).click();
+  await says(/fiber links cut/);
+});

@@ -1,0 +1,44 @@
+//! The places by which a region is summed up. A region file names none, so they follow from the map.
+
+use std::collections::BTreeMap;
+
+use harbor_region::{NodeId, NodeKind, Plan, Region};
+
+/// A district is the gateways of one island, and every other node that is nearest to one of them.
+pub struct Districts {
+    /// Each is named after its first gateway.
+    pub names: Vec<String>,
+    of: Vec<usize>,
+}
+
+impl Districts {
+    pub fn of(region: &Region) -> Self {
+        let plan = Plan::unkeyed(region.clone());
+        let gateways =
+            Vec::from_iter(region.node_ids().filter(|&id| region.node(id).kind == NodeKind::Gateway));
+        let (mut numbers, mut names) = (BTreeMap::new(), Vec::new());
+        let mut number = |anchor: NodeId| {
+            *numbers.entry(plan.island_of(anchor)).or_insert_with(|| {
+                names.push(region.node(anchor).name.clone());
+                names.len() - 1
+            })
+        };
+        gateways.iter().for_each(|&gateway| _ = number(gateway));
+        let anchor = |id: NodeId| {
+            let rank = |&other: &NodeId| (other != id, apart_km(region, id, other).to_bits());
+            gateways.iter().copied().min_by_key(rank).unwrap_or(id)
+        };
+        let of = region.node_ids().map(anchor).map(number).collect();
+        Self { names, of }
+    }
+
+    /// An index into `names`.
+    pub fn containing(&self, node: NodeId) -> usize {
+        self.of[node.index()]
+    }
+}
+
+pub(crate) fn apart_km(region: &Region, a: NodeId, b: NodeId) -> f64 {
+    let (a, b) = (region.node(a), region.node(b));
+    (a.x_km - b.x_km).hypot(a.y_km - b.y_km)
+}

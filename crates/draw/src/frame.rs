@@ -1,0 +1,63 @@
+//! What goes round a page's content.
+
+use maud::{DOCTYPE, Markup, PreEscaped, html};
+
+pub const STYLE: &str = concat!(include_str!("page.css"), include_str!("drawings.css"));
+/// It posts to `scene` with the token in the link's fragment, and takes over each element of the
+/// answer by its id. A button posts to its `value`.
+pub const SCRIPT: &str = include_str!("live.js");
+
+/// A second line of defence behind the templates' escaping: nothing runs, and nothing is fetched.
+const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
+
+/// One file that needs no other, no script and no network.
+pub fn standalone(title: &str, content: Markup) -> String {
+    let head = html! {
+        meta http-equiv="Content-Security-Policy" content=(POLICY);
+        style { (PreEscaped(STYLE)) }
+    };
+    page(title, head, content)
+}
+
+/// Its server must have [`STYLE`] at `style.css` and [`SCRIPT`] at `live.js`, and answer `scene` with [`scene`].
+pub fn live(title: &str, redraw_every_ms: u32, buttons: Markup) -> String {
+    let head = html! {
+        link rel="stylesheet" href="style.css";
+        script type="module" src="live.js" {}
+    };
+    let content = html! {
+        header data-redraw-ms=(redraw_every_ms) {
+            h1 #title { (title) }
+            p #state .badge role="status" { "Connecting" }
+            div.buttons { (buttons) }
+        }
+        div #scene {}
+    };
+    page(title, head, content)
+}
+
+/// What a [`live`] page shows now. `state` sums it up.
+pub fn scene(title: &str, is_well: bool, state: &str, content: Markup) -> String {
+    let scene = html! {
+        h1 #title { (title) }
+        p #state .badge.good[is_well].bad[!is_well] role="status" { (state) }
+        div #scene { (content) }
+    };
+    scene.into_string()
+}
+
+fn page(title: &str, head: Markup, content: Markup) -> String {
+    let page = html! {
+        (DOCTYPE)
+        html lang="en" {
+            head {
+                meta charset="utf-8";
+                meta name="viewport" content="width=device-width, initial-scale=1";
+                title { (title) }
+                (head)
+            }
+            body { main { (content) } }
+        }
+    };
+    page.into_string()
+}
