@@ -3,9 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use futures_util::{SinkExt, TryStreamExt};
 use harbor_gateway::{Place, channels};
-use harbor_socket::SocketError;
 
 use crate::apps::Door;
 use crate::listener::REBIND_PAUSE;
@@ -25,11 +23,11 @@ pub(crate) async fn serve(address: SocketAddr, door: Arc<Door>, concern: Concern
         tokio::time::sleep(REBIND_PAUSE).await;
     };
     concern.clear();
-    while let Some(channel) = channels.recv().await {
+    while let Some(mut channel) = channels.recv().await {
         let Some(place) = door.admit().await else { continue };
         let door = door.clone();
         tokio::spawn(async move {
-            door.attend(&mut channel.err_into::<SocketError>().sink_err_into::<SocketError>()).await;
+            door.attend(&mut channel).await;
             drop(place);
         });
     }

@@ -70,6 +70,9 @@ struct CrowdArgs {
     /// Make each sync of the disk take at least this long. With 0, the disk is measured as it is
     #[arg(long, value_name = "MS", default_value_t = 20)]
     sync_ms: u16,
+    /// Connect by WebRTC data channels, as prepared phones do
+    #[arg(long)]
+    channels: bool,
 }
 
 impl From<LoadArgs> for Load {
@@ -83,9 +86,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     match args.benchmark {
         Benchmark::Relay(load) => run_relay(program, dir, load.into()),
         Benchmark::Hold(load) => run_hold(program, dir, load.into()),
-        Benchmark::Apps(CrowdArgs { apps, rounds, rate, sync_ms }) => {
-            run_apps(program, dir, Crowd { apps, rounds, messages_per_s: rate, least_sync_ms: sync_ms })
-        }
+        Benchmark::Apps(CrowdArgs { apps, rounds, rate, sync_ms, channels }) => run_apps(
+            program,
+            dir,
+            Crowd { apps, rounds, messages_per_s: rate, least_sync_ms: sync_ms, has_channels: channels },
+        ),
         Benchmark::Idle { seconds } => run_idle(program, dir, Duration::from_secs(seconds.into())),
     }?;
     Ok(ExitCode::SUCCESS)
@@ -121,7 +126,7 @@ fn run_hold(program: &Path, dir: &Path, load: Load) -> anyhow::Result<()> {
 }
 
 fn run_apps(program: &Path, dir: &Path, crowd: Crowd) -> anyhow::Result<()> {
-    let Crowd { apps, rounds, messages_per_s, least_sync_ms } = crowd;
+    let Crowd { apps, rounds, messages_per_s, least_sync_ms, .. } = crowd;
     let messages = f64::from(apps * rounds);
     say!(
         "{apps} apps offer {messages} messages, {messages_per_s} a second. A sync takes {least_sync_ms} ms or more"

@@ -16,6 +16,7 @@ mod report;
 mod run;
 mod scenario;
 mod sim;
+mod site;
 mod status;
 mod stick;
 
@@ -43,6 +44,8 @@ enum Command {
     Import(stick::ImportArgs),
     /// Validate, key and sign a region, and write its nodes' configurations
     Region(region::Args),
+    /// Write the web site from which residents install the app on their phones
+    Site(site::Args),
     /// Play a scenario on real processes, in real time
     Run(run::Args),
     /// Play a scenario in virtual time
@@ -76,6 +79,7 @@ fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
         Command::Export(args) => stick::export(args),
         Command::Import(args) => stick::import(args),
         Command::Region(args) => region::run(args),
+        Command::Site(args) => site::run(args),
         Command::Run(args) => run::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Scenario(args) => scenario::run(args),

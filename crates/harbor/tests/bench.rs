@@ -36,6 +36,7 @@ fn no_message_is_accepted_before_the_slow_disk_has_synced_it() {
 #[test]
 fn a_crowd_of_apps_gets_every_message_and_receipt() {
     assert!(figure("apps --apps 50 --rounds 4", " messages/s") > 0.0);
+    assert!(figure("apps --apps 50 --rounds 4 --channels", " messages/s") > 0.0);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use harbor_bundle::Instant;
-use harbor_engine::api::{Base64, Command, Output, Status};
+use harbor_engine::api::{Base64, Command, Output, Problem, Status};
 use harbor_engine::link::{Action, App, News, Socket};
 use harbor_engine::{Database, Engine, Now, Reserve};
 use wasm_bindgen::prelude::*;
@@ -73,12 +73,13 @@ pub struct Phone {
     host: Host,
     news: Vec<News>,
     told: Option<Status>,
+    is_walk_up: bool,
 }
 
 #[wasm_bindgen]
 impl Phone {
     /// The database is in the private file system, or in the worker's stand-in for it.
-    pub async fn open(host: Host) -> Result<Phone, JsError> {
+    pub async fn open(host: Host, is_walk_up: bool) -> Result<Phone, JsError> {
         std::panic::set_hook(Box::new(|panic| complain(&panic.to_string())));
         #[cfg(target_family = "wasm")]
         {
@@ -88,7 +89,13 @@ impl Phone {
             install::<sqlite_wasm_rs::WasmOsCallback>(&pool, true).await?;
         }
         let engine = Engine::with_reserve(Database::open("app.db")?, Box::new(host.clone()), host.now())?;
-        Ok(Self { app: App::new(engine, DIALS_AT_ONCE, host.now()), host, news: Vec::new(), told: None })
+        Ok(Self {
+            app: App::new(engine, DIALS_AT_ONCE, host.now()),
+            host,
+            news: Vec::new(),
+            told: None,
+            is_walk_up,
+        })
     }
 
     /// Takes what came with the page: the plan, the address of the gateway that served it, and the JSON of
@@ -108,7 +115,7 @@ impl Phone {
 
     /// A status comes before the answer to the command that changed it.
     pub fn command(&mut self, line: &str) {
-        let outcome = line.parse().and_then(|command| self.app.handle_command(self.host.now(), command));
+        let outcome = line.parse().and_then(|command| self.execute(command));
         self.tell_status();
         self.say(&outcome.map_or_else(Output::Problem, Output::Answer));
     }
@@ -147,6 +154,18 @@ impl Phone {
         }
         self.tell_status();
         (self.app.patience(now).as_secs_f64() * 1000.0).ceil()
+    }
+
+    fn execute(&mut self, mut command: Command) -> Result<serde_json::Value, Problem> {
+        match &mut command {
+            Command::CreateIdentity { is_walk_up, .. } => *is_walk_up = self.is_walk_up,
+            // Its keys would be the gateway's to read, and its contacts would not be told.
+            Command::Restore { .. } if self.is_walk_up => {
+                return Err(Problem::invalid("a backup can't be restored on a gateway's own page"));
+            }
+            _ => {}
+        }
+        self.app.handle_command(self.host.now(), command)
     }
 
     fn tell_status(&mut self) {

@@ -6,13 +6,15 @@ mod prepared;
 
 use std::borrow::Cow;
 
-pub use prepared::prepared;
+pub use prepared::{SERVICE, prepared};
 
 const FILES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/files.rs"));
 pub const INDEX: &str = "index.html";
 pub const PLAN: &str = "region.plan";
 /// A model never changes under its name, so a phone fetches it once.
 pub const MODEL: &str = "text-v1.bin";
+/// It must stay within the first kilobyte.
+const CHARSET: &str = r#"<meta charset="utf-8" />"#;
 const PHONE_FOLDER: &str = "phone/";
 
 /// As on a laptop, but WebAssembly and our two workers may run, and a gateway may be at any address.
@@ -56,12 +58,14 @@ fn text(name: &str) -> Cow<'static, str> {
 
 fn on_phone(way: &str, head: &str) -> Vec<File> {
     let added = format!(
-        r#"<head>
+        r#"{CHARSET}
     <meta http-equiv="content-security-policy" content="{POLICY}" />
     <meta name="referrer" content="no-referrer" />
-    <meta name="way-in" content="{way}" />{head}"#
+    <meta name="way-in" content="{way}" />
+    <script type="module" src="phone/engine.js"></script>
+    <link rel="stylesheet" href="phone/phone.css" />{head}"#
     );
-    let index = (INDEX, text(INDEX).replacen("<head>", &added, 1).into_bytes().into());
+    let index = (INDEX, text(INDEX).replacen(CHARSET, &added, 1).into_bytes().into());
     let rest = FILES.iter().filter(|(name, _)| *name != INDEX).map(|&(name, bytes)| (name, bytes.into()));
     rest.chain([index, (MODEL, harbor_text::MODEL_FILE.into())]).collect()
 }

@@ -1,6 +1,7 @@
 //! The site that a county puts on its own https server, from which phones install the app.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 use data_encoding::BASE64;
 use serde_json::json;
@@ -13,10 +14,12 @@ const HEAD: &str = r#"
     <link rel="apple-touch-icon" href="phone/icon.png" />"#;
 const SERVICE_SOURCE: &str = "phone/worker/service.js";
 /// At the top, as a service worker serves only its own folder.
-const SERVICE: &str = "service.js";
+pub const SERVICE: &str = "service.js";
 
+/// `names` has what the gateways' host names resolve to.
+///
 /// The service worker comes last. It lists the hash of every other file, so any change is an update.
-pub fn prepared(signed_plan: &[u8]) -> Vec<File> {
+pub fn prepared(signed_plan: &[u8], names: &BTreeMap<String, BTreeSet<SocketAddr>>) -> Vec<File> {
     let manifest = json!({
         "name": "Harbor Reach",
         "start_url": ".",
@@ -27,6 +30,7 @@ pub fn prepared(signed_plan: &[u8]) -> Vec<File> {
     files.retain(|(name, _)| *name != SERVICE_SOURCE);
     files.extend([
         ("manifest.json", manifest.to_string().into_bytes().into()),
+        ("names.json", json!(names).to_string().into_bytes().into()),
         (PLAN, signed_plan.to_vec().into()),
     ]);
     let hashes: BTreeMap<_, _> = files

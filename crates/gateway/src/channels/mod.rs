@@ -3,6 +3,7 @@
 //! The gateway is ICE-lite on one UDP port. It answers each STUN request that has the fixed password, and
 //! learns from its user name which session the source address belongs to.
 
+mod dial;
 mod port;
 mod session;
 mod tunnel;
@@ -17,9 +18,11 @@ use is::{DefaultSha1HmacProvider, Sha1HmacProvider};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+pub use self::dial::dial;
 use self::port::{Path, Port};
 pub use self::session::Channel;
-pub use self::tunnel::{CERTIFICATE, Ended, Tunnel};
+pub use self::tunnel::CERTIFICATE;
+use self::tunnel::Tunnel;
 
 /// No secret. ICE demands one, of at least 22 characters.
 pub const ICE_PASSWORD: &str = "harborreachdatachannel1";
@@ -48,7 +51,7 @@ pub fn listen(address: SocketAddr) -> io::Result<(SocketAddr, mpsc::Receiver<Cha
 }
 
 /// STUN's message integrity.
-pub fn sign(key: &[u8], parts: &[&[u8]]) -> [u8; 20] {
+fn sign(key: &[u8], parts: &[&[u8]]) -> [u8; 20] {
     DefaultSha1HmacProvider.sha1_hmac(key, parts)
 }
 
@@ -127,10 +130,18 @@ impl Switch {
         {
             return None;
         }
+        let tunnel = Tunnel::new(std::time::Instant::now(), false).ok()?;
         let (inbox, datagrams) = mpsc::channel(QUEUED_DATAGRAMS);
         self.handshakes.push(host.clone());
         self.sessions.insert(name.to_owned(), (inbox, Vec::new()));
-        self.tasks.spawn(session::run(self.port.clone(), path, datagrams, self.opened.clone(), host));
+        self.tasks.spawn(session::run(
+            tunnel.into(),
+            self.port.clone(),
+            path,
+            datagrams,
+            self.opened.clone(),
+            host,
+        ));
         Some(())
     }
 

@@ -16,7 +16,7 @@ const KERNEL_BUFFER_BYTES: usize = 2 << 20;
 #[derive(Clone, Copy)]
 pub struct Path {
     pub remote: SocketAddr,
-    local: Option<IpAddr>,
+    pub local: Option<IpAddr>,
 }
 
 pub struct Port {

@@ -1,7 +1,6 @@
 //! Runs one phone's tunnel, between the UDP port and the node.
 
 use std::convert::Infallible;
-use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -9,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{Sink, SinkExt, Stream};
+use harbor_socket::SocketError;
 use tokio::sync::mpsc;
 use tokio_util::sync::PollSender;
 
@@ -33,13 +33,13 @@ struct Session {
 
 /// `turn` is held until the channel opens.
 pub async fn run(
+    tunnel: Box<Tunnel>,
     port: Arc<Port>,
     path: Path,
     datagrams: mpsc::Receiver<(Path, Box<[u8]>)>,
     opened: mpsc::Sender<Channel>,
     turn: impl Send,
 ) {
-    let Ok(tunnel) = Tunnel::answer(Instant::now()).map(Box::new) else { return };
     let mut session = Session { port, path, datagrams, tunnel };
     let Err(error) = session.carry(opened, turn).await;
     tracing::debug!(%error, "data channel ended");
@@ -77,8 +77,8 @@ impl Session {
 
     async fn shake_hands(&mut self) -> Result<(), Ended> {
         while !self.tunnel.is_open() {
-            self.hear().await?;
             self.flush()?;
+            self.hear().await?;
         }
         Ok(())
     }
@@ -104,7 +104,7 @@ impl Session {
 }
 
 impl Stream for Channel {
-    type Item = io::Result<Bytes>;
+    type Item = Result<Bytes, SocketError>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         self.incoming.poll_recv(context).map(|message| message.map(Ok))
@@ -112,25 +112,25 @@ impl Stream for Channel {
 }
 
 impl Sink<Bytes> for Channel {
-    type Error = io::Error;
+    type Error = SocketError;
 
-    fn poll_ready(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_ready(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<(), SocketError>> {
         self.outgoing.poll_ready_unpin(context).map_err(gone)
     }
 
-    fn start_send(mut self: Pin<&mut Self>, message: Bytes) -> io::Result<()> {
+    fn start_send(mut self: Pin<&mut Self>, message: Bytes) -> Result<(), SocketError> {
         self.outgoing.start_send_unpin(message).map_err(gone)
     }
 
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<Result<(), SocketError>> {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_close(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_close(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Result<(), SocketError>> {
         self.outgoing.poll_close_unpin(context).map_err(gone)
     }
 }
 
-fn gone<T>(_: T) -> io::Error {
-    io::ErrorKind::BrokenPipe.into()
+fn gone<T>(_: T) -> SocketError {
+    SocketError::Closed
 }

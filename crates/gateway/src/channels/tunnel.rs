@@ -10,8 +10,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use dimpl::{Config, Dtls, DtlsCertificate, Output};
 use sctp_proto::{
-    Association, ClientConfig, DatagramEvent, Endpoint, EndpointConfig, Payload, PayloadProtocolIdentifier,
-    ServerConfig, TransportConfig,
+    Association, ClientConfig, DatagramEvent, Endpoint, EndpointConfig, Event, Payload,
+    PayloadProtocolIdentifier, ServerConfig, TransportConfig,
 };
 
 /// A page must name the certificate before it knows which gateway will answer. So all gateways have this
@@ -29,8 +29,8 @@ const DATAGRAM_BYTES: usize = 1232;
 pub const LARGEST_DATAGRAM_BYTES: usize = 2 << 10;
 /// The first is for a Wi-Fi. The second keeps a run of losses from looking like a silent gateway.
 const RESEND_MS: [u64; 2] = [300, 2000];
-/// SCTP knows of no addresses inside a tunnel.
-const NOWHERE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
+/// Inside a tunnel SCTP has no addresses, but its library wants one.
+const NOWHERE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 5000);
 
 static DTLS: LazyLock<Arc<Config>> = LazyLock::new(|| {
     let builder = Config::builder().mtu(DATAGRAM_BYTES).require_client_certificate(false);
@@ -57,16 +57,7 @@ pub struct Tunnel {
 }
 
 impl Tunnel {
-    pub fn answer(now: Instant) -> Result<Self, Ended> {
-        Self::new(now, false)
-    }
-
-    /// A browser's side, with which a gateway is tested and measured.
-    pub fn dial(now: Instant) -> Result<Self, Ended> {
-        Self::new(now, true)
-    }
-
-    fn new(now: Instant, is_dialling: bool) -> Result<Self, Ended> {
+    pub fn new(now: Instant, is_dialling: bool) -> Result<Self, Ended> {
         let certificate =
             DtlsCertificate { certificate: CERTIFICATE.into(), private_key: PUBLISHED_KEY.into() };
         let mut dtls = Dtls::new_12(DTLS.clone(), certificate, now);
@@ -132,9 +123,10 @@ impl Tunnel {
         while self.datagrams.is_empty()
             && let Some(association) = &mut self.association
         {
-            while association.poll().is_some() {}
-            if association.is_closed() {
-                return Err(Ended::Closed);
+            while let Some(event) = association.poll() {
+                if let Event::HandshakeFailed { .. } | Event::AssociationLost { .. } = event {
+                    return Err(Ended::Closed);
+                }
             }
             let Some(transmit) = association.poll_transmit(now) else { break };
             let Payload::RawEncode(packets) = transmit.payload else { continue };

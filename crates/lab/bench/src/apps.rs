@@ -37,6 +37,8 @@ pub struct Crowd {
     /// Of all apps together.
     pub messages_per_s: u32,
     pub least_sync_ms: u16,
+    /// They come by data channels, as prepared phones do.
+    pub has_channels: bool,
 }
 
 pub struct Outcome {
@@ -70,7 +72,11 @@ pub fn run(program: &Path, folder: &Path, crowd: Crowd) -> Result<Outcome> {
 async fn measure(gateway: &NodeProcess, crowd: Crowd) -> Result<Outcome> {
     let mut attaching = JoinSet::new();
     for _ in 0..crowd.apps {
-        attaching.spawn(Resident::attach(Identity::new(fresh_secret()?, GATEWAY), gateway));
+        attaching.spawn(Resident::attach_by(
+            crowd.has_channels,
+            Identity::new(fresh_secret()?, GATEWAY),
+            gateway,
+        ));
     }
     let residents: Vec<_> = attaching.join_all().await.into_iter().collect::<Result<_>>()?;
     let connections = gateway.report()?.app_connections;

@@ -4,10 +4,13 @@ use std::collections::VecDeque;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use harbor_bundle::app::ToApp;
+use futures_util::future::Either;
+use harbor_applink::AppEnd;
+use harbor_bundle::app::{ToApp, ToNode};
 use harbor_bundle::{Class, Instant};
 use harbor_client::{Body, Card, Client, Draft, Event, Identity, MemoryStorage, MessageId};
-use harbor_socket::AppConnection;
+use harbor_gateway::channels::{self, Channel};
+use harbor_socket::{Connection, WebSocket};
 
 use crate::rig::fresh_secret;
 use crate::{NodeProcess, PATIENCE};
@@ -17,7 +20,7 @@ pub struct Resident {
     pub reading_delay: Duration,
     unread: VecDeque<(Instant, ToApp)>,
     client: Client,
-    connection: AppConnection,
+    connection: Connection<ToNode, Either<WebSocket, Channel>>,
     sent: u64,
 }
 
@@ -27,11 +30,32 @@ fn now() -> Instant {
 
 impl Resident {
     pub fn attach(identity: Identity, node: &NodeProcess) -> impl Future<Output = Result<Self>> + use<> {
-        let (address, plan) = (node.listen.apps.to_string(), node.plan.clone());
-        async move { Self::greet(identity, harbor_socket::connect(&address, plan).await?.0).await }
+        Self::attach_by(false, identity, node)
     }
 
-    async fn greet(identity: Identity, connection: AppConnection) -> Result<Self> {
+    /// `is_channel` asks for a prepared phone's data channel, in place of a WebSocket.
+    pub fn attach_by(
+        is_channel: bool,
+        identity: Identity,
+        node: &NodeProcess,
+    ) -> impl Future<Output = Result<Self>> + use<> {
+        let (address, plan) = (node.listen.apps, node.plan.clone());
+        async move {
+            let pipe = match is_channel {
+                true => Either::Right(tokio::time::timeout(PATIENCE, channels::dial(address)).await??),
+                false => Either::Left(
+                    tokio::time::timeout(PATIENCE, harbor_socket::open(&address.to_string())).await??,
+                ),
+            };
+            Self::greet(identity, Connection::new(AppEnd::dial(Instant::ZERO, fresh_secret()?, plan), pipe))
+                .await
+        }
+    }
+
+    async fn greet(
+        identity: Identity,
+        connection: Connection<ToNode, Either<WebSocket, Channel>>,
+    ) -> Result<Self> {
         let mut client = Client::open(identity, MemoryStorage::default(), fresh_secret()?, now())?;
         client.handle_link_opened();
         let mut resident =
