@@ -23,7 +23,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 pub use forger::{Forger, Target};
-pub use trial::Trial;
+pub use trial::{Trial, replay};
 pub use verdict::{Failure, Pass};
 
 /// Plays the seeds on this many threads. `watch` sees each verdict as soon as it is known.

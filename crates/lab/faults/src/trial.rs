@@ -15,6 +15,28 @@ use crate::{Failure, Forger, Pass, Target, terrain, traffic};
 /// A third of the default lifetime. It covers several of the slowest back-offs, which are of hours.
 const CALM: Duration = Duration::from_secs(24 * 3600);
 
+/// Plays and judges a trial's scenario, which may have been saved by an earlier build.
+pub fn replay(scenario: &Scenario, options: &Options, forged: Option<Target>) -> Result<Pass, Failure> {
+    let (mut storm, mut departed) = (Duration::ZERO, Vec::new());
+    for step in scenario.timeline()? {
+        match step? {
+            Step { action: Action::Move { resident, node }, .. } => {
+                departed.retain(|&other| other != resident);
+                departed.extend(node.is_none().then_some(resident));
+            }
+            Step { at, action: Action::End } => storm = at.saturating_sub(CALM),
+            _ => {}
+        }
+    }
+    let mut tap: Box<dyn Tap> = match forged {
+        Some(target) => Box::new(Forger::new(target, 0.1, storm, options.seed)),
+        None => Box::new(()),
+    };
+    let play = AssertUnwindSafe(|| harbor_sim::play(scenario, options, &mut *tap));
+    let outcome = catch_unwind(play).map_err(|_| Failure::Panicked)??;
+    judge(scenario, &outcome, &departed, forged)
+}
+
 #[derive(Clone)]
 pub struct Trial {
     region: Region,
@@ -66,14 +88,7 @@ impl Trial {
     }
 
     pub fn play(&self) -> Result<Pass, Failure> {
-        let scenario = self.scenario();
-        let mut tap: Box<dyn Tap> = match self.forged {
-            Some(target) => Box::new(Forger::new(target, 0.1, self.storm, self.options.seed)),
-            None => Box::new(()),
-        };
-        let play = AssertUnwindSafe(|| harbor_sim::play(&scenario, &self.options, &mut *tap));
-        let outcome = catch_unwind(play).map_err(|_| Failure::Panicked)??;
-        judge(&scenario, &outcome, &Scars::of(&self.episodes).departed, self.forged)
+        replay(&self.scenario(), &self.options, self.forged)
     }
 
     /// Leaves out every fault and message without which it still fails in the same way.

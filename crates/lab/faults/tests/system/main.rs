@@ -5,6 +5,7 @@ mod forgery;
 mod plaintext;
 mod seeds;
 mod stories;
+mod stranded;
 mod traps;
 mod valley;
 mod windows;
