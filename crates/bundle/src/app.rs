@@ -116,9 +116,17 @@ pub struct Delivery {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
-    Overload { retry_after: Duration },
-    Quota { retry_after: Duration },
+    Overload {
+        retry_after: Duration,
+    },
+    Quota {
+        retry_after: Duration,
+    },
     Invalid,
+    /// No route that works now could carry it within its lifetime, however idle.
+    TooLarge {
+        largest_bytes: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

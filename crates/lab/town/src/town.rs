@@ -311,6 +311,7 @@ impl Town {
                 let (reason, retry_after) = match refusal {
                     Refusal::Overload { retry_after } => (Reason::Overload, Some(retry_after)),
                     Refusal::Quota { retry_after } => (Reason::Quota, Some(retry_after)),
+                    Refusal::TooLarge { .. } => (Reason::Overload, None),
                     Refusal::Invalid => (Reason::Invalid, None),
                 };
                 What::Refused { id: self.id(id), reason, retry_after }
