@@ -14,6 +14,8 @@ use crate::districts::apart_km;
 
 /// A channel that spreads over more than this many times its range is no one place's.
 const WEB_RANGES: f64 = 3.0;
+/// A channel with more modems than this in a district, on most of its nodes, is that district's own.
+const TRUNK_END_MODEMS: usize = 3;
 
 pub enum Shape {
     /// The corners of its outline.
@@ -37,14 +39,21 @@ impl Shapes {
         let ends = region.links.iter().flat_map(|link| [&link.a, &link.b]);
         ends.chain(region.channels.iter().flat_map(|channel| &channel.members))
             .for_each(|id| ways[id.index()] += 1);
+        let mut sizes = vec![0; districts.names.len()];
+        region.node_ids().for_each(|id| sizes[districts.containing(id)] += 1);
         let shape = |channel: &Channel| {
             let mut sides = BTreeMap::<_, Vec<_>>::new();
             for &member in &channel.members {
                 sides.entry(districts.containing(member)).or_default().push(layout.place(member));
             }
+            let serves_one =
+                sides.iter().any(|(&at, side)| side.len() > TRUNK_END_MODEMS && 2 * side.len() > sizes[at]);
             if let Some(hops) = web(region, channel) {
                 Shape::Web(hops)
-            } else if sides.len() > 1 && channel.members.iter().all(|member| ways[member.index()] > 1) {
+            } else if sides.len() > 1
+                && !serves_one
+                && channel.members.iter().all(|member| ways[member.index()] > 1)
+            {
                 trunk(sides.into_values().collect())
             } else {
                 Shape::Area(Vec::new())
