@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use harbor_bundle::app::{Challenge, Packet, ToApp};
 use harbor_bundle::{Class, Instant};
-use harbor_client::{Body, Card, Client, Draft, Error, Event, Identity, MemoryStorage, MessageId, acquaint};
+use harbor_client::{Body, Client, Draft, Error, Event, Identity, MemoryStorage, MessageId, PrintedCard, acquaint};
 use harbor_fuzz::{ME, pieces};
 
 const NOW: Instant = Instant::from_micros(1_800_000_000_000_000);
@@ -44,7 +44,7 @@ fn play(input: &[u8]) -> Result<(), Error> {
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    if let Ok(card) = String::from_utf8_lossy(input).parse::<Card>() {
+    if let Ok(card) = String::from_utf8_lossy(input).parse::<PrintedCard>() {
         assert_eq!(card.to_string().parse(), Ok(card));
     }
     play(input).expect("no packet is the app's failure");

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::Kind;
 use harbor_bundle::app::{Packet, ToApp, ToNode};
+use harbor_bundle::{BundleId, Kind};
 use harbor_region::NodeId;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -27,6 +27,16 @@ pub trait Speech: Serialize + DeserializeOwned {
     /// Whether a person is watching it go.
     fn shows_progress(&self) -> bool {
         false
+    }
+
+    /// The envelope that it hands over.
+    fn submits(&self) -> Option<BundleId> {
+        None
+    }
+
+    /// The envelope that it takes back.
+    fn releases(&self) -> Option<BundleId> {
+        None
     }
 
     /// The node that it says it is from.
@@ -55,6 +65,14 @@ impl Speech for ToNode {
     fn shows_progress(&self) -> bool {
         matches!(self, Self::Submit(submit) if !submit.again)
     }
+
+    fn submits(&self) -> Option<BundleId> {
+        if let Self::Submit(submit) = self { Some(submit.envelope.id()) } else { None }
+    }
+
+    fn releases(&self) -> Option<BundleId> {
+        if let Self::Release(bundle) = self { Some(*bundle) } else { None }
+    }
 }
 
 impl Speech for ToApp {
@@ -80,7 +98,9 @@ pub struct Lanes {
 }
 
 pub struct File {
+    /// Empty if it has been taken back.
     pub rest: Bytes,
+    bundle: Option<BundleId>,
     pub total_bytes: usize,
     pub shows_progress: bool,
     pub turn: Turn,
@@ -96,10 +116,24 @@ pub enum Turn {
 
 impl Lanes {
     pub fn push<T: Speech>(&mut self, packet: &Packet<T>) {
+        if let Some(released) = packet.body.releases() {
+            self.files.retain(|file| file.bundle != Some(released) || file.turn != Turn::Unasked);
+            self.files
+                .front_mut()
+                .filter(|file| file.bundle == Some(released))
+                .into_iter()
+                .for_each(|file| file.rest.clear());
+        }
         let bytes = packet.encode();
         if bytes.len() > SHORT_PACKET_BYTES {
             let (total_bytes, shows_progress) = (bytes.len(), packet.body.shows_progress());
-            self.files.push_back(File { rest: bytes, total_bytes, shows_progress, turn: Turn::Unasked });
+            self.files.push_back(File {
+                rest: bytes,
+                bundle: packet.body.submits(),
+                total_bytes,
+                shows_progress,
+                turn: Turn::Unasked,
+            });
         } else if packet.body.can_wait() {
             self.ordinary.push_back(bytes);
         } else {

@@ -36,6 +36,8 @@ pub enum Event<T> {
     },
     /// For a node: a file waits for [`Link::grant_turn`].
     WantsTurn,
+    /// For a node: the file has been taken back, which ends its turn.
+    Abandoned,
 }
 
 impl<T> Event<T> {
@@ -54,6 +56,8 @@ enum Chunk<'a> {
     Announce(u32),
     Go,
     Piece(&'a [u8]),
+    /// No more pieces of it will come.
+    Abandon,
 }
 
 enum Phase {
@@ -219,6 +223,10 @@ impl<T: Speech> Link<T> {
             Chunk::Go => {
                 self.lanes.files.front_mut().filter(|file| file.turn == Turn::Asked)?.turn = Turn::Granted
             }
+            Chunk::Abandon => {
+                self.incoming.take_if(|incoming| incoming.is_granted)?;
+                self.events.push_back(Event::Abandoned);
+            }
             Chunk::Piece(piece) => {
                 let incoming = self.incoming.as_mut().filter(|incoming| incoming.is_granted)?;
                 let left = (incoming.total_bytes - incoming.bytes.len()).checked_sub(piece.len())?;
@@ -288,6 +296,9 @@ impl<T: Speech> Link<T> {
         if file.turn == Turn::Unasked {
             put(plain, &Chunk::Announce(file.total_bytes as u32));
             file.turn = Turn::Asked;
+        } else if file.turn == Turn::Granted && file.rest.is_empty() {
+            put(plain, &Chunk::Abandon);
+            self.lanes.files.pop_front();
         } else if file.turn == Turn::Granted && self.window.has_room() {
             let room = ROOM_BYTES.saturating_sub(plain.len()).min(self.window.piece_bytes());
             let before = file.percent();

@@ -23,7 +23,11 @@ fn plan(seed: u64) -> (Arc<Plan>, Vec<NodeKeys>) {
 }
 
 fn gateway(node: NodeId) -> Gateway {
-    Gateway { node, plan_serial: 0, clock: GatewayClock { unix: Instant::from_micros(7), run: 9 } }
+    Gateway {
+        node,
+        plan_serial: 0,
+        clock: GatewayClock { unix: Instant::from_micros(7), run: 9, uptime: Instant::ZERO },
+    }
 }
 
 /// An end, what it has heard, and the wire away from it.
@@ -268,4 +272,19 @@ fn an_app_that_slept_asks_before_it_gives_up() -> Result<(), LinkError> {
     pair.run(1.0)?;
     pair.now += Duration::from_secs(3600);
     pair.run(60.0)
+}
+
+#[test]
+fn a_file_that_is_released_stops_wherever_it_is_and_the_next_goes() -> Result<(), LinkError> {
+    for sent_s in (0..8).map(|tick| f64::from(tick) * 0.005).chain([2.0]) {
+        let mut pair = Pair::new();
+        [submit(Kind::Bulk, 5_000_000), submit(Kind::Bulk, 20_000)]
+            .into_iter()
+            .for_each(|file| pair.app.send(file));
+        pair.run(sent_s)?;
+        pair.app.send(ToNode::Release(envelope(Kind::Bulk, 5_000_000).id()));
+        pair.run(1.0)?;
+        assert!(pair.node.heard_at(submit(Kind::Bulk, 20_000)).is_some() && pair.app.end.is_drained());
+    }
+    Ok(())
 }

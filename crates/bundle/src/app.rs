@@ -167,8 +167,9 @@ impl Challenge {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GatewayClock {
     pub unix: Instant,
-    /// Changes whenever the node starts, as its clock may have stood still meanwhile.
+    /// Changes whenever the node starts. Within one run, `uptime` never steps.
     pub run: u64,
+    pub uptime: Instant,
 }
 
 #[derive(Debug, thiserror::Error)]

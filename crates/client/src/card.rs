@@ -5,32 +5,49 @@ use std::str::FromStr;
 
 use data_encoding::BASE32_NOPAD_NOCASE as BASE32;
 use harbor_bundle::{Mailbox, ResidentKey};
-use harbor_region::NodeId;
+use harbor_region::{NodeId, OperatorId, Region};
 use serde::{Deserialize, Serialize};
 
 use crate::seal::is_usable;
 
-/// The digit is the version of the text form.
-const PREFIX: &str = "HARBOR1:";
+/// The digit of the version and a colon follow.
+const PREFIX: &str = "HARBOR";
 /// Catches all but one in 16 million typing mistakes.
 const CHECK_BYTES: usize = 3;
+const WALK_UP: u8 = 1;
 
-/// All that is needed to write to a resident. Its text form is 68 capitals and digits, which a QR
-/// code holds in its compact alphanumeric mode.
+/// All that is needed to write to a resident.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Card {
     pub key: ResidentKey,
     pub home: NodeId,
 }
 
+/// A card as people pass it on. Its text is 72 capitals and digits, which a QR code holds in its compact
+/// alphanumeric mode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PrintedCard {
+    pub card: Card,
+    pub is_walk_up: bool,
+    /// Stands for the operator and the home's name, neither of which a later plan can change. A card of
+    /// version 1 has none.
+    mark: Option<[u8; 2]>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum CardError {
-    #[error("a contact card starts with {PREFIX}")]
+    #[error("a contact card starts with {PREFIX}2: or {PREFIX}1:")]
     Prefix,
+    #[error("the contact card is of a later version; update the app")]
+    Version,
     #[error("the contact card is cut short or mistyped")]
     Mistyped,
     #[error("the contact card's key is not one that a resident can have")]
     Key,
+    #[error("this card is from another region, so no message could reach its owner")]
+    OtherRegion,
+    #[error("this card is from another region, or from a newer plan of this one")]
+    UnknownHome,
 }
 
 impl Card {
@@ -41,27 +58,72 @@ impl Card {
 
 impl fmt::Display for Card {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = [&self.key.0[..], &self.home.0.to_be_bytes()].concat();
-        bytes.extend(&blake3::hash(&bytes).as_bytes()[..CHECK_BYTES]);
-        write!(f, "{PREFIX}{}", BASE32.encode(&bytes))
+        PrintedCard { card: *self, is_walk_up: false, mark: None }.fmt(f)
     }
 }
 
-/// Letter case, white space and hyphens make no difference.
 impl FromStr for Card {
     type Err = CardError;
 
     fn from_str(text: &str) -> Result<Self, CardError> {
+        text.parse().map(|printed: PrintedCard| printed.card)
+    }
+}
+
+impl PrintedCard {
+    pub fn new(card: Card, is_walk_up: bool, operator: &OperatorId, region: &Region) -> Self {
+        Self { card, is_walk_up, mark: Some(mark(card, operator, region).unwrap_or_default()) }
+    }
+
+    /// The card, if mail in this region can reach it.
+    pub fn check(&self, operator: &OperatorId, region: &Region) -> Result<Card, CardError> {
+        let ours = mark(self.card, operator, region).ok_or(CardError::UnknownHome)?;
+        self.mark.is_none_or(|mark| mark == ours).then_some(self.card).ok_or(CardError::OtherRegion)
+    }
+}
+
+fn mark(card: Card, operator: &OperatorId, region: &Region) -> Option<[u8; 2]> {
+    let hash = blake3::keyed_hash(&operator.0, region.nodes.get(card.home.index())?.name.as_bytes());
+    hash.as_bytes().first_chunk().copied()
+}
+
+impl fmt::Display for PrintedCard {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut bytes = [&self.card.key.0[..], &self.card.home.0.to_be_bytes()].concat();
+        if let Some([high, low]) = self.mark {
+            bytes.extend([high, low, if self.is_walk_up { WALK_UP } else { 0 }]);
+        }
+        bytes.extend(&blake3::hash(&bytes).as_bytes()[..CHECK_BYTES]);
+        write!(f, "{PREFIX}{}:{}", if self.mark.is_some() { 2 } else { 1 }, BASE32.encode(&bytes))
+    }
+}
+
+/// Letter case, white space and hyphens make no difference.
+impl FromStr for PrintedCard {
+    type Err = CardError;
+
+    fn from_str(text: &str) -> Result<Self, CardError> {
         let text = text.replace(|c: char| c.is_whitespace() || c == '-', "").to_ascii_uppercase();
-        let digits = text.strip_prefix(PREFIX).ok_or(CardError::Prefix)?;
+        let (version, digits) =
+            text.strip_prefix(PREFIX).and_then(|rest| rest.split_once(':')).ok_or(CardError::Prefix)?;
+        match version.parse::<u8>() {
+            Ok(1 | 2) => {}
+            Ok(3..) => return Err(CardError::Version),
+            _ => return Err(CardError::Prefix),
+        }
         let bytes = BASE32.decode(digits.as_bytes()).map_err(|_| CardError::Mistyped)?;
         let (key, rest) = bytes.split_first_chunk().ok_or(CardError::Mistyped)?;
-        let home = rest.first_chunk().ok_or(CardError::Mistyped)?;
-        let card = Self { key: ResidentKey(*key), home: NodeId(u16::from_be_bytes(*home)) };
-        if card.to_string() != text {
+        let (home, rest) = rest.split_first_chunk().ok_or(CardError::Mistyped)?;
+        let (mark, is_walk_up) = match *rest {
+            [high, low, flags, _, _, _] => (Some([high, low]), flags == WALK_UP),
+            _ => (None, false),
+        };
+        let card = Card { key: ResidentKey(*key), home: NodeId(u16::from_be_bytes(*home)) };
+        let printed = Self { card, is_walk_up, mark };
+        if printed.to_string() != text {
             return Err(CardError::Mistyped);
         }
-        is_usable(&card.key).then_some(card).ok_or(CardError::Key)
+        is_usable(&card.key).then_some(printed).ok_or(CardError::Key)
     }
 }
 

@@ -1,5 +1,6 @@
 //! What a resident asks of the client, and what the client tells them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, Refusal};
@@ -46,6 +47,8 @@ pub struct Contact {
     /// The resident's own name for them, or empty. It is never sent.
     pub name: String,
     pub trust: Trust,
+    /// Their card or first message said so. It is never cleared.
+    pub is_walk_up: bool,
 }
 
 /// A `pos` is a message's place among those from one resident to another, counted from 1.
@@ -75,28 +78,33 @@ pub enum Event {
         id: MessageId,
         pos: Option<u64>,
     },
+    /// The resident took it back. If a node had it, it may still arrive, and `Delivered` may follow.
+    Cancelled {
+        id: MessageId,
+    },
     /// It was a draft in the backup, so it may have been sent since. It will not be sent now.
     Withheld {
         id: MessageId,
     },
 
     /// A message to show in its place. It may replace a gap that was pending or missing.
-    /// `age` is how long nodes say that it travelled, which errs low and is not authenticated.
+    /// `age` is how long ago it was written. It errs low: by up to 20 minutes for a text that was sent by
+    /// radio, and by any time on a node that was down if either app's clock is in doubt.
     Shown {
         from: ResidentKey,
         pos: u64,
         body: Body,
         age: Duration,
     },
-    /// A message that was sent before a shown one has not come yet.
+    /// Messages that were sent before a shown one have not come yet. There may be 65,536 of them.
     Pending {
         from: ResidentKey,
-        pos: u64,
+        positions: Range<u64>,
     },
-    /// That message's lifetime has passed.
+    /// They are no longer awaited: their lifetime has passed, or a restore has made them doubtful.
     Missing {
         from: ResidentKey,
-        pos: u64,
+        positions: Range<u64>,
     },
 
     /// After a restore, this gap proved to be a copy of a message that is already shown. Remove it.
@@ -123,6 +131,8 @@ pub enum Event {
         node: NodeId,
     },
     Detached,
+    /// Another device has attached with this identity. See [`crate::Client::is_displaced`].
+    Displaced,
     /// The node's answer to [`crate::Client::ask_outlook`], or to the client's own question.
     Outlook {
         to_home: NodeId,

@@ -11,12 +11,14 @@ use crate::Card;
 pub struct Identity {
     pub(crate) signing: SigningKey,
     home: NodeId,
+    /// It was made by code that a gateway served, so its key may be known to others. Contacts are told.
+    pub is_walk_up: bool,
 }
 
 impl Identity {
     /// `secret` must be 32 random bytes.
     pub fn new(secret: [u8; 32], home: NodeId) -> Self {
-        Self { signing: SigningKey::from_bytes(&secret), home }
+        Self { signing: SigningKey::from_bytes(&secret), home, is_walk_up: false }
     }
 
     pub fn card(&self) -> Card {

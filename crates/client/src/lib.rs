@@ -5,6 +5,7 @@
 //! | module | job |
 //! | --- | --- |
 //! | `client` | What the app does. Follow a message through `send`, `receive` and `receipts` |
+//! | `clock` | Its own time, which no step of a wall clock moves |
 //! | `state` | What it remembers, and the records that hold it |
 //! | `wire` | The bytes of a sealed envelope |
 //! | `seal` | The cryptography |
@@ -12,6 +13,7 @@
 mod body;
 mod card;
 mod client;
+mod clock;
 mod error;
 mod event;
 mod identity;
@@ -22,8 +24,9 @@ mod storage;
 mod wire;
 
 pub use body::{Body, BodyError};
-pub use card::{Card, CardError, safety_number};
+pub use card::{Card, CardError, PrintedCard, safety_number};
 pub use client::{Client, LONGEST_NAME_BYTES, acquaint};
+pub use clock::Now;
 pub use error::Error;
 pub use event::{Contact, Draft, Event, MessageId, Trust};
 pub use identity::Identity;

@@ -14,8 +14,10 @@ pub enum Purpose {
     Tag,
     /// The form, conversation and position of a message.
     Session,
-    /// The sender's key and home, and the handles that replace them.
+    /// The sender's veiled key and home, and the handles that replace them.
     FirstContact,
+    /// When a message was written.
+    Written,
     GapExpiry,
     /// A receipt that travels alone, with its tag.
     Receipt,
@@ -27,11 +29,12 @@ pub enum Purpose {
 }
 
 impl Purpose {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Text,
         Self::Tag,
         Self::Session,
         Self::FirstContact,
+        Self::Written,
         Self::GapExpiry,
         Self::Receipt,
         Self::RidingReceipt,
@@ -50,6 +53,8 @@ pub enum Discard {
     Unopened,
     #[error("it came before")]
     Duplicate,
+    #[error("it looks like one that came before, and can no longer be checked")]
+    Stale,
     #[error("its sender is blocked")]
     Blocked,
     #[error("it is past one of the client's limits")]
@@ -57,8 +62,8 @@ pub enum Discard {
 }
 
 impl Discard {
-    pub const ALL: [Self; 5] =
-        [Self::Malformed, Self::Unopened, Self::Duplicate, Self::Blocked, Self::OverLimit];
+    pub const ALL: [Self; 6] =
+        [Self::Malformed, Self::Unopened, Self::Duplicate, Self::Stale, Self::Blocked, Self::OverLimit];
 }
 
 /// Sum these to account for a whole town.

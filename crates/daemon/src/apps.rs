@@ -21,6 +21,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::{sleep_until, timeout};
 
+use crate::clock::Uptime;
 use crate::event::{self, Event, Events};
 use crate::phones;
 use crate::problems::Concern;
@@ -40,6 +41,7 @@ pub(crate) struct Door {
     pub place: watch::Sender<Place>,
     pages: Pages,
     run: u64,
+    uptime: Uptime,
     events: Events,
     places: Arc<Semaphore>,
     turns: Arc<Semaphore>,
@@ -56,6 +58,7 @@ impl Door {
             pages: Pages::start(place.subscribe())?,
             place,
             run: getrandom::u64()?,
+            uptime: Uptime::start(),
             events,
             places: Arc::new(Semaphore::new(MOST_CONNECTIONS)),
             turns: Arc::new(Semaphore::new(FILES_AT_ONCE)),
@@ -82,8 +85,11 @@ impl Door {
     }
 
     async fn converse(&self, id: AppConnection, pipe: &mut impl Pipe) -> Result<Infallible, SocketError> {
-        let clock =
-            GatewayClock { unix: Instant::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default(), run: self.run };
+        let clock = GatewayClock {
+            unix: Instant::ZERO + UNIX_EPOCH.elapsed().unwrap_or_default(),
+            run: self.run,
+            uptime: self.uptime.now(),
+        };
         let gateway =
             Gateway { node: self.node, plan_serial: self.plan_serial.load(Ordering::Relaxed), clock };
         let mut connection =
@@ -117,6 +123,10 @@ impl Door {
                 }
                 Heard::WantsTurn => {
                     queued.set(self.turns.clone().acquire_owned().fuse());
+                    continue;
+                }
+                Heard::Abandoned => {
+                    turn = None;
                     continue;
                 }
                 Heard::Opened(_) | Heard::Progress { .. } => continue,

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
-use harbor_app::api::{Base64, Cause, Command, Conversation, LARGEST_BACKUP_BYTES, Problem, Trust};
+use harbor_app::api::{Base64, Cause, Command, Conversation, LARGEST_BACKUP_BYTES, Message, Problem, Trust};
 use harbor_app::{Folder, Page, Session};
 
 use crate::files;
@@ -81,6 +81,10 @@ enum Script {
     Save { message: i64, out: PathBuf },
     /// Print who you are and what the network can do, as JSON; exit with 6 if no gateway is in reach
     Status,
+    /// Take your identity back from another device that has it
+    UseHere,
+    /// Stop sending the message with this id
+    Cancel { message: i64 },
     /// Write a backup, sealed with the passphrase on standard input
     Backup {
         out: PathBuf,
@@ -144,6 +148,8 @@ fn run_script(session: &mut Session, script: Script) -> anyhow::Result<Exit> {
             let trust: Trust = serde_json::from_value(level.into())?;
             session.call::<()>(&Command::SetTrust { contact, trust })?;
         }
+        Script::UseHere => session.call::<()>(&Command::UseHere)?,
+        Script::Cancel { message } => drop(print([session.call::<Message>(&Command::Cancel { message })?])?),
         Script::Save { message, out } => save(&out, session.call(&Command::File { message })?)?,
         Script::Backup { out, without_files } => {
             let command = Command::Backup { passphrase: passphrase()?, with_files: !without_files };

@@ -31,6 +31,11 @@ impl<S: Storage> Client<S> {
         })
     }
 
+    /// Their card says that they have a walk-up identity.
+    pub fn mark_walk_up(&mut self, key: &ResidentKey) -> Result<(), Error> {
+        self.edit_contact(key, |contact| contact.is_walk_up = true)
+    }
+
     pub fn set_trust(&mut self, key: &ResidentKey, trust: Trust) -> Result<(), Error> {
         self.edit_contact(key, |contact| contact.trust = trust)
     }
@@ -70,7 +75,8 @@ impl<S: Storage> Client<S> {
     /// A new conversation, which is not in the book yet.
     pub(super) fn meet(&self, card: Card, trust: Trust, pair: Secret) -> Result<Conversation, Error> {
         let handle = self.book.next_handle().ok_or(Error::TooManyConversations)?;
-        let mut conversation = Conversation::new(Contact { card, name: String::new(), trust }, pair, handle);
+        let mut conversation =
+            Conversation::new(Contact { card, name: String::new(), trust, is_walk_up: false }, pair, handle);
         conversation.sending.series = self.first_series;
         Ok(conversation)
     }

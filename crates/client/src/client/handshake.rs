@@ -9,7 +9,7 @@ use std::time::Duration;
 use harbor_bundle::app::Delivery;
 use harbor_bundle::{BundleId, Instant, Kind, Lifetime};
 
-use super::receive::{Incoming, Stop};
+use super::receive::{Expected, Incoming, Stop};
 use super::{Client, next_stamp_ms};
 use crate::seal::{Binding, Print, Ratchet, fresh_public, fresh_root};
 use crate::state::{Conversation, PendingOffer, Sending};
@@ -27,7 +27,7 @@ impl<S: Storage> Client<S> {
     ) -> Result<(), Error> {
         let old = std::mem::take(&mut conversation.sending);
         conversation.sending = Sending {
-            series: next_stamp_ms(now, old.series),
+            series: self.fresh_stamp_ms(now, old.series),
             last_pos: old.last_pos,
             offered_ms: old.offered_ms,
             restored_ms: old.restored_ms,
@@ -49,7 +49,8 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    pub(super) fn offer(&mut self, now: Instant, conversation: &mut Conversation) {
+    /// If they may have forgotten us, the offer says who we are.
+    pub(super) fn offer(&mut self, now: Instant, conversation: &mut Conversation, may_be_forgotten: bool) {
         let sending = &mut conversation.sending;
         if let Some(unanswered) = sending.offer.take() {
             self.recall(unanswered.bundle);
@@ -67,12 +68,22 @@ impl<S: Storage> Client<S> {
             oldest: oldest.map(|(_, _, sealed)| (sealed.number, sealed.ratchet)),
             restored_ms: sending.restored_ms,
         };
-        let bundle = self.post_handshake(conversation, &Handshake::Offer(offer));
+        let to = conversation.their_handle.filter(|_| !may_be_forgotten);
+        let bundle = self.post_handshake(conversation, to, &Handshake::Offer(offer));
         conversation.sending.offer = Some(PendingOffer { secret, bundle });
     }
 
-    fn post_handshake(&mut self, conversation: &Conversation, handshake: &Handshake) -> BundleId {
-        let form = Form::Handshake { from: self.card(), handle: conversation.handle };
+    fn post_handshake(
+        &mut self,
+        conversation: &Conversation,
+        to: Option<u32>,
+        handshake: &Handshake,
+    ) -> BundleId {
+        let handle = conversation.handle;
+        let form = match to {
+            Some(to) => Form::KnownHandshake { to, handle },
+            None => Form::Handshake { from: self.veiled(conversation), handle },
+        };
         let binding = Binding {
             to: conversation.contact.card.mailbox(),
             kind: Kind::Receipt,
@@ -80,6 +91,7 @@ impl<S: Storage> Client<S> {
             header: &Header { extras: 0, form }.encode(),
             series: 0,
             digest: Print::default(),
+            is_dated: false,
         };
         let envelope = self.seal_control(conversation, &binding, &handshake.encode());
         self.stats.spend(Purpose::Handshake, envelope.sealed.len());
@@ -93,10 +105,10 @@ impl<S: Storage> Client<S> {
         incoming: &Incoming<'_>,
         their_handle: u32,
     ) -> Result<(), Stop> {
-        let plain = self.try_key(&conversation.their_lasting_key(), incoming, 0, Print::default());
+        let plain = self.try_key(&conversation.their_lasting_key(), incoming, Expected::default());
         let must_restart = match Handshake::decode(&plain.ok_or(Discard::Unopened)?)? {
             Handshake::Offer(offer) => {
-                self.answer(incoming.now, conversation, &offer)?;
+                self.answer(incoming.now, conversation, their_handle, &offer)?;
                 // Once for each restore, or two restored apps would restart each other for ever.
                 offer.restored_ms.is_some_and(|at| conversation.inbox.restored_ms.replace(at) != Some(at))
             }
@@ -112,18 +124,22 @@ impl<S: Storage> Client<S> {
         &mut self,
         now: Instant,
         conversation: &mut Conversation,
+        their_handle: u32,
         offer: &Offer,
     ) -> Result<(), Discard> {
         let inbox = &mut conversation.inbox;
         if conversation.contact.trust == Trust::Blocked {
             return Err(Discard::Blocked);
         }
-        if offer.stamp_ms <= inbox.offered_ms && inbox.offered_ms <= next_stamp_ms(now, 0) + WRONG_CLOCK_MS {
+        let is_wrong =
+            |last_ms| self.true_time(now).is_some_and(|at| last_ms > next_stamp_ms(at, 0) + WRONG_CLOCK_MS);
+        let is_old = |last_ms| offer.stamp_ms == last_ms || (offer.stamp_ms < last_ms && !is_wrong(last_ms));
+        if inbox.offered_ms(offer.series).is_some_and(is_old) {
             return Err(Discard::Duplicate);
         }
         let secret = self.random.draw();
         let root = fresh_root(&conversation.pair, &secret, offer.public).ok_or(Discard::Malformed)?;
-        inbox.offered_ms = offer.stamp_ms;
+        inbox.note_offer(offer.series, offer.stamp_ms);
         let index = match inbox.index_of(offer.series) {
             None if inbox.can_begin(offer.series) => Some(self.begin_series(conversation, offer.series)),
             index => index,
@@ -143,7 +159,7 @@ impl<S: Storage> Client<S> {
                 series.has(oldest) || (series.has_room_for(oldest) && ratchet.is_none_or(has_key));
             answer.runs = series.runs_from(oldest).take(MOST_RUNS).collect();
         }
-        self.post_handshake(conversation, &Handshake::Answer(answer));
+        self.post_handshake(conversation, Some(their_handle), &Handshake::Answer(answer));
         Ok(())
     }
 
@@ -187,8 +203,10 @@ pub fn acquaint<S: Storage>(a: &mut Client<S>, b: &mut Client<S>, now: Instant) 
     let pair = [a, b];
     for side in [0, 1] {
         let handle = pair[side].handle_for(pair[1 - side].card())?;
+        let theirs = pair[1 - side].handle_for(pair[side].card())?;
         pair[side].with(handle, |client, conversation| {
-            client.offer(now, conversation);
+            conversation.their_handle = Some(theirs);
+            client.offer(now, conversation, false);
             Ok(())
         })?;
     }

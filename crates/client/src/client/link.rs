@@ -3,16 +3,16 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use harbor_bundle::app::{Attach, Challenge, Submit, ToApp, ToNode};
+use harbor_bundle::app::{Attach, Challenge, Outlook, Submit, ToApp, ToNode};
 use harbor_bundle::{BundleId, Envelope, Instant, Whereabouts};
 use harbor_region::NodeId;
 
-use super::{Client, Outputs, next_stamp_ms};
+use super::{Client, Outputs};
 use crate::{Error, Event, Storage};
 
 /// A receipt or handshake that is dropped past this is made again when its cause is repeated.
 const MOST_UNSAVED: usize = 4096;
-/// A node that had no room may have some by then, and two copies of one app don't fight fast.
+/// A node that had no room may have some by then.
 const REATTACH_PAUSE: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -22,6 +22,10 @@ pub struct Link {
     pub unsaved: VecDeque<(BundleId, Envelope, Option<NodeId>)>,
     /// Accepted messages that were submitted again on this attachment, and that this node has yet to save.
     pub repeated: BTreeSet<BundleId>,
+    /// The node's latest word on any home.
+    pub outlook: Option<(NodeId, Outlook)>,
+    /// The stamp of a forgotten note that we have had to beat on this link.
+    pub outbid_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -30,12 +34,17 @@ enum Phase {
     Closed,
     Greeting,
     Proving(NodeId),
-    Attached,
+    /// Since this time.
+    Attached(Instant),
     /// The node has closed our slot, and we try again at this time.
     Resting(Instant),
 }
 
 impl Link {
+    pub fn is_attached(&self) -> bool {
+        matches!(self.phase, Phase::Attached(_))
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         if let Phase::Resting(until) = self.phase { Some(until) } else { None }
     }
@@ -45,14 +54,17 @@ impl<S: Storage> Client<S> {
     /// A link to a node has opened, in place of any other. The node's challenge says which node it is.
     pub fn handle_link_opened(&mut self) {
         self.handle_link_closed();
-        self.link.phase = Phase::Greeting;
-        self.packets.push(ToNode::Hello);
+        if !self.is_displaced() {
+            self.link.phase = Phase::Greeting;
+            self.packets.push(ToNode::Hello);
+        }
     }
 
     pub fn handle_link_closed(&mut self) {
-        if std::mem::take(&mut self.link.phase) == Phase::Attached {
+        if self.link.is_attached() {
             self.events.push(Event::Detached);
         }
+        (self.link.phase, self.link.outlook, self.link.outbid_ms) = (Phase::Closed, None, None);
         self.packets = Outputs::new();
     }
 
@@ -61,18 +73,22 @@ impl<S: Storage> Client<S> {
         match (self.link.phase, packet) {
             (Phase::Greeting, ToApp::Challenge(challenge)) => self.prove(now, challenge),
             (Phase::Proving(node), ToApp::Attached) => self.resume(now, node)?,
-            (Phase::Greeting | Phase::Proving(_) | Phase::Attached, ToApp::Detached) => {
+            (Phase::Greeting | Phase::Proving(_) | Phase::Attached(_), ToApp::Detached) => {
                 self.handle_link_closed();
                 self.link.phase = Phase::Resting(now + REATTACH_PAUSE);
             }
-            (Phase::Attached, ToApp::Admitted { request }) => self.handle_admitted(now, request)?,
-            (Phase::Attached, ToApp::Refused { request, refusal }) => self.handle_refused(request, refusal),
-            (Phase::Attached, ToApp::Saved(bundle)) => self.handle_saved(bundle),
-            (Phase::Attached, ToApp::Resubmit) => self.resubmit_unsaved(now)?,
-            (Phase::Attached, ToApp::Deliver(delivery)) => self.handle_delivery(now, &delivery)?,
-            (Phase::Attached, ToApp::Outlook { to_home, outlook }) => {
+            (Phase::Attached(_), ToApp::Admitted { request }) => self.handle_admitted(now, request)?,
+            (Phase::Attached(_), ToApp::Refused { request, refusal }) => {
+                self.handle_refused(request, refusal)
+            }
+            (Phase::Attached(_), ToApp::Saved(bundle)) => self.handle_saved(bundle),
+            (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
+            (Phase::Attached(_), ToApp::Deliver(delivery)) => self.handle_delivery(now, &delivery)?,
+            (Phase::Attached(_), ToApp::Outlook { to_home, outlook }) => {
                 self.handle_outlook(now, to_home, outlook)?
             }
+            (Phase::Attached(_), ToApp::Displaced) => self.step_back(),
+            (Phase::Attached(since), ToApp::LaterNote(note)) => self.handle_later_note(now, since, &note),
             _ => {}
         }
         Ok(())
@@ -92,7 +108,8 @@ impl<S: Storage> Client<S> {
         let card = self.card();
         let last = self.away_at().unwrap_or(card.home);
         if challenge.node != last || self.profile.note_is_doubtful {
-            let stamp_ms = next_stamp_ms(now, self.profile.note.as_ref().map_or(0, |note| note.stamp_ms));
+            let last_ms = self.profile.note.as_ref().map(|note| note.stamp_ms).max(self.link.outbid_ms);
+            let stamp_ms = self.fresh_stamp_ms(now, last_ms.unwrap_or(0));
             let note = Whereabouts::sign(&self.identity.signing, card.home, challenge.node, stamp_ms);
             self.profile.note = Some(Box::new(note));
             self.profile.note_is_doubtful = false;
@@ -111,7 +128,7 @@ impl<S: Storage> Client<S> {
 
     /// The node may have lost its disk, or be another one, so it is told everything again.
     fn resume(&mut self, now: Instant, node: NodeId) -> Result<(), Error> {
-        self.link.phase = Phase::Attached;
+        self.link.phase = Phase::Attached(now);
         self.events.push(Event::Attached { node });
         let unexpired = self.outbox.unexpired(now);
         let accepted = unexpired.iter().filter(|(_, message)| message.is_accepted);
@@ -157,7 +174,7 @@ impl<S: Storage> Client<S> {
 
     /// Whatever is dropped here for want of a node, `resume` makes up for.
     pub(super) fn tell_node(&mut self, packet: ToNode) {
-        if self.link.phase == Phase::Attached {
+        if self.link.is_attached() {
             self.packets.push(packet);
         }
     }

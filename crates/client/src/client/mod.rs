@@ -1,6 +1,7 @@
 //! The state machine. Each file here adds one of its jobs.
 
 mod contacts;
+mod devices;
 mod handshake;
 mod link;
 mod receipts;
@@ -8,6 +9,7 @@ mod receive;
 mod restore;
 mod review;
 mod send;
+mod time;
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -19,15 +21,18 @@ pub use contacts::LONGEST_NAME_BYTES;
 pub use handshake::acquaint;
 use link::Link;
 
+use crate::clock::Clock;
 use crate::seal::Secret;
 use crate::state::{Book, Conversation, Outbox, Profile, Records, Table};
 use crate::{Card, Error, Event, Identity, MemoryStorage, Stats, Storage};
 
 /// One resident's app. Give it any number of inputs, then call [`Self::drive`], then poll until `None`.
-/// Call `drive` at [`Self::deadline`] too. Time is Unix time.
+/// Call `drive` at [`Self::deadline`] too.
 pub struct Client<S = MemoryStorage> {
     identity: Identity,
     random: Secret,
+    /// Only on a real device.
+    clock: Option<Box<Clock>>,
     records: Records<S>,
     profile: Profile,
     /// The series in which a new conversation begins. After a restore it is a fresh one, as the
@@ -79,14 +84,22 @@ impl<T> Outputs<T> {
 }
 
 impl<S: Storage> Client<S> {
-    /// Starts or restarts the app. `seed` must be fresh randomness each time.
+    /// Starts or restarts the app where `now` is always the true Unix time, as in the lab. Elsewhere, use
+    /// [`Self::open_on_device`]. `seed` must be fresh randomness each time.
     pub fn open(identity: Identity, storage: S, seed: [u8; 32], now: Instant) -> Result<Self, Error> {
+        let mut client = Self::load(identity, storage, seed)?;
+        client.drive(now)?;
+        Ok(client)
+    }
+
+    fn load(identity: Identity, storage: S, seed: [u8; 32]) -> Result<Self, Error> {
         let mut records = Records::new(storage);
         let mut client = Self {
             random: Secret::seeded(&seed, identity.signing.as_bytes()),
             profile: records.profile(identity.card().key)?,
             first_series: records.first_series()?,
             identity,
+            clock: None,
             records,
             book: Book::default(),
             outbox: Outbox::default(),
@@ -108,7 +121,6 @@ impl<S: Storage> Client<S> {
         for serial in Table::Outgoing.rows(&keys) {
             client.outbox.index(serial, client.records.get(Table::Outgoing, serial)?);
         }
-        client.drive(now)?;
         Ok(client)
     }
 
@@ -137,7 +149,7 @@ impl<S: Storage> Client<S> {
             })?;
         }
         self.book.save(&mut self.records);
-        self.records.commit(&self.events.staged)?;
+        self.records.commit(self.clock.as_deref_mut(), &self.events.staged)?;
         self.events.release();
         self.packets.release();
         Ok(())
@@ -186,7 +198,7 @@ impl<S: Storage> Client<S> {
     }
 }
 
-/// Unix milliseconds, but above the last stamp even if the clock has gone back.
+/// Milliseconds, but always above the last stamp.
 fn next_stamp_ms(now: Instant, last_ms: u64) -> u64 {
     (now.as_micros() / 1000).max(last_ms + 1)
 }

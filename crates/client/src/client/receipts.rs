@@ -9,7 +9,7 @@ use harbor_bundle::app::{Outlook, ToNode};
 use harbor_bundle::{Envelope, Instant, Kind};
 
 use super::Client;
-use super::receive::{Incoming, Stop};
+use super::receive::{Expected, Incoming, Stop};
 use crate::seal::{Binding, Key, Print, TAG_BYTES};
 use crate::state::{Conversation, Hold, Owed};
 use crate::wire::{Extras, Form, Header, Run};
@@ -33,13 +33,14 @@ impl<S: Storage> Client<S> {
         incoming: &Incoming<'_>,
         series: usize,
         number: u32,
+        age: Duration,
     ) {
         let (now, delivery) = (incoming.now, incoming.delivery);
         conversation.inbox.series[series]
             .owe(number, if delivery.urgent { Owed::Urgent } else { Owed::Ordinary });
         // The lifetime code rounds up by at most an eighth.
         let lifetime = delivery.envelope.lifetime;
-        let expiry = now + (lifetime.duration() / 9 * 8).saturating_sub(delivery.age);
+        let expiry = now + (lifetime.duration() / 9 * 8).saturating_sub(age);
         let hold = conversation.hold.get_or_insert(Hold { since: now, review_at: now, expiry, lifetime });
         *hold = Hold {
             review_at: now,
@@ -110,7 +111,8 @@ impl<S: Storage> Client<S> {
             self.stats.spend(Purpose::Receipt, header.len() + TAG_BYTES);
             let plain = extras.encode(&mut self.stats);
             let (to, lifetime) = (conversation.contact.card.mailbox(), hold.lifetime);
-            let binding = Binding { to, kind, lifetime, header: &header, series, digest: run.digest };
+            let binding =
+                Binding { to, kind, lifetime, header: &header, series, digest: run.digest, is_dated: false };
             let envelope = self.seal_control(conversation, &binding, &plain);
             let bundle = self.post(envelope, conversation.seen_at);
             let is_covered =
@@ -146,13 +148,15 @@ impl<S: Storage> Client<S> {
         first: u32,
         last: u32,
     ) -> Result<(), Stop> {
-        if self.is_settled(conversation, first, last) {
+        let is_settled = self.is_settled(conversation, first, last);
+        let unknown = if is_settled { Discard::Stale } else { Discard::Unopened };
+        let digest = self.digest_of(conversation, first, last).ok_or(unknown)?;
+        let expected = Expected { series: conversation.sending.series, digest, is_dated: false };
+        let plain = self.try_key(&conversation.their_lasting_key(), incoming, expected);
+        let extras = Extras::take(incoming.header.extras, &mut &plain.ok_or(Discard::Unopened)?[..])?;
+        if is_settled {
             return Err(Discard::Duplicate.into());
         }
-        let digest = self.digest_of(conversation, first, last).ok_or(Discard::Unopened)?;
-        let plain =
-            self.try_key(&conversation.their_lasting_key(), incoming, conversation.sending.series, digest);
-        let extras = Extras::take(incoming.header.extras, &mut &plain.ok_or(Discard::Unopened)?[..])?;
         self.settle(incoming.now, conversation, Run { first, last, digest });
         Ok(self.take_news(conversation, incoming, &extras)?)
     }

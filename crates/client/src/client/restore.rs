@@ -2,7 +2,7 @@
 
 use harbor_bundle::Instant;
 
-use super::{Client, next_stamp_ms};
+use super::Client;
 use crate::state::Conversation;
 use crate::{Error, Event, Storage, Trust};
 
@@ -10,15 +10,23 @@ impl<S: Storage> Client<S> {
     /// Call once after `open` if the storage came from a backup. Without this call the apps still
     /// recover, but only once receipts have been overdue for a while.
     pub fn restored_from_backup(&mut self, now: Instant) -> Result<(), Error> {
+        self.profile.is_displaced = false;
+        self.withhold_drafts();
+        self.start_afresh(now)
+    }
+
+    /// Makes up for whatever another copy of this app may have done.
+    pub(super) fn start_afresh(&mut self, now: Instant) -> Result<(), Error> {
         self.profile.note_is_doubtful = true;
         self.records.put_profile(&self.profile);
-        self.first_series = next_stamp_ms(now, self.first_series);
+        self.first_series = self.fresh_stamp_ms(now, self.first_series);
         self.records.put_first_series(self.first_series);
-        self.withhold_drafts();
         for handle in self.book.handles() {
             self.with(handle, |client, conversation| {
                 client.restart_series(now, conversation)?;
                 conversation.sending.restored_ms = Some(conversation.sending.series);
+                let latest = conversation.inbox.series.last().map_or(0, |series| series.id);
+                client.doubt_gaps(conversation, latest);
                 // A desk's thousands of strangers would flood the radios. They find out when they write.
                 if matches!(conversation.contact.trust, Trust::Accepted | Trust::Verified) {
                     conversation.sending.review_at = Some(now);
@@ -27,6 +35,16 @@ impl<S: Storage> Client<S> {
             })?;
         }
         Ok(())
+    }
+
+    /// Awaits no gap up to this series any more. Each has been filled in a forgotten life, or its message is
+    /// sealed anew for a later series. One that comes after all is still shown in its place.
+    pub(super) fn doubt_gaps(&mut self, conversation: &mut Conversation, series: u64) {
+        let inbox = &mut conversation.inbox;
+        inbox.doubtful_series = inbox.doubtful_series.max(Some(series));
+        for doubtful in inbox.series.iter_mut().filter(|known| known.id <= series) {
+            self.give_up(Instant::from_micros(u64::MAX), conversation.contact.card.key, doubtful);
+        }
     }
 
     /// Whoever writes is told of the restore, even if the message did not open, as the backup may lack its

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use harbor_bundle::app::Outlook;
-use harbor_bundle::{Class, Instant};
+use harbor_bundle::{Class, Instant, ResidentKey};
 use harbor_region::NodeId;
 
 use super::Client;
-use crate::state::{Conversation, Sending, Waiting};
+use crate::state::{Conversation, Sending, Series, Waiting};
 use crate::{Error, Event, Storage};
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -26,8 +26,7 @@ const SLOW_RENEWAL_MESSAGES: u32 = 400;
 impl<S: Storage> Client<S> {
     pub(super) fn wake(&mut self, now: Instant, conversation: &mut Conversation) {
         let card = conversation.contact.card;
-        let missing = conversation.inbox.series.iter_mut().flat_map(|series| series.give_up(now));
-        self.events.staged.extend(missing.map(|pos| Event::Missing { from: card.key, pos }));
+        conversation.inbox.series.iter_mut().for_each(|series| self.give_up(now, card.key, series));
         if conversation.review_at().is_some_and(|at| at <= now) {
             conversation.awaits_outlook = true;
             if self.asking_about(card.home).next().is_none() {
@@ -35,6 +34,10 @@ impl<S: Storage> Client<S> {
             }
             self.asking.insert((card.home, conversation.handle));
         }
+    }
+
+    pub(super) fn give_up(&mut self, now: Instant, from: ResidentKey, series: &mut Series) {
+        self.events.staged.extend(series.give_up(now).map(|positions| Event::Missing { from, positions }));
     }
 
     fn asking_about(&self, home: NodeId) -> impl Iterator<Item = u32> {
@@ -48,6 +51,7 @@ impl<S: Storage> Client<S> {
         outlook: Outlook,
     ) -> Result<(), Error> {
         self.events.push(Event::Outlook { to_home, outlook });
+        self.link.outlook = Some((to_home, outlook));
         for handle in self.asking_about(to_home).collect::<Vec<_>>() {
             self.asking.remove(&(to_home, handle));
             self.with(handle, |client, conversation| {
@@ -111,7 +115,8 @@ impl<S: Storage> Client<S> {
             sending.review_at = Some(now + waited.clamp(FAST_PATIENCE, SLOW_PATIENCE));
         }
         if is_stuck || renews || (sending.restored_ms.is_some() && sending.offer.is_none()) {
-            self.offer(now, conversation);
+            let may_be_forgotten = is_stuck || sending.restored_ms.is_some() || sending.offer.is_some();
+            self.offer(now, conversation, may_be_forgotten);
         }
     }
 }

@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-use harbor_bundle::app::{Refusal, Submit, ToNode};
+use harbor_bundle::app::{Outlook, Refusal, Submit, ToNode};
 use harbor_bundle::{Class, Envelope, Instant, Lifetime, Mailbox};
 
 use super::Client;
-use crate::seal::{Binding, Key, Print, TAG_BYTES};
+use crate::seal::{Binding, Key, Print, TAG_BYTES, Veil};
 use crate::state::{Conversation, Outgoing, Sealed, Table};
-use crate::wire::{Extras, Form, Header, Horizon};
-use crate::{Body, Draft, Error, Event, Purpose, Storage};
+use crate::wire::{Extras, Form, GapExpiry, Header, Horizon, Sender, Written};
+use crate::{Body, Draft, Error, Event, MessageId, Purpose, Storage};
 
 /// An expired message is forgotten when another expires this many numbers later.
 const EXPIRED_REACH: u32 = 4096;
@@ -19,6 +19,7 @@ const FULL_RETRY: Duration = Duration::from_secs(60);
 impl<S: Storage> Client<S> {
     /// Takes a message, with or without a node. Events tell what becomes of it.
     pub fn send(&mut self, now: Instant, draft: Draft) -> Result<(), Error> {
+        self.take_back_identity(now)?;
         let handle = self.handle_for(draft.to)?;
         let message = Outgoing {
             id: draft.id,
@@ -26,6 +27,7 @@ impl<S: Storage> Client<S> {
             to_home: draft.to.home,
             class: draft.body.class,
             body_bytes: draft.body.packed().len() as u32,
+            written: self.wall_unless_doubted(now),
             sent: now,
             expiry: now + draft.lifetime.min(Lifetime::LONGEST.duration()),
             lifetime: Lifetime::at_least(draft.lifetime),
@@ -52,6 +54,9 @@ impl<S: Storage> Client<S> {
 
     /// A node answers in order, so positions follow the order of sending.
     fn ask_admission(&mut self, serial: u64, message: &Outgoing, to: Mailbox) {
+        if message.class == Class::Normal {
+            self.ask_outlook(to.home);
+        }
         self.tell_node(ToNode::Admit {
             request: serial,
             class: message.class,
@@ -89,9 +94,12 @@ impl<S: Storage> Client<S> {
         let (kind, lifetime) = (message.class.kind(), message.lifetime);
         let number = conversation.sending.count + 1;
         let form = self.form_for(conversation, number, message.sealed.map(|earlier| earlier.original));
-        let extras = self.extras_for(now, conversation, &message, &form);
+        let since_writing = self.since_writing(now, &message);
+        let extras = self.extras_for(now, conversation, &message, since_writing, &form);
         let header = Header { extras: extras.flags(), form }.encode();
-        let mut plain = extras.encode(&mut self.stats);
+        let mut plain = self.date(now, &message, since_writing, &extras).encode();
+        self.stats.spend(Purpose::Written, plain.len());
+        plain.extend(extras.encode(&mut self.stats));
         plain.extend(body.packed());
 
         let sending = &mut conversation.sending;
@@ -103,8 +111,15 @@ impl<S: Storage> Client<S> {
         let (key, ratchet) = ratcheted.unzip();
         let key = key.unwrap_or_else(|| Key::lasting(&conversation.pair, &self.card().key));
         let to = conversation.contact.card.key.mailbox(message.to_home);
-        let binding =
-            Binding { to, kind, lifetime, header: &header, series: sending.series, digest: Print::default() };
+        let binding = Binding {
+            to,
+            kind,
+            lifetime,
+            header: &header,
+            series: sending.series,
+            digest: Print::default(),
+            is_dated: true,
+        };
         let envelope = Envelope { to, kind, lifetime, sealed: key.seal(&binding, &plain) };
 
         let print = Print::of(&envelope.sealed[header.len()..]);
@@ -142,7 +157,7 @@ impl<S: Storage> Client<S> {
                 Form::Known { handle, number }
             }
             _ => Form::Introduction {
-                from: self.card(),
+                from: self.veiled(conversation),
                 handle: conversation.handle,
                 series,
                 number,
@@ -151,11 +166,40 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    pub(super) fn veiled(&self, conversation: &Conversation) -> Sender {
+        Sender::Veiled(Veil::over(&self.identity, &conversation.contact.card.key))
+    }
+
+    /// More than the message's age, if it has waited while the app was closed.
+    fn since_writing(&self, now: Instant, message: &Outgoing) -> Duration {
+        let by_wall = self.true_time(now).zip(message.written).map(|(unix, written)| unix - written);
+        by_wall.unwrap_or_default().max(now - message.sent)
+    }
+
+    /// To the second, unless it is an ordinary text for the radios.
+    fn date(&self, now: Instant, message: &Outgoing, since_writing: Duration, extras: &Extras) -> Written {
+        let Some(unix) = self.true_time(now) else { return Written::Unknown };
+        let written = Instant::ZERO + (unix - Instant::ZERO).saturating_sub(since_writing);
+        let is_slow =
+            matches!(self.link.outlook, Some((home, Outlook::Slow { .. })) if home == message.to_home);
+        if since_writing > now - message.sent + Written::SLOT {
+            Written::whole(written)
+        } else if message.class == Class::Normal
+            && is_slow
+            && !extras.gap_expiry.is_some_and(GapExpiry::is_exact)
+        {
+            Written::slot(written)
+        } else {
+            Written::second(written)
+        }
+    }
+
     fn extras_for(
         &self,
         now: Instant,
         conversation: &mut Conversation,
         message: &Outgoing,
+        since_writing: Duration,
         form: &Form,
     ) -> Extras {
         let mut extras = self.news_for(conversation);
@@ -163,7 +207,7 @@ impl<S: Storage> Client<S> {
             extras.handle = None;
         }
         if self.outbox.all_of(conversation.handle).next().is_some() {
-            extras.gap_expiry = conversation.sending.horizon.code(now, message.sent, message.lifetime);
+            extras.gap_expiry = conversation.sending.horizon.code(now, since_writing, message.lifetime);
         } else {
             conversation.sending.horizon = Horizon::default();
         }
@@ -208,10 +252,35 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    /// Stops sending a message. False if it is settled already.
+    pub fn cancel(&mut self, now: Instant, id: MessageId) -> Result<bool, Error> {
+        let Some((serial, message)) = self.outbox.unexpired(now).into_iter().find(|(_, it)| it.id == id)
+        else {
+            return Ok(false);
+        };
+        self.events.push(Event::Cancelled { id });
+        self.abandon(serial, message);
+        // So that the next message tells them not to wait for this one.
+        self.with(message.handle, |client, conversation| {
+            let horizon = &mut conversation.sending.horizon;
+            *horizon = Horizon::default();
+            for (_, other, _) in
+                client.outbox.all_of(message.handle).filter(|(_, other, _)| !other.is_expired)
+            {
+                horizon.cover(other.sent, other.expiry);
+            }
+            Ok(true)
+        })
+    }
+
     pub(super) fn expire(&mut self, serial: u64) {
         let Some(message) = self.outbox.get(serial) else { return };
         let pos = message.sealed.filter(|_| !message.is_accepted).map(|sealed| sealed.pos);
         self.events.push(Event::Expired { id: message.id, pos });
+        self.abandon(serial, message);
+    }
+
+    fn abandon(&mut self, serial: u64, message: Outgoing) {
         let Some(sealed) = message.sealed else {
             return self.outbox.remove(&mut self.records, serial);
         };

@@ -14,7 +14,7 @@ fn point(public: [u8; 32]) -> Option<EdwardsPoint> {
     CompressedEdwardsY(public).decompress().filter(|point| !point.is_small_order())
 }
 
-fn agree(mine: &Secret, theirs: [u8; 32]) -> Option<Secret> {
+pub(super) fn agree(mine: &Secret, theirs: [u8; 32]) -> Option<Secret> {
     Some(Secret(point(theirs)?.mul_clamped(mine.0).to_montgomery().to_bytes()))
 }
 

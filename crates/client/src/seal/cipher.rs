@@ -45,6 +45,8 @@ pub struct Binding<'a> {
     pub series: u64,
     /// Of the messages that a receipt covers.
     pub digest: Print,
+    /// The plaintext begins with its time of writing, as that of every message has since version 2.
+    pub is_dated: bool,
 }
 
 impl Binding<'_> {
@@ -52,7 +54,7 @@ impl Binding<'_> {
         let mut bytes = [0; 18];
         bytes[..2].copy_from_slice(&self.to.home.0.to_be_bytes());
         bytes[2..4].copy_from_slice(&self.to.hint.to_be_bytes());
-        bytes[4..6].copy_from_slice(&[self.kind as u8, self.lifetime.0]);
+        bytes[4..6].copy_from_slice(&[self.kind as u8 | u8::from(self.is_dated) << 7, self.lifetime.0]);
         bytes[6..14].copy_from_slice(&self.series.to_be_bytes());
         bytes[14..].copy_from_slice(&self.digest.0);
         bytes

@@ -3,13 +3,16 @@
 mod agreement;
 mod cipher;
 mod ratchet;
+mod veil;
 
+use harbor_bundle::BundleId;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
 
 pub use agreement::{fresh_public, fresh_root, is_usable, pair_secret};
 pub use cipher::{Binding, Key, Print, TAG_BYTES};
 pub use ratchet::{Ratchet, Step};
+pub use veil::Veil;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Secret(#[serde(with = "serde_bytes")] [u8; 32]);
@@ -25,6 +28,11 @@ impl Secret {
         let [drawn, rest] = self.split();
         *self = rest;
         drawn
+    }
+
+    /// Stands for all of an envelope, to those who have this secret.
+    pub fn seal_of(&self, bundle: BundleId) -> Print {
+        Print::of(blake3::keyed_hash(&self.0, &bundle.0).as_bytes())
     }
 
     fn split(&self) -> [Self; 2] {

@@ -117,6 +117,7 @@ mod tests {
             header: &[],
             series: 0,
             digest: Print::default(),
+            is_dated: true,
         };
         let step = ratchet.step(number)?;
         Some(ratchet.advance(step).seal(&binding, b""))

@@ -30,6 +30,8 @@ pub struct Conversation {
     pub slow_receipt: Option<(BundleId, u64, u32)>,
     /// A review is due, and awaits the node's outlook.
     pub awaits_outlook: bool,
+    /// It began before version 2, so their messages may lack a time of writing.
+    pub may_get_version_1: bool,
 }
 
 /// Our direction. Its messages are numbered in a *series*, which lasts until either app is restored.
@@ -97,6 +99,7 @@ impl Conversation {
             hold: None,
             slow_receipt: None,
             awaits_outlook: false,
+            may_get_version_1: false,
         }
     }
 

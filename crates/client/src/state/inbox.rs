@@ -22,13 +22,21 @@ const MOST_PRINTS: usize = 1024;
 pub struct Inbox {
     /// In rising order of id, and never empty.
     pub series: Vec<Series>,
-    last_pos: u64,
-    prints: Bytes,
-    /// The stamp of their latest offer.
-    pub offered_ms: u64,
+    pub(super) last_pos: u64,
+    pub prints: Latest,
+    /// Anyone can copy a print, so a duplicate is known to be true only by its seal.
+    pub seals: Latest,
+    /// Each series in which they have made an offer, with the latest one's stamp.
+    pub(super) offers: Vec<(u64, u64)>,
+    /// Gaps up to this series may have been filled in a life that a restore has undone.
+    pub doubtful_series: Option<u64>,
     /// The latest restore that they told us of.
     pub restored_ms: Option<u64>,
 }
+
+/// Of the latest arrivals.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Latest(Bytes);
 
 /// What an authentic message changes on the screen.
 pub struct Arrival {
@@ -43,8 +51,10 @@ impl Default for Inbox {
         Self {
             series: vec![Series::new(0)],
             last_pos: 0,
-            prints: Bytes::new(),
-            offered_ms: 0,
+            prints: Latest::default(),
+            seals: Latest::default(),
+            offers: Vec::new(),
+            doubtful_series: None,
             restored_ms: None,
         }
     }
@@ -80,7 +90,7 @@ impl Inbox {
         missing_at: Instant,
         is_copy: bool,
     ) -> Arrival {
-        self.remember(print);
+        self.prints.remember(print);
         match self.series[series].insert(number, print, missing_at, self.last_pos + 1) {
             Place::InGap { pos } => Arrival { gap: 0..0, pos: Some(pos) },
             Place::AtEnd { gap } => {
@@ -95,20 +105,38 @@ impl Inbox {
         self.last_pos
     }
 
-    pub fn remember(&mut self, print: Print) {
-        let forgotten = if self.remembers_all() { 0 } else { size_of::<Print>() };
-        self.prints = [&self.prints[forgotten..], &print.0].concat().into();
+    pub fn offered_ms(&self, series: u64) -> Option<u64> {
+        self.offers.iter().find(|(id, _)| *id == series).map(|&(_, stamp_ms)| stamp_ms)
     }
 
-    pub fn remembers(&self, print: Print) -> bool {
-        self.prints.as_chunks().0.contains(&print.0)
-    }
-
-    pub fn remembers_all(&self) -> bool {
-        self.prints.len() < MOST_PRINTS * size_of::<Print>()
+    pub fn note_offer(&mut self, series: u64, stamp_ms: u64) {
+        self.offers.retain(|&(id, _)| id != series && id >= self.series[0].id);
+        self.offers.push((series, stamp_ms));
     }
 
     pub fn next_missing(&self) -> Option<Instant> {
         self.series.iter().filter_map(Series::next_missing).min()
+    }
+}
+
+impl From<Bytes> for Latest {
+    fn from(prints: Bytes) -> Self {
+        Self(prints)
+    }
+}
+
+impl Latest {
+    pub fn remember(&mut self, print: Print) {
+        let forgotten = if self.is_complete() { 0 } else { size_of::<Print>() };
+        self.0 = [&self.0[forgotten..], &print.0].concat().into();
+    }
+
+    pub fn has(&self, print: Print) -> bool {
+        self.0.as_chunks().0.contains(&print.0)
+    }
+
+    /// None has been forgotten.
+    pub fn is_complete(&self) -> bool {
+        self.0.len() < MOST_PRINTS * size_of::<Print>()
     }
 }

@@ -6,6 +6,7 @@ mod inbox;
 mod outbox;
 mod records;
 mod series;
+mod version_1;
 
 pub use book::Book;
 pub use conversation::{Conversation, Hold, PendingOffer, Sending, Waiting};

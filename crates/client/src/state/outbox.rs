@@ -24,6 +24,8 @@ pub struct Outgoing {
     pub to_home: NodeId,
     pub class: Class,
     pub body_bytes: u32,
+    /// What the wall clock read, unless it was in doubt or has been set since.
+    pub written: Option<Instant>,
     pub sent: Instant,
     pub expiry: Instant,
     pub lifetime: Lifetime,
@@ -125,6 +127,23 @@ impl Outbox {
         let unexpired =
             self.messages.iter().filter(|(_, message)| !message.is_expired && now < message.expiry);
         unexpired.map(|(&serial, message)| (serial, **message)).collect()
+    }
+
+    /// Stores each unexpired message for which `edit` returns true.
+    pub fn edit<S: Storage>(
+        &mut self,
+        records: &mut Records<S>,
+        mut edit: impl FnMut(&mut Outgoing) -> bool,
+    ) {
+        for (serial, mut message) in self.unexpired(Instant::ZERO) {
+            if edit(&mut message) {
+                self.put(records, serial, message);
+            }
+        }
+    }
+
+    pub fn last_sent(&self) -> Instant {
+        self.messages.values().map(|message| message.sent).max().unwrap_or_default()
     }
 
     /// The messages that no node has admitted yet.

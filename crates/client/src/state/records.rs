@@ -5,14 +5,17 @@ use harbor_region::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::clock::Clock;
 use crate::{Error, Event, RecordKey, Storage, Writes};
 
 /// The first byte of the profile. It covers the encoding of every record.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// A key is a table's number above a row's.
 const ROW_BITS: u32 = 56;
 /// A row of the profile's table that only an app which has been restored has.
 const FIRST_SERIES_ROW: u64 = 1;
+/// And one that only an app on a real device has.
+const CLOCK_ROW: u64 = 2;
 
 #[derive(Clone, Copy)]
 pub enum Table {
@@ -45,6 +48,8 @@ pub struct Profile {
     pub previous: Option<NodeId>,
     /// The network may hold a later note than ours, so the next attachment signs a new one.
     pub note_is_doubtful: bool,
+    /// Another device has the identity.
+    pub is_displaced: bool,
 }
 
 pub struct Records<S> {
@@ -60,12 +65,15 @@ impl<S: Storage> Records<S> {
     /// Reads the profile, or writes a new one.
     pub fn profile(&mut self, owner: ResidentKey) -> Result<Profile, Error> {
         let Some(bytes) = self.storage.get(Table::Profile.key(0))? else {
-            let profile = Profile { owner, note: None, previous: None, note_is_doubtful: false };
+            let profile =
+                Profile { owner, note: None, previous: None, note_is_doubtful: false, is_displaced: false };
             self.put_profile(&profile);
             return Ok(profile);
         };
-        if let Some(&version) = bytes.first().filter(|&&version| version != VERSION) {
-            return Err(Error::Version(version));
+        match bytes.first() {
+            Some(1) => super::version_1::upgrade(self)?,
+            Some(&VERSION) | None => {}
+            Some(&version) => return Err(Error::Version(version)),
         }
         let (_, profile): (u8, Profile) = self.get(Table::Profile, 0)?;
         if profile.owner == owner { Ok(profile) } else { Err(Error::WrongIdentity) }
@@ -76,10 +84,15 @@ impl<S: Storage> Records<S> {
     }
 
     pub fn first_series(&self) -> Result<u64, Error> {
-        match self.storage.get(Table::Profile.key(FIRST_SERIES_ROW))? {
-            Some(_) => self.get(Table::Profile, FIRST_SERIES_ROW),
-            None => Ok(0),
-        }
+        Ok(self.get_optional(FIRST_SERIES_ROW)?.unwrap_or(0))
+    }
+
+    pub fn clock(&self) -> Result<Option<Clock>, Error> {
+        self.get_optional(CLOCK_ROW)
+    }
+
+    fn get_optional<T: DeserializeOwned>(&self, row: u64) -> Result<Option<T>, Error> {
+        self.storage.get(Table::Profile.key(row))?.map(|_| self.get(Table::Profile, row)).transpose()
     }
 
     pub fn put_first_series(&mut self, series: u64) {
@@ -107,7 +120,13 @@ impl<S: Storage> Records<S> {
         self.writes.insert(table.key(row), None);
     }
 
-    pub fn commit(&mut self, events: &[Event]) -> Result<(), Error> {
+    /// The clock joins any other write, so no stored time is later than it, and an idle app writes nothing.
+    pub fn commit(&mut self, clock: Option<&mut Clock>, events: &[Event]) -> Result<(), Error> {
+        if let Some(clock) = clock
+            && (clock.take_news() || !self.writes.is_empty())
+        {
+            self.put(Table::Profile, CLOCK_ROW, clock);
+        }
         if !self.writes.is_empty() || !events.is_empty() {
             self.storage.commit(std::mem::take(&mut self.writes), events)?;
         }

@@ -10,7 +10,7 @@ use crate::wire::Run;
 
 /// Past this many gaps the oldest missing one is forgotten, and new ones wait while it is pending.
 const MOST_SPANS: usize = 8192;
-/// Each number of a gap is an event, so this bounds what one message from a hostile contact can cause.
+/// Far more than one resident writes to another in a lifetime.
 const LONGEST_GAP: u32 = 65_536;
 /// An old ratchet stays only while it has the key of a gap. This bounds the trials for one envelope.
 const MOST_RATCHETS: usize = 4;
@@ -143,11 +143,11 @@ impl Series {
         self.spans.iter().filter_map(|span| span.missing_at).min()
     }
 
-    /// The positions that have just become missing.
-    pub fn give_up(&mut self, now: Instant) -> impl Iterator<Item = u64> {
+    /// The gaps that have just become missing.
+    pub fn give_up(&mut self, now: Instant) -> impl Iterator<Item = Range<u64>> {
         let expired =
             move |span: &mut Span| span.missing_at.take_if(|at| *at <= now).map(|_| span.gap_positions());
-        self.spans.iter_mut().filter_map(expired).flatten()
+        self.spans.iter_mut().filter_map(expired)
     }
 
     /// The run that has this number is owed a receipt.

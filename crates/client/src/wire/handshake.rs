@@ -18,7 +18,7 @@ pub enum Handshake {
 /// From the side that will send with the new ratchet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
-    /// Unix milliseconds, always rising. Only the answer to the latest offer is taken up.
+    /// Milliseconds, which rise within a series. Only the answer to the latest offer is taken up.
     pub stamp_ms: u64,
     pub public: [u8; 32],
     pub series: u64,

@@ -3,17 +3,16 @@
 //! A *handle* is the number that an app gives a conversation. Once the other side has learnt it, it
 //! stands in for the sender's key. A *number* is a message's place in its sender's series, from 1.
 
-use harbor_bundle::ResidentKey;
-use harbor_region::NodeId;
-
 use super::{put, take};
-use crate::seal::Print;
+use crate::seal::{Print, Veil};
 use crate::{Card, Discard};
 
 /// First bytes below `MEDIUM` hold a handle and a number in a nibble each.
 const MEDIUM: u8 = 0xC0;
-/// Its low nibble says which extras there are. With none, it is kept for a later version's envelopes.
+/// Its low nibble says which extras there are.
 const EXTRAS: u8 = 0xE0;
+/// Comes before the forms that version 2 added: those with a veiled sender, and a contact's handshake.
+const VERSION_2: u8 = 0xE0;
 const LONG: u8 = 0xF0;
 const RANGE: u8 = 0xF1;
 const HANDSHAKE: u8 = 0xF2;
@@ -44,16 +43,28 @@ pub enum Form {
     },
     /// A message that needs nothing before it. The handle is the sender's, for use in answers.
     Introduction {
-        from: Card,
+        from: Sender,
         handle: u32,
         series: u64,
         number: u32,
         replaces: Option<Print>,
     },
     Handshake {
-        from: Card,
+        from: Sender,
         handle: u32,
     },
+    /// The same from someone whom the recipient is sure to know. `to` is the recipient's handle.
+    KnownHandshake {
+        to: u32,
+        handle: u32,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sender {
+    Veiled(Veil),
+    /// Only in envelopes that version 1 sealed.
+    Clear(Card),
 }
 
 impl Header {
@@ -71,16 +82,19 @@ impl Header {
             Form::Introduction { from, handle, series: 0, number: 1, replaces: None }
                 if handle <= u32::from(u8::MAX - FIRST) =>
             {
-                put(&mut bytes, &(FIRST + handle as u8, from.key.0, from.home.0));
+                put_sender(&mut bytes, FIRST + handle as u8, from);
             }
             Form::Introduction { from, handle, series, number, replaces } => {
                 let form = if replaces.is_some() { REPLACEMENT } else { INTRODUCTION };
-                put(&mut bytes, &(form, from.key.0, from.home.0, handle, series, number));
+                put_sender(&mut bytes, form, from);
+                put(&mut bytes, &(handle, series, number));
                 bytes.extend(replaces.iter().flat_map(|print| print.0));
             }
             Form::Handshake { from, handle } => {
-                put(&mut bytes, &(HANDSHAKE, from.key.0, from.home.0, handle))
+                put_sender(&mut bytes, HANDSHAKE, from);
+                put(&mut bytes, &handle);
             }
+            Form::KnownHandshake { to, handle } => put(&mut bytes, &(VERSION_2, LONG, to, handle)),
         }
         bytes
     }
@@ -90,26 +104,35 @@ impl Header {
             byte if byte > EXTRAS && byte < LONG => (byte - EXTRAS, take(bytes)?),
             byte => (0, byte),
         };
-        let form = match form {
+        let is_new = form == VERSION_2;
+        let form = match if is_new { take(bytes)? } else { form } {
+            LONG if is_new => Form::KnownHandshake { to: take(bytes)?, handle: take(bytes)? },
+            ..HANDSHAKE if is_new => return Err(Discard::Malformed),
             RANGE => {
                 let (earlier, form): (u32, u8) = take(bytes)?;
                 let (handle, last) = take_address(form, bytes)?;
                 let first = last.checked_sub(earlier).filter(|&first| first > 0).ok_or(Discard::Malformed)?;
                 Form::Range { handle, first, last }
             }
-            HANDSHAKE => Form::Handshake { from: take_card(bytes)?, handle: take(bytes)? },
-            INTRODUCTION | REPLACEMENT => Form::Introduction {
-                from: take_card(bytes)?,
+            HANDSHAKE => Form::Handshake { from: take_sender(is_new, bytes)?, handle: take(bytes)? },
+            form @ (INTRODUCTION | REPLACEMENT) => Form::Introduction {
+                from: take_sender(is_new, bytes)?,
                 handle: take(bytes)?,
                 series: take(bytes)?,
                 number: take_number(bytes)?,
                 replaces: (form == REPLACEMENT).then(|| take(bytes)).transpose()?,
             },
-            FIRST.. => {
+            form @ FIRST.. => {
                 let handle = u32::from(form - FIRST);
-                Form::Introduction { from: take_card(bytes)?, handle, series: 0, number: 1, replaces: None }
+                Form::Introduction {
+                    from: take_sender(is_new, bytes)?,
+                    handle,
+                    series: 0,
+                    number: 1,
+                    replaces: None,
+                }
             }
-            _ => take_address(form, bytes).map(|(handle, number)| Form::Known { handle, number })?,
+            form => take_address(form, bytes).map(|(handle, number)| Form::Known { handle, number })?,
         };
         Ok(Self { extras, form })
     }
@@ -139,6 +162,13 @@ fn take_number(bytes: &mut &[u8]) -> Result<u32, Discard> {
     Some(take(bytes)?).filter(|number| (1..u32::MAX).contains(number)).ok_or(Discard::Malformed)
 }
 
-fn take_card(bytes: &mut &[u8]) -> Result<Card, Discard> {
-    Ok(Card { key: ResidentKey(take(bytes)?), home: NodeId(take(bytes)?) })
+fn put_sender(bytes: &mut Vec<u8>, form: u8, from: Sender) {
+    match from {
+        Sender::Veiled(veil) => put(bytes, &(VERSION_2, form, veil)),
+        Sender::Clear(card) => put(bytes, &(form, card)),
+    }
+}
+
+fn take_sender(is_veiled: bool, bytes: &mut &[u8]) -> Result<Sender, Discard> {
+    if is_veiled { take(bytes).map(Sender::Veiled) } else { take(bytes).map(Sender::Clear) }
 }

@@ -1,10 +1,11 @@
-//! The bytes of a sealed envelope: a header in the clear, the tag, and then the ciphertext of some
-//! extras and a body. docs/client.md has the tables.
+//! The bytes of a sealed envelope: a header in the clear, the tag, and then the ciphertext of the time
+//! of writing, some extras and a body. docs/client.md has the tables.
 
 mod extras;
 mod gap_expiry;
 mod handshake;
 mod header;
+mod written;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -12,7 +13,8 @@ use serde::de::DeserializeOwned;
 pub use extras::{Extras, Run};
 pub use gap_expiry::{GapExpiry, Horizon};
 pub use handshake::{Answer, Handshake, MOST_RUNS, Offer};
-pub use header::{Form, Header};
+pub use header::{Form, Header, Sender};
+pub use written::Written;
 
 use crate::Discard;
 
@@ -38,7 +40,7 @@ mod tests {
     fn arbitrary_bytes_fail_to_parse_or_survive_a_round_trip() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for _ in 0..200_000 {
-            let mut bytes: Vec<u8> = (0..rng.random_range(0..90)).map(|_| rng.random()).collect();
+            let mut bytes: Vec<u8> = (0..rng.random_range(0..120)).map(|_| rng.random()).collect();
             bytes.iter_mut().take(rng.random_range(0..3)).for_each(|byte| *byte |= 0xE0);
             if let Ok(header) = Header::take(&mut &bytes[..]) {
                 assert_eq!(Header::take(&mut &header.encode()[..]), Ok(header));

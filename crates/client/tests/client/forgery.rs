@@ -92,12 +92,13 @@ fn an_invented_envelope_costs_at_most_two_decryptions_and_leaves_nothing() {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let before = [A, B].map(|who| records(&world, who));
     for round in 0..20_000 {
-        let (who, length) = (round % 2, rng.random_range(0..80));
+        let (who, length) = (round % 2, rng.random_range(0..120));
         let mut bytes: Vec<u8> = (0..length).map(|_| rng.random()).collect();
         // The furthest number of a real conversation, or a real sender's key.
         let start = match round % 7 {
             0 => vec![0xF0, 0, 0xFE, 0xFF, 0xFF, 0xFF, 0x0F],
             1 => [&[rng.random_range(0xF2..=0xF5)], &world.card(1 - who).key.0[..]].concat(),
+            2 => vec![0xE0, rng.random_range(0xF0..=0xF5)],
             _ => Vec::new(),
         };
         bytes.splice(..0, start);
@@ -151,4 +152,56 @@ fn no_envelope_holds_its_plaintext() {
         let sealed = world.take_one().envelope.sealed;
         assert!(!sealed.windows(4).any(|window| plain.windows(4).any(|part| part == window)));
     }
+}
+
+#[test]
+fn no_alteration_of_an_old_message_earns_a_receipt_or_is_claimed() {
+    for later in [0, 1100] {
+        let mut world = World::friends();
+        world.send(A, B, "old");
+        let old = world.take_one();
+        world.air.push(old.clone());
+        for _ in 0..later {
+            world.send(A, B, "later");
+            world.flush();
+        }
+        world.flush();
+        assert!(alterations(&old).iter().all(|forged| !world.hand(B, forged)) && world.air.is_empty());
+    }
+}
+
+#[test]
+fn a_receipt_for_someone_with_the_same_hint_is_never_claimed() {
+    let (mut ours, mut theirs) = (World::friends(), World::strangers(2));
+    for _ in 0..3 {
+        ours.send(A, B, "ours");
+        ours.flush();
+    }
+    for _ in 0..5 {
+        theirs.send(A, B, "theirs");
+        let text = theirs.air.pop().unwrap();
+        theirs.hand(B, &text);
+        assert!(!ours.hand(A, theirs.air.last().unwrap()));
+        theirs.flush();
+    }
+}
+
+#[test]
+fn no_envelope_names_its_sender() {
+    let mut world = World::strangers(2);
+    let keys = [A, B].map(|who| world.card(who).key.0);
+    let mut count = 0;
+    for round in 0..3 {
+        world.send(A, B, "hello");
+        if round == 1 {
+            world.restore(A, world.backup(A), true);
+        }
+        while let Some(parcel) = world.air.pop() {
+            let is_of_a_key = |bytes: &[u8]| keys.iter().any(|key| key.windows(4).any(|part| part == bytes));
+            assert!(!parcel.envelope.sealed.windows(4).any(is_of_a_key));
+            world.hand(world.recipient(&parcel), &parcel);
+            count += 1;
+        }
+    }
+    assert!(count >= 10, "introductions, a replacement, handshakes and receipts");
 }

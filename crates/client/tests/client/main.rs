@@ -1,6 +1,8 @@
 //! The client, driven through its public API against a stand-in for the network.
 #![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
 
+mod clocks;
+mod devices;
 mod forgery;
 mod order;
 mod people;
@@ -8,4 +10,5 @@ mod random;
 mod receipts;
 mod restore;
 mod sending;
+mod version_1;
 mod world;

@@ -101,7 +101,7 @@ fn both_sides_may_make_first_contact_at_once() {
     world.flush();
     world.send(A, B, "a2");
     world.send(B, A, "b2");
-    assert!(world.air.iter().all(|parcel| parcel.envelope.sealed.len() <= 20));
+    assert!(world.air.iter().all(|parcel| parcel.envelope.sealed.len() <= 23));
     world.flush();
     assert_eq!([world.screen(B, A), world.screen(A, B)], [["a1", "a2"], ["b1", "b2"]]);
     assert!(world.is_delivered(A, ids[0]) && world.is_delivered(B, ids[1]) && !world.was_warned(A));
@@ -137,4 +137,18 @@ fn stuck_messages_keep_their_keys_and_places_through_any_number_of_handshakes() 
     stuck.iter().rev().for_each(|parcel| assert!(world.hand(B, parcel)));
     assert_eq!(world.screen(B, A), (0..9).map(|round| round.to_string()).collect::<Vec<_>>());
     assert!(!world.was_warned(A));
+}
+
+#[test]
+fn a_gap_of_any_length_is_one_event() {
+    let mut world = World::friends();
+    for _ in 0..5000 {
+        world.write(A, B, Class::Normal, b"x", Draft::DEFAULT_LIFETIME);
+    }
+    world.pump(A);
+    let (last, before) = (world.take_air().pop().unwrap(), world.history(B).len());
+    world.hand(B, &last);
+    world.wait(secs(73 * 3600));
+    assert_eq!(world.history(B).len() - before, 3, "pending, shown and missing");
+    assert_eq!(world.screen(B, A).len(), 5000);
 }

@@ -1,34 +1,69 @@
 //! Cards, strangers, blocking, changed keys, moves, and a desk that everyone writes to.
 
 use harbor_bundle::{Class, ResidentKey};
-use harbor_client::{Card, CardError, Draft, Error, Event, Trust, safety_number};
-use harbor_region::NodeId;
+use harbor_client::{Card, CardError, Client, Draft, Error, Event, PrintedCard, Trust, safety_number};
+use harbor_region::{NodeId, OperatorId, Region};
 use rand::{RngExt, SeedableRng};
 
 use crate::world::*;
 
+fn region(home: &str) -> Region {
+    let node = format!("{{ name = '{home}', kind = 'gateway', x_km = 0, y_km = 0, storage_mib = 64 }}");
+    Region::parse(&format!("name = 'test'\nnode = [{node}]")).expect("a sound region")
+}
+
+fn printed(key: ResidentKey, is_walk_up: bool) -> PrintedCard {
+    PrintedCard::new(Card { key, home: NodeId(0) }, is_walk_up, &OperatorId([1; 32]), &region("quay"))
+}
+
+#[test]
+fn a_card_is_good_only_in_its_own_region() {
+    let card: PrintedCard = printed(identity(A).card().key, true).to_string().parse().unwrap();
+    let check = |operator, home| card.check(&OperatorId([operator; 32]), &region(home));
+    assert!(card.is_walk_up && check(1, "quay") == Ok(card.card));
+    assert_eq!([check(2, "quay"), check(1, "pier")], [Err(CardError::OtherRegion); 2]);
+    assert_eq!(card.to_string().replacen('2', "3", 1).parse::<PrintedCard>(), Err(CardError::Version));
+}
+
+#[test]
+fn a_walk_up_identity_is_marked_by_its_first_message() {
+    let mut world = World::strangers(3);
+    let mut walk_up = identity(A);
+    walk_up.is_walk_up = true;
+    world.apps[A] = Client::open(walk_up, Phone::default(), [1; 32], world.now).unwrap();
+    world.move_to(A, Some(HOME));
+    let card = world.card(A);
+    world.apps[C].add_contact(card, "Ana").unwrap();
+    for to in [B, C] {
+        world.send(A, to, "hello");
+        world.flush();
+        assert!(world.apps[to].contacts().unwrap()[0].is_walk_up);
+    }
+    assert!(world.apps[A].contacts().unwrap().iter().all(|contact| !contact.is_walk_up));
+}
+
 #[test]
 fn a_card_survives_retyping_but_no_mistake() {
-    let card = identity(A).card();
+    let card = printed(identity(A).card().key, false);
     let text = card.to_string();
-    assert_eq!(text.len(), 68);
+    assert_eq!(text.len(), 72);
     assert_eq!(format!(" {}-\r\n{} ", &text[..30], &text[30..].to_lowercase()).parse(), Ok(card));
-    assert_eq!("hello".parse::<Card>(), Err(CardError::Prefix));
+    assert_eq!("hello".parse::<PrintedCard>(), Err(CardError::Prefix));
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     for _ in 0..5000 {
         let mut letters: Vec<char> = text.chars().collect();
-        letters[rng.random_range(0..68)] =
+        letters[rng.random_range(0..72)] =
             if rng.random() { rng.random_range('0'..='Z') } else { rng.random() };
         letters.truncate(rng.random_range(0..200));
         let typed: String = letters.into_iter().collect();
-        assert_eq!(typed.parse::<Card>().is_ok(), typed.eq_ignore_ascii_case(&text), "{typed}");
+        assert_eq!(typed.parse::<PrintedCard>().is_ok(), typed.eq_ignore_ascii_case(&text), "{typed}");
     }
 }
 
 #[test]
 fn a_key_of_low_order_is_refused() {
     let card = Card { key: ResidentKey([0; 32]), home: HOME };
-    assert_eq!(card.to_string().parse::<Card>(), Err(CardError::Key));
+    assert_eq!(printed(card.key, false).to_string().parse::<PrintedCard>(), Err(CardError::Key));
     assert!(matches!(World::strangers(1).apps[A].add_contact(card, "x"), Err(Error::UnusableKey)));
 }
 
@@ -99,7 +134,7 @@ fn a_contact_is_told_of_each_move_once() {
     let mut world = World::friends();
     for (node, hint) in [(NodeId(700), Some(NodeId(700))), (HOME, None)] {
         world.move_to(A, Some(node));
-        for overhead in [20, 17] {
+        for overhead in [23, 20] {
             world.send(A, B, "here");
             let text = world.take_one();
             assert_eq!(text.overhead("here"), overhead);
@@ -129,7 +164,7 @@ fn a_desk_opens_each_of_thousands_of_conversations_at_the_first_try() {
         for caller in 1..=CALLERS {
             let id = world.send_as(caller, A, Class::Emergency, text, Draft::DEFAULT_LIFETIME);
             let call = world.take_one();
-            assert!(call.overhead(text) <= if text == "help" { 51 } else { 20 });
+            assert!(call.overhead(text) <= if text == "help" { 87 } else { 23 });
             world.hand(A, &call);
             let receipt = world.take_one();
             world.hand(caller, &receipt);
@@ -138,5 +173,5 @@ fn a_desk_opens_each_of_thousands_of_conversations_at_the_first_try() {
         assert_eq!(world.apps[A].stats().decryptions, CALLERS as u64);
         world.restart(A);
     }
-    assert!(world.apps[A].storage().records.bytes() < 200 * CALLERS);
+    assert!(world.apps[A].storage().records.bytes() < 220 * CALLERS);
 }

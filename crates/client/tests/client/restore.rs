@@ -205,3 +205,27 @@ fn texts_do_not_inherit_the_haste_of_an_emergency_that_has_arrived() {
     assert!(world.is_delivered(A, id));
     assert_eq!(offers_within(&mut world, 5), 0);
 }
+
+#[test]
+fn after_a_restore_no_gap_is_awaited_that_the_forgotten_life_had_filled() {
+    let mut world = World::friends();
+    world.send(A, B, "slow");
+    let slow = world.take_one();
+    world.send(A, B, "prompt");
+    world.flush();
+    let backup = world.backup(B);
+    world.air.push(slow);
+    world.send(A, B, "forgotten");
+    world.flush();
+    world.send(A, B, "in flight");
+    world.restore(B, backup, true);
+    assert_eq!(world.screen(B, A), ["-", "prompt"]);
+    world.flush();
+    assert_eq!(world.screen(B, A), ["-", "prompt", "-", "in flight"]);
+
+    world.send(A, B, "late");
+    world.take_one();
+    world.send(A, B, "new");
+    world.flush();
+    assert_eq!(world.screen(B, A)[4..], ["?", "new"]);
+}

@@ -6,10 +6,10 @@ use harbor_client::{Client, Draft, Error, Event, Purpose, Stats, Storage, Writes
 use crate::world::*;
 
 #[test]
-fn a_first_contact_needs_only_a_card_and_51_bytes() {
+fn a_first_contact_needs_only_a_card_and_87_bytes() {
     let mut world = World::strangers(2);
     let id = world.send_as(A, B, Class::Emergency, "water at the door", Draft::DEFAULT_LIFETIME);
-    assert_eq!(world.air[0].overhead("water at the door"), 51);
+    assert_eq!(world.air[0].overhead("water at the door"), 87);
     world.flush();
     assert_eq!(world.screen(B, A), ["water at the door"]);
     assert_eq!(world.fate(A, id), ["accepted 1", "delivered"]);
@@ -17,13 +17,14 @@ fn a_first_contact_needs_only_a_card_and_51_bytes() {
 }
 
 #[test]
-fn an_established_text_costs_17_bytes_even_behind_others() {
+fn an_established_text_costs_18_bytes_on_the_radios_even_behind_others() {
     let mut world = World::friends();
+    world.outlook = BUSY;
     for _ in 0..16 {
         world.send(A, B, "on my way");
         world.wait(secs(3));
     }
-    assert!(world.air.iter().all(|parcel| parcel.overhead("on my way") == 17));
+    assert!(world.air.iter().all(|parcel| parcel.overhead("on my way") == 18));
 }
 
 #[test]
@@ -95,6 +96,26 @@ fn a_message_that_expires_offline_takes_no_position() {
 }
 
 #[test]
+fn a_cancelled_message_is_not_sent_again_and_is_not_awaited() {
+    let mut world = World::friends();
+    let sealed = world.send(A, B, "sealed");
+    world.take_one();
+    world.move_to(A, None);
+    let draft = world.send(A, B, "draft");
+    assert!(world.apps[A].cancel(world.now, draft).unwrap());
+    world.move_to(A, Some(HOME));
+    world.take_one();
+    assert_eq!([sealed, draft].map(|id| world.apps[A].cancel(world.now, id).unwrap()), [true, false]);
+    world.send(A, B, "next");
+    world.calm(1);
+    assert_eq!(
+        (world.fate(A, sealed), world.fate(A, draft)),
+        (vec!["accepted 1".into(), "cancelled".into()], vec!["cancelled".into()])
+    );
+    assert_eq!(world.screen(B, A), ["-", "next"]);
+}
+
+#[test]
 fn without_word_from_the_node_a_position_is_still_reported() {
     let mut world = World::friends();
     world.saves = false;
@@ -157,7 +178,7 @@ fn storage_that_is_foreign_newer_or_damaged_is_an_error() {
         Client::open(identity(who), phone, [0; 32], world.now).err()
     };
     assert!(matches!(open(B, 0, None), Some(Error::WrongIdentity)));
-    assert!(matches!(open(A, 0, Some(vec![2])), Some(Error::Version(2))));
+    assert!(matches!(open(A, 0, Some(vec![3])), Some(Error::Version(3))));
     for key in world.backup(A).keys().unwrap().into_iter().take(3) {
         let value = world.backup(A).get(key).unwrap().unwrap();
         for length in 0..value.len() {
@@ -168,11 +189,11 @@ fn storage_that_is_foreign_newer_or_damaged_is_an_error() {
 
 /// The records hold the pair secret and the ratchets' roots, so this pins their derivation too.
 #[test]
-fn the_records_of_version_1_do_not_change() {
+fn the_records_of_version_2_do_not_change() {
     let phone = World::friends().backup(A);
     let mut hasher = blake3::Hasher::new();
     for key in phone.keys().unwrap() {
         hasher.update(&key.to_be_bytes()).update(&phone.get(key).unwrap().unwrap());
     }
-    assert_eq!(&hasher.finalize().to_hex()[..16], "d1786ae72d3b21d7");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "a4f2f01ccd6886a4");
 }

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::app::{Attach, Challenge, Delivery, Outlook, Refusal, Submit, ToApp, ToNode};
+use harbor_bundle::app::{
+    Attach, Challenge, Delivery, GatewayClock, Outlook, Refusal, Submit, ToApp, ToNode,
+};
 use harbor_bundle::{BundleId, Class, Envelope, Instant, Kind};
 use harbor_client::{
-    Body, Card, Client, Draft, Event, Identity, MemoryStorage, MessageId, RecordKey, Storage, StorageError,
-    Writes,
+    Body, Card, Client, Draft, Event, Identity, MemoryStorage, MessageId, Now, RecordKey, Storage,
+    StorageError, Writes,
 };
 use harbor_region::NodeId;
 
@@ -56,7 +58,12 @@ pub struct Parcel {
 }
 
 pub struct World {
+    /// The true time.
     pub now: Instant,
+    /// How far ahead each device's wall clock is. With none, the apps are given the true time.
+    pub wrong_s: Vec<i64>,
+    pub gateway_wrong_s: i64,
+    pub gateway_started: Instant,
     pub apps: Vec<Client<Phone>>,
     pub at: Vec<Option<NodeId>>,
     /// Submitted and not yet delivered, oldest first.
@@ -90,9 +97,31 @@ impl World {
         })
     }
 
+    /// Friends on devices whose wall clocks are this far ahead.
+    pub fn on_devices(wrong_s: i64) -> Self {
+        let mut world = Self::friends();
+        world.wrong_s = vec![wrong_s; world.apps.len()];
+        [A, B, C].into_iter().for_each(|who| world.restart(who));
+        world
+    }
+
+    fn reading(&self, wrong_s: i64) -> Now {
+        let wall = Instant::from_micros(self.now.as_micros().saturating_add_signed(wrong_s * 1_000_000));
+        Now { wall, steady: self.now }
+    }
+
+    /// The app's own time.
+    pub fn time(&mut self, who: usize) -> Instant {
+        let reading = self.reading(self.wrong_s.get(who).copied().unwrap_or(0));
+        self.apps[who].read_clocks(reading)
+    }
+
     fn build(count: usize, prepare: impl FnOnce(&mut [Client<Phone>], Instant)) -> Self {
         let mut world = Self {
             now: Instant::ZERO + secs(1_800_000_000),
+            wrong_s: Vec::new(),
+            gateway_wrong_s: 0,
+            gateway_started: Instant::ZERO,
             apps: Vec::new(),
             at: vec![None; count],
             air: Vec::new(),
@@ -114,7 +143,11 @@ impl World {
     fn boot(&mut self, who: usize, phone: Phone) -> Client<Phone> {
         self.boots += 1;
         let seed = blake3::hash(&self.boots.to_le_bytes()).into();
-        Client::open(identity(who), phone, seed, self.now).expect("the app opens")
+        let opened = match self.wrong_s.get(who) {
+            Some(&wrong_s) => Client::open_on_device(identity(who), phone, seed, self.reading(wrong_s)),
+            None => Client::open(identity(who), phone, seed, self.now),
+        };
+        opened.expect("the app opens")
     }
 
     pub fn card(&self, who: usize) -> Card {
@@ -124,7 +157,13 @@ impl World {
     pub fn move_to(&mut self, who: usize, node: Option<NodeId>) {
         self.at[who] = node;
         match node {
-            Some(_) => self.apps[who].handle_link_opened(),
+            Some(_) => {
+                let (now, unix) = (self.time(who), self.reading(self.gateway_wrong_s).wall);
+                let (run, uptime) =
+                    (self.gateway_started.as_micros(), Instant::ZERO + (self.now - self.gateway_started));
+                self.apps[who].handle_gateway_clock(now, GatewayClock { unix, run, uptime });
+                self.apps[who].handle_link_opened();
+            }
             None => self.apps[who].handle_link_closed(),
         }
         self.pump(who);
@@ -141,14 +180,16 @@ impl World {
     pub fn restore(&mut self, who: usize, phone: Phone, is_told: bool) {
         self.apps[who] = self.boot(who, phone);
         if is_told {
-            self.apps[who].restored_from_backup(self.now).expect("memory doesn't fail");
+            let now = self.time(who);
+            self.apps[who].restored_from_backup(now).expect("memory doesn't fail");
         }
         self.move_to(who, self.at[who]);
     }
 
     /// Commits once, and has the node hear what comes out. Returns its answers.
     pub fn step(&mut self, who: usize) -> Vec<ToApp> {
-        self.apps[who].drive(self.now).expect("the app commits");
+        let now = self.time(who);
+        self.apps[who].drive(now).expect("the app commits");
         while self.apps[who].poll_event().is_some() {}
         let packets: Vec<_> = std::iter::from_fn(|| self.apps[who].poll_packet()).collect();
         packets.into_iter().filter_map(|packet| self.answer(who, packet)).collect()
@@ -166,7 +207,8 @@ impl World {
     }
 
     pub fn tell(&mut self, who: usize, packet: ToApp) {
-        self.apps[who].handle_packet(self.now, packet).expect("the app's records are sound");
+        let now = self.time(who);
+        self.apps[who].handle_packet(now, packet).expect("the app's records are sound");
     }
 
     fn answer(&mut self, who: usize, packet: ToNode) -> Option<ToApp> {
@@ -196,8 +238,8 @@ impl World {
             }
             ToNode::AskOutlook(to_home) => return Some(ToApp::Outlook { to_home, outlook: self.outlook }),
             ToNode::Release(id) => drop(self.kept.remove(&id)),
-            ToNode::Taken(_) | ToNode::Stale(_) => self.last_answer = Some(true),
-            ToNode::NotMine(_) => self.last_answer = Some(false),
+            ToNode::Taken(_) => self.last_answer = Some(true),
+            ToNode::NotMine(_) | ToNode::Stale(_) => self.last_answer = Some(false),
             _ => unreachable!("the client sends no other packet"),
         }
         None
@@ -219,7 +261,8 @@ impl World {
             body: Body::pack(class, plain),
             lifetime,
         };
-        self.apps[from].send(self.now, draft).expect("the card is sound");
+        let now = self.time(from);
+        self.apps[from].send(now, draft).expect("the card is sound");
         MessageId(self.last_id)
     }
 
@@ -283,11 +326,12 @@ impl World {
 
     /// Lets time pass, waking each app at its deadlines. Nothing is delivered.
     pub fn wait(&mut self, span: Duration) {
-        let end = self.now + span;
-        let soonest = |apps: &[Client<Phone>]| {
-            (0..).zip(apps).filter_map(|(who, app)| Some((app.deadline()?, who))).min()
+        let (end, count) = (self.now + span, self.apps.len());
+        let soonest = |world: &mut Self| {
+            let due = |who: usize| Some((world.now + (world.apps[who].deadline()? - world.time(who)), who));
+            (0..count).filter_map(due).min()
         };
-        while let Some((at, who)) = soonest(&self.apps).filter(|&(at, _)| at <= end) {
+        while let Some((at, who)) = soonest(self).filter(|&(at, _)| at <= end) {
             self.now = self.now.max(at);
             self.pump(who);
         }
@@ -313,24 +357,26 @@ impl World {
     pub fn screen(&self, who: usize, sender: usize) -> Vec<String> {
         let (key, mut screen) = (self.card(sender).key, Vec::<Option<String>>::new());
         for event in self.history(who) {
-            let (pos, text) = match event {
-                Event::Shown { from, pos, body, .. } if *from == key => {
-                    (pos, Some(String::from_utf8(body.unpack().expect("it was packed")).expect("it is text")))
-                }
-                Event::Pending { from, pos } if *from == key => (pos, Some("?".into())),
-                Event::Missing { from, pos } if *from == key => (pos, Some("-".into())),
-                Event::Vacant { from, pos } if *from == key => (pos, None),
+            let (positions, text) = match event {
+                Event::Shown { from, pos, body, .. } if *from == key => (
+                    *pos..pos + 1,
+                    Some(String::from_utf8(body.unpack().expect("it was packed")).expect("it is text")),
+                ),
+                Event::Pending { from, positions } if *from == key => (positions.clone(), Some("?".into())),
+                Event::Missing { from, positions } if *from == key => (positions.clone(), Some("-".into())),
+                Event::Vacant { from, pos } if *from == key => (*pos..pos + 1, None),
                 _ => continue,
             };
-            let index = *pos as usize - 1;
-            if index == screen.len() {
-                screen.push(text);
-            } else {
-                assert!(
-                    matches!(screen[index].as_deref(), Some("?" | "-")),
-                    "{event:?} is over a shown message"
-                );
-                screen[index] = text;
+            for index in positions.map(|pos| pos as usize - 1) {
+                if index == screen.len() {
+                    screen.push(text.clone());
+                } else {
+                    assert!(
+                        matches!(screen[index].as_deref(), Some("?" | "-")),
+                        "{event:?} is over a shown message"
+                    );
+                    screen[index].clone_from(&text);
+                }
             }
         }
         screen.into_iter().flatten().collect()
@@ -342,6 +388,7 @@ impl World {
             Event::Accepted { id, pos } if *id == message => Some(format!("accepted {pos}")),
             Event::Refused { id, refusal } if *id == message => Some(format!("{refusal:?}")),
             Event::Delivered { id } if *id == message => Some("delivered".into()),
+            Event::Cancelled { id } if *id == message => Some("cancelled".into()),
             Event::Withheld { id } if *id == message => Some("withheld".into()),
             Event::Expired { id, pos: None } if *id == message => Some("expired".into()),
             Event::Expired { id, pos: Some(pos) } if *id == message => Some(format!("expired {pos}")),

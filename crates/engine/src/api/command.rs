@@ -127,6 +127,12 @@ pub enum Command {
     SendAgain {
         message: i64,
     },
+    /// Stops sending a message that is waiting or saved. Answers with the [`super::Message`].
+    Cancel {
+        message: i64,
+    },
+    /// Takes the identity back from another device.
+    UseHere,
     /// The resident has seen this conversation as it was at `revision`: all of it, or down to the second
     /// of two ids. An emergency counts as seen only if it is between them.
     MarkRead {

@@ -17,6 +17,8 @@ pub struct Reach {
 pub enum Pace {
     #[default]
     Offline,
+    /// Another device has this identity, until [`super::Command::UseHere`] or a send.
+    Displaced,
     /// Attached, and the node can't say, or has not said yet.
     Unknown,
     Fast,

@@ -140,11 +140,13 @@ pub struct Message {
     /// The resident's name for the contact, or empty.
     pub name: String,
     pub state: State,
+    /// How many messages the line stands for. Only a long gap has more than one.
+    pub count: u32,
     /// Unix time at which it was written here, or came here.
     pub at_ms: i64,
     /// Unix time at which it was written. It is never after `at_ms`.
     pub written_at_ms: i64,
-    /// How long the nodes say that it travelled. It errs low.
+    /// From its writing until it came here. It errs low.
     pub travelled_s: u32,
     pub is_emergency: bool,
     /// An emergency of theirs that is not yet dealt with. Dealing with it is no change of revision.
@@ -169,6 +171,8 @@ pub enum State {
     /// Ours, and no confirmation came in its lifetime. It may still have arrived.
     Expired,
     Refused,
+    /// Ours, and taken back. If a node had it, it may still arrive.
+    Cancelled,
     /// Ours, and still waiting in the backup that was restored. It may have gone since, and will not go now.
     Withheld,
 

@@ -67,6 +67,11 @@ impl Engine {
 
             Command::Send { contact, label, content } => answer(self.send(&contact, label, &content)?),
             Command::SendAgain { message } => answer(self.send_again(message)?),
+            Command::Cancel { message } => answer(self.cancel(message)?),
+            Command::UseHere => {
+                let (now, (client, _)) = (self.now, self.resident()?);
+                Ok(client.take_back_identity(now).map(done)?)
+            }
 
             Command::MarkRead { contact, revision, in_sight } => {
                 let (key, (me, region)) = (self.find(&contact)?.key, self.viewer()?);

@@ -14,7 +14,8 @@ const BOOK_KEY: &str = "gateways.1";
 impl Engine {
     /// `None` while there is no client to attach.
     pub(crate) fn bearings(&self) -> Option<(&Arc<Plan>, NodeId, &Book)> {
-        Some((&self.region.as_ref()?.plan, self.client.as_ref()?.card().home, &self.book))
+        let client = self.client.as_ref().filter(|client| !client.is_displaced())?;
+        Some((&self.region.as_ref()?.plan, client.card().home, &self.book))
     }
 
     pub(crate) fn revise_book(&mut self, change: impl FnOnce(&mut Book, &Plan)) {

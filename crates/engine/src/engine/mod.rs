@@ -17,6 +17,7 @@ use std::time::Duration;
 use harbor_applink::Gateway;
 use harbor_bundle::Instant;
 use harbor_bundle::app::{ToApp, ToNode};
+pub use harbor_client::Now;
 use harbor_client::{Card, Client, Event};
 use serde_json::Value;
 
@@ -32,15 +33,6 @@ use crate::{Database, card};
 const TICK: Duration = Duration::from_secs(2);
 /// A file that is left unanswered holds up the texts behind it, until the app attaches anew.
 const LEFT_FILE_PAUSE: Duration = Duration::from_secs(30);
-
-/// A reading of the device's two clocks.
-#[derive(Clone, Copy, Debug)]
-pub struct Now {
-    /// Unix time, which may step either way.
-    pub wall: Instant,
-    /// Starts anywhere, and never steps.
-    pub steady: Instant,
-}
 
 pub enum Traffic {
     Opened(Gateway),
@@ -76,7 +68,8 @@ pub struct Engine {
     orders: VecDeque<Order>,
     network: Network,
     handover: Option<Handover>,
-    /// Unix time, which never goes back within one run.
+    reading: Now,
+    /// The client's own time, which no step of the wall clock moves.
     now: Instant,
     next_tick: Instant,
     status: Status,
@@ -104,7 +97,8 @@ impl Engine {
             orders: VecDeque::new(),
             network: Network::default(),
             handover: None,
-            now: Instant::ZERO,
+            reading: now,
+            now: now.wall,
             next_tick: now.steady,
             status: Status::default(),
             book: Book::default(),
@@ -179,7 +173,8 @@ impl Engine {
     }
 
     fn set_clock(&mut self, now: Now) {
-        self.now = self.now.max(now.wall);
+        self.reading = now;
+        self.now = self.client.as_mut().map_or(self.now, |client| client.read_clocks(now));
         self.store.set_clock(now.wall);
     }
 
@@ -209,7 +204,8 @@ impl Engine {
             return Ok(());
         };
         match traffic {
-            Traffic::Opened(_) => {
+            Traffic::Opened(gateway) => {
+                self.now = client.handle_gateway_clock(self.now, gateway.clock);
                 self.status.turned_away = None;
                 client.handle_link_opened();
             }
@@ -250,6 +246,7 @@ impl Engine {
             while let Some(event) = client.poll_event() {
                 has_attached |= matches!(event, Event::Attached { .. });
                 self.network.observe(&event);
+                self.orders.extend((event == Event::Displaced).then_some(Order::Close));
                 if let Event::Delivered { id } = event
                     && let Some(message) = self.store.message_labelled(Label(id.0.cast_signed()))?
                 {
@@ -282,6 +279,9 @@ impl Engine {
             status.gateway = self.network.gateway().map(|node| region.node_name(node));
             (status.network, status.reach) =
                 self.network.describe(self.now, region, |key| self.store.longest_wait_s(key).unwrap_or(0));
+            if self.client.as_ref().is_some_and(Client::is_displaced) {
+                status.network = network::displaced();
+            }
             if let Some(card) = self.me {
                 status.desks = region.desks_for(card, self.network.gateway().unwrap_or(card.home));
                 status.me = Some(Me {

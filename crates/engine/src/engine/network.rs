@@ -120,6 +120,10 @@ impl Network {
     }
 }
 
+pub fn displaced() -> Reach {
+    plain(Pace::Displaced, "This identity is in use on another device: no messages come here")
+}
+
 const CUT_OFF: &str = "This gateway is cut off: messages reach only people who use it, and the rest wait";
 
 /// What the plan says of slow paths. A node doesn't say whether one is a radio or a planned window.

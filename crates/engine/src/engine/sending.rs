@@ -38,7 +38,7 @@ impl Engine {
     /// The copy's label follows from the original's, so however often this is asked there is one copy.
     pub(super) fn send_again(&mut self, id: i64) -> Result<Option<Message>, Problem> {
         let has_failed = |(message, _): &(Message, Label)| {
-            matches!(message.state, State::Refused | State::Expired | State::Withheld)
+            matches!(message.state, State::Refused | State::Expired | State::Withheld | State::Cancelled)
         };
         let (original, label) = Option::zip(self.store.message(id)?, self.store.label_of(id)?)
             .filter(has_failed)
@@ -54,6 +54,14 @@ impl Engine {
         let copy = self.send(&original.contact, label.of_copy(), &content)?;
         self.store.mark_resent(id)?;
         Ok(copy)
+    }
+
+    pub(super) fn cancel(&mut self, id: i64) -> Result<Option<Message>, Problem> {
+        let (label, now, (client, _)) = (self.store.label_of(id)?, self.now, self.resident()?);
+        let label = label.ok_or_else(|| Problem::new(Cause::NotFound, "you have sent no such message"))?;
+        client.cancel(now, MessageId(label.0.cast_unsigned()))?;
+        client.drive(now)?;
+        Ok(self.store.message(id)?)
     }
 
     pub(super) fn file(&self, message: i64) -> Result<Base64, Problem> {

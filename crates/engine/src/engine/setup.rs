@@ -12,8 +12,11 @@ impl Engine {
         self.region = plan.map(|plan| Region::open(&plan)).transpose().map_err(Problem::storage)?;
         (self.name, self.is_walk_up) = (name, is_walk_up);
         self.me = identity.as_ref().map(Identity::card);
-        if let Some(identity) = identity {
-            let mut client = Client::open(identity, self.store.clone(), crate::random(), self.now)?;
+        if let Some(mut identity) = identity {
+            identity.is_walk_up = is_walk_up;
+            let mut client =
+                Client::open_on_device(identity, self.store.clone(), crate::random(), self.reading)?;
+            self.now = client.read_clocks(self.reading);
             if is_restored {
                 client.restored_from_backup(self.now)?;
                 client.drive(self.now)?;

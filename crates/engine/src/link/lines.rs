@@ -157,7 +157,7 @@ impl Lines {
                 }
                 Event::Packet(packet) | Event::File(packet) => self.take_packet(now, socket, packet.body),
                 Event::Progress { percent } => self.traffic.push(Traffic::Progress { percent }),
-                Event::WantsTurn => {}
+                Event::WantsTurn | Event::Abandoned => {}
             }
         }
     }

@@ -28,21 +28,22 @@ impl Store {
             Event::Accepted { id, .. } => self.advance(*id, State::Saved, None, revisions),
             Event::Delivered { id } => self.advance(*id, State::Delivered, None, revisions),
             Event::Expired { id, .. } => self.advance(*id, State::Expired, None, revisions),
+            Event::Cancelled { id } => self.advance(*id, State::Cancelled, None, revisions),
             Event::Withheld { id } => self.advance(*id, State::Withheld, None, revisions),
             Event::Refused { id, refusal } => {
                 self.advance(*id, State::Refused, Some(explain(*refusal, self.now_ms.get())), revisions)
             }
 
             Event::Shown { from, pos, body, age } => {
-                let id = put(from, Place::Theirs { pos: *pos }, State::Received)?;
+                let id = self.put_theirs(from, *pos, State::Received, revisions)?;
                 self.fill(id, body, Some(*age))
             }
-            Event::Pending { from, pos } => {
+            Event::Pending { from, positions } => {
                 let state = if self.is_behind(from)? { State::Elsewhere } else { State::Pending };
-                put(from, Place::Theirs { pos: *pos }, state).map(drop)
+                self.open_gap(from, positions.clone(), state, revisions)
             }
-            Event::Missing { from, pos } => put(from, Place::Theirs { pos: *pos }, State::Missing).map(drop),
-            Event::Vacant { from, pos } => put(from, Place::Theirs { pos: *pos }, State::Vacant).map(drop),
+            Event::Missing { from, positions } => self.close_gap(from, positions.clone(), revisions),
+            Event::Vacant { from, pos } => self.put_theirs(from, *pos, State::Vacant, revisions).map(drop),
 
             Event::KeyChanged { name, old, new } => {
                 self.run("UPDATE contact SET former_name = ? WHERE key = ?", (name, hex::encode(old.0)))?;
@@ -51,7 +52,7 @@ impl Store {
             }
             Event::Restored { contact } => put(contact, Place::Notice, State::Restored).map(drop),
             Event::Contact(contact) => self.put_contact(contact, revisions.take()),
-            Event::Attached { .. } | Event::Detached | Event::Outlook { .. } => Ok(()),
+            Event::Attached { .. } | Event::Detached | Event::Displaced | Event::Outlook { .. } => Ok(()),
         }
     }
 
@@ -59,6 +60,17 @@ impl Store {
     fn is_behind(&self, contact: &ResidentKey) -> rusqlite::Result<bool> {
         let sql = "SELECT restored_at_ms IS NOT NULL FROM contact WHERE key = ?";
         Ok(self.value(sql, [hex::encode(contact.0)])? == Some(true))
+    }
+
+    fn put_theirs(
+        &self,
+        from: &ResidentKey,
+        pos: u64,
+        state: State,
+        revisions: &mut Revisions,
+    ) -> rusqlite::Result<i64> {
+        self.cut_gap(from, pos, revisions)?;
+        self.put(from, Place::Theirs { pos }, state, revisions.take())
     }
 
     /// Adds a line at the end, or changes the one at this position. Returns its id.
@@ -70,7 +82,7 @@ impl Store {
         };
         let sql = "INSERT INTO message (contact, label, pos, state, at_ms, written_at_ms, revision)
             VALUES (?1, ?2, ?3, ?4, ?5, ?5, ?6) ON CONFLICT (contact, pos) DO UPDATE
-            SET state = iif(state = 'elsewhere' AND ?4 = 'missing', state, ?4), revision = ?6 RETURNING id";
+            SET state = ?4, revision = ?6 RETURNING id";
         let params = (hex::encode(contact.0), label, pos, Spelt(state), self.now_ms.get(), revision);
         self.db.prepare_cached(sql)?.query_row(params, |row| row.get(0))
     }
@@ -112,20 +124,33 @@ impl Store {
         self.run(sql, (Spelt(state), refusal.map(Spelt), revisions.take(), id.0.cast_signed()))
     }
 
-    fn put_contact(&self, Contact { card, name, trust }: &Contact, revision: i64) -> rusqlite::Result<()> {
+    fn put_contact(
+        &self,
+        Contact { card, name, trust, is_walk_up }: &Contact,
+        revision: i64,
+    ) -> rusqlite::Result<()> {
         let trust = match trust {
             harbor_client::Trust::Stranger => Trust::Stranger,
             harbor_client::Trust::Accepted => Trust::Accepted,
             harbor_client::Trust::Verified => Trust::Verified,
             harbor_client::Trust::Blocked => Trust::Blocked,
         };
-        let sql = "INSERT INTO contact (key, home, name, folded_name, trust, activity) VALUES (?1, ?2, ?3, ?4, ?5, ?6)
-            ON CONFLICT DO UPDATE SET home = ?2, name = ?3, folded_name = ?4, trust = ?5,
+        let sql = "INSERT INTO contact (key, home, name, folded_name, trust, activity, is_walk_up)
+            VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7)
+            ON CONFLICT DO UPDATE SET home = ?2, name = ?3, folded_name = ?4, trust = ?5, is_walk_up = ?7,
                 unblocked_trust = iif(trust = 'blocked', unblocked_trust, trust),
                 former_name = iif(?3 = '', former_name, NULL)";
         self.run(
             sql,
-            (hex::encode(card.key.0), card.home.0, name, name.to_lowercase(), Spelt(trust), revision),
+            (
+                hex::encode(card.key.0),
+                card.home.0,
+                name,
+                name.to_lowercase(),
+                Spelt(trust),
+                revision,
+                is_walk_up,
+            ),
         )
     }
 }
@@ -163,11 +188,10 @@ mod tests {
             Ok(store.messages(&from, None, 10)?.iter().map(|message| message.state).collect())
         };
 
-        let gaps = [1, 2].map(|pos| Event::Pending { from, pos });
-        after(&gaps)?;
+        after(&[Event::Pending { from, positions: 1..3 }])?;
         let states = after(&[shown(3), Event::Queued { draft, at: Instant::ZERO }])?;
         assert_eq!(states, [Pending, Pending, Received, Waiting]);
-        let states = after(&[Event::Missing { from, pos: 1 }, Event::Expired { id, pos: None }])?;
+        let states = after(&[Event::Missing { from, positions: 1..2 }, Event::Expired { id, pos: None }])?;
         assert_eq!(states, [Missing, Pending, Received, Expired]);
         let states = after(&[shown(1), Event::Vacant { from, pos: 2 }, Event::Delivered { id }])?;
         assert_eq!(states, [Received, Received, Delivered]);

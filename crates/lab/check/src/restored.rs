@@ -102,7 +102,9 @@ impl Conversation<'_> {
                 }
                 (Some(slot), _) => slot.sight = sight,
             }
+            // After a restore the app stops waiting for what it may have had already.
             if matches!(sight, Sight::Missing)
+                && last_notice.is_none()
                 && let Some(slot) = slots.get(index)
                 && self.sent_by(slot.first_marked).all(|send| clearly_before(at, send.expiry))
             {

@@ -290,14 +290,13 @@ impl Town {
             if matches!(event, Event::Attached { .. }) {
                 self.unattached.remove(&index);
             }
-            let note = self.note(now, self.apps[index].resident, event);
-            self.notes.extend(note);
+            self.note(now, self.apps[index].resident, event);
         }
         Ok(())
     }
 
     /// `None` for an event that the history has no line for.
-    fn note(&mut self, at: Instant, to: ResidentId, event: Event) -> Option<Note> {
+    fn note(&mut self, at: Instant, to: ResidentId, event: Event) -> Option<()> {
         let settles = match event {
             Event::Refused { id, .. } | Event::Delivered { id } | Event::Expired { id, .. } => {
                 self.unsettled.remove(&id).is_some()
@@ -305,6 +304,7 @@ impl Town {
             _ => false,
         };
         let place = |from, pos| Some(Place { from: *self.directory.by_key.get(&from)?, to, pos });
+        let mut add = |sight| self.notes.push_back(Note { at, settles, unsettles: 0, sight });
         let what = match event {
             Event::Accepted { id, pos } => What::Accepted { id: self.id(id), pos },
             Event::Refused { id, refusal } => {
@@ -319,21 +319,23 @@ impl Town {
             Event::Delivered { id } => What::Delivered { id: self.id(id) },
             Event::Expired { id, pos } => What::Expired { id: self.id(id), pos },
             Event::Shown { from, pos, body, .. } => {
-                return Some(Note {
-                    at,
-                    settles,
-                    unsettles: 0,
-                    sight: Sight::Shown(place(from, pos)?, body),
-                });
+                return place(from, pos).map(|it| add(Sight::Shown(it, body)));
             }
-            Event::Pending { from, pos } => What::Pending(place(from, pos)?),
-            Event::Missing { from, pos } => What::Missing(place(from, pos)?),
+            Event::Pending { from, mut positions } => {
+                return positions
+                    .try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(What::Pending(it)))));
+            }
+            Event::Missing { from, mut positions } => {
+                return positions
+                    .try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(What::Missing(it)))));
+            }
             Event::Withheld { id } => What::Withheld { id: self.id(id) },
             Event::Vacant { from, pos } => What::Vacant(place(from, pos)?),
             Event::Restored { contact } => What::Restored { from: *self.directory.by_key.get(&contact)?, to },
             _ => return None,
         };
-        Some(Note { at, settles, unsettles: 0, sight: Sight::Other(what) })
+        self.notes.push_back(Note { at, settles, unsettles: 0, sight: Sight::Other(what) });
+        Some(())
     }
 
     fn label(&mut self, id: MessageId) -> Label {

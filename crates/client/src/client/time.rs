@@ -1,0 +1,75 @@
+//! What the client does about its device's clocks. In the lab it has none, and `now` is the true time.
+
+use harbor_bundle::Instant;
+use harbor_bundle::app::GatewayClock;
+
+use super::Client;
+use crate::clock::{Clock, Faith, Now};
+use crate::state::Outgoing;
+use crate::{Error, Identity, Storage};
+
+impl<S: Storage> Client<S> {
+    /// Starts or restarts the app on a real device. From then on, `now` is what [`Self::read_clocks`] or
+    /// [`Self::handle_gateway_clock`] last returned.
+    pub fn open_on_device(
+        identity: Identity,
+        storage: S,
+        seed: [u8; 32],
+        reading: Now,
+    ) -> Result<Self, Error> {
+        let mut client = Self::load(identity, storage, seed)?;
+        let mut clock = client.records.clock()?.unwrap_or_else(|| {
+            // Records of version 1 are in wall time, and that clock may have been ahead.
+            Clock::new(reading.wall.max(client.outbox.last_sent()), reading.wall)
+        });
+        clock.resume(reading);
+        let now = clock.now();
+        client.clock = Some(Box::new(clock));
+        client.drive(now)?;
+        Ok(client)
+    }
+
+    /// Call before each batch of inputs.
+    pub fn read_clocks(&mut self, reading: Now) -> Instant {
+        let Some(clock) = &mut self.clock else { return reading.wall };
+        if clock.read(reading, self.link.is_attached()) {
+            self.outbox.edit(&mut self.records, |message| message.written.take().is_some());
+        }
+        clock.now()
+    }
+
+    /// Call as each link opens, before [`Self::handle_link_opened`].
+    pub fn handle_gateway_clock(&mut self, now: Instant, gateway: GatewayClock) -> Instant {
+        let Some(clock) = &mut self.clock else { return now };
+        let missed = clock.hear(gateway);
+        // Nobody can say whether these were written before that time or after it, and there is no other copy.
+        self.outbox.edit(&mut self.records, |message| {
+            let is_spared = !message.is_accepted && !missed.is_zero();
+            if is_spared {
+                *message =
+                    Outgoing { sent: message.sent + missed, expiry: message.expiry + missed, ..*message };
+            }
+            is_spared
+        });
+        clock.now()
+    }
+
+    /// What the wall clock reads, right or wrong.
+    pub(super) fn wall(&self, now: Instant) -> Instant {
+        self.clock.as_ref().map_or(now, |clock| clock.wall(now))
+    }
+
+    pub(super) fn wall_unless_doubted(&self, now: Instant) -> Option<Instant> {
+        self.clock.as_ref().is_none_or(|clock| clock.faith != Faith::Doubted).then(|| self.wall(now))
+    }
+
+    /// Unix time, if a gateway's clock has borne it out.
+    pub(super) fn true_time(&self, now: Instant) -> Option<Instant> {
+        self.clock.as_ref().is_none_or(|clock| clock.faith == Faith::Confirmed).then(|| self.wall(now))
+    }
+
+    /// For what must rank above all that this identity has made before, even in a life that it has forgotten.
+    pub(super) fn fresh_stamp_ms(&self, now: Instant, last_ms: u64) -> u64 {
+        super::next_stamp_ms(now.max(self.wall(now)), last_ms)
+    }
+}

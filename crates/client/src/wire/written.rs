@@ -1,0 +1,124 @@
+//! When a message was written. A bundle's age says so roughly, but misses any time on a node that was
+//! down. So the first bytes of the plaintext give the time of day, to be taken as late as the age allows.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+
+use super::{put, take};
+use crate::Discard;
+
+/// First bytes below this are a slot's number, modulo this. The slots span 80 hours.
+const SLOTS: u8 = 240;
+const SLOT_S: u64 = 20 * 60;
+const WHOLE: u8 = 254;
+const UNKNOWN: u8 = 255;
+/// The first bytes between those, and two more, count seconds over 10.6 days.
+const SECONDS: u64 = ((WHOLE - SLOTS) as u64) << 16;
+/// Allows for the two clocks' errors.
+const LEEWAY_S: u64 = 10 * 60;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Written {
+    Slot(u8),
+    Second(u32),
+    /// Unix seconds, for a message that is much older than its age.
+    Whole(u64),
+    /// The sender's clock is in doubt.
+    Unknown,
+}
+
+impl Written {
+    pub const SLOT: Duration = Duration::from_secs(SLOT_S);
+
+    pub fn slot(unix: Instant) -> Self {
+        Self::Slot((seconds(unix) / SLOT_S % u64::from(SLOTS)) as u8)
+    }
+
+    pub fn second(unix: Instant) -> Self {
+        Self::Second((seconds(unix) % SECONDS) as u32)
+    }
+
+    pub fn whole(unix: Instant) -> Self {
+        Self::Whole(seconds(unix))
+    }
+
+    pub fn encode(self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        match self {
+            Self::Slot(slot) => bytes.push(slot),
+            Self::Second(second) => {
+                bytes.extend([SLOTS + (second >> 16) as u8, (second >> 8) as u8, second as u8])
+            }
+            Self::Whole(second) => put(&mut bytes, &(WHOLE, second)),
+            Self::Unknown => bytes.push(UNKNOWN),
+        }
+        bytes
+    }
+
+    pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
+        Ok(match take(bytes)? {
+            slot @ ..SLOTS => Self::Slot(slot),
+            WHOLE => Self::Whole(take(bytes)?),
+            UNKNOWN => Self::Unknown,
+            high => Self::Second(u32::from(high - SLOTS) << 16 | u32::from(u16::from_be_bytes(take(bytes)?))),
+        })
+    }
+
+    /// How long ago it was written. It errs low, by less than its slot or second if `unix` is known.
+    pub fn age(self, unix: Option<Instant>, counted: Duration) -> Duration {
+        let Some((unix, span)) = unix.and_then(|unix| Some((unix, self.span_s(unix, counted)?))) else {
+            return counted;
+        };
+        let since = |second| unix - (Instant::ZERO + Duration::from_secs(second));
+        counted.clamp(since(span.end), since(span.start))
+    }
+
+    fn span_s(self, unix: Instant, counted: Duration) -> Option<Range<u64>> {
+        let latest = (seconds(unix) + LEEWAY_S).saturating_sub(counted.as_secs());
+        let (code, unit_s, period) = match self {
+            Self::Slot(slot) => (slot.into(), SLOT_S, SLOTS.into()),
+            Self::Second(second) => (u64::from(second), 1, SECONDS),
+            Self::Whole(second) => return Some(second..second.checked_add(1)?),
+            Self::Unknown => return None,
+        };
+        let last = latest / unit_s;
+        let unit = last.checked_sub((last + period - code) % period)?;
+        Some(unit * unit_s..(unit + 1) * unit_s)
+    }
+}
+
+fn seconds(unix: Instant) -> u64 {
+    unix.as_micros() / 1_000_000
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn the_age_is_true_to_within_its_form_however_little_of_it_was_counted() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let mut span = |most_s: u64| Duration::from_secs(most_s).mul_f64(rng.random::<f64>().powi(3));
+        type Form = fn(Instant) -> Written;
+        let forms: [(Form, u64, u64); 3] = [
+            (Written::slot, 70 * 3600, SLOT_S),
+            (Written::second, 240 * 3600, 1),
+            (Written::whole, 1 << 25, 1),
+        ];
+        for (form, most_missed_s, error_s) in forms.into_iter().cycle().take(90_000) {
+            let written = Instant::ZERO + Duration::from_secs(1_800_000_000) + span(1 << 22);
+            let counted = span(72 * 3600);
+            let truth = counted + span(most_missed_s);
+            let stamp = Written::take(&mut &form(written).encode()[..]).unwrap();
+            let age = stamp.age(Some(written + truth), counted);
+            assert!(
+                age <= truth + Duration::from_micros(1)
+                    && truth <= age + Duration::from_secs(error_s) + Duration::from_micros(1)
+            );
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The lines that stand for messages which have not come.
+//!
+//! One message can reveal a gap of 65,536, so a long gap is one line, at the last of its positions. It keeps
+//! an id free for each of the others, and is cut up as they arrive.
+
+use std::ops::Range;
+
+use harbor_bundle::ResidentKey;
+
+use super::{Revisions, Spelt, Store};
+use crate::api::State;
+
+/// Up to this length, a gap has a line for each message.
+const SHORT_GAP: u64 = 16;
+
+impl Store {
+    pub(super) fn open_gap(
+        &self,
+        from: &ResidentKey,
+        positions: Range<u64>,
+        state: State,
+        revisions: &mut Revisions,
+    ) -> rusqlite::Result<()> {
+        let length = positions.end - positions.start;
+        let count = if length > SHORT_GAP { length } else { 1 };
+        let sql = "INSERT INTO message (id, contact, pos, count, state, at_ms, written_at_ms, revision)
+            VALUES (coalesce((SELECT seq FROM sqlite_sequence WHERE name = 'message'), 0) + ?3, ?1, ?2, ?3, ?4, ?5, ?5, ?6)";
+        positions.rev().step_by(count as usize).collect::<Vec<_>>().into_iter().rev().try_for_each(|last| {
+            let (last, count, now_ms) = (last.cast_signed(), count.cast_signed(), self.now_ms.get());
+            self.run(sql, (hex::encode(from.0), last, count, Spelt(state), now_ms, revisions.take()))
+        })
+    }
+
+    pub(super) fn close_gap(
+        &self,
+        from: &ResidentKey,
+        positions: Range<u64>,
+        revisions: &mut Revisions,
+    ) -> rusqlite::Result<()> {
+        let sql = "SELECT id FROM message WHERE contact = ? AND pos >= ? AND pos < ? AND state = 'pending'";
+        let params = (hex::encode(from.0), positions.start.cast_signed(), positions.end.cast_signed());
+        for id in self.rows(sql, params, |row| row.get::<_, i64>(0))? {
+            self.run(
+                "UPDATE message SET state = 'missing', revision = ? WHERE id = ?",
+                (revisions.take(), id),
+            )?;
+        }
+        Ok(())
+    }
+
+    /// Gives a position its own line, if it is inside a long gap.
+    pub(super) fn cut_gap(
+        &self,
+        from: &ResidentKey,
+        pos: u64,
+        revisions: &mut Revisions,
+    ) -> rusqlite::Result<()> {
+        let sql = "SELECT id, pos, count FROM message WHERE contact = ? AND pos >= ? ORDER BY pos LIMIT 1";
+        let pos = pos.cast_signed();
+        let read = |row: &rusqlite::Row<'_>| <(i64, i64, i64)>::try_from(row);
+        let line = self.rows(sql, (hex::encode(from.0), pos), read)?.pop();
+        let Some((id, last, count)) = line.filter(|&(_, last, count)| count > 1 && last - count < pos) else {
+            return Ok(());
+        };
+        let sql = "INSERT INTO message (id, contact, pos, count, state, at_ms, written_at_ms, revision)
+            SELECT id - pos + ?2, contact, ?2, ?3, state, at_ms, written_at_ms, ?4 FROM message WHERE id = ?1
+            ON CONFLICT DO UPDATE SET count = ?3, revision = ?4";
+        let parts = [(pos - 1, pos - 1 - (last - count)), (pos, 1), (last, last - pos)];
+        let mut parts = parts.into_iter().filter(|&(_, count)| count > 0);
+        parts.try_for_each(|(last, count)| self.run(sql, (id, last, count, revisions.take())))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use harbor_bundle::Class;
+    use harbor_client::{Body, Event, Storage, StorageError, Writes};
+
+    use super::*;
+
+    #[test]
+    fn a_long_gap_is_one_line_until_messages_arrive_inside_it() -> Result<(), StorageError> {
+        use State::{Missing, Pending, Received};
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
+        let from = ResidentKey([1; 32]);
+        let shown =
+            |pos| Event::Shown { from, pos, body: Body::pack(Class::Normal, b"text"), age: Duration::ZERO };
+        let mut after = |events: &[Event]| -> Result<Vec<_>, StorageError> {
+            store.commit(Writes::new(), events)?;
+            Ok(store.messages(&from, None, 100)?.iter().map(|line| (line.state, line.count)).collect())
+        };
+        let lines = after(&[Event::Pending { from, positions: 1..65_537 }, shown(65_537)])?;
+        assert_eq!(lines, [(Pending, 65_536), (Received, 1)]);
+        let lines = after(&[
+            shown(1),
+            shown(65_536),
+            shown(100),
+            Event::Missing { from, positions: 2..100 },
+            shown(3),
+        ])?;
+        let expected =
+            [(Received, 1), (Missing, 1), (Received, 1), (Missing, 96), (Received, 1), (Pending, 65_435)];
+        assert_eq!((&lines[..6], &lines[6..]), (&expected[..], &[(Received, 1); 2][..]));
+        Ok(())
+    }
+}
