@@ -4,17 +4,14 @@
 //! | --- | --- |
 //! | [`frame`] | A page that stands alone, and one that redraws itself |
 //! | `map` | A [`Scene`]: nodes, links and channels, with zoom |
-//! | `districts` | The places by which a region is summed up |
 //! | `table` | A row for each node, which leads to it on the map |
 //! | [`parts`], [`words`] | Cards and tiles, and numbers as people read them |
 
-mod districts;
 pub mod frame;
 mod map;
 pub mod parts;
 mod table;
 pub mod words;
 
-pub use districts::Districts;
 pub use map::{ChannelLook, NodeLook, Proposal, Scene};
 pub use table::{Row, node_table};

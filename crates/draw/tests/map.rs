@@ -1,7 +1,7 @@
 //! Each kind of channel gets a shape that can be seen.
 
-use harbor_draw::{Districts, Scene};
-use harbor_region::{NodeId, Region};
+use harbor_draw::Scene;
+use harbor_region::{Districts, NodeId, Region};
 
 /// Two towns 40 km apart, each with a gateway and a radio node, and these channels.
 fn region(channels: &[(&str, &str)]) -> Region {

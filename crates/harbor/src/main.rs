@@ -11,6 +11,7 @@ mod files;
 mod modem_args;
 mod node;
 mod output;
+mod plan;
 mod region;
 mod report;
 mod run;
@@ -42,8 +43,10 @@ enum Command {
     Export(stick::ExportArgs),
     /// Give a running node the bundles on a USB stick
     Import(stick::ImportArgs),
-    /// Validate, key and sign a region, and write its nodes' configurations
+    /// Import, validate, key and sign a region, and write its nodes' configurations
     Region(region::Args),
+    /// Play a storm on your own region, and say what to add to it
+    Plan(plan::Args),
     /// Write the web site from which residents install the app on their phones
     Site(site::Args),
     /// Play a scenario on real processes, in real time
@@ -80,6 +83,7 @@ fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
         Command::Import(args) => stick::import(args),
         Command::Region(args) => region::run(args),
         Command::Site(args) => site::run(args),
+        Command::Plan(args) => plan::run(args),
         Command::Run(args) => run::run(args),
         Command::Sim(args) => sim::run(args),
         Command::Scenario(args) => scenario::run(args),

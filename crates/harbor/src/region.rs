@@ -11,6 +11,7 @@ use harbor_operator::{Deployment, RegionFile, SignOptions, audit};
 use harbor_region::input::quoted;
 use harbor_region::{Region, Survey};
 
+pub use self::convert::kilometres;
 use crate::output::{self, complain, say, warn};
 
 const SIGN_AGAIN: &str = "It takes effect once you sign, and hand out the new plan.";

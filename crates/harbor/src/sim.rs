@@ -99,7 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 /// A run hops among hundreds of nodes' memory, and huge pages save a quarter of its time. glibc
 /// takes that setting only at a program's start. If the restart fails, the run goes on without it.
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
-fn restart_on_huge_pages() {
+pub fn restart_on_huge_pages() {
     use std::env;
     use std::os::unix::process::CommandExt;
 

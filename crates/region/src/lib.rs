@@ -7,6 +7,7 @@
 
 mod band;
 mod desk_key;
+mod districts;
 mod heirs;
 pub mod input;
 mod key_file;
@@ -25,6 +26,7 @@ mod wiring;
 mod write;
 
 pub use band::{Band, Breach};
+pub use districts::Districts;
 pub use input::FileError;
 pub use key_file::KeyFile;
 pub use keys::{NodeKeys, PairKey, PublicKey};

@@ -6,11 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use harbor_region::{Channel, NodeId, Region};
+use harbor_region::{Channel, Districts, NodeId, Region};
 
 use super::layout::{Layout, Point};
-use crate::Districts;
-use crate::districts::apart_km;
 
 /// A channel that spreads over more than this many times its range is no one place's.
 const WEB_RANGES: f64 = 3.0;
@@ -67,13 +65,13 @@ impl Shapes {
 
 fn web(region: &Region, channel: &Channel) -> Option<BTreeSet<[NodeId; 2]>> {
     let (range_km, members) = (channel.range_km?, &channel.members);
-    let is_far = |&a: &NodeId| members.iter().any(|&b| apart_km(region, a, b) > WEB_RANGES * range_km);
+    let is_far = |&a: &NodeId| members.iter().any(|&b| region.distance_km(a, b) > WEB_RANGES * range_km);
     // The relative neighbourhood graph: sparse, and joined wherever the radios are.
     let nearest = |&from: &NodeId| {
-        let others = members.iter().filter(|&&to| to != from).map(|&to| (apart_km(region, from, to), to));
+        let others = members.iter().filter(|&&to| to != from).map(|&to| (region.distance_km(from, to), to));
         let others = Vec::from_iter(others.filter(|other| other.0 <= range_km));
         let is_direct = |&&(km, to): &&(f64, NodeId)| {
-            from < to && !others.iter().any(|&(via_km, via)| via_km < km && apart_km(region, via, to) < km)
+            from < to && !others.iter().any(|&(via_km, via)| via_km < km && region.distance_km(via, to) < km)
         };
         Vec::from_iter(others.iter().filter(is_direct).map(|&(_, to)| [from, to]))
     };

@@ -16,6 +16,7 @@ use harbor_scenario::Scenario;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+pub use stories::own::{BURST, TooFewResidents, storm_on};
 use stories::{county, small, strains};
 
 /// From two districts, up to five times the size that the network is designed for.

@@ -36,20 +36,35 @@ impl People {
         // Unless the map decides, the largest district has about three times the people of the smallest.
         let mut size = |index: usize| land.districts[index].lots.unwrap_or_else(|| rng.random_range(4..=12));
         let lots: Vec<_> = (0..districts).flat_map(|index| vec![index; size(index)]).collect();
+        let home = |number| {
+            let index = if number < districts { number } else { pick(&lots, rng) };
+            let district = &land.districts[index];
+            let outlying =
+                district.radios.choose(rng).copied().filter(|_| rng.random_bool(land.outlying_share));
+            (index, outlying.unwrap_or(pick(&district.gateways, rng)))
+        };
+        let homes: Vec<_> = (0..count).map(home).collect();
+        let mut people = Self::living_at(land, &homes, rng);
+        for desk in 0..desks {
+            let index = (2 * desk + 1) * districts / (2 * desks);
+            people.add_desk(index, land.districts[index].gateways[0]);
+        }
+        people
+    }
+
+    /// A resident for each of at least two homes, which are each given with their district.
+    pub fn living_at(land: &Land, homes: &[(usize, NodeId)], rng: &mut ChaCha8Rng) -> Self {
+        let count = homes.len();
         let mut people = Self {
             residents: Vec::new(),
             contacts: BTreeSet::new(),
             desks: Vec::new(),
             district_of: Vec::new(),
-            locals: vec![Vec::new(); districts],
+            locals: vec![Vec::new(); land.districts.len()],
             known: vec![Vec::new(); count],
         };
-        for number in 0..count {
-            let index = if number < districts { number } else { pick(&lots, rng) };
-            let district = &land.districts[index];
-            let outlying =
-                district.radios.choose(rng).copied().filter(|_| rng.random_bool(land.outlying_share));
-            let id = people.add(format!("r{number:05}"), outlying.unwrap_or(pick(&district.gateways, rng)));
+        for (number, &(index, home)) in homes.iter().enumerate() {
+            let id = people.add(format!("r{number:05}"), home);
             people.district_of.push(index);
             people.locals[index].push(id);
         }
@@ -60,12 +75,12 @@ impl People {
                 people.known[other.index()].push(who);
             }
         }
-        for desk in 0..desks {
-            let index = (2 * desk + 1) * districts / (2 * desks);
-            let id = people.add(format!("dispatch-{index:02}"), land.districts[index].gateways[0]);
-            people.desks.push(id);
-        }
         people
+    }
+
+    pub fn add_desk(&mut self, number: usize, home: NodeId) {
+        let id = self.add(format!("dispatch-{number:02}"), home);
+        self.desks.push(id);
     }
 
     /// Someone who knows nobody, and is in no draw.

@@ -31,7 +31,12 @@ pub struct Script {
 
 impl Script {
     pub fn new(land: Land, residents: usize, desks: usize, mut rng: ChaCha8Rng) -> Self {
-        let (people, phrasebooks) = (People::settle(&land, residents, desks, &mut rng), Phrasebook::all());
+        let people = People::settle(&land, residents, desks, &mut rng);
+        Self::among(land, people, rng)
+    }
+
+    pub fn among(land: Land, people: People, mut rng: ChaCha8Rng) -> Self {
+        let phrasebooks = Phrasebook::all();
         let lots: Vec<_> =
             (0..).zip(&phrasebooks).flat_map(|(at, book)| vec![at; book.share as usize]).collect();
         let languages = people.residents.iter().map(|_| pick(&lots, &mut rng)).collect();

@@ -39,7 +39,8 @@ pub(crate) fn node_names(region: &Region) -> Names {
     Names::of("node", region.nodes.iter().map(|node| &*node.name))
 }
 
-pub(crate) fn read_residents(path: &Path, region: &Region) -> Result<(Vec<Resident>, Names), FileError> {
+/// The residents, and a look-up of their names.
+pub fn read_residents(path: &Path, region: &Region) -> Result<(Vec<Resident>, Names), FileError> {
     let (nodes, mut names) = (node_names(region), Names::new("resident", MOST_RESIDENTS));
     let mut residents = Vec::new();
     read_rows(path, ["name", "home"], |[name, home]| {

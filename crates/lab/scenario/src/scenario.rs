@@ -15,7 +15,7 @@ use crate::timeline::write_step;
 use crate::{Action, Resident, ResidentId, StartDisk, Step, Timeline, people};
 
 pub const REGION_FILE: &str = "region.toml";
-const RESIDENTS_FILE: &str = "residents.csv";
+pub const RESIDENTS_FILE: &str = "residents.csv";
 const CONTACTS_FILE: &str = "contacts.csv";
 const TIMELINE_FILE: &str = "timeline.jsonl";
 

@@ -1,6 +1,7 @@
 //! Lays out regions: districts on one of the maps, or nodes placed one by one.
 
 mod grid;
+mod own;
 mod shore;
 
 use std::time::Duration;

@@ -27,7 +27,7 @@ const CALM_EMERGENCY_SHARE: f64 = 0.001;
 pub const STORM_EMERGENCY_SHARE: f64 = 0.005;
 const DISTRICTS_EACH_DESK: usize = 5;
 pub const CUT_S: f64 = 30.0;
-const BURST_S: f64 = 120.0;
+pub const BURST_S: f64 = 120.0;
 const FLOODED_RESIDENTS: usize = 13_000;
 
 fn residents_for(land: &Land) -> usize {
@@ -46,7 +46,7 @@ pub fn scale(script: &Script) -> f64 {
 }
 
 /// Calm, the cut, two minutes in which everyone writes, and the usual rate for up to an hour.
-fn weather(script: &mut Script, restore_s: f64) {
+pub fn weather(script: &mut Script, restore_s: f64) {
     let (scale, lull_s) = (scale(script), CUT_S + BURST_S);
     script.traffic(0.0..CUT_S, CALM_PER_S * scale, CALM_EMERGENCY_SHARE);
     script.cut_fiber(CUT_S);

@@ -1,6 +1,7 @@
 //! What happens in each scenario.
 
 pub mod county;
+pub mod own;
 pub mod small;
 pub mod strains;
 

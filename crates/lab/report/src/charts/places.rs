@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use harbor_bundle::Class;
 use harbor_check::Trip;
 use harbor_draw::parts::{gauge, nothing};
-use harbor_draw::{Districts, Scene, words};
+use harbor_draw::{Scene, words};
+use harbor_region::Districts;
 use maud::{Markup, html};
 
 /// A grid of more would not fit a page.

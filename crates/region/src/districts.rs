@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use harbor_region::{NodeId, NodeKind, Plan, Region};
+use crate::{NodeId, NodeKind, Plan, Region};
 
 /// A district is the gateways of one island, and every other node that is nearest to one of them.
 pub struct Districts {
@@ -25,7 +25,7 @@ impl Districts {
         };
         gateways.iter().for_each(|&gateway| _ = number(gateway));
         let anchor = |id: NodeId| {
-            let rank = |&other: &NodeId| (other != id, apart_km(region, id, other).to_bits());
+            let rank = |&other: &NodeId| (other != id, region.distance_km(id, other).to_bits());
             gateways.iter().copied().min_by_key(rank).unwrap_or(id)
         };
         let of = region.node_ids().map(anchor).map(number).collect();
@@ -36,9 +36,4 @@ impl Districts {
     pub fn containing(&self, node: NodeId) -> usize {
         self.of[node.index()]
     }
-}
-
-pub(crate) fn apart_km(region: &Region, a: NodeId, b: NodeId) -> f64 {
-    let (a, b) = (region.node(a), region.node(b));
-    (a.x_km - b.x_km).hypot(a.y_km - b.y_km)
 }

@@ -1,0 +1,60 @@
+//! Which channel or modem holds the mail up, from what the simulator counted on the air.
+
+use harbor_generate::BURST;
+use harbor_region::Region;
+
+use crate::trial::Trial;
+
+/// Contention leaves gaps, so a channel is full well short of all the time. In percent.
+const FULL_CHANNEL: u8 = 50;
+/// A node keeps the rest of a modem's allowance for emergencies. In percent.
+const SPENT_MODEM: u8 = 60;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Limit {
+    pub channel: String,
+    /// The node whose modem ran out of duty. `None` where the channel ran out of time.
+    pub modem: Option<String>,
+    /// For how long it was full while texts were still waiting.
+    pub full_s: f64,
+    /// The longest queue at that node, or at any of the channel's.
+    pub queue: u64,
+}
+
+/// Those that were full for longest, with the most mail behind them, come first.
+pub fn find(region: &Region, trial: &Trial) -> Vec<Limit> {
+    let (air, nodes) = (&trial.summary.air, &trial.summary.nodes);
+    // After that, receipts and photos fill the air without holding any text up.
+    let steps = ((BURST.end.as_secs_f64() + trial.waits.text_p99_s) / air.step_s).ceil() as usize;
+    let full_s = |percents: &[u8], least| {
+        percents.iter().take(steps).filter(|&&percent| percent >= least).count() as f64 * air.step_s
+    };
+    let queue = |name: &String| nodes.get(name).map_or(0, |node| node.peak_queued);
+    let by_time = region.channels.iter().filter_map(|channel| {
+        Some(Limit {
+            channel: channel.name.clone(),
+            modem: None,
+            full_s: full_s(air.channels.get(&channel.name)?, FULL_CHANNEL),
+            queue: channel.members.iter().map(|&member| queue(&region.node(member).name)).max()?,
+        })
+    });
+    let by_duty = air.modems.iter().map(|modem| Limit {
+        channel: modem.channel.clone(),
+        modem: Some(modem.node.clone()),
+        full_s: full_s(&modem.duty, SPENT_MODEM),
+        queue: queue(&modem.node),
+    });
+    let weight = |limit: &Limit| limit.full_s * limit.queue as f64;
+    let mut limits: Vec<_> = by_time.chain(by_duty).filter(|limit| weight(limit) > 0.0).collect();
+    limits.sort_by(|a, b| weight(b).total_cmp(&weight(a)));
+    limits
+}
+
+impl std::fmt::Display for Limit {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match &self.modem {
+            Some(node) => write!(f, "the modem at {node} on {}, by duty", self.channel),
+            None => write!(f, "the channel {}, by time", self.channel),
+        }
+    }
+}

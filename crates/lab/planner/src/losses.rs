@@ -1,0 +1,85 @@
+//! What the loss of each one site does, while the fiber is cut.
+
+use harbor_operator::Isolation;
+use harbor_region::{Medium, NodeId, NodeKind, Region};
+use rayon::prelude::*;
+
+use crate::model::{Demand, Flow};
+use crate::trial::Waits;
+
+/// A site whose modems send less than this share of the texts slows nobody by going.
+const LEAST_SENT_SHARE: f64 = 0.002;
+/// Each takes a solution of the flow model.
+const MOST_ESTIMATED: usize = 300;
+
+/// A site that dies as the fiber is cut, and where its residents go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Outage {
+    pub site: NodeId,
+    pub refuge: NodeId,
+}
+
+#[derive(Clone, Debug)]
+pub struct Loss {
+    pub outage: Outage,
+    /// Residents of other sites, who are left with no way to the main part of the region.
+    pub cut_off: u64,
+    /// The flow model's mean wait, as a multiple of that with every site standing.
+    pub slowdown: f64,
+    pub simulated: Option<Waits>,
+}
+
+impl Outage {
+    /// The nearest site, but a gateway's crowd needs another gateway. `None` for the only site.
+    fn of(region: &Region, site: NodeId) -> Option<Self> {
+        let kind = |node| region.node(node).kind;
+        let is_open =
+            |&node: &NodeId| node != site && kind(node) != NodeKind::Relay && !region.node(node).revoked;
+        let is_small = |node| kind(site) == NodeKind::Gateway && kind(node) == NodeKind::Radio;
+        let km = |node| region.distance_km(site, node);
+        let open = region.node_ids().filter(is_open);
+        let refuge = open.min_by(|&a, &b| is_small(a).cmp(&is_small(b)).then(km(a).total_cmp(&km(b))))?;
+        Some(Self { site, refuge })
+    }
+
+    pub fn what_stands(self, region: &Region) -> Region {
+        let mut region = region.clone();
+        region.nodes[self.site.index()].revoked = true;
+        region
+    }
+}
+
+pub fn residents_at(nodes: &[NodeId], residents: &[u32]) -> u64 {
+    nodes.iter().map(|node| u64::from(residents[node.index()])).sum()
+}
+
+/// One for each site, the worst first. None is simulated yet.
+pub fn estimate(region: &Region, residents: &[u32], isolation: &Isolation, demand: &Demand) -> Vec<Loss> {
+    let flow = Flow::solve(region, demand);
+    let mut weights = flow.sent_shares();
+    // A site with a link may hold its island together, whatever its own modems send.
+    for link in region.links.iter().filter(|link| link.medium != Medium::Fiber) {
+        [link.a, link.b].iter().for_each(|end| weights[end.index()] += LEAST_SENT_SHARE);
+    }
+    let mut sites: Vec<_> = region.node_ids().filter(|&site| !region.node(site).revoked).collect();
+    sites.sort_by(|a, b| weights[b.index()].total_cmp(&weights[a.index()]));
+    let slowdown = |outage: Outage| {
+        let moved = |home| if home == outage.site { outage.refuge } else { home };
+        let demand: Vec<_> = demand.iter().map(|&(homes, texts)| (homes.map(moved), texts)).collect();
+        Flow::solve(&outage.what_stands(region), &demand).mean_wait_s().max(1.0) / flow.mean_wait_s().max(1.0)
+    };
+    let loss = |(rank, site): (usize, NodeId)| {
+        let (outage, matters) =
+            (Outage::of(region, site)?, rank < MOST_ESTIMATED && weights[site.index()] >= LEAST_SENT_SHARE);
+        let cut_off = isolation.by_loss.get(&site).map_or(0, |nodes| residents_at(nodes, residents));
+        Some(Loss {
+            outage,
+            cut_off,
+            slowdown: if matters { slowdown(outage) } else { 1.0 },
+            simulated: None,
+        })
+    };
+    let mut losses: Vec<_> = sites.into_par_iter().enumerate().filter_map(loss).collect();
+    losses.sort_by(|a, b| b.cut_off.cmp(&a.cut_off).then(b.slowdown.total_cmp(&a.slowdown)));
+    losses
+}

@@ -1,0 +1,78 @@
+//! One storm's people and messages, which every trial plays alike.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use harbor_bundle::Class;
+use harbor_generate::{BURST, storm_on};
+use harbor_region::{NodeId, Plan, Region};
+use harbor_scenario::{Action, Message, ResidentId, Scenario, Step};
+use rustc_hash::FxHashSet;
+
+use crate::Options;
+use crate::losses::Outage;
+
+pub struct Storm {
+    whole: Scenario,
+    steps: Vec<Step>,
+}
+
+impl Storm {
+    pub fn on(region: &Region, residents: &[u32], options: &Options) -> anyhow::Result<Self> {
+        let whole = storm_on(region.clone(), residents, options.cut, Duration::ZERO, options.seed)?;
+        Ok(Self { steps: whole.timeline()?.collect::<Result<_, _>>()?, whole })
+    }
+
+    fn homes(&self, message: &Message) -> [NodeId; 2] {
+        [message.from, message.to].map(|who| self.whole.residents[who.index()].home)
+    }
+
+    /// The messages that are waited for. Photos only take what room is left.
+    pub fn texts(&self) -> impl Iterator<Item = &Message> {
+        sends(&self.steps).filter(|message| message.class != Class::Bulk)
+    }
+
+    pub fn demand(&self) -> Vec<([NodeId; 2], f64)> {
+        let mut texts = BTreeMap::new();
+        self.texts().for_each(|message| *texts.entry(self.homes(message)).or_default() += 1.0);
+        texts.into_iter().collect()
+    }
+
+    /// Tells whether a message's ends are on different islands of this region.
+    pub fn crosses<'a>(&'a self, region: &Region) -> impl Fn(&Message) -> bool + use<'a> {
+        let plan = Plan::unkeyed(region.clone());
+        move |message| {
+            let [from, to] = self.homes(message);
+            plan.island_of(from) != plan.island_of(to)
+        }
+    }
+
+    /// The storm on this region, less the messages that stay on one island and the acquaintances
+    /// who then never write. They cost the radios nothing, and the simulator most of its time.
+    pub fn scenario(&self, region: &Region, outage: Option<Outage>) -> Scenario {
+        let crosses =
+            self.crosses(&outage.map_or_else(|| region.clone(), |outage| outage.what_stands(region)));
+        let is_kept = |step: &&Step| !matches!(&step.action, Action::Send(message) if !crosses(message));
+        let mut steps: Vec<_> = self.steps.iter().filter(is_kept).cloned().collect();
+        let writing: FxHashSet<_> =
+            sends(&steps).map(|sent| (sent.from.min(sent.to), sent.from.max(sent.to))).collect();
+        let contacts = self.whole.contacts.iter().copied().filter(|pair| writing.contains(pair)).collect();
+        if let Some(Outage { site, refuge }) = outage {
+            let fleeing =
+                (0..).map(ResidentId).zip(&self.whole.residents).filter(|(_, who)| who.home == site);
+            let moves = fleeing.map(|(resident, _)| Action::Move { resident, node: Some(refuge) });
+            let actions = [Action::Kill(vec![site])].into_iter().chain(moves);
+            let at = steps.partition_point(|step| step.at < BURST.start);
+            steps.splice(at..at, actions.map(|action| Step { at: BURST.start, action }));
+        }
+        let region = Region { desks: self.whole.region.desks.clone(), ..region.clone() };
+        Scenario::new(region, self.whole.residents.clone(), contacts, steps)
+    }
+}
+
+pub fn sends(steps: &[Step]) -> impl Iterator<Item = &Message> {
+    steps.iter().filter_map(|step| match &step.action {
+        Action::Send(message) => Some(message),
+        _ => None,
+    })
+}
