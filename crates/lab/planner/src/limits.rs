@@ -7,8 +7,11 @@ use crate::trial::Trial;
 
 /// Contention leaves gaps, so a channel is full well short of all the time. In percent.
 const FULL_CHANNEL: u8 = 50;
-/// A node keeps the rest of a modem's allowance for emergencies. In percent.
-const SPENT_MODEM: u8 = 60;
+/// Of its duty allowance, in percent.
+const SPENT_MODEM: u8 = 80;
+/// A node keeps duty back for emergencies and for later. So one that has spent this much, and sits
+/// on mail while its channel has time, is held by duty too.
+const SPARING_MODEM: u8 = 35;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Limit {
@@ -25,23 +28,30 @@ pub struct Limit {
 pub fn find(region: &Region, trial: &Trial) -> Vec<Limit> {
     let (air, nodes) = (&trial.summary.air, &trial.summary.nodes);
     // After that, receipts and photos fill the air without holding any text up.
-    let steps = ((BURST.end.as_secs_f64() + trial.waits.text_p99_s) / air.step_s).ceil() as usize;
-    let full_s = |percents: &[u8], least| {
-        percents.iter().take(steps).filter(|&&percent| percent >= least).count() as f64 * air.step_s
+    let until_s = (BURST.end.as_secs_f64() + trial.waits.text_p99_s).min(trial.summary.ended_s);
+    let steps = (until_s / air.step_s).ceil() as usize;
+    let full_s = |is_full: &dyn Fn(usize) -> bool| {
+        (0..steps).filter(|&step| is_full(step)).count() as f64 * air.step_s
+    };
+    let is_busy = |channel: &String, step| {
+        air.channels.get(channel).and_then(|busy| busy.get(step)) >= Some(&FULL_CHANNEL)
     };
     let queue = |name: &String| nodes.get(name).map_or(0, |node| node.peak_queued);
     let by_time = region.channels.iter().filter_map(|channel| {
         Some(Limit {
             channel: channel.name.clone(),
             modem: None,
-            full_s: full_s(air.channels.get(&channel.name)?, FULL_CHANNEL),
+            full_s: full_s(&|step| is_busy(&channel.name, step)),
             queue: channel.members.iter().map(|&member| queue(&region.node(member).name)).max()?,
         })
     });
     let by_duty = air.modems.iter().map(|modem| Limit {
         channel: modem.channel.clone(),
         modem: Some(modem.node.clone()),
-        full_s: full_s(&modem.duty, SPENT_MODEM),
+        full_s: full_s(&|step| {
+            modem.duty.get(step)
+                >= Some(if is_busy(&modem.channel, step) { &SPENT_MODEM } else { &SPARING_MODEM })
+        }),
         queue: queue(&modem.node),
     });
     let weight = |limit: &Limit| limit.full_s * limit.queue as f64;

@@ -21,7 +21,8 @@ const WAITS_NOTE: &str = "The share of messages shown within each time from thei
 const PLACES_NOTE: &str =
     "A district is an island's gateways with the radio nodes nearest to them. The slowest come first.";
 const LIMITS_NOTE: &str = "What was full for longest while texts waited, with the most mail behind it. A channel is \
-    full when it is on the air for half of the time, and a modem when it has spent 60% of its duty, as the rest is kept for emergencies.";
+    full when it is on the air for half of the time, and a modem when it has \
+    spent 80% of its duty, or over a third while its channel has time to spare.";
 
 pub fn page(findings: &Findings) -> String {
     let Findings { region, today, steps, .. } = findings;
