@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-pub use harbor_kiss::{Dialect, Lora};
-use harbor_region::{FileError, Wiring, input};
+pub use harbor_region::Port;
+use harbor_region::{FileError, Tuning, input};
 use serde::{Deserialize, Serialize};
 
 /// The port that IANA gives to TCPCL. The app and status ports follow it.
@@ -69,19 +69,12 @@ pub struct Modem {
     pub dialect: Option<Dialect>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase", deny_unknown_fields)]
-pub enum Port {
-    /// `HOST:PORT`.
-    Tcp(String),
-    /// Eight data bits, no parity, one stop bit and no flow control.
-    Serial {
-        device: String,
-        baud: u32,
-    },
-    /// An SX1262 on one of the boards of [`Wiring::hats`].
-    Hat(String),
-    Spi(Wiring),
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Dialect {
+    Kiss,
+    KissAckmode,
+    Rnode(Tuning),
 }
 
 /// How the node reads the time for planned windows. Nothing else depends on the wall clock.

@@ -10,8 +10,8 @@ use std::time::Duration;
 use anyhow::Context;
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Packet, ToApp};
+use harbor_modem::ModemEvent;
 use harbor_node::{AppConnection, Input, Node, Output};
-use harbor_radio::ModemEvent;
 use harbor_region::ChannelId;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -323,10 +323,11 @@ impl Daemon {
 
     fn open_modems(&mut self) {
         for (&id, modem) in &self.setup.modems {
-            let channel = self.setup.plan.region.channels[id.index()].clone();
-            let (concern, inputs) = (self.problems.concern("modem", &channel.name), self.prompt.0.clone());
-            self.modems
-                .insert(id, ModemHandle::spawn(self.uptime, id, channel, modem.clone(), inputs, concern));
+            let (channel, inputs) = (&self.setup.plan.region.channels[id.index()], self.prompt.0.clone());
+            self.modems.insert(
+                id,
+                ModemHandle::spawn(&self.setup.config, id, channel, modem, inputs, &self.problems),
+            );
         }
     }
 

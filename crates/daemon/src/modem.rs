@@ -1,51 +1,52 @@
-//! One modem on a serial port or TCP, opened again whenever it goes away.
+//! Joins one modem's thread to the node, and says what is wrong with the modem.
 
-use std::convert::Infallible;
-use std::time::Duration;
+use std::path::Path;
 
-use anyhow::{Context, ensure};
-use harbor_kiss::Host;
+use anyhow::{Context, anyhow, ensure};
+use harbor_driver::{DutyFile, News};
+use harbor_modem::{ModemCommand, ModemEvent};
 use harbor_node::Input;
-use harbor_radio::{ModemCommand, ModemEvent};
-use harbor_region::{Channel, ChannelId};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
+use harbor_region::{Channel, ChannelId, ModemKind, Region, Wiring};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
-use tokio::time::timeout;
-use tokio_serial::SerialPortBuilderExt;
 
-use crate::clock::Uptime;
-use crate::config::{Modem, Port};
-use crate::problems::Concern;
+use crate::Config;
+use crate::config::{Dialect, Modem, Port};
+use crate::problems::{Concern, Problems};
 
-const REOPEN_PAUSE: Duration = Duration::from_secs(1);
-/// A modem that takes neither a connection nor a frame within this time has hung.
-const PORT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A modem's thread waits once the node is this far behind.
+const QUEUED_NEWS: usize = 256;
 
 /// Dropping it closes the modem.
 pub(crate) struct ModemHandle {
-    commands: mpsc::UnboundedSender<ModemCommand>,
+    /// `None` if its thread could not be started.
+    modem: Option<harbor_driver::Modem>,
     task: JoinHandle<()>,
 }
 
 impl ModemHandle {
     pub fn spawn(
-        uptime: Uptime,
+        config: &Config,
         id: ChannelId,
-        channel: Channel,
-        modem: Modem,
+        channel: &Channel,
+        modem: &Modem,
         inputs: mpsc::Sender<Input>,
-        concern: Concern,
+        problems: &Problems,
     ) -> Self {
-        let (commands, receiver) = mpsc::unbounded_channel();
-        let task =
-            Task { uptime, id, channel, modem, commands: receiver, inputs, concern, is_attached: false };
-        Self { commands, task: tokio::spawn(task.run()) }
+        let concerns = ["modem", "duty"].map(|part| problems.concern(part, &channel.name));
+        let (sender, news) = mpsc::channel(QUEUED_NEWS);
+        let duty_file = DutyFile::new(&config.data, &config.key, channel);
+        let tell = move |news| _ = sender.blocking_send(news);
+        let modem =
+            harbor_driver::Modem::spawn(modem.tuned(channel), modem.port.clone(), Some(duty_file), tell);
+        let modem = modem.map_err(|error| concerns[0].raise(error)).ok();
+        Self { modem, task: tokio::spawn(pass_on(id, channel.name.clone(), news, inputs, concerns)) }
     }
 
     pub fn command(&self, command: ModemCommand) {
-        let _ = self.commands.send(command);
+        if let Some(modem) = &self.modem {
+            modem.command(command);
+        }
     }
 }
 
@@ -55,92 +56,78 @@ impl Drop for ModemHandle {
     }
 }
 
-struct Task {
-    uptime: Uptime,
+async fn pass_on(
     id: ChannelId,
-    channel: Channel,
-    modem: Modem,
-    commands: mpsc::UnboundedReceiver<ModemCommand>,
+    channel: String,
+    mut news: mpsc::Receiver<News>,
     inputs: mpsc::Sender<Input>,
-    concern: Concern,
-    is_attached: bool,
+    [modem, duty]: [Concern; 2],
+) {
+    while let Some(news) = news.recv().await {
+        // Sending fails only when the node is stopping.
+        match news {
+            News::Event(event) => {
+                if event == ModemEvent::Attached {
+                    tracing::info!(channel, "modem attached");
+                    modem.clear();
+                }
+                let _ = inputs.send(Input::Modem(id, event)).await;
+            }
+            News::Malformed(count) => {
+                for _ in 0..count {
+                    let _ = inputs.send(Input::Malformed("modem_framing")).await;
+                }
+            }
+            News::Failed(fault) => modem.raise(fault),
+            News::Recorded(Ok(())) => duty.clear(),
+            News::Recorded(Err(error)) => duty.raise(error),
+            News::InDoubt => {
+                tracing::info!(channel, "past airtime is unknown, so less is sent for one duty window")
+            }
+            News::Reception(_) => {}
+        }
+    }
+    // The concerns stand for as long as the handle does.
+    std::future::pending().await
 }
 
-impl Task {
-    async fn run(mut self) {
-        loop {
-            let Err(error) = self.open().await;
-            self.concern.raise(error);
-            if std::mem::take(&mut self.is_attached) {
-                self.tell(Input::Modem(self.id, ModemEvent::Detached)).await;
-            }
-            tokio::time::sleep(REOPEN_PAUSE).await;
+impl Modem {
+    /// The channel as this node's driver sees it, which differs only if it has a dialect of its own.
+    fn tuned(&self, channel: &Channel) -> Channel {
+        let mut own = channel.clone();
+        match self.dialect {
+            Some(Dialect::Kiss) => own.equip(ModemKind::Kiss, None),
+            Some(Dialect::KissAckmode) => own.equip(ModemKind::KissAckmode, None),
+            Some(Dialect::Rnode(tuning)) => own.equip(ModemKind::RNode, Some(tuning)),
+            None => {}
+        }
+        own
+    }
+}
+
+/// Gives each channel that names no modem the kind that its members have, or else the kind in this
+/// node's configuration, so that the radio carrier knows what it works with. Checks each modem too.
+pub(crate) fn equip(region: &mut Region, config: &Config, path: &Path) -> anyhow::Result<()> {
+    region.infer_modems();
+    for channel in &mut region.channels {
+        let Some(modem) = config.modem.get(&channel.name) else { continue };
+        check(modem, channel).with_context(|| format!("{}: modem {:?}", path.display(), channel.name))?;
+        if channel.radio.modem.is_none() {
+            *channel = modem.tuned(channel);
         }
     }
+    Ok(())
+}
 
-    async fn open(&mut self) -> anyhow::Result<Infallible> {
-        match self.modem.port.clone() {
-            Port::Tcp(address) => {
-                let stream = timeout(PORT_TIMEOUT, TcpStream::connect(&address)).await?.context(address)?;
-                harbor_socket::tune(&stream)?;
-                self.converse(stream).await
-            }
-            Port::Serial { device, baud } => {
-                let port = tokio_serial::new(&device, baud).open_native_async().context(device)?;
-                self.converse(port).await
-            }
-            Port::Hat(_) | Port::Spi(_) => anyhow::bail!("this program has no driver for an SX1262"),
-        }
+fn check(modem: &Modem, channel: &Channel) -> anyhow::Result<()> {
+    let is_named = modem.dialect.is_some() || channel.radio.modem.is_some();
+    ensure!(is_named, "it needs a `dialect`, as the region's channel names no `modem`");
+    if let Port::Hat(name) = &modem.port {
+        Wiring::of_hat(name).map_err(|cause| anyhow!(cause))?;
     }
-
-    async fn converse(
-        &mut self,
-        mut port: impl AsyncRead + AsyncWrite + Unpin,
-    ) -> anyhow::Result<Infallible> {
-        // These were meant for the modem as it was before it went away.
-        while self.commands.try_recv().is_ok() {}
-        let first_tag = getrandom::u32()? as u16;
-        let mut host = Host::new(
-            self.uptime.now(),
-            self.modem.dialect.unwrap_or(harbor_kiss::Dialect::KissAckmode),
-            self.channel.clone(),
-            first_tag,
-        );
-        let mut buffer = [0; 1024];
-        let mut commands = Vec::new();
-        loop {
-            host.drive(self.uptime.now());
-            timeout(PORT_TIMEOUT, port.write_all(&host.take_bytes()))
-                .await
-                .context("the modem has hung")??;
-            while let Some(event) = host.poll_event() {
-                if event == ModemEvent::Attached {
-                    tracing::info!(channel = self.channel.name, "modem attached");
-                    self.concern.clear();
-                    self.is_attached = true;
-                }
-                self.tell(Input::Modem(self.id, event)).await;
-            }
-            for _ in 0..host.take_malformed() {
-                self.tell(Input::Malformed("modem_framing")).await;
-            }
-            tokio::select! {
-                count = port.read(&mut buffer) => {
-                    let count = count?;
-                    ensure!(count > 0, "the port was closed");
-                    host.handle_bytes(&buffer[..count])?;
-                }
-                // A frame and the settings for it leave in one write.
-                1.. = self.commands.recv_many(&mut commands, usize::MAX) => {
-                    commands.drain(..).for_each(|command| host.handle_command(self.uptime.now(), command));
-                }
-                () = self.uptime.sleep_until(host.deadline()) => {}
-            }
-        }
-    }
-
-    async fn tell(&self, input: Input) {
-        // It fails only when the node is stopping.
-        let _ = self.inputs.send(input).await;
-    }
+    let Some(Dialect::Rnode(tuning)) = modem.dialect else { return Ok(()) };
+    tuning.check().map_err(|cause| anyhow!(cause))?;
+    let lawful =
+        channel.radio.band.map_or(Ok(()), |band| band.check(&tuning, channel.duty, channel.duty_window));
+    lawful.map_err(|breach| anyhow!(breach.cause))
 }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use harbor_radio::Atlas;
-use harbor_region::{ChannelId, KeyFile, LinkId, NodeId, NodeKeys, Plan};
+use harbor_region::{Channel, ChannelId, KeyFile, LinkId, NodeId, NodeKeys, Plan, Region};
 
 use crate::Config;
 use crate::config::Modem;
 use crate::data::spare;
+use crate::modem;
 use crate::plans::{self, Chosen, Keepsake};
 use crate::problems::{Concern, Problems};
 
@@ -26,6 +27,8 @@ pub(crate) struct Setup {
     pub foreign: Vec<LinkId>,
     pub modems: BTreeMap<ChannelId, Modem>,
     pub keepsake: Keepsake,
+    /// The plan's channels before they were given their modems.
+    signed_channels: Vec<Channel>,
     /// Why the node runs on its own copy of the plan.
     plan_fault: Option<String>,
 }
@@ -53,7 +56,7 @@ impl Setup {
     fn read(path: &Path, current: Option<&Self>) -> anyhow::Result<Self> {
         let mut config = Config::load(path)?;
         let KeyFile { node, keys, operator } = KeyFile::load(&config.key)?;
-        let Chosen { plan, fault: plan_fault } = match current {
+        let Chosen { mut plan, fault: plan_fault } = match current {
             Some(_) => Chosen { plan: Plan::load(&config.region, &operator)?, fault: None },
             None => plans::at_start(&config, &operator)?,
         };
@@ -62,12 +65,18 @@ impl Setup {
         let id = plan.node_with(&keys).with_context(|| {
             format!("{} has no node with the key of {node:?}, or has revoked it", config.region.display())
         })?;
+        let signed_channels = plan.region.channels.clone();
+        let is_signed_alike = |old: &Self| {
+            let signed = Region { channels: old.signed_channels.clone(), ..old.plan.region.clone() };
+            old.plan.serial == plan.serial && signed == plan.region
+        };
+        current.filter(|old| !is_signed_alike(old)).map(|old| plan.succeeds(&old.plan)).transpose()?;
+        modem::equip(&mut plan.region, &config, path)?;
         let (plan, atlas) = match current {
             Some(old) if old.plan.serial == plan.serial && old.plan.region == plan.region => {
                 (old.plan.clone(), old.atlas.clone())
             }
             _ => {
-                current.map(|old| plan.succeeds(&old.plan)).transpose()?;
                 let atlas = Atlas::new(&plan);
                 (Arc::new(plan), Arc::new(atlas))
             }
@@ -103,6 +112,7 @@ impl Setup {
             plan,
             atlas,
             keepsake,
+            signed_channels,
             plan_fault,
         })
     }

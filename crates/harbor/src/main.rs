@@ -12,6 +12,7 @@ mod modem_args;
 mod node;
 mod output;
 mod plan;
+mod radio;
 mod region;
 mod report;
 mod run;
@@ -45,6 +46,9 @@ enum Command {
     Import(stick::ImportArgs),
     /// Import, validate, key and sign a region, and write its nodes' configurations
     Region(region::Args),
+    /// Try modems, before any region uses them
+    #[command(subcommand)]
+    Radio(radio::Args),
     /// Play a storm on your own region, and say what to add to it
     Plan(plan::Args),
     /// Write the web site from which residents install the app on their phones
@@ -82,6 +86,7 @@ fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
         Command::Export(args) => stick::export(args),
         Command::Import(args) => stick::import(args),
         Command::Region(args) => region::run(args),
+        Command::Radio(args) => radio::run(args),
         Command::Site(args) => site::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Run(args) => run::run(args),

@@ -10,6 +10,7 @@ use harbor_run::{News, Options, Outcome, Run, Spread, Stage, Watcher};
 use harbor_scenario::{Outline, Scenario};
 use indicatif::{ProgressBar, ProgressStyle};
 
+use crate::modem_args::ModemArgs;
 use crate::output::{say, warn};
 
 /// What a shell reports for a program that Ctrl-C has ended.
@@ -27,6 +28,8 @@ pub struct Args {
     /// For keys and losses
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    #[command(flatten)]
+    modem: ModemArgs,
     /// Serve a live map on localhost, on this port or on any that is free
     #[arg(long, value_name = "PORT", num_args = 0..=1, require_equals = true, default_missing_value = "0")]
     map: Option<u16>,
@@ -59,7 +62,8 @@ struct SpreadArgs {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let scenario = Scenario::load(&args.scenario)?;
+    let mut scenario = Scenario::load(&args.scenario)?;
+    args.modem.apply(&mut scenario.region);
     let outline = scenario.outline()?;
     outline.warnings.iter().for_each(warn);
     let spread =

@@ -104,13 +104,14 @@ fn radio(fields: Fields, band: Option<Band>) -> Result<Radio, FileError> {
 }
 
 fn tuning(fields: Fields) -> Result<Tuning, FileError> {
-    let whole = |key, range| fields.require(key)?.whole(range);
+    let [frequency, bandwidth, factor, rate, power] =
+        Tuning::LIMITS.map(|(key, range)| fields.require(key)?.whole(range));
     Ok(Tuning {
-        frequency_hz: whole("frequency_hz", 137_000_000..=3_000_000_000)? as u32,
-        bandwidth_hz: whole("bandwidth_hz", 7800..=1_625_000)? as u32,
-        spreading_factor: whole("spreading_factor", 5..=12)? as u8,
-        coding_rate: whole("coding_rate", 5..=8)? as u8,
-        power_dbm: whole("power_dbm", 0..=37)? as u8,
+        frequency_hz: frequency? as u32,
+        bandwidth_hz: bandwidth? as u32,
+        spreading_factor: factor? as u8,
+        coding_rate: rate? as u8,
+        power_dbm: power? as u8,
     })
 }
 
@@ -145,9 +146,7 @@ pub(crate) fn modem(
         (Port::Hat(_) | Port::Spi(_), false) => {
             Err(fields.error("\"hat\" and \"wiring\" are for a channel whose \"modem\" is \"sx1262\""))
         }
-        (Port::Serial { .. } | Port::Tcp(_), true) => {
-            Err(fields.error("an SX1262 has \"hat\" or \"wiring\""))
-        }
+        (Port::Serial { .. }, true) => Err(fields.error("an SX1262 has \"hat\" or \"wiring\"")),
         _ => Ok(Modem { channel: id, port, dialect }),
     }
 }

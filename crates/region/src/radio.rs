@@ -1,5 +1,6 @@
 //! A channel's kind of modem and its tuning, and the airtime that follows from them.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -117,6 +118,28 @@ impl Tuning {
         (250_000, 0x05),
         (500_000, 0x06),
     ];
+
+    /// Each setting's key, and the values that some LoRa chip takes.
+    pub(crate) const LIMITS: [(&str, RangeInclusive<u64>); 5] = [
+        ("frequency_hz", 137_000_000..=3_000_000_000),
+        ("bandwidth_hz", 7800..=1_625_000),
+        ("spreading_factor", 5..=12),
+        ("coding_rate", 5..=8),
+        ("power_dbm", 0..=37),
+    ];
+
+    /// For a tuning that didn't come from a region file. The arithmetic here relies on it.
+    pub fn check(&self) -> Result<(), String> {
+        let [factor, rate, power] = [self.spreading_factor, self.coding_rate, self.power_dbm].map(u32::from);
+        let mut settings =
+            Self::LIMITS.into_iter().zip([self.frequency_hz, self.bandwidth_hz, factor, rate, power]);
+        match settings.find(|((_, range), value)| !range.contains(&(*value).into())) {
+            Some(((key, range), _)) => {
+                Err(format!("{key} must be from {} to {}", range.start(), range.end()))
+            }
+            None => Ok(()),
+        }
+    }
 
     pub fn bandwidth_code(&self) -> Option<u8> {
         Self::BANDWIDTHS_HZ.iter().find(|width| width.0 == self.bandwidth_hz).map(|width| width.1)

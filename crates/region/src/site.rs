@@ -26,7 +26,8 @@ pub struct Modem {
     pub dialect: Dialect,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase", deny_unknown_fields)]
 pub enum Port {
     Serial {
         device: String,

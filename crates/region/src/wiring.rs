@@ -43,9 +43,9 @@ fn default_gpio() -> String {
 }
 
 impl Wiring {
-    /// The pins are those that Meshtastic's `bin/config.d` gives for each board.
-    pub fn hats() -> Vec<(&'static str, Self)> {
-        let pins = |reset, busy, dio1| Self {
+    /// A module with a 1.8 V TCXO that works its own antenna switch, on the first SPI port.
+    pub fn plain(reset: u8, busy: u8, dio1: u8) -> Self {
+        Self {
             spi: default_spi(),
             gpio: default_gpio(),
             reset,
@@ -57,8 +57,12 @@ impl Wiring {
             dio2_switch: true,
             tcxo_mv: Some(1800),
             gain_db: 0,
-        };
-        let selected = Self { chip_select: Some(21), ..pins(18, 20, 16) };
+        }
+    }
+
+    /// The pins are those that Meshtastic's `bin/config.d` gives for each board.
+    pub fn hats() -> Vec<(&'static str, Self)> {
+        let selected = Self { chip_select: Some(21), ..Self::plain(18, 20, 16) };
         vec![
             ("waveshare", Self { rx_enable: Some(6), tx_enable: Some(6), tcxo_mv: None, ..selected.clone() }),
             ("waveshare-pico", selected.clone()),
@@ -72,13 +76,18 @@ impl Wiring {
                     ..selected
                 },
             ),
-            ("meshadv-mini", Self { rx_enable: Some(12), ..pins(24, 20, 16) }),
-            ("rak6421", pins(16, 24, 22)),
+            ("meshadv-mini", Self { rx_enable: Some(12), ..Self::plain(24, 20, 16) }),
+            ("rak6421", Self::plain(16, 24, 22)),
+            ("rak6421-slot2", Self { spi: "/dev/spidev0.1".into(), ..Self::plain(24, 19, 18) }),
         ]
     }
 
-    pub fn of_hat(name: &str) -> Option<Self> {
-        Self::hats().into_iter().find(|hat| hat.0 == name).map(|hat| hat.1)
+    /// The error lists the boards that are known.
+    pub fn of_hat(name: &str) -> Result<Self, String> {
+        let hats = Self::hats();
+        let found = hats.iter().find(|hat| hat.0.eq_ignore_ascii_case(name)).map(|hat| hat.1.clone());
+        let known: Vec<_> = hats.iter().map(|hat| hat.0).collect();
+        found.ok_or_else(|| format!("unknown hat {name:?}; the known ones are {}", known.join(", ")))
     }
 
     pub(crate) fn parse(table: &Value) -> Result<Self, FileError> {

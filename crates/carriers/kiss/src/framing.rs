@@ -11,14 +11,14 @@ const TFESC: u8 = 0xDD;
 const LARGEST_FRAME_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Frame {
+pub struct Frame {
     pub command: u8,
     pub data: Bytes,
 }
 
 /// Appends one frame. It always has its own opening FEND, which ends any noise before it, and
 /// which RNode firmware requires.
-pub(crate) fn write(out: &mut Vec<u8>, command: u8, parts: &[&[u8]]) {
+pub fn write(out: &mut Vec<u8>, command: u8, parts: &[&[u8]]) {
     out.push(FEND);
     for &byte in [command].iter().chain(parts.iter().copied().flatten()) {
         match byte {
@@ -40,11 +40,11 @@ enum State {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Reader {
+pub struct Reader {
     state: State,
     frame: Vec<u8>,
     /// Frames dropped for their length, and bytes dropped for following FESC without being a code.
-    pub malformed: u64,
+    pub(crate) malformed: u64,
 }
 
 impl Reader {

@@ -1,159 +1,113 @@
 //! The host's side of one connection to one modem.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_modem::{Access, ModemCommand, ModemEvent};
-use harbor_region::Channel;
+use harbor_modem::{Driver, Fault, ModemCommand, ModemEvent, Reception, Spec};
+use harbor_region::{Channel, ModemKind};
 
 use crate::framing::{self, Frame, Reader};
-use crate::{Dialect, RnodeError, rnode, standard};
+use crate::meshcore::MeshCore;
+use crate::rnode::RNode;
+use crate::tnc::Tnc;
 
-/// How long an ACKMODE report may take before it counts as lost on the serial line. A frame can
-/// rightly wait for many seconds behind emergencies.
-const LOST_REPORT: Duration = Duration::from_secs(120);
-/// Many boards restart when their port is opened, and miss what is sent meanwhile.
-const SETUP_RETRY: Duration = Duration::from_secs(2);
+/// Any of these means that the modem must be set up afresh.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum KissError {
+    #[error("the modem uses {setting} = {used}, not the {wanted} that the channel needs")]
+    Setting { setting: &'static str, wanted: u32, used: u32 },
+    #[error("the modem doesn't answer; check the port, and that it runs {0}")]
+    Absent(&'static str),
+    #[error("the modem has stopped answering")]
+    Hung,
+    #[error("the modem takes frames but reports none as sent; it has hung, or lacks ACKMODE")]
+    Unreported,
+    #[error("the modem takes frames but sends none")]
+    Mute,
+    #[error("the modem's radio is off")]
+    RadioOff,
+    #[error("the modem restarted")]
+    Restarted,
+    #[error("the modem failed to transmit")]
+    TransmitFailed,
+    #[error("the modem reports error {0}")]
+    Reported(u8),
+}
 
-struct Unsent {
-    tag: u16,
-    /// When the frame is taken to have left, if the modem has not said so.
-    presumed_left: Instant,
+/// What a protocol has to say to its modem and its node.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    bytes: Vec<u8>,
+    pub events: VecDeque<ModemEvent>,
+    pub reception: Option<Reception>,
+}
+
+impl Outbox {
+    pub fn write(&mut self, command: u8, parts: &[&[u8]]) {
+        framing::write(&mut self.bytes, command, parts);
+    }
+}
+
+/// One kind of modem's commands.
+pub(crate) trait Protocol: Send {
+    fn handle_command(&mut self, now: Instant, command: ModemCommand, out: &mut Outbox);
+    fn handle_frame(&mut self, now: Instant, frame: Frame, out: &mut Outbox) -> Result<(), KissError>;
+    fn drive(&mut self, now: Instant, out: &mut Outbox) -> Result<(), KissError>;
+    fn deadline(&self) -> Option<Instant>;
 }
 
 pub struct Host {
-    dialect: Dialect,
-    channel: Channel,
+    protocol: Box<dyn Protocol>,
     reader: Reader,
-    /// What the modem was last told.
-    access: Option<Access>,
-    /// When to send an RNode its settings, until it says that its radio is on.
-    setup_at: Option<Instant>,
-    next_tag: u16,
-    unsent: VecDeque<Unsent>,
-    out: Vec<u8>,
-    events: VecDeque<ModemEvent>,
+    out: Outbox,
 }
 
 impl Host {
-    /// `first_tag` should be random: the modem may still hold frames from before a restart.
-    pub fn new(now: Instant, dialect: Dialect, channel: Channel, first_tag: u16) -> Self {
-        let needs_setup = matches!(dialect, Dialect::Rnode(_));
-        Self {
-            dialect,
-            channel,
-            reader: Reader::default(),
-            access: None,
-            setup_at: needs_setup.then_some(now),
-            next_tag: first_tag,
-            unsent: VecDeque::new(),
-            out: Vec::new(),
-            events: (!needs_setup).then_some(ModemEvent::Attached).into_iter().collect(),
-        }
+    /// `seed` should be random: the modem may still hold frames from before a restart.
+    pub fn new(now: Instant, channel: &Channel, seed: u64) -> Self {
+        let (spec, mut out) = (Spec::of(channel), Outbox::default());
+        let protocol: Box<dyn Protocol> = match (spec.kind, channel.lora()) {
+            (ModemKind::RNode, Some(tuning)) => Box::new(RNode::new(now, spec, tuning)),
+            (ModemKind::MeshCore, Some(tuning)) => Box::new(MeshCore::new(now, spec, tuning, seed)),
+            _ => Box::new(Tnc::new(now, spec, seed as u16, &mut out)),
+        };
+        Self { protocol, reader: Reader::default(), out }
     }
 
-    pub fn handle_command(&mut self, now: Instant, command: ModemCommand) {
-        match (command, self.dialect) {
-            // An RNode would read these two commands as its bandwidth and its power.
-            (ModemCommand::Access(_), Dialect::Rnode(_)) => {}
-            (ModemCommand::Access(access), _) => {
-                framing::write(&mut self.out, standard::PERSISTENCE, &[&[access.persistence]]);
-                framing::write(&mut self.out, standard::SLOT_TIME, &[&[access.slot_time()]]);
-                self.access = Some(access);
-            }
-            (command @ (ModemCommand::Withdraw | ModemCommand::Replace(_)), _) => {
-                self.events.extend(command.refusal())
-            }
-            (ModemCommand::Transmit(frame), dialect) => {
-                let tag = self.next_tag;
-                self.next_tag = tag.wrapping_add(1);
-                let presumed_left = if dialect == Dialect::KissAckmode {
-                    framing::write(&mut self.out, standard::ACKMODE, &[&tag.to_be_bytes(), &frame]);
-                    now + LOST_REPORT
-                } else {
-                    framing::write(&mut self.out, standard::DATA, &[&frame]);
-                    let turn = self.unsent.back().map_or(now, |last| last.presumed_left.max(now));
-                    turn + self.mean_contention() + self.channel.airtime(frame.len())
-                };
-                self.unsent.push_back(Unsent { tag, presumed_left });
-            }
-        }
+    pub fn handle_bytes(&mut self, now: Instant, bytes: &[u8]) -> Result<(), KissError> {
+        let mut frames = bytes.iter().filter_map(|&byte| self.reader.push(byte));
+        frames.try_for_each(|frame| self.protocol.handle_frame(now, frame, &mut self.out))
     }
 
-    pub fn handle_bytes(&mut self, bytes: &[u8]) -> Result<(), RnodeError> {
-        for &byte in bytes {
-            if let Some(frame) = self.reader.push(byte) {
-                self.handle_frame(frame)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_frame(&mut self, frame: Frame) -> Result<(), RnodeError> {
-        match (frame.command, self.dialect) {
-            (standard::DATA, _) if self.setup_at.is_some() || frame.data.is_empty() => {}
-            (standard::DATA, dialect) => {
-                if dialect != Dialect::KissAckmode {
-                    // The channel was busy for that long, so our own frames were waiting.
-                    let busy = self.channel.airtime(frame.data.len());
-                    self.unsent.iter_mut().for_each(|unsent| unsent.presumed_left += busy);
-                }
-                self.events.push_back(ModemEvent::Heard(frame.data));
-            }
-            (standard::ACKMODE, Dialect::KissAckmode) => {
-                // Frames leave in order, so this also covers any whose reports were lost.
-                let place = self.unsent.iter().position(|unsent| frame.data == unsent.tag.to_be_bytes()[..]);
-                self.report_left(place.map_or(0, |place| place + 1));
-            }
-            (_, Dialect::Rnode(lora)) => match rnode::read_report(&lora, &frame) {
-                Ok(true) if self.setup_at.take().is_some() => self.events.push_back(ModemEvent::Attached),
-                Ok(_) => {}
-                // Opening the port again would only restart the board again.
-                Err(RnodeError::Restarted) if self.setup_at.is_some() => {}
-                Err(error) => return Err(error),
-            },
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// Runs the timers that are due.
-    pub fn drive(&mut self, now: Instant) {
-        if let (Some(at), Dialect::Rnode(lora)) = (self.setup_at, &self.dialect)
-            && at <= now
-        {
-            rnode::write_setup(&mut self.out, lora);
-            self.setup_at = Some(now + SETUP_RETRY);
-        }
-        self.report_left(self.unsent.iter().take_while(|unsent| unsent.presumed_left <= now).count());
-    }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        self.setup_at.or(self.unsent.front().map(|unsent| unsent.presumed_left))
-    }
-
-    pub fn poll_event(&mut self) -> Option<ModemEvent> {
-        self.events.pop_front()
-    }
-
-    /// The bytes to write to the modem.
+    /// The bytes to write to the modem. After a fault they may hold a command that restarts it.
     pub fn take_bytes(&mut self) -> Vec<u8> {
-        std::mem::take(&mut self.out)
+        std::mem::take(&mut self.out.bytes)
     }
 
     /// How many framing errors there were since the last call.
     pub fn take_malformed(&mut self) -> u64 {
         std::mem::take(&mut self.reader.malformed)
     }
+}
 
-    fn report_left(&mut self, frames: usize) {
-        self.events.extend(self.unsent.drain(..frames).map(|_| ModemEvent::Left));
+impl Driver for Host {
+    fn handle_command(&mut self, now: Instant, command: ModemCommand) {
+        self.protocol.handle_command(now, command, &mut self.out);
     }
 
-    /// How long p-persistence takes, on average, to seize a clear channel.
-    fn mean_contention(&self) -> Duration {
-        let access = self.access.unwrap_or(Access::DEFAULT);
-        Duration::from_millis(10 * u64::from(access.slot_time()) * 256 / (u64::from(access.persistence) + 1))
+    fn drive(&mut self, now: Instant) -> Result<(), Fault> {
+        Ok(self.protocol.drive(now, &mut self.out)?)
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        self.protocol.deadline()
+    }
+
+    fn poll_event(&mut self) -> Option<ModemEvent> {
+        self.out.events.pop_front()
+    }
+
+    fn take_reception(&mut self) -> Option<Reception> {
+        self.out.reception.take()
     }
 }

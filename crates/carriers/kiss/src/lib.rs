@@ -1,18 +1,18 @@
-//! The KISS and RNode dialects that modems speak.
+//! Drivers for the modems that speak in KISS frames: a TNC, an RNode and MeshCore's KISS modem.
 //!
-//! A [`Host`] spells the radio carrier's commands in one modem's [`Dialect`], and reads its
-//! answers. [`tnc`] is the other side of standard KISS, for the emulator. Neither does any I/O.
+//! A [`Host`] spells the radio carrier's commands for one modem, and reads its answers. It does no
+//! I/O. The three give the same command bytes different meanings, so a modem's kind is always stated
+//! and never guessed.
 //!
-//! Standard KISS follows Chepponis and Karn, "The KISS TNC" (1987). ACKMODE is G8BPQ's extension
-//! of it. The RNode commands follow that firmware's source.
+//! Standard KISS follows Chepponis and Karn, "The KISS TNC" (1987), and ACKMODE is G8BPQ's extension
+//! of it. The others follow their firmware's source.
 
-mod dialect;
-mod framing;
+pub mod framing;
 mod host;
+mod meshcore;
+pub mod padding;
+mod pulse;
 mod rnode;
-mod standard;
-pub mod tnc;
+mod tnc;
 
-pub use dialect::{Dialect, Lora};
-pub use host::Host;
-pub use rnode::RnodeError;
+pub use host::{Host, KissError};

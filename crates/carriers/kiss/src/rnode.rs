@@ -1,78 +1,152 @@
-//! Setting up an RNode, and reading its reports.
+//! An RNode.
 //!
 //! The firmware answers each setting with the value that it really uses. It contends for the
 //! channel by its own rules, and never says that a frame has left: its READY command only tells
 //! whether its queue has room.
 
-use crate::Lora;
-use crate::framing::{self, Frame};
+use std::time::Duration;
 
+use harbor_bundle::Instant;
+use harbor_modem::{Access, Estimate, ModemCommand, ModemEvent, Reception, Spec};
+use harbor_region::Tuning;
+
+use crate::framing::Frame;
+use crate::host::{KissError, Outbox, Protocol};
+use crate::pulse::{Pulse, Silent};
+
+const DATA: u8 = 0x00;
 const FREQUENCY: u8 = 0x01;
 const BANDWIDTH: u8 = 0x02;
 const POWER: u8 = 0x03;
 const SPREADING_FACTOR: u8 = 0x04;
 const CODING_RATE: u8 = 0x05;
 const RADIO_STATE: u8 = 0x06;
-const RADIO_ON: u8 = 0x01;
+const RSSI: u8 = 0x23;
+const SNR: u8 = 0x24;
+/// It begins with the share of the last 15 s for which the modem was sending.
+const AIRTIME_STATISTICS: u8 = 0x25;
 const RESET: u8 = 0x55;
 const ERROR: u8 = 0x90;
 
+const RADIO_ON: u8 = 0x01;
+const ASK: u8 = 0xFF;
+const RESET_KEY: u8 = 0xF8;
+const RSSI_OFFSET_DB: f32 = 157.0;
 /// The radio chip tunes in steps of about 61 Hz, and the firmware reports where it landed.
 const TUNING_TOLERANCE_HZ: u32 = 100;
+/// The firmware sends nothing while it takes the channel for busy, which noise can make it do for ever.
+const MUTE: Duration = Duration::from_secs(90);
 
-/// Any of these means that the modem must be set up afresh.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum RnodeError {
-    #[error("the RNode uses {setting} = {used}, not the {wanted} in the configuration")]
-    Setting { setting: &'static str, wanted: u32, used: u32 },
-    #[error("the RNode's radio is off")]
-    RadioOff,
-    #[error("the RNode restarted")]
-    Restarted,
-    #[error("the RNode reports error {0}")]
-    Reported(u32),
+pub(crate) struct RNode {
+    tuning: Tuning,
+    is_attached: bool,
+    pulse: Pulse,
+    estimate: Estimate,
+    /// Since when it has had frames, and neither heard any nor shown any airtime.
+    unproven_since: Option<Instant>,
+    rssi_dbm: f32,
 }
 
-struct Setting {
-    command: u8,
-    name: &'static str,
-    value: u32,
-    width_bytes: usize,
-}
-
-fn settings(lora: &Lora) -> [Setting; 5] {
-    let setting = |command, name, value, width_bytes| Setting { command, name, value, width_bytes };
-    [
-        setting(FREQUENCY, "frequency_hz", lora.frequency_hz, 4),
-        setting(BANDWIDTH, "bandwidth_hz", lora.bandwidth_hz, 4),
-        setting(POWER, "power_dbm", lora.power_dbm.into(), 1),
-        setting(SPREADING_FACTOR, "spreading_factor", lora.spreading_factor.into(), 1),
-        setting(CODING_RATE, "coding_rate", lora.coding_rate.into(), 1),
-    ]
-}
-
-pub(crate) fn write_setup(out: &mut Vec<u8>, lora: &Lora) {
-    for setting in settings(lora) {
-        framing::write(out, setting.command, &[&setting.value.to_be_bytes()[4 - setting.width_bytes..]]);
+impl RNode {
+    pub fn new(now: Instant, spec: Spec, tuning: Tuning) -> Self {
+        // The firmware reads nothing from its host during a burst.
+        let longest_burst = spec.airtime(spec.most_bytes) * spec.frames_held() as u32;
+        let (pulse, estimate) = (Pulse::new(now, longest_burst), Estimate::new(spec));
+        Self { tuning, is_attached: false, pulse, estimate, unproven_since: None, rssi_dbm: 0.0 }
     }
-    framing::write(out, RADIO_STATE, &[&[RADIO_ON]]);
-}
 
-/// Reads a frame that is not data. Returns whether it says that the radio is on.
-pub(crate) fn read_report(lora: &Lora, frame: &Frame) -> Result<bool, RnodeError> {
-    let value = frame.data.iter().fold(0u32, |value, &byte| value << 8 | u32::from(byte));
-    match frame.command {
-        RADIO_STATE if value == u32::from(RADIO_ON) => return Ok(true),
-        RADIO_STATE => return Err(RnodeError::RadioOff),
-        RESET => return Err(RnodeError::Restarted),
-        ERROR => return Err(RnodeError::Reported(value)),
-        _ => {}
+    /// Each one's command, name, value and width in bytes.
+    fn settings(&self) -> [(u8, &'static str, u32, usize); 5] {
+        let tuning = self.tuning;
+        [
+            (FREQUENCY, "frequency_hz", tuning.frequency_hz, 4),
+            (BANDWIDTH, "bandwidth_hz", tuning.bandwidth_hz, 4),
+            (POWER, "power_dbm", tuning.power_dbm.into(), 1),
+            (SPREADING_FACTOR, "spreading_factor", tuning.spreading_factor.into(), 1),
+            (CODING_RATE, "coding_rate", tuning.coding_rate.into(), 1),
+        ]
     }
-    let tolerance = if frame.command == FREQUENCY { TUNING_TOLERANCE_HZ } else { 0 };
-    match settings(lora).into_iter().find(|setting| setting.command == frame.command) {
-        Some(setting) if setting.value.abs_diff(value) > tolerance => {
-            Err(RnodeError::Setting { setting: setting.name, wanted: setting.value, used: value })
+
+    fn check_setting(&self, frame: &Frame) -> Result<(), KissError> {
+        let used = frame.data.iter().fold(0u32, |value, &byte| value << 8 | u32::from(byte));
+        let tolerance = if frame.command == FREQUENCY { TUNING_TOLERANCE_HZ } else { 0 };
+        match self.settings().into_iter().find(|setting| setting.0 == frame.command) {
+            Some((_, setting, wanted, _)) if wanted.abs_diff(used) > tolerance => {
+                Err(KissError::Setting { setting, wanted, used })
+            }
+            _ => Ok(()),
         }
-        _ => Ok(false),
+    }
+}
+
+fn restart(out: &mut Outbox, cause: KissError) -> KissError {
+    out.write(RESET, &[&[RESET_KEY]]);
+    cause
+}
+
+impl Protocol for RNode {
+    fn handle_command(&mut self, now: Instant, command: ModemCommand, out: &mut Outbox) {
+        // It would read KISS's settings for contention as its bandwidth and its power.
+        let ModemCommand::Transmit(frame) = command else { return out.events.extend(command.refusal()) };
+        out.write(DATA, &[&frame]);
+        self.estimate.handle_given(now, frame.len(), Access::DEFAULT);
+        self.unproven_since.get_or_insert(now);
+    }
+
+    fn handle_frame(&mut self, now: Instant, frame: Frame, out: &mut Outbox) -> Result<(), KissError> {
+        match (frame.command, &frame.data[..]) {
+            (RADIO_STATE, [RADIO_ON]) => {
+                out.events.extend((!self.is_attached).then_some(ModemEvent::Attached));
+                self.is_attached = true;
+                self.pulse.handle_answer(now);
+            }
+            (RADIO_STATE, _) => return Err(KissError::RadioOff),
+            (ERROR, &[code, ..]) => return Err(KissError::Reported(code)),
+            // Opening the port again would only restart the board again.
+            (RESET | DATA, _) if !self.is_attached => {}
+            (RESET, _) => return Err(KissError::Restarted),
+            (DATA, [_, ..]) => {
+                self.unproven_since = self.unproven_since.map(|_| now);
+                self.estimate.handle_heard(frame.data.len());
+                out.events.push_back(ModemEvent::Heard(frame.data));
+            }
+            (RSSI, &[rssi]) => self.rssi_dbm = f32::from(rssi) - RSSI_OFFSET_DB,
+            (SNR, &[snr]) => {
+                out.reception =
+                    Some(Reception { rssi_dbm: self.rssi_dbm, snr_db: f32::from(snr as i8) / 4.0 })
+            }
+            (AIRTIME_STATISTICS, [0, 0, ..])
+                if self.unproven_since.is_some_and(|since| since + MUTE <= now) =>
+            {
+                return Err(restart(out, KissError::Mute));
+            }
+            (AIRTIME_STATISTICS, [0, 0, ..]) => {}
+            (AIRTIME_STATISTICS, _) => self.unproven_since = None,
+            _ => self.check_setting(&frame)?,
+        }
+        Ok(())
+    }
+
+    fn drive(&mut self, now: Instant, out: &mut Outbox) -> Result<(), KissError> {
+        while self.estimate.poll_left(now) {
+            out.events.push_back(ModemEvent::Left);
+        }
+        match (self.pulse.poll(now), self.is_attached) {
+            (Ok(false), _) => {}
+            (Ok(true), true) => out.write(RADIO_STATE, &[&[ASK]]),
+            (Ok(true), false) => {
+                for (command, _, value, bytes) in self.settings() {
+                    out.write(command, &[&value.to_be_bytes()[4 - bytes..]]);
+                }
+                out.write(RADIO_STATE, &[&[RADIO_ON]]);
+            }
+            (Err(Silent), true) => return Err(restart(out, KissError::Hung)),
+            (Err(Silent), false) => return Err(KissError::Absent("RNode firmware")),
+        }
+        Ok(())
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        Some(self.estimate.deadline().map_or(self.pulse.due, |left| left.min(self.pulse.due)))
     }
 }

@@ -4,28 +4,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_kiss::tnc::{self, Request, RequestReader};
-use harbor_kiss::{Dialect, Host, Lora, RnodeError};
-use harbor_modem::{Access, ModemCommand, ModemEvent};
-use harbor_region::Channel;
+use harbor_kiss::{Host, KissError};
+use harbor_modem::{Access, Driver, ModemCommand, ModemEvent};
+use harbor_region::{Channel, ModemKind, Tuning};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-const LORA: Lora = Lora {
-    frequency_hz: 868_000_000,
-    bandwidth_hz: 125_000,
-    power_dbm: 14,
-    spreading_factor: 8,
-    coding_rate: 5,
-};
+const LORA: Tuning = Tuning { frequency_hz: 868_000_000, ..Tuning::LAB };
 const EAGER: ModemCommand = ModemCommand::Access(Access::from_kiss(255, 3));
 
 fn at(ms: u64) -> Instant {
     Instant::from_micros(ms * 1000)
 }
 
-fn host(dialect: Dialect) -> Host {
-    let channel = Channel {
+fn host(kind: ModemKind) -> Host {
+    let mut channel = Channel {
         name: "ch".into(),
         rate_bps: 8000,
         frame_bytes: 200,
@@ -38,7 +31,8 @@ fn host(dialect: Dialect) -> Host {
         radio: Default::default(),
         members: Vec::new(),
     };
-    Host::new(at(0), dialect, channel, 0x12FF)
+    channel.equip(kind, Some(LORA));
+    Host::new(at(0), &channel, 0x12FF)
 }
 
 fn events(host: &mut Host) -> Vec<ModemEvent> {
@@ -50,58 +44,58 @@ fn transmit(frame: &'static [u8]) -> ModemCommand {
 }
 
 #[test]
-fn plain_kiss_estimates_when_a_frame_left() {
-    let mut host = host(Dialect::Kiss);
+fn plain_kiss_pads_a_frame_and_estimates_when_it_left() {
+    let mut host = host(ModemKind::Kiss);
     host.handle_command(at(0), EAGER);
-    host.handle_command(at(0), transmit(b"hi"));
-    assert_eq!(host.take_bytes(), [0xC0, 2, 255, 0xC0, 0xC0, 3, 3, 0xC0, 0xC0, 0, b'h', b'i', 0xC0]);
-    assert_eq!(host.deadline(), Some(at(30 + 42)));
+    host.handle_command(at(0), transmit(b"h\0"));
+    let padded = [&[0xC0, 0, b'h', 0, 0x80][..], &[0; 12], &[0xC0]].concat();
+    assert_eq!(host.take_bytes(), [&[0xC0, 2, 255, 0xC0, 0xC0, 3, 3, 0xC0][..], &padded].concat());
+    assert_eq!(host.deadline(), Some(at(30 + 55)));
 
-    host.handle_bytes(&[0xC0, 0, 7, 0xC0]).unwrap();
-    host.drive(at(30 + 42 + 40));
-    assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Heard(vec![7].into())]);
-    host.drive(at(30 + 42 + 41));
+    host.handle_bytes(at(0), &padded).unwrap();
+    host.drive(at(30 + 55 + 54)).unwrap();
+    assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Heard(vec![b'h', 0].into())]);
+    host.drive(at(30 + 55 + 55)).unwrap();
     assert_eq!(events(&mut host), [ModemEvent::Left]);
 }
 
 #[test]
 fn ackmode_waits_for_its_own_tags() {
-    let mut host = host(Dialect::KissAckmode);
+    let mut host = host(ModemKind::KissAckmode);
     host.handle_command(at(0), transmit(b"a"));
     host.handle_command(at(0), transmit(b"b"));
     assert_eq!(host.take_bytes(), [0xC0, 0x0C, 0x12, 0xFF, b'a', 0xC0, 0xC0, 0x0C, 0x13, 0x00, b'b', 0xC0]);
 
-    host.handle_bytes(&[0xC0, 0x0C, 0x55, 0x55, 0xC0]).unwrap();
-    host.drive(at(30_000));
+    host.handle_bytes(at(0), &[0xC0, 0x0C, 0x55, 0x55, 0xC0]).unwrap();
+    host.drive(at(20_000)).unwrap();
     assert_eq!(events(&mut host), [ModemEvent::Attached]);
-    host.handle_bytes(&[0xC0, 0x0C, 0x13, 0x00, 0xC0]).unwrap();
+    host.handle_bytes(at(0), &[0xC0, 0x0C, 0x13, 0x00, 0xC0]).unwrap();
     assert_eq!(events(&mut host), [ModemEvent::Left, ModemEvent::Left]);
     assert_eq!(host.deadline(), None);
 }
 
 #[test]
 fn a_lost_ackmode_report_does_not_mute_the_modem_for_good() {
-    let mut host = host(Dialect::KissAckmode);
+    let mut host = host(ModemKind::KissAckmode);
     host.handle_command(at(0), transmit(b"a"));
-    host.drive(host.deadline().unwrap());
-    assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Left]);
+    for second in 1..=120 {
+        assert_eq!(host.poll_event(), (second == 1).then_some(ModemEvent::Attached));
+        host.handle_bytes(at(1000 * second), &[0xC0, 0x0C, 0x55, 0x55, 0xC0]).unwrap();
+        host.drive(at(1000 * second)).unwrap();
+    }
+    assert_eq!(events(&mut host), [ModemEvent::Left]);
 }
 
 #[test]
-fn the_modem_side_understands_the_host() {
-    let mut host = host(Dialect::KissAckmode);
-    host.handle_command(at(0), EAGER);
-    host.handle_command(at(0), transmit(&[0xC0, 0xDB]));
-    let frame = Bytes::from_static(&[0xC0, 0xDB]);
-    let sent = Request::Transmit { tag: Some([0x12, 0xFF]), frame: frame.clone() };
-    let requests = RequestReader::default().read(&host.take_bytes());
-    assert_eq!(requests, [Request::Persistence(255), Request::SlotTime(3), sent]);
-
-    let mut answer = Vec::new();
-    tnc::write_left(&mut answer, [0x12, 0xFF]);
-    tnc::write_heard(&mut answer, &frame);
-    host.handle_bytes(&answer).unwrap();
-    assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Left, ModemEvent::Heard(frame)]);
+fn a_modem_that_falls_silent_with_a_frame_has_hung_unless_the_frame_is_parked() {
+    let mut host = host(ModemKind::KissAckmode);
+    host.handle_command(at(0), ModemCommand::Access(Access::HELD));
+    host.handle_command(at(0), transmit(b"a"));
+    host.drive(at(60_000)).unwrap();
+    host.handle_command(at(60_000), EAGER);
+    host.drive(at(90_000)).unwrap();
+    let fault = host.drive(at(92_000)).unwrap_err();
+    assert_eq!(fault.downcast_ref(), Some(&KissError::Unreported));
 }
 
 #[test]
@@ -112,49 +106,93 @@ fn an_rnode_is_set_up_until_it_answers_and_never_sent_kiss_parameters() {
         &[0xC0, 0x03, 14, 0xC0, 0xC0, 0x04, 8, 0xC0, 0xC0, 0x05, 5, 0xC0, 0xC0, 0x06, 1, 0xC0],
     ]
     .concat();
-    let mut host = host(Dialect::Rnode(LORA));
-    host.drive(at(0));
+    let mut host = host(ModemKind::RNode);
+    host.drive(at(0)).unwrap();
     assert_eq!(host.take_bytes(), setup);
-    host.handle_bytes(&[0xC0, 0x55, 0xF8, 0xC0]).unwrap();
-    host.drive(host.deadline().unwrap());
+    host.handle_bytes(at(0), &[0xC0, 0x55, 0xF8, 0xC0]).unwrap();
+    host.drive(host.deadline().unwrap()).unwrap();
     assert_eq!(host.take_bytes(), setup);
     assert_eq!(events(&mut host), []);
 
     // It echoes each setting, and sends the signal's strength before each frame that it hears.
-    host.handle_bytes(&setup).unwrap();
-    host.handle_bytes(&[0xC0, 0x23, 90, 0xC0, 0xC0, 0x00, 7, 0xC0]).unwrap();
+    host.handle_bytes(at(0), &setup).unwrap();
+    host.handle_bytes(at(0), &[0xC0, 0x23, 90, 0xC0, 0xC0, 0x00, 7, 0xC0]).unwrap();
     assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Heard(vec![7].into())]);
     host.handle_command(at(3000), EAGER);
     host.handle_command(at(3000), transmit(b"a"));
     assert_eq!(host.take_bytes(), [0xC0, 0x00, b'a', 0xC0]);
-    assert_eq!(host.handle_bytes(&[0xC0, 0x55, 0xF8, 0xC0]), Err(RnodeError::Restarted));
+    assert_eq!(host.handle_bytes(at(0), &[0xC0, 0x55, 0xF8, 0xC0]), Err(KissError::Restarted));
 }
 
 #[test]
 fn an_rnode_that_changes_a_setting_is_refused() {
-    let mut host = host(Dialect::Rnode(LORA));
-    assert_eq!(host.handle_bytes(&[0xC0, 0x01, 0x33, 0xBC, 0xA1, 0x20, 0xC0]), Ok(()));
-    let clamped = RnodeError::Setting { setting: "power_dbm", wanted: 14, used: 13 };
-    assert_eq!(host.handle_bytes(&[0xC0, 0x03, 13, 0xC0]), Err(clamped));
+    let mut host = host(ModemKind::RNode);
+    assert_eq!(host.handle_bytes(at(0), &[0xC0, 0x01, 0x33, 0xBC, 0xA1, 0x20, 0xC0]), Ok(()));
+    let clamped = KissError::Setting { setting: "power_dbm", wanted: 14, used: 13 };
+    assert_eq!(host.handle_bytes(at(0), &[0xC0, 0x03, 13, 0xC0]), Err(clamped));
 }
 
 #[test]
 fn noise_never_reports_more_frames_than_were_sent() {
     let mut rng = ChaCha8Rng::seed_from_u64(2);
-    for dialect in [Dialect::Kiss, Dialect::KissAckmode, Dialect::Rnode(LORA)] {
-        let (mut host, mut modem) = (host(dialect), RequestReader::default());
+    for kind in [ModemKind::MeshCore, ModemKind::Kiss, ModemKind::KissAckmode, ModemKind::RNode] {
+        let mut host = host(kind);
         let mut left = 0;
         for sent in 1..=2000 {
             host.handle_command(at(sent), transmit(b"a"));
+            let _ = host.drive(at(sent));
             let mut noise = host.take_bytes();
             for _ in 0..rng.random_range(0..4) {
-                let place = rng.random_range(0..noise.len());
+                let place = rng.random_range(0..=noise.len());
                 noise.insert(place, [0xC0, 0xDB, rng.random()][rng.random_range(0..3)]);
             }
-            modem.read(&noise);
-            let _ = host.handle_bytes(&noise);
+            let _ = host.handle_bytes(at(0), &noise);
             left += events(&mut host).iter().filter(|event| **event == ModemEvent::Left).count() as u64;
             assert!(left <= sent);
         }
     }
+}
+
+#[test]
+fn an_rnode_that_answers_but_never_sends_is_restarted() {
+    let mut host = host(ModemKind::RNode);
+    let (on, idle) = ([0xC0, 0x06, 0x01, 0xC0], [0xC0, 0x25, 0, 0, 0, 0, 0xC0]);
+    host.handle_bytes(at(0), &on).unwrap();
+    host.handle_command(at(0), transmit(b"a"));
+    host.handle_bytes(at(1000), &[0xC0, 0x25, 0, 48, 0, 0, 0xC0]).unwrap();
+    host.handle_bytes(at(100_000), &idle).unwrap();
+    host.handle_command(at(100_000), transmit(b"a"));
+    host.handle_bytes(at(189_000), &idle).unwrap();
+    assert_eq!(host.handle_bytes(at(190_000), &idle), Err(KissError::Mute));
+    assert!(host.take_bytes().ends_with(&[0xC0, 0x55, 0xF8, 0xC0]));
+}
+
+#[test]
+fn meshcore_is_tuned_and_asked_before_each_frame() {
+    const RADIO: [u8; 10] = [0x00, 0xA1, 0xBC, 0x33, 0x48, 0xE8, 0x01, 0x00, 8, 5];
+    let hardware = |parts: &[&[u8]]| [&[0xC0, 0x06], &parts.concat()[..], &[0xC0]].concat();
+    let mut host = host(ModemKind::MeshCore);
+    host.drive(at(0)).unwrap();
+    let contention = vec![0xC0, 0x01, 0, 0xC0, 0xC0, 0x02, 255, 0xC0, 0xC0, 0x05, 0, 0xC0];
+    let setup = [contention, hardware(&[&[0x09], &RADIO]), hardware(&[&[0x0A, 14]]), hardware(&[&[0x0B]])];
+    assert_eq!(host.take_bytes(), setup.concat());
+    host.handle_bytes(at(1), &hardware(&[&[0x8B], &RADIO])).unwrap();
+    assert_eq!(host.take_bytes(), hardware(&[&[0x0F, 200]]));
+    let shorter_preamble = host.handle_bytes(at(2), &hardware(&[&[0x8F], &580u32.to_le_bytes()]));
+    assert!(matches!(shorter_preamble, Err(KissError::Setting { wanted: 612, used: 580, .. })));
+    host.handle_bytes(at(2), &hardware(&[&[0x8F], &612u32.to_le_bytes()])).unwrap();
+
+    host.handle_command(at(10), EAGER);
+    host.handle_command(at(10), transmit(b"a"));
+    // The channel is busy, is found clear a slot later, and is still clear after the whole wait.
+    for (ms, is_busy) in [(40, 1), (59, 0), (89, 0)] {
+        assert_eq!((host.take_bytes(), host.deadline()), (Vec::new(), Some(at(ms))));
+        host.drive(at(ms)).unwrap();
+        assert_eq!(host.take_bytes(), hardware(&[&[0x0E]]));
+        host.handle_bytes(at(ms), &hardware(&[&[0x8E, is_busy]])).unwrap();
+    }
+    assert_eq!(host.take_bytes(), [0xC0, 0x00, b'a', 0xC0]);
+    host.handle_bytes(at(200), &hardware(&[&[0xF8, 1]])).unwrap();
+    assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Left]);
+    assert_eq!(host.handle_bytes(at(300), &hardware(&[&[0x8B], &[0; 10]])), Err(KissError::Restarted));
 }

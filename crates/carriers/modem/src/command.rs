@@ -65,6 +65,11 @@ impl Access {
         self.wait.as_micros().div_ceil(u128::from(1000 * Self::KISS_UNIT_MS)).try_into().unwrap_or(u8::MAX)
     }
 
+    /// How long a KISS modem takes, on average, to seize a clear channel.
+    pub fn mean_kiss_wait(self) -> Duration {
+        self.in_kiss_units().wait * 256 / (u32::from(self.persistence) + 1)
+    }
+
     /// As near as a KISS modem can be told.
     pub fn in_kiss_units(self) -> Self {
         Self::from_kiss(self.persistence, self.slot_time())

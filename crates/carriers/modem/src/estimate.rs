@@ -79,7 +79,7 @@ impl Estimate {
                 while self.recent.pop_front_if(|(end, _)| *end + 2 * Window::BIN < from).is_some() {}
                 window.longest(Window::band(self.recent.iter().chain(&self.unsent).map(|sent| sent.1).sum()))
             }
-            None => access.in_kiss_units().wait * 256 / (u32::from(access.persistence) + 1),
+            None => access.mean_kiss_wait(),
         };
         self.unsent.push_back((from + contention + self.spec.timing.key_up.most(bytes) + airtime, airtime));
     }

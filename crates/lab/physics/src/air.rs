@@ -24,6 +24,13 @@ pub enum AirEvent {
     Ended(Transmission),
 }
 
+/// A change in what one modem senses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Carrier {
+    Sensed,
+    Faded,
+}
+
 struct Modem {
     access: Access,
     /// The frame on the air counts until it has left.
@@ -37,6 +44,7 @@ struct Modem {
     /// When the wait or key-up runs out.
     due: Option<Instant>,
     backoff: Backoff,
+    is_tuned: bool,
 }
 
 /// An RNode's progress through its contention window.
@@ -57,6 +65,9 @@ pub struct Air {
     agenda: BTreeSet<(Instant, usize)>,
     rng: ChaCha8Rng,
     events: VecDeque<AirEvent>,
+    /// `None` unless they are asked for.
+    carriers: Option<VecDeque<(usize, Carrier)>>,
+    last_frame_bytes: usize,
 }
 
 impl Modem {
@@ -69,6 +80,7 @@ impl Modem {
             waits_from: None,
             due: None,
             backoff: Backoff::default(),
+            is_tuned: true,
         }
     }
 }
@@ -90,6 +102,8 @@ impl Air {
             agenda: BTreeSet::new(),
             rng,
             events: VecDeque::new(),
+            carriers: None,
+            last_frame_bytes: 0,
         }
     }
 
@@ -152,6 +166,45 @@ impl Air {
         }
     }
 
+    /// For a device whose driver does the contending: sends after this key-up, whatever it senses.
+    /// The modem must hold no other frame. Nobody can read one that is not tuned as the channel is.
+    pub fn send_after(
+        &mut self,
+        now: Instant,
+        member: usize,
+        frame: Bytes,
+        key_up: Duration,
+        is_tuned: bool,
+    ) {
+        self.advance(now);
+        self.modems[member] = Modem { buffer: [frame].into(), committed: 1, is_tuned, ..Modem::new() };
+        self.set_due(member, Some(now + key_up));
+    }
+
+    /// Such a device also needs [`Air::poll_carrier`], after each [`Air::poll`] that gives `None`.
+    pub fn report_carriers(&mut self, is_wanted: bool) {
+        self.carriers = is_wanted.then(VecDeque::new);
+    }
+
+    pub fn poll_carrier(&mut self) -> Option<(usize, Carrier)> {
+        self.carriers.as_mut()?.pop_front()
+    }
+
+    /// Whether the modem neither sends nor senses a frame.
+    pub fn is_clear(&self, member: usize) -> bool {
+        self.medium.is_clear(member)
+    }
+
+    /// The size of the frame that ended last.
+    pub fn last_frame_bytes(&self) -> usize {
+        self.last_frame_bytes
+    }
+
+    /// What the modem has sent in this and the last of an RNode's bins.
+    pub fn recent_airtime(&self, now: Instant, member: usize) -> Duration {
+        self.medium.duty(member).recent(now)
+    }
+
     /// Modems on a cut channel contend and transmit as ever, but nobody hears a frame.
     pub fn set_cut(&mut self, now: Instant, cut: bool) {
         (0..self.modems.len()).for_each(|member| self.set_cut_from(now, member, cut));
@@ -176,7 +229,8 @@ impl Air {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        if self.events.is_empty() { self.next_change() } else { Some(self.now) }
+        let is_told = self.events.is_empty() && self.carriers.as_ref().is_none_or(VecDeque::is_empty);
+        if is_told { self.next_change() } else { Some(self.now) }
     }
 
     fn next_change(&self) -> Option<Instant> {
@@ -203,8 +257,12 @@ impl Air {
 
     fn take_signal(&mut self, now: Instant, signal: Signal) {
         match signal {
-            Signal::Sensed { member } => self.start_over(now, member),
+            Signal::Sensed { member } => {
+                self.carriers.iter_mut().for_each(|told| told.push_back((member, Carrier::Sensed)));
+                self.start_over(now, member)
+            }
             Signal::Faded { member } => {
+                self.carriers.iter_mut().for_each(|told| told.push_back((member, Carrier::Faded)));
                 self.modems[member].cleared_at = Some(now);
                 self.start_over(now, member);
             }
@@ -220,7 +278,10 @@ impl Air {
                 self.events.push_back(AirEvent::Modem { member, event: ModemEvent::Left });
                 if modem.committed > 0 { self.key_up(now, member) } else { self.start_over(now, member) }
             }
-            Signal::Ended(transmission) => self.events.push_back(AirEvent::Ended(transmission)),
+            Signal::Ended(transmission) => {
+                self.last_frame_bytes = transmission.frame.len();
+                self.events.push_back(AirEvent::Ended(transmission));
+            }
         }
     }
 
@@ -250,13 +311,7 @@ impl Air {
             (None, ..) => from.map(|from| from + modem.access.wait),
             (Some(window), Some(from), _) => {
                 let length = *backoff.length.get_or_insert_with(|| {
-                    let bin_us = Window::BIN.as_micros() as u64;
-                    let last_bin =
-                        Instant::from_micros((now.as_micros() / bin_us).saturating_sub(1) * bin_us);
-                    window.length(
-                        Window::band(duty.spent_since(last_bin)),
-                        self.rng.random_range(0..Window::SPREAD),
-                    )
+                    window.length(Window::band(duty.recent(now)), self.rng.random_range(0..Window::SPREAD))
                 });
                 let counts_from = from + window.gap();
                 let served = backoff.served + (counts_from - backoff.runs_since.unwrap_or(counts_from));
@@ -277,7 +332,7 @@ impl Air {
     fn run_out(&mut self, now: Instant, member: usize) {
         let modem = &mut self.modems[member];
         if modem.committed > 0 {
-            return self.medium.launch(now, member, modem.buffer[0].clone());
+            return self.medium.launch(now, member, modem.buffer[0].clone(), modem.is_tuned);
         }
         if self.profile.spec.window.is_some() {
             (modem.committed, modem.backoff) =

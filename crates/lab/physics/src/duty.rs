@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
+use harbor_modem::Window;
 
 pub(crate) struct Duty {
     window: Duration,
@@ -33,8 +34,10 @@ impl Duty {
         self.spent - self.spans.front().map_or(Duration::ZERO, |&(from, _)| end - (from + self.window))
     }
 
-    /// The whole airtime of the transmissions that ended since then.
-    pub(crate) fn spent_since(&self, from: Instant) -> Duration {
+    /// The whole airtime of the transmissions that ended in this and the last of an RNode's bins.
+    pub(crate) fn recent(&self, now: Instant) -> Duration {
+        let bin_us = Window::BIN.as_micros() as u64;
+        let from = Instant::from_micros((now.as_micros() / bin_us).saturating_sub(1) * bin_us);
         self.spans.iter().rev().take_while(|span| span.1 >= from).map(|&(start, end)| end - start).sum()
     }
 

@@ -150,10 +150,6 @@ impl Medium {
         self.antennas[member].sensed == 0 && self.antennas[member].flight.is_none()
     }
 
-    pub fn is_sending(&self, member: usize) -> bool {
-        self.antennas[member].flight.is_some()
-    }
-
     pub(crate) fn duty(&self, member: usize) -> &Duty {
         &self.antennas[member].duty
     }
@@ -183,7 +179,7 @@ impl Medium {
     }
 
     /// The frame's first symbol. The sender must not be sending.
-    pub fn launch(&mut self, now: Instant, sender: usize, frame: Bytes) {
+    pub fn launch(&mut self, now: Instant, sender: usize, frame: Bytes, is_readable: bool) {
         self.launched += 1;
         let (serial, end) = (self.launched, now + self.profile.spec.airtime(frame.len()));
         self.each_reached(sender, |antenna| {
@@ -198,7 +194,12 @@ impl Medium {
         }
         let transmission = Transmission { sender, start: now, end, frame, collided: false };
         let antenna = &mut self.antennas[sender];
-        antenna.flight = Some(Flight { transmission, serial, missed_by: None, is_spoiled: antenna.is_cut });
+        antenna.flight = Some(Flight {
+            transmission,
+            serial,
+            missed_by: None,
+            is_spoiled: antenna.is_cut || !is_readable,
+        });
     }
 
     pub fn deadline(&self) -> Option<Instant> {

@@ -74,7 +74,7 @@ impl Run {
     /// Blocks until the run is over. However it ends, no node is left running.
     pub fn play(self, scenario: &Scenario, outline: &Outline, watcher: Watcher) -> anyhow::Result<Outcome> {
         let Self { options, controls, orders } = self;
-        let (region, clock) = (&scenario.region, Clock::new());
+        let (region, clock) = (&scenario.region.in_lab(), Clock::new());
         refuse_disk_faults(scenario)?;
         let fingerprint = scenario.fingerprint()?;
         let air = Arc::new(Air { log: Mutex::new(AirLog::new(region)), zero: OnceLock::new() });
@@ -179,7 +179,7 @@ fn lock_folder(out: &Path) -> anyhow::Result<File> {
 /// Raises the limit on open files, and returns how many threads of apps fit within it.
 fn plan_descriptors(layout: &Layout) -> anyhow::Result<usize> {
     // A node has a pipe and a process handle. A link has a listener and two sockets for each of a
-    // few overlapping dials. A modem has a listener and a socket, and a channel has a bell.
+    // few overlapping dials. A modem has a listener and a socket, and a channel has a poller and a bell.
     let links = layout.links.iter().filter(|spot| spot.is_here).count();
     let channels = layout.modems.iter().filter(|spot| spot.is_here);
     let fixed = SPARE_FILES

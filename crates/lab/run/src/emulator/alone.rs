@@ -3,11 +3,10 @@
 use std::net::SocketAddr;
 
 use anyhow::Context;
-use harbor_physics::Air;
+use harbor_devices::Rack;
+use harbor_physics::Profile;
 use harbor_region::input::quoted;
 use harbor_region::{ChannelId, NodeId, Port, Region};
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
 
 use super::channel::ChannelHandle;
 use super::listen;
@@ -21,7 +20,9 @@ pub struct Channels {
 impl Channels {
     /// Plays each modem at the loopback port that the region gives it.
     pub fn serve(region: &Region) -> anyhow::Result<Self> {
-        let (clock, lab, mut handles) = (Clock::new(), region.in_lab(), Vec::new());
+        let mut lab = region.clone();
+        lab.infer_modems();
+        let (clock, lab, mut handles) = (Clock::new(), lab.in_lab(), Vec::new());
         for (id, channel) in (0..).map(ChannelId).zip(&region.channels) {
             let listener = |&node: &NodeId| {
                 let node = region.node(node);
@@ -33,8 +34,8 @@ impl Channels {
                 listen(&mut address.filter(|address| address.ip().is_loopback()).with_context(complaint)?)
             };
             let listeners = channel.members.iter().map(listener).collect::<anyhow::Result<_>>()?;
-            let (air, rng) = (Air::new(&lab, id, 0), ChaCha8Rng::seed_from_u64(id.0.into()));
-            handles.push(ChannelHandle::spawn(clock, air, rng, channel.members.clone(), listeners, |_| {})?);
+            let rack = Rack::new(&lab, id, Profile::of(&lab.channels[id.index()]), 0);
+            handles.push(ChannelHandle::spawn(clock, rack, channel.members.clone(), listeners, |_| {})?);
         }
         Ok(Self { _handles: handles })
     }

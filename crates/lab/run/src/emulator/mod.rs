@@ -11,7 +11,8 @@ use std::net::{SocketAddr, TcpListener};
 
 use anyhow::Context;
 use harbor_bundle::Instant;
-use harbor_physics::{Air, Wire};
+use harbor_devices::Rack;
+use harbor_physics::{Profile, Wire};
 use harbor_region::{ChannelId, LinkId, NodeId, Region};
 use harbor_scenario::{Action, Paths};
 use rand::{RngExt, SeedableRng};
@@ -87,10 +88,12 @@ impl Emulator {
         let mut channels = BTreeMap::new();
         for (id, spot) in (0..).map(ChannelId).zip(&mut layout.modems).filter(|(_, spot)| spot.is_here) {
             let listeners = spot.at.iter_mut().map(listen).collect::<anyhow::Result<_>>()?;
-            let (air, members) = (Air::new(region, id, seed), region.channels[id.index()].members.clone());
+            let channel = &region.channels[id.index()];
+            let (rack, members) =
+                (Rack::new(region, id, Profile::of(channel), seed), channel.members.clone());
             let watcher = watcher.clone();
             let on_frame = move |frame: &_| watcher(News::Frame(id, frame));
-            channels.insert(id, ChannelHandle::spawn(clock, air, rng.fork(), members, listeners, on_frame)?);
+            channels.insert(id, ChannelHandle::spawn(clock, rack, members, listeners, on_frame)?);
         }
         Ok(Self { links, channels, links_of, _link_threads: runtime })
     }

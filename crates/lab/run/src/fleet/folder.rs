@@ -1,12 +1,14 @@
 //! One node's folder: its configuration, key and log, its disk, and a snapshot of that disk.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use harbor_daemon::Config;
-use harbor_region::{KeyFile, NodeId};
+use harbor_driver::DutyFile;
+use harbor_modem::Record;
+use harbor_region::{Channel, KeyFile, NodeId};
 use harbor_scenario::StartDisk;
 
 pub(super) const KEY_FILE: &str = "node.key";
@@ -29,10 +31,13 @@ impl Folder {
         Ok(Self(path))
     }
 
-    /// Removes what an earlier run left.
-    pub fn clear(&self) -> io::Result<()> {
+    /// Removes what an earlier run left, and records that each modem's duty window starts unused.
+    pub fn clear<'a>(&self, mut channels: impl Iterator<Item = &'a Channel>) -> io::Result<()> {
+        let (disk, key) = (self.0.join(DISK), self.0.join(KEY_FILE));
         File::create(self.log())?;
-        remove(&self.0.join(DISK)).and(remove(&self.0.join(SNAPSHOT)))
+        remove(&disk).and(remove(&self.0.join(SNAPSHOT)))?;
+        DirBuilder::new().mode(0o700).create(&disk)?;
+        channels.try_for_each(|channel| DutyFile::new(&disk, &key, channel).write(&Record::default()))
     }
 
     pub fn config(&self) -> PathBuf {

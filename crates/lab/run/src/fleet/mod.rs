@@ -54,7 +54,7 @@ impl Fleet {
         controls: &Controls,
     ) -> anyhow::Result<Self> {
         let nodes = options.out.join("nodes");
-        let (plan, keys) = Plan::with_seeded_keys(region.in_lab(), options.seed);
+        let (plan, keys) = Plan::with_seeded_keys(region.clone(), options.seed);
         let mut rng = ChaCha8Rng::seed_from_u64(!options.seed);
         let operator = OperatorKey::new(rng.random());
         fs::create_dir_all(&nodes)?;
@@ -66,7 +66,7 @@ impl Fleet {
             let key = KeyFile { node: name.clone(), keys: keys[id.index()].clone(), operator: operator.id() };
             let folder = Folder::create(&nodes, id, &key)?;
             if !keeps_disks {
-                folder.clear()?;
+                folder.clear(region.channels.iter().filter(|channel| channel.members.contains(&id)))?;
             }
             let (orders, receiver) = mpsc::unbounded_channel();
             let keeper = Keeper {

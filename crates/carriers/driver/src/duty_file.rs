@@ -1,0 +1,126 @@
+//! One modem's record of airtime spent, in the node's data folder.
+//!
+//! The file is one sector that is rewritten in place: `HARBORDU`, a version byte, the postcard
+//! encoding of [`Contents`], zeros, and a checksum. It names its own inode and time of creation, so a
+//! copy that was put back from a backup is known for what it is.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use harbor_modem::{Lump, Past, Record};
+use harbor_region::Channel;
+use serde::{Deserialize, Serialize};
+
+const HEADER: &[u8] = b"HARBORDU\x01";
+const FILE_BYTES: usize = 512;
+const CHECKSUM_BYTES: usize = 8;
+/// So many lumps of two five-byte numbers fit.
+const MOST_LUMPS: usize = 44;
+
+#[derive(Serialize, Deserialize)]
+struct Contents {
+    identity: Identity,
+    /// Each is the seconds until it lapses and its milliseconds of airtime, rounded up.
+    lumps: Vec<(u32, u32)>,
+    doubt: Option<(u32, u32)>,
+}
+
+type Identity = (u64, Option<SystemTime>);
+
+pub struct DutyFile {
+    path: PathBuf,
+    /// How long the node can have been on the air, if it has no record.
+    age: Duration,
+    /// It is locked, so that a modem that is reopened waits for its predecessor's last record.
+    file: Option<File>,
+}
+
+impl DutyFile {
+    /// A node can have sent nothing before its key file was written.
+    pub fn new(data: &Path, key_file: &Path, channel: &Channel) -> Self {
+        let name = format!("duty-{}", &blake3::hash(channel.name.as_bytes()).to_hex()[..8]);
+        let written = fs::metadata(key_file).and_then(|key| key.modified());
+        let age = written.ok().and_then(|written| written.elapsed().ok()).unwrap_or(Duration::MAX);
+        Self { path: data.join(name), age, file: None }
+    }
+
+    /// A file that can't be written can't have been kept up to date, so it is not believed either.
+    pub fn read(&mut self) -> Past {
+        let record = self.open().ok().and_then(|file| {
+            let mut bytes = [0; FILE_BYTES];
+            file.read_exact_at(&mut bytes, 0).ok()?;
+            Self::decode(&bytes, identity(file).ok()?)
+        });
+        record.map_or(Past::Unknown { at_most: self.age }, Past::Recorded)
+    }
+
+    /// Returns once the record is durable. After a failure the older record is removed, if it can be.
+    pub fn write(&mut self, record: &Record) -> io::Result<()> {
+        let written = self.open().and_then(|file| {
+            file.write_all_at(&Self::encode(record, identity(file)?)?, 0)?;
+            file.sync_data()
+        });
+        written.map_err(|error| {
+            let _ = fs::remove_file(&self.path);
+            self.file = None;
+            io::Error::other(format!("cannot write {}: {error}", self.path.display()))
+        })
+    }
+
+    fn open(&mut self) -> io::Result<&File> {
+        let file = match self.file.take() {
+            Some(file) => file,
+            None => {
+                let file = OpenOptions::new()
+                    .read(true)
+                    .write(true)
+                    .create(true)
+                    .truncate(false)
+                    .open(&self.path)?;
+                file.lock().map(|()| file)?
+            }
+        };
+        Ok(self.file.insert(file))
+    }
+
+    fn encode(record: &Record, identity: Identity) -> io::Result<[u8; FILE_BYTES]> {
+        let whole =
+            |span: Duration, unit_us| span.as_micros().div_ceil(unit_us).try_into().unwrap_or(u32::MAX);
+        let rounded = |lump: Lump| (whole(lump.lapses_in, 1_000_000), whole(lump.airtime, 1000));
+        let merged = record.lumps.chunks(record.lumps.len().div_ceil(MOST_LUMPS).max(1)).map(|lumps| Lump {
+            lapses_in: lumps[lumps.len() - 1].lapses_in,
+            airtime: lumps.iter().map(|lump| lump.airtime).sum(),
+        });
+        let contents =
+            Contents { identity, lumps: merged.map(rounded).collect(), doubt: record.doubt.map(rounded) };
+        let mut bytes = [0; FILE_BYTES];
+        let (body, checksum) = bytes.split_at_mut(FILE_BYTES - CHECKSUM_BYTES);
+        body[..HEADER.len()].copy_from_slice(HEADER);
+        postcard::to_slice(&contents, &mut body[HEADER.len()..]).map_err(io::Error::other)?;
+        checksum.copy_from_slice(&blake3::hash(body).as_bytes()[..CHECKSUM_BYTES]);
+        Ok(bytes)
+    }
+
+    fn decode(bytes: &[u8; FILE_BYTES], identity: Identity) -> Option<Record> {
+        let (body, checksum) = bytes.split_at(FILE_BYTES - CHECKSUM_BYTES);
+        let body =
+            body.strip_prefix(HEADER).filter(|_| blake3::hash(body).as_bytes().starts_with(checksum))?;
+        let contents =
+            postcard::from_bytes::<Contents>(body).ok().filter(|read| read.identity == identity)?;
+        let lump = |(seconds, millis): (u32, u32)| Lump {
+            lapses_in: Duration::from_secs(seconds.into()),
+            airtime: Duration::from_millis(millis.into()),
+        };
+        Some(Record {
+            lumps: contents.lumps.into_iter().map(lump).collect(),
+            doubt: contents.doubt.map(lump),
+        })
+    }
+}
+
+fn identity(file: &File) -> io::Result<Identity> {
+    file.metadata().map(|metadata| (metadata.ino(), metadata.created().ok()))
+}

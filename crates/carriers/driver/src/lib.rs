@@ -1,0 +1,18 @@
+//! Runs a modem: opens its port, works its driver, stops it at the duty limit, and starts again
+//! after any fault.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `modem` | The thread, whose timers are finer than an async runtime's |
+//! | `port` | Opens a serial port, a socket or an SPI board |
+//! | `device` | Joins a driver to what was opened |
+//! | `duty_file` | The record of airtime spent, on disk |
+
+mod device;
+mod duty_file;
+mod modem;
+mod port;
+
+pub use device::{Device, over_stream};
+pub use duty_file::DutyFile;
+pub use modem::{Modem, News, ask_for_real_time};

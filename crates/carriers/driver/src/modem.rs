@@ -1,0 +1,243 @@
+//! One modem's thread.
+
+use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
+use std::os::unix::net::UnixStream;
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_modem::{Fault, Gate, GateOutput, ModemCommand, ModemEvent, Past, Reception, Record};
+use harbor_region::{Channel, Port};
+use rustix::event::{PollFd, PollFlags};
+use thread_priority::{RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
+
+use crate::DutyFile;
+use crate::port::{self, Opened};
+
+const REOPEN_PAUSE: Duration = Duration::from_secs(1);
+/// How long a stop waits for the last record of duty. Without it, the one before still holds.
+const STOP_PATIENCE: Duration = Duration::from_millis(250);
+
+#[derive(Debug)]
+pub enum News {
+    Event(ModemEvent),
+    Reception(Reception),
+    /// So many framing errors on the port.
+    Malformed(u64),
+    /// The modem can't be used, and is about to be opened again.
+    Failed(Fault),
+    /// How the writing of a record of duty went.
+    Recorded(io::Result<()>),
+    /// The airtime spent before this start is unknown, so the allowance is low for one window.
+    InDoubt,
+}
+
+enum Order {
+    Command(ModemCommand),
+    Recorded(io::Result<()>),
+    Stop,
+}
+
+/// Sends orders to the thread, and wakes it.
+#[derive(Clone)]
+struct Bell(Sender<Order>, Arc<UnixStream>);
+
+impl Bell {
+    fn ring(&self, order: Order) {
+        // A full socket will wake the thread anyway, and a thread that has gone needs no orders.
+        let _ = self.0.send(order);
+        let _ = (&*self.1).write(&[0]);
+    }
+}
+
+/// Dropping it closes the modem.
+pub struct Modem {
+    bell: Bell,
+    stopped: Mutex<Receiver<()>>,
+}
+
+impl Modem {
+    /// Without a file, the duty limit holds only for as long as this lives.
+    pub fn spawn(
+        channel: Channel,
+        port: Port,
+        mut duty_file: Option<DutyFile>,
+        tell: impl FnMut(News) + Send + 'static,
+    ) -> io::Result<Self> {
+        let ((ringer, wakes), (sender, orders), (stopping, stopped)) =
+            (UnixStream::pair()?, mpsc::channel(), mpsc::channel());
+        ringer.set_nonblocking(true)?;
+        let bell = Bell(sender, Arc::new(ringer));
+        let own_bell = bell.clone();
+        std::thread::Builder::new().name("modem".into()).spawn(move || {
+            let (_stopping, started): (Sender<()>, _) = (stopping, std::time::Instant::now());
+            let past = duty_file.as_mut().map_or(Past::Recorded(Record::default()), DutyFile::read);
+            let runner = Runner {
+                started,
+                gate: Gate::new(Instant::ZERO + started.elapsed(), &channel, past),
+                channel,
+                port,
+                opened: None,
+                reopen_at: Instant::ZERO,
+                is_attached: false,
+                duty_file: Arc::new(Mutex::new(duty_file)),
+                bell: own_bell,
+                tell: Box::new(tell),
+            };
+            ask_for_real_time();
+            runner.run(&orders, wakes);
+        })?;
+        Ok(Self { bell, stopped: Mutex::new(stopped) })
+    }
+
+    pub fn command(&self, command: ModemCommand) {
+        self.bell.ring(Order::Command(command));
+    }
+}
+
+impl Drop for Modem {
+    fn drop(&mut self) {
+        self.bell.ring(Order::Stop);
+        let _ = self.stopped.get_mut().map(|stopped| stopped.recv_timeout(STOP_PATIENCE));
+    }
+}
+
+/// Slots leave about a millisecond to spare. Only a privileged user is granted this, and the thread
+/// works without it.
+pub fn ask_for_real_time() {
+    let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
+    let thread = thread_priority::thread_native_id();
+    let _ = thread_priority::set_thread_priority_and_policy(thread, ThreadPriority::Min, policy);
+}
+
+struct Runner {
+    started: std::time::Instant,
+    channel: Channel,
+    port: Port,
+    gate: Gate,
+    opened: Option<Opened>,
+    reopen_at: Instant,
+    is_attached: bool,
+    duty_file: Arc<Mutex<Option<DutyFile>>>,
+    bell: Bell,
+    tell: Box<dyn FnMut(News) + Send>,
+}
+
+impl Runner {
+    fn now(&self) -> Instant {
+        Instant::ZERO + self.started.elapsed()
+    }
+
+    fn run(mut self, orders: &Receiver<Order>, mut wakes: UnixStream) {
+        if self.gate.is_in_doubt() {
+            (self.tell)(News::InDoubt);
+        }
+        loop {
+            let [is_rung, is_readable] = self.sleep(&wakes);
+            let now = self.now();
+            if is_rung {
+                let _rings = wakes.read(&mut [0; 256]);
+            }
+            for order in orders.try_iter() {
+                match order {
+                    Order::Command(command) => self.gate.handle_command(now, command),
+                    Order::Recorded(outcome) => {
+                        self.gate.handle_recorded();
+                        (self.tell)(News::Recorded(outcome));
+                    }
+                    Order::Stop => return self.stop(),
+                }
+            }
+            if let Err(fault) = self.work(now, is_readable) {
+                self.fail(fault);
+            }
+        }
+    }
+
+    /// Says whether the bell has rung, and whether the port is readable.
+    fn sleep(&mut self, wakes: &UnixStream) -> [bool; 2] {
+        let now = self.now();
+        let device =
+            self.opened.as_mut().map_or(Some(self.reopen_at), |opened| opened.device.driver().deadline());
+        let deadline = device.into_iter().chain(self.gate.deadline(now)).min();
+        let fds = [Some(wakes.as_fd()), self.opened.as_ref().map(|opened| opened.fd.as_fd())];
+        let mut fds: Vec<_> =
+            fds.into_iter().flatten().map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
+        let _ready = port::wait(&mut fds, deadline.map(|deadline| deadline - now));
+        [0, 1].map(|place| fds.get(place).is_some_and(|fd| !fd.revents().is_empty()))
+    }
+
+    fn work(&mut self, now: Instant, is_readable: bool) -> Result<(), Fault> {
+        match &mut self.opened {
+            Some(opened) if is_readable => match opened.device.receive(now)? {
+                0 => {}
+                count => (self.tell)(News::Malformed(count)),
+            },
+            None if self.reopen_at <= now => self.opened = Some(port::open(now, &self.channel, &self.port)?),
+            _ => {}
+        }
+        self.serve_gate(now);
+        while let Some(opened) = &mut self.opened {
+            opened.device.drive(now)?;
+            let driver = opened.device.driver();
+            while let Some(event) = driver.poll_event() {
+                self.is_attached |= event == ModemEvent::Attached;
+                self.gate.handle_event(Instant::ZERO + self.started.elapsed(), event);
+            }
+            driver.take_reception().into_iter().for_each(|reception| (self.tell)(News::Reception(reception)));
+            if !self.serve_gate(now) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Says whether the driver was given anything.
+    fn serve_gate(&mut self, now: Instant) -> bool {
+        let mut has_given = false;
+        while let Some(output) = self.gate.poll(now) {
+            match (output, &mut self.opened) {
+                (GateOutput::ToDriver(command), Some(opened)) => {
+                    opened.device.driver().handle_command(now, command);
+                    has_given = true;
+                }
+                (GateOutput::ToDriver(_), None) => {}
+                (GateOutput::ToNode(event), _) => (self.tell)(News::Event(event)),
+                (GateOutput::Record(record), _) => self.record(record),
+            }
+        }
+        has_given
+    }
+
+    /// On a thread of its own, as a sync can take many slots.
+    fn record(&mut self, record: Record) {
+        let (file, bell) = (Arc::clone(&self.duty_file), self.bell.clone());
+        let write = move || {
+            let mut file = file.lock().unwrap_or_else(PoisonError::into_inner);
+            bell.ring(Order::Recorded(file.as_mut().map_or(Ok(()), |file| file.write(&record))));
+        };
+        if let Err(error) = std::thread::Builder::new().name("duty".into()).spawn(write) {
+            self.bell.ring(Order::Recorded(Err(error)));
+        }
+    }
+
+    fn fail(&mut self, fault: Fault) {
+        let now = self.now();
+        (self.opened, self.reopen_at) = (None, now + REOPEN_PAUSE);
+        (self.tell)(News::Failed(fault));
+        if std::mem::take(&mut self.is_attached) {
+            self.gate.handle_event(now, ModemEvent::Detached);
+        }
+        self.serve_gate(now);
+    }
+
+    /// Taking the file keeps a record that is still on its way from replacing this last one.
+    fn stop(self) {
+        let now = self.now();
+        drop(self.opened);
+        let file = self.duty_file.lock().unwrap_or_else(PoisonError::into_inner).take();
+        let _ = file.map(|mut file| file.write(&self.gate.close(now)));
+    }
+}

@@ -1,0 +1,128 @@
+//! The record of airtime on a real disk, and a modem's thread that keeps it.
+
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::time::{Duration, SystemTime};
+
+use harbor_driver::{DutyFile, Modem, News};
+use harbor_modem::{Lump, ModemCommand, ModemEvent, Past, Record};
+use harbor_region::{Channel, Port, Region};
+use tempfile::TempDir;
+
+const DAY: Duration = Duration::from_secs(86_400);
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A node whose key is a day old, and whose full frame takes a second of its 3.24.
+struct Site {
+    folder: TempDir,
+    channel: Channel,
+}
+
+impl Site {
+    fn new() -> Self {
+        let text = "node = [{ name = 'a', kind = 'radio', storage_mib = 1 }]\nchannel = [{ name = 'c', \
+                    members = ['a'], rate_bps = 800, frame_bytes = 100, overhead_ms = 0, duty = 0.001 }]";
+        let channel = Region::parse(text).expect("a sound region").channels.remove(0);
+        let site = Self { folder: TempDir::new().expect("a folder"), channel };
+        site.date_key(SystemTime::now() - DAY);
+        site
+    }
+
+    fn date_key(&self, written: SystemTime) {
+        File::create(self.folder.path().join("key"))
+            .and_then(|key| key.set_modified(written))
+            .expect("a key file");
+    }
+
+    fn file(&self) -> DutyFile {
+        DutyFile::new(self.folder.path(), &self.folder.path().join("key"), &self.channel)
+    }
+
+    fn path(&self) -> PathBuf {
+        let mut paths =
+            fs::read_dir(self.folder.path()).expect("a folder").flatten().map(|entry| entry.path());
+        paths.find(|path| !path.ends_with("key")).expect("a duty file")
+    }
+
+    fn is_unknown(&self) -> bool {
+        matches!(self.file().read(), Past::Unknown { at_most } if at_most >= DAY)
+    }
+}
+
+#[test]
+fn a_full_record_fits_and_never_reads_as_less() {
+    let (site, lump) =
+        (Site::new(), |step: u32| Lump { lapses_in: DAY * step, airtime: DAY + Duration::from_micros(1) });
+    let record =
+        Record { lumps: (1..=400).map(lump).collect(), doubt: Some(Lump { lapses_in: DAY, airtime: DAY }) };
+    site.file().write(&record).unwrap();
+    let Past::Recorded(read) = site.file().read() else { panic!("the record was not believed") };
+    let after = |record: &Record, days| -> Duration {
+        record.lumps.iter().filter(|lump| lump.lapses_in > DAY * days).map(|lump| lump.airtime).sum()
+    };
+    assert!((0..400).all(|days| after(&read, days) >= after(&record, days)));
+    assert_eq!(
+        (read.doubt, after(&read, 0).as_secs(), after(&read, 400)),
+        (record.doubt, 400 * 86_400, Duration::ZERO)
+    );
+}
+
+#[test]
+fn a_missing_damaged_or_copied_record_is_not_believed() {
+    let site = Site::new();
+    assert!(site.is_unknown());
+    site.file().write(&Record::default()).unwrap();
+    let sound = fs::read(site.path()).unwrap();
+    for place in 0..sound.len() {
+        let mut damaged = sound.clone();
+        damaged[place] ^= 1;
+        fs::write(site.path(), damaged).unwrap();
+        assert!(site.is_unknown(), "byte {place}");
+    }
+    fs::write(site.path(), &sound).unwrap();
+    assert_eq!(site.file().read(), Past::Recorded(Record::default()));
+
+    let (path, copy) = (site.path(), site.folder.path().join("copy"));
+    fs::copy(&path, &copy).and_then(|_| fs::rename(&copy, &path)).unwrap();
+    assert!(site.is_unknown());
+    site.date_key(SystemTime::now() + DAY);
+    assert!(site.is_unknown());
+}
+
+#[test]
+fn a_modem_that_is_opened_again_has_only_what_it_left() {
+    let (site, listener) = (Site::new(), TcpListener::bind("127.0.0.1:0").unwrap());
+    site.file().write(&Record::default()).unwrap();
+    for spent_s in [0, 1, 2, 3] {
+        let (sender, news) = mpsc::channel();
+        let port = Port::Tcp(listener.local_addr().unwrap().to_string());
+        let modem =
+            Modem::spawn(site.channel.clone(), port, Some(site.file()), move |news| _ = sender.send(news))
+                .unwrap();
+        let (mut tnc, _) = listener.accept().unwrap();
+        tnc.set_read_timeout(Some(PATIENCE)).unwrap();
+        let mut events = std::iter::from_fn(|| news.recv_timeout(PATIENCE).ok())
+            .filter_map(|news| if let News::Event(event) = news { Some(event) } else { None });
+        let Some(ModemEvent::Duty(statement)) = events.nth(1) else { panic!("no statement after attaching") };
+        assert_eq!(
+            statement.lumps.iter().map(|lump| lump.airtime).sum::<Duration>(),
+            Duration::from_secs(spent_s)
+        );
+
+        modem.command(ModemCommand::Transmit(vec![1; 100].into()));
+        if spent_s == 3 {
+            modem.command(ModemCommand::Withdraw);
+            assert_eq!(events.next(), Some(ModemEvent::Withdrawn(1)));
+        } else {
+            let mut frame = Vec::new();
+            while frame.iter().filter(|&&byte| byte == 0xC0).count() < 2 {
+                Read::take(&tnc, 1).read_to_end(&mut frame).unwrap();
+            }
+            tnc.write_all(&[&frame[..frame.len() - 101], &[0xC0]].concat()).unwrap();
+            assert_eq!(events.next(), Some(ModemEvent::Left));
+        }
+    }
+}

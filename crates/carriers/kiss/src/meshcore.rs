@@ -1,0 +1,242 @@
+//! MeshCore's KISS modem.
+//!
+//! The firmware holds one frame, and left to itself waits half a second without sensing. So its own
+//! contention is turned off. The host counts the wait, asks whether the channel is busy, and only then
+//! hands the frame over. The firmware tells of a frame that it can't decode only when it is asked.
+
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_modem::{Hold, ModemCommand, ModemEvent, Reception, Spec};
+use harbor_region::Tuning;
+
+use crate::framing::Frame;
+use crate::host::{KissError, Outbox, Protocol};
+use crate::pulse::{Pulse, Silent};
+
+const DATA: u8 = 0x00;
+const TX_DELAY: u8 = 0x01;
+const PERSISTENCE: u8 = 0x02;
+const FULL_DUPLEX: u8 = 0x05;
+const HARDWARE: u8 = 0x06;
+
+// What follows `HARDWARE`. An answer has its question's code with the top bit set.
+const SET_RADIO: u8 = 0x09;
+const SET_POWER: u8 = 0x0A;
+const GET_RADIO: u8 = 0x0B;
+const IS_BUSY: u8 = 0x0E;
+const GET_AIRTIME: u8 = 0x0F;
+const REBOOT: u8 = 0x18;
+const RADIO: u8 = GET_RADIO | 0x80;
+const BUSY: u8 = IS_BUSY | 0x80;
+const AIRTIME: u8 = GET_AIRTIME | 0x80;
+const ERROR: u8 = 0xF1;
+const TX_DONE: u8 = 0xF8;
+const SIGNAL: u8 = 0xF9;
+
+/// The firmware also reports this when its own output is backed up.
+const ERROR_BUSY: u8 = 0x07;
+/// It passes the power to the chip, which ignores a higher one without a word.
+const MOST_POWER_DBM: u8 = 22;
+/// An answer that takes this long was lost.
+const LOST_ANSWER: Duration = Duration::from_millis(250);
+/// How much later than the firmware's own time-outs its report of a frame may come.
+const REPORT_GRACE: Duration = Duration::from_secs(2);
+/// A board that restarts forgets its tuning, so a frame is sent only this soon after a read-back.
+const TUNING_TRUSTED: Duration = Duration::from_secs(1);
+
+pub(crate) struct MeshCore {
+    spec: Spec,
+    tuning: Tuning,
+    is_attached: bool,
+    pulse: Pulse,
+    /// When the tuning was last asked for.
+    checked_at: Instant,
+    hold: Hold,
+    /// When the channel's state was last asked for or learnt, and whether an answer is awaited.
+    sensed_at: Instant,
+    is_asking: bool,
+    /// While the modem has a frame: when it must have reported it.
+    sending_until: Option<Instant>,
+}
+
+impl MeshCore {
+    pub fn new(now: Instant, spec: Spec, tuning: Tuning, seed: u64) -> Self {
+        Self {
+            spec,
+            tuning,
+            is_attached: false,
+            pulse: Pulse::new(now, Duration::ZERO),
+            checked_at: now,
+            hold: Hold::new(now, seed),
+            sensed_at: now,
+            is_asking: false,
+            sending_until: None,
+        }
+    }
+
+    fn set_up(&self, out: &mut Outbox) -> Result<(), KissError> {
+        let Tuning { frequency_hz, bandwidth_hz, spreading_factor, coding_rate, power_dbm } = self.tuning;
+        if power_dbm > MOST_POWER_DBM {
+            let (wanted, used) = (power_dbm.into(), MOST_POWER_DBM.into());
+            return Err(KissError::Setting { setting: "power_dbm", wanted, used });
+        }
+        for (command, value) in [(TX_DELAY, 0), (PERSISTENCE, u8::MAX), (FULL_DUPLEX, 0)] {
+            out.write(command, &[&[value]]);
+        }
+        let (frequency, bandwidth) = (frequency_hz.to_le_bytes(), bandwidth_hz.to_le_bytes());
+        out.write(HARDWARE, &[&[SET_RADIO], &frequency, &bandwidth, &[spreading_factor, coding_rate]]);
+        out.write(HARDWARE, &[&[SET_POWER, power_dbm]]);
+        Ok(())
+    }
+
+    fn check_radio(&self, answer: [u8; 10]) -> Result<(), KissError> {
+        let [f0, f1, f2, f3, b0, b1, b2, b3, spreading_factor, coding_rate] = answer;
+        let settings = [
+            ("frequency_hz", self.tuning.frequency_hz, u32::from_le_bytes([f0, f1, f2, f3])),
+            ("bandwidth_hz", self.tuning.bandwidth_hz, u32::from_le_bytes([b0, b1, b2, b3])),
+            ("spreading_factor", self.tuning.spreading_factor.into(), spreading_factor.into()),
+            ("coding_rate", self.tuning.coding_rate.into(), coding_rate.into()),
+        ];
+        match settings.into_iter().find(|(_, wanted, used)| wanted != used) {
+            None => Ok(()),
+            Some((_, _, 0)) => Err(KissError::Restarted),
+            Some((setting, wanted, used)) => Err(KissError::Setting { setting, wanted, used }),
+        }
+    }
+
+    /// The tuning that it reads back is only an echo, but its airtime comes from the radio's driver.
+    fn check_airtime(&self, used: u32) -> Result<(), KissError> {
+        let wanted = self.spec.airtime(self.spec.most_bytes).as_millis() as u32;
+        if used.abs_diff(wanted) > 1 + wanted / 100 {
+            return Err(KissError::Setting { setting: "a full frame's airtime in ms", wanted, used });
+        }
+        Ok(())
+    }
+
+    /// A message of so many bytes has told of a frame's end. Every member's wait starts at the same
+    /// time after that end, and early by the time that its question takes to reach the modem.
+    fn handle_end(&mut self, now: Instant, bytes: usize) {
+        let timing = self.spec.timing;
+        if self.sending_until.is_none() {
+            self.hold.set_clear(
+                now + timing.clear.fixed.saturating_sub(timing.cable.least(bytes) + timing.cable.fixed),
+            );
+            self.sensed_at = now;
+        }
+    }
+
+    fn handle_sensed(&mut self, now: Instant, is_busy: bool, out: &mut Outbox) {
+        if !std::mem::take(&mut self.is_asking) {
+            return;
+        }
+        if is_busy {
+            self.hold.set_busy();
+        } else if self.hold.is_busy() {
+            // If the frame was decoded, its report follows and sets the time exactly.
+            self.hold.set_clear(now);
+        } else if let Some(frame) = self.hold.release(self.sensed_at) {
+            out.write(DATA, &[&frame]);
+            self.sending_until = Some(now + 3 * self.spec.airtime(u8::MAX.into()) + REPORT_GRACE);
+        }
+    }
+
+    /// During a wait it asks often enough to miss no frame, and during a frame in every slot.
+    fn ask_at(&self) -> Option<Instant> {
+        if self.hold.is_empty() || self.sending_until.is_some() {
+            return None;
+        }
+        Some(match self.hold.due() {
+            _ if self.is_asking => self.sensed_at + LOST_ANSWER,
+            Some(due) => due
+                .min(self.sensed_at + (self.spec.airtime(1) - self.spec.slot.min(self.spec.airtime(1) / 2))),
+            None => self.sensed_at + self.spec.slot,
+        })
+    }
+
+    fn ask_tuning(&mut self, now: Instant, out: &mut Outbox) {
+        out.write(HARDWARE, &[&[GET_RADIO]]);
+        self.checked_at = now;
+    }
+}
+
+fn restart(out: &mut Outbox, cause: KissError) -> KissError {
+    out.write(HARDWARE, &[&[REBOOT]]);
+    cause
+}
+
+impl Protocol for MeshCore {
+    fn handle_command(&mut self, now: Instant, command: ModemCommand, out: &mut Outbox) {
+        out.events.extend(self.hold.handle(now, command));
+    }
+
+    fn handle_frame(&mut self, now: Instant, frame: Frame, out: &mut Outbox) -> Result<(), KissError> {
+        match (frame.command, &frame.data[..]) {
+            (DATA, [_, ..]) if self.is_attached => {
+                self.handle_end(now, frame.data.len() + 3);
+                out.events.push_back(ModemEvent::Heard(frame.data));
+            }
+            (HARDWARE, [RADIO, answer @ ..]) => {
+                let Ok(answer) = answer.try_into() else { return Ok(()) };
+                match self.check_radio(answer) {
+                    // It started in the middle of the setup, which is sent again.
+                    Err(KissError::Restarted) if !self.is_attached => {}
+                    Err(error) => return Err(error),
+                    Ok(()) if self.is_attached => self.pulse.handle_answer(now),
+                    Ok(()) => out.write(HARDWARE, &[&[GET_AIRTIME, self.spec.most_bytes as u8]]),
+                }
+            }
+            (HARDWARE, &[AIRTIME, a, b, c, d]) if !self.is_attached => {
+                self.check_airtime(u32::from_le_bytes([a, b, c, d]))?;
+                self.pulse.handle_answer(now);
+                self.is_attached = true;
+                out.events.push_back(ModemEvent::Attached);
+            }
+            (HARDWARE, &[BUSY, busy]) => self.handle_sensed(now, busy != 0, out),
+            (HARDWARE, &[TX_DONE, succeeded]) if self.sending_until.is_some() => {
+                if succeeded == 0 {
+                    return Err(restart(out, KissError::TransmitFailed));
+                }
+                self.sending_until = None;
+                self.handle_end(now, frame.data.len() + 3);
+                out.events.push_back(ModemEvent::Left);
+            }
+            (HARDWARE, &[SIGNAL, snr, rssi]) => {
+                out.reception =
+                    Some(Reception { rssi_dbm: (rssi as i8).into(), snr_db: f32::from(snr as i8) / 4.0 })
+            }
+            (HARDWARE, &[ERROR, code]) if code != ERROR_BUSY => return Err(KissError::Reported(code)),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn drive(&mut self, now: Instant, out: &mut Outbox) -> Result<(), KissError> {
+        match self.pulse.poll(now) {
+            Ok(false) => {}
+            Ok(true) => {
+                if !self.is_attached {
+                    self.set_up(out)?;
+                }
+                self.ask_tuning(now, out);
+            }
+            Err(Silent) if self.is_attached => return Err(restart(out, KissError::Hung)),
+            Err(Silent) => return Err(KissError::Absent("MeshCore's KISS modem firmware")),
+        }
+        if self.sending_until.is_some_and(|until| until <= now) {
+            return Err(restart(out, KissError::Mute));
+        }
+        if self.ask_at().is_some_and(|at| at <= now) {
+            if self.checked_at + TUNING_TRUSTED <= now {
+                self.ask_tuning(now, out);
+            }
+            out.write(HARDWARE, &[&[IS_BUSY]]);
+            (self.sensed_at, self.is_asking) = (now, true);
+        }
+        Ok(())
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        [Some(self.pulse.due), self.sending_until, self.ask_at()].into_iter().flatten().min()
+    }
+}

@@ -1,0 +1,196 @@
+//! When the chip listens and when it sends.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_modem::{Driver, Fault, Hold, ModemCommand, ModemEvent, Reception, Spec};
+use harbor_region::{Channel, Wiring};
+
+use crate::chip::{Chip, irq};
+use crate::{Board, ChipError};
+
+const CHECK_EVERY: Duration = Duration::from_secs(10);
+/// A frame that overruns its airtime by this much is cut off by the chip.
+const CHIP_GRACE: Duration = Duration::from_millis(50);
+/// And after this much, its interrupt is not coming.
+const HOST_GRACE: Duration = Duration::from_secs(1);
+/// The sync word and header that follow a preamble, rounded up.
+const HEADER_SYMBOLS: u32 = 13;
+/// No frame raises so many interrupts at once, so DIO1 is stuck.
+const MOST_INTERRUPTS_AT_ONCE: u32 = 64;
+
+#[derive(Clone, Copy)]
+enum State {
+    Listening,
+    /// Noise raises the preamble flag too, so it counts only until a header must have followed.
+    /// A header counts until the longest frame must have ended.
+    Receiving {
+        until: Instant,
+    },
+    Sending {
+        until: Instant,
+    },
+}
+
+pub struct Sx1262<B> {
+    chip: Chip<B>,
+    spec: Spec,
+    header_time: Duration,
+    state: State,
+    /// When the last preamble was flagged.
+    preamble_at: Instant,
+    hold: Hold,
+    check_at: Instant,
+    events: VecDeque<ModemEvent>,
+    reception: Option<Reception>,
+}
+
+impl<B: Board> Sx1262<B> {
+    /// Resets the chip and tunes it. Of the wiring, only what the chip itself must be told is used.
+    pub fn new(
+        now: Instant,
+        board: B,
+        channel: &Channel,
+        wiring: &Wiring,
+        seed: u64,
+    ) -> Result<Self, ChipError> {
+        let (spec, tuning) = (Spec::of(channel), channel.lora().ok_or(ChipError::Unsupported("channel"))?);
+        let mut chip = Chip { board, preamble_symbols: spec.kind.preamble_symbols(&tuning) };
+        chip.set_up(&tuning, wiring)?;
+        Ok(Self {
+            header_time: tuning.symbol() * (u32::from(chip.preamble_symbols) + HEADER_SYMBOLS),
+            chip,
+            spec,
+            state: State::Listening,
+            preamble_at: now,
+            hold: Hold::new(now, seed),
+            check_at: now + CHECK_EVERY,
+            events: [ModemEvent::Attached].into(),
+            reception: None,
+        })
+    }
+
+    pub fn board(&mut self) -> &mut B {
+        &mut self.chip.board
+    }
+
+    /// Reads the flags, and acts on them.
+    fn attend(&mut self, now: Instant) -> Result<(), ChipError> {
+        let snapshot = self.chip.take_snapshot()?;
+        let has = |flags| snapshot.flags & flags != 0;
+        if snapshot.flags & !irq::ALL != 0 {
+            return Err(ChipError::Absent);
+        }
+        if let State::Sending { .. } = self.state {
+            if has(irq::TIMEOUT) {
+                return Err(ChipError::Unfinished);
+            }
+            if has(irq::TX_DONE) {
+                self.chip.listen()?;
+                self.events.push_back(ModemEvent::Left);
+                self.set_clear(now);
+            }
+            return Ok(());
+        }
+        if has(irq::RX_DONE) && !has(irq::CRC_ERROR) {
+            let frame = self.chip.read_frame(&snapshot)?;
+            self.events.extend((!frame.is_empty()).then_some(ModemEvent::Heard(frame)));
+            self.reception = Some(snapshot.reception);
+        }
+        // Where a frame's preamble has been seen already, one more belongs to the next frame.
+        let has_ended = has(irq::RX_DONE | irq::HEADER_ERROR);
+        if has(irq::PREAMBLE) && (!has_ended || matches!(self.state, State::Receiving { .. })) {
+            self.preamble_at = now;
+            self.set_busy(now + self.header_time);
+        } else if has_ended {
+            self.set_clear(now);
+        }
+        if has(irq::HEADER_VALID) && !has_ended {
+            self.set_busy(self.preamble_at + self.header_time + self.spec.airtime(u8::MAX.into()));
+        }
+        Ok(())
+    }
+
+    fn set_busy(&mut self, until: Instant) {
+        self.state = State::Receiving { until };
+        self.hold.set_busy();
+    }
+
+    fn set_clear(&mut self, since: Instant) {
+        self.state = State::Listening;
+        self.hold.set_clear(since);
+    }
+
+    /// When the flags must be read, though no interrupt has come.
+    fn look_at(&self) -> Option<Instant> {
+        match self.state {
+            State::Listening => self.hold.due(),
+            State::Receiving { until } => (!self.hold.is_empty()).then_some(until),
+            State::Sending { until } => Some(until),
+        }
+    }
+
+    fn look(&mut self, now: Instant) -> Result<(), ChipError> {
+        let was_sending = matches!(self.state, State::Sending { .. });
+        self.attend(now)?;
+        match self.state {
+            State::Sending { .. } => return Err(ChipError::Unfinished),
+            _ if was_sending => return Err(ChipError::Interrupt),
+            State::Receiving { until } if until <= now => self.set_clear(until),
+            State::Receiving { .. } => {}
+            State::Listening => {
+                let Some(frame) = self.hold.release(now) else { return Ok(()) };
+                let airtime = self.spec.airtime(frame.len());
+                self.chip.transmit(&frame, airtime + CHIP_GRACE)?;
+                self.state = State::Sending { until: now + airtime + HOST_GRACE };
+            }
+        }
+        Ok(())
+    }
+
+    fn serve_interrupts(&mut self, now: Instant) -> Result<(), ChipError> {
+        for _ in 0..MOST_INTERRUPTS_AT_ONCE {
+            if !self.chip.board.take_interrupt()? {
+                return Ok(());
+            }
+            self.attend(now)?;
+        }
+        Err(ChipError::Interrupt)
+    }
+
+    fn check_at(&self) -> Option<Instant> {
+        (!matches!(self.state, State::Sending { .. })).then_some(self.check_at)
+    }
+}
+
+impl<B: Board> Driver for Sx1262<B> {
+    fn handle_command(&mut self, now: Instant, command: ModemCommand) {
+        self.events.extend(self.hold.handle(now, command));
+    }
+
+    fn drive(&mut self, now: Instant) -> Result<(), Fault> {
+        self.serve_interrupts(now)?;
+        if self.look_at().is_some_and(|at| at <= now) {
+            self.look(now)?;
+        }
+        if self.check_at().is_some_and(|at| at <= now) {
+            self.chip.check()?;
+            self.check_at = now + CHECK_EVERY;
+        }
+        self.serve_interrupts(now)?;
+        Ok(self.chip.board.flush()?)
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        self.look_at().into_iter().chain(self.check_at()).min()
+    }
+
+    fn poll_event(&mut self) -> Option<ModemEvent> {
+        self.events.pop_front()
+    }
+
+    fn take_reception(&mut self) -> Option<Reception> {
+        self.reception.take()
+    }
+}

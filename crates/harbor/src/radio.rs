@@ -1,0 +1,127 @@
+//! `harbor radio`: tries modems without a region.
+
+use std::process::ExitCode;
+
+use anyhow::{Context, anyhow};
+use harbor_region::{Band, Channel, ModemKind, Port, Region, Tuning, word_for};
+use harbor_survey::{RealPair, survey};
+
+use crate::modem_args::one_of;
+use crate::output::say;
+
+const BAUD: u32 = 115_200;
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Measure two modems on this computer, and say whether the slots fit them
+    Test(TestArgs),
+}
+
+#[derive(clap::Args)]
+pub struct TestArgs {
+    /// A serial device (DEVICE or DEVICE@BAUD), HOST:PORT, hat:NAME, or an SX1262's wiring as
+    /// 'spi:{ reset = 18, busy = 20, dio1 = 16 }'
+    #[arg(value_parser = port)]
+    a: Port,
+    /// The other modem, likewise
+    #[arg(value_parser = port)]
+    b: Port,
+    /// The kind of both modems
+    #[arg(long, value_name = "KIND", value_parser = one_of(&ModemKind::WORDS))]
+    modem: ModemKind,
+    /// Whose rules the test keeps to. It also sets the default tuning
+    #[arg(long, value_parser = one_of(&Band::WORDS))]
+    band: Band,
+    /// [default: 869525000 in eu868, 915000000 in us915]
+    #[arg(long)]
+    frequency_hz: Option<u32>,
+    /// [default: 125000, or 500000 in us915]
+    #[arg(long)]
+    bandwidth_hz: Option<u32>,
+    /// [default: 8, or 10 in us915]
+    #[arg(long)]
+    spreading_factor: Option<u8>,
+    #[arg(long, default_value_t = Tuning::LAB.coding_rate)]
+    coding_rate: u8,
+    /// Low, as the modems are close together
+    #[arg(long, default_value_t = 2)]
+    power_dbm: u8,
+    /// For a KISS TNC, which is not tuned: its rate
+    #[arg(long, default_value_t = 1200)]
+    rate_bps: u32,
+    /// For a KISS TNC: its TXDELAY and TXTAIL
+    #[arg(long, default_value_t = 400)]
+    overhead_ms: u32,
+    /// Try this slot, in place of the one that follows from the modem
+    #[arg(long)]
+    slot_ms: Option<f64>,
+    /// How many frames each modem sends alone
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u16).range(4..=1000))]
+    frames: u16,
+}
+
+fn port(text: &str) -> anyhow::Result<Port> {
+    Ok(match text.split_once(':') {
+        Some(("hat", name)) => Port::Hat(name.into()),
+        Some(("spi", wiring)) => Port::Spi(wiring.parse::<toml::Value>()?.try_into()?),
+        Some(_) if !text.starts_with(['/', '.']) => Port::Tcp(text.into()),
+        _ => match text.rsplit_once('@') {
+            Some((device, baud)) => Port::Serial { device: device.into(), baud: baud.parse()? },
+            None => Port::Serial { device: text.into(), baud: BAUD },
+        },
+    })
+}
+
+impl TestArgs {
+    fn tuning(&self) -> anyhow::Result<Tuning> {
+        let (frequency_hz, bandwidth_hz, spreading_factor) = match self.band {
+            Band::Eu868 => (Some(Tuning::LAB.frequency_hz), 125_000, 8),
+            Band::Us915 => (Some(915_000_000), 500_000, 10),
+            Band::Other => (None, 125_000, 8),
+        };
+        Ok(Tuning {
+            frequency_hz: self.frequency_hz.or(frequency_hz).context("this band needs --frequency-hz")?,
+            bandwidth_hz: self.bandwidth_hz.unwrap_or(bandwidth_hz),
+            spreading_factor: self.spreading_factor.unwrap_or(spreading_factor),
+            coding_rate: self.coding_rate,
+            power_dbm: self.power_dbm,
+        })
+    }
+
+    /// Read as a region's channel is, so that the same limits hold.
+    fn channel(&self) -> anyhow::Result<Channel> {
+        let settings = if self.modem.is_lora() {
+            let tuning = self.tuning()?;
+            format!("{}duty = {}", toml::to_string(&tuning)?, self.band.most_duty(&tuning).unwrap_or(1.0))
+        } else {
+            format!(
+                "rate_bps = {}\noverhead_ms = {}\nframe_bytes = 200\nduty = 1",
+                self.rate_bps, self.overhead_ms
+            )
+        };
+        let (kind, band) = (self.modem.word(), word_for(&Band::WORDS, self.band));
+        let slot = self.slot_ms.map(|ms| format!("slot_ms = {ms}")).unwrap_or_default();
+        let region = Region::parse(&format!(
+            "node = [{{ name = 'bench', kind = 'radio', storage_mib = 1 }}]\n\
+             [[channel]]\nname = 'test'\nmembers = ['bench']\nmodem = '{kind}'\nband = '{band}'\n{settings}\n{slot}"
+        ));
+        Ok(region.map_err(|error| anyhow!(error.cause))?.channels.remove(0))
+    }
+}
+
+pub fn run(Args::Test(args): Args) -> anyhow::Result<ExitCode> {
+    let channel = args.channel()?;
+    let tuned = channel.lora().map(|tuning| format!(" on {} MHz", f64::from(tuning.frequency_hz) / 1e6));
+    say!(
+        "Sending{} at {} bit/s. This takes a minute or two.\n",
+        tuned.unwrap_or_default(),
+        channel.rate_bps
+    )?;
+    let report = survey(&mut RealPair::open(&channel, [args.a, args.b])?, &channel, args.frames.into())?;
+    say!("{report}")?;
+    Ok(if report.is_linked() && report.slots_fit() != Some(false) {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    })
+}

@@ -1,0 +1,82 @@
+//! An RNode, after `serial_callback` in its firmware.
+
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_kiss::framing::Frame;
+use harbor_modem::{ModemCommand, Window};
+use harbor_region::Tuning;
+
+use crate::device::{Device, RECEPTION, Stimulus, Surroundings, UNTUNED};
+
+const STATISTICS_EVERY: Duration = Duration::from_secs(1);
+const MOST_POWER_DBM: u8 = 22;
+
+pub(crate) struct RNode {
+    tuning: Tuning,
+    /// `None` while its radio is off.
+    statistics_at: Option<Instant>,
+}
+
+impl RNode {
+    pub fn new() -> Self {
+        Self { tuning: UNTUNED, statistics_at: None }
+    }
+
+    fn is_on_air(&self, around: &Surroundings) -> bool {
+        self.statistics_at.is_some() && around.is_tuned(self.tuning)
+    }
+
+    fn take(&mut self, Frame { command, data }: Frame, around: &mut Surroundings) {
+        let tuning = &mut self.tuning;
+        let mut set_word = |word: &mut u32, bytes| {
+            *word = u32::from_be_bytes(bytes);
+            around.say(command, &[&bytes]);
+        };
+        let (setting, value) = match (command, &data[..]) {
+            (0x01, &[a, b, c, d]) => return set_word(&mut tuning.frequency_hz, [a, b, c, d]),
+            (0x02, &[a, b, c, d]) => return set_word(&mut tuning.bandwidth_hz, [a, b, c, d]),
+            (0x03, &[power]) => (&mut tuning.power_dbm, power.min(MOST_POWER_DBM)),
+            (0x04, &[factor]) => (&mut tuning.spreading_factor, factor.clamp(5, 12)),
+            (0x05, &[rate]) => (&mut tuning.coding_rate, rate.clamp(5, 8)),
+            (0x06, &[state]) => {
+                if state <= 1 {
+                    let is_on = state == 1 && tuning.frequency_hz > 0 && tuning.spreading_factor > 0;
+                    self.statistics_at = is_on.then_some(around.now + STATISTICS_EVERY);
+                }
+                return around.say(0x06, &[&[self.statistics_at.is_some().into()]]);
+            }
+            (0x00, [_, ..]) if self.is_on_air(around) => return around.command(ModemCommand::Transmit(data)),
+            (0x55, [0xF8]) => return around.restarts = true,
+            _ => return,
+        };
+        *setting = value;
+        around.say(command, &[&[value]]);
+    }
+
+    fn tell_statistics(&mut self, around: &mut Surroundings) {
+        let recent = around.air.recent_airtime(around.now, around.member);
+        let share = (recent.div_duration_f64(2 * Window::BIN) * 10_000.0) as u16;
+        around.say(0x25, &[&share.to_be_bytes(), &[0; 8], &[0xFF]]);
+        self.statistics_at = Some(around.now + STATISTICS_EVERY);
+    }
+}
+
+impl Device for RNode {
+    fn handle(&mut self, stimulus: Stimulus, around: &mut Surroundings) {
+        match stimulus {
+            Stimulus::Message(frame) => self.take(frame, around),
+            Stimulus::Heard(frame) if self.is_on_air(around) => {
+                around.say(0x23, &[&[(RECEPTION.rssi_dbm + 157.0) as u8]]);
+                around.say(0x24, &[&[(RECEPTION.snr_db * 4.0) as u8]]);
+                around.say(0x00, &[&frame]);
+            }
+            Stimulus::Timer => self.tell_statistics(around),
+            _ => {}
+        }
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        self.statistics_at
+    }
+}

@@ -1,0 +1,217 @@
+//! An SX1262: its SPI commands, modes, flags and interrupt line.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use harbor_bundle::Instant;
+use harbor_kiss::framing::Frame;
+use harbor_region::{ModemKind, Tuning};
+use harbor_sx1262::remote;
+
+use crate::device::{Device, RECEPTION, Stimulus, Surroundings, UNTUNED};
+
+const TX_DONE: u16 = 0x01;
+const RX_DONE: u16 = 0x02;
+const PREAMBLE: u16 = 0x04;
+const HEADER_VALID: u16 = 0x10;
+const CRC_ERROR: u16 = 0x40;
+const SYNC_WORD: [(u16, u8); 2] = [(0x0740, 0x14), (0x0741, 0x24)];
+const FREQUENCY_STEP_HZ: f64 = 32e6 / (1 << 25) as f64;
+
+/// As the status byte has it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Mode {
+    Standby = 0x20,
+    Rx = 0x50,
+    Tx = 0x60,
+}
+
+pub(crate) struct Sx1262 {
+    mode: Mode,
+    is_lora: bool,
+    tuning: Tuning,
+    is_low_rate: bool,
+    /// The preamble's symbols, the header's kind, the length, the CRC and the IQ.
+    packet: (u16, u8, u8, u8, u8),
+    registers: BTreeMap<u16, u8>,
+    buffer: [u8; 256],
+    tx_base: u8,
+    /// The length and offset of the last frame heard. Each follows the one before in the buffer.
+    received: (u8, u8),
+    flags: u16,
+    enabled: u16,
+    on_dio1: u16,
+    /// It has flagged a preamble, and not yet the end of that frame.
+    is_locked: bool,
+    header_at: Option<Instant>,
+    /// The flags that a frame's end is about to raise.
+    ending: Option<(Instant, u16)>,
+}
+
+impl Sx1262 {
+    pub fn new() -> Self {
+        Self {
+            mode: Mode::Standby,
+            is_lora: false,
+            tuning: UNTUNED,
+            is_low_rate: false,
+            packet: (0, 0, 0, 0, 0),
+            registers: (0x0320..).zip(*b"SX1261 V2D 2D02").chain(SYNC_WORD).collect(),
+            buffer: [0; 256],
+            tx_base: 0,
+            received: (0, 0),
+            flags: 0,
+            enabled: 0,
+            on_dio1: 0,
+            is_locked: false,
+            header_at: None,
+            ending: None,
+        }
+    }
+
+    fn is_tuned(&self, around: &Surroundings) -> bool {
+        let (preamble, header, _, crc, iq) = self.packet;
+        self.is_lora
+            && around.is_tuned(self.tuning)
+            && self.is_low_rate == self.tuning.is_low_rate()
+            && (preamble, header, crc, iq) == (ModemKind::Sx1262.preamble_symbols(&self.tuning), 0, 1, 0)
+            && SYNC_WORD.iter().all(|(address, value)| self.registers.get(address) == Some(value))
+    }
+
+    fn raise(&mut self, flags: u16, around: &mut Surroundings) {
+        let was_high = self.flags & self.on_dio1 != 0;
+        self.flags |= flags & self.enabled;
+        if !was_high && self.flags & self.on_dio1 != 0 {
+            around.say(remote::INTERRUPT, &[]);
+        }
+    }
+
+    fn set_mode(&mut self, mode: Mode) {
+        (self.mode, self.is_locked, self.header_at, self.ending) = (mode, false, None, None);
+    }
+
+    /// The chip answers with its status until it has data to give.
+    fn read(&mut self, command: &[u8], around: &mut Surroundings) -> Vec<u8> {
+        if self.header_at.take_if(|at| *at <= around.now).is_some() {
+            self.raise(HEADER_VALID, around);
+        }
+        let (status_bytes, data) = match *command {
+            [0x11, ..] => (2, vec![self.is_lora.into()]),
+            [0x12, ..] => (2, self.flags.to_be_bytes().to_vec()),
+            [0x13, ..] => (2, vec![self.received.0, self.received.1]),
+            [0x14, ..] => {
+                (2, [RECEPTION.rssi_dbm * -2.0, RECEPTION.snr_db * 4.0].map(|db| db as u8).to_vec())
+            }
+            [0x1D, high, low, ..] => {
+                let addresses = (u16::from_be_bytes([high, low])..=u16::MAX).take(command.len());
+                (4, addresses.map(|address| self.registers.get(&address).copied().unwrap_or(0)).collect())
+            }
+            [0x1E, offset, ..] => (3, self.in_buffer(offset, command.len())),
+            _ => (2, Vec::new()),
+        };
+        let answer =
+            std::iter::repeat_n(self.mode as u8, status_bytes).chain(data).chain(std::iter::repeat(0));
+        answer.take(command.len()).collect()
+    }
+
+    fn write(&mut self, command: &[u8], around: &mut Surroundings) {
+        match *command {
+            [0x02, high, low] => {
+                let kept = std::mem::take(&mut self.flags) & !u16::from_be_bytes([high, low]);
+                self.raise(kept, around);
+            }
+            [0x08, a, b, c, d, _, _, _, _] => {
+                [self.enabled, self.on_dio1] = [[a, b], [c, d]].map(u16::from_be_bytes)
+            }
+            [0x0D, high, low, ref values @ ..] => self
+                .registers
+                .extend((u16::from_be_bytes([high, low])..=u16::MAX).zip(values.iter().copied())),
+            [0x0E, offset, ref bytes @ ..] => self.fill_buffer(offset, bytes),
+            _ if self.mode == Mode::Tx => {}
+            [0x80, _] => self.set_mode(Mode::Standby),
+            [0x82, 0xFF, 0xFF, 0xFF] => self.set_mode(Mode::Rx),
+            [0x83, _, _, _] => {
+                let frame = Bytes::from(self.in_buffer(self.tx_base, self.packet.2.into()));
+                let key_up = around.draw(around.profile.timing.key_up, frame.len());
+                around.send(frame, key_up, self.is_tuned(around));
+                self.set_mode(Mode::Tx);
+            }
+            [0x86, a, b, c, d] => {
+                let hz = f64::from(u32::from_be_bytes([a, b, c, d])) * FREQUENCY_STEP_HZ;
+                let channel = around.tuning.map(|tuning| tuning.frequency_hz);
+                let near = channel.filter(|&channel| (f64::from(channel) - hz).abs() < FREQUENCY_STEP_HZ);
+                self.tuning.frequency_hz = near.unwrap_or(hz as u32);
+            }
+            [0x8A, kind] => self.is_lora = kind == 0x01,
+            [0x8B, spreading_factor, code, rate, low_rate] => {
+                let width = Tuning::BANDWIDTHS_HZ.iter().find(|width| width.1 == code);
+                let (bandwidth_hz, coding_rate) = (width.map_or(0, |width| width.0), rate.wrapping_add(4));
+                self.tuning = Tuning { spreading_factor, bandwidth_hz, coding_rate, ..self.tuning };
+                self.is_low_rate = low_rate == 1;
+            }
+            [0x8C, high, low, header, length, crc, iq] => {
+                self.packet = (u16::from_be_bytes([high, low]), header, length, crc, iq)
+            }
+            [0x8F, tx_base, rx_base] => (self.tx_base, self.received) = (tx_base, (0, rx_base)),
+            _ => {}
+        }
+    }
+
+    fn in_buffer(&self, offset: u8, bytes: usize) -> Vec<u8> {
+        self.buffer.iter().cycle().skip(offset.into()).take(bytes).copied().collect()
+    }
+
+    fn fill_buffer(&mut self, offset: u8, bytes: &[u8]) {
+        (usize::from(offset)..).zip(bytes).for_each(|(place, &byte)| self.buffer[place % 256] = byte);
+    }
+
+    /// The socket stands in for SPI, and takes no time for each byte. So the time to read a frame
+    /// out is added here, for every member alike.
+    fn end(&mut self, flags: u16, around: &mut Surroundings) {
+        let (timing, bytes) = (around.profile.timing, around.air.last_frame_bytes());
+        let at = around.now + around.draw(timing.clear, 0) + timing.cable.each_byte * bytes as u32;
+        (self.is_locked, self.header_at, self.ending) = (false, None, Some((at, flags)));
+    }
+}
+
+impl Device for Sx1262 {
+    fn handle(&mut self, stimulus: Stimulus, around: &mut Surroundings) {
+        match stimulus {
+            Stimulus::Message(Frame { command: remote::RESET, .. }) => around.restarts = true,
+            Stimulus::Message(Frame { command: remote::WRITE, data }) => self.write(&data, around),
+            Stimulus::Message(Frame { data, .. }) => {
+                let answer = self.read(&data, around);
+                around.say(remote::TRANSFER, &[&answer]);
+            }
+            Stimulus::Sensed if self.mode == Mode::Rx && self.is_tuned(around) => {
+                if let Some((_, flags)) = self.ending.take() {
+                    self.raise(flags, around);
+                }
+                let header_ends = self.tuning.symbol() * (4 * u32::from(self.packet.0) + 49) / 4;
+                let header_at = around.now + header_ends.saturating_sub(around.profile.timing.sense);
+                (self.is_locked, self.header_at) = (true, Some(header_at));
+                self.raise(PREAMBLE, around);
+            }
+            Stimulus::Heard(frame) if self.is_locked => {
+                self.received = (frame.len() as u8, self.received.1.wrapping_add(self.received.0));
+                self.fill_buffer(self.received.1, &frame);
+                self.end(HEADER_VALID | RX_DONE, around);
+            }
+            // The profile has a modem sense frames that overlap until the last has ended.
+            Stimulus::Faded if self.is_locked && around.is_clear() => self.end(RX_DONE | CRC_ERROR, around),
+            Stimulus::Left => self.end(TX_DONE, around),
+            Stimulus::Timer => {
+                let Some((_, flags)) = self.ending.take() else { return };
+                if flags == TX_DONE {
+                    self.set_mode(Mode::Standby);
+                }
+                self.raise(flags, around);
+            }
+            _ => {}
+        }
+    }
+
+    fn deadline(&self) -> Option<Instant> {
+        self.ending.map(|(at, _)| at)
+    }
+}
