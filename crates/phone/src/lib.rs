@@ -3,6 +3,8 @@
 //! The worker gives it any number of inputs and then a [`Phone::turn`]. It holds back all that its
 //! [`Host`] was told until the browser has stored what the turn wrote.
 
+mod spare;
+
 use std::collections::BTreeMap;
 
 use harbor_bundle::Instant;
@@ -13,6 +15,7 @@ use wasm_bindgen::prelude::*;
 
 /// Each is a peer connection, which is costly.
 const DIALS_AT_ONCE: usize = 6;
+const DATABASE: &str = "app.db";
 /// The BLAKE3 hash of the text model. With any other bytes, texts would be garbled both ways.
 const MODEL_HASH: &str = "c3118a37e0205b5d6929980757fae17e323cd98480e274b15e3a97832c8d3062";
 
@@ -88,7 +91,11 @@ impl Phone {
             let pool = OpfsSAHPoolCfgBuilder::new().directory("store").initial_capacity(2).build();
             install::<sqlite_wasm_rs::WasmOsCallback>(&pool, true).await?;
         }
-        let engine = Engine::with_reserve(Database::open("app.db")?, Box::new(host.clone()), host.now())?;
+        let reserve: Box<dyn Reserve> = match is_walk_up {
+            true => Box::new(host.clone()),
+            false => Box::new(spare::Spare::new(Database::open(DATABASE)?, host.clone())),
+        };
+        let engine = Engine::with_reserve(Database::open(DATABASE)?, reserve, host.now())?;
         Ok(Self {
             app: App::new(engine, DIALS_AT_ONCE, host.now()),
             host,

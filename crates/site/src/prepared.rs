@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use data_encoding::BASE64;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
@@ -35,7 +35,7 @@ pub fn prepared(signed_plan: &[u8], names: &BTreeMap<String, BTreeSet<SocketAddr
     ]);
     let hashes: BTreeMap<_, _> = files
         .iter()
-        .map(|(name, bytes)| (name, format!("sha256-{}", BASE64.encode(&Sha256::digest(bytes)))))
+        .map(|(name, bytes)| (name, format!("sha256-{}", BASE64_STANDARD.encode(Sha256::digest(bytes)))))
         .collect();
     let service =
         crate::text(SERVICE_SOURCE).replacen("HASHES = {}", &format!("HASHES = {}", json!(hashes)), 1);
