@@ -56,20 +56,6 @@ impl Card {
     }
 }
 
-impl fmt::Display for Card {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        PrintedCard { card: *self, is_walk_up: false, mark: None }.fmt(f)
-    }
-}
-
-impl FromStr for Card {
-    type Err = CardError;
-
-    fn from_str(text: &str) -> Result<Self, CardError> {
-        text.parse().map(|printed: PrintedCard| printed.card)
-    }
-}
-
 impl PrintedCard {
     pub fn new(card: Card, is_walk_up: bool, operator: &OperatorId, region: &Region) -> Self {
         Self { card, is_walk_up, mark: Some(mark(card, operator, region).unwrap_or_default()) }

@@ -5,6 +5,7 @@ mod chat;
 mod emergencies;
 mod gateways;
 mod guard;
+mod identity;
 mod marks;
 mod network_line;
 mod old_store;

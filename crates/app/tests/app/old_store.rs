@@ -85,3 +85,14 @@ fn write_samples() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_card_that_version_1_printed_still_reaches_its_owner() -> Result<()> {
+    const CARD: &str = "Ben HARBOR1:PUCWUMTQNSEKRFMSJQTWFWZ36W4SDAIWBFFOGH6RT3C5DUVLPCBQAAPE5A7Q";
+    let mut town = Town::new()?;
+    let (mut ben, mut dee) = (reopen(&mut town, 1, "Ben")?, town.settle("Dee", "east")?);
+    dee.order(Command::AddContact { card: CARD.into(), name: String::new(), replace: false })?;
+    dee.deliver("Ben", text("I found your card"))?;
+    assert_eq!(ben.texts(&dee.card()?)?, ["I found your card"]);
+    Ok(())
+}

@@ -2,7 +2,7 @@
 //!
 //! A card carries its own check, so every reading of the text can simply be tried.
 
-use harbor_client::{Card, CardError, LONGEST_NAME_BYTES};
+use harbor_client::{CardError, LONGEST_NAME_BYTES, PrintedCard};
 use percent_encoding::percent_decode_str;
 use unicode_normalization::UnicodeNormalization;
 
@@ -15,10 +15,11 @@ const MOST_MARKS: usize = 64;
 const BASE32: &str = "ABCDEFGHIJKLMNOPQRSTUVWXYZ234567";
 
 /// Each card once, with the name beside it. Without any, the most telling error.
-pub fn cards(text: &str) -> Result<Vec<(String, Card)>, CardError> {
+pub fn cards(text: &str) -> Result<Vec<(String, PrintedCard)>, CardError> {
     // A link is escaped, and once more by a mail filter that wraps it.
     let peelings = [str::to_owned, unquote, unescape, unescape, untag];
-    let (mut text, mut found, mut error) = (text.to_owned(), Vec::<(String, Card)>::new(), CardError::Prefix);
+    let (mut text, mut found, mut error) =
+        (text.to_owned(), Vec::<(String, PrintedCard)>::new(), CardError::Prefix);
     for peel in peelings {
         text = peel(&text);
         let letters = letters(&text);
@@ -46,7 +47,7 @@ fn letters(text: &str) -> Vec<(usize, char)> {
 }
 
 /// `rest` begins with the version. The card ends wherever its check holds.
-fn read(rest: &str, has_colon: bool) -> Result<Card, CardError> {
+fn read(rest: &str, has_colon: bool) -> Result<PrintedCard, CardError> {
     let (version, digits) = rest[..rest.len().min(MOST_DIGITS)].split_at(1);
     let digits = digits.replace('0', "O").replace('1', "I").replace('8', "B");
     // A chat program may have turned the colon and the next letter into a smiley.

@@ -3,7 +3,7 @@
 mod find;
 
 use harbor_bundle::ResidentKey;
-use harbor_client::Card;
+use harbor_client::{Card, CardError, PrintedCard};
 use qrcodegen::{QrCode, QrCodeEcc};
 
 use crate::api::Problem;
@@ -13,23 +13,26 @@ const LONGEST_TEXT_BYTES: usize = 1 << 20;
 /// The page shrinks a photo to well under this before it asks.
 const MOST_PIXELS: usize = 4 << 20;
 
-pub fn share(name: &str, card: Card) -> String {
+pub fn share(name: &str, card: PrintedCard) -> String {
     format!("{name} {card}")
 }
 
-/// The name, which is only the sender's claim and may be empty, and the card.
+/// The name, which is only the sender's claim and may be empty, and the card, of whatever region.
 pub fn parse(text: &str) -> Result<(String, Card), Problem> {
-    parse_other(text, None)
+    parse_other(text, None).map(|(name, printed)| (name, printed.card))
 }
 
 /// Passes over the resident's own card, unless it is the only one.
-pub fn parse_other(text: &str, own: Option<ResidentKey>) -> Result<(String, Card), Problem> {
+pub fn parse_other(text: &str, own: Option<ResidentKey>) -> Result<(String, PrintedCard), Problem> {
     if text.len() > LONGEST_TEXT_BYTES {
         return Err(Problem::invalid("this text is too long; copy only the part with the card"));
     }
-    let mut cards = find::cards(text).map_err(Problem::invalid)?;
+    let mut cards = find::cards(text).map_err(|error| match error {
+        CardError::Prefix => Problem::invalid("there is no card in this text"),
+        error => Problem::invalid(error),
+    })?;
     if cards.len() > 1 {
-        cards.retain(|(_, card)| Some(card.key) != own);
+        cards.retain(|(_, printed)| Some(printed.card.key) != own);
     }
     let several = |_| Problem::invalid("this text holds several cards; copy one at a time");
     <[_; 1]>::try_from(cards).map(|[card]| card).map_err(several)
@@ -54,13 +57,25 @@ pub fn read_qr(width: usize, pixels: &[u8]) -> Result<String, Problem> {
 #[cfg(test)]
 mod tests {
     use harbor_client::Identity;
-    use harbor_region::NodeId;
+    use harbor_region::{NodeId, OperatorId, Region};
     use rand::{RngExt, SeedableRng};
 
     use super::*;
 
-    fn card() -> Card {
-        Identity::new([3; 32], NodeId(5)).card()
+    fn printed(secret: u8) -> PrintedCard {
+        let region = Region::parse(
+            "name = 'test'\nnode = [{ name = 'quay', kind = 'gateway', x_km = 0, y_km = 0, storage_mib = 64 }]",
+        );
+        let card = Identity::new([secret; 32], NodeId(0)).card();
+        PrintedCard::new(card, false, &OperatorId([1; 32]), &region.expect("a sound region"))
+    }
+
+    fn card() -> PrintedCard {
+        printed(3)
+    }
+
+    fn parse(text: &str) -> Result<(String, PrintedCard), Problem> {
+        parse_other(text, None)
     }
 
     #[test]
@@ -99,9 +114,9 @@ mod tests {
 
     #[test]
     fn of_two_cards_only_the_residents_own_is_passed_over() -> Result<(), Problem> {
-        let own = Identity::new([4; 32], NodeId(1)).card();
+        let own = printed(4);
         let reply = format!("{}\n> {}", share("Jo", card()), share("Me", own));
-        assert_eq!(parse_other(&reply, Some(own.key))?, ("Jo".into(), card()));
+        assert_eq!(parse_other(&reply, Some(own.card.key))?, ("Jo".into(), card()));
         assert!(parse(&reply).is_err());
         Ok(())
     }

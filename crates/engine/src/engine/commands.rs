@@ -28,7 +28,7 @@ impl Engine {
             Command::Memos => answer(store.memos()?),
 
             Command::CardQr { link } => {
-                answer(card::draw_qr(&link.unwrap_or(card::share(&self.name, self.viewer()?.0)))?)
+                answer(card::draw_qr(&link.unwrap_or(self.own_card(self.viewer()?)))?)
             }
             Command::ReadCard { text } => answer(self.read_card(&text)?),
             Command::ReadQr { width, pixels } => answer(card::read_qr(width, &pixels.0)?),

@@ -1,10 +1,10 @@
 //! Finding, adding and trusting the people that the resident writes to.
 
 use harbor_bundle::ResidentKey;
-use harbor_client::Card;
+use harbor_client::{Card, PrintedCard};
 
-use super::Engine;
 use super::setup::checked_name;
+use super::{Engine, Region};
 use crate::api::{Cause, Conversation, Offer, Problem, Trust};
 use crate::card;
 
@@ -15,7 +15,7 @@ impl Engine {
         let mut key = ResidentKey([0; 32]);
         let found = if hex::decode_to_slice(who, &mut key.0).is_ok() {
             store.contact(&key)?.map(|known| known.card).or_else(|| region.desk(&key).map(|(_, card)| card))
-        } else if let Ok((_, card)) = card::parse(who) {
+        } else if let Ok((_, card)) = card::parse_other(who, None) {
             Some(self.checked_card(card)?)
         } else {
             region.desk_named(who).or(store.contact_named(who)?.map(|known| known.card))
@@ -27,27 +27,27 @@ impl Engine {
 
     pub(super) fn read_card(&self, text: &str) -> Result<Offer, Problem> {
         let (name, card) = self.their_card(text)?;
-        let known_as = self.store.contact(&card.key)?.map(|known| known.name).filter(|name| !name.is_empty());
+        let known_as =
+            self.store.contact(&card.card.key)?.map(|known| known.name).filter(|name| !name.is_empty());
         Ok(Offer { card: card.to_string(), name, known_as })
     }
 
     /// A reply may quote the resident's own card beside the other's.
-    fn their_card(&self, text: &str) -> Result<(String, Card), Problem> {
+    fn their_card(&self, text: &str) -> Result<(String, PrintedCard), Problem> {
         let (name, card) = card::parse_other(text, Some(self.viewer()?.0.key))?;
-        Ok((name, self.checked_card(card)?))
+        self.checked_card(card).and(Ok((name, card)))
     }
 
-    fn checked_card(&self, card: Card) -> Result<Card, Problem> {
+    fn checked_card(&self, printed: PrintedCard) -> Result<Card, Problem> {
         let (me, region) = self.viewer()?;
-        if card.key == me.key {
+        if printed.card.key == me.key {
             return Err(Problem::invalid("this is your own card"));
         }
-        if !region.has(card.home) {
-            return Err(Problem::invalid(
-                "this card is from another region, or from a newer plan of this one",
-            ));
-        }
-        Ok(card)
+        region.check(&printed).map_err(Problem::invalid)
+    }
+
+    pub(super) fn own_card(&self, (me, region): (Card, &Region)) -> String {
+        card::share(&self.name, region.print(me, self.is_walk_up))
     }
 
     pub(super) fn add_contact(
@@ -56,7 +56,7 @@ impl Engine {
         name: &str,
         replace: bool,
     ) -> Result<Conversation, Problem> {
-        let (claimed, card) = self.their_card(text)?;
+        let (claimed, PrintedCard { card, is_walk_up, .. }) = self.their_card(text)?;
         let mut name = checked_name(if name.trim().is_empty() { &claimed } else { name })?.to_owned();
         let holder = self.store.contact_named(&name)?.filter(|holder| holder.card.key != card.key);
         if let Some(holder) = &holder {
@@ -74,6 +74,9 @@ impl Engine {
             ));
         }
         client.add_contact(card, &name)?;
+        if is_walk_up {
+            client.mark_walk_up(&card.key)?;
+        }
         // Whoever holds the old key now is no longer the person who was verified or accepted.
         if let Some(holder) = holder.filter(|holder| holder.trust != Trust::Blocked) {
             client.set_trust(&holder.card.key, harbor_client::Trust::Stranger)?;

@@ -54,7 +54,7 @@ impl Engine {
             key: hex::encode(card.key.0),
             name: name_of(&known, region),
             is_named: is_desk || !known.name.is_empty(),
-            card: card.to_string(),
+            card: region.print(card, known.is_walk_up).to_string(),
             home: region.node_name(card.home),
             // The operator's signature vouches for a desk.
             trust: if is_desk && known.trust == Trust::Stranger { Trust::Accepted } else { known.trust },

@@ -24,10 +24,10 @@ use serde_json::Value;
 use self::network::Network;
 use self::region::Region;
 pub use self::room::Reserve;
+use crate::Database;
 use crate::api::{Cause, Command, Handover, Label, Me, Problem, Room, Status};
 use crate::link::Book;
 use crate::store::Store;
-use crate::{Database, card};
 
 /// How often the node is asked what it can do, and a failed disk is tried again.
 const TICK: Duration = Duration::from_secs(2);
@@ -288,7 +288,7 @@ impl Engine {
                     key: hex::encode(card.key.0),
                     name: self.name.clone(),
                     home: region.node_name(card.home),
-                    card: card::share(&self.name, card),
+                    card: self.own_card((card, region)),
                     is_desk: region.desk(&card.key).is_some(),
                     is_walk_up: self.is_walk_up,
                 });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use harbor_bundle::ResidentKey;
-use harbor_client::Card;
+use harbor_client::{Card, CardError, PrintedCard};
 use harbor_region::input::Names;
 use harbor_region::{NodeId, NodeKind, OperatorId, Plan, PlanError};
 
@@ -36,8 +36,12 @@ impl Region {
         &self.plan.region.name
     }
 
-    pub fn has(&self, node: NodeId) -> bool {
-        node.index() < self.plan.region.nodes.len()
+    pub fn print(&self, card: Card, is_walk_up: bool) -> PrintedCard {
+        PrintedCard::new(card, is_walk_up, &self.operator, &self.plan.region)
+    }
+
+    pub fn check(&self, printed: &PrintedCard) -> Result<Card, CardError> {
+        printed.check(&self.operator, &self.plan.region)
     }
 
     pub fn vouches_for(&self, node: NodeId) -> bool {
