@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use harbor_app::Folder;
-use harbor_app::api::{Base64, Cause, Command, Trust};
+use harbor_app::api::{Base64, Cause, Command, Conversation, Trust};
 
 use crate::town::{App, Town, cause, file, text};
 
@@ -91,7 +91,8 @@ fn a_card_that_version_1_printed_still_reaches_its_owner() -> Result<()> {
     const CARD: &str = "Ben HARBOR1:PUCWUMTQNSEKRFMSJQTWFWZ36W4SDAIWBFFOGH6RT3C5DUVLPCBQAAPE5A7Q";
     let mut town = Town::new()?;
     let (mut ben, mut dee) = (reopen(&mut town, 1, "Ben")?, town.settle("Dee", "east")?);
-    dee.order(Command::AddContact { card: CARD.into(), name: String::new(), replace: false })?;
+    let add = Command::AddContact { card: CARD.into(), name: String::new(), replace: false };
+    assert_eq!(dee.0.call::<Conversation>(&add)?.name, "Ben");
     dee.deliver("Ben", text("I found your card"))?;
     assert_eq!(ben.texts(&dee.card()?)?, ["I found your card"]);
     Ok(())
