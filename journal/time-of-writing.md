@@ -1,0 +1,41 @@
+# When a message was written, and who wrote first
+
+Both add bytes to envelopes, so they were weighed together. The figures are sealed bytes in `harbor sim` on a 250-node storm with the fiber cut (the `shore` map, seed 1,
+107,500 messages), before and after.
+
+| purpose | before | after |
+| --- | --- | --- |
+| time of writing | 0 | 212,312 |
+| first contacts | 122,817 | 239,733 |
+| handshakes | 285,316 | 195,814 |
+
+The time of writing averages 2 bytes as half of the messages never meet a radio. On the air, an ordinary text pays 1.
+
+## The time of writing
+
+A message showed when it arrived, less an age that nodes count only while they run. "Leaving the house now" looked fresh after hours on a dead node.
+
+| option | bytes | verdict |
+| --- | --- | --- |
+| Nodes count their downtime | 0 | A Pi with no clock battery doesn't know it |
+| Put the time under the tag only, and try each candidate | 0 | 256 tries are a tag of 15 bytes by another name, and every forgery costs them all |
+| Unix seconds | 4 | A sixth of all the overhead that a text may have |
+| A 20-minute slot, modulo 80 hours | 1 | Chosen for texts by radio. The age picks the period, and the place within the slot |
+| A second, modulo 10 days | 3 | Chosen for the rest. A desk's queue needs seconds |
+
+A short time has one danger: from a wrong clock it is noise, and would show a fresh text as up to 80 hours old. No range check can catch that. So it is written and believed only
+by an app whose clock a gateway has confirmed. Gap expiries now count from it, where they used to be Unix times that a wrong clock could put years away.
+
+Messages of version 1 have no time. A version byte would have doubled the cost, so the tag covers which it is, and only a conversation that began before the change tries both.
+
+## Hiding a first contact's sender
+
+| option | more bytes | verdict |
+| --- | --- | --- |
+| Mask the key with a hash of the recipient's key | 0 | Desks' keys are in the plan, and a home knows its residents' |
+| Send the sender's scalar times the recipient's key, which the recipient can divide out | 0 | That product is their shared secret |
+| The same with a second key on each card | 0 | A card could give a third resident's key as its second, and the sender would publish the secret that it shares with them. It also needs new cards and plans |
+| A one-off X25519 key that masks the card | 34 | Chosen |
+
+Of the 34, one is the form's prefix and up to one is the home at a fixed length. Handshakes named their sender too. Those between people who are sure to know each other now use handles, which is 31 bytes shorter than
+before, and won back three quarters of what veils cost.
