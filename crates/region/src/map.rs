@@ -152,7 +152,7 @@ impl Region {
         let links = self.links.iter().map(|link| &link.name);
         let taken = links.chain(self.channels.iter().map(|channel| &channel.name));
         let mut names =
-            [format!("{a} to {b}")].into_iter().chain((2..).map(|count| format!("{a} to {b} {count}")));
+            [format!("{a} - {b}")].into_iter().chain((2..).map(|count| format!("{a} - {b} {count}")));
         names.find(|name| !taken.clone().any(|old| old == name)).expect("the numbers never run out")
     }
 

@@ -1,0 +1,49 @@
+// The planner's page, in a real browser.
+
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { appendFileSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { pathToFileURL } from "node:url";
+
+import { LAPTOP, PHONE, Screen, launch } from "./screen.js";
+import { HARBOR } from "./village.js";
+
+/** Two towns whose only way to each other is the radio on the hill. */
+const SITES = `Name;Kind;Latitude;Longitude;Residents
+Quay <b>;gateway;53,90;-4,30;300
+Hill;radio;53,94;-4,30;10
+Dale;gateway;53,98;-4,30;200
+`;
+
+test("the plan says what to add, where, and what a lost site does", async (context) => {
+  const [cwd, browser] = [mkdtempSync(join(tmpdir(), "harbor-")), await launch()];
+  context.after(() => browser.close().then(() => rmSync(cwd, { recursive: true })));
+  const harbor = (/** @type {string} */ words) => execFileSync(HARBOR, words.split(" "), { cwd, stdio: "pipe" });
+  writeFileSync(join(cwd, "cove.csv"), SITES);
+  harbor("region import cove.csv region.toml --band eu868");
+  harbor("plan region.toml --steps 1 --hours 2");
+  const link = pathToFileURL(join(cwd, "plan.html")).href;
+
+  const page = await browser.newPage({ ...LAPTOP, javaScriptEnabled: false });
+  await page.goto(link);
+  const card = (/** @type {string} */ name) => page.locator("section", { has: page.getByRole("heading", { name }) });
+  await card("What to add next")
+    .getByRole("row", { name: /1\. A Wi-Fi link from .*Quay <b>.* \d+%/ })
+    .waitFor();
+  assert((await card("What the limit is").getByRole("rowheader").count()) > 0);
+  assert.equal(await card("From where to where").getByRole("rowheader").count(), 2);
+
+  const worst = card("The loss of one site").locator("tbody tr").first();
+  assert.deepEqual((await worst.locator("th, td").allInnerTexts()).slice(0, 4), ["Hill", "radio", "10", "200"]);
+  await worst.getByRole("link").click();
+  await page.locator(`${await worst.getByRole("link").getAttribute("href")} .found`).waitFor();
+
+  await page.getByText("Step 1").click();
+  appendFileSync(join(cwd, "region.toml"), await card("What to add next").locator("pre").innerText());
+  assert.match(harbor("region validate region.toml").toString(), /links: 1/);
+
+  for (const device of [LAPTOP, PHONE]) await (await Screen.open(browser, link, device)).inspect("plan");
+});
