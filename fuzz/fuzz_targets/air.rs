@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use harbor_fuzz::{CHANNEL, MAP, Rig, pair_key, pieces};
-use harbor_node::Input;
+use harbor_stack::Input;
 use harbor_radio::{ModemEvent, WIRE_VERSION};
 
 static LINK_KEY: LazyLock<[u8; 32]> =

@@ -5,7 +5,7 @@
 use harbor_bundle::app::Packet;
 use harbor_client::{Client, Identity, MemoryStorage};
 use harbor_fuzz::{ME, Rig, pieces};
-use harbor_node::{AppConnection, Input, Output};
+use harbor_stack::{AppConnection, Input, Output};
 
 const CONNECTION: AppConnection = AppConnection(0);
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use harbor_bundle::{Bundle, Instant};
 use harbor_carrier::{Carrier, Parcel, Shelf, Ticket};
 use harbor_fuzz::{MAP, NEIGHBOUR, Rig, pieces};
-use harbor_node::{Input, Output};
+use harbor_stack::{Input, Output};
 use harbor_region::LinkId;
 use harbor_stream::{self as stream, Connection, Streams};
 

@@ -2,7 +2,7 @@
 
 #![no_main]
 
-use harbor_radio::Atlas;
+use harbor_stack::Atlas;
 use harbor_region::{KeyFile, OperatorId, OperatorKey, Plan, Region};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {

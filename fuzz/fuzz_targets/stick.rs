@@ -5,7 +5,7 @@
 use std::sync::LazyLock;
 
 use harbor_fuzz::{Rig, pair_key};
-use harbor_node::Input;
+use harbor_stack::Input;
 
 static KEY: LazyLock<[u8; 32]> = LazyLock::new(|| pair_key("harbor file 1"));
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_node::{Config, Input, Node, Output};
+use harbor_stack::{Config, Input, Stack, Output};
 use harbor_radio::{Atlas, ModemCommand, ModemEvent};
 use harbor_region::{ChannelId, NodeId, NodeKeys, Plan, Region};
 use harbor_store::MemoryDisk;
@@ -67,7 +67,7 @@ pub fn pieces(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 pub struct Rig {
     pub now: Instant,
-    pub node: Node<MemoryDisk>,
+    pub node: Stack<MemoryDisk>,
 }
 
 impl Rig {
@@ -76,7 +76,7 @@ impl Rig {
         let (plan, atlas, keys) = (MAP.plan.clone(), MAP.atlas.clone(), MAP.keys[ME.index()].clone());
         let config = Config { plan, atlas, id: ME, keys, seed: [1; 32], foreign_links: Vec::new() };
         let now = Instant::from_micros(1 << 30);
-        let mut rig = Self { now, node: Node::open(config, disk, now).ok()? };
+        let mut rig = Self { now, node: Stack::open(config, disk, now).ok()? };
         rig.give(Input::Modem(CHANNEL, ModemEvent::Attached));
         Some(rig)
     }

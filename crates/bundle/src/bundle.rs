@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Kind, Obstacle};
+use crate::{Envelope, Kind};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bundle {
@@ -20,26 +20,16 @@ pub struct Bundle {
 pub struct Route {
     /// The node that the bundle is bound for: the home, an heir, or where a note points.
     pub target: NodeId,
-    /// How far down the home's order of heirs it has gone, at most 15. The home itself is 0.
-    pub heir: u8,
     /// How often a note has sent it on, at most 3.
     pub redirects: u8,
     pub standing: Standing,
-    #[serde(skip)]
     pub deferral: Deferral,
-    /// How often it has been turned back on its way over the radios, at most 15.
+    /// How often it has been turned back, at most 15.
     pub detours: u8,
-    /// A gateway has found no fiber for it, so the radios are to carry it the whole way. Until
-    /// then they make for a gateway, unless they know that the fiber is cut.
+    /// A node on its way has found the fiber cut, so others should not count on it either.
     pub overland: bool,
-    /// IP hops since its last radio hop. The radio doesn't carry this.
+    /// Unmetered hops in a row. Metered carriers don't carry this.
     pub hops: u8,
-    /// The node that is to put it on the air. The radio doesn't carry this.
-    pub exit: Option<NodeId>,
-    /// Present while it is searching for its way: the obstacles that it has met. Links and radios carry
-    /// this beside the rest, and disks and sticks don't.
-    #[serde(skip)]
-    pub search: Option<Vec<Obstacle>>,
 }
 
 /// What the origin node says of a bundle's claim on airtime.
@@ -50,11 +40,24 @@ pub enum Standing {
     Demoted,
     /// A second copy, sent because no receipt came.
     Repair,
+    /// So far past its sender's share that it travels as bulk.
+    Excess,
 }
 
 impl Standing {
     /// In the order of their numbers on the wire and on disk.
-    pub const ALL: [Self; 3] = [Self::Fresh, Self::Demoted, Self::Repair];
+    pub const ALL: [Self; 4] = [Self::Fresh, Self::Demoted, Self::Repair, Self::Excess];
+
+    /// A second copy is probably needless, so it yields to first ones and travels with their receipts.
+    pub fn lane(self, kind: Kind) -> Lane {
+        match (kind, self) {
+            (Kind::Bulk, _) | (_, Self::Excess) => Lane::Bulk,
+            (Kind::Emergency, Self::Fresh) => Lane::Emergency,
+            (Kind::UrgentReceipt, Self::Fresh) | (Kind::Emergency, Self::Repair) => Lane::UrgentReceipt,
+            (Kind::Normal, Self::Repair) | (Kind::UrgentReceipt | Kind::Receipt, _) => Lane::Receipt,
+            (Kind::Emergency | Kind::Normal | Kind::Note, _) => Lane::Text,
+        }
+    }
 }
 
 /// How much later than it was sent a bundle falls due. Every queue serves a lane in order of due time, so
@@ -102,27 +105,18 @@ impl Route {
     pub fn to(target: NodeId) -> Self {
         Self {
             target,
-            heir: 0,
             redirects: 0,
             standing: Standing::Fresh,
             deferral: Deferral::NONE,
             detours: 0,
             overland: false,
             hops: 0,
-            exit: None,
-            search: None,
         }
     }
 }
 
 impl Bundle {
     pub fn lane(&self) -> Lane {
-        match (self.envelope.kind, self.route.standing) {
-            (Kind::Emergency, Standing::Fresh | Standing::Repair) => Lane::Emergency,
-            (Kind::UrgentReceipt, Standing::Fresh) => Lane::UrgentReceipt,
-            (Kind::Emergency | Kind::Normal | Kind::Note, _) => Lane::Text,
-            (Kind::UrgentReceipt | Kind::Receipt, _) => Lane::Receipt,
-            (Kind::Bulk, _) => Lane::Bulk,
-        }
+        self.route.standing.lane(self.envelope.kind)
     }
 }

@@ -7,11 +7,9 @@ mod address;
 pub mod app;
 mod bundle;
 mod envelope;
-mod search;
 mod time;
 
 pub use address::{Mailbox, ResidentKey, Signature, Whereabouts};
 pub use bundle::{Bundle, Deferral, Lane, Route, Standing};
 pub use envelope::{BundleId, Class, Envelope, Kind, Lifetime};
-pub use search::Obstacle;
 pub use time::Instant;

@@ -11,8 +11,8 @@ use anyhow::Context;
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Packet, ToApp};
 use harbor_modem::ModemEvent;
-use harbor_node::{AppConnection, Input, Node, Output};
 use harbor_region::ChannelId;
+use harbor_stack::{AppConnection, Input, Output, Stack};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -50,7 +50,7 @@ pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
 }
 
 pub struct Daemon {
-    node: Node<DataFolder>,
+    node: Stack<DataFolder>,
     setup: Setup,
     /// What the setup lacks.
     gaps: Vec<Concern>,
@@ -111,7 +111,7 @@ impl Daemon {
         }
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
-        let config = harbor_node::Config {
+        let config = harbor_stack::Config {
             plan: setup.plan.clone(),
             atlas: setup.atlas.clone(),
             id: setup.id,
@@ -121,7 +121,7 @@ impl Daemon {
         };
         let uptime = Uptime::start();
         let (problems, folder_replaced, data) = (Problems::default(), Arc::default(), &setup.config.data);
-        let open = |folder| Node::open(config.clone(), folder, uptime.now());
+        let open = |folder| Stack::open(config.clone(), folder, uptime.now());
         let node = DataFolder::open(data, &problems, &folder_replaced, open)?;
 
         let events = mpsc::channel(QUEUED_EVENTS);

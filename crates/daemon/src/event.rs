@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use harbor_bundle::app::{Packet, ToApp, ToNode};
-use harbor_node::{AppConnection, Input};
 use harbor_region::LinkId;
+use harbor_stack::{AppConnection, Input};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 

@@ -1,6 +1,6 @@
 //! The I/O driver for a node: sockets, serial ports and disks.
 //!
-//! A [`Daemon`] runs one `harbor_node::Node` on one thread. A task for each socket turns bytes into
+//! A [`Daemon`] runs one `harbor_stack::Stack` on one thread. A task for each socket turns bytes into
 //! the node's inputs, and the driver turns the node's outputs back into writes.
 //!
 //! | module | job |

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use harbor_node::Input;
 use harbor_region::LinkId;
+use harbor_stack::Input;
 use harbor_stream::{Connection, DIAL_TIMEOUT};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_node::LinkStatus;
+use harbor_stack::LinkStatus;
 
 /// A new connection has a session, or has failed, within about this long.
 const WATCH_FOR: Duration = Duration::from_secs(10);

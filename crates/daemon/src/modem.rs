@@ -5,8 +5,8 @@ use std::path::Path;
 use anyhow::{Context, anyhow, ensure};
 use harbor_driver::{DutyFile, News};
 use harbor_modem::{ModemCommand, ModemEvent};
-use harbor_node::Input;
 use harbor_region::{Channel, ChannelId, ModemKind, Region, Wiring};
+use harbor_stack::Input;
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
-use harbor_node::{LinkStatus, Status};
+use harbor_stack::{LinkStatus, Status};
 use indicatif::{BinaryBytes, HumanDuration};
 use serde::{Deserialize, Serialize};
 

@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use harbor_radio::Atlas;
 use harbor_region::{Channel, ChannelId, KeyFile, LinkId, NodeId, NodeKeys, Plan, Region};
+use harbor_stack::Atlas;
 
 use crate::Config;
 use crate::config::Modem;
@@ -77,8 +77,8 @@ impl Setup {
                 (old.plan.clone(), old.atlas.clone())
             }
             _ => {
-                let atlas = Atlas::new(&plan);
-                (Arc::new(plan), Arc::new(atlas))
+                let plan = Arc::new(plan);
+                (plan.clone(), Arc::new(Atlas::new(&plan)))
             }
         };
 

@@ -2,46 +2,72 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
-use harbor_bundle::Instant;
-use harbor_bundle::app::ToApp;
-use harbor_carrier::Verdict;
-use harbor_radio::Atlas;
-use harbor_region::{NodeId, Plan};
-use harbor_store::Disk;
+use harbor_bundle::app::{Packet, ToApp, ToNode};
+use harbor_bundle::{Bundle, Instant, Lane, Route};
+use harbor_carrier::{Carrier, Ticket, Verdict};
+use harbor_region::NodeId;
+use harbor_routing::{CarrierId, Graph, Router};
+use harbor_store::{Disk, Key};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::apps::Apps;
 use crate::context::Context;
 use crate::custody::{Ack, Custody};
-use crate::status::Tally;
-use crate::transit::{Ingress, Network, Transit, Turn};
+use crate::status::{Status, Tally};
+use crate::transit::Transit;
+use crate::upkeep::Patrol;
 use crate::whereabouts::{Directory, Whereabouts};
-use crate::{Config, Input, Output};
 
-/// Carriers may answer an offer at once. After this many rounds of that, `drive` returns for a while.
+/// Carriers may answer at once. After this many rounds of that, `drive` returns for a while.
 const MAX_ROUNDS: usize = 3;
 
-/// A relay, a gateway or a radio node. They differ only in their links and modems.
+/// Seldom enough that a busy node hardly notices growing its queues again.
+const TIDY_EVERY: Duration = Duration::from_secs(10);
+
+/// The driver's name for one connection from apps. It is never used for another while the node runs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct AppConnection(pub u64);
+
+/// A relay, a gateway or a radio node. They differ only in their contacts.
 pub struct Node<D> {
-    pub(crate) id: NodeId,
-    pub(crate) plan: Arc<Plan>,
-    pub(crate) custody: Custody<D>,
-    pub(crate) apps: Apps,
-    pub(crate) transit: Transit,
-    pub(crate) tally: Tally,
+    id: NodeId,
+    rng: ChaCha20Rng,
+    custody: Custody<D>,
+    router: Router,
+    apps: Apps,
+    transit: Transit,
+    patrol: Patrol,
+    tally: Tally,
+    /// The last reading of the plan's clock, and when it was made.
+    plan_time: Option<(Instant, Duration)>,
+    next_tidy: Instant,
     wants_sync: bool,
     /// The last `drive` stopped before the carriers had seen all that it did.
     unfinished: bool,
 }
 
+/// Borrows what the parts share, and leaves the parts themselves free.
+macro_rules! context {
+    ($node:ident, $now:ident) => {
+        &mut Context {
+            now: $now,
+            me: $node.id,
+            custody: &mut $node.custody,
+            routes: &mut $node.router,
+            tally: &mut $node.tally,
+        }
+    };
+}
+
 impl<D: Disk> Node<D> {
-    /// Takes up whatever the disk holds. It fails only if the disk can't be read, or is not a node's.
-    pub fn open(config: Config, disk: D, now: Instant) -> io::Result<Self> {
-        let (id, plan) = (config.id, config.plan.clone());
-        let mut rng = ChaCha20Rng::from_seed(config.seed);
-        let quota_bytes = plan.region.node(id).storage_bytes;
+    /// Takes up whatever the disk holds. It fails only if the disk can't be read, or is not a node's. Challenges
+    /// come from `seed`, so it must be secret and new at every boot.
+    pub fn open(now: Instant, graph: Arc<Graph>, id: NodeId, seed: [u8; 32], disk: D) -> io::Result<Self> {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let quota_bytes = graph.plan().region.node(id).storage_bytes;
         let (mut directory, mut tally) = (Directory::new(id, quota_bytes), Tally::default());
         let mut needless = Vec::new();
         let store_config = harbor_store::Config { quota_bytes, seed: rng.random() };
@@ -53,80 +79,137 @@ impl<D: Disk> Node<D> {
             })
             .map_err(io::Error::other)?;
         needless.into_iter().for_each(|key| custody.store.remove(key));
-        let apps = Apps::new(&plan, Whereabouts::new(now, directory), rng.random());
-        let transit = Transit::new(now, config, rng.random());
-        Ok(Self { id, plan, custody, apps, transit, tally, wants_sync: false, unfinished: true })
+        Ok(Self {
+            id,
+            custody,
+            apps: Apps::new(graph.plan(), Whereabouts::new(now, directory), rng.random()),
+            router: Router::new(now, graph, id, rng.random()),
+            rng,
+            transit: Transit::default(),
+            patrol: Patrol::new(now),
+            tally,
+            plan_time: None,
+            next_tidy: now,
+            wants_sync: false,
+            unfinished: true,
+        })
     }
 
-    pub fn handle(&mut self, now: Instant, input: Input) {
-        match input {
-            Input::Stream(input) => self.transit.network.streams.handle(now, input),
-            Input::Modem(channel, event) => self.transit.network.handle_modem(now, channel, event),
-            Input::File(input) => self.transit.network.files.handle(input),
-            Input::App(connection, packet) => {
-                let (apps, mut cx) = self.context(now);
-                apps.handle(&mut cx, connection, packet);
-            }
-            Input::AppClosed(connection) => self.apps.handle_closed(connection),
-            Input::Malformed(reason) => self.tally.drop(reason),
-            Input::Synced { ok } => self.custody.handle_synced(now, ok),
-            Input::PlanTime(reading) => self.transit.network.handle_plan_time(now, reading),
-            Input::Plan(plan, atlas) => self.set_plan(now, plan, atlas),
+    /// A connection's first packet opens it.
+    pub fn handle_app(&mut self, now: Instant, connection: AppConnection, packet: Packet<ToNode>) {
+        self.apps.handle(context!(self, now), connection, packet);
+    }
+
+    pub fn handle_app_closed(&mut self, connection: AppConnection) {
+        self.apps.handle_closed(connection);
+    }
+
+    /// Counts input that the driver could not decode.
+    pub fn handle_malformed(&mut self, reason: &'static str) {
+        self.tally.drop(reason);
+    }
+
+    /// Answers the sync that [`Node::poll_sync`] asked for.
+    pub fn handle_synced(&mut self, now: Instant, ok: bool) {
+        self.custody.handle_synced(now, ok);
+    }
+
+    /// The wall clock's reading as time since the plan's zero. Give it at the start and whenever the clock steps.
+    /// It only times planned windows, and it may be wrong.
+    pub fn handle_plan_time(&mut self, now: Instant, reading: Duration) {
+        self.plan_time = Some((now, reading));
+        self.router.handle_plan_time(now, reading.as_micros().try_into().unwrap_or(i64::MAX));
+    }
+
+    /// Takes up a new plan. Every handover is void, and carriers must report their contacts afresh. One that has
+    /// been `replaced` gets no verdict on what the old one received, whose senders still hold it.
+    pub fn handle_graph(&mut self, now: Instant, graph: Arc<Graph>, replaced: &[CarrierId]) {
+        self.apps.set_plan(graph.plan());
+        self.router = Router::new(now, graph, self.id, self.rng.random());
+        if let Some((read_at, reading)) = self.plan_time {
+            self.handle_plan_time(now, reading + (now - read_at));
         }
+        self.transit = Transit::default();
+        self.patrol.recall_handovers();
+        self.custody.retain_acks(|ack| !matches!(ack, Ack::ToNode(carrier, _) if replaced.contains(carrier)));
     }
 
-    /// Call it after `open`, after each batch of inputs, and at the deadline. Then drain the outputs.
-    pub fn drive(&mut self, now: Instant) {
-        self.turn().listen(now);
-        self.turn().patrol(now);
+    /// Call it after `open`, after each batch of inputs to the node or a carrier, and at their deadlines. The
+    /// carriers are in the order in which the graph was given their segments.
+    pub fn drive(&mut self, now: Instant, carriers: &mut [&mut dyn Carrier]) {
+        self.transit.listen(context!(self, now), &mut self.apps, carriers);
+        self.patrol.drive(context!(self, now), &mut self.apps);
         for _ in 0..MAX_ROUNDS {
-            self.turn().forward(now);
-            let (apps, mut cx) = self.context(now);
-            apps.drive(&mut cx);
+            self.transit.forward(context!(self, now), &mut self.apps);
+            self.apps.drive(context!(self, now));
             while let Some(ack) = self.custody.poll_ack() {
                 match ack {
-                    Ack::ToNode(ingress, arrival) => {
-                        self.transit.network.settle(now, ingress, arrival, Verdict::Kept)
+                    Ack::ToNode(carrier, arrival) => {
+                        carriers[carrier.index()].settle(now, arrival, Verdict::Kept)
                     }
                     Ack::ToApp(app, id) => self.apps.tell(app, ToApp::Saved(id)),
                 }
             }
-            self.transit.network.drive_carriers(now, &mut self.custody);
-            self.turn().drive_files(now);
-            self.unfinished = self.turn().listen(now);
+            self.transit.send(context!(self, now), carriers);
+            self.unfinished = self.transit.listen(context!(self, now), &mut self.apps, carriers);
             if !self.unfinished {
                 break;
             }
         }
         self.wants_sync |= self.custody.commit(now);
-        self.turn().tidy(now);
+        // This sets no deadline. Whatever wakes the node will do, be it only a neighbour's heartbeat.
+        if now >= self.next_tidy {
+            self.next_tidy = now + TIDY_EVERY;
+            self.custody.shrink();
+            self.transit.shrink(now);
+            self.apps.shrink();
+        }
     }
 
-    /// The answer to the last [`Input::File`], once a drive has made it.
-    pub fn poll_file_answer(&mut self) -> Option<harbor_file::Output> {
-        self.transit.network.files.poll_output()
+    pub fn poll_app(&mut self) -> Option<(AppConnection, Packet<ToApp>)> {
+        self.apps.poll_output()
     }
 
-    pub fn poll_output(&mut self) -> Option<Output> {
-        let Network { streams, radio, .. } = &mut self.transit.network;
-        let modem = radio.poll_modem().map(|(channel, command)| Output::Modem(channel, command));
-        modem
-            .or_else(|| self.apps.poll_output().map(|(connection, packet)| Output::App(connection, packet)))
-            .or_else(|| std::mem::take(&mut self.wants_sync).then_some(Output::Sync))
-            .or_else(|| streams.poll_output().map(Output::Stream))
+    /// True if the driver must make every write so far durable, off the loop. Only one sync is under way at a time.
+    pub fn poll_sync(&mut self) -> bool {
+        std::mem::take(&mut self.wants_sync)
     }
 
     /// It is in the past while a long job is being done in slices.
     pub fn deadline(&self) -> Option<Instant> {
-        if self.unfinished {
+        if self.unfinished || self.custody.unrouted_lane().is_some() {
             return Some(Instant::ZERO);
         }
         let deadlines = [
-            self.transit.deadline(&self.custody),
+            self.router.deadline(),
+            self.patrol.deadline(&self.custody, &self.router),
             self.custody.commit_deadline(),
             self.apps.deadline(&self.custody),
         ];
         deadlines.into_iter().flatten().min()
+    }
+
+    pub fn status(&self) -> Status {
+        Status::gather(self.id, &self.custody, &self.router, &self.apps, &self.tally)
+    }
+
+    /// The bundles that no path which is up can take, each with its lane and target, for copying by hand.
+    pub fn stranded(&self) -> impl Iterator<Item = (Ticket, Lane, NodeId)> {
+        let (index, router) = (&self.custody.index, &self.router);
+        (0..index.end() as u32).filter_map(move |key| {
+            let entry = index.get(Key(key))?;
+            // Mail at an heir still belongs at its home.
+            let target = if entry.course.target == self.id { entry.to.home } else { entry.course.target };
+            (!router.reaches(target)).then_some((Ticket(key.into()), entry.lane, target))
+        })
+    }
+
+    /// A copy of one of those. If its key has passed to another bundle, that one is copied.
+    pub fn copy(&mut self, now: Instant, Ticket(key): Ticket) -> Option<Bundle> {
+        let bundle = self.custody.bundle(now, Key(key as u32))?;
+        let target =
+            Some(bundle.route.target).filter(|&target| target != self.id).unwrap_or(bundle.envelope.to.home);
+        Some(Bundle { route: Route { target, overland: false, ..bundle.route }, ..bundle })
     }
 
     /// For the driver's syncs and faults. The files must be left to the node.
@@ -137,25 +220,5 @@ impl<D: Disk> Node<D> {
     /// Stops the node as a crash would.
     pub fn into_disk(self) -> D {
         self.custody.store.into_disk()
-    }
-
-    fn turn(&mut self) -> Turn<'_, D> {
-        self.transit.turn(&mut self.custody, &mut self.apps, &mut self.tally)
-    }
-
-    fn context(&mut self, now: Instant) -> (&mut Apps, Context<'_, D>) {
-        self.transit.network.bulk_on_air =
-            self.custody.index.census().on_air[harbor_bundle::Lane::Bulk as usize];
-        let (custody, tally) = (&mut self.custody, &mut self.tally);
-        (&mut self.apps, Context { now, me: self.id, custody, routes: &mut self.transit.network, tally })
-    }
-
-    fn set_plan(&mut self, now: Instant, plan: Arc<Plan>, atlas: Arc<Atlas>) {
-        self.turn().listen(now);
-        self.apps.set_plan(&plan);
-        self.transit.set_plan(now, plan.clone(), atlas);
-        self.plan = plan;
-        // The old radio's senders still hold what it had not acknowledged.
-        self.custody.retain_acks(|ack| !matches!(ack, Ack::ToNode(Ingress::Radio, _)));
     }
 }

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use harbor_bundle::Instant;
+use harbor_region::NodeId;
+use harbor_routing::Router;
 use harbor_store::Disk;
-use harbor_stream::LinkState;
 use serde::{Deserialize, Serialize};
 
-use crate::Node;
+use crate::apps::Apps;
+use crate::custody::Custody;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
     pub name: String,
-    pub links: Vec<LinkStatus>,
     /// How many nodes an IP path reaches, this one included.
     pub reachable_nodes: u64,
     pub attached_apps: u64,
@@ -32,16 +32,6 @@ pub struct Status {
     pub counts: BTreeMap<String, u64>,
     /// What was dropped or refused since the start, by reason, on every carrier.
     pub drops: BTreeMap<String, u64>,
-    pub radio: harbor_radio::Stats,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct LinkStatus {
-    pub name: String,
-    pub peer: String,
-    pub up: bool,
-    /// It is up, but an urgent bundle has gone unanswered.
-    pub suspect: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -75,56 +65,54 @@ impl Tally {
     }
 }
 
-impl<D: Disk> Node<D> {
-    pub fn status(&self, now: Instant) -> Status {
-        let (region, census) = (&self.plan.region, self.custody.index.census());
-        let (store, radio) = (self.custody.store.stats(), self.transit.network.radio.stats(now));
-        let links = self.transit.network.links().map(|id| {
-            let (link, state) = (&region.links[id.index()], self.transit.network.streams.state(id));
-            LinkStatus {
-                name: link.name.clone(),
-                peer: region.node(if link.a == self.id { link.b } else { link.a }).name.clone(),
-                up: state != LinkState::Down,
-                suspect: state == LinkState::Suspect,
-            }
-        });
+impl Status {
+    pub(crate) fn gather<D: Disk>(
+        me: NodeId,
+        custody: &Custody<D>,
+        router: &Router,
+        apps: &Apps,
+        tally: &Tally,
+    ) -> Self {
+        let (census, store) = (custody.index.census(), custody.store.stats());
         let store_drops = [
             ("corrupt_record", store.corrupt_records),
             ("failed_read", store.failed_reads),
             ("failed_write", store.failed_writes),
             ("failed_sync", store.failed_syncs),
         ];
-        let drops = named("", self.tally.drops.clone())
-            .chain(named("store_", store_drops))
-            .chain(named("stream_", self.transit.network.streams.faults()))
-            .chain(named("file_", self.transit.network.files.faults()))
-            .chain(named("radio_", radio.drops.clone()));
-        let (dedup_bytes, peak_dedup_bytes) = self.apps.memory_bytes();
-        Status {
-            name: region.node(self.id).name.clone(),
-            links: links.collect(),
-            reachable_nodes: region.node_ids().filter(|&node| self.transit.network.reaches(node)).count()
-                as u64,
-            attached_apps: self.apps.attached() as u64,
+        let drops = named("", tally.drops.clone()).chain(named("store_", store_drops));
+        let (dedup_bytes, peak_dedup_bytes) = apps.memory_bytes();
+        Self {
+            name: router.graph().plan().region.node(me).name.clone(),
+            reachable_nodes: router.reach().iter().filter(|&&is_reached| is_reached).count() as u64,
+            attached_apps: apps.attached() as u64,
             queued: census.leaving,
             in_mailboxes: census.in_mailboxes,
             kept_for_repair: census.kept,
             store: StoreStatus {
-                bundles: self.custody.index.len() as u64,
+                bundles: custody.index.len() as u64,
                 live_bytes: store.live_bytes,
                 disk_bytes: store.file_bytes,
                 peak_disk_bytes: store.peak_file_bytes,
                 written_bytes: store.written_bytes,
-                quota_bytes: self.custody.quota_bytes,
+                quota_bytes: custody.quota_bytes,
                 failing: store.failing,
             },
-            table_bytes: (self.custody.memory_bytes() + self.transit.queues.memory_bytes()) as u64,
+            table_bytes: (custody.memory_bytes() + router.memory_bytes()) as u64,
             dedup_bytes: dedup_bytes as u64,
             peak_dedup_bytes: peak_dedup_bytes as u64,
-            counts: named("", self.tally.counts.clone()).collect(),
+            counts: named("", tally.counts.clone()).collect(),
             drops: drops.collect(),
-            radio,
         }
+    }
+
+    /// Adds a carrier's own counts of what it has dropped.
+    pub fn add_drops<N: AsRef<str>>(
+        &mut self,
+        prefix: &'static str,
+        counts: impl IntoIterator<Item = (N, u64)>,
+    ) {
+        self.drops.extend(named(prefix, counts));
     }
 }
 

@@ -12,6 +12,9 @@ const LATE_MICROS: i64 = 15_000_000;
 /// this long after its window has really stayed open.
 const LINGER_MICROS: i64 = 5_000_000;
 
+/// A call starts with a wait for the next dial, and then the handshake and link state take about two bundles' time.
+const DIAL_MICROS: i64 = 500_000;
+
 /// Over 4,000 years: clocks and spans are held within this, so that their sums can't overflow.
 pub(crate) const MAX_MICROS: i64 = 1 << 57;
 
@@ -50,6 +53,22 @@ impl Call {
         let (lingering, call) = (Self::at(window, time - LINGER_MICROS), Self::at(window, time));
         let moments = [call.start, call.late(), call.next().start];
         moments.into_iter().filter(|&moment| moment > time).fold(lingering.end + LINGER_MICROS, i64::min)
+    }
+
+    /// When `work` microseconds of sending will be done, from `time` on. The carrier goes on with a bundle at
+    /// the next call, so that may take many.
+    pub fn finish(self, time: i64, work: i64, delay: Duration) -> i64 {
+        let start = time.max(self.start);
+        let left_over = start + work - self.end;
+        if left_over <= 0 {
+            return start + work;
+        }
+        let opening = DIAL_MICROS + 2 * micros(delay);
+        let each = (self.end - self.start - opening).max((self.end - self.start) / 2).max(1);
+        let calls = 1 + (left_over - 1) / each;
+        self.start.saturating_add(calls.saturating_mul(self.every)).min(MAX_MICROS)
+            + opening
+            + left_over % each
     }
 
     pub fn late(self) -> i64 {

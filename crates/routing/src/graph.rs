@@ -1,97 +1,234 @@
-//! The region's IP links, with what each end last said of them.
+//! The contact graph: every carrier's segments in one list, and each node's ports on them.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
-use harbor_region::{Link, LinkId, NodeId, Plan};
+use harbor_carrier::{Capacity, Contact, Segment, SegmentId};
+use harbor_region::{NodeId, Plan, Window};
 
-use crate::wire::{Advert, LinkName, Report};
+/// A carrier's place in the list that the graph was made from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct CarrierId(pub u8);
 
-/// One direction of a link.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Edge {
-    pub link: LinkId,
-    pub name: LinkName,
-    /// 0 when leaving the link's end `a`, and 1 when leaving `b`.
-    pub end: u8,
-    /// The expected delay of a small bundle.
-    pub delay_micros: u32,
+/// One node's place on one segment: the end of a link, or a modem.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PortId(pub(crate) u32);
+
+/// From one port to another on the same segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Hop {
+    pub from: PortId,
+    pub to: PortId,
 }
 
-pub(crate) struct Graph {
-    pub plan: Arc<Plan>,
-    /// The edges that leave each node, sorted by name.
-    edges: Vec<Vec<Edge>>,
-    /// For each end of each link. `None` until that end has been heard from.
-    reports: Vec<[Option<Report>; 2]>,
+pub(crate) struct Port {
+    pub node: NodeId,
+    pub segment: usize,
+    /// Twins are the ports of a segment that lead to the same places, such as an island's gateways on one
+    /// channel. They share out their work, so distant nodes hear of them as one.
+    pub twins: usize,
+    /// Its place among them.
+    pub rank: u8,
+    pub reaches_all: bool,
+}
+
+pub(crate) struct Layout {
+    pub spec: Segment,
+    pub carrier: CarrierId,
+    pub id: SegmentId,
+    /// In the order of the members.
+    pub ports: Range<u32>,
+    /// The share of the other members that one shares its time with.
+    pub overlap: f64,
+}
+
+/// It is costly to make, so nodes in one process share one.
+pub struct Graph {
+    pub(crate) plan: Arc<Plan>,
+    pub(crate) segments: Vec<Layout>,
+    pub(crate) ports: Vec<Port>,
+    pub(crate) twins: Vec<Vec<PortId>>,
+    /// By node. A revoked one has none.
+    ports_of: Vec<Vec<PortId>>,
+    /// By carrier, the place of its first segment.
+    firsts: Vec<usize>,
+    /// The sizes at which some segment stops taking a bundle, in order.
+    pub(crate) size_limits: Vec<u32>,
+    pub(crate) has_windows: bool,
+}
+
+impl CarrierId {
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+}
+
+impl PortId {
+    pub(crate) fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+impl Hop {
+    pub(crate) fn reversed(self) -> Self {
+        Self { from: self.to, to: self.from }
+    }
+}
+
+impl Layout {
+    pub fn is_metered(&self) -> bool {
+        matches!(self.spec.capacity, Capacity::Metered { .. })
+    }
+
+    /// Whether it can run out of room.
+    pub fn has_budget(&self) -> bool {
+        self.is_metered() || self.window().is_some()
+    }
+
+    pub fn is_fragile(&self) -> bool {
+        matches!(self.spec.capacity, Capacity::Unmetered { is_fragile: true, .. })
+    }
+
+    pub fn window(&self) -> Option<Window> {
+        match self.spec.capacity {
+            Capacity::Unmetered { window, .. } => window,
+            Capacity::Metered { .. } => None,
+        }
+    }
 }
 
 impl Graph {
-    pub fn new(plan: Arc<Plan>, me: NodeId) -> Self {
-        let region = &plan.region;
-        // Most nodes have only radios, and need not pay for a graph that they can't enter.
-        if !region.links.iter().any(|link| link.a == me || link.b == me) {
-            return Self { plan, edges: Vec::new(), reports: Vec::new() };
+    /// `carriers` has each carrier's segments.
+    pub fn new(plan: Arc<Plan>, carriers: Vec<Vec<Segment>>) -> Self {
+        let mut graph = Self {
+            ports_of: vec![Vec::new(); plan.region.nodes.len()],
+            plan,
+            segments: Vec::new(),
+            ports: Vec::new(),
+            twins: Vec::new(),
+            firsts: Vec::new(),
+            size_limits: Vec::new(),
+            has_windows: false,
+        };
+        for (carrier, segments) in (0..).map(CarrierId).zip(carriers) {
+            graph.firsts.push(graph.segments.len());
+            (0..=u16::MAX).map(SegmentId).zip(segments).for_each(|(id, spec)| graph.add(carrier, id, spec));
         }
-        let mut edges = vec![Vec::<Edge>::new(); region.nodes.len()];
-        for (id, link) in (0..=u16::MAX).map(LinkId).zip(&region.links) {
-            let parallel =
-                edges[link.a.index()].iter().filter(|edge| edge.name.peer == link.b).count() as u16;
-            for (end, from, peer) in [(0, link.a, link.b), (1, link.b, link.a)] {
-                let name = LinkName { peer, parallel };
-                edges[from.index()].push(Edge { link: id, name, end, delay_micros: delay_micros(link) });
+        graph.size_limits.sort_unstable();
+        graph.size_limits.dedup();
+        graph.find_twins();
+        graph
+    }
+
+    fn add(&mut self, carrier: CarrierId, id: SegmentId, spec: Segment) {
+        let (first, others) = (self.ports.len() as u32, spec.members.len().saturating_sub(1));
+        let reached = |member: usize| spec.hearers.as_ref().map_or(others, |hearers| hearers[member].len());
+        for (member, &node) in spec.members.iter().enumerate() {
+            if self.plan.key(node).is_some() {
+                self.ports_of[node.index()].push(PortId(self.ports.len() as u32));
+            }
+            let (segment, reaches_all) = (self.segments.len(), reached(member) == others);
+            self.ports.push(Port { node, segment, twins: 0, rank: 0, reaches_all });
+        }
+        let pairs: usize = (0..spec.members.len()).map(reached).sum();
+        let overlap = pairs as f64 / (others * spec.members.len()).max(1) as f64;
+        self.size_limits.push(spec.largest_sealed_bytes);
+        let layout = Layout { spec, carrier, id, ports: first..self.ports.len() as u32, overlap };
+        self.has_windows |= layout.window().is_some();
+        self.segments.push(layout);
+    }
+
+    fn find_twins(&mut self) {
+        let mut sets = BTreeMap::<_, Vec<PortId>>::new();
+        for (id, port) in (0..).map(PortId).zip(&self.ports) {
+            let segments: Vec<_> =
+                self.ports_of(port.node).iter().map(|&own| self.port(own).segment).collect();
+            let island = self.plan.island_of(port.node);
+            let leads_to = match segments.len() {
+                _ if !self.segments[port.segment].is_metered() => (None, vec![], Some(id)),
+                ..=1 => (None, vec![], Some(id)),
+                _ if self.plan.islands()[island.index()].len() > 1 => (Some(island), vec![], None),
+                _ => (None, segments, None),
+            };
+            sets.entry((port.segment, leads_to)).or_default().push(id);
+        }
+        self.twins = sets.into_values().collect();
+        for (twins, members) in self.twins.iter().enumerate() {
+            for (rank, id) in members.iter().enumerate() {
+                let port = &mut self.ports[id.index()];
+                (port.twins, port.rank) = (twins, rank.try_into().unwrap_or(u8::MAX));
             }
         }
-        edges.iter_mut().for_each(|edges| edges.sort_unstable_by_key(|edge| edge.name));
-        Self { edges, reports: vec![[None; 2]; region.links.len()], plan }
     }
 
-    pub fn node_count(&self) -> usize {
-        self.plan.region.nodes.len()
+    pub fn plan(&self) -> &Arc<Plan> {
+        &self.plan
     }
 
-    pub fn edges(&self, from: NodeId) -> &[Edge] {
-        self.edges.get(from.index()).map_or(&[], Vec::as_slice)
+    pub(crate) fn port(&self, id: PortId) -> &Port {
+        &self.ports[id.index()]
     }
 
-    pub fn link(&self, edge: &Edge) -> &Link {
-        &self.plan.region.links[edge.link.index()]
+    pub(crate) fn layout(&self, port: PortId) -> &Layout {
+        &self.segments[self.port(port).segment]
     }
 
-    /// What the near end and the far end say.
-    pub fn reports(&self, edge: &Edge) -> [Option<Report>; 2] {
-        let [a, b] = self.reports[edge.link.index()];
-        if edge.end == 0 { [a, b] } else { [b, a] }
+    pub fn ports_of(&self, node: NodeId) -> &[PortId] {
+        self.ports_of.get(node.index()).map_or(&[], Vec::as_slice)
     }
 
-    /// Both ends must agree, since a dead node's last advert stays for ever.
-    pub fn is_up(&self, edge: &Edge) -> bool {
-        match self.reports(edge) {
-            [Some(Report::Foreign), _] => true,
-            [Some(near), Some(far)] => near.is_up() && far.is_up(),
-            _ => false,
-        }
+    pub fn segment(&self, port: PortId) -> &Segment {
+        &self.layout(port).spec
     }
 
-    /// Takes in a node's newest advert, and says whether it changed anything.
-    pub fn apply(&mut self, advert: &Advert) -> bool {
-        let mut changed = false;
-        for edge in self.edges.get(advert.origin.index()).into_iter().flatten() {
-            let found = advert.links.binary_search_by_key(&edge.name, |&(name, _)| name);
-            let report = found.map_or(Report::Down, |place| advert.links[place].1);
-            changed |= self.reports[edge.link.index()][usize::from(edge.end)].replace(report) != Some(report);
-        }
-        changed
+    pub fn is_metered(&self, port: PortId) -> bool {
+        self.layout(port).is_metered()
     }
-}
 
-fn delay_micros(link: &Link) -> u32 {
-    /// About one sync. It also makes the shorter of two otherwise equal paths win.
-    const CUSTODY: Duration = Duration::from_millis(1);
-    /// TCP's least retransmission timeout, which is what a lost packet costs.
-    const STALL: Duration = Duration::from_millis(200);
-    const PACKET_BITS: u64 = 1500 * 8;
-    let packet = Duration::from_micros(PACKET_BITS * 1_000_000 / link.rate_bps.max(1));
-    let delay = link.delay + CUSTODY + packet + STALL.mul_f64(link.loss);
-    u32::try_from(delay.as_micros()).unwrap_or(u32::MAX)
+    /// The carrier of a port's segment, and the carrier's number for it.
+    pub fn owner(&self, port: PortId) -> (CarrierId, SegmentId) {
+        let layout = self.layout(port);
+        (layout.carrier, layout.id)
+    }
+
+    pub fn contact(&self, hop: Hop) -> Contact {
+        Contact { segment: self.layout(hop.from).id, peer: self.port(hop.to).node }
+    }
+
+    pub fn port_on(&self, node: NodeId, carrier: CarrierId, segment: SegmentId) -> Option<PortId> {
+        let segment = self.firsts.get(carrier.index())? + usize::from(segment.0);
+        self.port_in(node, segment).filter(|&port| self.layout(port).carrier == carrier)
+    }
+
+    pub fn hop(&self, node: NodeId, carrier: CarrierId, contact: Contact) -> Option<Hop> {
+        let from = self.port_on(node, carrier, contact.segment)?;
+        Some(Hop { from, to: self.port_in(contact.peer, self.port(from).segment)? })
+    }
+
+    pub(crate) fn port_in(&self, node: NodeId, segment: usize) -> Option<PortId> {
+        self.ports_of(node).iter().copied().find(|&port| self.port(port).segment == segment)
+    }
+
+    /// The hops from one node to another, in the order of their segments.
+    pub(crate) fn hops_between(&self, a: NodeId, b: NodeId) -> impl Iterator<Item = Hop> {
+        let hop = move |&from: &PortId| Some(Hop { from, to: self.port_in(b, self.port(from).segment)? });
+        self.ports_of(a).iter().filter_map(hop)
+    }
+
+    /// The ports that this one can send to.
+    pub fn neighbours(&self, from: PortId) -> impl Iterator<Item = PortId> {
+        let Layout { spec, ports, .. } = self.layout(from);
+        let hearers = spec.hearers.as_ref().map(|hearers| &hearers[(from.0 - ports.start) as usize]);
+        let all = if hearers.is_some() { 0..0 } else { ports.clone() };
+        let some = hearers.into_iter().flatten().map(|&member| ports.start + u32::from(member));
+        all.chain(some).map(PortId).filter(move |&to| to != from)
+    }
+
+    /// Whether a bundle that came by one hop would by leaving on the other go where its sender could have
+    /// sent it, or back to the sender.
+    pub fn turns_back(&self, came_by: Hop, leaves_by: Hop) -> bool {
+        self.port(came_by.to).node == self.port(leaves_by.to).node
+            || came_by.from == leaves_by.from && self.neighbours(came_by.to).any(|to| to == leaves_by.to)
+    }
 }

@@ -1,26 +1,33 @@
-//! Link state and contact-graph routing over IP links. The radio routes for itself.
+//! One router for every carrier.
 //!
-//! A node tells its [`Router`] what its own links do, and carries the router's messages to its
-//! neighbours. In return it learns the [`Routes`] that are up now and, for a target that has none,
-//! the [`Contact`] that gets there first over the plan's windows.
-//!
-//! `wire` and `flood` spread what each node says of its links, and `graph` holds the result.
-//! `routes` searches it for now. `planner` searches it for later, with `bookings`, `calendar` and `clock`.
+//! | module | job |
+//! | --- | --- |
+//! | `graph` | The plan's contacts, as the carriers describe them. Every node has the same |
+//! | `links` | Which of them work, and `watch` for what this node says of its own |
+//! | `loads` | The work that waits at each port, and the price that this puts on it |
+//! | `gossip` | Spreading those two to other nodes, in the `wire` format |
+//! | `picture` | All of the above, kept in step |
+//! | `search` | The cheapest way to every node, with `calendar` and `clock` for planned windows |
+//! | `queues` | The bundles that wait for each first hop |
+//! | `router` | The state machine that a node drives, and `outlook` for what it can be asked |
 
-mod bookings;
 mod calendar;
 mod clock;
-mod flood;
+mod gossip;
 mod graph;
-mod planner;
-mod port;
+mod links;
+mod loads;
+mod outlook;
+mod picture;
+mod queues;
 mod router;
-mod routes;
+mod search;
+mod watch;
 mod wire;
 
-pub use bookings::least_crossing_time;
-pub use planner::{Contact, Journey};
-pub use port::LinkState;
+pub use graph::{CarrierId, Graph, Hop, PortId};
+pub use loads::knob;
+pub use queues::Waiting;
 pub use router::Router;
-pub use routes::{Avoid, Routes};
-pub use wire::{Error, MAX_MESSAGE_BYTES};
+pub use search::{Journey, Step};
+pub use wire::{CONTROL_TOPIC, Error};

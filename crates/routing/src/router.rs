@@ -1,252 +1,341 @@
-//! The state machine that a node drives: link events and messages in, messages and routes out.
+//! The state machine that a node drives. It keeps the queues in step with the routes, and nothing on disk.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::Instant;
-use harbor_region::{LinkId, NodeId, Plan};
+use harbor_bundle::{Instant, Lane};
+use harbor_carrier::{Contact, ContactState, Pile, SegmentId, Ticket, Urgency};
+use harbor_region::NodeId;
 
-use crate::calendar::Call;
-use crate::clock::PlanClock;
-use crate::flood::Flood;
-use crate::graph::Graph;
-use crate::planner::{Contact, Journey, Planner, View};
-use crate::port::{LinkState, Port};
-use crate::routes::{Avoid, Routes};
-use crate::wire::{Error, MAX_LINKS_PER_NODE, Message, Report};
+use crate::graph::{CarrierId, Graph, Hop, PortId};
+use crate::links::State;
+use crate::loads::{Load, knob};
+use crate::picture::Picture;
+use crate::queues::{Queues, Waiting};
+use crate::search::{Class, Journey, Step, Tree};
+use crate::wire::{CONTROL_TOPIC, Error};
 
-/// The first news leaves at once. What follows within this time is sent, and searched, as a batch.
-const PACE: Duration = Duration::from_millis(20);
+/// While traffic moves, this node's own loads are read and routes are priced afresh this often.
+const REPRICE_EVERY: Duration = Duration::from_secs(2);
+/// Duty comes back, and others' reports lapse, with no traffic at all.
+const IDLE_READING: Duration = Duration::from_secs(60);
 
-/// Keeps nothing on disk. For a new plan, make a new router and tell it of the links that are up.
 pub struct Router {
-    me: NodeId,
-    graph: Graph,
-    ports: Vec<Port>,
-    flood: Flood,
-    outbox: VecDeque<(LinkId, Bytes)>,
-    /// The graph has changed since `routes` was searched.
-    stale: bool,
-    routes: Routes,
-    detour: Option<(Avoid, Routes)>,
-    has_windows: bool,
-    is_ailing: bool,
-    clock: PlanClock,
-    planner: Planner,
-    changes: u64,
-    next_batch: Instant,
-    /// When our planned links were last compared with the plan, and when they next will be.
-    checked: Option<Instant>,
-    next_check: Option<Instant>,
-    deadline: Option<Instant>,
+    pub(crate) picture: Picture,
+    pub(crate) trees: Trees,
+    queues: Queues,
+    /// Tickets that have lost their route.
+    stranded: Vec<Ticket>,
+    /// By carrier.
+    announcements: Vec<Vec<(SegmentId, Urgency)>>,
+    announcements_revision: u64,
+    next_announcement: Option<Instant>,
+    read_at: Instant,
+    next_reading: Option<Instant>,
+    next_balancing: Option<Instant>,
+    /// When the last backlog that this node knew of ended. `None` while there is one.
+    pub(crate) quiet_since: Option<Instant>,
+    epoch: u64,
+}
+
+/// The searches made since routes or prices last changed, and those from before.
+#[derive(Default)]
+pub(crate) struct Trees {
+    current: BTreeMap<Class, (Instant, Tree)>,
+    previous: BTreeMap<Class, (Instant, Tree)>,
+}
+
+impl Trees {
+    pub fn get(&mut self, now: Instant, picture: &Picture, lane: Lane, sealed_bytes: u32) -> &Tree {
+        let class = Class::of(&picture.graph, lane, sealed_bytes);
+        // The wait for a window changes with no news at all.
+        if picture.graph.has_windows
+            && self.current.get(&class).is_some_and(|(at, _)| now - *at >= REPRICE_EVERY)
+        {
+            self.current.remove(&class);
+        }
+        &self.current.entry(class).or_insert_with(|| (now, Tree::search(&picture.view(now), class))).1
+    }
+
+    fn retire(&mut self) {
+        self.previous.append(&mut self.current);
+    }
 }
 
 impl Router {
-    /// Every link starts down. Until it is told otherwise, the plan's clock reads the same as `now`.
-    pub fn new(plan: Arc<Plan>, me: NodeId) -> Self {
-        let graph = Graph::new(plan, me);
-        let ports: Vec<_> = graph.edges(me).iter().take(MAX_LINKS_PER_NODE).copied().map(Port::new).collect();
-        let has_windows =
-            !ports.is_empty() && graph.plan.region.links.iter().any(|link| link.window.is_some());
+    /// Every unmetered link starts down. Until it is told otherwise, the plan's clock reads the same as `now`.
+    pub fn new(now: Instant, graph: Arc<Graph>, me: NodeId, seed: [u8; 32]) -> Self {
         Self {
-            me,
-            ports,
-            flood: Flood::new(me),
-            outbox: VecDeque::new(),
-            stale: false,
-            routes: Routes::search(&graph, me, &Avoid::default()),
-            detour: None,
-            has_windows,
-            is_ailing: false,
-            clock: PlanClock::new(me),
-            planner: Planner::default(),
-            changes: 0,
-            next_batch: Instant::ZERO,
-            checked: None,
-            next_check: has_windows.then_some(Instant::ZERO),
-            deadline: has_windows.then_some(Instant::ZERO),
-            graph,
+            picture: Picture::new(now, graph, me, seed),
+            trees: Trees::default(),
+            queues: Queues::default(),
+            stranded: Vec::new(),
+            announcements: Vec::new(),
+            announcements_revision: 0,
+            next_announcement: None,
+            read_at: now,
+            next_reading: None,
+            next_balancing: None,
+            quiet_since: Some(now),
+            epoch: 0,
         }
     }
 
-    /// Gives this node's reading of the clock that windows are planned on: at the start, and
-    /// whenever that clock is stepped. It may be wrong, even negative.
+    pub fn graph(&self) -> &Arc<Graph> {
+        &self.picture.graph
+    }
+
+    /// Gives this node's reading of the clock that windows are planned on: at the start, and whenever that
+    /// clock is stepped. It may be wrong, even negative.
     pub fn handle_plan_time(&mut self, now: Instant, plan_micros: i64) {
-        if self.has_windows && self.clock.hear(now, self.me, plan_micros) {
-            self.flood.nudge_all();
-            self.elect_clock(now);
-            self.schedule();
-        }
+        self.picture.handle_plan_time(now, plan_micros);
     }
 
-    /// Report `Down` and then `Up` whenever messages on the link may have been lost.
-    pub fn handle_link(&mut self, now: Instant, link: LinkId, state: LinkState) {
-        let Some(port) = self.ports.iter_mut().find(|port| port.edge.link == link && port.state != state)
-        else {
-            return;
-        };
-        port.set(now, state);
-        if let Some(window) = self.graph.link(&port.edge).window.filter(|_| state != LinkState::Down) {
-            self.clock.see_opening(now, window);
-            self.elect_clock(now);
-        }
-        match state {
-            LinkState::Up => self.flood.meet(link),
-            LinkState::Down | LinkState::Foreign => self.flood.part(link),
-        }
-        self.advertise();
-        // No bundle may be sent toward a dead link of our own, so this does not wait for a batch.
-        self.search(now);
-        self.schedule();
+    /// A hop from a port to itself stands for the port. True if a session with the neighbour has begun.
+    pub fn handle_contact(&mut self, now: Instant, hop: Hop, state: ContactState) -> bool {
+        self.picture.handle_contact(now, hop, state)
     }
 
     /// Says whether this node is unable to take custody. Others then go round it where they can.
-    pub fn handle_ailing(&mut self, is_ailing: bool) {
-        if std::mem::replace(&mut self.is_ailing, is_ailing) != is_ailing {
-            self.advertise();
-            self.schedule();
+    pub fn handle_ailing(&mut self, now: Instant, is_ailing: bool) {
+        self.picture.handle_ailing(now, is_ailing);
+    }
+
+    pub fn handle_news(&mut self, now: Instant, came_by: Hop, bytes: &[u8]) -> Result<(), Error> {
+        self.picture.handle_news(now, came_by, bytes)
+    }
+
+    /// A bundle has come by this port, perhaps with a warning that the fiber is cut. Answers use duty too.
+    pub fn handle_arrival(&mut self, now: Instant, port: PortId, is_overland: bool) {
+        self.stir(port);
+        if is_overland {
+            self.picture.hear_warning(now, port);
         }
     }
 
-    /// Takes a message from the router at the other end of `link`, which the carrier has authenticated.
-    pub fn handle_message(&mut self, now: Instant, link: LinkId, bytes: &[u8]) -> Result<(), Error> {
-        let port = self.ports.iter_mut().find(|port| port.edge.link == link).ok_or(Error::UnknownLink)?;
-        let mut message = Message::decode(bytes)?;
-        // A neighbour may have a newer plan, with more nodes.
-        message.adverts.retain(|advert| advert.origin.index() < self.graph.node_count());
-        let (peer, first) = (port.edge.name.peer, !std::mem::replace(&mut port.heard, true));
-        if message.plan_micros.is_some_and(|reading| self.clock.hear(now, peer, reading)) {
-            self.elect_clock(now);
-        }
-        self.flood.receive(link, message, |advert| self.stale |= self.graph.apply(advert));
-        if first {
-            self.advertise();
-        }
-        self.schedule();
-        Ok(())
+    /// Whether a bundle that leaves by this port should carry that warning, given whether it came with one.
+    pub fn is_overland(&self, now: Instant, port: PortId, lane: Lane, came_overland: bool) -> bool {
+        (lane.is_urgent() || self.graph().is_metered(port))
+            && self.picture.warns_of_fiber(now, port, came_overland)
     }
 
-    /// Call it after each batch of inputs, and at the deadline. It is free when nothing is due.
-    pub fn drive(&mut self, now: Instant) {
-        if self.deadline.is_none_or(|deadline| now < deadline) {
-            return;
+    /// A bundle that has been turned back so often is leaving by this port, so somebody there lacks some news.
+    pub fn handle_detours(&mut self, now: Instant, port: PortId, detours: u8) {
+        if detours > 0 {
+            self.picture.retell(now, port, detours > 1);
         }
-        for port in &mut self.ports {
-            port.shaky_until.take_if(|until| *until <= now);
-        }
-        if self.next_check.is_some_and(|check| check <= now) {
-            self.check_windows(now);
-        }
-        self.advertise();
-        if self.next_batch <= now && (self.stale || self.flood.is_due()) {
-            self.next_batch = now + PACE;
-            self.search(now);
-            let reading = self.clock.read_own(now);
-            self.flood.flush(reading, |link, message| self.outbox.push_back((link, message.encode())));
-        }
-        self.schedule();
     }
 
-    /// A message for the router at the other end of a link, to be sent reliably and in order.
-    pub fn poll_message(&mut self) -> Option<(LinkId, Bytes)> {
-        self.outbox.pop_front()
+    /// `None` for this node itself, and for a target that is unknown or has no way.
+    pub fn route(&mut self, now: Instant, journey: Journey) -> Option<Step> {
+        self.absorb(now);
+        self.trees.get(now, &self.picture, journey.lane, journey.sealed_bytes).step(journey.target)
     }
 
-    /// May be in the past. `None` when the region is calm and this node has no planned links.
+    pub fn enqueue(&mut self, now: Instant, hop: Hop, lane: Lane, waiting: Waiting) {
+        self.queues.push(now, &self.picture.graph, hop, lane, waiting);
+        self.stir(hop.from);
+    }
+
+    pub fn dequeue(
+        &mut self,
+        carrier: CarrierId,
+        contact: Contact,
+        lane: Lane,
+        most_bytes: u32,
+    ) -> Option<(Hop, Waiting)> {
+        self.queues.pop(carrier, contact, lane, most_bytes).inspect(|(hop, _)| self.stir(hop.from))
+    }
+
+    /// Has this node's loads read soon, if this is a port that can run out of room.
+    fn stir(&mut self, port: PortId) {
+        if self.picture.graph.layout(port).has_budget() {
+            self.next_reading = Some(self.read_at + REPRICE_EVERY);
+        }
+    }
+
+    pub fn piles(&self, carrier: CarrierId) -> &[Pile] {
+        self.queues.piles(carrier)
+    }
+
+    pub fn announcements(&self, carrier: CarrierId) -> &[(SegmentId, Urgency)] {
+        self.announcements.get(carrier.index()).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn revision(&self, carrier: CarrierId) -> u64 {
+        self.queues.revision(carrier) + self.announcements_revision
+    }
+
+    pub fn news(&mut self, now: Instant, port: PortId, most_bytes: usize) -> Option<Bytes> {
+        let news = self.picture.news(now, port, most_bytes);
+        let (carrier, segment) = self.picture.graph.owner(port);
+        if news.is_some() || self.announcements(carrier).iter().any(|&(due, _)| due == segment) {
+            self.announce(now);
+        }
+        news
+    }
+
+    /// Queues another part's message for a neighbour. False if no unmetered link to it is up.
+    pub fn send_control(&mut self, neighbour: NodeId, message: &[u8]) -> bool {
+        let message = Bytes::from([&[CONTROL_TOPIC], message].concat());
+        let graph = self.picture.graph.clone();
+        graph
+            .hops_between(self.picture.me, neighbour)
+            .any(|hop| self.picture.queue_news(hop.from, message.clone()))
+    }
+
+    pub fn is_suspect(&self, hop: Hop) -> bool {
+        self.picture.is_suspect(hop)
+    }
+
+    /// A ticket that was queued, and whose first hop is gone with no other to take its place.
+    pub fn poll_stranded(&mut self) -> Option<Ticket> {
+        self.stranded.pop().or_else(|| {
+            self.stranded.shrink_to_fit();
+            None
+        })
+    }
+
+    pub fn poll_probe(&mut self) -> Option<Hop> {
+        self.picture.probes.pop()
+    }
+
+    /// Moves whenever a target may have gained or lost its route.
+    pub fn epoch(&self) -> u64 {
+        self.epoch
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.queues.memory_bytes()
+    }
+
+    /// Call it after each batch of inputs, and at the deadline. `spent` reads the duty of one of this node's ports.
+    pub fn drive(&mut self, now: Instant, spent: impl Fn(PortId) -> f64) {
+        self.picture.drive(now);
+        self.absorb(now);
+        if self.picture.changes.prices {
+            self.next_reading = Some(self.read_at + REPRICE_EVERY);
+        }
+        if self.next_reading.is_some_and(|due| due <= now) {
+            self.reprice(now, spent);
+        }
+        if self.next_balancing.take_if(|due| *due <= now).is_some() {
+            self.balance(now, false);
+        }
+        if self.picture.changes.news || self.next_announcement.is_some_and(|due| due <= now) {
+            self.announce(now);
+        }
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
-        self.deadline
+        let changes = &self.picture.changes;
+        let at_once = (changes.routes || changes.news).then_some(Instant::ZERO);
+        [at_once, self.picture.deadline(), self.next_reading, self.next_balancing, self.next_announcement]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
-    /// Moves whenever a next hop, the reach or a contact may have changed. The bookings of bundles that
-    /// were told to wait are then void: route and book them again, the most important first.
-    pub fn changes(&self) -> u64 {
-        self.changes
-    }
-
-    /// When one of this node's own links last went down, if it has ever been up.
-    pub fn last_drop(&self, link: LinkId) -> Option<Instant> {
-        self.ports.iter().find(|port| port.edge.link == link)?.last_drop
-    }
-
-    pub fn routes(&self) -> &Routes {
-        &self.routes
-    }
-
-    /// The routes as if some links were down. The last answer is cached.
-    pub fn routes_avoiding(&mut self, avoid: &Avoid) -> &Routes {
-        self.detour.take_if(|(cached, _)| cached != avoid);
-        &self.detour.get_or_insert_with(|| (avoid.clone(), Routes::search(&self.graph, self.me, avoid))).1
-    }
-
-    /// The earliest way over planned windows, behind all that is booked, to a target with no path up.
-    pub fn contact(&mut self, now: Instant, journey: Journey) -> Option<Contact> {
-        self.plan(now, journey, false)
-    }
-
-    /// Like [`Router::contact`], and takes the bundle's volume from each window on the way.
-    pub fn book(&mut self, now: Instant, journey: Journey) -> Option<Contact> {
-        self.plan(now, journey, true)
-    }
-
-    fn plan(&mut self, now: Instant, journey: Journey, book: bool) -> Option<Contact> {
-        if !self.has_windows {
-            return None;
+    pub(crate) fn absorb(&mut self, now: Instant) {
+        if std::mem::take(&mut self.picture.changes.routes) {
+            self.epoch += 1;
+            self.trees.retire();
+            self.balance(now, true);
         }
-        let reachable = self.routes.reachable();
-        let view = View { graph: &self.graph, reachable, me: self.me, now: self.clock.read(now) };
-        self.planner.route(&view, journey, book)
     }
 
-    fn advertise(&mut self) {
-        let reports = self.ports.iter().map(|port| (port.edge.name, port.report(self.is_ailing)));
-        self.flood.advertise(reports.filter(|&(_, report)| report != Report::Down).collect());
-        self.stale |= self.graph.apply(self.flood.own());
+    fn announce(&mut self, now: Instant) {
+        self.picture.changes.news = false;
+        let (due, next) = self.picture.announcements(now);
+        let mut by_carrier = Vec::<Vec<_>>::new();
+        for (port, urgency) in due {
+            let (CarrierId(carrier), segment) = self.picture.graph.owner(port);
+            by_carrier.resize_with(by_carrier.len().max(usize::from(carrier) + 1), Vec::new);
+            by_carrier[usize::from(carrier)].push((segment, urgency));
+        }
+        self.announcements_revision += u64::from(by_carrier != self.announcements);
+        (self.announcements, self.next_announcement) = (by_carrier, next);
     }
 
-    fn search(&mut self, now: Instant) {
-        if std::mem::take(&mut self.stale) {
-            self.detour = None;
-            let routes = Routes::search(&self.graph, self.me, &Avoid::default());
-            if self.has_windows || routes != self.routes {
-                self.routes = routes;
-                self.replan(now);
+    fn reprice(&mut self, now: Instant, spent: impl Fn(PortId) -> f64) {
+        let graph = self.picture.graph.clone();
+        for &port in graph.ports_of(self.picture.me).iter().filter(|&&port| graph.layout(port).has_budget()) {
+            let waiting_s = |last: Lane| {
+                let piles = self.queues.at(port).filter(|pile| pile.lane <= last);
+                piles.map(|pile| pile.sealed_bytes).sum::<u64>() as f64 / graph.segment(port).bytes_per_s
+            };
+            let load =
+                Load { spent: spent(port), texts_s: waiting_s(Lane::Text), all_s: waiting_s(Lane::Bulk) };
+            self.picture.handle_load(now, port, load);
+        }
+        if self.picture.loads.expire(now, &graph) | std::mem::take(&mut self.picture.changes.prices) {
+            self.trees.retire();
+            let is_busy =
+                self.picture.loads.iter().any(|(port, report)| report.load.is_busy(graph.segment(port)));
+            self.quiet_since = (!is_busy).then(|| self.quiet_since.unwrap_or(now));
+            if self.queues.iter().next().is_some() {
+                self.next_balancing.get_or_insert(now + Duration::from_secs_f64(knob("EVERY", 15.0)));
             }
         }
+        self.read_at = now;
+        self.next_reading = self.picture.loads.iter().next().map(|_| now + IDLE_READING);
     }
 
-    fn replan(&mut self, now: Instant) {
-        self.planner.reset(&self.graph, self.clock.read(now));
-        self.changes += 1;
-    }
-
-    fn elect_clock(&mut self, now: Instant) {
-        if self.clock.elect() {
-            self.checked = None;
-            self.next_check = Some(now);
-            self.replan(now);
+    /// Moves queued bundles to the hops that are now their best. A move for the sake of a price changes that price,
+    /// so only a share of those is made at a time. Otherwise a backlog would swing between two trunks.
+    fn balance(&mut self, now: Instant, is_for_faults: bool) {
+        let Self { picture, trees, queues, stranded, .. } = self;
+        let graph = picture.graph.clone();
+        let piles: Vec<_> = queues.iter().map(|(hop, pile)| (hop, pile.lane, pile.sealed_bytes)).collect();
+        let (mut moves, mut is_unfinished) = (Vec::new(), false);
+        for (hop, lane, pile_bytes) in piles {
+            let is_gone = [hop, hop.reversed(), Hop { to: hop.from, ..hop }]
+                .iter()
+                .any(|&it| picture.links.state(it) == Some(State::Down));
+            let is_sticky = graph.layout(hop.from).has_budget() && !lane.is_urgent() && !is_gone;
+            let share = if is_for_faults {
+                0.0
+            } else {
+                knob("SLICE", 0.125).max(knob("SLICEB", 2000.0) / pile_bytes as f64)
+            };
+            let mut credit = 0.0;
+            queues.extract(&graph, hop, lane, |&waiting| {
+                let step = trees.get(now, picture, lane, waiting.sealed_bytes).step(waiting.target);
+                let Some(step) = step.filter(|step| !step.is_blocked) else {
+                    stranded.push(waiting.ticket);
+                    return true;
+                };
+                if step.hop == hop {
+                    return false;
+                }
+                let has_turned = || {
+                    let before = trees.previous.get(&Class::of(&graph, lane, waiting.sealed_bytes));
+                    before
+                        .and_then(|(_, tree)| tree.step(waiting.target))
+                        .is_none_or(|old| old.hop != step.hop)
+                };
+                if is_sticky && step.hop.from != hop.from && !step.is_free && !(is_for_faults && has_turned())
+                {
+                    credit += share;
+                    if credit < 1.0 {
+                        is_unfinished = true;
+                        return false;
+                    }
+                    credit -= 1.0;
+                }
+                moves.push((step.hop, lane, waiting));
+                true
+            });
         }
-    }
-
-    /// Notes the calls that our own links have missed, and has waiting bundles routed again.
-    fn check_windows(&mut self, now: Instant) {
-        let (time, since) = (self.clock.read(now), self.clock.read(self.checked.replace(now).unwrap_or(now)));
-        let mut next = None;
-        for port in &mut self.ports {
-            let Some(window) = self.graph.link(&port.edge).window else { continue };
-            let late = Call::at(&window, since).late();
-            port.missed |= port.state == LinkState::Down && since < late && late <= time;
-            let check = now + Duration::from_micros(Call::next_check(&window, time).abs_diff(time));
-            next = next.into_iter().chain([check]).min();
+        for (hop, lane, waiting) in moves {
+            self.enqueue(now, hop, lane, waiting);
+            self.next_reading = Some(self.read_at + REPRICE_EVERY);
         }
-        self.next_check = next;
-        self.replan(now);
-    }
-
-    fn schedule(&mut self) {
-        let batch = (self.stale || self.flood.is_due()).then_some(self.next_batch);
-        let calm = self.ports.iter().filter_map(|port| port.shaky_until);
-        self.deadline = calm.chain(batch).chain(self.next_check).min();
+        if is_unfinished {
+            self.next_balancing.get_or_insert(now + Duration::from_secs_f64(knob("EVERY", 15.0)));
+        }
+        self.trees.previous.clear();
     }
 }

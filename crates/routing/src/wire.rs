@@ -1,100 +1,126 @@
-//! The one message that routers exchange: a version byte, then a postcard [`Message`].
+//! What routers tell each other: [`TOPIC`], which is also the version, and then a postcard [`Message`].
+
+use std::time::Duration;
 
 use bytes::Bytes;
+use harbor_bundle::Instant;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
-const VERSION: u8 = 1;
+use crate::graph::{Graph, Hop, PortId};
+use crate::links::{Fact, State, second};
+use crate::loads::{Load, Report};
 
-/// Holds the links of about 3,000 nodes. More go in further messages.
-pub const MAX_MESSAGE_BYTES: usize = 60_000;
+/// The first byte of all news that is for a router.
+const TOPIC: u8 = 2;
+/// The first byte of news that a router only carries, for another part of the node.
+pub const CONTROL_TOPIC: u8 = 1;
 
-/// Keeps any one advert well inside a message.
-pub(crate) const MAX_LINKS_PER_NODE: usize = 4096;
+/// The most that a message adds to its items on a metered segment.
+pub(crate) const HEADER_BYTES: usize = 5;
+/// The steps to each doubling of a number of seconds, so that one byte reaches 17 hours to within 5%.
+const STEPS: f64 = 16.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Error {
-    #[error("link state of an unknown version")]
-    Version,
-    #[error("malformed link state")]
-    Malformed,
-    #[error("link state over its size limit")]
-    TooLarge,
-    #[error("link state from a link that this node is not on")]
-    UnknownLink,
-}
+#[error("malformed news, or news of another version")]
+pub struct Error;
 
-/// What one end says of a link.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Report {
-    Down,
-    Up,
-    /// Up, but it has dropped repeatedly of late, or this end's disk is failing.
-    Shaky,
-    /// Up, to a bundle node that speaks no link state.
-    Foreign,
-    /// Down, and it failed to open in its last planned window.
-    Missed,
-}
-
-impl Report {
-    pub fn is_up(self) -> bool {
-        matches!(self, Self::Up | Self::Shaky | Self::Foreign)
-    }
-}
-
-/// Names a link from one of its ends. Unlike a `LinkId`, it outlasts edits to the region file,
-/// which reach nodes at different times.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct LinkName {
-    pub peer: NodeId,
-    /// Its place among the links between the same two nodes.
-    pub parallel: u16,
-}
-
-/// All that one node says of its links. The greater of two adverts is the newer, and comparing
-/// contents too means that a sequence number reused after a restart can't split the region.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Advert {
-    pub origin: NodeId,
-    pub sequence: u64,
-    /// Sorted. A link that is left out is down.
-    pub links: Vec<(LinkName, Report)>,
-}
-
-impl Advert {
-    /// An upper bound on its encoded size.
-    pub fn max_bytes(&self) -> usize {
-        16 + 7 * self.links.len()
-    }
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Message {
+    /// Only from one end of an unmetered link to the other.
+    pub session: Option<Session>,
+    pub facts: Vec<FactItem>,
+    pub loads: Vec<LoadItem>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Message {
+pub(crate) struct Session {
     /// The sender has just seen the link come up, and asks for all that it lacks.
-    pub greeting: bool,
+    pub is_greeting: bool,
     /// The sender's own uncorrected clock.
     pub plan_micros: Option<i64>,
-    pub adverts: Vec<Advert>,
+}
+
+/// Names its hop by the nodes, as their numbers outlast edits to the plan, which reach nodes at different times.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct FactItem {
+    from: NodeId,
+    to: NodeId,
+    /// The state in three bits, under the hop's place among those between the two.
+    which: u16,
+    version: u32,
+    age: u8,
+}
+
+/// A neighbour with another plan may take it for another port's, which costs only time.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct LoadItem {
+    /// Twice the port's number, plus one if this is the mean of its twins.
+    port: u32,
+    spent: u8,
+    texts: u8,
+    all: u8,
+    age: u8,
 }
 
 impl Message {
     pub fn encode(&self) -> Bytes {
-        postcard::to_extend(self, vec![VERSION]).expect("a vector takes any message").into()
+        postcard::to_extend(self, vec![TOPIC]).expect("a vector takes any message").into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Error> {
-        if bytes.len() > MAX_MESSAGE_BYTES {
-            return Err(Error::TooLarge);
-        }
-        let [VERSION, body @ ..] = bytes else { return Err(Error::Version) };
-        let Ok((message, [])) = postcard::take_from_bytes::<Self>(body) else { return Err(Error::Malformed) };
-        if message.adverts.iter().any(|advert| advert.links.len() > MAX_LINKS_PER_NODE) {
-            return Err(Error::TooLarge);
-        }
-        if !message.adverts.iter().all(|advert| advert.links.is_sorted()) {
-            return Err(Error::Malformed);
-        }
+        let [TOPIC, body @ ..] = bytes else { return Err(Error) };
+        let Ok((message, [])) = postcard::take_from_bytes(body) else { return Err(Error) };
         Ok(message)
+    }
+}
+
+pub(crate) fn size(item: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(item).expect("any item has a size")
+}
+
+fn steps(seconds: f64) -> f64 {
+    STEPS * (1.0 + seconds).log2()
+}
+
+fn seconds(code: u8) -> f64 {
+    (f64::from(code) / STEPS).exp2() - 1.0
+}
+
+impl FactItem {
+    pub fn new(now: Instant, graph: &Graph, hop: Hop, fact: Fact) -> Self {
+        let [from, to] = [hop.from, hop.to].map(|port| graph.port(port).node);
+        let place = graph.hops_between(from, to).position(|other| other == hop).unwrap_or(0);
+        let (which, age) =
+            ((place as u16) << 3 | fact.state as u16, steps(fact.age(now).as_secs_f64()) as u8);
+        Self { from, to, which, version: fact.version, age }
+    }
+
+    /// `None` for a hop that this node's plan lacks.
+    pub fn read(&self, now: Instant, graph: &Graph) -> Option<(Hop, Fact)> {
+        let hop = graph.hops_between(self.from, self.to).nth(usize::from(self.which >> 3))?;
+        let state = *State::ALL.get(usize::from(self.which & 7))?;
+        Some((hop, Fact { version: self.version, state, since: second(now) - seconds(self.age) as i32 }))
+    }
+}
+
+impl LoadItem {
+    pub fn new(now: Instant, port: PortId, Report { load, at, is_exact }: Report) -> Self {
+        let [texts, all] = [load.texts_s, load.all_s].map(|waiting_s| steps(waiting_s).round() as u8);
+        let (spent, age) = ((255.0 * load.spent).round() as u8, steps((now - at).as_secs_f64()).ceil() as u8);
+        Self { port: port.0 << 1 | u32::from(!is_exact), spent, texts, all, age }
+    }
+
+    pub fn read(&self, now: Instant, graph: &Graph) -> Option<(PortId, Report)> {
+        let port = Some(PortId(self.port >> 1)).filter(|port| port.index() < graph.ports.len())?;
+        let load = Load {
+            spent: f64::from(self.spent) / 255.0,
+            texts_s: seconds(self.texts),
+            all_s: seconds(self.all),
+        };
+        // Each hop adds a second, or an echo would pass for news.
+        let age = Duration::from_secs_f64(seconds(self.age) + 1.0);
+        let at = Instant::from_micros(now.as_micros().saturating_sub(age.as_micros() as u64));
+        Some((port, Report { load, at, is_exact: self.port & 1 == 0 }))
     }
 }

@@ -1,41 +1,43 @@
-//! What a node asks of any carrier: move these bundles, and say who has custody.
+//! The boundary between a node and the ways in which bundles can move.
 //!
-//! Every adapter implements [`Carrier`]. None owns a socket, a file or a clock: bytes come in
-//! through its `handle_*` methods and go out through its `poll_*` methods.
+//! A [`Carrier`] moves bundles one hop. It describes its part of the region as [`Segment`]s, says which of
+//! its own contacts work, and draws what it sends from the node's [`Backlog`]. It knows nothing of routes.
+//! None owns a socket, a file or a clock: its driver hands it bytes, and polls it for more.
 
-use std::time::Duration;
+mod backlog;
+mod segment;
 
-use harbor_bundle::{Bundle, Instant, Lane, Lifetime, Standing};
+use harbor_bundle::{Bundle, Instant};
 use harbor_region::NodeId;
 
-/// The node's name for one handover of one bundle. It is never used for another, so the node can
-/// void a handover by forgetting its ticket.
+pub use backlog::{Backlog, Due, Parcel, Pile, Ticket, Urgency};
+pub use segment::{Capacity, Duty, Segment};
+
+/// A carrier's own number for one of its segments: the place in its list of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Ticket(pub u64);
+pub struct SegmentId(pub u16);
+
+/// One hop from this node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Contact {
+    pub segment: SegmentId,
+    pub peer: NodeId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ContactState {
+    Up,
+    /// An answer is late. The contact keeps its tickets, and urgent bundles also try another way.
+    Suspect,
+    /// Its tickets are returned. The carrier keeps trying it, as often as it can afford.
+    Down,
+    /// Up, to a bundle node that takes no news and gives none.
+    Foreign,
+}
 
 /// The carrier's name for a bundle that it has received.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Arrival(pub u64);
-
-/// What a carrier needs to queue a bundle. The bytes stay on the [`Shelf`] until its turn.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Parcel {
-    pub ticket: Ticket,
-    pub lane: Lane,
-    pub sealed_bytes: u32,
-    pub age: Duration,
-    pub lifetime: Lifetime,
-    /// These two are as in the bundle's route.
-    pub standing: Standing,
-    pub overland: bool,
-}
-
-/// The node's store, as a carrier sees it.
-pub trait Shelf {
-    /// The bundle as it should leave now, or `None` if the ticket is void. The carrier then
-    /// forgets the ticket and says no more of it.
-    fn load(&mut self, now: Instant, ticket: Ticket) -> Option<Bundle>;
-}
 
 /// The node's answer to an arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +51,7 @@ pub enum Verdict {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// An authenticated peer sent this. The node owes one [`Carrier::settle`] for it.
-    Arrived { arrival: Arrival, from: NodeId, bundle: Bundle },
+    Arrived { arrival: Arrival, from: Contact, bundle: Bundle },
     /// The next hop has it on disk.
     Handed(Ticket),
     /// It left for a peer that promises nothing, so the node keeps its copy.
@@ -58,21 +60,31 @@ pub enum Event {
     Returned(Ticket),
     /// The next hop had no room for it. The node tries again, but sparingly.
     Refused(Ticket),
+    /// It comes before the return of the contact's tickets. An unmetered segment's contacts start down, and
+    /// all others start up.
+    Changed(Contact, ContactState),
+    /// This node's own end of the segment has failed, as when a modem is unplugged, or works again.
+    Attached(SegmentId, bool),
+    /// Authentic bytes from the [`Backlog::news`] of a node on the segment.
+    News { from: Contact, bytes: bytes::Bytes },
 }
 
 pub trait Carrier {
-    /// Where the carrier is to take a bundle: one of its links, or a distant target.
-    type Hop;
-
-    fn offer(&mut self, now: Instant, hop: Self::Hop, parcel: Parcel);
-
-    fn settle(&mut self, now: Instant, arrival: Arrival, verdict: Verdict);
-
-    /// Runs the timers that are due, and sends what can be sent. The node calls it after each
-    /// batch of inputs, offers and verdicts, and at [`Carrier::deadline`].
-    fn drive(&mut self, now: Instant, shelf: &mut dyn Shelf);
+    /// Runs the timers that are due, and sends what can be sent. The node calls it after each batch of
+    /// inputs, whenever the backlog has changed, and at [`Carrier::deadline`].
+    fn drive(&mut self, now: Instant, backlog: &mut dyn Backlog);
 
     fn poll_event(&mut self) -> Option<Event>;
 
+    fn settle(&mut self, now: Instant, arrival: Arrival, verdict: Verdict);
+
     fn deadline(&self) -> Option<Instant>;
+
+    /// The share of its duty on a segment that this node has spent and not yet got back, from 0 to 1.
+    fn spent(&self, _now: Instant, _segment: SegmentId) -> f64 {
+        0.0
+    }
+
+    /// Finds out whether a contact works, and says so with [`Event::Changed`] even if that is no change.
+    fn probe(&mut self, _now: Instant, _contact: Contact) {}
 }

@@ -2,14 +2,16 @@
 //!
 //! Each file stands alone, so a stick that is pulled out early or goes bad loses only some of them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
-use harbor_bundle::{Bundle, Kind};
+use harbor_bundle::{Bundle, Envelope, Kind, Route, Standing};
 use harbor_region::{NodeId, NodeKeys, Plan};
 
 use crate::Refusal;
 
-/// The last character is the version.
-const MAGIC: &[u8] = b"HARBORB1";
+const MAGIC: &[u8] = b"HARBORB";
+const VERSION: u8 = b'2';
 /// A file is closed once it is this long, so that neither node stops for long over it.
 const FULL_BYTES: usize = 256 << 10;
 /// A file that was nearly full, and then took the largest bundle, with room for its fields and the tag.
@@ -28,7 +30,10 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(from: NodeId, to: NodeId) -> Self {
-        Self { contents: [MAGIC, &from.0.to_be_bytes(), &to.0.to_be_bytes()].concat(), bundles: 0 }
+        Self {
+            contents: [MAGIC, &[VERSION], &from.0.to_be_bytes(), &to.0.to_be_bytes()].concat(),
+            bundles: 0,
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -57,7 +62,11 @@ pub fn read(
 ) -> Result<(NodeId, Vec<Bundle>), Refusal> {
     let (tagged, tag) = contents.split_last_chunk::<32>().ok_or(Refusal::NotBundles)?;
     let body = tagged.strip_prefix(MAGIC).filter(|_| contents.len() <= LARGEST_FILE_BYTES);
-    let (&[a, b, c, d], mut rest) = body.and_then(<[u8]>::split_first_chunk).ok_or(Refusal::NotBundles)?;
+    let (&[version, a, b, c, d], mut rest) =
+        body.and_then(<[u8]>::split_first_chunk).ok_or(Refusal::NotBundles)?;
+    if ![b'1', VERSION].contains(&version) {
+        return Err(Refusal::NotBundles);
+    }
     let (from, to) = (NodeId(u16::from_be_bytes([a, b])), NodeId(u16::from_be_bytes([c, d])));
     if to != reader {
         let name = plan.region.nodes.get(to.index()).ok_or(Refusal::Stranger(to))?.name.clone();
@@ -69,11 +78,21 @@ pub fn read(
     }
     let mut bundles = Vec::new();
     while !rest.is_empty() {
-        let taken = postcard::take_from_bytes::<Bundle>(rest).ok();
+        let taken =
+            if version == VERSION { postcard::take_from_bytes(rest).ok() } else { take_first_version(rest) };
         let (bundle, after) =
             taken.filter(|taken| taken.0.envelope.is_within_limits()).ok_or(Refusal::NotBundles)?;
         bundles.push(bundle);
         rest = after;
     }
     Ok((from, bundles))
+}
+
+/// Its route had a target, a count of heirs, redirects, a standing, detours, a flag, hops and an exit.
+fn take_first_version(bytes: &[u8]) -> Option<(Bundle, &[u8])> {
+    type OldRoute = (NodeId, u8, u8, Standing, u8, bool, u8, Option<NodeId>);
+    let ((envelope, route, age), rest) =
+        postcard::take_from_bytes::<(Envelope, OldRoute, Duration)>(bytes).ok()?;
+    let (target, _, redirects, standing, ..) = route;
+    Some((Bundle { envelope, route: Route { redirects, standing, ..Route::to(target) }, age }, rest))
 }

@@ -1,8 +1,8 @@
 //! The file carrier: one node writes copies of its waiting bundles for another, and somebody walks
 //! the stick there.
 //!
-//! A stick can be lost and sends nothing back, so custody never passes: each ticket is only
-//! [`Event::Relayed`]. A file that is imported twice brings duplicates, which apps don't show.
+//! A stick can be lost and sends nothing back, so custody never passes, and it is no part of the contact
+//! graph. A file that is imported twice brings duplicates, which apps don't show.
 
 mod format;
 mod io;
@@ -10,8 +10,8 @@ mod io;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use harbor_bundle::{Instant, Lane};
-use harbor_carrier::{Arrival, Carrier, Event, Parcel, Shelf, Ticket, Verdict};
+use harbor_bundle::{Bundle, Instant, Lane};
+use harbor_carrier::{Arrival, Backlog, Carrier, Contact, Event, SegmentId, Ticket, Verdict};
 use harbor_region::{NodeId, NodeKeys, Plan};
 
 pub use format::LARGEST_FILE_BYTES;
@@ -49,27 +49,14 @@ pub struct Files {
     asked: Option<Asked>,
     arrivals: u64,
     events: VecDeque<Event>,
-    /// Bare tickets, as a whole backlog may be passed over at once.
-    returned: VecDeque<Ticket>,
     output: Option<Output>,
     faults: BTreeMap<&'static str, u64>,
 }
 
 impl Files {
     pub fn new(plan: Arc<Plan>, id: NodeId, keys: NodeKeys) -> Self {
-        let (events, returned, faults) = Default::default();
-        Self {
-            plan,
-            id,
-            keys,
-            export: None,
-            asked: None,
-            arrivals: 0,
-            events,
-            returned,
-            output: None,
-            faults,
-        }
+        let (events, faults) = Default::default();
+        Self { plan, id, keys, export: None, asked: None, arrivals: 0, events, output: None, faults }
     }
 
     pub fn set_plan(&mut self, plan: Arc<Plan>) {
@@ -91,6 +78,33 @@ impl Files {
         matches!(self.asked, Some(Asked::Export))
     }
 
+    pub fn offer(&mut self, ticket: Ticket, lane: Lane, target: NodeId) {
+        let Some(export) = &mut self.export else { return };
+        if export.all || brings_nearer(&self.plan, self.id, export.to, target) {
+            export.lanes[lane as usize].push_back(ticket);
+        } else {
+            export.passed_over += 1;
+        }
+    }
+
+    /// Makes the answer to the last input, if that is ready. `load` gives the copy that a ticket was offered for.
+    pub fn answer(&mut self, load: impl FnMut(Ticket) -> Option<Bundle>) {
+        let can_answer = self.can_answer();
+        let Some(asked) = self.asked.take_if(|_| can_answer) else { return };
+        self.output = Some(match (asked, &self.export) {
+            (Asked::Export, Some(Export { lanes, passed_over, .. })) => {
+                let bundles = lanes.iter().map(|lane| lane.len() as u64).sum();
+                Output::Started { bundles, passed_over: *passed_over }
+            }
+            (Asked::Export | Asked::Next, _) => self.next_file(load),
+            (Asked::Import(Import { kept, full, .. }), _) => Output::Imported { kept, full },
+            (Asked::Refused(refusal), _) => {
+                *self.faults.entry(refusal.name()).or_default() += 1;
+                Output::Refused(refusal)
+            }
+        });
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
         self.output.take()
     }
@@ -101,8 +115,7 @@ impl Files {
     }
 
     fn start_export(&mut self, name: String, all: bool) -> Result<Asked, Refusal> {
-        let abandoned = self.export.take().into_iter().flat_map(|export| export.lanes).flatten();
-        self.returned.extend(abandoned);
+        self.export = None;
         let to = self.plan.region.find_node(&name).filter(|&to| to != self.id && self.plan.key(to).is_some());
         let to = to.ok_or(Refusal::NoSuchNode(name))?;
         let key = format::key(&self.plan, &self.keys, to)?;
@@ -117,27 +130,29 @@ impl Files {
             self.arrivals += 1;
             let arrival = Arrival(self.arrivals);
             import.unsettled.insert(arrival);
-            self.events.push_back(Event::Arrived { arrival, from, bundle });
+            self.events.push_back(Event::Arrived {
+                arrival,
+                from: Contact { segment: SegmentId(0), peer: from },
+                bundle,
+            });
         }
         Ok(Asked::Import(import))
     }
 
-    fn next_file(&mut self, now: Instant, shelf: &mut dyn Shelf) -> Output {
+    fn next_file(&mut self, mut load: impl FnMut(Ticket) -> Option<Bundle>) -> Output {
         let Some(export) = &mut self.export else { return Output::Finished };
         let mut file = format::Writer::new(self.id, export.to);
         while !file.is_full()
             && let Some(ticket) = export.lanes.iter_mut().find_map(VecDeque::pop_front)
         {
-            if let Some(bundle) = shelf.load(now, ticket) {
+            if let Some(bundle) = load(ticket) {
                 file.push(&bundle);
-                self.events.push_back(Event::Relayed(ticket));
             }
         }
         if file.bundles > 0 {
             return Output::File { bundles: file.bundles, contents: file.finish(&export.key) };
         }
         self.export = None;
-        self.returned.shrink_to_fit();
         Output::Finished
     }
 
@@ -158,19 +173,6 @@ fn brings_nearer(plan: &Plan, from: NodeId, to: NodeId, target: NodeId) -> bool 
 }
 
 impl Carrier for Files {
-    /// The bundle's target.
-    type Hop = NodeId;
-
-    fn offer(&mut self, _now: Instant, target: NodeId, parcel: Parcel) {
-        if let Some(export) = &mut self.export {
-            if export.all || brings_nearer(&self.plan, self.id, export.to, target) {
-                return export.lanes[parcel.lane as usize].push_back(parcel.ticket);
-            }
-            export.passed_over += 1;
-        }
-        self.returned.push_back(parcel.ticket);
-    }
-
     fn settle(&mut self, _now: Instant, arrival: Arrival, verdict: Verdict) {
         if let Some(Asked::Import(import)) = &mut self.asked
             && import.unsettled.remove(&arrival)
@@ -182,25 +184,10 @@ impl Carrier for Files {
         }
     }
 
-    fn drive(&mut self, now: Instant, shelf: &mut dyn Shelf) {
-        let can_answer = self.can_answer();
-        let Some(asked) = self.asked.take_if(|_| can_answer) else { return };
-        self.output = Some(match (asked, &self.export) {
-            (Asked::Export, Some(Export { lanes, passed_over, .. })) => {
-                let bundles = lanes.iter().map(|lane| lane.len() as u64).sum();
-                Output::Started { bundles, passed_over: *passed_over }
-            }
-            (Asked::Export | Asked::Next, _) => self.next_file(now, shelf),
-            (Asked::Import(Import { kept, full, .. }), _) => Output::Imported { kept, full },
-            (Asked::Refused(refusal), _) => {
-                *self.faults.entry(refusal.name()).or_default() += 1;
-                Output::Refused(refusal)
-            }
-        });
-    }
+    fn drive(&mut self, _now: Instant, _backlog: &mut dyn Backlog) {}
 
     fn poll_event(&mut self) -> Option<Event> {
-        self.returned.pop_front().map(Event::Returned).or_else(|| self.events.pop_front())
+        self.events.pop_front()
     }
 
     fn deadline(&self) -> Option<Instant> {

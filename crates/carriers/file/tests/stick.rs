@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lifetime, Mailbox, Route};
-use harbor_carrier::{Carrier, Event, Parcel, Shelf, Ticket, Verdict};
+use harbor_carrier::{Carrier, Contact, Event, Ticket, Verdict};
 use harbor_file::{Files, Input, LARGEST_FILE_BYTES, Output, Refusal};
 use harbor_region::{NodeId, NodeKeys, Plan, Region};
 use rand::{RngExt, SeedableRng};
@@ -16,14 +16,6 @@ const NOW: Instant = Instant::ZERO;
 const NAMES: [&str; 4] = ["west", "here", "there", "east"];
 const HERE: NodeId = NodeId(1);
 const THERE: NodeId = NodeId(2);
-
-struct Held(Vec<Bundle>);
-
-impl Shelf for Held {
-    fn load(&mut self, _: Instant, ticket: Ticket) -> Option<Bundle> {
-        self.0.get(ticket.0 as usize).cloned()
-    }
-}
 
 fn plan() -> (Plan, Vec<NodeKeys>) {
     let node = |(x_km, name)| {
@@ -45,27 +37,17 @@ fn bundle(target: u16, kind: Kind, sealed_bytes: usize) -> Bundle {
 }
 
 fn answer(files: &mut Files, bundles: &[Bundle]) -> Option<Output> {
-    files.drive(NOW, &mut Held(bundles.to_vec()));
+    files.answer(|ticket| bundles.get(ticket.0 as usize).cloned());
     files.poll_output()
 }
 
-/// The first answer, the files, and what became of the tickets.
+/// The first answer, the files, and any word of custody.
 fn export(bundles: &[Bundle], all: bool) -> (Option<Output>, Vec<Bytes>, Vec<Event>) {
     let mut files = carrier(HERE);
     files.handle(Input::Export { to: "there".into(), all });
     assert!(files.wants_offers());
     for (ticket, bundle) in (0..).map(Ticket).zip(bundles) {
-        let (sealed_bytes, lifetime) = (bundle.envelope.sealed.len() as u32, bundle.envelope.lifetime);
-        let parcel = Parcel {
-            ticket,
-            lane: bundle.lane(),
-            sealed_bytes,
-            age: bundle.age,
-            lifetime,
-            standing: bundle.route.standing,
-            overland: false,
-        };
-        files.offer(NOW, bundle.route.target, parcel);
+        files.offer(ticket, bundle.lane(), bundle.route.target);
     }
     let started = answer(&mut files, bundles);
     let next = || {
@@ -90,12 +72,12 @@ fn bundles_cross_most_urgent_first_and_custody_stays() {
     sent.push(bundle(2, Kind::Emergency, 90));
     let (_, stick, fates) = export(&sent, false);
     assert!(stick.len() > 1 && stick.iter().all(|file| file.len() <= LARGEST_FILE_BYTES));
-    assert!(fates.len() == sent.len() && fates.iter().all(|fate| matches!(fate, Event::Relayed(_))));
+    assert!(fates.is_empty());
 
     let (mut files, mut arrived) = (carrier(THERE), Vec::new());
     for contents in stick {
         files.handle(Input::Import(contents));
-        while let Some(Event::Arrived { from: HERE, bundle, .. }) = files.poll_event() {
+        while let Some(Event::Arrived { from: Contact { peer: HERE, .. }, bundle, .. }) = files.poll_event() {
             arrived.push(bundle);
         }
     }
@@ -119,9 +101,8 @@ fn an_import_is_answered_only_once_every_bundle_is_settled() {
 #[test]
 fn bundles_for_the_other_way_stay_unless_all_are_asked_for() {
     let waiting = [bundle(0, Kind::Normal, 1), bundle(3, Kind::Normal, 1)];
-    let (started, _, fates) = export(&waiting, false);
+    let (started, ..) = export(&waiting, false);
     assert_eq!(started, Some(Output::Started { bundles: 1, passed_over: 1 }));
-    assert_eq!(fates, [Event::Returned(Ticket(0)), Event::Relayed(Ticket(1))]);
     assert_eq!(export(&waiting, true).0, Some(Output::Started { bundles: 2, passed_over: 0 }));
 }
 
@@ -154,4 +135,18 @@ fn altered_cut_and_arbitrary_files_are_refused() {
         }
     }
     assert_eq!(files.faults().map(|fault| fault.1).sum::<u64>(), 3 * file.len() as u64);
+}
+
+#[test]
+fn a_file_of_the_first_version_is_still_read() {
+    // Mailbox, kind, lifetime and sealed bytes. Then a route by way of an heir and an exit, and an age.
+    let (envelope, route) = ([2, 1, 1, 120, 2, 7, 7], [3, 1, 2, 0, 3, 1, 4, 1, 2]);
+    let body = [&b"HARBORB1"[..], &[0, 1, 0, 2], &envelope, &route, &[5, 0]].concat();
+    let (plan, keys) = plan();
+    let key = keys[1].pair_with(plan.key(THERE).unwrap()).derive("harbor file 1");
+    let mut files = carrier(THERE);
+    files.handle(Input::Import([&body[..], blake3::keyed_hash(&key, &body).as_bytes()].concat().into()));
+    let Some(Event::Arrived { bundle: read, .. }) = files.poll_event() else { panic!("no arrival") };
+    let route = Route { redirects: 2, ..Route::to(NodeId(3)) };
+    assert_eq!(read, Bundle { route, ..bundle(2, Kind::Normal, 2) });
 }

@@ -8,13 +8,17 @@ use serde::{Deserialize, Serialize};
 pub struct Stats {
     /// Bytes put on the air, by what they were for.
     pub air_bytes: BTreeMap<String, u64>,
-    /// Frames dropped, by reason.
+    /// Frames and bundles dropped, by reason.
     pub drops: BTreeMap<String, u64>,
     /// The share of each modem's duty allowance that is spent, by channel name.
     pub duty_used: BTreeMap<String, f64>,
-    /// Bundles waiting, in the order of [`harbor_bundle::Lane::ALL`].
-    pub queued: [u64; 5],
+    /// Neighbours that were last heard to speak another version of the frames, by name.
+    #[serde(default)]
+    pub other_versions: BTreeMap<String, u8>,
 }
+
+/// The bytes of one frame, by purpose.
+pub type Account = Vec<(&'static str, usize)>;
 
 /// Sums by name.
 #[derive(Clone, Debug, Default)]

@@ -30,7 +30,8 @@ pub enum Fault {
     Silent,
     /// The peer is heard, but answers no transfer.
     Stalled,
-    ControlOverflow,
+    /// The neighbour runs a release with another wire version.
+    OtherRelease,
     /// The peer ended the session, with this reason code.
     Terminated(u8),
     Closed,
@@ -59,7 +60,7 @@ impl Fault {
             Self::Crowded => "crowded",
             Self::Silent => "silent",
             Self::Stalled => "stalled",
-            Self::ControlOverflow => "control_overflow",
+            Self::OtherRelease => "other_release",
             Self::Terminated(_) => "terminated",
             Self::Closed => "closed",
             Self::Replaced => "replaced",

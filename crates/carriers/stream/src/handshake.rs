@@ -15,14 +15,14 @@ use crate::link::Link;
 use crate::neighbour::Neighbour;
 use crate::outbox::Outbox;
 use crate::session::{self, HEARTBEAT, Peer, SEGMENT_MRU, Terms};
-use crate::wire::bpv7;
 use crate::wire::payload::Key;
 use crate::wire::tcpcl::{self, Init, Message};
+use crate::wire::{VERSION, bpv7};
 use crate::{Connection, Fault};
 
 /// The extension promises that a transfer is acknowledged only once it is on disk, and that custody
-/// marks vouch for the acknowledgements. Its version moves with that of the payloads.
-const VERSION: u8 = 2;
+/// marks vouch for the acknowledgements. Its layout is fixed, so that any two releases can tell each other's version.
+const LAYOUT: u8 = 2;
 /// The dialler's proof is an empty mark, of about 100 bytes.
 const LARGEST_PROOF_BYTES: u64 = 256;
 /// With smaller segments, a foreign peer would have us send mostly headers.
@@ -33,7 +33,7 @@ type Nonce = [u8; 16];
 /// The value of our session extension.
 #[derive(Serialize, Deserialize)]
 struct Custody {
-    version: u8,
+    layout: u8,
     link_tag: [u8; 8],
     nonce: Nonce,
     /// From the acceptor only.
@@ -41,10 +41,19 @@ struct Custody {
 }
 
 impl Custody {
-    fn of(init: &Init) -> Result<Self, Fault> {
-        let custody = init.custody.and_then(|value| postcard::from_bytes::<Self>(value).ok());
-        custody.filter(|custody| custody.version == VERSION).ok_or(Fault::Stranger)
+    /// The wire version follows the fields, but for version 2, which states none.
+    fn of(init: &Init) -> Result<(Self, u8), Fault> {
+        let custody = init.custody.and_then(|value| postcard::take_from_bytes::<Self>(value).ok());
+        let (custody, rest) =
+            custody.filter(|(custody, _)| custody.layout == LAYOUT).ok_or(Fault::Stranger)?;
+        Ok((custody, rest.first().copied().unwrap_or(2)))
     }
+}
+
+fn check_version(neighbour: &Neighbour, version: u8, outbox: &mut Outbox) -> Result<(), Fault> {
+    outbox.other_versions.remove(&neighbour.link);
+    outbox.other_versions.extend((version != VERSION).then_some((neighbour.link, version)));
+    if version == VERSION { Ok(()) } else { Err(Fault::OtherRelease) }
 }
 
 /// This node's secrets.
@@ -139,13 +148,15 @@ impl Handshake {
             (_, None, _) => Ok(None),
             (_, Some(Message::Term { reason, .. }), _) => Err(Fault::Terminated(reason)),
             (Stage::DiallerInit, Some(Message::Init(init)), _) => {
-                let custody = Custody::of(&init)?;
+                let (custody, version) = Custody::of(&init)?;
                 let is_named = |neighbour: &&Neighbour| {
                     neighbour.link_tag() == custody.link_tag
                         && bpv7::node_uri(neighbour.node).as_bytes() == init.node_id
                         && !neighbour.we_dial()
                 };
                 let neighbour = neighbours.find(is_named).ok_or(Fault::Stranger)?;
+                check_version(neighbour, version, outbox)
+                    .inspect_err(|_| self.send_init(neighbour, custody.nonce, None, outbox))?;
                 self.answer(neighbour, custody.nonce, credentials, outbox);
                 Ok(None)
             }
@@ -153,7 +164,8 @@ impl Handshake {
                 foreign_terms(neighbour, &init, credentials).map(Some)
             }
             (Stage::AcceptorInit(ours), Some(Message::Init(init)), Some(neighbour)) => {
-                let custody = Custody::of(&init)?;
+                let (custody, version) = Custody::of(&init)?;
+                check_version(neighbour, version, outbox)?;
                 let (proof, terms) = own_terms(neighbour, [*ours, custody.nonce], credentials);
                 let is_proven = custody.proof.is_some_and(|given| constant_time_eq_16(&given, &proof));
                 if is_proven { Ok(Some(terms)) } else { Err(Fault::Forged) }
@@ -194,8 +206,8 @@ impl Handshake {
     }
 
     fn send_init(&self, neighbour: &Neighbour, nonce: Nonce, proof: Option<[u8; 16]>, outbox: &mut Outbox) {
-        let custody = Custody { version: VERSION, link_tag: neighbour.link_tag(), nonce, proof };
-        let custody = postcard::to_allocvec(&custody).expect("a Vec takes any number of bytes");
+        let custody = Custody { layout: LAYOUT, link_tag: neighbour.link_tag(), nonce, proof };
+        let custody = postcard::to_allocvec(&(custody, VERSION)).expect("a Vec takes any number of bytes");
         let node_id = bpv7::node_uri(neighbour.local);
         let init = Init {
             keepalive_s: HEARTBEAT.as_secs() as u16,
@@ -216,7 +228,7 @@ fn derive(neighbour: &Neighbour, keys: &NodeKeys, purpose: u8, from: NodeId, non
 
 fn terms(neighbour: &Neighbour, peer: Peer, nonces: &[Nonce], credentials: &mut Credentials) -> Terms {
     let [sending_key, receiving_key] = [neighbour.local, neighbour.node]
-        .map(|from| Key(derive(neighbour, &credentials.keys, b'K', from, nonces)));
+        .map(|from| Key::new(derive(neighbour, &credentials.keys, b'K', from, nonces)));
     // Half the range leaves room to count up.
     Terms { peer, sending_key, receiving_key, first_sequence: credentials.rng.random::<u64>() >> 1 }
 }

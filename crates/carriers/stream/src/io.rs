@@ -1,4 +1,4 @@
-//! What the carrier exchanges with its driver (connections) and with its node (links).
+//! What the carrier exchanges with its driver.
 
 use std::time::Duration;
 
@@ -34,22 +34,4 @@ pub enum Output {
     Write { connection: Connection, bytes: Bytes },
     /// Write what can be written at once, and close. No [`Input::Closed`] need follow.
     Close { connection: Connection },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LinkState {
-    /// An authenticated session stands.
-    Up,
-    /// An urgent bundle has gone unanswered. The link keeps its tickets and takes more.
-    Suspect,
-    /// Every ticket of the link has been returned, and so is any that is offered to it.
-    Down,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum LinkEvent {
-    /// Links start down. A new session always shows as `Down` and then `Up`.
-    Changed { link: LinkId, from: LinkState, to: LinkState },
-    /// The neighbour's control message: authentic, in order, and at most once in a session.
-    Control { link: LinkId, message: Bytes },
 }

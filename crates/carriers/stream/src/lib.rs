@@ -13,26 +13,27 @@ mod link;
 mod neighbour;
 mod outbox;
 mod remnants;
+mod segments;
 mod session;
 mod wire;
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use harbor_bundle::{Instant, Lane};
-use harbor_carrier::{Arrival, Carrier, Event, Parcel, Shelf, Verdict};
+use harbor_bundle::Instant;
+use harbor_carrier::{Arrival, Backlog, Carrier, ContactState, Event, Verdict};
 use harbor_region::{LinkId, NodeId, NodeKeys, Plan};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use fault::Fault;
 use handshake::{Credentials, Handshake};
-pub use io::{Connection, DIAL_TIMEOUT, Input, LARGEST_CONTROL_BYTES, LinkEvent, LinkState, Output};
+pub use io::{Connection, DIAL_TIMEOUT, Input, LARGEST_CONTROL_BYTES, Output};
 use link::Link;
 use neighbour::Neighbour;
 use outbox::{Outbox, shrink_if_empty};
-pub use session::MOST_TICKETS;
+pub use segments::segments;
 use session::{HEARTBEAT, Session, Terms};
+pub use wire::VERSION as WIRE_VERSION;
 
 /// Past this many accepted connections that have proven nothing, the oldest makes way.
 const MOST_UNPROVEN: usize = 256;
@@ -47,6 +48,8 @@ pub struct Streams {
     /// Every heartbeat and dial happens on this tick, so an idle node wakes once a second.
     next_tick: Instant,
     last_serial: u16,
+    /// The backlog's revision when it was last looked over.
+    revision: Option<u64>,
     outbox: Outbox,
 }
 
@@ -60,11 +63,13 @@ impl Streams {
             handshakes: Vec::new(),
             next_tick: now,
             last_serial: 0,
+            revision: None,
             outbox: Outbox::default(),
         }
     }
 
-    /// Ends the sessions of links that have changed or whose peer is revoked, and keeps the rest.
+    /// Ends the sessions of links that have changed or whose peer is revoked. It keeps the rest, and
+    /// reports them afresh for the node's new router.
     pub fn set_plan(&mut self, now: Instant, plan: Arc<Plan>) {
         self.fail_handshakes(Fault::Replaced, |_| true);
         let mut old = std::mem::take(&mut self.links);
@@ -78,6 +83,10 @@ impl Streams {
         for link in &mut old {
             link.end(now, Fault::Replaced, &mut self.outbox);
         }
+        self.outbox.events.retain(|event| !matches!(event, Event::Changed(..)));
+        self.outbox.events.extend(self.links.iter().map(Link::report));
+        self.outbox.other_versions.clear();
+        self.revision = None;
     }
 
     /// Says that another make of bundle node stands in the middle of this link. Both ends dial it.
@@ -102,33 +111,17 @@ impl Streams {
         }
     }
 
-    /// Queues a message for the neighbour. It is lost if the link is down or goes down.
-    pub fn send_control(&mut self, link: LinkId, message: Bytes) {
-        let Some(place) = self.place(link) else { return };
-        self.links[place].offer_control(message);
-    }
-
     pub fn poll_output(&mut self) -> Option<Output> {
         self.outbox.outputs.pop_front()
     }
 
-    /// Drain these before [`Carrier::poll_event`], so that returned tickets avoid a dead link.
-    pub fn poll_link_event(&mut self) -> Option<LinkEvent> {
-        self.outbox.link_events.pop_front()
+    pub fn state(&self, link: LinkId) -> ContactState {
+        self.place(link).map_or(ContactState::Down, |place| self.links[place].state)
     }
 
-    pub fn state(&self, link: LinkId) -> LinkState {
-        self.place(link).map_or(LinkState::Down, |place| self.links[place].state)
-    }
-
-    /// When the neighbour was last heard, unless the link is down.
-    pub fn last_heard(&self, link: LinkId) -> Option<Instant> {
-        Some(self.session(link)?.watchdog.last_heard)
-    }
-
-    /// How many more parcels this lane of the link takes now. Any beyond that are returned.
-    pub fn room(&self, link: LinkId, lane: Lane) -> usize {
-        self.session(link).map_or(0, |session| session.sender.room(lane))
+    /// The neighbour's wire version, if that is why the link is down.
+    pub fn other_version(&self, link: LinkId) -> Option<u8> {
+        self.outbox.other_versions.get(&link).copied()
     }
 
     /// How often connections were ended or input was refused, by reason.
@@ -138,10 +131,6 @@ impl Streams {
 
     fn place(&self, link: LinkId) -> Option<usize> {
         self.links.iter().position(|candidate| candidate.neighbour.link == link)
-    }
-
-    fn session(&self, link: LinkId) -> Option<&Session> {
-        self.links[self.place(link)?].session.as_deref()
     }
 
     fn place_of_session(&self, connection: Connection) -> Option<usize> {
@@ -201,7 +190,7 @@ impl Streams {
         }
     }
 
-    fn tick(&mut self, now: Instant, shelf: &mut dyn Shelf) {
+    fn tick(&mut self, now: Instant, backlog: &mut dyn Backlog) {
         self.next_tick = now + HEARTBEAT;
         shrink_if_empty(&mut self.outbox.events);
         shrink_if_empty(&mut self.outbox.outputs);
@@ -217,7 +206,7 @@ impl Streams {
                 handshake.link == Some(link.neighbour.link) && handshake.is_greeted() && is_lively
             };
             if link.session.is_some() {
-                link.beat(now, shelf, &mut self.outbox);
+                link.beat(now, backlog, &mut self.outbox);
             } else if !self.handshakes.iter().any(is_answered) {
                 link.dial(now, &mut self.outbox);
             }
@@ -226,27 +215,26 @@ impl Streams {
 }
 
 impl Carrier for Streams {
-    type Hop = LinkId;
-
-    fn offer(&mut self, _now: Instant, link: LinkId, parcel: Parcel) {
-        if !self.place(link).is_some_and(|place| self.links[place].offer(parcel)) {
-            self.outbox.events.push_back(Event::Returned(parcel.ticket));
-        }
-    }
-
     fn settle(&mut self, _now: Instant, arrival: Arrival, verdict: Verdict) {
         for link in &mut self.links {
             link.settle(arrival, verdict);
         }
     }
 
-    fn drive(&mut self, now: Instant, shelf: &mut dyn Shelf) {
+    fn drive(&mut self, now: Instant, backlog: &mut dyn Backlog) {
         if now >= self.next_tick {
-            self.tick(now, shelf);
+            self.tick(now, backlog);
+        }
+        if self.revision != Some(backlog.revision()) {
+            let piles = backlog.piles().iter().map(|pile| pile.contact.segment);
+            for segment in piles.chain(backlog.announcements().iter().map(|&(segment, _)| segment)) {
+                self.place(LinkId(segment.0)).inspect(|&place| self.links[place].wake());
+            }
         }
         for link in self.links.iter_mut().filter(|link| link.due.is_some_and(|due| now >= due)) {
-            link.drive(now, shelf, &mut self.outbox);
+            link.drive(now, backlog, &mut self.outbox);
         }
+        self.revision = Some(backlog.revision());
     }
 
     fn poll_event(&mut self) -> Option<Event> {

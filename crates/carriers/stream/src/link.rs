@@ -2,16 +2,15 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_carrier::{Arrival, Parcel, Shelf, Verdict};
+use harbor_carrier::{Arrival, Backlog, ContactState, Event, Verdict};
 
 use crate::neighbour::Neighbour;
 use crate::outbox::Outbox;
 use crate::remnants::Remnants;
 use crate::session::Session;
 use crate::wire::tcpcl::KEEPALIVE_MESSAGE;
-use crate::{Fault, LinkEvent, LinkState, Output};
+use crate::{Fault, Output};
 
 /// A session that ends sooner than this is a flap. Each flap floods the region with link state.
 const STEADY: Duration = Duration::from_secs(10);
@@ -24,7 +23,7 @@ pub struct Link {
     pub neighbour: Neighbour,
     pub session: Option<Box<Session>>,
     pub remnants: Remnants,
-    pub state: LinkState,
+    pub state: ContactState,
     /// When [`Link::drive`] next has work, besides the heartbeat.
     pub due: Option<Instant>,
     up_since: Instant,
@@ -39,7 +38,7 @@ impl Link {
             neighbour,
             session: None,
             remnants: Remnants::default(),
-            state: LinkState::Down,
+            state: ContactState::Down,
             due: None,
             up_since,
             flaps: 0,
@@ -50,13 +49,13 @@ impl Link {
     pub fn begin(&mut self, now: Instant, session: Session, outbox: &mut Outbox) {
         self.end(now, Fault::Replaced, outbox);
         (self.session, self.up_since, self.due) = (Some(Box::new(session)), now, AT_ONCE);
-        self.change(LinkState::Up, outbox);
+        self.change(ContactState::Up, outbox);
     }
 
     pub fn end(&mut self, now: Instant, fault: Fault, outbox: &mut Outbox) {
         let Some(session) = self.session.take() else { return };
         self.due = None;
-        self.change(LinkState::Down, outbox);
+        self.change(ContactState::Down, outbox);
         session.end(fault, outbox);
         self.remnants.end_session();
         // A planned call may be that short, and has no second to spare.
@@ -74,22 +73,9 @@ impl Link {
         }
     }
 
-    /// False if the link is down or the lane has no room.
-    pub fn offer(&mut self, parcel: Parcel) -> bool {
-        let Some(session) = self.session.as_mut().filter(|session| session.sender.room(parcel.lane) > 0)
-        else {
-            return false;
-        };
-        session.sender.offer(parcel);
-        self.due = AT_ONCE;
-        true
-    }
-
-    pub fn offer_control(&mut self, message: Bytes) {
-        if let Some(session) = &mut self.session {
-            session.sender.control.push(message);
-            self.due = AT_ONCE;
-        }
+    /// The backlog has something for it.
+    pub fn wake(&mut self) {
+        self.due = self.session.as_ref().and(AT_ONCE);
     }
 
     pub fn settle(&mut self, arrival: Arrival, verdict: Verdict) {
@@ -99,8 +85,8 @@ impl Link {
     }
 
     /// The heartbeat follows a drive, so that it never comes ahead of the dialler's proof.
-    pub fn beat(&mut self, now: Instant, shelf: &mut dyn Shelf, outbox: &mut Outbox) {
-        self.drive(now, shelf, outbox);
+    pub fn beat(&mut self, now: Instant, backlog: &mut dyn Backlog, outbox: &mut Outbox) {
+        self.drive(now, backlog, outbox);
         if let Some(session) = &mut self.session {
             session.sender.shrink();
             session.receiver.shrink();
@@ -111,15 +97,15 @@ impl Link {
     pub fn receive(&mut self, now: Instant, bytes: &[u8], outbox: &mut Outbox) {
         let Some(session) = &mut self.session else { return };
         match session.receive(now, bytes, &self.neighbour, &mut self.remnants, outbox) {
-            Ok(has_work) if has_work || self.state == LinkState::Suspect => self.due = AT_ONCE,
+            Ok(has_work) if has_work || self.state == ContactState::Suspect => self.due = AT_ONCE,
             Ok(_) => {}
             Err(fault) => self.end(now, fault, outbox),
         }
     }
 
-    pub fn drive(&mut self, now: Instant, shelf: &mut dyn Shelf, outbox: &mut Outbox) {
+    pub fn drive(&mut self, now: Instant, backlog: &mut dyn Backlog, outbox: &mut Outbox) {
         let Some(session) = &mut self.session else { return };
-        match session.drive(now, &self.neighbour, &mut self.remnants, shelf, outbox) {
+        match session.drive(now, &self.neighbour, &mut self.remnants, backlog, outbox) {
             Ok((state, due)) => {
                 self.due = due;
                 self.change(state, outbox);
@@ -128,10 +114,14 @@ impl Link {
         }
     }
 
-    fn change(&mut self, to: LinkState, outbox: &mut Outbox) {
-        let from = std::mem::replace(&mut self.state, to);
-        if from != to {
-            outbox.link_events.push_back(LinkEvent::Changed { link: self.neighbour.link, from, to });
+    fn change(&mut self, to: ContactState, outbox: &mut Outbox) {
+        if std::mem::replace(&mut self.state, to) != to {
+            outbox.events.push_back(self.report());
         }
+    }
+
+    pub fn report(&self) -> Event {
+        let is_foreign = self.neighbour.is_foreign && self.state != ContactState::Down;
+        Event::Changed(self.neighbour.contact(), if is_foreign { ContactState::Foreign } else { self.state })
     }
 }

@@ -3,6 +3,7 @@
 use std::cell::OnceCell;
 use std::time::Duration;
 
+use harbor_carrier::{Contact, SegmentId};
 use harbor_region::{Link, LinkId, NodeId, NodeKeys, Plan, PublicKey};
 
 pub struct Neighbour {
@@ -27,6 +28,10 @@ impl Neighbour {
             let (link, spec) = (LinkId(index as u16), spec.clone());
             Some(Self { link, spec, local, node, is_foreign: false, public, pair_key: OnceCell::new() })
         })
+    }
+
+    pub fn contact(&self) -> Contact {
+        Contact { segment: SegmentId(self.link.0), peer: self.node }
     }
 
     pub fn is_same(&self, other: &Self) -> bool {

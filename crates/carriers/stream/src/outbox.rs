@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use harbor_carrier::Event;
+use harbor_region::LinkId;
 
 use crate::wire::tcpcl::Message;
-use crate::{Connection, Fault, LinkEvent, Output};
+use crate::{Connection, Fault, Output};
 
 /// Gives back the memory that a burst made it take.
 pub fn shrink_if_empty<T>(queue: &mut VecDeque<T>) {
@@ -18,7 +19,8 @@ pub fn shrink_if_empty<T>(queue: &mut VecDeque<T>) {
 pub struct Outbox {
     pub outputs: VecDeque<Output>,
     pub events: VecDeque<Event>,
-    pub link_events: VecDeque<LinkEvent>,
+    /// The wire version of each neighbour whose last handshake named another than ours.
+    pub other_versions: BTreeMap<LinkId, u8>,
     pub faults: BTreeMap<&'static str, u64>,
 }
 

@@ -20,16 +20,16 @@ pub struct Outcome {
 }
 
 /// `program` is the `harbor` command. The relay's store goes in a temporary folder in `folder`.
-pub fn run(program: &Path, folder: &Path, mut load: Load) -> anyhow::Result<Outcome> {
+pub fn run(program: &Path, folder: &Path, load: Load) -> anyhow::Result<Outcome> {
     let rig = traffic::rig(program, folder, load)?;
     let relay = rig.start(UNDER_TEST, |_| {})?;
     let mut source = Neighbour::dial(&rig, FROM_SOURCE, relay.listen.links)?;
     let mut sink = Neighbour::dial(&rig, TO_SINK, relay.listen.links)?;
     let dialled = Instant::now();
-    while source.router.routes().next_hop(SINK).is_none() {
+    while !source.router.reaches(SINK) {
         ensure!(dialled.elapsed() < PATIENCE, "the relay found no route to the sink");
-        source.exchange(&mut load)?;
-        sink.exchange(&mut load)?;
+        source.exchange(load)?;
+        sink.exchange(load)?;
     }
 
     let started = Instant::now();

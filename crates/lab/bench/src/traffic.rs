@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lane, Lifetime, Mailbox, Route, Standing};
-use harbor_carrier::{Carrier, Event, Parcel, Shelf, Ticket, Verdict};
+use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lifetime, Mailbox, Route};
+use harbor_carrier::{Carrier, Event, Ticket, Verdict};
 use harbor_region::{LinkId, NodeId};
 
 use crate::{Neighbour, PATIENCE, Rig};
@@ -27,14 +27,14 @@ pub struct Load {
     pub in_flight: u64,
 }
 
-impl Shelf for Load {
-    fn load(&mut self, _: Instant, ticket: Ticket) -> Option<Bundle> {
+impl Load {
+    pub(crate) fn bundle(&self, ticket: Ticket) -> Bundle {
         let mut sealed = vec![0xa5; self.payload_bytes];
         sealed[..SMALLEST_PAYLOAD_BYTES].copy_from_slice(&ticket.0.to_be_bytes());
         let to = Mailbox { home: SINK, hint: ticket.0 as u16 };
         let envelope =
             Envelope { to, kind: Kind::Normal, lifetime: Lifetime::DEFAULT, sealed: sealed.into() };
-        Some(Bundle { envelope, route: Route::to(SINK), age: Duration::ZERO })
+        Bundle { envelope, route: Route::to(SINK), age: Duration::ZERO }
     }
 }
 
@@ -46,16 +46,16 @@ pub(crate) fn rig(program: &Path, folder: &Path, load: Load) -> anyhow::Result<R
 }
 
 /// Returns once the source's link is up.
-pub(crate) fn greet(source: &mut Neighbour, mut load: Load) -> anyhow::Result<()> {
-    while source.router.routes().next_hop(UNDER_TEST).is_none() {
+pub(crate) fn greet(source: &mut Neighbour, load: Load) -> anyhow::Result<()> {
+    while !source.router.reaches(UNDER_TEST) {
         ensure!(source.now() - Instant::ZERO < PATIENCE, "the link to the node never came up");
-        source.exchange(&mut load)?;
+        source.exchange(load)?;
     }
     Ok(())
 }
 
 /// Returns once the node has taken custody of the bundles with these numbers.
-pub(crate) fn send(source: &mut Neighbour, mut load: Load, numbers: Range<u64>) -> anyhow::Result<()> {
+pub(crate) fn send(source: &mut Neighbour, load: Load, numbers: Range<u64>) -> anyhow::Result<()> {
     let count = numbers.end - numbers.start;
     let (mut fresh, mut returned) = (numbers.map(Ticket), Vec::new());
     let (mut in_flight, mut handed, mut progress_at) = (0, 0, source.now());
@@ -63,24 +63,13 @@ pub(crate) fn send(source: &mut Neighbour, mut load: Load, numbers: Range<u64>) 
         let now = source.now();
         ensure!(now - progress_at < PATIENCE, "the node stopped after taking {handed} bundles");
         while in_flight < load.in_flight
-            && source.streams.room(FROM_SOURCE, Lane::Text) > 0
             && let Some(ticket) = returned.pop().or_else(|| fresh.next())
         {
-            let (lane, sealed_bytes, lifetime) = (Lane::Text, load.payload_bytes as u32, Lifetime::DEFAULT);
-            let parcel = Parcel {
-                ticket,
-                lane,
-                sealed_bytes,
-                age: Duration::ZERO,
-                lifetime,
-                standing: Standing::Fresh,
-                overland: false,
-            };
-            source.streams.offer(now, FROM_SOURCE, parcel);
+            source.queue.push_back(ticket);
             in_flight += 1;
         }
-        source.exchange(&mut load)?;
-        while let Some(event) = source.streams.poll_event() {
+        source.exchange(load)?;
+        while let Some(event) = source.events.pop_front() {
             match event {
                 Event::Handed(_) => (handed, progress_at) = (handed + 1, now),
                 Event::Returned(ticket) | Event::Refused(ticket) => returned.push(ticket),
@@ -93,18 +82,18 @@ pub(crate) fn send(source: &mut Neighbour, mut load: Load, numbers: Range<u64>) 
 }
 
 /// Takes every bundle of the load, and returns when the first one came.
-pub(crate) fn receive(sink: &mut Neighbour, mut load: Load) -> anyhow::Result<std::time::Instant> {
+pub(crate) fn receive(sink: &mut Neighbour, load: Load) -> anyhow::Result<std::time::Instant> {
     let mut first_at = None;
     let mut is_missing = vec![true; usize::try_from(load.bundles)?];
     let (mut missing, mut progress_at) = (load.bundles, sink.now());
     while missing > 0 {
-        sink.exchange(&mut load)?;
+        sink.exchange(load)?;
         let now = sink.now();
         ensure!(now - progress_at < PATIENCE, "{missing} bundles never came");
-        while let Some(Event::Arrived { arrival, bundle, .. }) = sink.streams.poll_event() {
+        while let Some(Event::Arrived { arrival, bundle, .. }) = sink.events.pop_front() {
             let number =
                 bundle.envelope.sealed.first_chunk().map_or(u64::MAX, |&bytes| u64::from_be_bytes(bytes));
-            let sent = load.load(now, Ticket(number)).filter(|_| number < load.bundles);
+            let sent = (number < load.bundles).then(|| load.bundle(Ticket(number)));
             ensure!(sent.is_some_and(|sent| sent.envelope == bundle.envelope), "a bundle was altered");
             missing -= u64::from(std::mem::take(&mut is_missing[number as usize]));
             progress_at = now;

@@ -4,8 +4,8 @@ use std::io;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_node::{Config, Input, Node, Output, Status};
 use harbor_scenario::{DiskState, StartDisk};
+use harbor_stack::{Config, Input, Output, Stack, Status};
 use harbor_store::{Faults, MemoryDisk};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -29,7 +29,7 @@ pub(crate) struct Host {
 }
 
 struct Process {
-    node: Box<Node<MemoryDisk>>,
+    node: Box<Stack<MemoryDisk>>,
     /// How far its monotonic clock is ahead of the simulator's.
     origin_us: u64,
     sync_ends: Option<Instant>,
@@ -91,7 +91,7 @@ impl Host {
         machine.written_mark = disk.written_bytes();
         let config = Config { seed: machine.rng.random(), ..machine.config.clone() };
         let origin_us = machine.rng.random_range(0..LATEST_ORIGIN_US);
-        let node = Box::new(Node::open(config, disk, now + Duration::from_micros(origin_us))?);
+        let node = Box::new(Stack::open(config, disk, now + Duration::from_micros(origin_us))?);
         self.process = Some(Process { node, origin_us, sync_ends: None, paused: None, slices: 0 });
         self.step_clock(now, 0.0);
         Ok(())

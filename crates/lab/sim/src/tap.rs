@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::app::{ToApp, ToNode};
-use harbor_node::Status;
 use harbor_physics::Transmission;
 use harbor_region::{ChannelId, LinkId, NodeId};
 use harbor_scenario::{AirLog, Outline};
+use harbor_stack::Status;
 use harbor_store::MemoryDisk;
 
 #[derive(Clone, Copy, Debug)]

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use harbor_bundle::app::{ToApp, ToNode};
-use harbor_node::Status;
 use harbor_region::NodeId;
 use harbor_scenario::{MessageId, Reason, Scenario, What};
 use harbor_sim::{Options, Outcome, Tap, play};
+use harbor_stack::Status;
 
 const REGION: &str = r#"
 name = "two gateways"

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_client::{Discard, Purpose, Stats};
-use harbor_node::Status;
 use harbor_physics::{AirTotals, ModemTotals};
 use harbor_region::{Channel, Region};
 use harbor_scenario::{
     AirLog, BacklogSample, ChannelSummary, HoldingsSample, ModemSummary, NodeSummary, Summary,
 };
+use harbor_stack::Status;
 
 use crate::Sampling;
 

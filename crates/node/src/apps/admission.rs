@@ -1,153 +1,140 @@
 //! Admission: the one moment at which a message can be refused. The app has not yet given it a
-//! position, so a refusal leaves no gap. A yes reserves its room until the envelope comes.
+//! position, so a refusal leaves no gap.
+//!
+//! A yes holds no room against other apps, since asking is free. If they take it first, the envelope
+//! waits in its app.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use harbor_bundle::app::{Refusal, ToApp};
-use harbor_bundle::{Class, Instant, Kind, Lane, Lifetime, Mailbox, ResidentKey, Standing};
+use harbor_bundle::{Class, Instant, Kind, Lane, Lifetime, Mailbox, Standing};
+use harbor_region::NodeId;
 use harbor_store::Disk;
 
-use super::AppId;
-use super::Apps;
+use super::submission::Need;
+use super::{AppId, Apps};
 use crate::context::Context;
 use crate::custody::{Claim, Sender};
+
+/// The air has no room for bulk while more than this waits on its way.
+const BULK_BACKLOG: Duration = Duration::from_secs(1800);
 
 /// When to try again, where nothing gives a better guess.
 const RETRY_AFTER: Duration = Duration::from_secs(300);
 
-/// An app submits within a round trip. Room that it has not used after this long is taken back.
-const RESERVATION_LIFE: Duration = Duration::from_secs(60);
-
-/// Beyond this many, messages are still admitted, and may have to wait for room.
-const MAX_RESERVATIONS: usize = 1 << 15;
+/// An app submits within a round trip and an upload. What it has not used by then no longer counts against it.
+const LEAVE_LIFE: Duration = Duration::from_secs(60);
+const MAX_LEAVES: usize = 1024;
 
 /// An app's request to send.
 pub struct Request {
-    pub sender: ResidentKey,
+    pub number: u64,
     pub class: Class,
     pub body_bytes: u32,
     pub to: Mailbox,
     pub lifetime: Lifetime,
 }
 
-pub struct Reservation {
-    claim: Claim,
-    bytes: u64,
-    made: Instant,
-}
-
-impl Reservation {
-    /// Leave to send a small emergency is no leave to send a photo.
-    pub(super) fn covers(&self, claim: Claim, bytes: u64) -> bool {
-        self.claim <= claim && bytes <= self.bytes
-    }
-}
-
+/// One app's admitted requests whose envelopes have yet to come, oldest first.
 #[derive(Default)]
-pub struct Reservations {
-    requests: BTreeMap<(AppId, u64), Reservation>,
-    bytes_by_app: BTreeMap<AppId, u64>,
-    bytes: u64,
-    next_sweep: Option<Instant>,
-}
+pub struct Leaves(VecDeque<(u64, u64, Instant)>);
 
-impl Reservations {
-    pub fn deadline(&self) -> Option<Instant> {
-        self.next_sweep
+impl Leaves {
+    /// The sealed bytes that the request was admitted for.
+    pub fn redeem(&mut self, request: u64) -> Option<u64> {
+        let leave = self.0.remove(self.0.iter().position(|&(number, ..)| number == request)?);
+        self.0.shrink_to(2 * self.0.len());
+        leave.map(|(_, bytes, _)| bytes)
     }
 
-    pub fn drop_stale(&mut self, now: Instant) {
-        if self.next_sweep.take_if(|sweep| *sweep <= now).is_some() {
-            let stale = self.requests.iter().filter(|(_, request)| now - request.made >= RESERVATION_LIFE);
-            for (app, request) in stale.map(|(&request, _)| request).collect::<Vec<_>>() {
-                self.redeem(app, request);
-            }
-            self.next_sweep = (!self.requests.is_empty()).then_some(now + RESERVATION_LIFE);
+    fn bytes(&mut self, now: Instant) -> u64 {
+        while self.0.len() >= MAX_LEAVES || self.0.front().is_some_and(|&(.., until)| until <= now) {
+            self.0.pop_front();
         }
-    }
-
-    pub(super) fn bytes(&self) -> u64 {
-        self.bytes
-    }
-
-    pub(super) fn redeem(&mut self, app: AppId, request: u64) -> Option<Reservation> {
-        let reservation @ Reservation { bytes, .. } = self.requests.remove(&(app, request))?;
-        self.bytes -= bytes;
-        let left = self.bytes_by_app.remove(&app).map(|reserved| reserved - bytes);
-        self.bytes_by_app.extend(left.filter(|&left| left > 0).map(|left| (app, left)));
-        Some(reservation)
-    }
-
-    pub(super) fn forget(&mut self, app: AppId) {
-        self.requests.extract_if((app, 0)..=(app, u64::MAX), |_, _| true).for_each(drop);
-        self.bytes -= self.bytes_by_app.remove(&app).unwrap_or(0);
-    }
-
-    fn reserve(&mut self, now: Instant, app: AppId, request: u64, claim: Claim, bytes: u64) {
-        self.redeem(app, request);
-        if self.requests.len() < MAX_RESERVATIONS {
-            self.requests.insert((app, request), Reservation { claim, bytes, made: now });
-            *self.bytes_by_app.entry(app).or_default() += bytes;
-            self.bytes += bytes;
-            self.next_sweep.get_or_insert(now + RESERVATION_LIFE);
-        }
+        self.0.iter().map(|(_, bytes, _)| bytes).sum()
     }
 }
 
 impl Apps {
-    pub(super) fn admit<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, request: u64, asked: &Request) {
-        let sealed_bytes = u64::from(asked.body_bytes) + Kind::SEALING_BYTES as u64;
-        let is_allowed = self.allowances.standing(cx.now, &asked.sender, Kind::Emergency) == Standing::Fresh;
-        let claim = match asked.class {
-            Class::Emergency if is_allowed => Claim::Emergency,
+    pub(super) fn admit<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        app: AppId,
+        sender: Sender,
+        asked: &Request,
+    ) {
+        let &Request { number: request, class, body_bytes, to, lifetime } = asked;
+        let sealed_bytes = u64::from(body_bytes) + Kind::SEALING_BYTES as u64;
+        let is_urgent = || {
+            self.ledger(cx, sender, to, to.home).charge(Kind::Emergency, sealed_bytes).0 == Standing::Fresh
+        };
+        let claim = match class {
+            Class::Emergency if is_urgent() => Claim::Emergency,
             Class::Emergency | Class::Normal => Claim::Text,
             Class::Bulk => Claim::Bulk,
         };
+        let bytes =
+            sealed_bytes + self.sessions.get_mut(app).map_or(0, |session| session.leaves.bytes(cx.now));
         // The size is that of the packed body, and packing may add a byte.
-        let refusal = if asked.body_bytes as usize > asked.class.largest_body_bytes() + 1 {
-            Some(("refused_invalid", Refusal::Invalid))
-        } else if !self.may_reserve(cx, app, &asked.sender, claim, sealed_bytes) {
-            Some(("refused_quota", Refusal::Quota { retry_after: RETRY_AFTER }))
+        let refusal = if body_bytes as usize > class.largest_body_bytes() + 1 {
+            Some(Refusal::Invalid)
+        } else if !(Need { sender, claim, bytes, to }).fits(cx.custody) {
+            Some(Refusal::Quota { retry_after: RETRY_AFTER })
+        } else if class == Class::Bulk {
+            self.refuse_bulk(cx, to, sealed_bytes as u32, lifetime)
         } else {
-            self.overload(cx, asked)
-                .map(|retry_after| ("refused_overload", Refusal::Overload { retry_after }))
+            None
         };
-        if let Some((reason, refusal)) = refusal {
-            cx.tally.drop(reason);
-            self.tell(app, ToApp::Refused { request, refusal });
-        } else {
-            self.reservations.reserve(cx.now, app, request, claim, sealed_bytes);
-            self.tell(app, ToApp::Admitted { request });
-        }
+        let Some(refusal) = refusal else {
+            if let Some(session) = self.sessions.get_mut(app) {
+                session.leaves.0.push_back((request, sealed_bytes, cx.now + LEAVE_LIFE));
+            }
+            return self.tell(app, ToApp::Admitted { request });
+        };
+        cx.tally.drop(match refusal {
+            Refusal::Invalid => "refused_invalid",
+            Refusal::Quota { .. } => "refused_quota",
+            Refusal::Overload { .. } => "refused_overload",
+            Refusal::TooLarge { .. } => "refused_too_large",
+        });
+        self.tell(app, ToApp::Refused { request, refusal });
     }
 
-    fn may_reserve<D: Disk>(
+    /// It is enough that the way to one of the mailbox's claimants has room.
+    pub(super) fn refuse_bulk<D>(
         &self,
         cx: &mut Context<D>,
-        app: AppId,
-        sender: &ResidentKey,
-        claim: Claim,
-        sealed_bytes: u64,
-    ) -> bool {
-        let own_bytes = sealed_bytes + self.reservations.bytes_by_app.get(&app).unwrap_or(&0);
-        cx.custody.has_room(claim, sealed_bytes + self.reservations.bytes)
-            && cx.custody.is_within_share(Sender::of(sender), claim, own_bytes)
+        to: Mailbox,
+        sealed_bytes: u32,
+        lifetime: Lifetime,
+    ) -> Option<Refusal> {
+        let mut places: Vec<_> =
+            self.whereabouts.directory.claimants(to).map(|claimant| claimant.at).collect();
+        if places.is_empty() {
+            places.push(cx.routes.keeper(cx.now, to.home).unwrap_or(to.home));
+        }
+        places
+            .into_iter()
+            .try_fold(Refusal::Invalid, |_, at| refuse_way(cx, at, sealed_bytes, lifetime.duration()))
     }
+}
 
-    /// When to try again, if this is bulk that would crowd out texts or could not arrive in time.
-    fn overload<D: Disk>(&mut self, cx: &mut Context<D>, asked: &Request) -> Option<Duration> {
-        if asked.class != Class::Bulk {
-            return None;
-        }
-        let target = self.whereabouts.directory.sole_place(asked.to).unwrap_or(asked.to.home);
-        let (bytes, life) = (asked.body_bytes, asked.lifetime.duration());
-        let mut places =
-            self.whereabouts.directory.claimants(asked.to).map(|claimant| claimant.at).chain([target]);
-        if places.any(|at| cx.routes.estimate(cx.now, at, Lane::Bulk, bytes).is_some_and(|wait| wait < life))
-        {
-            return None;
-        }
-        Some(cx.routes.estimate(cx.now, target, Lane::Text, 0).unwrap_or_default().max(RETRY_AFTER))
+/// With no route at all, nothing is known against the way that will appear.
+fn refuse_way<D>(cx: &mut Context<D>, target: NodeId, sealed_bytes: u32, life: Duration) -> Option<Refusal> {
+    let mut estimate = |lane, bytes| cx.routes.estimate(cx.now, target, lane, bytes);
+    // An emergency waits only for its windows.
+    let backlog = estimate(Lane::Bulk, 0)?.saturating_sub(estimate(Lane::Emergency, 0)?);
+    let mut idle_wait =
+        |bytes| Some(estimate(Lane::Bulk, bytes)?.saturating_sub(backlog)).filter(|wait| *wait < life);
+    if let Some(wait) = idle_wait(sealed_bytes) {
+        let excess = backlog.saturating_sub(BULK_BACKLOG.min(life - wait));
+        return (!excess.is_zero()).then_some(Refusal::Overload { retry_after: excess.max(RETRY_AFTER) });
     }
+    let (mut fits, mut fails) = (0, sealed_bytes);
+    while fails - fits > 1 {
+        let middle = fits.midpoint(fails);
+        *(if idle_wait(middle).is_some() { &mut fits } else { &mut fails }) = middle;
+    }
+    Some(Refusal::TooLarge { largest_bytes: fits.saturating_sub(Kind::SEALING_BYTES as u32) })
 }

@@ -6,13 +6,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use harbor_bundle::app::{Delivery, ToApp};
-use harbor_bundle::{Instant, Lane, ResidentKey};
+use harbor_bundle::{Instant, Kind, Lane};
 use harbor_store::{Disk, Key};
 
 use super::AppId;
 use super::Apps;
 use crate::context::Context;
-use crate::custody::{Fingerprint, Place, Stage};
+use crate::custody::{Fingerprint, Place, Role};
 
 /// What one app may have unanswered. Urgent bundles are not held to the limit in bytes.
 const WINDOW_BUNDLES: usize = 64;
@@ -32,13 +32,6 @@ const SLICE: usize = 2048;
 pub struct Window {
     waiting: [VecDeque<Key>; Lane::ALL.len()],
     unanswered: Vec<Offer>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Answer {
-    Taken,
-    NotMine,
-    Stale,
 }
 
 struct Offer {
@@ -115,9 +108,10 @@ impl Apps {
             Lane::ALL.into_iter().find_map(|lane| Some((lane, *window.waiting[lane as usize].front()?)))?;
         let entry = cx.custody.index.get(key).filter(|entry| {
             let is_out = |offer: &Offer| (offer.key, offer.fingerprint) == (key, entry.fingerprint);
-            (entry.place, entry.to) == (Place::Mailbox, session.mailbox)
+            matches!(entry.place, Place::Mailbox | Place::Lodged(_))
+                && entry.to == session.mailbox
                 && !window.unanswered.iter().any(is_out)
-                && !cx.custody.offers.has_served(key, &resident)
+                && !cx.custody.offers.has_served(key, resident)
         });
         let bytes = entry.map_or(0, |entry| cx.custody.sealed_bytes(key, &entry));
         if !self.deliveries.has_room(app, window, lane, bytes) {
@@ -132,13 +126,14 @@ impl Apps {
             && let Some(bundle) = cx.custody.bundle(cx.now, key)
         {
             self.deliveries.count += 1;
-            let (number, urgent) = (self.deliveries.count, entry.lane == Lane::Emergency);
+            let (number, urgent) =
+                (self.deliveries.count, bundle.envelope.kind == Kind::Emergency && entry.lane.is_urgent());
             window.unanswered.push(Offer { number, key, fingerprint: entry.fingerprint, bytes });
             if bytes > WINDOW_BYTES {
                 self.deliveries.large.push_back((number, bytes, cx.now + LARGE_TURN));
             }
-            if urgent {
-                self.allowances.credit_urgent_delivery(cx.now, &resident);
+            if urgent && entry.role == Role::Transit && cx.custody.offers.credit(key, resident) {
+                self.shares.credit(cx.now, resident);
             }
             self.tell(
                 app,
@@ -152,9 +147,8 @@ impl Apps {
         &mut self,
         cx: &mut Context<D>,
         app: AppId,
-        resident: ResidentKey,
         number: u64,
-        answer: Answer,
+        is_taken: bool,
     ) {
         let Some(session) = self.sessions.get_mut(app) else { return };
         let Some(offer) = session.window.unanswered.extract_if(.., |offer| offer.number == number).next()
@@ -165,18 +159,13 @@ impl Apps {
         if session.window.waiting.iter().any(|keys| !keys.is_empty()) {
             self.deliveries.due.push_back(app);
         }
-        cx.tally.count(if answer == Answer::NotMine { "declined" } else { "delivered" });
+        cx.tally.count(if is_taken { "delivered" } else { "declined" });
         // The bundle may have left since, and its key may be another's.
         if let Some(entry) = cx.custody.index.get(offer.key)
             && (entry.fingerprint, entry.to) == (offer.fingerprint, session.mailbox)
-            && entry.course.target == cx.me
-            && !matches!(entry.place, Place::Kept(_))
+            && matches!(entry.place, Place::Mailbox | Place::Lodged(_))
         {
-            // Only the home or its heir knows everyone who shares a mailbox, so a guess must pass through it.
-            let is_diverted = entry.course.stage == Stage::Diverted
-                && cx.routes.keeper(cx.now, entry.to.home) != Some(cx.me);
-            let is_placed = answer == Answer::Taken || answer == Answer::Stale && !is_diverted;
-            cx.custody.offers.serve(offer.key, resident, is_placed);
+            cx.custody.offers.serve(offer.key, session.resident, is_taken);
             self.close_round(cx, offer.key, &entry);
         }
     }

@@ -1,14 +1,14 @@
 //! What a node does for the apps attached to it.
 //!
 //! An app proves its key (`sessions`), asks leave to send (`admission`), and hands its message over
-//! (`submission`, within its `allowance`). At the far end, `mailbox` works out whose a bundle may be,
+//! (`submission`, within its `shares`). At the far end, `mailbox` works out whose a bundle may be,
 //! and `delivery` hands it to their apps.
 
 mod admission;
-mod allowance;
 mod delivery;
 mod mailbox;
 mod sessions;
+mod shares;
 mod submission;
 
 use std::collections::VecDeque;
@@ -24,10 +24,10 @@ use crate::AppConnection;
 use crate::context::Context;
 use crate::custody::Custody;
 use crate::whereabouts::Whereabouts;
-use admission::{Request, Reservations};
-use allowance::Allowances;
-use delivery::{Answer, Deliveries};
+use admission::Request;
+use delivery::Deliveries;
 use sessions::Sessions;
+use shares::Shares;
 use submission::Postponed;
 
 /// One slot of one connection.
@@ -40,10 +40,10 @@ pub struct AppId {
 pub struct Apps {
     pub whereabouts: Whereabouts,
     rng: ChaCha20Rng,
+    driven_at: Instant,
     sessions: Sessions,
-    reservations: Reservations,
     postponed: Postponed,
-    allowances: Allowances,
+    shares: Shares,
     deliveries: Deliveries,
     outputs: VecDeque<(AppConnection, Packet<ToApp>)>,
 }
@@ -53,10 +53,10 @@ impl Apps {
         let mut apps = Self {
             whereabouts,
             rng: ChaCha20Rng::from_seed(seed),
+            driven_at: Instant::ZERO,
             sessions: Sessions::default(),
-            reservations: Reservations::default(),
             postponed: Postponed::default(),
-            allowances: Allowances::default(),
+            shares: Shares::default(),
             deliveries: Deliveries::default(),
             outputs: VecDeque::new(),
         };
@@ -65,7 +65,7 @@ impl Apps {
     }
 
     pub fn set_plan(&mut self, plan: &Plan) {
-        self.allowances.set_desks(&plan.region.desks);
+        self.shares.set_desks(&plan.region.desks);
     }
 
     pub fn handle<D: Disk>(
@@ -81,19 +81,15 @@ impl Apps {
             (ToNode::Detach, _) => self.detach(app),
             (_, None) => cx.tally.drop("app_not_attached"),
             (ToNode::Admit { request, class, body_bytes, to, lifetime }, Some(sender)) => {
-                self.admit(cx, app, request, &Request { sender, class, body_bytes, to, lifetime });
+                self.admit(cx, app, sender, &Request { number: request, class, body_bytes, to, lifetime });
             }
             (ToNode::Submit(submit), Some(sender)) => self.submit(cx, app, sender, submit),
-            (ToNode::Release(id), Some(sender)) => self.release(cx, &sender, id),
-            (ToNode::Taken(number), Some(resident)) => {
-                self.hear_answer(cx, app, resident, number, Answer::Taken)
+            (ToNode::Release(id), Some(sender)) => self.release(cx, sender, id),
+            // A stale delivery is no claim, but nor is `Taken`: every other claimant still has their turn.
+            (ToNode::Taken(number) | ToNode::Stale(number), Some(_)) => {
+                self.hear_answer(cx, app, number, true)
             }
-            (ToNode::NotMine(number), Some(resident)) => {
-                self.hear_answer(cx, app, resident, number, Answer::NotMine)
-            }
-            (ToNode::Stale(number), Some(resident)) => {
-                self.hear_answer(cx, app, resident, number, Answer::Stale)
-            }
+            (ToNode::NotMine(number), Some(_)) => self.hear_answer(cx, app, number, false),
             (ToNode::AskOutlook(to_home), Some(_)) => {
                 let outlook = cx.routes.outlook(cx.now, to_home);
                 self.tell(app, ToApp::Outlook { to_home, outlook });
@@ -103,10 +99,11 @@ impl Apps {
 
     /// Runs the timers, and hands out mail. Call it after each turn of routing.
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.driven_at = cx.now;
         while let Some(app) = self.whereabouts.poll_superseded() {
+            self.tell_of_later_note(cx.me, app, None);
             self.dismiss(app);
         }
-        self.reservations.drop_stale(cx.now);
         self.recall_postponed(cx);
         self.recall_after_corruption(cx);
         self.deliver(cx);
@@ -115,7 +112,6 @@ impl Apps {
 
     pub fn deadline<D: Disk>(&self, custody: &Custody<D>) -> Option<Instant> {
         let deadlines = [
-            self.reservations.deadline(),
             self.postponed.deadline(),
             self.recall_deadline(custody),
             self.deliveries.deadline(),
@@ -143,7 +139,7 @@ impl Apps {
 
     /// The size of all that outlasts a bundle: now, and at its largest.
     pub fn memory_bytes(&self) -> (usize, usize) {
-        self.allowances.memory_bytes()
+        self.shares.memory_bytes()
     }
 
     /// Gives back the memory of a backlog that has cleared.

@@ -4,13 +4,15 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_bundle::app::{Attach, Challenge, ToApp};
-use harbor_bundle::{Instant, Mailbox, ResidentKey};
+use harbor_bundle::{Instant, Mailbox};
+use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 use rand::RngExt;
 use rustc_hash::FxHashSet;
 
 use super::AppId;
 use super::Apps;
+use super::admission::Leaves;
 use super::delivery::Window;
 use crate::AppConnection;
 use crate::context::Context;
@@ -34,12 +36,13 @@ pub struct Sessions {
 }
 
 pub struct Session {
-    pub resident: ResidentKey,
+    pub resident: Sender,
     pub mailbox: Mailbox,
     pub since: Instant,
     pub has_just_moved: bool,
     /// Bundles from before `since` that the app has submitted again.
     pub resubmitted: FxHashSet<Key>,
+    pub leaves: Leaves,
     pub window: Window,
 }
 
@@ -48,7 +51,7 @@ impl Sessions {
         self.attached.len()
     }
 
-    pub fn resident(&self, app: AppId) -> Option<ResidentKey> {
+    pub fn resident(&self, app: AppId) -> Option<Sender> {
         self.attached.get(&app).map(|session| session.resident)
     }
 
@@ -77,29 +80,40 @@ impl Apps {
         if self.sessions.len() >= MAX_SESSIONS {
             return self.turn_away(cx, app, "too_many_apps");
         }
-        if let Some(earlier) = self.whereabouts.directory.get(&attach.key).and_then(|resident| resident.app) {
+        let resident = Sender::of(&attach.key);
+        if let Some(earlier) = self.whereabouts.directory.get(resident).and_then(|known| known.app) {
+            self.tell(earlier, ToApp::Displaced);
             self.dismiss(earlier);
         }
         let has_just_moved = self.whereabouts.welcome(cx, app, attach);
         let session = Session {
-            resident: attach.key,
+            resident,
             mailbox: attach.key.mailbox(attach.home),
             since: cx.now,
             has_just_moved,
             resubmitted: FxHashSet::default(),
+            leaves: Leaves::default(),
             window: Window::default(),
         };
         self.sessions.attached.insert(app, session);
         self.tell(app, ToApp::Attached);
+        self.tell_of_later_note(cx.me, app, attach.note.map(|note| note.stamp_ms));
+    }
+
+    /// Either another device has the identity, or this one has gone back in time.
+    pub(super) fn tell_of_later_note(&mut self, me: NodeId, app: AppId, own_stamp_ms: Option<u64>) {
+        let known = self.sessions.resident(app).and_then(|id| self.whereabouts.directory.get(id)?.signed());
+        if let Some(&note) = known.filter(|note| note.at != me && Some(note.stamp_ms) >= own_stamp_ms) {
+            self.tell(app, ToApp::LaterNote(Box::new(note)));
+        }
     }
 
     pub(super) fn detach(&mut self, app: AppId) {
         self.sessions.challenged.remove(&app);
         if let Some(session) = self.sessions.attached.remove(&app) {
-            if self.whereabouts.directory.get(&session.resident).is_some_and(|known| known.app == Some(app)) {
-                self.whereabouts.directory.set_app(&session.resident, None);
+            if self.whereabouts.directory.get(session.resident).is_some_and(|known| known.app == Some(app)) {
+                self.whereabouts.directory.set_app(self.driven_at, session.resident, None);
             }
-            self.reservations.forget(app);
             self.postponed.forget(app);
         }
     }
@@ -128,7 +142,7 @@ impl Apps {
         }
         self.sessions.recalled = (cx.custody.store.stats().corrupt_records, cx.now + RECALL_REST);
         let sessions = self.sessions.attached.iter();
-        let senders = sessions.filter(|(_, session)| cx.custody.holds_any_of(Sender::of(&session.resident)));
+        let senders = sessions.filter(|(_, session)| cx.custody.holds_any_of(session.resident));
         senders.map(|(&app, _)| app).collect::<Vec<_>>().into_iter().for_each(|app| self.dismiss(app));
     }
 

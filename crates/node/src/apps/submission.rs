@@ -7,14 +7,23 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_bundle::app::{Submit, ToApp};
-use harbor_bundle::{Bundle, BundleId, Instant, Kind, Mailbox, ResidentKey, Route, Standing};
+use harbor_bundle::{Bundle, BundleId, Deferral, Instant, Kind, Mailbox, Route, Standing};
+use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
-use super::AppId;
-use super::Apps;
+use super::shares::{Ledger, deferral_by_ip};
+use super::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::Ack;
-use crate::custody::{Claim, Course, Entry, Record, Sender, Stage};
+use crate::custody::{Ack, Claim, Course, Custody, Entry, Record, Sender, Stage};
+
+/// Keys that first attached this long ago have pools of their own, which no flood of new keys can drain.
+const LONG_KNOWN: Duration = Duration::from_secs(24 * 3600);
+
+/// Admission and upload age an honest message by less than this.
+const FREE_AGE: Duration = Duration::from_secs(1);
+
+/// A message waits this long for the receipt of a copy that took a shortcut, and may then need no air.
+const SHORTCUT_WAIT: Duration = Duration::from_secs(2);
 
 /// An app then submits its whole outbox, so it is not asked often.
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(2);
@@ -31,11 +40,18 @@ pub struct Postponed {
 }
 
 #[derive(Clone, Copy)]
-struct Need {
-    sender: Sender,
-    claim: Claim,
-    bytes: u64,
-    to: Mailbox,
+pub(super) struct Need {
+    pub sender: Sender,
+    pub claim: Claim,
+    pub bytes: u64,
+    pub to: Mailbox,
+}
+
+impl Need {
+    pub fn fits<D: Disk>(self, custody: &Custody<D>) -> bool {
+        custody.has_room(self.claim, self.bytes)
+            && custody.is_within_share(self.sender, self.claim, self.bytes)
+    }
 }
 
 impl Postponed {
@@ -61,51 +77,83 @@ impl Apps {
         &mut self,
         cx: &mut Context<D>,
         app: AppId,
-        resident: ResidentKey,
+        sender: Sender,
         submit: Submit,
     ) {
         let Submit { request, envelope, age, again, seen_at } = submit;
-        let reservation = request.and_then(|request| self.reservations.redeem(app, request));
         if !envelope.is_within_limits() || envelope.kind == Kind::Note {
             return cx.tally.drop("bad_submission");
         }
-        let (id, kind, sender) = (envelope.id(), envelope.kind, Sender::of(&resident));
+        let (id, kind, to, bytes) = (envelope.id(), envelope.kind, envelope.to, envelope.sealed.len() as u64);
+        let Some(session) = self.sessions.get_mut(app) else { return };
+        let has_leave = request.and_then(|request| session.leaves.redeem(request)) >= Some(bytes);
         if cx.custody.can_acknowledge()
             && let Some((key, _)) = cx.custody.find(id, Entry::is_own)
-            && let Some(session) = self.sessions.get_mut(app)
         {
             session.resubmitted.insert(key);
             return cx.custody.acknowledge(Ack::ToApp(app, id));
         }
+        // A sender who has just moved left a copy with their last node, and only an emergency can't wait
+        // to learn its fate. Otherwise this node has lost its own disk, and with it the first copy.
+        let is_spare = again && session.has_just_moved && matches!(kind, Kind::Normal | Kind::Bulk);
 
-        let standing = match self.allowances.standing(cx.now, &resident, kind) {
-            Standing::Fresh if again => Standing::Repair,
-            standing => standing,
+        let course = self.whereabouts.address_new(to, seen_at);
+        let mut ledger = self.ledger(cx, sender, to, course.target);
+        let (mut standing, mut wait) = ledger.charge(kind, bytes);
+        if kind == Kind::Bulk
+            && !has_leave
+            && self.refuse_bulk(cx, to, bytes as u32, envelope.lifetime).is_some()
+        {
+            wait = Duration::MAX;
+        } else if matches!(kind, Kind::Normal | Kind::Bulk) && !ledger.needs_air {
+            wait = deferral_by_ip(cx.custody.held_by(sender));
+        }
+        if again && standing == Standing::Fresh {
+            standing = Standing::Repair;
+        }
+        // A repair takes its turn from when it is routed, whatever its age.
+        let claimed_age = if standing == Standing::Repair { Duration::ZERO } else { age };
+        let route = Route { standing, deferral: deferral(claimed_age, wait), ..course.route() };
+        let bundle = Bundle { route, envelope, age };
+        // A text that is demoted to the lane of bulk keeps its right to room.
+        let claim = if standing == Standing::Excess && kind != Kind::Bulk {
+            Claim::Text
+        } else {
+            Claim::of(bundle.lane())
         };
-        let home = envelope.to.home;
-        // A signed note outranks the app's hearsay.
-        let seen_at = seen_at.filter(|_| self.whereabouts.directory.claimants(envelope.to).next().is_none());
-        let course = seen_at.map_or(Course::to(home, Stage::Open), |at| Course::to(at, Stage::Diverted));
-        let bundle = Bundle { route: Route { standing, ..course.route() }, envelope, age };
-        let (bytes, to) = (bundle.envelope.sealed.len() as u64, bundle.envelope.to);
-        let need = Need { sender, claim: Claim::of(bundle.lane()), bytes, to };
+        let need = Need { sender, claim, bytes, to };
         let record = Record { sender: Some(sender), ..cx.custody.record_of(cx.now, id, bundle) };
-        let is_reserved = reservation.is_some_and(|reserved| reserved.covers(need.claim, need.bytes));
-        let can_store = cx.custody.can_store(need.claim) && (is_reserved || self.has_room_for(cx, need));
-        let Some(key) = can_store.then(|| cx.custody.take(&record)).flatten() else {
+        let Some(key) = self.has_room_for(cx, need).then(|| cx.custody.take(&record)).flatten() else {
             cx.tally.drop("submission_postponed");
             return self.postponed.add(cx.now, app, need);
         };
-
-        self.allowances.charge(cx.now, &resident, kind);
-        cx.tally.count(if standing == Standing::Demoted { "submitted_demoted" } else { "submitted" });
-        // A sender who has just moved left a copy with their last node, and only an emergency can't wait
-        // to learn its fate. Otherwise this node has lost its own disk, and with it the first copy.
-        let has_just_moved = self.sessions.get_mut(app).is_some_and(|session| session.has_just_moved);
-        if again && has_just_moved && matches!(kind, Kind::Normal | Kind::Bulk) {
-            cx.custody.let_go(cx.now, key, &record.entry());
-        }
         cx.custody.acknowledge(Ack::ToApp(app, id));
+        self.shares.commit(&ledger);
+        cx.tally.count(match standing {
+            Standing::Demoted => "submitted_demoted",
+            Standing::Excess => "submitted_excess",
+            _ if !wait.is_zero() && ledger.needs_air => "submitted_deferred",
+            _ => "submitted",
+        });
+        if is_spare {
+            return cx.custody.let_go(cx.now, key, &record.entry());
+        }
+        // The claimant who is near may not be the owner, so only a receipt stops the bundle itself.
+        for at in self.whereabouts.shortcuts(cx, to, course.target) {
+            let is_copied = cx.custody.copy(cx.now, key, Course::to(at, Stage::Copy), true).is_some();
+            if is_copied && !matches!(kind, Kind::Receipt | Kind::UrgentReceipt) {
+                cx.custody.rest(cx.now, key, SHORTCUT_WAIT);
+            }
+        }
+    }
+
+    /// The clocks that a bundle for this mailbox is charged to, if it sets out for this target.
+    pub(super) fn ledger<D>(&self, cx: &Context<D>, sender: Sender, to: Mailbox, target: NodeId) -> Ledger {
+        let directory = &self.whereabouts.directory;
+        let since = directory.get(sender).and_then(|known| known.since);
+        let is_long_known = since.is_some_and(|since| since + LONG_KNOWN <= cx.custody.clock.uptime(cx.now));
+        let mut places = directory.claimants(to).map(|claimant| claimant.at).chain([target]);
+        self.shares.ledger(cx.now, sender, is_long_known, places.any(|at| !cx.routes.reaches(at)))
     }
 
     /// A message for someone who is attached here is receipted at once, and gives its room back. But it must
@@ -115,7 +163,8 @@ impl Apps {
             true => [Claim::Text, Claim::Relief].map(|least| claim.max(least)),
             false => [claim; 2],
         };
-        cx.custody.has_room(room, bytes + self.reservations.bytes())
+        cx.custody.can_store(claim)
+            && cx.custody.has_room(room, bytes)
             && cx.custody.is_within_share(sender, share, bytes)
     }
 
@@ -124,7 +173,7 @@ impl Apps {
             return;
         }
         for (app, need) in std::mem::take(&mut self.postponed.needs) {
-            if cx.custody.can_store(need.claim) && self.has_room_for(cx, need) {
+            if self.has_room_for(cx, need) {
                 self.tell(app, ToApp::Resubmit);
             } else {
                 self.postponed.add(cx.now, app, need);
@@ -133,9 +182,9 @@ impl Apps {
     }
 
     /// Drops the sender's bundle, also if it has not yet left.
-    pub(super) fn release<D: Disk>(&mut self, cx: &mut Context<D>, resident: &ResidentKey, id: BundleId) {
+    pub(super) fn release<D: Disk>(&mut self, cx: &mut Context<D>, sender: Sender, id: BundleId) {
         match cx.custody.find(id, Entry::is_own) {
-            Some((key, record)) if record.sender == Some(Sender::of(resident)) => {
+            Some((key, record)) if record.sender == Some(sender) => {
                 cx.tally.count("released");
                 cx.custody.release(key);
             }
@@ -148,13 +197,21 @@ impl Apps {
     /// have attached here and not asked for it, so a crash must have swallowed their `Release`.
     pub fn is_disowned<D: Disk>(&mut self, cx: &mut Context<D>, key: Key) -> bool {
         let Ok(Record { sender: Some(sender), written, .. }) = cx.custody.read(key) else { return false };
-        let Some(claimant) = self.whereabouts.directory.sender(sender) else { return false };
-        let Some(session) = claimant.app.and_then(|app| self.sessions.get_mut(app)) else {
-            return claimant.has_note && claimant.at != cx.me;
+        let Some(known) = self.whereabouts.directory.get(sender) else { return false };
+        let Some(session) = known.app.and_then(|app| self.sessions.get_mut(app)) else {
+            return known.note.as_ref().is_some_and(|note| note.at != cx.me);
         };
         // Records keep whole milliseconds.
         written + Duration::from_millis(1) <= cx.custody.clock.uptime(session.since)
             && cx.now - session.since >= RESUBMISSION_TIME
             && !session.resubmitted.contains(&key)
     }
+}
+
+/// The deferral that makes a bundle fall due this long from now. Only its app knows its age, which
+/// therefore earns it no earlier turn.
+fn deferral(age: Duration, wait: Duration) -> Deferral {
+    let span = age.saturating_add(wait).saturating_sub(FREE_AGE);
+    let below = Deferral::of(span);
+    if below.duration() < span { Deferral(below.0 + 1).min(Deferral::LONGEST) } else { below }
 }

@@ -4,17 +4,17 @@
 
 use harbor_bundle::{BundleId, Instant};
 use harbor_carrier::Arrival;
+use harbor_routing::CarrierId;
 use harbor_store::Disk;
 
 use super::{Claim, Custody};
 use crate::apps::AppId;
-use crate::transit::Ingress;
 
 /// Bounds the memory of what waits for a slow disk. It is over half a second of a relay's work.
 const MAX_ACKS: usize = 1 << 17;
 
 pub enum Ack {
-    ToNode(Ingress, Arrival),
+    ToNode(CarrierId, Arrival),
     ToApp(AppId, BundleId),
 }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{BundleId, Lane, Lifetime, Mailbox, Route, Standing};
+use harbor_bundle::{BundleId, Deferral, Lane, Lifetime, Mailbox, Route, Standing};
 use harbor_region::NodeId;
 
 use super::Second;
@@ -18,6 +18,9 @@ pub struct Entry {
     pub role: Role,
     pub course: Course,
     pub marks: Marks,
+    pub deferral: Deferral,
+    /// As in its route, with the handover that is under way.
+    pub hops: u8,
     /// How often this node has sent a further copy.
     pub tries: u8,
     pub place: Place,
@@ -25,22 +28,46 @@ pub struct Entry {
 
 const _: () = assert!(size_of::<Entry>() == 28);
 
-/// What the radio wants to know of a bundle's route before it loads it, in one byte.
+/// Small facts in one byte. From the top: the record is of version 1, four bits of detours, standing, and overland.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Marks(u8);
 
 impl Marks {
-    pub fn of(route: &Route) -> Self {
-        Self((route.standing as u8) << 1).after(route)
+    const OVERLAND: u8 = 1;
+    const DETOURS: u8 = 15 << 3;
+    const FIRST_VERSION: u8 = 1 << 7;
+
+    pub fn of(route: &Route, is_first_version: bool) -> Self {
+        Self((u8::from(is_first_version) * Self::FIRST_VERSION) | (route.standing as u8) << 1).after(route)
     }
 
-    /// The same standing, with what the radios have learnt on this route.
+    /// With what the bundle has met on this route.
     pub fn after(self, route: &Route) -> Self {
-        Self(route.detours.min(15) << 3 | self.afresh().0 | u8::from(route.overland))
+        self.with_detours(route.detours).with_overland(route.overland)
     }
 
-    pub fn afresh(self) -> Self {
-        Self(self.0 & 0b110)
+    pub fn with_detours(self, detours: u8) -> Self {
+        Self(self.0 & !Self::DETOURS | detours.min(15) << 3)
+    }
+
+    pub fn with_overland(self, overland: bool) -> Self {
+        Self(self.0 & !Self::OVERLAND | u8::from(overland))
+    }
+
+    pub fn with_standing(self, standing: Standing) -> Self {
+        Self(self.0 & !(3 << 1) | (standing as u8) << 1)
+    }
+
+    pub fn detours(self) -> u8 {
+        (self.0 & Self::DETOURS) >> 3
+    }
+
+    pub fn is_overland(self) -> bool {
+        self.0 & Self::OVERLAND != 0
+    }
+
+    pub fn is_first_version(self) -> bool {
+        self.0 & Self::FIRST_VERSION != 0
     }
 }
 
@@ -70,14 +97,10 @@ pub enum Role {
 /// What the bundle is waiting for. Queues hold bare keys and may be stale, so this has the last word.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
-    /// Its turn to be routed, or room on a link.
+    /// Its turn to be routed.
     Queued,
-    /// The stream carrier's word on this handover.
-    OnLink(Serial),
-    /// The radio's word on this handover.
-    OnAir(Serial),
-    /// A planned window, in which it has room booked.
-    Booked,
+    /// Its turn in the router's queue, and then a carrier's word on this handover.
+    Leaving(Serial),
     /// A way to open. It is routed again when anything changes, or else at this second.
     Parked(Second),
     /// Its recipient.
@@ -98,49 +121,40 @@ pub struct Serial(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Course {
     pub target: NodeId,
-    /// Where the IP part of the way ends: at the target, or at the node that puts it on the air.
-    pub via: NodeId,
-    pub heir: u8,
     pub stage: Stage,
 }
 
-/// Who may still send a bundle elsewhere on the word of a note. It only rises, so notes that disagree
-/// can't pass a bundle back and forth. It travels as [`Route::redirects`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Why a bundle is bound for its target. It travels as [`Route::redirects`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// Any node.
+    /// That is its keeper: the home, or the first heir that stands.
     Open,
-    /// The target, or a node with an IP path to the noted place.
-    Diverted,
-    /// The target alone.
-    Direct,
-    /// Nobody.
-    Final,
+    /// The sender last saw the recipient there.
+    Hinted,
+    /// The keeper knows of one claimant, who is there.
+    Forwarded,
+    /// One claimant is there, and any others get their own copies.
+    Copy,
 }
 
 impl Stage {
     pub fn from_redirects(redirects: u8) -> Self {
         match redirects {
             0 => Self::Open,
-            1 => Self::Diverted,
-            2 => Self::Direct,
-            _ => Self::Final,
+            1 => Self::Hinted,
+            2 => Self::Forwarded,
+            _ => Self::Copy,
         }
-    }
-
-    pub fn next(self) -> Self {
-        Self::from_redirects(self as u8 + 1)
     }
 }
 
 impl Course {
     pub fn to(target: NodeId, stage: Stage) -> Self {
-        Self { target, via: target, heir: 0, stage }
+        Self { target, stage }
     }
 
     pub fn of(route: &Route) -> Self {
-        let (target, stage) = (route.target, Stage::from_redirects(route.redirects));
-        Self { target, via: route.exit.unwrap_or(target), heir: route.heir, stage }
+        Self::to(route.target, Stage::from_redirects(route.redirects))
     }
 
     /// The route of a new bundle on this course.
@@ -149,40 +163,13 @@ impl Course {
     }
 
     pub fn onto(self, route: Route) -> Route {
-        Route {
-            target: self.target,
-            exit: self.exit(),
-            heir: self.heir,
-            redirects: self.stage as u8,
-            ..route
-        }
-    }
-
-    /// The same target, with the choice of an exit undone.
-    pub fn afresh(self) -> Self {
-        Self { via: self.target, ..self }
-    }
-
-    pub fn turn(self, target: NodeId, stage: Stage) -> Self {
-        Self { heir: self.heir, ..Self::to(target, stage) }
-    }
-
-    pub fn exit(self) -> Option<NodeId> {
-        (self.via != self.target).then_some(self.via)
+        Route { target: self.target, redirects: self.stage as u8, ..route }
     }
 }
 
 impl Entry {
-    pub fn is_overland(&self) -> bool {
-        self.marks.0 & 1 == 1
-    }
-
-    pub fn detours(&self) -> u8 {
-        self.marks.0 >> 3
-    }
-
     pub fn standing(&self) -> Standing {
-        match Standing::ALL[usize::from(self.marks.afresh().0 >> 1)] {
+        match Standing::ALL[usize::from(self.marks.0 >> 1 & 3)] {
             Standing::Fresh if self.tries > 0 && self.is_own() => Standing::Repair,
             standing => standing,
         }

@@ -15,8 +15,6 @@ use super::{Entry, Fingerprint, Place};
 pub struct Census {
     /// Those that have yet to leave, by lane.
     pub leaving: [u64; Lane::ALL.len()],
-    /// The part of `leaving` that the radio has.
-    pub on_air: [u64; Lane::ALL.len()],
     pub in_mailboxes: u64,
     pub kept: u64,
 }
@@ -28,9 +26,6 @@ impl Census {
             Place::Mailbox | Place::Lodged(_) => add(&mut self.in_mailboxes),
             Place::Kept(_) => add(&mut self.kept),
             _ => add(&mut self.leaving[entry.lane as usize]),
-        }
-        if matches!(entry.place, Place::OnAir(_)) {
-            add(&mut self.on_air[entry.lane as usize]);
         }
     }
 }

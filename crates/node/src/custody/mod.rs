@@ -13,13 +13,12 @@ mod offers;
 mod pages;
 mod quota;
 pub mod record;
-mod searches;
 
 use std::collections::{VecDeque, hash_map};
 use std::time::Duration;
 
 use harbor_bundle::{Bundle, BundleId, Instant, Lane, Mailbox};
-use harbor_carrier::{Parcel, Shelf, Ticket};
+use harbor_carrier::Ticket;
 use harbor_region::NodeId;
 use harbor_store::{Disk, Error, Key, Mark, Store};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -32,7 +31,6 @@ use offers::Offers;
 pub use quota::Claim;
 use quota::Destinations;
 pub use record::{Record, Sender};
-pub use searches::{Search, Searches};
 
 /// How long a bundle rests after the disk has failed to read it.
 const UNREADABLE_REST: Duration = Duration::from_secs(5);
@@ -51,7 +49,6 @@ pub struct Custody<D> {
     pub store: Store<D>,
     pub index: Index,
     pub clock: Clock,
-    pub searches: Searches,
     pub quota_bytes: u64,
     /// The size of each sender's own records.
     held_bytes: FxHashMap<Sender, u64>,
@@ -102,7 +99,6 @@ impl<D: Disk> Custody<D> {
             store,
             index,
             clock,
-            searches: Searches::default(),
             quota_bytes,
             held_bytes,
             destinations,
@@ -120,7 +116,6 @@ impl<D: Disk> Custody<D> {
         }
         self.index.insert(key, entry);
         self.destinations.add(&entry, bytes.len());
-        self.searches.adopt(key, record.bundle.route.search.clone());
         self.review_at(entry.expires);
         Ok(key)
     }
@@ -128,7 +123,7 @@ impl<D: Disk> Custody<D> {
     /// The record for a bundle that another node, or this one, has made.
     pub fn record_of(&self, now: Instant, id: BundleId, bundle: Bundle) -> Record {
         let (fingerprint, written) = (Fingerprint::of(id), self.clock.uptime(now));
-        Record { bundle, fingerprint, written, sender: None }
+        Record { bundle, fingerprint, written, sender: None, is_first_version: false }
     }
 
     pub fn discard(&mut self, key: Key) {
@@ -146,7 +141,6 @@ impl<D: Disk> Custody<D> {
         }
         self.index.remove(key);
         self.offers.forget(key);
-        self.searches.end(key);
         self.store.remove(key);
     }
 
@@ -160,7 +154,6 @@ impl<D: Disk> Custody<D> {
         self.offers.shrink();
         self.acks.shrink_to(2 * self.acks.len());
         self.unrouted.iter_mut().filter(|keys| keys.is_empty()).for_each(VecDeque::shrink_to_fit);
-        self.searches.shrink();
         self.destinations.shrink();
         self.held_bytes.shrink_to(2 * self.held_bytes.len());
     }
@@ -168,7 +161,6 @@ impl<D: Disk> Custody<D> {
     pub fn memory_bytes(&self) -> usize {
         self.index.memory_bytes()
             + self.unrouted.iter().map(VecDeque::capacity).sum::<usize>() * size_of::<Key>()
-            + self.searches.memory_bytes()
             + self.destinations.memory_bytes()
             + self.held_bytes.capacity() * size_of::<(Sender, u64)>()
     }
@@ -194,8 +186,9 @@ impl<D: Disk> Custody<D> {
                 bundle.age += self.clock.uptime(now).saturating_sub(written);
                 bundle.route = entry.course.onto(bundle.route);
                 bundle.route.standing = entry.standing();
-                (bundle.route.overland, bundle.route.detours) = (entry.is_overland(), entry.detours());
-                bundle.route.search = self.searches.get(key).map(|search| search.obstacles.clone());
+                (bundle.route.overland, bundle.route.detours) =
+                    (entry.marks.is_overland(), entry.marks.detours());
+                (bundle.route.deferral, bundle.route.hops) = (entry.deferral, entry.hops);
                 return Some(bundle);
             }
             Err(Error::Corrupt) => self.discard(key),
@@ -204,29 +197,17 @@ impl<D: Disk> Custody<D> {
         None
     }
 
-    /// A bundle that comes back may be in a loop, so its hops must add up: if it is still out on a link,
-    /// or if this is its origin and has no path for it. If the write fails, the loop only goes on for longer.
-    pub fn adopt_hops(&mut self, key: Key, mut held: Record, hops: u8, has_path: bool) {
-        let is_out = match self.index.get(key).map(|entry| entry.place) {
-            Some(Place::OnLink(_)) => true,
-            Some(Place::Kept(_)) => !has_path,
-            _ => false,
-        };
-        if is_out && std::mem::replace(&mut held.bundle.route.hops, hops) != hops {
-            let _ = self.store.replace(key, &held.encode());
-        }
-    }
-
     /// Keeps a bundle only for repair. The store's flag saves a restart from sending another copy at once.
     pub fn keep(&mut self, key: Key, since: Second) {
-        self.index
-            .update(key, |entry| (entry.place, entry.marks) = (Place::Kept(since), entry.marks.afresh()));
-        self.searches.end(key);
+        self.index.update(key, |entry| {
+            (entry.place, entry.marks) =
+                (Place::Kept(since), entry.marks.with_detours(0).with_overland(false))
+        });
         self.store.flag(key);
     }
 
     pub fn sealed_bytes(&self, key: Key, entry: &Entry) -> u32 {
-        self.store.record_len(key).unwrap_or(0).saturating_sub(record::header_bytes(entry.is_own())) as u32
+        self.store.record_len(key).unwrap_or(0).saturating_sub(record::header_bytes_of(entry)) as u32
     }
 
     /// Also voids any handover that is under way.
@@ -252,36 +233,17 @@ impl<D: Disk> Custody<D> {
         self.next_review = self.next_review.min(second);
     }
 
-    /// Starts a handover. `place` names the carrier.
-    pub fn parcel(&mut self, now: Instant, key: Key, entry: &Entry, place: fn(Serial) -> Place) -> Parcel {
+    /// Starts a handover.
+    pub fn hand_out(&mut self, key: Key) -> Ticket {
         self.serial = self.serial.wrapping_add(1);
-        self.set_place(key, place(Serial(self.serial)));
-        Parcel {
-            ticket: Ticket(u64::from(self.serial) << 32 | u64::from(key.0)),
-            lane: entry.lane,
-            sealed_bytes: self.sealed_bytes(key, entry),
-            age: entry.age(self.clock.second(now)),
-            lifetime: entry.lifetime,
-            standing: entry.standing(),
-            overland: entry.is_overland(),
-        }
+        self.set_place(key, Place::Leaving(Serial(self.serial)));
+        Ticket(u64::from(self.serial) << 32 | u64::from(key.0))
     }
 
     /// The bundle that a ticket is for, unless that handover is void.
     pub fn redeem(&self, Ticket(ticket): Ticket) -> Option<(Key, Entry)> {
         let (key, serial) = (Key(ticket as u32), Serial((ticket >> 32) as u32));
         let entry = self.index.get(key)?;
-        (entry.place == Place::OnLink(serial) || entry.place == Place::OnAir(serial)).then_some((key, entry))
-    }
-}
-
-impl<D: Disk> Shelf for Custody<D> {
-    fn load(&mut self, now: Instant, ticket: Ticket) -> Option<Bundle> {
-        let (key, entry) = self.redeem(ticket)?;
-        let mut bundle = self.bundle(now, key)?;
-        if matches!(entry.place, Place::OnLink(_)) {
-            bundle.route.hops = bundle.route.hops.saturating_add(1);
-        }
-        Some(bundle)
+        (entry.place == Place::Leaving(serial)).then_some((key, entry))
     }
 }

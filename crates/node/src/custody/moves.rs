@@ -19,8 +19,9 @@ impl<D: Disk> Custody<D> {
         // Copies that are bound for different nodes are both needed.
         if let Some((key, _)) = self.find(id, |held| held.course.target == course.target) {
             // Or a bundle that comes back to its origin would set out the same way again, and never rest.
-            self.index.update(key, |entry| entry.marks = entry.marks.after(&bundle.route));
-            self.searches.adopt(key, bundle.route.search);
+            self.index.update(key, |entry| {
+                (entry.marks, entry.hops) = (entry.marks.after(&bundle.route), bundle.route.hops)
+            });
             // The sender lets go on our word, so our own handover, which may be to that very node,
             // must count for nothing. Queueing the bundle again voids it.
             self.send_on(key, course);

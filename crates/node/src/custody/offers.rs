@@ -1,8 +1,9 @@
 //! Which of a mailbox's claimants have had their turn at a bundle. Any move of the bundle clears it.
 
-use harbor_bundle::ResidentKey;
 use harbor_store::Key;
 use rustc_hash::FxHashMap;
+
+use super::Sender;
 
 /// Only for bundles that one answer did not settle.
 #[derive(Default)]
@@ -10,9 +11,10 @@ pub struct Offers(FxHashMap<Key, Round>);
 
 #[derive(Default)]
 pub struct Round {
-    pub served: Vec<ResidentKey>,
+    pub served: Vec<Sender>,
     /// One of them took it, or was sent a copy.
     pub placed: bool,
+    credited: Vec<Sender>,
 }
 
 impl Offers {
@@ -20,14 +22,22 @@ impl Offers {
         self.0.get(&key)
     }
 
-    pub fn has_served(&self, key: Key, resident: &ResidentKey) -> bool {
-        self.round(key).is_some_and(|round| round.served.contains(resident))
+    pub fn has_served(&self, key: Key, resident: Sender) -> bool {
+        self.round(key).is_some_and(|round| round.served.contains(&resident))
     }
 
-    pub fn serve(&mut self, key: Key, resident: ResidentKey, placed: bool) {
+    pub fn serve(&mut self, key: Key, resident: Sender, placed: bool) {
         let round = self.0.entry(key).or_default();
         round.served.push(resident);
         round.placed |= placed;
+    }
+
+    /// True the first time that an emergency is handed to this resident, however often they attach.
+    pub fn credit(&mut self, key: Key, resident: Sender) -> bool {
+        let credited = &mut self.0.entry(key).or_default().credited;
+        let is_first = !credited.contains(&resident);
+        credited.extend(is_first.then_some(resident));
+        is_first
     }
 
     pub(super) fn forget(&mut self, key: Key) {

@@ -98,9 +98,14 @@ impl<D: Disk> Custody<D> {
                 >= sealed_bytes + OVERHEAD_BYTES + self.quota_bytes / 100 * free_percent
     }
 
+    /// The bytes of a sender's own bundles.
+    pub fn held_by(&self, sender: Sender) -> u64 {
+        self.held_bytes.get(&sender).copied().unwrap_or(0)
+    }
+
     /// Whether a sender who also held this many more bytes would still leave room for others.
     pub fn is_within_share(&self, sender: Sender, claim: Claim, more_bytes: u64) -> bool {
-        let held_bytes = self.held_bytes.get(&sender).copied().unwrap_or(0);
+        let held_bytes = self.held_by(sender);
         let share_percent = if claim == Claim::Relief { RECEIPT_SHARE_PERCENT } else { SHARE_PERCENT };
         claim == Claim::Emergency || self.is_fair(held_bytes, more_bytes, share_percent)
     }

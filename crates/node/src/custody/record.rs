@@ -5,15 +5,18 @@
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use harbor_bundle::{Bundle, Envelope, Kind, Lifetime, Mailbox, ResidentKey, Route, Standing};
+use harbor_bundle::{Bundle, Deferral, Envelope, Kind, Lifetime, Mailbox, ResidentKey, Route, Standing};
 use harbor_region::NodeId;
 
 use super::{Course, Entry, Fingerprint, Marks, Place, Role, Second};
 
-pub const BUNDLE_V1: u8 = 1;
+const BUNDLE_V1: u8 = 1;
 pub const RESIDENT_V1: u8 = 2;
+const BUNDLE_V2: u8 = 3;
 
-const HEADER_BYTES: usize = 31;
+const HEADER_BYTES: usize = 29;
+/// Version 1 had an exit after the target, and a count of heirs in the deferral's place. Routes need neither now.
+const EXIT_BYTES: usize = 2;
 const SENDER_BYTES: usize = 8;
 
 /// Milliseconds of uptime. Six bytes last 8,000 years.
@@ -23,7 +26,7 @@ const HAS_SENDER: u8 = 1;
 const OVERLAND: u8 = 2;
 
 /// The start of a sender's key: too long for anyone to make a key that matches it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Sender(pub [u8; SENDER_BYTES]);
 
 impl Sender {
@@ -40,10 +43,15 @@ pub struct Record {
     pub written: Duration,
     /// Present if an app submitted it here.
     pub sender: Option<Sender>,
+    pub is_first_version: bool,
 }
 
 pub const fn header_bytes(has_sender: bool) -> usize {
     HEADER_BYTES + if has_sender { SENDER_BYTES } else { 0 }
+}
+
+pub fn header_bytes_of(entry: &Entry) -> usize {
+    header_bytes(entry.is_own()) + if entry.marks.is_first_version() { EXIT_BYTES } else { 0 }
 }
 
 impl Record {
@@ -51,7 +59,7 @@ impl Record {
         let Bundle { envelope, route, age } = &self.bundle;
         let flag = |flag: u8, set: bool| if set { flag } else { 0 };
         let mut out = Vec::with_capacity(header_bytes(true) + envelope.sealed.len());
-        out.put_u8(BUNDLE_V1);
+        out.put_u8(BUNDLE_V2);
         out.put_u8(flag(HAS_SENDER, self.sender.is_some()) | flag(OVERLAND, route.overland));
         out.put_u32(self.fingerprint.0);
         out.put_uint(self.written.as_millis() as u64, UPTIME_BYTES);
@@ -59,9 +67,8 @@ impl Record {
         out.put_u16(envelope.to.home.0);
         out.put_u16(envelope.to.hint);
         out.put_u16(route.target.0);
-        out.put_u16(route.exit.unwrap_or(route.target).0);
         out.put_slice(&[envelope.kind as u8, envelope.lifetime.0, route.standing as u8]);
-        out.put_slice(&[route.heir, route.redirects, route.detours, route.hops]);
+        out.put_slice(&[route.deferral.0, route.redirects, route.detours, route.hops]);
         out.extend(self.sender.iter().flat_map(|sender| sender.0));
         out.put_slice(&envelope.sealed);
         out
@@ -75,16 +82,18 @@ impl Record {
 
     /// The record with its sealed bytes left out, and those bytes.
     pub fn decode_header(bytes: &[u8]) -> Option<(Self, &[u8])> {
-        let (&[BUNDLE_V1, flags, ref fields @ ..], rest) = bytes.split_first_chunk::<HEADER_BYTES>()? else {
-            return None;
-        };
-        let mut fields = &fields[..];
+        let &[version @ (BUNDLE_V1 | BUNDLE_V2), flags, ..] = bytes else { return None };
+        let is_first_version = version == BUNDLE_V1;
+        let exit_bytes = if is_first_version { EXIT_BYTES } else { 0 };
+        let (header, rest) = bytes.split_at_checked(HEADER_BYTES + exit_bytes)?;
+        let mut fields = &header[2..];
         let fingerprint = Fingerprint(fields.get_u32());
         let written = Duration::from_millis(fields.get_uint(UPTIME_BYTES));
         let age = Duration::from_millis(fields.get_u32().into());
         let to = Mailbox { home: NodeId(fields.get_u16()), hint: fields.get_u16() };
-        let (target, via) = (NodeId(fields.get_u16()), NodeId(fields.get_u16()));
-        let [kind, lifetime, standing, heir, redirects, detours, hops] = fields.try_into().ok()?;
+        let target = NodeId(fields.get_u16());
+        let [kind, lifetime, standing, deferral, redirects, detours, hops] =
+            fields[exit_bytes..].try_into().ok()?;
         let (sender, sealed) = match flags & HAS_SENDER {
             0 => (None, rest),
             _ => rest.split_first_chunk().map(|(sender, sealed)| (Some(Sender(*sender)), sealed))?,
@@ -92,23 +101,14 @@ impl Record {
         let kind =
             *Kind::ALL.get(usize::from(kind)).filter(|&&kind| kind != Kind::Note || sender.is_none())?;
         let standing = *Standing::ALL.get(usize::from(standing))?;
-        let (exit, overland) = ((via != target).then_some(via), flags & OVERLAND != 0);
+        let (deferral, overland) =
+            (Deferral(if is_first_version { 0 } else { deferral }), flags & OVERLAND != 0);
         let bundle = Bundle {
             envelope: Envelope { to, kind, lifetime: Lifetime(lifetime), sealed: Bytes::new() },
-            route: Route {
-                target,
-                heir,
-                redirects,
-                standing,
-                detours,
-                hops,
-                exit,
-                overland,
-                ..Route::to(target)
-            },
+            route: Route { target, redirects, standing, deferral, detours, overland, hops },
             age,
         };
-        Some((Self { bundle, fingerprint, written, sender }, sealed))
+        Some((Self { bundle, fingerprint, written, sender, is_first_version }, sealed))
     }
 
     pub fn entry(&self) -> Entry {
@@ -127,7 +127,9 @@ impl Record {
             expires: Second::after(self.written + envelope.lifetime.duration().saturating_sub(*age)),
             role,
             course: Course::of(route),
-            marks: Marks::of(route),
+            marks: Marks::of(route, self.is_first_version),
+            deferral: route.deferral,
+            hops: route.hops,
             tries: 0,
             place: Place::Queued,
         }
@@ -149,8 +151,9 @@ mod tests {
             // Small bytes are often valid tags, kinds and standings.
             let mut bytes: Vec<_> =
                 (0..rng.random_range(0..60)).map(|_| rng.random::<u8>() >> rng.random_range(0..8)).collect();
-            bytes.iter_mut().take(rng.random_range(0..2)).for_each(|tag| *tag = BUNDLE_V1);
+            bytes.iter_mut().take(rng.random_range(0..2)).for_each(|tag| *tag = BUNDLE_V2);
             let Some(record) = Record::decode(&bytes.into()) else { continue };
+            let record = Record { is_first_version: false, ..record };
             let encoded = record.encode();
             assert_eq!(
                 encoded.len(),

@@ -2,142 +2,81 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Instant, Kind, Route};
-use harbor_carrier::{Arrival, Event, Verdict};
-use harbor_region::NodeId;
+use harbor_bundle::{Bundle, Kind};
+use harbor_carrier::{Arrival, Event, Ticket, Verdict};
+use harbor_routing::{CarrierId, Hop, Journey};
 use harbor_store::Disk;
 
-use super::Ingress;
-use super::searching::is_astray;
-use crate::custody::Ack;
-use crate::custody::Role;
-use crate::transit::Turn;
-
-/// Longer than any true path. A bundle that has made this many is caught in a passing loop.
-const MAX_HOPS: u8 = 96;
-/// A younger bundle may only have been caught while routes settled after a cut.
-const LASTING_LOOP_AGE: Duration = Duration::from_secs(120);
-
-/// It rests for an eighth of its age, within these limits, so a loop that lasts costs ever less.
-const LOOP_RESTS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(300)];
+use super::Transit;
+use crate::apps::Apps;
+use crate::context::Context;
+use crate::custody::{Ack, Role};
 
 /// Until a foreign peer's copy is presumed lost.
 const RELAYED_REST: Duration = Duration::from_secs(600);
 
-impl<D: Disk> Turn<'_, D> {
-    pub(crate) fn handle_carrier_event(&mut self, now: Instant, ingress: Ingress, event: Event) {
-        let ticket = match event {
-            Event::Arrived { arrival, from, bundle } => {
-                return self.receive(now, ingress, arrival, from, bundle);
-            }
-            Event::Handed(ticket)
-            | Event::Relayed(ticket)
-            | Event::Returned(ticket)
-            | Event::Refused(ticket) => ticket,
-        };
-        let Some((key, entry)) = self.custody.redeem(ticket) else { return };
-        self.queues.land(key);
+impl Transit {
+    pub(super) fn end_handover<D: Disk>(&mut self, cx: &mut Context<D>, ticket: Ticket, event: &Event) {
+        self.in_flight.remove(&ticket);
+        let Some((key, entry)) = cx.custody.redeem(ticket) else { return };
         match event {
             Event::Refused(_) => {
-                self.queues.refusals.note(now, ingress, key, &entry);
-                _ = self.custody.news.insert(entry.to);
+                self.refusals.note(cx.now, entry.hops == 0, key, &entry);
+                cx.custody.news.insert(entry.to);
             }
-            Event::Returned(_) => self.queues.refusals.allow_try(now, &entry),
-            Event::Handed(_) | Event::Relayed(_) if self.queues.refusals.end(&entry) => {
-                _ = self.custody.news.insert(entry.to)
-            }
+            Event::Returned(_) => self.refusals.allow_try(cx.now, &entry),
+            _ if self.refusals.end(&entry) => _ = cx.custody.news.insert(entry.to),
             _ => {}
         }
         match event {
             Event::Returned(_) | Event::Refused(_) => {
-                self.tally.count("returned");
-                self.custody.send_on(key, entry.course.afresh());
+                cx.tally.count("returned");
+                cx.custody.index.update(key, |entry| entry.hops = entry.hops.saturating_sub(1));
+                cx.custody.requeue(key);
             }
-            Event::Relayed(_) if entry.role != Role::OwnMessage => self.custody.rest(now, key, RELAYED_REST),
+            Event::Relayed(_) if entry.role != Role::OwnMessage => cx.custody.rest(cx.now, key, RELAYED_REST),
             _ => {
-                self.tally.count("forwarded");
-                self.credit_first_copy(key, &entry);
-                self.custody.let_go(now, key, &entry);
+                cx.tally.count("forwarded");
+                cx.custody.let_go(cx.now, key, &entry);
             }
         }
     }
 
-    fn receive(
+    /// Gives the verdict, unless that must wait for the disk.
+    pub(super) fn receive<D: Disk>(
         &mut self,
-        now: Instant,
-        ingress: Ingress,
-        arrival: Arrival,
-        from: NodeId,
-        mut bundle: Bundle,
-    ) {
-        let needless = if !bundle.envelope.is_within_limits() {
-            Some("oversized")
-        } else {
-            (bundle.age >= bundle.envelope.lifetime.duration()).then_some("expired")
-        };
-        if let Some(reason) = needless {
-            self.tally.drop(reason);
-            return self.network.settle(now, ingress, arrival, Verdict::Kept);
+        cx: &mut Context<D>,
+        apps: &mut Apps,
+        (carrier, arrival): (CarrierId, Arrival),
+        came_by: Option<Hop>,
+        bundle: Bundle,
+    ) -> Option<Verdict> {
+        let (now, target, to, lane) = (cx.now, bundle.route.target, bundle.envelope.to, bundle.lane());
+        let is_expired = bundle.age >= bundle.envelope.lifetime.duration();
+        if is_expired || !bundle.envelope.is_within_limits() {
+            cx.tally.drop(if is_expired { "expired" } else { "oversized" });
+            return Some(Verdict::Kept);
         }
-        if bundle.lane().is_urgent()
-            && bundle.route.exit.is_some()
-            && self.network.reaches(bundle.route.target)
-        {
-            // The sender has chosen the radio over a path that still looks whole from here.
-            self.network.share_doubt(now);
+        if let Some(hop) = came_by {
+            cx.routes.handle_arrival(now, hop.from, bundle.route.overland);
         }
-        let is_in_lasting_loop = bundle.route.hops >= MAX_HOPS && bundle.age >= LASTING_LOOP_AGE;
-        let is_lost = is_in_lasting_loop || is_astray(ingress, &bundle);
-        let home = bundle.envelope.to.home;
-        if bundle.route.heir > 0 && bundle.route.target == self.id && self.plan.key(home).is_some() {
-            self.network.hear_given_up(now, home);
-        }
-        if bundle.envelope.kind == Kind::Note
-            && bundle.route.target == self.id
-            && self.custody.can_acknowledge()
-        {
+        if bundle.envelope.kind == Kind::Note && target == cx.me && cx.custody.can_acknowledge() {
             // It takes no room, as it may be all that can empty a store that is full of its resident's mail.
-            let (apps, mut cx) = self.context(now);
-            apps.whereabouts.open_note(&mut cx, &bundle.envelope);
-            return self.custody.acknowledge(Ack::ToNode(ingress, arrival));
+            apps.whereabouts.open_note(cx, &bundle.envelope);
+        } else {
+            let journey = Journey { target, lane, sealed_bytes: bundle.envelope.sealed.len() as u32 };
+            let can_leave =
+                || if target == cx.me { apps.is_attended(to) } else { cx.routes.is_flowing(now, journey) };
+            let held = cx.custody.index.len();
+            let Some(key) = cx.custody.take_in(now, bundle, can_leave) else {
+                cx.tally.drop("pushed_back");
+                return Some(Verdict::Full);
+            };
+            cx.tally.count(if cx.custody.index.len() > held { "received" } else { "duplicates" });
+            self.came_by
+                .extend(came_by.filter(|hop| cx.routes.graph().is_metered(hop.from)).map(|hop| (key, hop)));
         }
-        let rest = rest_for(&mut bundle.route, bundle.age);
-        let seeks_window = ingress == Ingress::Link && !self.network.reaches(bundle.route.target);
-        let (Route { target, exit, hops, .. }, to) = (bundle.route.clone(), bundle.envelope.to);
-        if let Some((key, held)) =
-            self.custody.find(bundle.envelope.id(), |held| held.course.target == target)
-        {
-            self.tally.count("duplicates");
-            self.custody.adopt_hops(key, held, hops, self.network.reaches(target));
-        }
-        let link = self.network.router.routes().next_hop(exit.unwrap_or(target));
-        let is_flowing = link.is_some_and(|link| self.is_flowing(link, bundle.lane()));
-        let can_leave = || if target == self.id { self.apps.is_attended(to) } else { is_flowing };
-        match self.custody.take_in(now, bundle, can_leave) {
-            Some(key) => {
-                self.tally.count("received");
-                if seeks_window {
-                    self.queues.came_from(key, from);
-                }
-                if is_lost {
-                    self.start_search(key);
-                }
-                rest.inspect(|&rest| self.custody.rest(now, key, rest));
-                self.custody.acknowledge(Ack::ToNode(ingress, arrival));
-            }
-            None => {
-                self.tally.drop("pushed_back");
-                self.network.settle(now, ingress, arrival, Verdict::Full);
-            }
-        }
+        cx.custody.acknowledge(Ack::ToNode(carrier, arrival));
+        None
     }
-}
-
-/// How long a bundle that has been going in circles should rest. It is never dropped for that.
-fn rest_for(route: &mut Route, age: Duration) -> Option<Duration> {
-    if route.hops >= MAX_HOPS {
-        route.hops = 0;
-        return Some((age / 8).clamp(LOOP_RESTS[0], LOOP_RESTS[1]));
-    }
-    None
 }

@@ -1,22 +1,138 @@
 //! A bundle's way between nodes.
 //!
-//! It comes in through `arrivals`. `addressing` says which node it is for, and `forwarding` picks the
-//! carrier. A bundle that those ways fail turns to `searching`, as does one that `crossing` finds to need
-//! both windows and radios. `refusals` holds back what a neighbour has no room for. `network` holds the
-//! carriers and the router, and answers what they can do now.
+//! `forwarding` puts it in the router's queue for its next hop, and a carrier draws it from there through the
+//! `backlog`. At the next node it comes in through `arrivals`. `refusals` holds back what a neighbour has no room for.
 
-mod addressing;
 mod arrivals;
-mod crossing;
+mod backlog;
 mod forwarding;
-mod network;
-mod outlook;
 mod refusals;
-mod searching;
-mod stick;
-mod turn;
 
-pub use forwarding::Queues;
-pub use network::{FOR_ROUTER, Ingress, Network, News};
-pub use outlook::CALM_BACKLOG;
-pub use turn::{Transit, Turn};
+use std::collections::BTreeMap;
+
+use harbor_bundle::Instant;
+use harbor_carrier::{Carrier, ContactState, Event, Ticket};
+use harbor_routing::{CarrierId, Hop, Journey};
+use harbor_store::{Disk, Key};
+use rustc_hash::FxHashMap;
+
+use crate::apps::Apps;
+use crate::context::Context;
+use backlog::CarrierBacklog;
+use refusals::Refusals;
+
+#[derive(Default)]
+pub struct Transit {
+    /// The hop to the neighbour that handed over each bundle which has yet to be routed, where that was metered.
+    came_by: FxHashMap<Key, Hop>,
+    /// Urgent bundles that a carrier has, and that must not be left there if their hop falls under suspicion.
+    in_flight: BTreeMap<Ticket, Hop>,
+    refusals: Refusals,
+}
+
+impl Transit {
+    /// Gives the router and then each carrier its turn.
+    pub fn send<D: Disk>(&mut self, cx: &mut Context<D>, carriers: &mut [&mut dyn Carrier]) {
+        let (now, graph) = (cx.now, cx.routes.graph().clone());
+        cx.routes.handle_ailing(now, cx.custody.store.stats().failing);
+        cx.routes.drive(now, |port| {
+            let (carrier, segment) = graph.owner(port);
+            carriers[carrier.index()].spent(now, segment)
+        });
+        while let Some(hop) = cx.routes.poll_probe() {
+            carriers[graph.owner(hop.from).0.index()].probe(now, graph.contact(hop));
+        }
+        for (id, carrier) in (0..).map(CarrierId).zip(carriers) {
+            carrier.drive(now, &mut CarrierBacklog { carrier: id, cx, in_flight: &mut self.in_flight });
+        }
+    }
+
+    /// Acts on all that the carriers and the router have to say. True if there was anything.
+    pub fn listen<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        apps: &mut Apps,
+        carriers: &mut [&mut dyn Carrier],
+    ) -> bool {
+        let mut heard = false;
+        for (id, carrier) in (0..).map(CarrierId).zip(carriers) {
+            while let Some(event) = carrier.poll_event() {
+                heard = true;
+                self.handle(cx, apps, id, *carrier, event);
+            }
+        }
+        while let Some(ticket) = cx.routes.poll_stranded() {
+            heard = true;
+            cx.custody.redeem(ticket).inspect(|&(key, _)| cx.custody.requeue(key));
+        }
+        heard
+    }
+
+    pub fn shrink(&mut self, now: Instant) {
+        self.refusals.shrink(now);
+        self.came_by.shrink_to(2 * self.came_by.len());
+    }
+
+    fn handle<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        apps: &mut Apps,
+        id: CarrierId,
+        carrier: &mut dyn Carrier,
+        event: Event,
+    ) {
+        let hop_of = |contact| cx.routes.graph().hop(cx.me, id, contact);
+        match event {
+            Event::Arrived { arrival, from, bundle } => {
+                let came_by = hop_of(from);
+                if let Some(verdict) = self.receive(cx, apps, (id, arrival), came_by, bundle) {
+                    carrier.settle(cx.now, arrival, verdict);
+                }
+            }
+            Event::Handed(ticket)
+            | Event::Relayed(ticket)
+            | Event::Returned(ticket)
+            | Event::Refused(ticket) => self.end_handover(cx, ticket, &event),
+            Event::Changed(contact, state) => {
+                let Some(hop) = hop_of(contact) else { return };
+                if cx.routes.handle_contact(cx.now, hop, state) {
+                    apps.whereabouts.greet(cx, contact.peer);
+                }
+                if state == ContactState::Suspect {
+                    self.hedge(cx);
+                }
+            }
+            Event::Attached(segment, works) => {
+                let Some(port) = cx.routes.graph().port_on(cx.me, id, segment) else { return };
+                let state = if works { ContactState::Up } else { ContactState::Down };
+                cx.routes.handle_contact(cx.now, Hop { from: port, to: port }, state);
+            }
+            Event::News { from, bytes } => match (hop_of(from), bytes.split_first()) {
+                (Some(hop), Some((&harbor_routing::CONTROL_TOPIC, body)))
+                    if !cx.routes.graph().is_metered(hop.from) =>
+                {
+                    apps.whereabouts.hear_gossip(cx, from.peer, body)
+                }
+                (Some(hop), _) if cx.routes.handle_news(cx.now, hop, &bytes).is_ok() => {}
+                _ => cx.tally.drop("malformed_control"),
+            },
+        }
+    }
+
+    /// Sends urgent bundles round a suspect hop. What it was given is on its way, and may yet arrive.
+    fn hedge<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.in_flight.retain(|&ticket, hop| {
+            let Some((key, entry)) = cx.custody.redeem(ticket) else { return false };
+            let sealed_bytes = cx.custody.sealed_bytes(key, &entry);
+            let step = cx
+                .routes
+                .route(cx.now, Journey { target: entry.course.target, lane: entry.lane, sealed_bytes });
+            let stays = !cx.routes.is_suspect(*hop) || step.is_none_or(|step| step.hop == *hop);
+            if !stays {
+                cx.tally.count("hedged");
+                cx.custody.requeue(key);
+            }
+            stays
+        });
+    }
+}

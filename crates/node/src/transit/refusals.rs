@@ -10,7 +10,6 @@ use harbor_region::NodeId;
 use harbor_store::Key;
 use rustc_hash::FxHashMap;
 
-use super::Ingress;
 use crate::custody::{Entry, Role};
 
 /// Tries are this part of the refusal's age apart, within these limits. Each costs a radio its airtime.
@@ -42,11 +41,11 @@ struct Refusal {
 }
 
 impl Refusals {
-    pub fn note(&mut self, now: Instant, ingress: Ingress, key: Key, entry: &Entry) {
+    pub fn note(&mut self, now: Instant, is_metered: bool, key: Key, entry: &Entry) {
         let is_noted = |it: &Destination| self.0.len() < MAX_DESTINATIONS || self.0.contains_key(it);
         let Some(destination) = destination(entry).filter(is_noted) else { return };
         let since = self.0.get(&destination).map_or(now, |refusal| refusal.since);
-        let longest_gap = if ingress == Ingress::Radio { LONGEST_GAP_BY_RADIO } else { LONGEST_GAP_BY_LINK };
+        let longest_gap = if is_metered { LONGEST_GAP_BY_RADIO } else { LONGEST_GAP_BY_LINK };
         let gap = ((now - since) / GAP_PART).clamp(SHORTEST_GAP, longest_gap);
         let (next_try, next_round) = (now + gap, now + 2 * gap + SHORTEST_GAP);
         self.0.insert(destination, Refusal { since, longest_gap, next_try, last: key, next_round });
@@ -77,11 +76,6 @@ impl Refusals {
     /// A bundle has been taken. True if others may have been waiting for that.
     pub fn end(&mut self, entry: &Entry) -> bool {
         !self.0.is_empty() && destination(entry).is_some_and(|it| self.0.remove(&it).is_some())
-    }
-
-    /// Other neighbours may be next now.
-    pub fn forget_all(&mut self) {
-        self.0.clear();
     }
 
     /// Forgets those that no bundle has tried for long.

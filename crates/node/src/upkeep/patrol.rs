@@ -4,12 +4,14 @@
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Mailbox};
-use harbor_radio::Way;
+use harbor_routing::Router;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashSet;
 
+use super::repair::Repair;
+use crate::apps::Apps;
+use crate::context::Context;
 use crate::custody::{Custody, Entry, Place, Second};
-use crate::transit::Turn;
 
 /// Entries visited in one call of `drive`.
 const SLICE: usize = 4096;
@@ -18,34 +20,34 @@ const SLICE: usize = 4096;
 const SHORTEST_REST: Duration = Duration::from_millis(10);
 const REST_FOR_EACH_ENTRY: Duration = Duration::from_nanos(500);
 
-#[derive(Default)]
 pub struct Patrol {
-    /// What has happened since the current round began.
-    pending: Causes,
+    repair: Repair,
+    /// The router's epoch when the last round began. `None` if the router is new, and lacks the old one's queues.
+    epoch: Option<u64>,
     round: Option<Round>,
     rests_until: Instant,
 }
 
-#[derive(Default)]
-struct Causes {
-    /// The IP routes have changed, and all bookings are void.
-    routes: bool,
-    /// The radio may have a way that it lacked.
-    openings: bool,
-    /// The radio is new, and has none of the old one's tickets.
-    new_radio: bool,
+/// What had happened since the round before.
+struct Round {
+    has_new_routes: bool,
+    has_new_router: bool,
     /// Mailboxes whose residents have attached or moved.
     mailboxes: FxHashSet<Mailbox>,
-}
-
-struct Round {
-    causes: Causes,
     next: usize,
 }
 
 impl Patrol {
-    pub fn deadline<D>(&self, custody: &Custody<D>) -> Option<Instant> {
-        let due = if self.round.is_some() || self.pending.any() || !custody.news.is_empty() {
+    pub fn new(now: Instant) -> Self {
+        Self { repair: Repair::new(now), epoch: Some(0), round: None, rests_until: now }
+    }
+
+    pub fn recall_handovers(&mut self) {
+        self.epoch = None;
+    }
+
+    pub fn deadline<D>(&self, custody: &Custody<D>, router: &Router) -> Option<Instant> {
+        let due = if self.round.is_some() || self.epoch != Some(router.epoch()) || !custody.news.is_empty() {
             Instant::ZERO
         } else if custody.next_review != Second::NEVER {
             custody.clock.start_of(custody.next_review)
@@ -55,91 +57,64 @@ impl Patrol {
         Some(due.max(self.rests_until))
     }
 
-    pub fn routes_changed(&mut self) {
-        self.pending.routes = true;
-    }
-
-    pub fn radio_opened(&mut self) {
-        self.pending.openings = true;
-    }
-
-    pub fn radio_replaced(&mut self) {
-        self.pending.new_radio = true;
-    }
-}
-
-impl Causes {
-    fn any(&self) -> bool {
-        self.routes || self.openings || self.new_radio || !self.mailboxes.is_empty()
-    }
-}
-
-impl<D: Disk> Turn<'_, D> {
-    pub(crate) fn patrol(&mut self, now: Instant) {
-        if self.patrol.deadline(self.custody).is_none_or(|due| now < due) {
+    pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps) {
+        self.repair.count_receipts(cx);
+        if self.deadline(cx.custody, cx.routes).is_none_or(|due| cx.now < due) {
             return;
         }
-        let mut round = self.patrol.round.take().unwrap_or_else(|| self.start_round(now));
-        let (second, end) = (self.custody.clock.second(now), self.custody.index.end());
+        let mut round = self.round.take().unwrap_or_else(|| self.start_round(cx));
+        let end = cx.custody.index.end();
         for key in (round.next..end).take(SLICE).map(|place| Key(place as u32)) {
-            if let Some(entry) = self.custody.index.get(key) {
-                self.visit(now, second, &round.causes, key, &entry);
+            if let Some(entry) = cx.custody.index.get(key) {
+                self.visit(cx, apps, &round, key, &entry);
             }
         }
         round.next += SLICE;
         if round.next < end {
-            self.patrol.round = Some(round);
+            self.round = Some(round);
         } else {
-            self.patrol.rests_until = now + SHORTEST_REST + REST_FOR_EACH_ENTRY * end as u32;
+            self.rests_until = cx.now + SHORTEST_REST + REST_FOR_EACH_ENTRY * end as u32;
         }
     }
 
-    fn start_round(&mut self, now: Instant) -> Round {
-        self.custody.next_review = Second::NEVER;
-        self.repair.airtime.start_count();
-        if self.custody.index.census().kept > 0 {
-            self.gauge_radios(now);
-        }
-        self.patrol.pending.mailboxes = std::mem::take(&mut self.custody.news);
-        Round { causes: std::mem::take(&mut self.patrol.pending), next: 0 }
+    fn start_round<D: Disk>(&mut self, cx: &mut Context<D>) -> Round {
+        cx.custody.next_review = Second::NEVER;
+        let last = self.epoch.replace(cx.routes.epoch());
+        self.repair.start_round(cx, last != self.epoch);
+        let mailboxes = std::mem::take(&mut cx.custody.news);
+        Round { has_new_routes: last != self.epoch, has_new_router: last.is_none(), mailboxes, next: 0 }
     }
 
-    fn visit(&mut self, now: Instant, second: Second, causes: &Causes, key: Key, entry: &Entry) {
+    fn visit<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        apps: &mut Apps,
+        round: &Round,
+        key: Key,
+        entry: &Entry,
+    ) {
+        let second = cx.custody.clock.second(cx.now);
         if entry.expires <= second {
-            self.tally.drop("expired");
-            return self.custody.discard(key);
+            cx.tally.drop("expired");
+            return cx.custody.discard(key);
         }
-        self.custody.review_at(entry.expires);
-        let has_news = causes.mailboxes.contains(&entry.to);
+        cx.custody.review_at(entry.expires);
+        let has_news = round.mailboxes.contains(&entry.to);
         let wakes = match entry.place {
-            Place::Queued | Place::OnLink(_) => false,
+            Place::Queued => false,
             Place::Mailbox | Place::Lodged(_) => {
-                let (apps, mut cx) = self.context(now);
-                return apps.review(&mut cx, key, entry, has_news, causes.routes || causes.openings);
+                return apps.review(cx, key, entry, has_news, round.has_new_routes);
             }
-            Place::Booked => has_news || causes.routes,
-            Place::Parked(until) if until <= second || has_news || causes.routes || causes.openings => true,
-            Place::Parked(until) => return self.custody.review_at(until),
-            Place::OnAir(_) => return self.review_on_air(now, causes, has_news, key, entry),
-            Place::Kept(since) => return self.review_kept(now, key, entry, since),
+            Place::Parked(until) if until <= second || has_news || round.has_new_routes => true,
+            Place::Parked(until) => return cx.custody.review_at(until),
+            Place::Leaving(_) => {
+                round.has_new_router
+                    || has_news && apps.whereabouts.address(cx, entry).target != entry.course.target
+            }
+            Place::Kept(since) => return self.repair.review(cx, apps, key, entry, since),
         };
         if wakes {
-            self.custody.requeue(key);
-        }
-    }
-
-    /// Takes a bundle back from the radio's queue if it now has a better target, or a better carrier.
-    fn review_on_air(&mut self, now: Instant, causes: &Causes, has_news: bool, key: Key, entry: &Entry) {
-        let course = if has_news || causes.routes { self.readdress(now, entry) } else { entry.course };
-        if causes.new_radio
-            || course.target != entry.course.target
-            || causes.routes
-                && match self.custody.searches.get(key) {
-                    Some(_) => self.network.reaches(course.target),
-                    None => self.better_window(now, key, entry, Way::Here).is_some(),
-                }
-        {
-            self.custody.send_on(key, course.afresh());
+            cx.custody.requeue(key);
         }
     }
 }

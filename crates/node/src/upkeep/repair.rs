@@ -1,179 +1,173 @@
 //! End-to-end repair: the sender's node keeps each message, and sends it again until a receipt comes.
 //!
-//! That covers the loss of any other copy and of the receipt, with no word from the node that lost
-//! it. Over IP a needless copy costs nothing, so plain timers do. Over radio, `airtime` has a say.
+//! Over IP a needless copy costs nothing, so plain timers do. Elsewhere a timer can't tell a loss from a queue, and
+//! would resend most when the air is fullest. There a copy needs evidence: a node on its way has been down since it
+//! left, or no backlog anywhere can explain its wait any more. Even then repair has only a fixed share of the air.
 
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Lane};
+use harbor_carrier::Due;
 use harbor_region::NodeId;
+use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
+use rustc_hash::FxHashMap;
 
-use super::airtime::Airtime;
-use crate::custody::{Entry, Place, Role, Second};
-use crate::transit::CALM_BACKLOG;
-use crate::transit::Turn;
+use crate::apps::Apps;
+use crate::context::Context;
+use crate::custody::{Entry, Place, Second};
 
-/// The first wait for a receipt, which doubles with each try up to the longest.
-struct Patience {
-    first: Duration,
-    longest: Duration,
-}
+/// The first waits for a receipt, of an urgent message and of any other, which double with each try. Each is a few
+/// times what a message and its receipt take on an idle network.
+const BY_IP: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(10)];
+const BY_AIR: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(150)];
+const LONGEST_BY_IP: Duration = Duration::from_secs(900);
+const LONGEST_BY_AIR: Duration = Duration::from_secs(4 * 3600);
 
-const fn patience(first_s: u64, longest_s: u64) -> Patience {
-    Patience { first: Duration::from_secs(first_s), longest: Duration::from_secs(longest_s) }
-}
+/// What each of the two may put on the air, which is 5% of a usual modem's duty, and how long that may be saved up.
+const SHARE_BYTES_PER_S: f64 = 1.5;
+const SAVINGS: Duration = Duration::from_secs(1800);
 
-/// Each first wait is a few times what a message and its receipt take on an idle network.
-const URGENT_BY_IP: Patience = patience(3, 900);
-const BY_IP: Patience = patience(10, 900);
-const URGENT_BY_RADIO: Patience = patience(20, 3600);
-const BY_RADIO: Patience = patience(150, 7200);
-
-/// Enough for all the tries that a few hours by radio add up to.
-const FORGIVEN_TRIES: u8 = 4;
-
-/// A large bundle is given the time that it would need on a slow IP link.
-const SLOW_LINK_BYTES_PER_S: u32 = 50_000;
-
-/// A bundle that left by IP this shortly before the path broke may be stranded on it.
-const CUT_MARGIN: Duration = Duration::from_secs(5);
-
-/// How often the radios are gauged while a repair waits for them.
-const GAUGE_EVERY: Duration = Duration::from_secs(15);
-
-/// Bulk yields to all else on every hop, so it gets this many times its own airtime, up to the longest.
-const BULK_SLOWNESS: u32 = 60;
-const LONGEST_BULK_WAIT: Duration = Duration::from_secs(3 * 3600);
-
-/// It also waits for a calm this many times its airtime, in which a first copy would cross as many hops.
-const BULK_HOPS: u32 = 12;
-
-/// Other mail may trickle for ever, so after this long it does without the calm.
-const LONGEST_WAIT_FOR_CALM: Duration = Duration::from_secs(6 * 3600);
+/// How often a repair that waits for a backlog or for its share is looked at again.
+const LOOK_AGAIN: Duration = Duration::from_secs(30);
 
 pub struct Repair {
     /// For each node: whether an IP path reaches it, and since when that has been so.
     reach: Vec<(bool, Second)>,
-    pub(super) airtime: Airtime,
+    /// Two leaky buckets, as the times at which they are empty.
+    used_until: [Instant; 2],
+    /// When a receipt last came that had been long on its way. Others may be behind it.
+    slow_receipt_at: Second,
+    /// For this round of the patrol, by target: when a node on the way was last found down.
+    losses: FxHashMap<NodeId, Option<Second>>,
 }
 
 impl Repair {
     pub fn new(now: Instant) -> Self {
-        Self { reach: Vec::new(), airtime: Airtime::new(now) }
+        Self {
+            reach: Vec::new(),
+            used_until: [now; 2],
+            slow_receipt_at: Second::default(),
+            losses: FxHashMap::default(),
+        }
     }
 
-    pub fn set_reach(&mut self, now: Second, reachable: &[bool]) {
-        self.reach.resize(reachable.len(), (false, Second::default()));
-        for (known, &reached) in self.reach.iter_mut().zip(reachable) {
-            if known.0 != reached {
-                *known = (reached, now);
+    pub fn count_receipts<D: Disk>(&mut self, cx: &mut Context<D>) {
+        let second = cx.custody.clock.second(cx.now);
+        for entry in cx.custody.released.drain(..) {
+            if matches!(entry.place, Place::Kept(since) if second - since > 2 * BY_AIR[1])
+                && !cx.routes.reaches(entry.course.target)
+            {
+                self.slow_receipt_at = second;
             }
         }
     }
-}
 
-impl Patience {
-    fn after(&self, tries: u8) -> Duration {
-        (self.first * (1 << tries.min(16))).min(self.longest)
-    }
-}
-
-impl<D: Disk> Turn<'_, D> {
-    pub(crate) fn credit_first_copy(&mut self, key: Key, entry: &Entry) {
-        if entry.role == Role::OwnMessage && entry.tries == 0 && entry.course.exit().is_some() {
-            self.repair.airtime.credit_first_copy(self.custody.sealed_bytes(key, entry));
-        }
-    }
-
-    /// Learns from how long a message's receipt took.
-    pub(crate) fn note_receipt(&mut self, now: Instant, entry: Entry) {
-        if let Entry { place: Place::Kept(since), course, .. } = entry
-            && !self.network.reaches(course.target)
-        {
-            let waited = self.custody.clock.second(now) - since;
-            self.repair.airtime.hear_receipt(now, waited, self.network.radio.is_wide());
-        }
-    }
-
-    pub(super) fn gauge_radios(&mut self, now: Instant) {
-        let backlog = self.network.radio.busiest_backlog(now);
-        self.repair.airtime.gauge(now, backlog, self.network.radio_bytes_per_s());
-    }
-
-    pub(super) fn review_kept(&mut self, now: Instant, key: Key, entry: &Entry, since: Second) {
-        let (apps, mut cx) = self.context(now);
-        let course = apps.whereabouts.address_repair(&mut cx, entry);
-        let due = self.repair_due(now, key, entry, since, course.target);
-        if self.custody.clock.second(now) < due {
-            return self.custody.review_at(due);
-        }
-        let (apps, mut cx) = self.context(now);
-        if apps.is_disowned(&mut cx, key) {
-            self.tally.count("disowned");
-            return self.custody.discard(key);
-        }
-        if self.network.reaches(course.target) {
-            self.tally.count("repairs_by_ip");
-        } else {
-            self.tally.count("repairs_by_radio");
-            if entry.lane != Lane::Emergency {
-                self.repair.airtime.spend(self.custody.sealed_bytes(key, entry));
+    pub fn start_round<D: Disk>(&mut self, cx: &mut Context<D>, has_new_routes: bool) {
+        self.losses.clear();
+        if has_new_routes {
+            let (second, reach) = (cx.custody.clock.second(cx.now), cx.routes.reach());
+            self.reach.resize(reach.len(), (false, Second::default()));
+            for (known, &is_reached) in
+                self.reach.iter_mut().zip(reach).filter(|(known, now)| known.0 != **now)
+            {
+                *known = (is_reached, second);
             }
         }
-        // At the top of its range, the count keeps alternating between odd and even.
-        self.custody
-            .index
-            .update(key, |entry| entry.tries = entry.tries.checked_add(1).unwrap_or(u8::MAX - 1));
-        self.custody.send_on(key, course);
     }
 
-    fn repair_due(&mut self, now: Instant, key: Key, entry: &Entry, since: Second, target: NodeId) -> Second {
-        let (is_reached, changed) = self.repair.reach.get(target.index()).copied().unwrap_or_default();
-        let (bytes, is_urgent) = (self.custody.sealed_bytes(key, entry), entry.lane == Lane::Emergency);
-        if is_reached {
+    pub fn review<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        apps: &mut Apps,
+        key: Key,
+        entry: &Entry,
+        since: Second,
+    ) {
+        let (course, second) = (apps.whereabouts.address_repair(cx, entry), cx.custody.clock.second(cx.now));
+        let journey = Journey {
+            target: course.target,
+            lane: entry.lane,
+            sealed_bytes: cx.custody.sealed_bytes(key, entry),
+        };
+        let (is_reached, changed) = self.reach.get(course.target.index()).copied().unwrap_or_default();
+        let class = usize::from(!entry.lane.is_urgent());
+        let due = if is_reached {
             // A path that has just returned first carries the backlog, which holds most first copies.
-            // A window returns again and again, so only some of the back-off is forgiven.
-            let tries = entry.tries.saturating_sub(if changed > since { FORGIVEN_TRIES } else { 0 });
-            let transfer = Duration::from_secs((bytes / SLOW_LINK_BYTES_PER_S).into());
-            since.max(changed) + (if is_urgent { URGENT_BY_IP } else { BY_IP }.after(tries) + transfer)
-        } else if !is_urgent {
-            self.due_by_radio(now, entry, bytes, target, since + BY_RADIO.after(entry.tries))
-        } else if entry.course.exit().is_none() && (since..=since + CUT_MARGIN).contains(&changed) {
+            let transfer = cx.routes.route(cx.now, journey).map_or(Duration::ZERO, |step| 2 * step.wait);
+            let tries = if changed > since { entry.tries / 2 } else { entry.tries };
+            since.max(changed) + (backoff(BY_IP[class], tries).min(LONGEST_BY_IP) + transfer)
+        } else if entry.lane.is_urgent() && entry.hops > 0 && (since..=since + BY_IP[0]).contains(&changed) {
+            // It left by a path that was already cut further on.
             changed
         } else {
-            let wait = URGENT_BY_RADIO.after(entry.tries);
-            since + wait.mul_f64(self.network.radio_slowness()).min(URGENT_BY_RADIO.longest)
+            self.due_by_air(cx, entry, journey, since)
+        };
+        if second < due {
+            return cx.custody.review_at(due);
         }
+        if apps.is_disowned(cx, key) {
+            cx.tally.count("disowned");
+            return cx.custody.discard(key);
+        }
+        if !is_reached {
+            if self.used_until[class] > cx.now + SAVINGS {
+                return cx.custody.review_at(second + LOOK_AGAIN);
+            }
+            // Bulk has its own lane, where it takes only air that nothing else wants.
+            let bytes = if entry.lane == Lane::Bulk { 100 } else { journey.sealed_bytes };
+            self.used_until[class] = self.used_until[class].max(cx.now)
+                + Duration::from_secs_f64(f64::from(bytes) / SHARE_BYTES_PER_S);
+        }
+        cx.tally.count(if is_reached { "repairs_by_ip" } else { "repairs_by_radio" });
+        // At the top of its range, the count keeps alternating between odd and even.
+        cx.custody.index.update(key, |entry| {
+            (entry.tries, entry.hops) = (entry.tries.checked_add(1).unwrap_or(u8::MAX - 1), 0);
+        });
+        let Some(lane) = cx.custody.bundle(cx.now, key).map(|bundle| bundle.lane()) else { return };
+        cx.custody.index.update(key, |entry| entry.lane = lane);
+        cx.custody.send_on(key, course);
     }
 
-    /// Puts off a repair that idle radios would make at `due`, for as long as their backlog explains it.
-    fn due_by_radio(
+    fn due_by_air<D: Disk>(
         &mut self,
-        now: Instant,
+        cx: &mut Context<D>,
         entry: &Entry,
-        bytes: u32,
-        target: NodeId,
-        due: Second,
+        journey: Journey,
+        since: Second,
     ) -> Second {
-        let (second, airtime) = (self.custody.clock.second(now), &mut self.repair.airtime);
-        airtime.count_awaited();
-        let transfer = self.network.radio_time(bytes).unwrap_or_default();
-        let slowed = |times: u32| match entry.lane {
-            Lane::Bulk => (transfer * times).min(LONGEST_BULK_WAIT).max(transfer),
-            _ => transfer,
+        let (now, clock) = (cx.now, cx.custody.clock);
+        let (second, class) = (clock.second(now), usize::from(!entry.lane.is_urgent()));
+        let patience = backoff(BY_AIR[class], entry.tries).min(LONGEST_BY_AIR);
+        let loss = *self.losses.entry(journey.target).or_insert_with(|| {
+            let ago = |loss: Due| Duration::from_secs(Due::at(now).0.abs_diff(loss.0).into());
+            cx.routes
+                .last_loss(now, journey.target)
+                .map(|loss| Second::after(second.uptime().saturating_sub(ago(loss))))
+        });
+        // The receipt waits in a lower lane than the message, and has as far to go.
+        let lane = if entry.lane.is_urgent() { entry.lane } else { entry.lane.max(Lane::Receipt) };
+        let round_trip = cx.routes.route(now, Journey { lane, ..journey }).map(|step| 2 * step.wait);
+        let is_suspect = round_trip.is_none()
+            || journey.target != entry.course.target
+            || loss.is_some_and(|loss| loss >= since);
+        let due = since + (patience + round_trip.unwrap_or_default());
+        if entry.lane.is_urgent() || second < due {
+            return due.min(second + (due - second).min(patience));
+        }
+        let busy_until = match cx.routes.quiet_since() {
+            _ if is_suspect => since,
+            Some(quiet) => clock.second(quiet).max(self.slow_receipt_at),
+            None => second,
         };
-        let is_lost = second >= due + slowed(BULK_SLOWNESS)
-            && airtime.has_budget(bytes, entry.tries)
-            && match entry.lane {
-                Lane::Bulk => {
-                    airtime.calm_for(now) >= slowed(BULK_HOPS)
-                        || second - due >= LONGEST_WAIT_FOR_CALM + transfer
-                }
-                _ => airtime.is_lost(now, second - due, self.network.radio.knows_of_fiber(), || {
-                    self.network.text_wait(now, target) <= CALM_BACKLOG
-                }),
-            };
-        if is_lost { due } else { second + GAUGE_EVERY }
+        // Receipts that a backlog held up are still coming in for a while after it. But one may never end.
+        let explained = (busy_until - since)
+            .mul_f64(harbor_routing::knob("AFTER", 1.25))
+            .min(entry.lifetime.duration() / 6);
+        (due + explained).min(second + (due + explained - second).min(LOOK_AGAIN * 10))
     }
+}
+
+fn backoff(first: Duration, tries: u8) -> Duration {
+    first * (1 << tries.min(16))
 }

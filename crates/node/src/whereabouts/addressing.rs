@@ -1,39 +1,48 @@
-//! Which node a bundle is for: its recipient's home, or the place in their latest note.
+//! Which node a bundle is for.
+//!
+//! Anyone can make a key with another's 16-bit hint, and only the keeper hears of all who share one. So
+//! no other node takes a bundle off its way to the keeper on the word of a note.
 
+use harbor_bundle::Mailbox;
+use harbor_region::NodeId;
 use harbor_store::Disk;
 
 use super::Whereabouts;
 use crate::context::Context;
-use crate::custody::{Course, Entry, Role, Stage};
+use crate::custody::{Course, Entry, Stage};
 
 impl Whereabouts {
-    /// The course of a bundle that is about to be routed, in the light of what this node knows.
-    pub fn address<D: Disk>(&self, cx: &mut Context<D>, entry: &Entry) -> Course {
-        let course = entry.course;
-        let Some(at) = self.directory.sole_place(entry.to).filter(|&at| at != course.target) else {
-            return course;
-        };
-        let follows = match course.stage {
-            _ if entry.role == Role::Note || course.target == cx.me => false,
-            Stage::Open => cx.routes.has_route(cx.now, at),
-            Stage::Diverted => cx.routes.reaches(at),
-            Stage::Direct | Stage::Final => false,
-        };
-        if follows { course.turn(at, Stage::Diverted) } else { course }
+    /// The course of a new bundle. Only its true recipient can have told the sender's app where they are,
+    /// but that may have been long ago.
+    pub fn address_new(&self, to: Mailbox, seen_at: Option<NodeId>) -> Course {
+        let places = || self.directory.claimants(to).map(|claimant| claimant.at);
+        let seen_at = seen_at.filter(|&at| places().next().is_none() || places().any(|place| place == at));
+        seen_at.map_or(Course::to(to.home, Stage::Open), |at| Course::to(at, Stage::Hinted))
     }
 
-    /// The course of a further copy. A note may be stale, or be that of another resident with the same
-    /// mailbox. So every other try leaves it to the home or its heir, if another node is that.
+    /// The course of a bundle that is about to be routed. A node that is cut off from a home and all its
+    /// heirs is the keeper itself, for those whom it can reach.
+    pub fn address<D: Disk>(&self, cx: &mut Context<D>, entry: &Entry) -> Course {
+        let stands_in = !cx.routes.reaches(entry.course.target)
+            && self.directory.claimants(entry.to).any(|claimant| cx.routes.reaches(claimant.at))
+            && !cx.routes.has_route(cx.now, entry.course.target)
+            && cx.routes.keeper(cx.now, entry.to.home).is_none();
+        if stands_in { Course::to(cx.me, entry.course.stage) } else { entry.course }
+    }
+
+    /// The course of a further copy. Every other one asks the keeper, even if there is a shortcut.
     pub fn address_repair<D: Disk>(&self, cx: &mut Context<D>, entry: &Entry) -> Course {
-        let home = entry.to.home;
-        let noted = self.directory.sole_place(entry.to).filter(|&at| at != home);
-        let asks_home = !entry.tries.is_multiple_of(2)
-            && (noted.is_none()
-                || cx.routes.keeper(cx.now, home).is_some_and(|node| node == home || node != cx.me));
-        match noted {
-            _ if asks_home => Course::to(home, Stage::Direct),
-            Some(at) if cx.routes.has_route(cx.now, at) => Course::to(at, Stage::Diverted),
-            _ => Course::to(home, Stage::Open),
+        let home = Course::to(entry.to.home, Stage::Open);
+        let shortcut =
+            self.shortcuts(cx, entry.to, home.target).pop().filter(|_| entry.tries.is_multiple_of(2));
+        shortcut.map_or(home, |at| Course::to(at, Stage::Hinted))
+    }
+
+    /// The places of a mailbox's claimants that an IP path reaches, if none reaches the target.
+    pub fn shortcuts<D>(&self, cx: &Context<D>, to: Mailbox, target: NodeId) -> Vec<NodeId> {
+        if cx.routes.reaches(target) {
+            return Vec::new();
         }
+        self.directory.claimants(to).map(|claimant| claimant.at).filter(|&at| cx.routes.reaches(at)).collect()
     }
 }

@@ -1,159 +1,192 @@
-//! Notes over radio, where each costs most of a frame. They travel as bundles, and only to the nodes
-//! where the resident's mail gathers: their home, or else its heirs, and the node that they last used.
+//! Notes for nodes that no IP path reaches. They travel in batches, as bundles, within a fixed share of the air.
 //!
-//! Nobody answers a note, and its holder may be destroyed, so it is sent again with back-off.
+//! Nobody answers a batch. So a shelter tells a keeper of all its visitors again when another node becomes
+//! that keeper, and now and then in case it has lost its disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lane, Lifetime, ResidentKey, Whereabouts as Note};
+use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lifetime, Mailbox};
 use harbor_region::NodeId;
 use harbor_store::Disk;
 
-use super::Whereabouts;
+use super::{Directory, Note, WORD_LIFE, Whereabouts};
 use crate::context::Context;
-use crate::custody::{Course, Stage};
+use crate::custody::{Course, Sender, Stage};
 
-/// The first byte of a note's envelope.
-const NOTE_V1: u8 = 1;
+/// The first byte of an envelope: one signed note, which is only read, or a batch.
+const SIGNED_V1: u8 = 1;
+const BATCH_V2: u8 = 2;
 
-/// After a restart, links need this long to come up and show that no radio is needed.
-const SETTLING: Duration = Duration::from_secs(5);
+/// A fifth of what a usual modem may send. While notes wait for it, their batches grow.
+const BYTES_PER_S: f64 = 6.0;
+
+/// What a batch costs on each hop besides its own bytes.
+const OVERHEAD_BYTES: usize = 12;
+
+/// A new note waits this long for company, and for heartbeats to show whether gossip carried it.
+const GATHERING: Duration = Duration::from_secs(4);
+
+/// How often the keepers are looked at.
+const WATCH_EVERY: Duration = Duration::from_secs(30);
 
 /// The wait between refreshes doubles from the first to the longest.
-const FIRST_REFRESH: Duration = Duration::from_secs(1800);
-const LONGEST_REFRESH: Duration = Duration::from_secs(4 * 3600);
+const REFRESHES: [Duration; 2] = [Duration::from_secs(1800), Duration::from_secs(4 * 3600)];
 
-/// A shelter may hold thousands, so it refreshes one note at a time, the longest overdue first. Those
-/// are the likeliest to have died with their home.
-const CALM_PACE: Duration = Duration::from_secs(30);
-const BUSY_PACE: Duration = Duration::from_secs(90);
+/// Any more wait for a refresh.
+const MAX_UNSENT: usize = 1 << 16;
 
-/// Until a new note that the store had no room for is tried again.
-const FULL_REST: Duration = Duration::from_secs(60);
+/// A home, and the node that was visited last unless the batch is for that home's keeper.
+type Audience = (NodeId, Option<NodeId>);
 
-/// A note outlives several refreshes, and is of no use after that.
-const NOTE_LIFE: Duration = Duration::from_secs(24 * 3600);
-
-/// New notes, and then refreshes, in one call of `drive`.
-const SLICE: usize = 256;
+/// The shelter, and each resident with their stamp, less the one before. About 11 bytes a resident.
+type Batch = (NodeId, Vec<([u8; 8], u64)>);
 
 pub struct Announcements {
-    /// Residents whose notes have yet to be sent, and the node that each last used.
-    new: BTreeMap<ResidentKey, Option<NodeId>>,
-    new_rests_until: Instant,
-    /// When each refresh is due, and the wait that led up to it.
-    refreshes: BTreeSet<(Instant, ResidentKey, Duration)>,
-    refreshing: BTreeSet<ResidentKey>,
-    refreshes_rest_until: Instant,
+    unsent: BTreeSet<(Audience, Sender)>,
+    /// Audiences take turns.
+    last: Audience,
+    next_batch: Instant,
+    /// The homes that have visitors here.
+    homes: BTreeMap<NodeId, Refresh>,
+    next_watch: Instant,
+}
+
+struct Refresh {
+    keeper: Option<NodeId>,
+    due: Instant,
+    wait: Duration,
 }
 
 impl Announcements {
     pub fn new(now: Instant) -> Self {
         Self {
-            new: BTreeMap::new(),
-            new_rests_until: now + SETTLING,
-            refreshes: BTreeSet::new(),
-            refreshing: BTreeSet::new(),
-            refreshes_rest_until: now,
+            unsent: BTreeSet::new(),
+            last: (NodeId(0), None),
+            next_batch: now,
+            homes: BTreeMap::new(),
+            next_watch: now,
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.new_due().into_iter().chain(self.refresh_due()).min()
+        let watch = (!self.homes.is_empty()).then_some(self.next_watch);
+        (!self.unsent.is_empty()).then_some(self.next_batch).into_iter().chain(watch).min()
     }
 
-    /// A note that this node knew already was announced when it was new.
-    pub(super) fn start(
-        &mut self,
-        now: Instant,
-        resident: ResidentKey,
-        previous: Option<NodeId>,
-        is_news: bool,
-    ) {
-        if is_news {
-            self.new.insert(resident, previous);
-        }
-        if self.refreshing.insert(resident) {
-            self.refreshes.insert((now + FIRST_REFRESH, resident, FIRST_REFRESH));
+    /// A visitor from this home has attached.
+    pub(super) fn expect<D>(&mut self, cx: &mut Context<D>, home: NodeId) {
+        if home != cx.me {
+            let (keeper, wait) = (cx.routes.keeper(cx.now, home), REFRESHES[0]);
+            let refresh = self.homes.entry(home).or_insert(Refresh { keeper, due: cx.now + wait, wait });
+            (refresh.due, refresh.wait) = (refresh.due.min(cx.now + wait), wait);
         }
     }
 
-    fn new_due(&self) -> Option<Instant> {
-        (!self.new.is_empty()).then_some(self.new_rests_until)
+    pub(super) fn add<D>(&mut self, cx: &Context<D>, id: Sender, home: NodeId, previous: Option<NodeId>) {
+        if self.unsent.is_empty() {
+            self.next_batch = self.next_batch.max(cx.now + GATHERING);
+        }
+        if self.unsent.len() < MAX_UNSENT {
+            self.unsent
+                .extend([None, previous.filter(|&node| node != home)].map(|visited| ((home, visited), id)));
+        }
     }
 
-    fn refresh_due(&self) -> Option<Instant> {
-        self.refreshes.first().map(|&(due, ..)| due.max(self.refreshes_rest_until))
+    pub(super) fn drive<D: Disk>(&mut self, cx: &mut Context<D>, directory: &Directory) {
+        if !self.homes.is_empty() && self.next_watch <= cx.now {
+            self.next_watch = cx.now + WATCH_EVERY;
+            self.watch(cx, directory);
+        }
+        while self.next_batch <= cx.now
+            && let Some(&(audience, _)) =
+                self.unsent.range((self.last, Sender([u8::MAX; 8]))..).next().or(self.unsent.first())
+        {
+            self.last = audience;
+            self.send_batch(cx, directory, audience);
+        }
     }
+
+    fn watch<D>(&mut self, cx: &mut Context<D>, directory: &Directory) {
+        let mut due = BTreeMap::new();
+        for (&home, refresh) in &mut self.homes {
+            let keeper = cx.routes.keeper(cx.now, home);
+            if std::mem::replace(&mut refresh.keeper, keeper) != keeper {
+                refresh.wait = REFRESHES[0];
+            } else if refresh.due <= cx.now && self.unsent.is_empty() {
+                refresh.wait = (refresh.wait * 2).min(REFRESHES[1]);
+            } else {
+                continue;
+            }
+            refresh.due = cx.now + refresh.wait;
+            due.insert(home, false);
+        }
+        for (&id, resident) in directory.after(None).take_while(|_| !due.is_empty()).collect::<Vec<_>>() {
+            let is_recent = resident.app.is_some() || cx.now - resident.heard_of < WORD_LIFE;
+            if let Some(has_visitors) =
+                due.get_mut(&resident.home).filter(|_| is_recent && resident.place(cx.me) == cx.me)
+            {
+                *has_visitors = true;
+                self.add(cx, id, resident.home, None);
+            }
+        }
+        self.homes.retain(|home, _| due.get(home) != Some(&false));
+    }
+
+    fn send_batch<D: Disk>(&mut self, cx: &mut Context<D>, directory: &Directory, audience: Audience) {
+        let (home, visited) = audience;
+        let waiting = self.unsent.range((audience, Sender([0; 8]))..=(audience, Sender([u8::MAX; 8])));
+        let mut ids: Vec<_> = waiting.map(|&(_, id)| id).take(Kind::SEALING_BYTES / 9).collect();
+        let sealed = loop {
+            match encode(cx.me, directory, &ids) {
+                Some(sealed) if sealed.len() > Kind::SEALING_BYTES => _ = ids.pop(),
+                sealed => break sealed,
+            }
+        };
+        // A node that an IP path reaches has heard by gossip. With no keeper, the next one will be told.
+        let target =
+            visited.or_else(|| cx.routes.keeper(cx.now, home)).filter(|&node| !cx.routes.reaches(node));
+        if let Some((target, sealed)) = target.zip(sealed) {
+            self.next_batch =
+                cx.now + Duration::from_secs_f64((sealed.len() + OVERHEAD_BYTES) as f64 / BYTES_PER_S);
+            let (to, lifetime) = (Mailbox { home, hint: 0 }, Lifetime::at_least(WORD_LIFE));
+            let envelope = Envelope { to, kind: Kind::Note, lifetime, sealed: sealed.into() };
+            let bundle =
+                Bundle { envelope, route: Course::to(target, Stage::Open).route(), age: Duration::ZERO };
+            if cx.custody.take_in(cx.now, bundle, || true).is_none() {
+                return;
+            }
+            cx.tally.count("note_batches");
+        }
+        ids.into_iter().for_each(|id| _ = self.unsent.remove(&(audience, id)));
+    }
+}
+
+/// `None` if they have all moved on.
+fn encode(me: NodeId, directory: &Directory, ids: &[Sender]) -> Option<Vec<u8>> {
+    let note_of = |id| directory.get(id)?.note.as_ref().filter(|note| note.at == me);
+    let mut notes: Vec<_> = ids.iter().filter_map(|&id| Some((id.0, note_of(id)?.stamp_ms))).collect();
+    notes.sort_by_key(|&(_, stamp_ms)| stamp_ms);
+    let mut before = 0;
+    notes.iter_mut().for_each(|(_, stamp_ms)| *stamp_ms -= std::mem::replace(&mut before, *stamp_ms));
+    let batch: Batch = (me, Some(notes).filter(|notes| !notes.is_empty())?);
+    postcard::to_extend(&batch, vec![BATCH_V2]).ok()
 }
 
 impl Whereabouts {
-    pub fn announce<D: Disk>(&mut self, cx: &mut Context<D>) {
-        for _ in 0..SLICE {
-            if self.announcements.new_due().is_some_and(|due| due <= cx.now) {
-                self.announce_next(cx);
-            } else if self.announcements.refresh_due().is_some_and(|due| due <= cx.now) {
-                self.refresh_next(cx);
-            } else {
-                return;
-            }
-        }
-    }
-
-    fn announce_next<D: Disk>(&mut self, cx: &mut Context<D>) {
-        let Some((resident, previous)) = self.announcements.new.pop_first() else { return };
-        let Some(note) = self.own_note(cx, &resident) else { return };
-        // Heirs stand in for a home, but nobody stands in for a node that was only visited.
-        let visited = previous.filter(|&node| node != note.home).map(|node| Course::to(node, Stage::Final));
-        let mut courses = [Course::to(note.home, Stage::Direct)].into_iter().chain(visited);
-        if !courses.all(|course| self.send_note(cx, &note, course)) {
-            self.announcements.new.insert(resident, previous);
-            self.announcements.new_rests_until = cx.now + FULL_REST;
-        }
-    }
-
-    fn refresh_next<D: Disk>(&mut self, cx: &mut Context<D>) {
-        let Some((_, resident, waited)) = self.announcements.refreshes.pop_first() else { return };
-        let is_attached = self.directory.get(&resident).is_some_and(|resident| resident.app.is_some());
-        let Some(note) = self.own_note(cx, &resident).filter(|note| is_attached && note.home != cx.me) else {
-            self.announcements.refreshing.remove(&resident);
-            return;
-        };
-        if !cx.routes.reaches(note.home) {
-            cx.tally.count("notes_refreshed");
-            cx.custody.take_in(cx.now, bundle_of(&note, Course::to(note.home, Stage::Direct)), || false);
-            let wait = cx.routes.estimate(cx.now, note.home, Lane::Text, 0);
-            let pace = if wait.is_some_and(|wait| wait <= CALM_PACE) { CALM_PACE } else { BUSY_PACE };
-            self.announcements.refreshes_rest_until = cx.now + pace;
-        }
-        let wait = (waited * 2).min(LONGEST_REFRESH);
-        self.announcements.refreshes.insert((cx.now + wait, resident, wait));
-    }
-
-    fn own_note<D: Disk>(&self, cx: &mut Context<D>, resident: &ResidentKey) -> Option<Note> {
-        self.directory.get(resident)?.note.filter(|note| note.at == cx.me)
-    }
-
-    /// False if the store has no room. A node that an IP path reaches has heard the note by gossip.
-    fn send_note<D: Disk>(&mut self, cx: &mut Context<D>, note: &Note, course: Course) -> bool {
-        cx.routes.reaches(course.target)
-            || cx.custody.take_in(cx.now, bundle_of(note, course), || false).is_some()
-    }
-
-    /// Reads a note that has reached the node that it was bound for.
+    /// Reads notes that have reached the node that they were bound for.
     pub fn open_note<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) {
-        let body = envelope.sealed.strip_prefix(&[NOTE_V1]);
-        match body.and_then(|body| postcard::from_bytes(body).ok()) {
-            Some(note) => _ = self.learn(cx, note, None),
-            None => cx.tally.drop("malformed_note"),
+        let body = |version| envelope.sealed.strip_prefix(&[version]);
+        if let Some(Ok((at, notes))) = body(BATCH_V2).map(postcard::from_bytes::<Batch>) {
+            let mut stamp_ms = 0_u64;
+            for (id, step_ms) in notes {
+                stamp_ms = stamp_ms.saturating_add(step_ms);
+                self.learn(cx, Sender(id), envelope.to.home, Note { at, stamp_ms, signed: None });
+            }
+        } else if let Some(Ok(note)) = body(SIGNED_V1).map(postcard::from_bytes) {
+            self.learn_signed(cx, note, None);
+        } else {
+            cx.tally.drop("malformed_note");
         }
     }
-}
-
-fn bundle_of(note: &Note, course: Course) -> Bundle {
-    let sealed = postcard::to_extend(note, vec![NOTE_V1]).expect("a note always encodes").into();
-    let envelope =
-        Envelope { to: note.mailbox(), kind: Kind::Note, lifetime: Lifetime::at_least(NOTE_LIFE), sealed };
-    Bundle { envelope, route: course.route(), age: Duration::ZERO }
 }

@@ -1,201 +1,193 @@
-//! The residents that this node knows of. It is kept on disk, so that after a restart nobody can pass
-//! for the only owner of a shared mailbox.
+//! The residents that this node knows of, and where each last said they were.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::{Bound, RangeInclusive};
+use std::ops::Bound;
+use std::time::Duration;
 
-use harbor_bundle::{Instant, Mailbox, ResidentKey, Whereabouts};
+use harbor_bundle::{Instant, Mailbox, ResidentKey, Whereabouts as Signed};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key, Store};
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
+use super::Note;
 use crate::apps::AppId;
 use crate::custody::Sender;
 use crate::custody::record::RESIDENT_V1;
 
-/// Records of residents may take about 4% of the quota, and at most some 8 MiB of memory.
-const QUOTA_BYTES_EACH: u64 = 4096;
-const MAX_ABSENT: u64 = 32_768;
+/// Records may take about 7% of the quota. Residents past that are known until the node restarts.
+const QUOTA_BYTES_EACH: u64 = 2048;
+
+/// At most some 14 MiB of memory.
+const MAX_ABSENT: usize = 1 << 16;
 
 pub struct Directory {
     me: NodeId,
     /// A hint is the start of a key, so the claimants of one mailbox lie together.
-    residents: BTreeMap<ResidentKey, Resident>,
-    /// Every mailbox that has a claimant. Most bundles that pass are for none of them.
-    mailboxes: FxHashSet<Mailbox>,
+    residents: BTreeMap<Sender, Resident>,
     attached: usize,
-    max_absent: usize,
-    /// Equal on two nodes that know the same notes.
+    records_left: i64,
+    /// Equal on two nodes that know the same signed notes.
     digest: u128,
 }
 
 pub struct Resident {
-    home: NodeId,
-    pub note: Option<Whereabouts>,
+    pub home: NodeId,
+    pub note: Option<Note>,
     pub app: Option<AppId>,
-    heard_of: Instant,
-    /// `None` if the store had no room. The next change tries again.
+    pub heard_of: Instant,
+    /// The store's uptime when they first attached here.
+    pub since: Option<Duration>,
     record: Option<Key>,
 }
 
 /// One who may own a bundle in a mailbox.
 #[derive(Clone, Copy)]
 pub struct Claimant {
-    pub key: ResidentKey,
+    pub id: Sender,
     pub at: NodeId,
-    /// Without one, `at` is only their home.
-    pub has_note: bool,
     pub app: Option<AppId>,
 }
 
+/// The variant's number is the record's version. Only the last is still written.
 #[derive(Serialize, Deserialize)]
 enum Saved {
     AtHome(ResidentKey, NodeId),
-    Moved(Whereabouts),
+    Moved(Signed),
+    Known { id: [u8; 8], home: NodeId, note: Option<Note>, since: Option<Duration> },
+}
+
+impl Resident {
+    fn new(home: NodeId) -> Self {
+        Self { home, note: None, app: None, heard_of: Instant::ZERO, since: None, record: None }
+    }
+
+    pub fn signed(&self) -> Option<&Signed> {
+        self.note.as_ref()?.signed.as_deref()
+    }
+
+    /// An attached app outranks any note.
+    pub fn place(&self, me: NodeId) -> NodeId {
+        if self.app.is_some() { me } else { self.note.as_ref().map_or(self.home, |note| note.at) }
+    }
+
+    /// Whether this node may be the only one on its links to know of them.
+    fn is_ours(&self, me: NodeId) -> bool {
+        self.home == me || self.place(me) == me || self.signed().is_none()
+    }
+
+    /// A signature is as good as a hash of what it signs.
+    fn digest(&self) -> u128 {
+        self.signed().map_or(0, |note| u128::from_le_bytes(std::array::from_fn(|n| note.signature.0[0][n])))
+    }
 }
 
 impl Directory {
     pub fn new(me: NodeId, quota_bytes: u64) -> Self {
-        let max_absent = (quota_bytes / QUOTA_BYTES_EACH).min(MAX_ABSENT) as usize;
-        Self {
-            me,
-            residents: BTreeMap::new(),
-            mailboxes: FxHashSet::default(),
-            attached: 0,
-            max_absent,
-            digest: 0,
-        }
+        let records_left = (quota_bytes / QUOTA_BYTES_EACH) as i64;
+        Self { me, residents: BTreeMap::new(), attached: 0, records_left, digest: 0 }
     }
 
     /// Takes up a record at the start. `None` if it is not a resident's. Otherwise, the key of a record
     /// that this one makes needless, if any: a crash can bring back one that had been removed.
     pub fn replay(&mut self, record: Key, bytes: &[u8]) -> Option<Option<Key>> {
-        let (key, home, note) = match postcard::from_bytes(bytes.strip_prefix(&[RESIDENT_V1])?).ok()? {
-            Saved::AtHome(key, home) => (key, home, None),
-            Saved::Moved(note) => (note.key, note.home, Some(note)),
+        let (id, home, note, since) = match postcard::from_bytes(bytes.strip_prefix(&[RESIDENT_V1])?).ok()? {
+            Saved::AtHome(key, home) => (Sender::of(&key), home, None, Some(Duration::ZERO)),
+            Saved::Moved(note) => (Sender::of(&note.key), note.home, Some(note.into()), None),
+            Saved::Known { id, home, note, since } => (Sender(id), home, note, since),
         };
-        let stamp = |note: Option<Whereabouts>| note.map(|note| note.stamp_ms);
-        if self.get(&key).is_some_and(|known| stamp(known.note) >= stamp(note)) {
+        let resident = Resident { note, since, record: Some(record), ..Resident::new(home) };
+        let stamp = |resident: &Resident| resident.note.as_ref().map(|note| note.stamp_ms);
+        if self.get(id).is_some_and(|known| stamp(known) >= stamp(&resident)) {
             return Some(Some(record));
         }
-        let resident = Resident { home, note, app: None, heard_of: Instant::ZERO, record: Some(record) };
-        let older = self.residents.insert(key, resident);
-        self.mailboxes.insert(key.mailbox(home));
-        self.digest ^= digest(note) ^ digest(older.as_ref().and_then(|older| older.note));
+        self.digest ^= resident.digest();
+        let older = self.residents.insert(id, resident);
+        self.digest ^= older.as_ref().map_or(0, Resident::digest);
+        self.records_left -= i64::from(older.is_none());
         Some(older.and_then(|older| older.record))
     }
 
-    pub fn get(&self, key: &ResidentKey) -> Option<&Resident> {
-        self.residents.get(key)
+    pub fn get(&self, id: Sender) -> Option<&Resident> {
+        self.residents.get(&id)
+    }
+
+    pub fn after(&self, id: Option<Sender>) -> impl Iterator<Item = (&Sender, &Resident)> {
+        self.residents.range((id.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
     }
 
     pub fn claimants(&self, mailbox: Mailbox) -> impl Iterator<Item = Claimant> {
-        let keys = self.mailboxes.contains(&mailbox).then(|| keys_starting(&mailbox.hint.to_le_bytes()));
-        let sharers = keys.into_iter().flat_map(|keys| self.residents.range(keys));
-        sharers.filter(move |(_, resident)| resident.home == mailbox.home).map(|known| self.claimant(known))
-    }
-
-    /// Where a mailbox's owner is, unless this node knows of none or of several.
-    pub fn sole_place(&self, mailbox: Mailbox) -> Option<NodeId> {
-        let mut claimants = self.claimants(mailbox);
-        claimants.next().filter(|_| claimants.next().is_none()).map(|claimant| claimant.at)
-    }
-
-    pub fn sender(&self, sender: Sender) -> Option<Claimant> {
-        self.residents.range(keys_starting(&sender.0)).next().map(|known| self.claimant(known))
+        let hint = mailbox.hint.to_le_bytes();
+        let filled = |fill| Sender(std::array::from_fn(|place| hint.get(place).copied().unwrap_or(fill)));
+        let sharers = self.residents.range(filled(u8::MIN)..=filled(u8::MAX));
+        let sharers = sharers.filter(move |(_, resident)| resident.home == mailbox.home);
+        sharers.map(|(&id, resident)| Claimant { id, at: resident.place(self.me), app: resident.app })
     }
 
     pub fn digest(&self) -> u128 {
         self.digest
     }
 
-    pub fn notes_after(&self, key: Option<ResidentKey>) -> impl Iterator<Item = Whereabouts> {
-        let start = key.map_or(Bound::Unbounded, Bound::Excluded);
-        self.residents.range((start, Bound::Unbounded)).filter_map(|(_, resident)| resident.note)
-    }
-
-    pub fn set_app(&mut self, key: &ResidentKey, app: Option<AppId>) {
-        if let Some(resident) = self.residents.get_mut(key) {
-            self.attached -= usize::from(resident.app.is_some());
-            self.attached += usize::from(app.is_some());
-            resident.app = app;
+    pub fn set_app(&mut self, now: Instant, id: Sender, app: Option<AppId>) {
+        if let Some(resident) = self.residents.get_mut(&id) {
+            self.attached = self.attached + usize::from(app.is_some()) - usize::from(resident.app.is_some());
+            (resident.app, resident.heard_of) = (app, now);
         }
     }
 
-    /// Writes only if the resident is new here, or has a new home.
-    pub fn register<D: Disk>(&mut self, now: Instant, store: &mut Store<D>, key: ResidentKey, home: NodeId) {
-        let known = self.residents.get_mut(&key).filter(|known| known.home == home);
-        match known {
-            Some(known) if known.record.is_some() => known.heard_of = now,
-            Some(&mut Resident { note, .. }) => self.save(now, store, key, home, note),
-            None => self.save(now, store, key, home, None),
-        }
-    }
-
-    pub fn record<D: Disk>(&mut self, now: Instant, store: &mut Store<D>, note: Whereabouts) {
-        self.save(now, store, note.key, note.home, Some(note));
-    }
-
-    fn save<D: Disk>(
+    /// Changes what is known of a resident, who may be new. It writes only if that makes a difference.
+    pub fn update<D: Disk>(
         &mut self,
-        now: Instant,
         store: &mut Store<D>,
-        key: ResidentKey,
+        id: Sender,
         home: NodeId,
-        note: Option<Whereabouts>,
+        change: impl FnOnce(&mut Resident),
     ) {
-        if self.residents.len() - self.attached > self.max_absent {
+        if self.residents.len() - self.attached > MAX_ABSENT {
             self.evict(store);
         }
-        self.mailboxes.insert(key.mailbox(home));
-        let blank = Resident { home, note: None, app: None, heard_of: now, record: None };
-        let resident = self.residents.entry(key).or_insert(blank);
-        self.digest ^= digest(resident.note) ^ digest(note);
-        (resident.home, resident.note, resident.heard_of) = (home, note, now);
-        let saved = note.map_or(Saved::AtHome(key, home), Saved::Moved);
-        let bytes = postcard::to_extend(&saved, vec![RESIDENT_V1]).expect("a resident always encodes");
+        let resident = self.residents.entry(id).or_insert(Resident::new(home));
+        let before = encode(id, resident);
+        self.digest ^= resident.digest();
+        if std::mem::replace(&mut resident.home, home) != home {
+            resident.note = None;
+        }
+        change(resident);
+        self.digest ^= resident.digest();
+        let bytes = encode(id, resident);
         match resident.record {
             // If this fails, a restart finds the older note, and gossip or a refresh corrects it.
-            Some(record) => _ = store.replace(record, &bytes),
-            None => resident.record = store.put(&bytes).ok(),
-        }
-    }
-
-    /// Forgets an eighth of the absent: strangers before this node's own, and the longest silent first.
-    fn evict<D: Disk>(&mut self, store: &mut Store<D>) {
-        let absent = self.residents.iter().filter(|(_, resident)| resident.app.is_none());
-        let is_ours = |resident: &Resident| resident.home == self.me || self.place_of(resident) == self.me;
-        let mut ranked: Vec<_> =
-            absent.map(|(&key, resident)| (is_ours(resident), resident.heard_of, key)).collect();
-        ranked.sort_unstable();
-        for (_, _, key) in &ranked[..ranked.len().div_ceil(8)] {
-            if let Some(resident) = self.residents.remove(key) {
-                self.digest ^= digest(resident.note);
-                resident.record.inspect(|&record| store.remove(record));
+            Some(record) if bytes != before => _ = store.replace(record, &bytes),
+            None if self.records_left > 0 && resident.is_ours(self.me) => {
+                resident.record = store.put(&bytes).ok();
+                self.records_left -= i64::from(resident.record.is_some());
             }
+            _ => {}
         }
-        self.mailboxes = self.residents.iter().map(|(key, resident)| key.mailbox(resident.home)).collect();
     }
 
-    fn claimant(&self, (&key, resident): (&ResidentKey, &Resident)) -> Claimant {
-        Claimant { key, at: self.place_of(resident), has_note: resident.note.is_some(), app: resident.app }
-    }
-
-    fn place_of(&self, resident: &Resident) -> NodeId {
-        match resident.app {
-            Some(_) => self.me,
-            None => resident.note.map_or(resident.home, |note| note.at),
+    /// Forgets an eighth of the absent: strangers first, and then the longest silent of the most crowded
+    /// places. So keys that are minted at one gateway displace nobody who is elsewhere.
+    fn evict<D: Disk>(&mut self, store: &mut Store<D>) {
+        let mut absent: Vec<_> =
+            self.residents.iter().filter(|(_, resident)| resident.app.is_none()).collect();
+        absent.sort_by_key(|(_, resident)| Reverse(resident.heard_of));
+        let (mut crowds, mut ranked) = (BTreeMap::<_, usize>::new(), Vec::new());
+        for (&id, resident) in absent {
+            let crowd = crowds.entry(resident.place(self.me)).or_default();
+            *crowd += 1;
+            ranked.push((resident.is_ours(self.me), Reverse(*crowd), id));
+        }
+        ranked.sort_unstable();
+        for (.., id) in &ranked[..ranked.len() / 8] {
+            let Some(resident) = self.residents.remove(id) else { continue };
+            self.digest ^= resident.digest();
+            self.records_left += i64::from(resident.record.inspect(|&record| store.remove(record)).is_some());
         }
     }
 }
 
-fn keys_starting(prefix: &[u8]) -> RangeInclusive<ResidentKey> {
-    let filled = |fill| ResidentKey(std::array::from_fn(|place| prefix.get(place).copied().unwrap_or(fill)));
-    filled(u8::MIN)..=filled(u8::MAX)
-}
-
-/// A signature is as good as a hash of what it signs.
-fn digest(note: Option<Whereabouts>) -> u128 {
-    note.map_or(0, |note| u128::from_le_bytes(std::array::from_fn(|place| note.signature.0[0][place])))
+fn encode(Sender(id): Sender, Resident { home, note, since, .. }: &Resident) -> Vec<u8> {
+    let saved = Saved::Known { id, home: *home, note: note.clone(), since: *since };
+    postcard::to_extend(&saved, vec![RESIDENT_V1]).expect("a resident always encodes")
 }

@@ -4,13 +4,14 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, ResidentKey, Whereabouts as Note};
+use harbor_bundle::{Instant, Whereabouts as Signed};
 use harbor_region::NodeId;
 use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
 use super::Whereabouts;
 use crate::context::Context;
+use crate::custody::Sender;
 
 /// The receiver checks each new note's signature, so a batch costs it about 3 ms.
 const BATCH: usize = 64;
@@ -20,23 +21,23 @@ const PACE: Duration = Duration::from_millis(20);
 #[derive(Serialize, Deserialize)]
 enum Message {
     Digest(u128),
-    Notes(Vec<Note>),
+    Notes(Vec<Signed>),
 }
 
 #[derive(Default)]
 pub struct Gossip {
     /// New notes, each with the neighbour that it came by.
-    fresh: Vec<(Note, Option<NodeId>)>,
+    fresh: Vec<(Signed, Option<NodeId>)>,
     /// Every neighbour that has been up. Where the neighbour is being sent all notes: the last one sent.
     neighbours: BTreeMap<NodeId, Option<Cursor>>,
     next_batch: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
-struct Cursor(Option<ResidentKey>);
+struct Cursor(Option<Sender>);
 
 impl Gossip {
-    pub fn spread(&mut self, note: Note, from: Option<NodeId>) {
+    pub fn spread(&mut self, note: Signed, from: Option<NodeId>) {
         self.fresh.push((note, from));
     }
 
@@ -59,7 +60,7 @@ impl Whereabouts {
                 self.gossip.next_batch.get_or_insert(cx.now);
             }
             Ok(Message::Notes(notes)) if notes.len() <= BATCH => {
-                notes.into_iter().for_each(|note| _ = self.learn(cx, note, Some(neighbour)));
+                notes.into_iter().for_each(|note| _ = self.learn_signed(cx, note, Some(neighbour)));
             }
             Ok(Message::Notes(_)) | Err(_) => cx.tally.drop("malformed_gossip"),
         }
@@ -82,8 +83,11 @@ impl Whereabouts {
     }
 
     fn catch_up<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId, Cursor(last): Cursor) {
-        let notes: Vec<_> = self.directory.notes_after(last).take(BATCH).collect();
-        self.gossip.neighbours.insert(neighbour, notes.last().map(|note| Cursor(Some(note.key))));
+        let notes: Vec<_> =
+            self.directory.after(last).filter_map(|(_, known)| known.signed()).take(BATCH).copied().collect();
+        self.gossip
+            .neighbours
+            .insert(neighbour, notes.last().map(|note| Cursor(Some(Sender::of(&note.key)))));
         if !notes.is_empty() {
             self.say(cx, neighbour, &Message::Notes(notes));
             self.gossip.next_batch = Some(cx.now + PACE);

@@ -1,30 +1,53 @@
 //! Who is where.
 //!
-//! The `directory` holds the residents who have attached here, and the latest signed note of each
-//! one who has moved. Notes reach other nodes by `gossip` over IP links, and by `announcing` over
-//! radio to the few nodes that need them. `addressing` sends mail after them.
+//! The `directory` holds the residents who have attached here, and the latest note of each one who has
+//! moved. Notes reach every node by `gossip` over IP links, and by `announcing` elsewhere only the
+//! *keeper* of their resident's mail: the home, or its first standing heir.
 
 mod addressing;
 mod announcing;
 mod directory;
 mod gossip;
 
+use std::time::Duration;
+
 use harbor_bundle::app::Attach;
-use harbor_bundle::{Instant, Whereabouts as Note};
+use harbor_bundle::{Instant, Mailbox, Whereabouts as Signed};
 use harbor_region::NodeId;
 use harbor_store::Disk;
+use serde::{Deserialize, Serialize};
 
 use crate::apps::AppId;
 use crate::context::Context;
+use crate::custody::Sender;
 use announcing::Announcements;
 pub use directory::{Claimant, Directory};
 use gossip::Gossip;
+
+/// A node speaks for a visitor for this long after they were last attached. Its word lasts as long, so a
+/// false note with a high stamp does not outlive the node that forged it.
+const WORD_LIFE: Duration = Duration::from_secs(24 * 3600);
+
+/// Where a resident has gone. Of two notes, the later one holds.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Note {
+    pub at: NodeId,
+    pub stamp_ms: u64,
+    /// The resident's own signature stays off the air, so a note that came by radio is a node's word.
+    signed: Option<Box<Signed>>,
+}
+
+impl From<Signed> for Note {
+    fn from(signed: Signed) -> Self {
+        Self { at: signed.at, stamp_ms: signed.stamp_ms, signed: Some(Box::new(signed)) }
+    }
+}
 
 pub struct Whereabouts {
     pub directory: Directory,
     gossip: Gossip,
     announcements: Announcements,
-    /// Apps whose residents have since signed a note for another node.
+    /// Apps whose residents have since attached to another node.
     superseded: Vec<AppId>,
 }
 
@@ -39,7 +62,7 @@ impl Whereabouts {
     }
 
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>) {
-        self.announce(cx);
+        self.announcements.drive(cx, &self.directory);
         self.gossip(cx);
     }
 
@@ -53,35 +76,51 @@ impl Whereabouts {
 
     /// Takes note of a resident who has just proved their key here. True if they bring news of a move.
     pub fn welcome<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, attach: &Attach) -> bool {
-        self.directory.register(cx.now, &mut cx.custody.store, attach.key, attach.home);
-        let note =
-            attach.note.filter(|note| (note.key, note.home, note.at) == (attach.key, attach.home, cx.me));
-        let is_news = note.is_some_and(|note| self.learn(cx, note, None));
-        self.directory.set_app(&attach.key, Some(app));
+        let (id, home, uptime) = (Sender::of(&attach.key), attach.home, cx.custody.clock.uptime(cx.now));
+        self.directory.update(&mut cx.custody.store, id, home, |known| _ = known.since.get_or_insert(uptime));
+        let note = attach.note.filter(|note| (note.key, note.home, note.at) == (attach.key, home, cx.me));
+        let is_news = note.is_some_and(|note| self.learn_signed(cx, note, None));
+        self.directory.set_app(cx.now, id, Some(app));
         if note.is_some() {
-            self.announcements.start(cx.now, attach.key, attach.previous, is_news);
+            self.announcements.expect(cx, home);
         }
-        cx.custody.news.insert(attach.key.mailbox(attach.home));
+        if is_news {
+            self.announcements.add(cx, id, home, attach.previous);
+        }
+        cx.custody.news.insert(attach.key.mailbox(home));
         is_news
     }
 
-    /// Acts on a note, and passes it on, if it is later than the one known and is authentic.
-    fn learn<D: Disk>(&mut self, cx: &mut Context<D>, note: Note, from: Option<NodeId>) -> bool {
-        let known = self.directory.get(&note.key);
-        if known.and_then(|resident| resident.note).is_some_and(|known| known.stamp_ms >= note.stamp_ms) {
+    fn learn_signed<D: Disk>(&mut self, cx: &mut Context<D>, note: Signed, from: Option<NodeId>) -> bool {
+        let is_news = self.learn(cx, Sender::of(&note.key), note.home, note.into());
+        if is_news {
+            self.gossip.spread(note, from);
+        }
+        is_news
+    }
+
+    /// True if the note replaces the one known.
+    fn learn<D: Disk>(&mut self, cx: &mut Context<D>, id: Sender, home: NodeId, note: Note) -> bool {
+        let known = self.directory.get(id);
+        let rank = |note: &Note| (note.stamp_ms, note.signed.is_some());
+        let held = known.filter(|known| known.signed().is_some() || cx.now - known.heard_of < WORD_LIFE);
+        let held = held.and_then(|known| known.note.as_ref()).map(rank);
+        if held >= Some(rank(&note)) {
+            if held == Some(rank(&note)) {
+                self.directory.set_app(cx.now, id, known.and_then(|known| known.app));
+            }
             return false;
         }
-        if !note.is_authentic() {
+        if note.signed.as_ref().is_some_and(|signed| !signed.is_authentic()) {
             cx.tally.drop("forged_note");
             return false;
         }
-        if let Some(app) = known.and_then(|resident| resident.app).filter(|_| note.at != cx.me) {
-            self.directory.set_app(&note.key, None);
-            self.superseded.push(app);
-        }
-        self.directory.record(cx.now, &mut cx.custody.store, note);
-        self.gossip.spread(note, from);
-        cx.custody.news.insert(note.mailbox());
+        let app = known.and_then(|known| known.app);
+        let superseded = app.filter(|_| note.at != cx.me);
+        self.directory.update(&mut cx.custody.store, id, home, |known| known.note = Some(note));
+        self.directory.set_app(cx.now, id, app.xor(superseded));
+        self.superseded.extend(superseded);
+        cx.custody.news.insert(Mailbox { home, hint: u16::from_le_bytes([id.0[0], id.0[1]]) });
         true
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbor_bundle::app::ToApp;
 use harbor_bundle::{Envelope, Kind, Lifetime};
-use harbor_node::Input;
+use harbor_stack::Input;
 
 use crate::rig::{Rig, WIFI, region};
 
@@ -245,7 +245,7 @@ fn a_backlog_clears_the_disk_shrinks_and_the_idle_node_writes_nothing() {
     rig.run_s(120);
     assert_eq!(rig.apps[bob].deliveries().len(), 20_001);
     assert!(rig.apps[bob].deliveries()[..10].iter().any(|delivery| delivery.urgent), "it passed the backlog");
-    let stores = [rig.status(0).store, rig.status(1).store];
+    let stores = [rig.status(0).node.store, rig.status(1).node.store];
     rig.run_s(3600);
     for (node, store) in stores.iter().enumerate() {
         assert!(store.bundles == 0 && store.disk_bytes < 32 << 10, "{store:?}");

@@ -70,10 +70,11 @@ fn only_the_sender_can_release_a_message() {
 
 #[test]
 fn emergencies_past_the_allowance_still_arrive_as_texts() {
-    let mut rig = Rig::line(&[64]);
-    let (pest, desk) = (rig.resident(0), rig.resident(0));
+    let mut rig = Rig::line(&[64; 2]);
+    let (pest, desk) = (rig.resident(0), rig.resident(1));
     let send = |rig: &mut Rig, from, to| {
         let emergency = rig.send(from, to, Class::Emergency, 100).unwrap();
+        rig.run_ms(20);
         rig.release(from, emergency.id());
     };
     (0..30).for_each(|_| send(&mut rig, pest, desk));
@@ -84,10 +85,53 @@ fn emergencies_past_the_allowance_still_arrive_as_texts() {
 
     (0..30).for_each(|_| send(&mut rig, desk, pest));
     assert_eq!(urgent_deliveries(&rig, pest), 10 + 11, "each emergency received earns a reply");
-    let demoted = rig.tally(0, "submitted_demoted");
+    rig.cut(0);
+    rig.run_s(10);
+    let demoted = rig.tally(1, "submitted_demoted");
     (0..12).for_each(|_| _ = rig.post(desk, pest, Kind::UrgentReceipt));
     rig.run_s(1);
-    assert_eq!(rig.tally(0, "submitted_demoted"), demoted + 1, "and one urgent receipt");
+    assert_eq!(rig.tally(1, "submitted_demoted"), demoted + 1, "and one urgent receipt");
+}
+
+#[test]
+fn writing_to_oneself_or_attaching_again_earns_no_emergencies() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (eve, ann) = (rig.resident(0), rig.resident(1));
+    for _ in 0..100 {
+        rig.post(eve, eve, Kind::Emergency);
+        rig.run_ms(20);
+    }
+    assert_eq!(rig.tally(0, "submitted"), 10);
+
+    rig.post(ann, eve, Kind::Emergency);
+    for _ in 0..20 {
+        attach_with(&mut rig, eve, 0, |_| {});
+    }
+    assert!(urgent_deliveries(&rig, eve) >= 30, "it was handed the emergency each time");
+    (0..20).for_each(|_| _ = rig.post(eve, ann, Kind::Emergency));
+    rig.run_ms(100);
+    assert_eq!(rig.tally(0, "submitted"), 11);
+}
+
+#[test]
+fn asking_leave_and_submitting_nothing_costs_nobody_else_their_room() {
+    let mut rig = Rig::line(&[16]);
+    let (ann, bob) = (rig.resident(0), rig.resident(0));
+    let (to, lifetime) = (rig.apps[bob].key().mailbox(rig.apps[bob].home), Lifetime::DEFAULT);
+    for _ in 0..4 {
+        let pest = rig.resident(0);
+        let asks = [(Class::Bulk, 8 << 20, 1), (Class::Normal, 8192, 500), (Class::Emergency, 199, 9000)];
+        let asks =
+            asks.into_iter().flat_map(|(class, bytes, count)| std::iter::repeat_n((class, bytes), count));
+        for (request, (class, body_bytes)) in (0..).zip(asks) {
+            rig.say(pest, ToNode::Admit { request, class, body_bytes, to, lifetime });
+        }
+    }
+    rig.run_s(1);
+    for (class, bytes) in [(Class::Emergency, 50), (Class::Normal, 8000), (Class::Bulk, 4 << 20)] {
+        let sent = rig.send(ann, bob, class, bytes).unwrap();
+        assert!(rig.apps[ann].has_saved(&sent));
+    }
 }
 
 #[test]

@@ -1,6 +1,10 @@
 //! Mail waits for its owner, and only its owner can make it go away.
 
+use std::time::Duration;
+
+use harbor_bundle::app::{Submit, ToNode};
 use harbor_bundle::{Class, Kind};
+use harbor_region::NodeId;
 
 use crate::rig::{Manner, Rig};
 
@@ -74,14 +78,52 @@ fn mail_that_a_twins_note_drew_away_comes_home() {
 }
 
 #[test]
-fn a_greedy_twin_on_the_way_only_delays_a_message() {
+fn a_greedy_twin_takes_no_mail_or_receipt_wherever_it_attaches() {
+    for place in 0..4 {
+        let mut rig = Rig::line(&[64; 4]);
+        let (ann, (bob, thief)) = (rig.resident(0), rig.twins(3));
+        rig.apps[thief].manner = Manner::Greedy;
+        rig.attach(thief, place);
+        let sent = [Kind::Receipt, Kind::Normal, Kind::Emergency].map(|kind| rig.post(ann, bob, kind));
+        rig.run_s(1);
+        assert!(sent.iter().all(|envelope| rig.apps[bob].copies_of(envelope) == 1), "at node {place}");
+    }
+}
+
+#[test]
+fn a_greedy_twin_on_the_senders_side_of_a_cut_takes_no_receipt() {
     let mut rig = Rig::line(&[64; 3]);
     let (ann, (bob, thief)) = (rig.resident(0), rig.twins(2));
     rig.apps[thief].manner = Manner::Greedy;
     rig.attach(thief, 0);
-    let text = rig.post(ann, bob, Kind::Normal);
-    rig.run_s(40);
-    assert!(rig.apps[bob].copies_of(&text) >= 1);
+    rig.cut(1);
+    rig.run_s(10);
+    let receipt = rig.post(ann, bob, Kind::Receipt);
+    rig.run_s(20);
+    rig.restore(1);
+    rig.run_s(20);
+    assert_eq!((rig.apps[thief].copies_of(&receipt) > 0, rig.apps[bob].copies_of(&receipt)), (true, 1));
+}
+
+#[test]
+fn a_twin_who_stays_where_the_recipient_was_last_seen_takes_no_receipt() {
+    for manner in [Manner::Greedy, Manner::Silent] {
+        let mut rig = Rig::line(&[64; 3]);
+        let (ann, (bob, thief)) = (rig.resident(0), rig.twins(2));
+        rig.attach(thief, 1);
+        rig.apps[thief].manner = manner;
+        let envelope = rig.seal(ann, bob, Kind::Receipt, 20);
+        // Bob's note for his return is what tells other nodes of him.
+        rig.attach(bob, 1);
+        rig.attach(bob, 2);
+        let (age, seen_at) = (Duration::ZERO, Some(NodeId(1)));
+        rig.say(
+            ann,
+            ToNode::Submit(Submit { request: None, envelope: envelope.clone(), age, again: false, seen_at }),
+        );
+        rig.run_s(if manner == Manner::Greedy { 1 } else { 3610 });
+        assert_eq!(rig.apps[bob].copies_of(&envelope), 1);
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Mail follows a resident who has moved, even when their home is gone.
 
+use harbor_bundle::Kind;
 use harbor_bundle::app::ToApp;
-use harbor_bundle::{Class, Kind};
 
 use crate::rig::{Rig, WIFI, region, region_with};
 
@@ -78,33 +78,6 @@ fn an_heir_does_not_keep_sending_mail_to_an_exit_that_has_given_up_on_the_home()
     rig.run_s(1800);
     assert!((1..=4).contains(&rig.tally(2, "sent_to_heir")), "{}", rig.tally(2, "sent_to_heir"));
     assert_eq!(rig.held(1) + rig.held(2), 1);
-}
-
-#[test]
-fn a_photo_for_a_neighbour_in_the_shelter_is_not_refused_for_their_lost_home() {
-    let mut rig = Rig::new(region(&[64; 2], &[]));
-    let (ann, bob) = (rig.resident(0), rig.resident(0));
-    rig.attach(ann, 1);
-    assert!(rig.send(ann, bob, Class::Bulk, 1 << 20).is_err());
-    rig.attach(bob, 1);
-    let photo = rig.send(ann, bob, Class::Bulk, 1 << 20).unwrap();
-    rig.run_s(1);
-    assert_eq!(rig.apps[bob].copies_of(&photo), 1);
-}
-
-#[test]
-fn a_note_is_refreshed_ever_less_often_also_when_its_home_is_known_to_be_out() {
-    let mut rig = Rig::line(&[64; 3]);
-    let (ann, bob) = (rig.resident(2), rig.resident(0));
-    rig.kill(0);
-    rig.post(ann, bob, Kind::Receipt);
-    rig.run_s(200);
-    rig.attach(bob, 1);
-    for (count, wait_s) in (0..).zip([1800, 3600, 7200, 14_400, 14_400]) {
-        rig.run_s(wait_s - 10);
-        assert_eq!(rig.tally(1, "notes_refreshed"), count);
-        rig.run_s(10);
-    }
 }
 
 #[test]

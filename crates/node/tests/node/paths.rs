@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, Refusal, ToApp, ToNode};
 use harbor_bundle::{Class, Kind};
-use harbor_node::Input;
-use harbor_radio::Atlas;
 use harbor_region::{NodeId, Plan};
+use harbor_stack::Atlas;
+use harbor_stack::Input;
 use harbor_store::Faults;
 
 use crate::rig::{FIBER, Rig, WIFI, region};
@@ -52,7 +52,7 @@ fn bulk_is_refused_only_where_it_could_not_arrive() {
     rig.cut(0);
     rig.cut(1);
     rig.run_s(10);
-    assert!(matches!(rig.send(ann, far, Class::Bulk, 1 << 20), Err(Refusal::Overload { .. })));
+    assert!(rig.send(ann, far, Class::Bulk, 1 << 20).is_ok(), "no air is busy, and it waits like a text");
     assert!(rig.send(ann, near, Class::Bulk, 1 << 20).is_ok(), "a lasting link should soon be back");
     assert!(rig.send(ann, far, Class::Normal, 8192).is_ok());
     assert_eq!(rig.send(ann, far, Class::Emergency, 201), Err(Refusal::Invalid));

@@ -7,9 +7,9 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 use harbor_bundle::app::{Attach, Delivery, Packet, Refusal, Submit, ToApp, ToNode};
 use harbor_bundle::{BundleId, Class, Envelope, Instant, Kind, Lifetime, ResidentKey, Whereabouts};
-use harbor_node::{AppConnection, Config, Input, Node, Output, Status};
-use harbor_radio::Atlas;
 use harbor_region::{LinkId, NodeId, NodeKeys, Plan, Region};
+use harbor_stack::Atlas;
+use harbor_stack::{AppConnection, Config, Input, Output, Stack, Status};
 use harbor_store::MemoryDisk;
 use harbor_stream::{self as stream, Connection};
 
@@ -39,7 +39,7 @@ pub struct Rig {
     pub now: Instant,
     pub plan: Arc<Plan>,
     keys: Vec<NodeKeys>,
-    nodes: Vec<Option<Node<MemoryDisk>>>,
+    nodes: Vec<Option<Stack<MemoryDisk>>>,
     boots: Vec<u8>,
     /// Inputs on their way to one boot of one node.
     pending: VecDeque<(Instant, usize, u8, Input)>,
@@ -136,7 +136,7 @@ impl Rig {
             seed: std::array::from_fn(|place| [node as u8, self.boots[node]][place % 2]),
             foreign_links: Vec::new(),
         };
-        self.nodes[node] = Some(Node::open(config, disk, self.now).unwrap());
+        self.nodes[node] = Some(Stack::open(config, disk, self.now).unwrap());
     }
 
     /// Cuts the power, and returns what is left on the disk.
@@ -158,7 +158,7 @@ impl Rig {
         self.start(node, MemoryDisk::default());
     }
 
-    pub fn node(&mut self, node: usize) -> &mut Node<MemoryDisk> {
+    pub fn node(&mut self, node: usize) -> &mut Stack<MemoryDisk> {
         self.nodes[node].as_mut().unwrap()
     }
 
@@ -209,7 +209,7 @@ impl Rig {
     pub fn run_ms(&mut self, millis: u64) {
         let end = self.now + Duration::from_millis(millis);
         loop {
-            let deadlines = self.nodes.iter().flatten().filter_map(Node::deadline);
+            let deadlines = self.nodes.iter().flatten().filter_map(Stack::deadline);
             let next = deadlines.chain(self.pending.front().map(|&(at, ..)| at)).min();
             let Some(next) = next.filter(|&next| next <= end) else { break };
             self.now = self.now.max(next);
@@ -225,7 +225,7 @@ impl Rig {
             }
             for index in 0..self.nodes.len() {
                 self.nodes[index].iter_mut().for_each(|node| node.drive(now));
-                while let Some(output) = self.nodes[index].as_mut().and_then(Node::poll_output) {
+                while let Some(output) = self.nodes[index].as_mut().and_then(Stack::poll_output) {
                     self.carry_out(index, output);
                 }
             }

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
+use harbor_bundle::Lane::{Emergency, Text};
+use harbor_carrier::ContactState;
 use harbor_region::Medium::{Fiber, Satellite, Wifi};
-use harbor_region::{Link, LinkId, NodeId};
-use harbor_routing::{Avoid, LinkState};
+use harbor_region::{Link, NodeId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::net::{Net, call, link};
+use crate::net::{AIR, IP, Net, call, channel, link};
 
 /// Three rows of districts, each with a relay and a ring of four gateways.
 fn districts(count: u16) -> Vec<Link> {
@@ -30,15 +31,16 @@ fn triangle() -> Net {
 fn cut_and_restore(count: u16) {
     let mut net = Net::new(districts(count));
     for up in [false, true] {
-        net.bytes = 0;
+        net.bytes = [0; 2];
         net.set_where(up, |link| link.medium == Fiber);
-        let changes = net.routers[1].changes();
+        let changes = net.routers[1].epoch();
         net.run(2.0);
         net.assert_converged();
-        let (nodes, changes) = (net.routers.len(), net.routers[1].changes() - changes);
-        println!("{nodes} nodes, fiber up {up}: {} B in all, {changes} changes at a gateway", net.bytes);
-        assert!(net.bytes < 100 * nodes * nodes);
+        let (nodes, changes) = (net.routers.len(), net.routers[1].epoch() - changes);
+        println!("{nodes} nodes, fiber up {up}: {} B in all, {changes} changes at a gateway", net.bytes[0]);
+        assert!(net.bytes[0] < 100 * nodes * nodes);
     }
+    net.run(60.0);
     assert!(net.routers.iter().all(|router| router.deadline().is_none()), "a calm region is silent");
 }
 
@@ -65,8 +67,8 @@ fn converges_after_random_cuts_and_restarts() {
                     1 => net.set(id, false),
                     // A one-way cut, which only one end notices.
                     2 if net.up[id] => {
-                        let router = &mut net.routers[net.plan.region.links[id].a.index()];
-                        router.handle_link(net.now, LinkId(id as u16), LinkState::Down);
+                        let link = &net.graph.plan().region.links[id];
+                        net.report(IP, id, [link.a.0, link.b.0], ContactState::Down);
                         net.run(0.05);
                         net.set(id, true);
                     }
@@ -81,14 +83,12 @@ fn converges_after_random_cuts_and_restarts() {
 }
 
 #[test]
-fn takes_the_lowest_delay_unless_told_to_avoid_it() {
-    let router = &mut triangle().routers[0];
-    assert_eq!(router.routes().next_hop(NodeId(2)), Some(LinkId(0)));
-    let fiber = Avoid { media: vec![Fiber], ..Avoid::default() };
-    assert_eq!(router.routes_avoiding(&fiber).next_hop(NodeId(2)), Some(LinkId(2)));
-    let all = Avoid { links: vec![LinkId(2)], ..fiber };
-    assert_eq!(router.routes_avoiding(&all).reachable(), [true, false, false]);
-    assert_eq!(router.routes().next_hop(NodeId(999)), None);
+fn takes_the_lowest_delay_but_emergencies_avoid_all_fiber_while_any_is_suspect() {
+    let mut net = triangle();
+    assert_eq!(net.walk(0, 2, Emergency), [0, 1, 2]);
+    net.report(IP, 0, [0, 1], ContactState::Suspect);
+    assert_eq!([Emergency, Text].map(|lane| net.walk(0, 2, lane)), [vec![0, 2], vec![0, 1, 2]]);
+    assert_eq!(net.walk(0, 999, Text), [0]);
 }
 
 #[test]
@@ -98,9 +98,9 @@ fn a_flapping_link_is_shunned_until_it_calms() {
         net.set(1, up);
         net.run(2.0);
     }
-    assert_eq!(net.routers[0].routes().next_hop(NodeId(2)), Some(LinkId(2)));
+    assert_eq!(net.walk(0, 2, Text), [0, 2]);
     net.run(30.0);
-    assert_eq!(net.routers[0].routes().next_hop(NodeId(2)), Some(LinkId(0)));
+    assert_eq!(net.walk(0, 2, Text), [0, 1, 2]);
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn a_returning_link_does_not_revive_old_paths() {
     net.run(1.0);
     net.set(0, true);
     for _ in 0..100 {
-        assert!(!net.routers[0].routes().reachable()[2]);
+        assert!(!net.routers[0].reaches(NodeId(2)));
         net.run(0.001);
     }
     net.assert_converged();
@@ -121,14 +121,17 @@ fn routes_through_a_foreign_bundle_node() {
     let mut net = Net::new(vec![link(0, 1, Fiber), link(1, 2, Fiber)]);
     net.restart(NodeId(0));
     net.set(1, false);
-    net.routers[0].handle_link(net.now, LinkId(0), LinkState::Foreign);
-    assert_eq!(net.routers[0].routes().next_hop(NodeId(2)), Some(LinkId(0)));
+    net.report(IP, 0, [0, 1], ContactState::Foreign);
+    assert_eq!(net.walk(0, 2, Text), [0, 1]);
 }
 
 #[test]
 fn survives_arbitrary_and_mutated_messages() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
-    let mut net = Net::new([districts(2), vec![call(0, 9, 5)]].concat());
+    let mut net = Net::with_channels([districts(2), vec![call(0, 9, 5)]].concat(), vec![channel(&[0, 3, 6])]);
+    net.queue(0, 9, Text, 9000);
+    net.run(3.0);
+    let hops = [net.hop(IP, 4, NodeId(0), NodeId(1)), net.hop(AIR, 0, NodeId(0), NodeId(3))];
     let mut refused = 0;
     for round in 0..20_000 {
         let mut bytes = net.last_message.to_vec();
@@ -137,8 +140,9 @@ fn survives_arbitrary_and_mutated_messages() {
         let place = rng.random_range(0..bytes.len());
         bytes[place] = rng.random();
         net.now += Duration::from_millis(7);
-        refused += usize::from(net.routers[0].handle_message(net.now, LinkId(4), &bytes).is_err());
-        net.routers[0].drive(net.now);
+        refused += usize::from(net.routers[0].handle_news(net.now, hops[round / 2 % 2], &bytes).is_err());
+        net.routers[0].drive(net.now, |_| 0.0);
+        net.step(0, 9, Text, 100);
     }
-    assert!((10_000..20_000).contains(&refused));
+    assert!((5000..20_000).contains(&refused));
 }

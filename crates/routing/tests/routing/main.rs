@@ -1,5 +1,6 @@
 //! Routers joined by links that deliver in order after a delay, in virtual time.
 
+mod air;
 mod link_state;
 mod net;
 mod windows;

@@ -1,15 +1,18 @@
-//! The test network.
+//! The test network: routers on IP links and on channels that carry only their news.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::Instant;
-use harbor_region::{Link, LinkId, Medium, NodeId, Plan, Region, Window};
-use harbor_routing::{LinkState, Router};
+use harbor_bundle::{Instant, Lane};
+use harbor_carrier::{Capacity, Contact, ContactState, Due, Duty, Segment, SegmentId, Ticket};
+use harbor_region::{Link, Medium, NodeId, Plan, Region, Window};
+use harbor_routing::{CarrierId, Graph, Hop, Journey, Router, Step, Waiting};
 
 const DELAY: Duration = Duration::from_millis(3);
+pub const IP: CarrierId = CarrierId(0);
+pub const AIR: CarrierId = CarrierId(1);
 
 pub fn link(a: u16, b: u16, medium: Medium) -> Link {
     let (name, a, b) = (format!("{a}~{b}"), NodeId(a), NodeId(b));
@@ -22,20 +25,49 @@ pub fn call(a: u16, b: u16, offset_s: u64) -> Link {
     Link { window: Some(Window { every, open, offset }), ..link(a, b, Medium::Wifi) }
 }
 
+/// 300 bytes a second, for a tenth of each hour.
+pub fn channel(members: &[u16]) -> Segment {
+    let duty = Duty { allowance: Duration::from_secs(360), window: Duration::from_secs(3600) };
+    Segment {
+        name: format!("{members:?}"),
+        members: members.iter().copied().map(NodeId).collect(),
+        hearers: None,
+        delay: Duration::from_millis(300),
+        bytes_per_s: 300.0,
+        largest_sealed_bytes: 10_000,
+        capacity: Capacity::Metered { duty: Some(duty) },
+    }
+}
+
 pub struct Net {
-    pub plan: Arc<Plan>,
+    pub graph: Arc<Graph>,
     pub routers: Vec<Router>,
     pub now: Instant,
     pub up: Vec<bool>,
-    pub bytes: usize,
+    /// These hear nothing on their channels.
+    pub deaf: Vec<u16>,
+    /// Sent so far, by carrier.
+    pub bytes: [usize; 2],
     pub last_message: Bytes,
-    flying: VecDeque<(Instant, LinkId, NodeId, Bytes)>,
+    flying: VecDeque<(Instant, CarrierId, Hop, NodeId, Bytes)>,
 }
 
 impl Net {
-    /// Every link without a window is up, and the routers have settled, one second in.
     pub fn new(links: Vec<Link>) -> Self {
-        let count = links.iter().map(|link| link.a.max(link.b).0 + 1).max().unwrap_or(0);
+        Self::with_channels(links, Vec::new())
+    }
+
+    /// Every link without a window is up, and the routers have settled, one second in.
+    pub fn with_channels(links: Vec<Link>, channels: Vec<Segment>) -> Self {
+        let members = channels.iter().flat_map(|channel| channel.members.clone());
+        let count = links
+            .iter()
+            .map(|link| link.a.max(link.b))
+            .chain(members)
+            .max()
+            .expect("the test asks only for what there is")
+            .0
+            + 1;
         let node = |id| {
             format!("[[node]]\nname = 'n{id}'\nkind = 'gateway'\nx_km = 0.0\ny_km = 0.0\nstorage_mib = 16\n")
         };
@@ -43,30 +75,42 @@ impl Net {
         let up = vec![false; links.len()];
         let region = Region { links, ..Region::parse(&nodes).expect("a valid region") };
         let plan = Arc::new(Plan::with_seeded_keys(region, 1).0);
-        let mut routers: Vec<_> = (0..count).map(|id| Router::new(plan.clone(), NodeId(id))).collect();
+        let graph = Arc::new(Graph::new(plan.clone(), vec![harbor_stream::segments(&plan), channels]));
+        let router = |id| Router::new(Instant::ZERO, graph.clone(), NodeId(id), [id as u8; 32]);
+        let mut routers: Vec<_> = (0..count).map(router).collect();
         routers.iter_mut().for_each(|router| router.handle_plan_time(Instant::ZERO, 0));
-        let (flying, last_message) = Default::default();
-        let mut net = Self { plan, routers, now: Instant::ZERO, up, bytes: 0, last_message, flying };
+        let (flying, last_message, deaf, bytes) = Default::default();
+        let mut net = Self { graph, routers, now: Instant::ZERO, up, deaf, bytes, last_message, flying };
         net.set_where(true, |link| link.window.is_none());
         net.run(1.0);
         net
     }
 
+    pub fn hop(&self, carrier: CarrierId, segment: usize, from: NodeId, peer: NodeId) -> Hop {
+        self.graph
+            .hop(from, carrier, Contact { segment: SegmentId(segment as u16), peer })
+            .expect("the test asks only for what there is")
+    }
+
+    /// What one node's carrier finds of its contact with another.
+    pub fn report(&mut self, carrier: CarrierId, segment: usize, [from, to]: [u16; 2], state: ContactState) {
+        let hop = self.hop(carrier, segment, NodeId(from), NodeId(to));
+        self.routers[usize::from(from)].handle_contact(self.now, hop, state);
+    }
+
     pub fn set(&mut self, id: usize, up: bool) {
-        let (link, name) = (&self.plan.region.links[id], LinkId(id as u16));
+        let (Link { a, b, .. }, graph) = (self.graph.plan().region.links[id].clone(), self.graph.clone());
         self.up[id] = up;
-        self.flying.retain(|(_, on, ..)| up || *on != name);
-        for end in [link.a, link.b] {
-            self.routers[end.index()].handle_link(
-                self.now,
-                name,
-                if up { LinkState::Up } else { LinkState::Down },
-            );
+        self.flying.retain(|(_, _, hop, ..)| up || graph.owner(hop.from) != (IP, SegmentId(id as u16)));
+        for ends in [[a.0, b.0], [b.0, a.0]] {
+            self.report(IP, id, ends, if up { ContactState::Up } else { ContactState::Down });
         }
     }
 
     pub fn set_where(&mut self, up: bool, chosen: impl Fn(&Link) -> bool) {
-        for (id, _) in self.plan.clone().region.links.iter().enumerate().filter(|(_, link)| chosen(link)) {
+        for (id, _) in
+            self.graph.clone().plan().region.links.iter().enumerate().filter(|(_, link)| chosen(link))
+        {
             self.set(id, up);
         }
     }
@@ -74,7 +118,31 @@ impl Net {
     /// The node forgets everything, and its links are left down.
     pub fn restart(&mut self, node: NodeId) {
         self.set_where(false, |link| link.a == node || link.b == node);
-        self.routers[node.index()] = Router::new(self.plan.clone(), node);
+        self.routers[node.index()] = Router::new(self.now, self.graph.clone(), node, [0; 32]);
+    }
+
+    pub fn step(&mut self, at: usize, target: u16, lane: Lane, sealed_bytes: u32) -> Option<Step> {
+        self.routers[at].route(self.now, Journey { target: NodeId(target), lane, sealed_bytes })
+    }
+
+    /// The nodes that a bundle would pass, each going by its own view, until one has no open hop for it.
+    pub fn walk(&mut self, from: u16, target: u16, lane: Lane) -> Vec<u16> {
+        let mut way = vec![from];
+        while way.len() <= self.routers.len()
+            && let Some(step) =
+                self.step(way[way.len() - 1].into(), target, lane, 100).filter(|step| !step.is_blocked)
+        {
+            way.push(self.graph.contact(step.hop).peer.0);
+        }
+        way
+    }
+
+    pub fn queue(&mut self, at: usize, target: u16, lane: Lane, sealed_bytes: u32) {
+        let hop =
+            self.step(at, target, lane, sealed_bytes).expect("the test asks only for what there is").hop;
+        let waiting =
+            Waiting { due: Due::at(self.now), ticket: Ticket(0), sealed_bytes, target: NodeId(target) };
+        self.routers[at].enqueue(self.now, hop, lane, waiting);
     }
 
     pub fn run(&mut self, seconds: f64) {
@@ -91,41 +159,48 @@ impl Net {
             if next.is_none() {
                 return;
             }
-            while let Some((_, link, to, bytes)) = self.flying.pop_front_if(|flight| flight.0 <= self.now) {
-                assert_eq!(self.routers[to.index()].handle_message(self.now, link, &bytes), Ok(()));
+            while let Some((_, _, hop, to, bytes)) = self.flying.pop_front_if(|flight| flight.0 <= self.now) {
+                assert_eq!(self.routers[to.index()].handle_news(self.now, hop, &bytes), Ok(()));
             }
-            for (me, router) in self.routers.iter_mut().enumerate() {
-                router.drive(self.now);
-                while let Some((id, bytes)) = router.poll_message() {
-                    let link = &self.plan.region.links[id.index()];
-                    let to = if link.a.index() == me { link.b } else { link.a };
-                    self.bytes += bytes.len();
-                    self.last_message = bytes.clone();
-                    self.flying.push_back((self.now + DELAY, id, to, bytes));
+            (0..self.routers.len()).for_each(|me| self.drive(NodeId(me as u16)));
+        }
+    }
+
+    fn drive(&mut self, me: NodeId) {
+        let router = &mut self.routers[me.index()];
+        router.drive(self.now, |_| 0.0);
+        for (carrier, most_bytes) in [(IP, 60_000), (AIR, 180)] {
+            while let Some(&(segment, _)) = router.announcements(carrier).first() {
+                let from =
+                    self.graph.port_on(me, carrier, segment).expect("the test asks only for what there is");
+                let Some(bytes) = router.news(self.now, from, most_bytes) else { continue };
+                self.bytes[carrier.index()] += bytes.len();
+                self.last_message = bytes.clone();
+                for to in self.graph.neighbours(from) {
+                    let peer = self.graph.contact(Hop { from, to }).peer;
+                    if carrier == IP || !self.deaf.contains(&peer.0) {
+                        let hop = Hop { from: to, to: from };
+                        self.flying.push_back((self.now + DELAY, carrier, hop, peer, bytes.clone()));
+                    }
                 }
             }
         }
     }
 
     /// Every router reaches just what it truly can, by next hops that use live links and never loop.
-    pub fn assert_converged(&self) {
-        let links = &self.plan.region.links;
+    pub fn assert_converged(&mut self) {
+        let plan = self.graph.plan().clone();
         let mut part: Vec<_> = (0..self.routers.len()).collect();
-        for (link, _) in links.iter().zip(&self.up).filter(|(_, up)| **up) {
+        for (link, _) in plan.region.links.iter().zip(&self.up).filter(|(_, up)| **up) {
             let (old, new) = (part[link.a.index()], part[link.b.index()]);
             part.iter_mut().filter(|part| **part == old).for_each(|part| *part = new);
         }
-        for (me, router) in self.routers.iter().enumerate() {
-            assert!(
-                router.routes().reachable().iter().copied().eq(part.iter().map(|&other| other == part[me]))
-            );
-            for target in self.plan.region.node_ids().filter(|target| part[target.index()] == part[me]) {
-                let walk = std::iter::successors(Some(me), |&at| {
-                    let id = self.routers[at].routes().next_hop(target)?.index();
-                    assert!(self.up[id]);
-                    Some(links[id].a.index() + links[id].b.index() - at)
-                });
-                assert_eq!(walk.take(part.len() + 1).last(), Some(target.index()));
+        for me in 0..self.routers.len() {
+            assert!(self.routers[me].reach().iter().copied().eq(part.iter().map(|&other| other == part[me])));
+            for target in plan.region.node_ids().filter(|target| part[target.index()] == part[me]) {
+                assert_eq!(self.walk(me as u16, target.0, Lane::Text).last(), Some(&target.0));
+                let step = self.step(me, target.0, Lane::Text, 100);
+                assert!(step.is_none_or(|step| self.up[usize::from(self.graph.contact(step.hop).segment.0)]));
             }
         }
     }

@@ -1,8 +1,10 @@
-//! Moving one batch to one neighbour, with selective resend.
-//!
-//! The sender cuts the batch into full frames and polls with the last. The receiver answers with
-//! the pieces that it lacks, or says that the bundles are on disk. Neither needs to remember any
-//! earlier batch, so either may restart at any time.
+//! Custody transfer between two neighbours, by selective repeat, and what each knows of the other.
 
 pub mod inbound;
+pub mod neighbour;
 pub mod outbound;
+
+/// An acknowledgement has a bit for each bundle that is refused, and must fit one frame.
+pub fn most_bundles(frame_bytes: usize) -> usize {
+    8 * frame_bytes.saturating_sub(14).max(1)
+}

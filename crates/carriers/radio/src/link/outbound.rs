@@ -1,135 +1,173 @@
-//! The sender's side of a batch.
+//! A batch that is being sent.
 
-use std::collections::VecDeque;
+use std::ops::Range;
 
 use bytes::Bytes;
+use harbor_bundle::{Bundle, Instant, Kind, Lane, Standing};
+use harbor_carrier::{Due, Ticket};
 
-use crate::queue::Waiting;
-use crate::wire::frame::{Answer, Label, Member, PIECE_HEADER_BYTES, Part, Piece, Progress, WINDOW_PIECES};
-use crate::wire::seal::Key;
-use crate::wire::varint_bytes;
+use crate::stats::Account;
+use crate::wire::frame::{Body, Fragment, Frame, Received, WINDOW, batch_number};
+use crate::wire::keys::{Key, Nonce, TAG_BYTES};
+use crate::wire::{Member, batch};
 
-/// A neighbour that answers this often in a row without having gained a piece is given up on.
-const MOST_FRUITLESS_ROUNDS: u32 = 16;
-
-pub struct Batch {
+pub struct Outbound {
     pub to: Member,
-    pub label: Label,
-    /// In the order in which they are packed.
-    pub parcels: Vec<Waiting>,
+    pub lane: Lane,
+    /// Of its first bundle.
+    pub due: Due,
+    pub nonce: Nonce,
+    /// For answers that say that it is whole.
+    pub key: Key,
+    /// In the order of the batch.
+    pub tickets: Vec<Ticket>,
+    /// The bytes that its turn had to spare.
+    pub room: usize,
     sealed: Bytes,
-    key: Key,
-    piece_bytes: usize,
-    /// The pieces to send before the next answer.
-    unsent: VecDeque<u32>,
-    /// One more than the highest piece that has been on the air.
-    sent_pieces: u32,
-    confirmed_pieces: u32,
-    fruitless_rounds: u32,
+    /// The lengths of its parts, by purpose.
+    parts: Account,
+    fragment_bytes: usize,
+    received: Received,
+    /// Those before it were sent since the last acknowledgement, or had come by then.
+    next: u32,
+    /// Those before it have been on the air.
+    sent: u32,
+    /// A poll has been given to the modem, and not answered.
+    pub is_polled: bool,
+    /// Its polls that went unanswered, in a row.
+    pub misses: u32,
+    /// Acknowledgements in a row that showed no progress.
+    pub stalls: u32,
+    /// Since when the receiver has had all of it, and when it last said so.
+    pub whole: Option<(Instant, Instant)>,
 }
 
-/// What an answer means for a batch.
-pub enum Outcome {
-    /// There are pieces to send.
-    Unfinished,
-    Hopeless,
-    Heard,
-    Stored {
-        refused: Vec<u8>,
-    },
+/// How much of a batch fits one frame, if it has no more fragments than this.
+pub fn fragment_bytes(from: Member, to: Member, frame_bytes: usize, fragments: u32) -> usize {
+    let fragment = Fragment { number: 0, index: fragments - 1, is_last: false, bytes: Bytes::new() };
+    let body = Body::Data { lane: Lane::Text, fragment: Some(fragment), poll: None };
+    frame_bytes - Frame::new(from, to, body).encoded_bytes()
 }
 
-impl Batch {
+fn purpose(bundle: &Bundle) -> &'static str {
+    match bundle.envelope.kind {
+        _ if bundle.route.standing == Standing::Repair => "repair",
+        Kind::Emergency => "emergency",
+        Kind::Normal => "text",
+        Kind::Bulk => "bulk",
+        Kind::UrgentReceipt | Kind::Receipt => "receipt",
+        Kind::Note => "note",
+    }
+}
+
+impl Outbound {
+    /// There must be a bundle. `room` is [`fragment_bytes`] for a number of fragments.
     pub fn new(
-        to: Member,
-        label: Label,
-        parcels: Vec<Waiting>,
-        (sealed, key): (Bytes, Key),
-        frame_bytes: usize,
+        (to, lane, due): (Member, Lane, Due),
+        mut bundles: Vec<(Ticket, Bundle)>,
+        (link_key, nonce): (&Key, Nonce),
+        room: impl Fn(u32) -> usize,
     ) -> Self {
-        let room = frame_bytes - PIECE_HEADER_BYTES;
-        let piece_bytes = room - varint_bytes(sealed.len() / (room - 3));
-        let mut batch = Self {
+        bundles.sort_by_cached_key(|(_, bundle)| batch::order(bundle));
+        let packed = batch::pack(lane, &bundles.iter().map(|(_, bundle)| bundle).collect::<Vec<_>>());
+        let (sealed, key) = link_key.seal(lane, nonce, &packed);
+        let bodies: Account =
+            bundles.iter().map(|(_, bundle)| (purpose(bundle), bundle.envelope.sealed.len())).collect();
+        let table = packed.len() - bodies.iter().map(|(_, bytes)| bytes).sum::<usize>();
+        let repair = table * bodies.iter().filter(|(purpose, _)| *purpose == "repair").count() / bodies.len();
+        let head = [("bundle header", table - repair), ("repair", repair)];
+        Self {
             to,
-            label,
-            parcels,
-            sealed,
+            lane,
+            due,
+            nonce,
             key,
-            piece_bytes,
-            unsent: VecDeque::new(),
-            sent_pieces: 0,
-            confirmed_pieces: 0,
-            fruitless_rounds: 0,
+            tickets: bundles.iter().map(|&(ticket, _)| ticket).collect(),
+            parts: [&head[..], &bodies, &[("batch tag", TAG_BYTES)]].concat(),
+            fragment_bytes: room(sealed.len().div_ceil(room(u32::MAX)) as u32),
+            sealed,
+            received: Received::default(),
+            room: 0,
+            next: 0,
+            sent: 0,
+            is_polled: false,
+            misses: 0,
+            stalls: 0,
+            whole: None,
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.sealed.len()
+    }
+
+    pub fn fragments(&self) -> u32 {
+        self.sealed.len().div_ceil(self.fragment_bytes) as u32
+    }
+
+    /// Whether none of it has been on the air.
+    pub fn is_untried(&self) -> bool {
+        self.sent == 0
+    }
+
+    /// Whether all of it has.
+    pub fn is_sent(&self) -> bool {
+        self.sent == self.fragments()
+    }
+
+    /// The fragments to send before the next poll.
+    pub fn unsent(&self) -> impl Iterator<Item = u32> {
+        let end = self.fragments().min(self.received.first_missing.saturating_add(WINDOW));
+        (self.next..end).filter(|&index| !self.received.contains(index))
+    }
+
+    /// How many of those are repeats.
+    pub fn lost(&self) -> u32 {
+        self.unsent().take_while(|&index| index < self.sent).count() as u32
+    }
+
+    pub fn take_fragment(&mut self) -> Option<Fragment> {
+        let index = self.unsent().next()?;
+        self.next = index + 1;
+        let (number, is_last) = (batch_number(self.nonce), self.next == self.fragments());
+        Some(Fragment { number, index, is_last, bytes: self.sealed.slice(self.range(index)) })
+    }
+
+    /// This fragment and those after it are to be sent again, unless they have come.
+    pub fn rewind(&mut self, index: u32) {
+        self.next = self.next.min(index);
+    }
+
+    pub fn mark_sent(&mut self, index: u32) {
+        self.sent = self.sent.max(index + 1);
+    }
+
+    /// The receiver's latest word stands, as it may have restarted.
+    pub fn acknowledge(&mut self, received: Received) {
+        self.stalls = if received.count() > self.received.count() { 0 } else { self.stalls + 1 };
+        (self.received, self.next, self.whole) = (received, received.first_missing, None);
+    }
+
+    pub fn acknowledge_whole(&mut self, now: Instant) {
+        self.next = self.fragments();
+        self.whole = Some((self.whole.map_or(now, |(since, _)| since), now));
+    }
+
+    /// What a fragment's bytes are for.
+    pub fn account(&self, index: u32) -> Account {
+        let (range, mut end) = (self.range(index), 0);
+        if index < self.sent {
+            return vec![("resent", range.len())];
+        }
+        let overlap = |&(purpose, bytes): &(&'static str, usize)| {
+            end += bytes;
+            (purpose, end.min(range.end).saturating_sub(range.start.max(end - bytes)))
         };
-        batch.plan_round(0, 0);
-        batch
+        self.parts.iter().map(overlap).filter(|&(_, bytes)| bytes > 0).collect()
     }
 
-    pub fn pieces(&self) -> u32 {
-        self.sealed.len().div_ceil(self.piece_bytes) as u32
-    }
-
-    /// Whether the neighbour can have none of it yet.
-    pub fn is_untouched(&self) -> bool {
-        self.sent_pieces == 0
-    }
-
-    /// About what the round under way has yet to send.
-    pub fn unsent_bytes(&self) -> usize {
-        self.unsent.len() * self.piece_bytes
-    }
-
-    /// Asks the neighbour what it has.
-    pub fn poll(&self) -> Piece {
-        Piece { to: self.to, label: self.label, polls: true, part: None }
-    }
-
-    /// The next piece, and whether it has been on the air before. It polls if `polls` or if it is
-    /// the round's last, and a round with no pieces left is a bare poll.
-    pub fn next_piece(&mut self, polls: bool) -> (Piece, bool) {
-        let Some(index) = self.unsent.pop_front() else { return (self.poll(), false) };
-        let start = index as usize * self.piece_bytes;
-        let bytes = self.sealed.slice(start..self.sealed.len().min(start + self.piece_bytes));
-        let part = Some(Part { index, is_last: index + 1 == self.pieces(), bytes });
-        let is_resent = index < self.sent_pieces;
-        self.sent_pieces = self.sent_pieces.max(index + 1);
-        (Piece { polls: polls || self.unsent.is_empty(), part, ..self.poll() }, is_resent)
-    }
-
-    /// Has the last piece sent again, which for a short batch is quicker than asking about it.
-    pub fn repeat_last_piece(&mut self) {
-        if self.unsent.is_empty() {
-            self.unsent.push_back(self.pieces() - 1);
-        }
-    }
-
-    /// `None` if the answer is about some other batch, or is forged.
-    pub fn handle_answer(&mut self, answer: &Answer, link_key: &Key) -> Option<Outcome> {
-        let is_signed_by = |key| answer.progress.tag(key) == answer.tag;
-        match &answer.progress {
-            &Progress::Partial { label, first_missing, bitmap } => (label == self.label
-                && is_signed_by(link_key))
-            .then(|| self.plan_round(first_missing, bitmap)),
-            Progress::Heard => is_signed_by(&self.key).then_some(Outcome::Heard),
-            Progress::Stored { refused } => {
-                is_signed_by(&self.key).then(|| Outcome::Stored { refused: refused.clone() })
-            }
-        }
-    }
-
-    /// Plans to send the pieces that the neighbour lacks.
-    pub fn plan_round(&mut self, first_missing: u32, bitmap: u64) -> Outcome {
-        let window = |first: u32| first..self.pieces().min(first.saturating_add(WINDOW_PIECES));
-        let mut unsent: VecDeque<u32> =
-            window(first_missing).filter(|index| bitmap >> (index - first_missing) & 1 == 0).collect();
-        if unsent.is_empty() {
-            // It holds pieces of an older batch with this label. Ours will displace them.
-            unsent.extend(window(0));
-        }
-        self.unsent = unsent;
-        let confirmed = first_missing.saturating_add(bitmap.count_ones());
-        self.fruitless_rounds = if confirmed > self.confirmed_pieces { 0 } else { self.fruitless_rounds + 1 };
-        self.confirmed_pieces = self.confirmed_pieces.max(confirmed);
-        if self.fruitless_rounds > MOST_FRUITLESS_ROUNDS { Outcome::Hopeless } else { Outcome::Unfinished }
+    fn range(&self, index: u32) -> Range<usize> {
+        let start = index as usize * self.fragment_bytes;
+        start..self.sealed.len().min(start + self.fragment_bytes)
     }
 }

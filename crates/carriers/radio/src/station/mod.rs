@@ -1,326 +1,346 @@
 //! One modem on one channel.
 //!
-//! The modem holds at most one frame, so that nothing urgent queues behind others there. `hearing`
-//! takes frames in, `errands` chooses what to say next, `speaking` loads it, `batches` follows what was
-//! sent until it is in custody, and `telling` says how things stand. `floor` gives the waiting frame
-//! its slot, `lag` widens the slots for sloppy timing, and `duty` says what may be spent.
-//! `thrift` says what to do without where that is little.
+//! `receive` takes frames in, `schedule` chooses the next task, `compose` makes its frame and `transmit` hands it over. The modem
+//! is given one frame at a time, which is taken back if something more urgent comes up.
 
-mod batches;
-mod duty;
-mod errands;
-mod floor;
-mod hearing;
-mod lag;
-mod speaking;
-mod telling;
-mod thrift;
+mod compose;
+mod receive;
+mod schedule;
+mod transmit;
 
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Range;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use harbor_bundle::Instant;
-use harbor_modem::{Access, ModemCommand, ModemEvent};
-use harbor_region::{Channel, ChannelId, NodeKeys};
+use harbor_bundle::{Instant, Lane};
+use harbor_carrier::{Arrival, Contact, ContactState, Event, SegmentId, Urgency, Verdict};
+use harbor_modem::{ModemCommand, ModemEvent, Spec};
+use harbor_region::{Channel, ChannelId, NodeId, NodeKeys, Plan};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use self::batches::Sending;
-use self::duty::Duty;
-use self::floor::{Claim, Floor, SLOT, Sign};
-use self::telling::Told;
-use self::thrift::Thrift;
-use crate::atlas::{Layout, share_heard};
-use crate::dispatch::Dispatch;
-use crate::link::inbound::Inbound;
-use crate::stats::Tally;
-use crate::track::Track;
-use crate::wire::frame::{Label, Member, Room};
-use crate::wire::seal::{Key, Keys};
-use crate::wire::status::Port;
+use crate::access::contention::Contention;
+use crate::access::duty::Duty;
+use crate::access::transmitter::Transmitter;
+use crate::access::{Priority, Timing};
+use crate::atlas::Atlas;
+use crate::link::inbound::{BatchId, Inbound};
+use crate::link::neighbour::Neighbour;
+use crate::link::outbound::Outbound;
+use crate::stats::{Account, Tally};
+use crate::wire::frame::{Body, Frame, News};
+use crate::wire::keys::{Key, LinkKeys, Nonce};
+use crate::wire::{Member, VERSION};
 
-/// A longer turn spreads its knock, poll and answer over more frames, and keeps others waiting.
-const TURN_PIECES: u32 = 32;
-/// Where members can't all hear each other, a long turn would jam those who can't cut in.
-const HIDDEN_TURN_PIECES: u32 = 6;
-/// A modem that keeps a frame this long on a silent channel is out of duty, or broken.
+/// A modem that keeps a frame for this long on a silent channel, or takes as long to attach, has failed.
 const STALL: Duration = Duration::from_secs(15);
-/// A modem announces itself this long after it is attached: at random, as many may start at once.
-const FIRST_NOTICE_MS: Range<u64> = 500..2500;
+
+/// A turn repairs its own losses, in up to so many polls.
+const MOST_ROUNDS: u32 = 5;
 
 /// What all of a node's modems share.
-pub struct Common {
-    pub dispatch: Dispatch,
+pub struct Shared {
+    pub plan: Arc<Plan>,
+    pub atlas: Arc<Atlas>,
+    pub me: NodeId,
     pub keys: NodeKeys,
-    pub gossip_key: Key,
     pub rng: ChaCha8Rng,
-    pub commands: VecDeque<(ChannelId, ModemCommand)>,
+    pub events: VecDeque<Event>,
+    pub arrivals: u64,
     pub air_bytes: Tally,
     pub drops: Tally,
+    pub other_versions: BTreeMap<NodeId, u8>,
 }
 
 pub struct Station {
-    /// Its place among the node's modems.
-    modem: usize,
     pub id: ChannelId,
-    pub channel: Channel,
-    member: Member,
-    is_mesh: bool,
-    turn_pieces: u32,
-    /// A full frame and the slot before it.
-    frame_time: Duration,
-    is_attached: bool,
-    is_stalled: bool,
-    access: Option<Access>,
-    loaded: Option<Loaded>,
-    floor: Floor,
-    pub duty: Duty,
-    /// Only on a scarce channel.
-    thrift: Option<Thrift>,
-    /// The last frame on the channel was this modem's, or an answer that asked it for more.
-    has_floor: bool,
-    /// How many more frames the ordinary turn under way may send.
-    turn: Option<u32>,
-    awaited: Option<Awaited>,
-    /// Whose answer should be the next frame on the channel, and since when.
-    answer_expected: Option<(Member, Instant)>,
-    polled: Option<Polled>,
-    /// The last piece on the channel was for this modem, which should stay empty for its answer.
-    is_asked: bool,
-    /// By track.
-    sending: [Option<Sending>; 4],
-    /// Batches that were heard whole, and are not yet known to be on disk.
-    landed: Vec<Sending>,
-    batch_numbers: BTreeMap<(Member, Track), u8>,
-    pub inbound: Inbound,
-    keys: BTreeMap<Member, Keys>,
+    channel: Channel,
+    me: Member,
+    members: BTreeMap<NodeId, Member>,
+    spec: Spec,
+    timing: Timing,
+    gossip_key: Key,
+    frame_key: Key,
 
-    /// Set by the node, which sees all of its modems.
-    pub room: Room,
-    told: Option<Told>,
-    /// When a status must go out, whether or not anything has changed.
-    notice_at: Option<Instant>,
+    is_attached: bool,
+    /// What the node was last told.
+    is_working: bool,
+    /// Since when the modem has owed this node a word, and said nothing.
+    busy_since: Option<Instant>,
+    modem: Transmitter<Given>,
+    contention: Contention,
+    duty: Duty,
+    /// Chooses among shared slots. It is drawn again after each frame.
+    luck: u32,
+
+    neighbours: BTreeMap<Member, Neighbour>,
+    /// Those whose contacts are in doubt or down.
+    doubted: BTreeSet<Member>,
+    /// Peers that the node has mail for, and the plan has no key or place for.
+    unknown: BTreeSet<NodeId>,
+    outbound: Vec<Outbound>,
+    inbound: Inbound,
+    owed: VecDeque<Owed>,
+    turn: Option<Turn>,
+
+    /// Only a coarse modem polls several neighbours at once.
+    awaited: Vec<Awaited>,
+    /// When a coarse modem would have sent all that it was given, if it did not wait.
+    burst_until: Instant,
+    /// When to say that it has started, last first. Once might be lost.
+    hellos: Vec<Instant>,
+    /// Taken from the node, and not yet on the air.
+    news: Option<(News, Urgency)>,
+    news_serial: u32,
+    /// The backlog's revision when it announced news and had none that fitted.
+    no_news_in: Option<u64>,
+
+    /// The backlog's revision at the last drive, unless something has happened since.
+    seen: Option<u64>,
     deadline: Option<Instant>,
-    /// Something has happened that may change what it should do. Most frames that it hears don't.
-    pub is_stirred: bool,
-    /// It has something to say, and waits for the floor.
-    is_contending: bool,
 }
 
-/// The frame in the modem.
-struct Loaded {
-    claim: Claim,
-    /// It was next in line when it was loaded, and nobody has cut in.
-    follows: bool,
-    /// Its slot comes after those of all who claim older traffic.
-    has_yielded: bool,
-    /// Another frame has been heard since it was loaded.
-    is_interrupted: bool,
-    sign: Sign,
-    /// Whom it polls, and about which track's batch. A probe is about none.
-    polls: Option<(Member, Option<Track>)>,
-    /// It is an answer or a notice, and so no part of a turn of this modem's.
-    is_answer: bool,
-    /// Its batch's unanswered polls in a row.
-    misses: u32,
-    /// Random bits that choose among shared slots, drawn again after each frame that is heard.
-    luck: u32,
-    airtime: Duration,
-    /// Since when the modem has been free to send it.
-    free_since: Instant,
+/// A reason to send a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Task {
+    Answer(Poll),
+    Send(Member, Lane),
+    /// Asks whether a batch that is whole has reached the disk.
+    Ask(Member, Lane, Nonce),
+    Probe(Member),
+    Announce,
+    Hello,
+}
+
+/// Something that wants an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Poll {
+    Batch(BatchId),
+    Request { from: Member, nonce: Nonce, frames: u8 },
+}
+
+/// A poll that this modem has yet to answer.
+struct Owed {
+    poll: Poll,
+    /// Until then the answer waits for the disk.
+    ready_at: Instant,
+    /// `Answer`, unless the sender has been told to wait.
+    priority: Priority,
+    /// Nobody else has spoken since.
+    is_next: bool,
+}
+
+/// A frame in the modem.
+struct Given {
+    task: Task,
+    priority: Priority,
+    /// `None` for a hello.
+    frame: Option<Frame>,
+    account: Account,
+    /// The turn as it stands once this frame has left.
+    turn: Option<Turn>,
+    /// Its addressee has answered since it was made.
+    is_answered: bool,
+}
+
+/// This modem has the channel, for one batch.
+#[derive(Clone, Copy)]
+struct Turn {
+    to: Member,
+    lane: Lane,
+    /// Before it must poll.
+    frames_left: u32,
+    /// Its polls so far.
+    rounds: u32,
+    /// If not, it has only won the channel.
+    has_begun: bool,
 }
 
 /// The answer that this modem's last poll asked for.
 #[derive(Clone, Copy)]
 struct Awaited {
+    task: Task,
     from: Member,
-    track: Option<Track>,
-    since: Instant,
-}
-
-/// The poll that this modem has yet to answer.
-#[derive(Clone, Copy)]
-struct Polled {
-    by: Member,
-    label: Label,
-    at: Instant,
-    /// Nobody else has spoken since.
-    is_fresh: bool,
+    priority: Priority,
+    until: Instant,
 }
 
 impl Station {
-    pub fn new(now: Instant, modem: usize, common: &mut Common) -> Self {
-        let routes = &common.dispatch.routes;
-        let (id, member) = routes.atlas.modems(routes.me)[modem];
-        let (channel, layout) = (routes.plan.region.channels[id.index()].clone(), routes.atlas.layout(id));
-        let turn_pieces = if layout.is_mesh() { TURN_PIECES } else { HIDDEN_TURN_PIECES };
-        let station = Self {
-            modem,
+    pub fn new(now: Instant, id: ChannelId, me: Member, shared: &mut Shared) -> Self {
+        let channel = shared.plan.region.channels[id.index()].clone();
+        let (spec, gossip_key) = (Spec::of(&channel), Key::gossip(&shared.keys));
+        let timing = Timing::new(&spec);
+        Self {
             id,
-            member,
-            is_mesh: layout.is_mesh(),
-            turn_pieces,
-            frame_time: channel.airtime(channel.frame_bytes) + SLOT,
+            me,
+            members: channel.members.iter().copied().zip(0..).collect(),
+            spec,
+            timing,
+            gossip_key,
+            frame_key: gossip_key.derive(&[b"frame", &[VERSION], channel.name.as_bytes()]),
             is_attached: false,
-            is_stalled: false,
-            access: None,
-            loaded: None,
-            floor: Floor::new(now, &channel, layout, member, turn_pieces),
-            duty: Duty::new(&channel),
-            thrift: layout.is_scarce.then(Thrift::default),
-            has_floor: false,
-            turn: None,
-            awaited: None,
-            answer_expected: None,
-            polled: None,
-            is_asked: false,
-            sending: Default::default(),
-            landed: Vec::new(),
-            batch_numbers: BTreeMap::new(),
+            is_working: true,
+            busy_since: None,
+            modem: Transmitter::new(spec),
+            contention: Contention::new(now, timing, me),
+            duty: Duty::new(&channel, &timing),
+            luck: shared.rng.random(),
+            neighbours: BTreeMap::new(),
+            doubted: BTreeSet::new(),
+            unknown: BTreeSet::new(),
+            outbound: Vec::new(),
             inbound: Inbound::default(),
-            keys: BTreeMap::new(),
-            is_stirred: true,
-            is_contending: false,
-            room: Room::Open,
-            told: None,
-            notice_at: None,
-            deadline: None,
+            owed: VecDeque::new(),
+            turn: None,
+
+            awaited: Vec::new(),
+            burst_until: now,
+            hellos: Vec::new(),
+            news: None,
+            news_serial: u32::from(shared.rng.random::<u16>()) << 16,
+            no_news_in: None,
+            seen: None,
+            deadline: Some(now),
             channel,
-        };
-        let port = station.port(common, member);
-        common.dispatch.routes.outages.own_modem_failed(now, port);
-        station
+        }
     }
 
-    pub fn handle(&mut self, now: Instant, event: ModemEvent, common: &mut Common) {
-        self.is_stirred |= !matches!(event, ModemEvent::Heard(_));
+    pub fn handle(&mut self, now: Instant, event: ModemEvent, shared: &mut Shared) {
+        (self.seen, self.busy_since) = (None, None);
         match event {
             ModemEvent::Attached | ModemEvent::Detached => {
                 self.is_attached = event == ModemEvent::Attached;
-                (self.access, self.loaded, self.awaited, self.polled) = (None, None, None, None);
-                self.lose_floor();
-                self.set_stalled(now, false, common);
-                // Neighbours that gave up on this modem hear that it is back.
-                let delay = Duration::from_millis(common.rng.random_range(FIRST_NOTICE_MS));
-                self.notice_at = Some(now + delay);
+                (self.modem, self.turn, self.awaited) = (Transmitter::new(self.spec), None, Vec::new());
+                self.owed.clear();
+                self.set_working(self.is_attached, shared);
+                // At random, as all of a channel's members may start at once.
+                let neighbours = shared.atlas.neighbours(self.id, self.me).unwrap_or(self.members.len());
+                let spread = self.timing.exchange * (4 + neighbours as u32);
+                self.hellos =
+                    [3.0, 0.0].map(|round| now + spread.mul_f64(round + shared.rng.random::<f64>())).into();
             }
-            ModemEvent::Heard(frame) => self.hear(now, frame, common),
-            ModemEvent::Left => self.handle_left(now, common),
-            ModemEvent::Withdrawn(_) | ModemEvent::Replaced(_) | ModemEvent::Duty(_) => {}
+            ModemEvent::Heard(frame) => self.receive(now, &frame, shared),
+            ModemEvent::Left => self.handle_left(now, shared),
+            ModemEvent::Withdrawn(count) => self.handle_withdrawn(count),
+            ModemEvent::Duty(statement) => self.duty.restate(now, &statement),
+            ModemEvent::Replaced(_) => {}
         }
+    }
+
+    pub fn poll_modem(&mut self) -> Option<ModemCommand> {
+        self.modem.commands.pop_front()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
         self.deadline
     }
 
-    /// Whether it has a batch under way, or may have a change of room to announce.
-    pub fn is_busy(&self) -> bool {
-        self.room != Room::Open && self.is_attached || self.sending.iter().any(Option::is_some)
+    pub fn duty(&self) -> &Duty {
+        &self.duty
     }
 
-    pub fn is_working(&self) -> bool {
-        self.is_attached && !self.is_stalled
+    pub fn settle(&mut self, now: Instant, arrival: Arrival, verdict: Verdict) {
+        let Some(poll) = self.inbound.settle(arrival, verdict).map(Poll::Batch) else { return };
+        match self.owed.iter_mut().find(|owed| owed.poll == poll) {
+            Some(owed) => owed.ready_at = now,
+            None => {
+                self.owed.push_back(Owed { poll, ready_at: now, priority: Priority::Routine, is_next: false })
+            }
+        }
+        self.stir(now);
     }
 
-    fn handle_left(&mut self, now: Instant, common: &mut Common) {
-        let Some(frame) = self.loaded.take() else { return };
-        self.duty.spend(now, frame.airtime);
-        if self.is_stalled {
-            self.set_stalled(now, false, common);
-        }
-        // Its own turn doesn't keep a modem off the channel.
-        let is_own_turn = !frame.is_answer && matches!(frame.sign, Sign::Turn | Sign::Poll);
-        self.floor.note(now, if is_own_turn { Sign::Done } else { frame.sign });
-        if !frame.is_answer {
-            self.floor.note_sender(frame.sign, self.layout(common).role(self.member));
-        }
-        self.awaited = frame.polls.map(|(from, track)| Awaited { from, track, since: now });
-        self.has_floor = true;
-        // The polls have crossed, so the other end no longer waits. An answer would only end this turn.
-        self.polled.take_if(|polled| {
-            !polled.label.track.is_urgent() && frame.polls.is_some_and(|(to, _)| to == polled.by)
-        });
-        let delay = (now - frame.free_since)
-            .saturating_sub(frame.airtime + self.access.map_or(Duration::ZERO, |access| access.wait));
-        if !frame.is_interrupted && frame.claim >= Claim::Chore {
-            self.floor.lag.sample(delay);
-        }
-        if frame.has_yielded {
-            // Whoever was thought to have older traffic has let its slot pass.
-            common.dispatch.routes.neighbours.forget_oldest_head(self.modem);
-        }
-        self.answer_expected = self.awaited.map(|awaited| (awaited.from, now));
-        if is_own_turn
-            && frame.follows
-            && delay > self.channel.airtime(20) + self.floor.lag.margin().max(3 * SLOT)
-        {
-            // Somebody cut in unheard, and will need to try again.
-            self.floor.note(now, Sign::Urgent);
-            self.lose_floor();
-        } else if frame.is_answer {
-            self.lose_floor();
+    pub fn probe(&mut self, now: Instant, peer: NodeId, shared: &mut Shared) {
+        let Some(&member) = self.members.get(&peer) else { return };
+        if let Some(neighbour) = self.neighbour(member, shared) {
+            neighbour.is_queried = true;
+            self.doubted.insert(member);
+            self.stir(now);
         }
     }
 
-    fn lose_floor(&mut self) {
-        (self.has_floor, self.turn) = (false, None);
-    }
-
-    fn set_stalled(&mut self, now: Instant, is_stalled: bool, common: &mut Common) {
-        self.is_stalled = is_stalled;
-        let port = self.port(common, self.member);
-        if self.is_working() {
-            common.dispatch.routes.outages.clear(port);
-        } else {
-            common.dispatch.routes.outages.own_modem_failed(now, port);
-            self.abandon_all(common);
-        }
-    }
-
-    fn wake(&mut self, at: Instant) {
-        self.deadline = Some(self.deadline.map_or(at, |deadline| deadline.min(at)));
+    fn stir(&mut self, now: Instant) {
+        (self.seen, self.deadline) = (None, Some(now));
     }
 
     /// Whether the time has come. If not, the station is driven again when it does.
     fn is_time(&mut self, now: Instant, at: Instant) -> bool {
         if now < at {
-            self.wake(at);
+            self.deadline = Some(self.deadline.map_or(at, |deadline| deadline.min(at)));
         }
         now >= at
     }
 
-    fn set_access(&mut self, access: Access, common: &mut Common) {
-        if self.access.replace(access) != Some(access) {
-            common.commands.push_back((self.id, ModemCommand::Access(access)));
+    fn contact(&self, member: Member) -> Contact {
+        Contact { segment: SegmentId(self.id.0), peer: self.channel.members[usize::from(member)] }
+    }
+
+    /// `None` for one who is revoked or no member.
+    fn neighbour(&mut self, member: Member, shared: &mut Shared) -> Option<&mut Neighbour> {
+        if !self.neighbours.contains_key(&member) {
+            let peer = *self.channel.members.get(usize::from(member)).filter(|_| member != self.me)?;
+            let keys = LinkKeys::between(shared.me, &shared.keys, peer, shared.plan.key(peer)?);
+            let is_exposed = shared.atlas.has_hidden_terminals(self.id, self.me, member);
+            self.neighbours
+                .insert(member, Neighbour::new(&self.channel, keys, is_exposed, shared.rng.random()));
+        }
+        self.neighbours.get_mut(&member)
+    }
+
+    fn report(&mut self, member: Member, state: Option<ContactState>, shared: &mut Shared) {
+        let Some(state) = state else { return };
+        shared.events.push_back(Event::Changed(self.contact(member), state));
+        if state == ContactState::Up {
+            self.doubted.remove(&member);
+        } else {
+            self.doubted.insert(member);
+        }
+        if state == ContactState::Down {
+            self.give_back(|batch| batch.to == member, shared);
         }
     }
 
-    fn layout<'a>(&self, common: &'a Common) -> &'a Layout {
-        common.dispatch.routes.atlas.layout(self.id)
+    fn give_back(&mut self, which: impl Fn(&Outbound) -> bool, shared: &mut Shared) {
+        for batch in self.outbound.extract_if(.., |batch| which(batch)) {
+            self.turn.take_if(|turn| (turn.to, turn.lane) == (batch.to, batch.lane));
+            shared.events.extend(batch.tickets.into_iter().map(Event::Returned));
+        }
     }
 
-    fn port(&self, common: &Common, member: Member) -> Port {
-        let routes = &common.dispatch.routes;
-        routes.atlas.port(&routes.plan, self.id, member)
+    fn set_working(&mut self, is_working: bool, shared: &mut Shared) {
+        if std::mem::replace(&mut self.is_working, is_working) != is_working {
+            shared.events.push_back(Event::Attached(SegmentId(self.id.0), is_working));
+        }
+        if !is_working {
+            self.give_back(|_| true, shared);
+        }
     }
 
-    /// `None` for a revoked member.
-    fn keys(&mut self, common: &Common, member: Member) -> Option<Keys> {
-        let (routes, peer) = (&common.dispatch.routes, self.channel.members[usize::from(member)]);
-        let public = routes.plan.key(peer)?;
-        Some(*self.keys.entry(member).or_insert_with(|| Keys::between(routes.me, &common.keys, peer, public)))
+    /// A frame has ended, this modem's own or another's.
+    fn observe(&mut self, now: Instant, frame: &Frame, shared: &mut Shared) {
+        self.contention.observe(now, frame, shared.atlas.hears(self.id, self.me, frame.to));
+        self.modem.restart();
+        self.luck = shared.rng.random();
     }
 
-    /// About how long until so many bytes of texts have left. No backlog is told during a hush.
-    pub fn wait_for(&self, now: Instant, bytes: usize) -> Duration {
-        self.floor.expected_hush(now) + self.duty.time_for(self.airtime_for(bytes))
+    /// The batch that is being sent. Those that are whole only await word of custody.
+    fn sending(&self, to: Member, lane: Lane) -> Option<usize> {
+        self.outbound.iter().position(|batch| (batch.to, batch.lane) == (to, lane) && batch.whole.is_none())
+    }
+}
+
+impl Given {
+    fn bytes(&self) -> usize {
+        self.account.iter().map(|(_, bytes)| bytes).sum()
     }
 
-    /// About the airtime that so many bytes of bundles take, with headers and resends.
-    pub fn airtime_for(&self, bytes: usize) -> Duration {
-        let frames = bytes as f64 / (self.channel.frame_bytes - 4) as f64;
-        self.frame_time.mul_f64(frames / share_heard(&self.channel))
+    fn body(&self) -> Option<&Body> {
+        self.frame.as_ref().map(|frame| &frame.body)
+    }
+
+    /// Whom it polls.
+    fn polls(&self) -> Option<Member> {
+        let frame = self.frame.as_ref()?;
+        matches!(frame.body, Body::Data { poll: Some(_), .. } | Body::Rts { .. }).then_some(frame.to)
     }
 }

@@ -1,234 +1,290 @@
-//! A frame: its sender's address, then any answers and a status, then at most one piece of a batch.
+//! A frame: a header of bit fields, any news, any fragment of a batch, and a check under the channel's key.
 //!
-//! A frame of only an address is a knock. It wins the channel and says nothing, so a modem can be
-//! rid of it cheaply when something urgent comes up.
+//! The check keeps other networks' frames from being read at all. It is short, because all that rests
+//! on it alone is who speaks next. News has a full tag in its place.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::Bytes;
+use harbor_bundle::Lane;
 
-use super::seal::{Key, Tag};
-use super::status::Status;
-use super::{Malformed, put_varint, take_bytes, take_varint};
-use crate::track::Track;
+use super::bits::{Reader, Writer};
+use super::keys::{Key, Nonce, TAG_BYTES, Tag};
+use super::{Malformed, Member};
 
-/// The sender, the piece's first byte and the addressee. The piece's index follows.
-pub const PIECE_HEADER_BYTES: usize = 3;
-/// How far past the first missing piece a bitmap reaches.
-pub const WINDOW_PIECES: u32 = u64::BITS;
-/// Batch numbers count round in three bits.
-pub const BATCH_NUMBERS: u8 = 8;
-
-/// A place in the channel's list of members.
-pub type Member = u8;
+const CHECK_BYTES: usize = 2;
+/// The most that news adds to a frame, beyond its own bytes: a length, a serial and the rest of a tag.
+pub const NEWS_BYTES: usize = 3 + 4 + TAG_BYTES - CHECK_BYTES;
+/// How far past the first missing fragment a bitmap reaches.
+pub const WINDOW: u32 = u64::BITS;
+/// Both addresses take the least of these widths that fits. So they don't depend on the plan's edition.
+const ADDRESS_BITS: [u32; 3] = [3, 6, 12];
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Section {
-    Answer(Answer),
-    Status(Mood, Status, Tag),
-    Piece(Piece),
-}
-
-/// Names a batch between two members, loosely: only its tag tells two with one name apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Label {
-    pub track: Track,
-    pub number: u8,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Piece {
+pub struct Frame {
+    pub from: Member,
     pub to: Member,
-    pub label: Label,
-    /// The addressee is to answer at once.
-    pub polls: bool,
-    /// `None` in a bare poll.
-    pub part: Option<Part>,
+    /// The sender has so little duty left that it may soon be unable to answer.
+    pub is_exhausted: bool,
+    pub news: Option<News>,
+    pub body: Body,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Part {
+pub struct News {
+    /// The high half is drawn when the node starts, and the low half counts.
+    pub serial: u32,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Body {
+    /// With a nonce it polls: the addressee is to acknowledge that batch at once.
+    Data {
+        lane: Lane,
+        fragment: Option<Fragment>,
+        poll: Option<Nonce>,
+    },
+    Ack {
+        lane: Lane,
+        progress: Progress,
+        tag: Tag,
+    },
+    /// Request to send so many frames, whose first bundle is so overdue. A request for none is a probe.
+    Rts {
+        nonce: Nonce,
+        frames: u8,
+        overdue_s: i16,
+    },
+    /// Clear to send so many.
+    Cts {
+        frames: u8,
+        tag: Tag,
+    },
+    /// The frame is only for its news.
+    Empty,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Fragment {
+    /// See [`batch_number`].
+    pub number: u8,
     pub index: u32,
     pub is_last: bool,
     pub bytes: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Answer {
-    pub to: Member,
-    /// It answers an emergency, so those who could not hear that still keep quiet.
-    pub is_emergency: bool,
-    pub mood: Mood,
-    pub progress: Progress,
-    pub tag: Tag,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Progress {
-    /// Every piece before `first_missing` has come, and those from it on whose bits are set.
-    Partial { label: Label, first_missing: u32, bitmap: u64 },
+    Partial(Received),
     /// The batch is whole, and not yet on disk.
-    Heard,
-    /// Every bundle is on disk, but for those whose bits are set. Only this releases custody.
-    Stored { refused: Vec<u8> },
+    Whole,
+    /// Every bundle is on disk, but for those that are marked. Only this releases custody.
+    Stored {
+        refused: Vec<bool>,
+    },
 }
 
-/// Hints that ride on every answer and status.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Mood {
-    pub room: Room,
-    /// An IP path leads from this node to beyond its island.
-    pub is_wide: bool,
+/// Every fragment before `first_missing`, and those from it on whose bits are set.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Received {
+    pub first_missing: u32,
+    pub bitmap: u64,
 }
 
-/// How much more a node could put on the air.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Room {
-    #[default]
-    Open,
-    /// It is running low on duty, so a twin is the better choice.
-    Tired,
-    /// Only urgent bundles would leave soon.
-    Crowded,
-    Spent,
+/// Keeps the fragments of one batch apart from those of the one before.
+pub fn batch_number(nonce: Nonce) -> u8 {
+    (nonce % 4) as u8
 }
 
-/// The top bit of a section's first byte. The codes below go in the next three.
-const NOT_A_PIECE: u8 = 0x80;
-const PARTIAL: u8 = 0;
-const HEARD: u8 = 1;
-const STORED: u8 = 2;
-const REFUSED: u8 = 3;
-const STATUS: u8 = 4;
-/// Flags in the first byte of a piece, and then of an answer.
-const POLLS: u8 = 0x40;
-const IS_LAST: u8 = 0x20;
-const IS_EMERGENCY: u8 = 0x08;
-
-impl Label {
-    fn to_bits(self) -> u8 {
-        (self.track as u8) << 3 | self.number
+impl Received {
+    pub fn contains(self, index: u32) -> bool {
+        index.checked_sub(self.first_missing).is_none_or(|bit| bit < WINDOW && self.bitmap >> bit & 1 == 1)
     }
 
-    fn from_bits(bits: u8) -> Self {
-        Self { track: Track::ALL[usize::from(bits >> 3 & 3)], number: bits % BATCH_NUMBERS }
+    pub fn count(self) -> u32 {
+        self.first_missing.saturating_add(self.bitmap.count_ones())
+    }
+
+    /// The fragments that are missing before the last that has come.
+    pub fn gaps(self) -> u32 {
+        self.bitmap.count_zeros() - self.bitmap.leading_zeros()
     }
 }
 
 impl Progress {
-    /// `key` is the batch's own, or the link's while the batch is partial and so has none.
     pub fn tag(&self, key: &Key) -> Tag {
-        let mut bytes = vec![self.code()];
-        self.put_fields(&mut bytes);
-        key.tag(&[&bytes])
+        let mut bits = Writer::new();
+        self.put(&mut bits);
+        key.tag(&[b"ack", &bits.finish()])
     }
 
-    fn code(&self) -> u8 {
+    fn put(&self, bits: &mut Writer) {
         match self {
-            Self::Partial { .. } => PARTIAL,
-            Self::Heard => HEARD,
-            Self::Stored { refused } if refused.is_empty() => STORED,
-            Self::Stored { .. } => REFUSED,
+            Self::Stored { refused } => {
+                bits.flag(true);
+                let marked = refused.iter().rposition(|&is_refused| is_refused).map_or(0, |last| last + 1);
+                bits.number(0, marked as u32);
+                refused[..marked].iter().for_each(|&is_refused| bits.flag(is_refused));
+            }
+            Self::Whole => bits.field(2, 0u8),
+            Self::Partial(Received { first_missing, bitmap }) => {
+                bits.field(2, 1u8);
+                bits.number(3, *first_missing);
+                bits.number(3, WINDOW - bitmap.leading_zeros());
+                bits.field(WINDOW - bitmap.leading_zeros(), *bitmap);
+            }
         }
     }
 
-    fn put_fields(&self, out: &mut Vec<u8>) {
-        match self {
-            Self::Partial { label, first_missing, bitmap } => {
-                // Three bits count the bitmap's bytes, so seven stands for all eight.
-                let bytes = (u64::BITS - bitmap.leading_zeros()).div_ceil(8).min(7) as u8;
-                out.push(bytes << 5 | label.to_bits());
-                put_varint(out, *first_missing);
-                out.put_uint_le(*bitmap, bitmap_bytes(bytes));
+    fn take(bits: &mut Reader) -> Result<Self, Malformed> {
+        Ok(if bits.flag()? {
+            Self::Stored {
+                refused: (0..bits.number::<u16>(0)?).map(|_| bits.flag()).collect::<Result<_, _>>()?,
             }
-            Self::Stored { refused } if !refused.is_empty() => {
-                put_varint(out, refused.len() as u32);
-                out.extend(refused);
-            }
-            Self::Heard | Self::Stored { .. } => {}
-        }
-    }
-
-    fn take(code: u8, bytes: &mut Bytes) -> Result<Self, Malformed> {
-        Ok(match code {
-            PARTIAL => {
-                let (head, first_missing) = (bytes.try_get_u8()?, take_varint(bytes)?);
-                let bitmap = bytes.try_get_uint_le(bitmap_bytes(head >> 5))?;
-                Self::Partial { label: Label::from_bits(head), first_missing, bitmap }
-            }
-            HEARD => Self::Heard,
-            STORED => Self::Stored { refused: Vec::new() },
-            REFUSED => {
-                let count = take_varint(bytes)? as usize;
-                Self::Stored { refused: take_bytes(bytes, count)?.into() }
-            }
-            _ => return Err(Malformed::Invalid("section")),
+        } else if bits.flag()? {
+            let (first_missing, length) = (bits.number(3)?, bits.number(3)?);
+            Self::Partial(Received { first_missing, bitmap: bits.field(length)? })
+        } else {
+            Self::Whole
         })
     }
 }
 
-fn bitmap_bytes(code: u8) -> usize {
-    if code == 7 { 8 } else { code.into() }
+/// The tag of a CTS, under the key for its request's nonce.
+pub fn cts_tag(key: &Key, frames: u8) -> Tag {
+    key.tag(&[b"cts", &[frames]])
 }
 
-impl Section {
-    pub fn put(&self, out: &mut Vec<u8>) {
-        let head = |code: u8, is_emergency: bool, mood: &Mood| {
-            NOT_A_PIECE
-                | code << 4
-                | (u8::from(is_emergency) * IS_EMERGENCY)
-                | (mood.room as u8) << 1
-                | u8::from(mood.is_wide)
-        };
+impl Body {
+    fn put(&self, bits: &mut Writer) {
         match self {
-            Self::Answer(Answer { to, is_emergency, mood, progress, tag }) => {
-                out.extend([head(progress.code(), *is_emergency, mood), *to]);
-                progress.put_fields(out);
-                out.put_u32(tag.0);
+            Self::Data { lane, fragment: Some(fragment), poll } => {
+                bits.flag(true);
+                bits.field(3, *lane as u8);
+                bits.field(2, fragment.number);
+                bits.number(5, fragment.index);
+                bits.flag(fragment.is_last);
+                bits.flag(poll.is_some());
+                poll.iter().for_each(|&nonce| bits.field(16, nonce));
             }
-            Self::Status(mood, status, tag) => {
-                out.push(head(STATUS, false, mood));
-                status.put(out);
-                out.put_u32(tag.0);
+            Self::Ack { lane, progress, tag } => {
+                bits.field(3, 0u8);
+                bits.field(3, *lane as u8);
+                progress.put(bits);
+                bits.field(32, u32::from_be_bytes(*tag));
             }
-            Self::Piece(Piece { to, label, polls, part }) => {
-                let is_last = part.as_ref().is_some_and(|part| part.is_last);
-                out.extend([
-                    (u8::from(*polls) * POLLS) | (u8::from(is_last) * IS_LAST) | label.to_bits(),
-                    *to,
-                ]);
-                if let Some(part) = part {
-                    put_varint(out, part.index);
-                    out.extend_from_slice(&part.bytes);
-                }
+            Self::Data { lane, fragment: None, poll: Some(nonce) } => {
+                bits.field(3, 1u8);
+                bits.field(3, *lane as u8);
+                bits.field(16, *nonce);
             }
+            Self::Rts { nonce, frames, overdue_s } => {
+                bits.field(3, 2u8);
+                bits.field(16, *nonce);
+                bits.field(6, *frames);
+                bits.field(16, overdue_s.cast_unsigned());
+            }
+            Self::Cts { frames, tag } => {
+                bits.field(4, 6u8);
+                bits.field(6, *frames);
+                bits.field(32, u32::from_be_bytes(*tag));
+            }
+            Self::Data { .. } | Self::Empty => bits.field(4, 7u8),
         }
     }
 
-    /// Takes the next section of a frame, after its sender's address. A piece takes all the rest.
-    pub fn take(bytes: &mut Bytes) -> Result<Self, Malformed> {
-        let head = bytes.try_get_u8()?;
-        if head & NOT_A_PIECE == 0 {
-            let to = bytes.try_get_u8()?;
-            let index = bytes.has_remaining().then(|| take_varint(bytes)).transpose()?;
-            let part =
-                index.map(|index| Part { index, is_last: head & IS_LAST != 0, bytes: std::mem::take(bytes) });
-            return Ok(Self::Piece(Piece {
-                to,
-                label: Label::from_bits(head),
-                polls: head & POLLS != 0,
-                part,
-            }));
+    /// A fragment's bytes come later.
+    fn take(bits: &mut Reader) -> Result<Self, Malformed> {
+        let tag = |bits: &mut Reader| bits.field(32).map(u32::to_be_bytes);
+        if bits.flag()? {
+            let (lane, number, index) = (bits.choice(3, &Lane::ALL)?, bits.field(2)?, bits.number(5)?);
+            let fragment = Some(Fragment { number, index, is_last: bits.flag()?, bytes: Bytes::new() });
+            let poll = bits.flag()?.then(|| bits.field(16)).transpose()?;
+            return Ok(Self::Data { lane, fragment, poll });
         }
-        let room = [Room::Open, Room::Tired, Room::Crowded, Room::Spent][usize::from(head >> 1 & 3)];
-        let mood = Mood { room, is_wide: head & 1 != 0 };
-        Ok(match head >> 4 & 7 {
-            STATUS => Self::Status(mood, Status::take(bytes)?, Tag(bytes.try_get_u32()?)),
-            code => Self::Answer(Answer {
-                to: bytes.try_get_u8()?,
-                is_emergency: head & IS_EMERGENCY != 0,
-                mood,
-                progress: Progress::take(code, bytes)?,
-                tag: Tag(bytes.try_get_u32()?),
-            }),
+        Ok(match bits.field::<u8>(2)? {
+            0 => Self::Ack {
+                lane: bits.choice(3, &Lane::ALL)?,
+                progress: Progress::take(bits)?,
+                tag: tag(bits)?,
+            },
+            1 => {
+                Self::Data { lane: bits.choice(3, &Lane::ALL)?, fragment: None, poll: Some(bits.field(16)?) }
+            }
+            2 => Self::Rts {
+                nonce: bits.field(16)?,
+                frames: bits.field(6)?,
+                overdue_s: bits.field::<u16>(16)?.cast_signed(),
+            },
+            _ if bits.flag()? => Self::Empty,
+            _ => Self::Cts { frames: bits.field(6)?, tag: tag(bits)? },
         })
     }
+}
+
+impl Frame {
+    pub fn new(from: Member, to: Member, body: Body) -> Self {
+        Self { from, to, is_exhausted: false, news: None, body }
+    }
+
+    pub fn encode(&self, key: &Key) -> Bytes {
+        let mut bytes = self.header();
+        bytes.extend(self.news.iter().flat_map(|news| &news.bytes));
+        bytes.extend(self.data());
+        let tag = key.tag(&[&bytes]);
+        bytes.extend(&tag[..check_bytes(self.news.is_some())]);
+        bytes.into()
+    }
+
+    pub fn encoded_bytes(&self) -> usize {
+        let news = self.news.as_ref().map_or(0, |news| news.bytes.len());
+        self.header().len() + news + self.data().len() + check_bytes(self.news.is_some())
+    }
+
+    /// `None` for anything that no holder of the key sent.
+    pub fn decode(frame: &Bytes, key: &Key) -> Option<Result<Self, Malformed>> {
+        let has_news = frame.first()? >> 7 == 1;
+        let (signed, check) = frame.split_at(frame.len().checked_sub(check_bytes(has_news))?);
+        key.tag(&[signed]).starts_with(check).then(|| Self::take(&frame.slice_ref(signed)))
+    }
+
+    fn data(&self) -> &[u8] {
+        if let Body::Data { fragment: Some(fragment), .. } = &self.body { &fragment.bytes } else { &[] }
+    }
+
+    fn header(&self) -> Vec<u8> {
+        let mut bits = Writer::new();
+        bits.flag(self.news.is_some());
+        bits.flag(self.is_exhausted);
+        let width = ADDRESS_BITS.iter().take_while(|&&width| self.from.max(self.to) >> width > 0).count();
+        (0..=width.min(1)).for_each(|step| bits.flag(step < width));
+        bits.field(ADDRESS_BITS[width], self.from);
+        bits.field(ADDRESS_BITS[width], self.to);
+        self.body.put(&mut bits);
+        if let Some(news) = &self.news {
+            bits.field(32, news.serial);
+            bits.number(4, news.bytes.len() as u32);
+        }
+        bits.finish()
+    }
+
+    fn take(signed: &Bytes) -> Result<Self, Malformed> {
+        let mut bits = Reader::new(signed);
+        let (has_news, is_exhausted) = (bits.flag()?, bits.flag()?);
+        let width = ADDRESS_BITS[if bits.flag()? { 1 + usize::from(bits.flag()?) } else { 0 }];
+        let (from, to, mut body) = (bits.field(width)?, bits.field(width)?, Body::take(&mut bits)?);
+        let heading = if has_news { Some((bits.field(32)?, bits.number(4)?)) } else { None };
+        let (news, data) = bits
+            .finish()
+            .split_at_checked(heading.map_or(0, |(_, length)| length))
+            .ok_or(Malformed::Truncated)?;
+        if let Body::Data { fragment: Some(fragment), .. } = &mut body {
+            fragment.bytes = signed.slice_ref(data);
+        }
+        let news = heading.map(|(serial, _)| News { serial, bytes: signed.slice_ref(news) });
+        Ok(Self { from, to, is_exhausted, news, body })
+    }
+}
+
+fn check_bytes(has_news: bool) -> usize {
+    if has_news { TAG_BYTES } else { CHECK_BYTES }
 }

@@ -1,15 +1,17 @@
-//! The bytes on the air. Bundles are packed into a batch, the batch is sealed for one neighbour,
-//! and frames carry its pieces, the answers to it and a little gossip.
+//! The bytes on the air. Bundles are packed into a batch, the batch is sealed for one neighbour, and
+//! frames carry its fragments, the acknowledgements and the router's news.
 
+pub mod batch;
+mod bits;
 pub mod frame;
-pub mod packing;
-pub mod seal;
-pub mod status;
+pub mod hello;
+pub mod keys;
 
-use bytes::{Buf, Bytes, TryGetError};
+/// Stated in every hello, and part of every other key, so that other versions' frames never verify.
+pub const VERSION: u8 = 3;
 
-/// Stated in every status, and part of every key, so that other versions' frames never verify.
-pub const VERSION: u8 = 2;
+/// A place in the channel's list of members.
+pub type Member = u16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
@@ -17,28 +19,4 @@ pub enum Malformed {
     Truncated,
     #[error("it has an invalid {0}")]
     Invalid(&'static str),
-}
-
-impl From<TryGetError> for Malformed {
-    fn from(_: TryGetError) -> Self {
-        Self::Truncated
-    }
-}
-
-fn put_varint(out: &mut Vec<u8>, value: u32) {
-    out.extend_from_slice(postcard::to_slice(&value, &mut [0; 5]).expect("five bytes hold any u32"));
-}
-
-pub fn varint_bytes(value: usize) -> usize {
-    (value.max(1).ilog2() / 7 + 1) as usize
-}
-
-fn take_varint(bytes: &mut Bytes) -> Result<u32, Malformed> {
-    let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| Malformed::Invalid("number"))?;
-    bytes.advance(bytes.len() - rest.len());
-    Ok(value)
-}
-
-fn take_bytes(bytes: &mut Bytes, count: usize) -> Result<Bytes, Malformed> {
-    if count <= bytes.len() { Ok(bytes.split_to(count)) } else { Err(Malformed::Truncated) }
 }

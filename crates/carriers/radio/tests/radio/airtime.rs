@@ -38,7 +38,7 @@ fn air_bytes_by_purpose_add_up_to_the_channels() {
         let mut rig = after_traffic(seed, frame_bytes);
         let now = rig.now;
         let counted: u64 = (0..3).flat_map(|node| rig.radio(node).stats(now).air_bytes.into_values()).sum();
-        assert_eq!(counted, rig.airs[0].totals().bytes);
+        assert_eq!(counted, rig.airs[0].air.totals().bytes);
     }
 }
 

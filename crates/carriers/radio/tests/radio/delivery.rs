@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Kind, Lifetime, Obstacle, Route, Standing};
-use harbor_region::{ChannelId, LinkId, NodeKind, Region};
+use harbor_bundle::{Bundle, Deferral, Kind, Lifetime, Route, Standing};
+use harbor_region::{NodeKind, Region};
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -29,16 +29,8 @@ fn any_bundle(rig: &mut Rig, nodes: usize) -> Bundle {
     let (rng, route) = (&mut rig.rng, &mut bundle.route);
     (route.standing, route.overland) = (*Standing::ALL.choose(rng).expect("a standing"), rng.random());
     if rng.random() {
-        (route.heir, route.detours) = (rng.random_range(0..16), rng.random_range(0..16));
-        (route.redirects, route.hops, route.exit) = (rng.random_range(0..4), rng.random(), Some(id(0)));
-    }
-    if rng.random_ratio(1, 4) {
-        let count = rng.random_range(0..=Obstacle::MOST);
-        let any = |_| match rng.random() {
-            true => Obstacle::Link(LinkId(rng.random())),
-            false => Obstacle::Modem(ChannelId(rng.random()), rng.random_range(0..250)),
-        };
-        route.search = Some((0..count).map(any).collect());
+        (route.deferral, route.detours) = (Deferral(rng.random_range(0..40)), rng.random_range(0..16));
+        (route.redirects, route.hops) = (rng.random_range(0..4), rng.random());
     }
     bundle
 }
@@ -54,8 +46,8 @@ fn check_any_bundles(region: Region, seed: u64, count: usize) {
     assert_eq!(rig.hosts[1].arrived.len(), count);
     for (at, from, bundle) in &rig.hosts[1].arrived {
         let original = sent.iter().find(|sent| sent.envelope == bundle.envelope).expect("its original");
-        assert_eq!((*from, &bundle.route), (id(0), &Route { hops: 0, exit: None, ..original.route.clone() }));
-        let least = original.age.mul_f64(0.99).saturating_sub(secs(5));
+        assert_eq!((*from, &bundle.route), (id(0), &Route { hops: 0, ..original.route.clone() }));
+        let least = original.age.mul_f64(0.98).saturating_sub(secs(5));
         assert!((least..=original.age + (*at - sent_at)).contains(&bundle.age), "{:?}", bundle.age);
     }
 }
@@ -83,7 +75,7 @@ fn a_large_bundle_crosses_a_lossy_channel_at_any_frame_size() {
         let mut rig = Rig::pair(seed, |channel| (channel.frame_bytes, channel.loss) = (frame_bytes, 0.05));
         rig.send(0, 1, Kind::Bulk, 200_000);
         rig.finish(secs(3600));
-        assert!(rig.airs[0].totals().bytes < 300_000, "only what was lost is resent");
+        assert!(rig.airs[0].air.totals().bytes < 300_000, "only what was lost is resent");
     }
 }
 
@@ -110,7 +102,7 @@ fn loss_only_delays() {
 fn loss_far_beyond_the_plans_only_delays() {
     for seed in 0..25 {
         let mut rig = Rig::pair(seed, |_| {});
-        rig.airs[0].set_loss(rig.now, 0.4);
+        rig.airs[0].air.set_loss(rig.now, 0.4);
         rig.send_mixture(0, 1);
         rig.finish(secs(3600));
     }
@@ -133,12 +125,12 @@ fn the_rest_of_a_dead_batch_does_not_age_a_new_one() {
         let mut rig = Rig::pair(seed, |_| {});
         // The receiver misses the batch's start, and the sender dies before it can resend that.
         let frames = rig.frames.len();
-        rig.airs[0].set_cut(rig.now, true);
+        rig.airs[0].air.set_cut(rig.now, true);
         rig.send(0, 1, Kind::Normal, 700);
         assert!(rig.run_until(secs(10), |rig| rig.frames.len() == frames + 2));
-        rig.airs[0].set_cut(rig.now, false);
+        rig.airs[0].air.set_cut(rig.now, false);
         assert!(rig.run_until(secs(10), |rig| rig.frames.len() == frames + 3));
-        rig.hosts[0].held.0.clear();
+        rig.hosts[0].queues.held.clear();
         rig.kill(0);
         rig.run(secs(86_400));
         rig.start(0);

@@ -9,7 +9,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::rig::{Rig, region, secs};
+use crate::rig::{Rig, id, region, secs};
 
 fn mutated(frame: &[u8], rng: &mut ChaCha8Rng) -> Bytes {
     let mut bytes = frame.to_vec();
@@ -49,10 +49,11 @@ fn recording(rig: &mut Rig) -> Vec<Bytes> {
 fn altered_frames_deliver_nothing_altered() {
     for seed in 0..100 {
         let mut rig = Rig::pair(seed, |_| {});
-        rig.meddler = Some(Box::new(|_, frame, rng| match rng.random_range(0..8) {
-            0 => vec![mutated(&frame, rng)],
-            1 => vec![mutated(&frame, rng), frame],
-            2 => vec![frame.clone(), mutated(&frame, rng)],
+        let insider = rig.insider();
+        rig.meddler = Some(Box::new(move |_, frame, rng| match rng.random_range(0..8) {
+            0 => vec![insider(&mutated(&frame, rng))],
+            1 => vec![insider(&mutated(&frame, rng)), frame],
+            2 => vec![frame.clone(), insider(&mutated(&frame, rng))],
             _ => vec![frame],
         }));
         rig.send_mixture(0, 1);
@@ -73,7 +74,7 @@ fn no_frame_but_the_true_answer_releases_custody() {
         for _ in 0..3000 {
             let frame = old.choose(&mut rig.rng).expect("a frame");
             let frames = [frame.clone(), mutated(frame, &mut rig.rng), invented(&mut rig.rng)];
-            frames.into_iter().for_each(|frame| rig.inject(0, frame));
+            frames.into_iter().for_each(|frame| rig.inject(0, rig.as_insider(&frame)));
             rig.run(Duration::from_millis(50));
         }
         assert_eq!(rig.hosts[0].handed.len(), handed);
@@ -93,7 +94,7 @@ fn an_old_answer_does_not_release_a_second_handover_of_the_same_bundle() {
     for _ in 0..20 {
         rig.kill(0);
         rig.start(0);
-        rig.hosts[0].held.0.clear();
+        rig.hosts[0].queues.held.clear();
         rig.submit(0, bundle.clone());
         rig.run(Duration::from_millis(350));
         rig.inject(0, answer.clone());
@@ -108,9 +109,11 @@ fn a_batch_means_nothing_to_a_third_node_or_to_its_sender() {
     rig.send(0, 1, Kind::Emergency, 100);
     rig.finish(secs(10));
     let frame = rig.frames[before].frame.clone();
-    // A frame starts with its sender, a byte of flags and its addressee.
+    // The first byte ends with the sender's address, and the second starts with the addressee's.
     for (from, to) in [(0, 2), (2, 1), (1, 0)] {
-        rig.inject(to.into(), [&[from, frame[1], to], &frame[3..]].concat().into());
+        let header = [frame[0] & 0xE0 | from << 2 | to >> 1, frame[1] & 0x7F | to << 7];
+        let forged = rig.as_insider(&[&header, &frame[2..]].concat());
+        rig.inject(to.into(), forged);
         let now = rig.now;
         assert_eq!(rig.radio(to.into()).stats(now).drops["forged batch"], 1);
     }
@@ -124,13 +127,17 @@ fn arbitrary_bytes_are_counted_and_traffic_outlasts_them() {
         rig.send_mixture(0, 1);
         for _ in 0..5000 {
             let (node, frame) = (rig.rng.random_range(0..2), invented(&mut rig.rng));
-            rig.inject(node, frame);
+            rig.inject(node, frame.clone());
+            rig.inject(node, rig.as_insider(&frame));
             rig.run(Duration::from_millis(10));
         }
         rig.finish(secs(900));
         let now = rig.now;
         let drops = rig.radio(1).stats(now).drops;
-        assert!(drops.contains_key("unknown sender") && drops.contains_key("malformed frame"), "{drops:?}");
+        assert!(
+            ["foreign frame", "malformed frame", "unknown sender"].iter().all(|&why| drops.contains_key(why)),
+            "{drops:?}"
+        );
     }
 }
 
@@ -145,4 +152,36 @@ fn a_revoked_node_that_keeps_its_old_plan_hands_nothing_over() {
     rig.run(secs(300));
     assert!(rig.wait_of(refused).is_none() && !rig.hosts[0].handed.contains(&refused));
     assert!(rig.wait_of(by_old_plan).is_some() && rig.wait_of(honest).is_some());
+}
+
+#[test]
+fn a_bundle_that_the_receivers_plan_has_no_place_for_costs_only_itself() {
+    let mut rig = Rig::pair(1, |_| {});
+    rig.extend_plan();
+    rig.kill(0);
+    rig.start(0);
+    let (mut strange_home, mut too_long) =
+        (rig.bundle(1, Kind::Emergency, 50), rig.bundle(1, Kind::Emergency, 400));
+    (strange_home.envelope.to.home, too_long.age) = (id(2), secs(1));
+    let bad = [rig.submit(0, strange_home), rig.submit(0, too_long), rig.send(0, 2, Kind::Emergency, 50)];
+    let honest: Vec<_> = (0..20).map(|_| rig.send(0, 1, Kind::Emergency, 40)).collect();
+    rig.run(secs(20));
+    assert!(honest.into_iter().all(|id| rig.wait_of(id).is_some()));
+    assert!(bad.iter().all(|id| rig.hosts[0].returned.contains(id)) && rig.hosts[1].arrived.len() == 20);
+}
+
+#[test]
+fn another_networks_frames_change_nothing() {
+    let foreign = recording(&mut Rig::pair(2, |_| {}));
+    let play = |is_shared: bool| {
+        let mut rig = Rig::pair(1, |_| {});
+        rig.send_mixture(0, 1);
+        for frame in &foreign {
+            (0..2).filter(|_| is_shared).for_each(|node| rig.inject(node, frame.clone()));
+            rig.run(Duration::from_millis(200));
+        }
+        rig.finish(secs(120));
+        rig.frames.iter().map(|sent| sent.frame.clone()).collect::<Vec<_>>()
+    };
+    assert_eq!(play(true), play(false));
 }

@@ -1,14 +1,23 @@
-//! The least of a node that a radio needs: a shelf in memory, a disk that takes time, and forwarding.
+//! The least of a node that a radio needs: queues in memory, a disk that takes time, and fixed routes.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, BundleId, Instant};
-use harbor_carrier::{Arrival, Carrier, Event, Parcel, Shelf, Ticket, Verdict};
-use harbor_radio::{Radio, Way};
+use bytes::Bytes;
+use harbor_bundle::{Bundle, BundleId, Instant, Lane};
+use harbor_carrier::{
+    Arrival, Backlog, Carrier, Contact, ContactState, Due, Event, Parcel, Pile, SegmentId, Ticket, Urgency,
+    Verdict,
+};
+use harbor_radio::Radio;
 use harbor_region::NodeId;
 
+/// A bundle that is refused is offered again after this long.
+const REFUSAL_WAIT: Duration = Duration::from_secs(60);
+
 /// What is true of every bundle, whatever the radios believe.
+type Queued = (Due, Ticket, u32);
+
 #[derive(Default)]
 pub struct Ledger {
     /// Each bundle as it was sent, and when.
@@ -17,23 +26,87 @@ pub struct Ledger {
     kept: BTreeMap<BundleId, Vec<(NodeId, Instant)>>,
 }
 
-/// Each bundle with the time at which it had the age that it states. It survives a restart.
 #[derive(Default)]
-pub struct Held(pub BTreeMap<Ticket, (Instant, Bundle)>);
+pub struct Queues {
+    /// Each bundle with the time at which it had the age that it states. It survives a restart.
+    pub held: BTreeMap<Ticket, (Instant, Bundle)>,
+    waiting: BTreeMap<(Contact, Lane), (Instant, BTreeSet<Queued>)>,
+    piles: Vec<Pile>,
+    revision: u64,
+    announcements: Vec<(SegmentId, Urgency)>,
+    news: VecDeque<Bytes>,
+}
 
-impl Shelf for Held {
+impl Queues {
+    fn revise(&mut self) {
+        self.waiting.retain(|_, (_, queue)| !queue.is_empty());
+        self.revision += 1;
+        self.piles.clear();
+        for (&(contact, lane), (since, queue)) in &self.waiting {
+            let &(due, _, next_sealed_bytes) = queue.first().expect("a bundle");
+            let (bundles, sealed_bytes) =
+                (queue.len() as u32, queue.iter().map(|entry| u64::from(entry.2)).sum());
+            self.piles.push(Pile {
+                contact,
+                lane,
+                bundles,
+                sealed_bytes,
+                due,
+                next_sealed_bytes,
+                since: *since,
+            });
+        }
+    }
+
+    /// On the first channel. Without an urgency it waits for a ride.
+    pub fn tell(&mut self, news: &[u8], urgency: Option<Urgency>) {
+        self.news.push_back(Bytes::copy_from_slice(news));
+        self.announcements.extend(urgency.map(|urgency| (SegmentId(0), urgency)));
+        self.revise();
+    }
+}
+
+impl Backlog for Queues {
+    fn piles(&self) -> &[Pile] {
+        &self.piles
+    }
+
+    fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    fn take(&mut self, _: Instant, contact: Contact, lane: Lane, most_sealed_bytes: u32) -> Option<Parcel> {
+        let (_, queue) = self.waiting.get_mut(&(contact, lane))?;
+        queue.first().filter(|entry| entry.2 <= most_sealed_bytes)?;
+        let (due, ticket, sealed_bytes) = queue.pop_first()?;
+        self.revise();
+        Some(Parcel { ticket, lane, sealed_bytes, due })
+    }
+
     fn load(&mut self, now: Instant, ticket: Ticket) -> Option<Bundle> {
-        self.0
-            .get(&ticket)
-            .map(|(since, bundle)| Bundle { age: bundle.age + (now - *since), ..bundle.clone() })
+        let (since, bundle) = self.held.get(&ticket)?;
+        Some(Bundle { age: bundle.age + (now - *since), ..bundle.clone() })
+    }
+
+    fn announcements(&self) -> &[(SegmentId, Urgency)] {
+        &self.announcements
+    }
+
+    fn news(&mut self, _: Instant, _: SegmentId, most_bytes: usize) -> Option<Bytes> {
+        let news = self.news.pop_front_if(|news| news.len() <= most_bytes)?;
+        self.announcements.retain(|_| !self.news.is_empty());
+        self.revise();
+        Some(news)
     }
 }
 
 pub struct Host {
     id: NodeId,
+    /// The next hop, by target.
+    routes: BTreeMap<NodeId, Contact>,
     /// `None` without power.
     pub radio: Option<Radio>,
-    pub held: Held,
+    pub queues: Queues,
     pub disk_delay: Duration,
     pub refuses: fn(&Bundle) -> bool,
     /// Every bundle that the radio gave it, with the time and the neighbour.
@@ -42,53 +115,63 @@ pub struct Host {
     pub delivered: Vec<(Instant, Bundle)>,
     pub handed: Vec<BundleId>,
     pub returned: Vec<BundleId>,
+    pub changes: Vec<(Instant, NodeId, ContactState)>,
+    pub attachments: Vec<bool>,
+    pub news: Vec<(NodeId, Bytes)>,
     syncing: VecDeque<(Instant, Arrival, Bundle)>,
-    /// Held, and not in the radio's care.
-    unrouted: Vec<Ticket>,
-    parked: Vec<Ticket>,
-    openings: u64,
+    /// Held, and to be queued at this time.
+    unrouted: BTreeSet<(Instant, Ticket)>,
     tickets: u64,
 }
 
 impl Host {
-    pub fn new(id: NodeId) -> Self {
+    pub fn new(id: NodeId, routes: BTreeMap<NodeId, Contact>) -> Self {
         Self {
             id,
+            routes,
             radio: None,
-            held: Held::default(),
+            queues: Queues::default(),
             disk_delay: Duration::from_millis(2),
             refuses: |_| false,
             arrived: Vec::new(),
             delivered: Vec::new(),
             handed: Vec::new(),
             returned: Vec::new(),
+            changes: Vec::new(),
+            attachments: Vec::new(),
+            news: Vec::new(),
             syncing: VecDeque::new(),
-            unrouted: Vec::new(),
-            parked: Vec::new(),
-            openings: 0,
+            unrouted: BTreeSet::new(),
             tickets: 0,
         }
     }
 
     /// Loses all but the disk.
     pub fn reboot(&mut self, radio: Option<Radio>) {
-        (self.radio, self.unrouted) = (radio, self.held.0.keys().copied().collect());
+        self.radio = radio;
+        self.unrouted = self.queues.held.keys().map(|&ticket| (Instant::ZERO, ticket)).collect();
+        self.queues = Queues { held: std::mem::take(&mut self.queues.held), ..Queues::default() };
         self.syncing.clear();
-        self.parked.clear();
     }
 
-    pub fn hold(&mut self, since: Instant, bundle: Bundle) {
+    pub fn hold(&mut self, since: Instant, bundle: Bundle, queued_at: Instant) {
         self.tickets += 1;
-        self.held.0.insert(Ticket(self.tickets), (since, bundle));
-        self.unrouted.push(Ticket(self.tickets));
+        self.queues.held.insert(Ticket(self.tickets), (since, bundle));
+        self.unrouted.insert((queued_at, Ticket(self.tickets)));
+    }
+
+    /// When it last took this neighbour to be so.
+    pub fn found(&self, peer: usize, state: ContactState) -> Option<Instant> {
+        self.changes
+            .iter()
+            .rfind(|change| (change.1.index(), change.2) == (peer, state))
+            .map(|change| change.0)
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let radio = self.radio.as_ref()?;
-        let has_work =
-            !self.unrouted.is_empty() || !self.parked.is_empty() && radio.openings() != self.openings;
-        let sync = self.syncing.front().map(|&(at, ..)| at);
-        [radio.deadline(), sync, has_work.then_some(Instant::ZERO)].into_iter().flatten().min()
+        let (sync, route) =
+            (self.syncing.front().map(|&(at, ..)| at), self.unrouted.first().map(|&(at, _)| at));
+        [self.radio.as_ref()?.deadline(), sync, route].into_iter().flatten().min()
     }
 
     pub fn drive(&mut self, now: Instant, ledger: &mut Ledger) {
@@ -97,13 +180,12 @@ impl Host {
         while let Some((at, arrival, bundle)) = self.syncing.pop_front_if(|(at, ..)| *at <= now) {
             radio.settle(now, arrival, self.store(at, bundle, ledger));
         }
-        if std::mem::replace(&mut self.openings, radio.openings()) != self.openings {
-            self.unrouted.append(&mut self.parked);
+        let ready: Vec<_> = self.unrouted.extract_if(..=(now, Ticket(u64::MAX)), |_| true).collect();
+        ready.iter().for_each(|&(_, ticket)| self.route(now, ticket));
+        if !ready.is_empty() {
+            self.queues.revise();
         }
-        for ticket in std::mem::take(&mut self.unrouted) {
-            self.route(now, &mut radio, ticket);
-        }
-        radio.drive(now, &mut self.held);
+        radio.drive(now, &mut self.queues);
         self.take_events(now, &mut radio, ledger);
         self.radio = Some(radio);
     }
@@ -116,27 +198,22 @@ impl Host {
         if bundle.route.target == self.id {
             self.delivered.push((now, bundle));
         } else {
-            self.hold(now, bundle);
+            self.hold(now, bundle, now);
         }
         Verdict::Kept
     }
 
-    fn route(&mut self, now: Instant, radio: &mut Radio, ticket: Ticket) {
-        let Some(bundle) = self.held.load(now, ticket) else { return };
-        let (Bundle { envelope, route, age }, lane) = (&bundle, bundle.lane());
-        if radio.way(now, route.target, lane, route.overland) != Way::Here {
-            return self.parked.push(ticket);
-        }
-        let parcel = Parcel {
-            ticket,
-            lane,
-            sealed_bytes: envelope.sealed.len() as u32,
-            age: *age,
-            lifetime: envelope.lifetime,
-            standing: route.standing,
-            overland: route.overland,
-        };
-        radio.offer(now, route.target, parcel);
+    fn route(&mut self, now: Instant, ticket: Ticket) {
+        let Some(bundle) = self.queues.load(now, ticket) else { return };
+        let contact = self.routes.get(&bundle.route.target).or(self.routes.values().next()).expect("a route");
+        let delay = Duration::from_secs(if bundle.lane() > Lane::Text { 7200 } else { 0 });
+        let entry = (Due::at(now).minus(bundle.age).plus(delay), ticket, bundle.envelope.sealed.len() as u32);
+        self.queues
+            .waiting
+            .entry((*contact, bundle.lane()))
+            .or_insert((now, BTreeSet::new()))
+            .1
+            .insert(entry);
     }
 
     fn take_events(&mut self, now: Instant, radio: &mut Radio, ledger: &Ledger) {
@@ -150,11 +227,11 @@ impl Host {
                         "a bundle of {true_age:?} is said to be {:?}",
                         bundle.age
                     );
-                    self.arrived.push((now, from, bundle.clone()));
+                    self.arrived.push((now, from.peer, bundle.clone()));
                     self.syncing.push_back((now + self.disk_delay, arrival, bundle));
                 }
                 Event::Handed(ticket) => {
-                    let (since, bundle) = self.held.0.remove(&ticket).expect("a ticket that is held");
+                    let (since, bundle) = self.queues.held.remove(&ticket).expect("a ticket that is held");
                     let id = bundle.envelope.id();
                     let mut keepers = ledger.kept.get(&id).into_iter().flatten();
                     assert!(
@@ -164,10 +241,14 @@ impl Host {
                     self.handed.push(id);
                 }
                 Event::Returned(ticket) | Event::Refused(ticket) => {
-                    let (since, bundle) = self.held.0.remove(&ticket).expect("a ticket that is held");
+                    let (since, bundle) = self.queues.held.remove(&ticket).expect("a ticket that is held");
                     self.returned.push(bundle.envelope.id());
-                    self.hold(since, bundle);
+                    let wait = if matches!(event, Event::Refused(_)) { REFUSAL_WAIT } else { Duration::ZERO };
+                    self.hold(since, bundle, now + wait);
                 }
+                Event::Changed(contact, state) => self.changes.push((now, contact.peer, state)),
+                Event::Attached(_, is_attached) => self.attachments.push(is_attached),
+                Event::News { from, bytes } => self.news.push((from.peer, bytes)),
                 Event::Relayed(_) => panic!("every radio neighbour promises custody"),
             }
         }

@@ -4,11 +4,13 @@
 //! altered bundle arrives, that no age errs high, and that custody follows the receiver's disk.
 
 mod airtime;
+mod contacts;
 mod custody;
 mod delivery;
 mod forgery;
 mod host;
+mod modems;
+mod news;
 mod priority;
 mod rig;
-mod routing;
 mod scarcity;

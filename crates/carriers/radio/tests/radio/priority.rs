@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Kind;
+use harbor_bundle::{Bundle, Kind};
 
 use crate::rig::{Rig, region, secs};
 
@@ -76,7 +76,7 @@ fn texts_leave_duty_for_emergencies_and_go_on_in_the_next_hour() {
         rig.send_texts(1, 0, count);
         rig.run(secs(1800));
         assert!(
-            rig.hosts.iter().all(|host| !host.held.0.is_empty()),
+            rig.hosts.iter().all(|host| !host.queues.held.is_empty()),
             "the texts want more than the allowance"
         );
         for from in [0, 1].repeat(5) {
@@ -96,4 +96,47 @@ fn a_node_that_forgot_what_it_spent_goes_on_once_its_modem_does() {
     rig.kill(0);
     rig.start(0);
     rig.finish(secs(4 * 3600));
+}
+
+#[test]
+fn a_reply_does_not_wait_for_a_photo_that_is_coming_the_other_way() {
+    for seed in 0..20 {
+        let mut rig = Rig::pair(seed, |_| {});
+        rig.send(0, 1, Kind::Bulk, 100_000);
+        rig.run(secs(10 + seed));
+        let reply = rig.send(1, 0, Kind::Normal, 60);
+        assert!(rig.run_until(secs(10), |rig| rig.wait_of(reply).is_some()));
+    }
+}
+
+#[test]
+fn of_several_senders_the_one_with_the_oldest_texts_mostly_goes_first() {
+    let mut rig = Rig::new(region(&[&[0, 1, 2, 3, 4]]), 1);
+    for (from, age_s) in [(1, 100), (2, 2000), (3, 200), (4, 300)].repeat(600) {
+        let text = Bundle { age: secs(age_s), ..rig.bundle(0, Kind::Normal, 60) };
+        rig.submit(from, text);
+    }
+    assert!(rig.run_until(secs(900), |rig| rig.hosts[2].queues.held.is_empty()));
+    assert!(rig.hosts[0].delivered.len() < 900, "{}", rig.hosts[0].delivered.len());
+}
+
+#[test]
+fn receipts_and_bulk_leave_duty_for_texts_and_use_idle_air() {
+    let mut rig = Rig::pair(1, |channel| channel.duty = 0.1);
+    (0..100).for_each(|_| _ = rig.send(0, 1, Kind::Bulk, 4000));
+    rig.run(secs(600));
+    assert!(rig.airs[0].air.totals().airtime > secs(180));
+    let texts = rig.send_texts(0, 1, 300);
+    assert!(rig.run_until(secs(200), |rig| texts.iter().all(|&text| rig.wait_of(text).is_some())));
+}
+
+#[test]
+fn urgent_receipts_do_not_slow_emergencies_however_many_wait() {
+    let mut rig = Rig::new(region(&[&[0, 1, 2, 3]]), 1);
+    (0..3000).for_each(|count| _ = rig.send(count % 3, 3, Kind::UrgentReceipt, 20));
+    for from in [0, 1, 2].repeat(20) {
+        let emergency = rig.send(from, 3, Kind::Emergency, 50);
+        assert!(rig.run_until(secs(2), |rig| rig.wait_of(emergency).is_some()));
+        rig.run(secs(1));
+    }
 }

@@ -1,13 +1,15 @@
 //! A small region in virtual time, which jumps from one deadline to the next.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::{Bundle, BundleId, Envelope, Instant, Kind, Lifetime, Mailbox, Route};
-use harbor_physics::{Air, AirEvent, Transmission};
-use harbor_radio::{Atlas, ModemEvent, Radio};
-use harbor_region::{Channel, ChannelId, Node, NodeId, NodeKeys, NodeKind, Plan, Region, Site};
+use harbor_carrier::{Contact, SegmentId};
+use harbor_physics::{AirEvent, Ether, Profile, Transmission};
+use harbor_radio::{Atlas, ModemEvent, Radio, WIRE_VERSION};
+use harbor_region::{Channel, ChannelId, ModemKind, Node, NodeId, NodeKeys, NodeKind, Plan, Region, Site};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -18,6 +20,9 @@ const MOST_STEPS_AT_ONCE: u32 = 1000;
 
 /// Says what a node hears in place of a frame.
 pub type Meddler = Box<dyn FnMut(usize, Bytes, &mut ChaCha8Rng) -> Vec<Bytes>>;
+
+pub const MODEMS: [ModemKind; 5] =
+    [ModemKind::Ideal, ModemKind::Sx1262, ModemKind::MeshCore, ModemKind::RNode, ModemKind::Kiss];
 
 pub fn secs(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -55,12 +60,32 @@ pub fn id(node: usize) -> NodeId {
     NodeId(node as u16)
 }
 
+/// The first hop of a shortest way to each other node.
+fn routes(region: &Region, from: NodeId) -> BTreeMap<NodeId, Contact> {
+    let (mut routes, mut open) = (BTreeMap::new(), VecDeque::from([from]));
+    while let Some(node) = open.pop_front() {
+        for (segment, channel) in
+            (0..).map(SegmentId).zip(&region.channels).filter(|(_, on)| on.members.contains(&node))
+        {
+            for &peer in
+                channel.members.iter().filter(|&&peer| peer != from && region.in_range(channel, node, peer))
+            {
+                if !routes.contains_key(&peer) {
+                    routes.insert(peer, routes.get(&node).copied().unwrap_or(Contact { segment, peer }));
+                    open.push_back(peer);
+                }
+            }
+        }
+    }
+    routes
+}
+
 pub struct Rig {
     pub now: Instant,
     pub rng: ChaCha8Rng,
     /// Only up to the last node with a modem.
     pub hosts: Vec<Host>,
-    pub airs: Vec<Air>,
+    pub airs: Vec<Ether>,
     pub frames: Vec<Transmission>,
     pub meddler: Option<Meddler>,
     seed: u64,
@@ -72,16 +97,25 @@ pub struct Rig {
 
 impl Rig {
     /// Every node has started, and has said so.
-    pub fn new(region: Region, seed: u64) -> Self {
-        let airs =
-            (0..region.channels.len() as u16).map(|id| Air::new(&region, ChannelId(id), seed)).collect();
+    pub fn new(mut region: Region, seed: u64) -> Self {
+        if let Ok(k) = std::env::var("MODEM") {
+            region.equip(match &k[..] {
+                "sx" => harbor_region::ModemKind::Sx1262,
+                "mc" => harbor_region::ModemKind::MeshCore,
+                _ => harbor_region::ModemKind::RNode,
+            });
+        } // TUNING
+        let airs = (0..)
+            .zip(&region.channels)
+            .map(|(id, on)| Ether::new(&region, ChannelId(id), Profile::of(on), seed))
+            .collect();
         let members = region.channels.iter().flat_map(|channel| &channel.members);
         let count = members.max().map_or(0, |last| last.index() + 1);
         let (plan, keys) = Plan::with_seeded_keys(region, seed);
         let mut rig = Self {
             now: Instant::ZERO,
             rng: ChaCha8Rng::seed_from_u64(seed),
-            hosts: (0..count).map(id).map(Host::new).collect(),
+            hosts: (0..count).map(id).map(|node| Host::new(node, routes(&plan.region, node))).collect(),
             airs,
             frames: Vec::new(),
             meddler: None,
@@ -103,19 +137,34 @@ impl Rig {
         Self::new(region, seed)
     }
 
+    /// Two nodes with modems of this kind.
+    pub fn pair_of(kind: ModemKind, seed: u64, loss: f64) -> Self {
+        let mut region = region(&[&[0, 1]]);
+        region.channels[0].loss = loss;
+        region.equip(kind);
+        Self::new(region, seed)
+    }
+
     pub fn radio(&mut self, node: usize) -> &mut Radio {
         self.hosts[node].radio.as_mut().expect("a node with power")
     }
 
     pub fn start(&mut self, node: usize) {
         let (plan, atlas, keys) = (self.plan.clone(), self.atlas.clone(), self.keys[node].clone());
-        let mut radio = Radio::new(self.now, plan, atlas, id(node), keys, self.rng.random());
+        let radio = Radio::new(self.now, plan, atlas, id(node), keys, self.rng.random());
         for (channel, member) in self.modems(node) {
-            self.airs[channel.index()].power_on(self.now, member);
-            radio.handle_modem(self.now, channel, ModemEvent::Attached);
+            self.airs[channel.index()].set_power(self.now, member, true);
         }
         self.hosts[node].reboot(Some(radio));
         self.drive(node);
+    }
+
+    /// Nodes that start from now on have a plan with one more node, which is not on the air.
+    pub fn extend_plan(&mut self) {
+        let mut region = self.plan.region.clone();
+        let keys = region.node_ids().map(|node| self.plan.key(node).copied()).chain([None]).collect();
+        region.nodes.push(node(region.nodes.len(), NodeKind::Gateway));
+        self.plan = Arc::new(Plan::new(region, keys));
     }
 
     /// Nodes that start from now on have a plan without this node's key.
@@ -129,7 +178,7 @@ impl Rig {
 
     pub fn kill(&mut self, node: usize) {
         for (channel, member) in self.modems(node) {
-            self.airs[channel.index()].power_off(self.now, member);
+            self.airs[channel.index()].set_power(self.now, member, false);
         }
         self.hosts[node].reboot(None);
     }
@@ -146,7 +195,7 @@ impl Rig {
     pub fn submit(&mut self, from: usize, bundle: Bundle) -> BundleId {
         let id = bundle.envelope.id();
         self.ledger.sent.insert(id, (self.now, bundle.clone()));
-        self.hosts[from].hold(self.now, bundle);
+        self.hosts[from].hold(self.now, bundle, self.now);
         id
     }
 
@@ -176,6 +225,25 @@ impl Rig {
         delivered.iter().find(|(_, bundle)| bundle.envelope == sent.envelope).map(|(at, _)| *at - *sent_at)
     }
 
+    /// Puts the frame's check right, as any node of the region could, for the first channel.
+    pub fn as_insider(&self, frame: &[u8]) -> Bytes {
+        self.insider()(frame)
+    }
+
+    pub fn gossip_key(&self) -> [u8; 32] {
+        blake3::derive_key("harbor radio gossip", self.keys[0].gossip())
+    }
+
+    pub fn insider(&self) -> impl Fn(&[u8]) -> Bytes + use<> {
+        let gossip = self.gossip_key();
+        let key = blake3::keyed_hash(&gossip, &[&b"frame"[..], &[WIRE_VERSION], b"ch-0"].concat());
+        move |frame| {
+            let check_bytes = if frame.first().is_some_and(|first| first >> 7 == 1) { 4 } else { 2 };
+            let signed = &frame[..frame.len().saturating_sub(check_bytes)];
+            [signed, &blake3::keyed_hash(key.as_bytes(), signed).as_bytes()[..check_bytes]].concat().into()
+        }
+    }
+
     /// Gives the node a frame that nobody sent, on its first channel.
     pub fn inject(&mut self, node: usize, frame: Bytes) {
         let (now, channel) = (self.now, self.modems(node)[0].0);
@@ -190,8 +258,10 @@ impl Rig {
     /// Gives whether `is_done` came true in time.
     pub fn run_until(&mut self, limit: Duration, is_done: impl Fn(&Self) -> bool) -> bool {
         let (end, mut steps_at_once) = (self.now + limit, 0);
+        self.step();
         while !is_done(self) {
-            let deadlines = self.airs.iter().map(Air::deadline).chain(self.hosts.iter().map(Host::deadline));
+            let deadlines =
+                self.airs.iter().map(Ether::deadline).chain(self.hosts.iter().map(Host::deadline));
             let Some(next) = deadlines.flatten().min().filter(|&next| next <= end) else {
                 self.now = end;
                 return false;
@@ -207,11 +277,11 @@ impl Rig {
     /// Runs until every custodian has let go, and checks that every bundle is at its target.
     #[track_caller]
     pub fn finish(&mut self, limit: Duration) {
-        let is_done = self.run_until(limit, |rig| rig.hosts.iter().all(|host| host.held.0.is_empty()));
-        let held: Vec<_> = self.hosts.iter().map(|host| host.held.0.len()).collect();
+        let is_done = self.run_until(limit, |rig| rig.hosts.iter().all(|host| host.queues.held.is_empty()));
+        let held: Vec<_> = self.hosts.iter().map(|host| host.queues.held.len()).collect();
         assert!(is_done, "after {limit:?} the nodes still hold {held:?}");
         assert!(self.ledger.sent.keys().all(|&id| self.wait_of(id).is_some()), "a bundle is lost");
-        assert!(self.airs.iter().all(|air| air.totals().dropped == 0), "a modem dropped a frame");
+        assert!(self.airs.iter().all(|ether| ether.air.totals().dropped == 0), "a modem dropped a frame");
     }
 
     fn step(&mut self) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::{Bundle, BundleId, Instant};
-use harbor_carrier::{Shelf, Ticket};
+use harbor_carrier::{Backlog, Ticket};
 
 use crate::remnants::MOST_REMNANTS;
 use crate::wire::payload::Payload;
@@ -62,10 +62,11 @@ impl Leaving {
     pub fn finish(
         self,
         now: Instant,
-        shelf: &mut dyn Shelf,
+        backlog: &mut dyn Backlog,
         head_starts: &mut HeadStarts,
     ) -> Option<Payload> {
-        let fresh = if now - self.loaded > STALE { shelf.load(now, self.ticket) } else { Some(self.bundle) };
+        let fresh =
+            if now - self.loaded > STALE { backlog.load(now, self.ticket) } else { Some(self.bundle) };
         let Some(mut bundle) = fresh else {
             head_starts.add(self.id, self.offset);
             return None;

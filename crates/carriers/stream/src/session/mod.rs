@@ -1,23 +1,22 @@
 //! An established session: the [`sender`] and the [`receiver`] of transfers, and the [`watchdog`]
 //! that says whether the peer is still there.
 
+mod lanes;
 mod leaving;
-mod queues;
 mod receiver;
 mod sender;
 mod watchdog;
 mod writer;
 
 use harbor_bundle::{Instant, Kind};
-use harbor_carrier::Shelf;
+use harbor_carrier::{Backlog, ContactState};
 
 use crate::neighbour::Neighbour;
 use crate::outbox::Outbox;
 use crate::remnants::Remnants;
 use crate::wire::payload::Key;
 use crate::wire::tcpcl::{self, Message};
-use crate::{Connection, Fault, LinkState};
-pub use queues::MOST_TICKETS;
+use crate::{Connection, Fault};
 use receiver::{ForSender, Receiver, Segment};
 use sender::Sender;
 pub use watchdog::HEARTBEAT;
@@ -148,14 +147,11 @@ impl Session {
         now: Instant,
         neighbour: &Neighbour,
         remnants: &mut Remnants,
-        shelf: &mut dyn Shelf,
+        backlog: &mut dyn Backlog,
         outbox: &mut Outbox,
-    ) -> Result<(LinkState, Option<Instant>), Fault> {
-        if self.sender.control.has_overflowed {
-            return Err(Fault::ControlOverflow);
-        }
+    ) -> Result<(ContactState, Option<Instant>), Fault> {
         self.receiver.answer(now, remnants, &mut self.writer);
-        self.sender.send(now, &mut self.writer, shelf, outbox);
+        self.sender.send(now, &mut self.writer, backlog, outbox);
         if let Some(bytes) = self.writer.take() {
             outbox.write(self.connection, bytes);
         }

@@ -12,13 +12,13 @@ use harbor_carrier::{Arrival, Event, Verdict};
 use super::sender::MOST_TRANSFERS;
 use super::writer::Writer;
 use super::{Peer, Terms, transfer_mru};
+use crate::Fault;
 use crate::neighbour::Neighbour;
 use crate::outbox::{Outbox, shrink_if_empty};
 use crate::remnants::{MOST_REMNANTS, Remnants};
 use crate::wire::bpv7;
 use crate::wire::payload::{Key, Payload};
 use crate::wire::tcpcl::{END, Message, NO_RESOURCES, NOT_ACCEPTABLE, RETRANSMIT, START};
-use crate::{Fault, LinkEvent};
 
 /// The peer's two windows, and as many marks again for ours.
 const MOST_UNANSWERED: usize = 4 * MOST_TRANSFERS;
@@ -177,7 +177,7 @@ impl Receiver {
         match payload {
             Payload::Bundle(bundle) => self.hand_over(bundle, segment, neighbour, outbox)?,
             Payload::Control(message) => {
-                outbox.link_events.push_back(LinkEvent::Control { link: neighbour.link, message });
+                outbox.events.push_back(Event::News { from: neighbour.contact(), bytes: message });
             }
             _ if !is_own => return Err(Fault::BadPayload),
             Payload::Piece { id, lifetime, offset, sealed } => {
@@ -216,7 +216,7 @@ impl Receiver {
         }
         (segment.answer, segment.is_urgent) = (None, bundle.lane().is_urgent());
         let arrival = Arrival(self.front + self.unanswered.len() as u64);
-        outbox.events.push_back(Event::Arrived { arrival, from: neighbour.node, bundle });
+        outbox.events.push_back(Event::Arrived { arrival, from: neighbour.contact(), bundle });
         Ok(())
     }
 

@@ -7,18 +7,18 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Lane};
-use harbor_carrier::{Event, Parcel, Shelf, Ticket};
+use harbor_carrier::{Backlog, Contact, Event, Ticket};
 
 use super::Peer;
+use super::lanes::LaneState;
 use super::leaving::{HeadStarts, Leaving};
-use super::queues::{ControlQueue, MOST_TICKETS, Rank, TicketQueue};
 use super::receiver::Mark;
 use super::watchdog::Awaited;
 use super::writer::Writer;
-use crate::Fault;
 use crate::neighbour::Neighbour;
 use crate::outbox::{Outbox, shrink_if_empty};
 use crate::wire::payload::Payload;
+use crate::{Fault, LARGEST_CONTROL_BYTES};
 
 /// Keeps the link busy while slow flash syncs, and is about what an emergency waits on a full link.
 const SYNC_ALLOWANCE: Duration = Duration::from_millis(100);
@@ -39,7 +39,7 @@ struct Flight {
     transfer: u64,
     bytes: usize,
     /// The bundle that it completes.
-    cargo: Option<(Ticket, Rank)>,
+    cargo: Option<(Ticket, Lane)>,
 }
 
 /// The transfers in flight that count against one window.
@@ -52,8 +52,8 @@ struct Load {
 }
 
 pub struct Sender {
-    queues: [TicketQueue; Rank::ALL.len()],
-    pub control: ControlQueue,
+    contact: Contact,
+    lanes: [LaneState; Lane::ALL.len()],
     pub head_starts: HeadStarts,
     flights: VecDeque<Flight>,
     ordinary: Load,
@@ -74,8 +74,8 @@ impl Sender {
             Peer::Foreign { transfer_mru, .. } => (usize::MAX, transfer_mru.saturating_sub(WRAPPING_BYTES)),
         };
         Self {
-            queues: Default::default(),
-            control: ControlQueue::default(),
+            contact: neighbour.contact(),
+            lanes: Default::default(),
             head_starts: HeadStarts::default(),
             flights: VecDeque::new(),
             ordinary: Load::default(),
@@ -86,61 +86,60 @@ impl Sender {
         }
     }
 
-    pub fn room(&self, lane: Lane) -> usize {
-        MOST_TICKETS
-            - Rank::of_lane(lane).iter().map(|&rank| self.queues[rank as usize].tickets.len()).sum::<usize>()
-    }
-
-    /// The caller has found room.
-    pub fn offer(&mut self, parcel: Parcel) {
-        self.queues[Rank::of(&parcel) as usize].tickets.push_back(parcel.ticket);
-    }
-
-    pub fn send(&mut self, now: Instant, writer: &mut Writer, shelf: &mut dyn Shelf, outbox: &mut Outbox) {
-        for rank in Rank::ALL {
-            // Control messages go behind the urgent lanes, and ahead of the rest.
-            while rank == Rank::Text
+    pub fn send(
+        &mut self,
+        now: Instant,
+        writer: &mut Writer,
+        backlog: &mut dyn Backlog,
+        outbox: &mut Outbox,
+    ) {
+        for lane in Lane::ALL {
+            // News goes behind the urgent lanes, and ahead of the rest.
+            while lane == Lane::Text
                 && self.has_window(false)
-                && let Some(message) = self.control.pop()
+                && let Some(message) = backlog.news(now, self.contact.segment, LARGEST_CONTROL_BYTES)
             {
                 self.launch(now, &Payload::Control(message), None, writer);
             }
-            while self.has_window(rank.is_urgent())
-                && let Some((payload, completed)) = self.next(now, rank, shelf, outbox)
+            while self.has_window(lane.is_urgent())
+                && let Some((payload, completed)) = self.next(now, lane, backlog, outbox)
             {
-                self.launch(now, &payload, completed.map(|ticket| (ticket, rank)), writer);
+                self.launch(now, &payload, completed.map(|ticket| (ticket, lane)), writer);
             }
         }
     }
 
-    /// The queue's next transfer, with the ticket if that completes a bundle.
+    /// The lane's next transfer, with the ticket if that completes a bundle.
     fn next(
         &mut self,
         now: Instant,
-        rank: Rank,
-        shelf: &mut dyn Shelf,
+        lane: Lane,
+        backlog: &mut dyn Backlog,
         outbox: &mut Outbox,
     ) -> Option<(Payload, Option<Ticket>)> {
-        let queue = &mut self.queues[rank as usize];
+        let state = &mut self.lanes[lane as usize];
         loop {
-            if let Some(mut leaving) = queue.leaving.take() {
+            if let Some(mut leaving) = state.leaving.take() {
                 if let Some(piece) = leaving.next_piece(self.piece_bytes, &mut self.head_starts) {
-                    queue.leaving = Some(leaving);
+                    state.leaving = Some(leaving);
                     return Some((piece, None));
                 }
                 let ticket = leaving.ticket;
-                if let Some(rest) = leaving.finish(now, shelf, &mut self.head_starts) {
+                if let Some(rest) = leaving.finish(now, backlog, &mut self.head_starts) {
                     return Some((rest, Some(ticket)));
                 }
             }
-            let ticket = queue.tickets.pop_front_if(|_| now >= queue.paused_until)?;
-            let Some(bundle) = shelf.load(now, ticket) else { continue };
+            if now < state.paused_until {
+                return None;
+            }
+            let ticket = backlog.take(now, self.contact, lane, u32::MAX)?.ticket;
+            let Some(bundle) = backlog.load(now, ticket) else { continue };
             if bundle.envelope.sealed.len() > self.largest_sealed_bytes {
                 outbox.count(Fault::TooLong);
                 outbox.events.push_back(Event::Returned(ticket));
-                queue.note_refusal(now);
+                state.note_refusal(now);
             } else if bundle.envelope.sealed.len() > self.piece_bytes {
-                queue.leaving = Some(Box::new(Leaving::new(now, ticket, bundle)));
+                state.leaving = Some(Box::new(Leaving::new(now, ticket, bundle)));
             } else {
                 return Some((Payload::Bundle(bundle), Some(ticket)));
             }
@@ -151,7 +150,7 @@ impl Sender {
         &mut self,
         now: Instant,
         payload: &Payload,
-        cargo: Option<(Ticket, Rank)>,
+        cargo: Option<(Ticket, Lane)>,
         writer: &mut Writer,
     ) {
         let (transfer, bytes) = writer.transfer(payload);
@@ -163,7 +162,7 @@ impl Sender {
     }
 
     fn load_of(&mut self, flight: &Flight) -> &mut Load {
-        if flight.cargo.is_some_and(|(_, rank)| rank.is_urgent()) {
+        if flight.cargo.is_some_and(|(_, lane)| lane.is_urgent()) {
             &mut self.urgent
         } else {
             &mut self.ordinary
@@ -204,11 +203,11 @@ impl Sender {
     ) {
         let load = self.load_of(&flight);
         *load = Load { bytes: load.bytes - flight.bytes, transfers: load.transfers - 1, since: now };
-        let Some((ticket, rank)) = flight.cargo else { return };
-        let queue = &mut self.queues[rank as usize];
+        let Some((ticket, lane)) = flight.cargo else { return };
+        let state = &mut self.lanes[lane as usize];
         match success {
-            Some(_) => queue.note_success(),
-            None => queue.note_refusal(now),
+            Some(_) => state.note_success(),
+            None => state.note_refusal(now),
         }
         outbox.events.push_back(success.map_or(Event::Refused(ticket), |event| event(ticket)));
     }
@@ -224,23 +223,17 @@ impl Sender {
 
     /// When a paused lane may go on. A full window needs no timer: an answer opens it.
     pub fn due(&self, now: Instant) -> Option<Instant> {
-        let waiting = self.queues.iter().filter(|queue| !queue.tickets.is_empty());
-        waiting.map(|queue| queue.paused_until).filter(|&until| until > now).min()
+        self.lanes.iter().map(|lane| lane.paused_until).filter(|&until| until > now).min()
     }
 
     pub fn shrink(&mut self) {
         shrink_if_empty(&mut self.flights);
-        shrink_if_empty(&mut self.control.messages);
-        self.queues.iter_mut().for_each(|queue| shrink_if_empty(&mut queue.tickets));
     }
 
     /// Returns every ticket, in the order in which they would have arrived.
     pub fn return_all(self, outbox: &mut Outbox) {
         let sent = self.flights.into_iter().filter_map(|flight| Some(flight.cargo?.0));
-        let queued = self
-            .queues
-            .into_iter()
-            .flat_map(|queue| queue.leaving.map(|leaving| leaving.ticket).into_iter().chain(queue.tickets));
-        outbox.events.extend(sent.chain(queued).map(Event::Returned));
+        let leaving = self.lanes.into_iter().filter_map(|lane| Some(lane.leaving?.ticket));
+        outbox.events.extend(sent.chain(leaving).map(Event::Returned));
     }
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use harbor_bundle::Instant;
+use harbor_carrier::ContactState;
 
 use super::Peer;
+use crate::Fault;
 use crate::neighbour::Neighbour;
-use crate::{Fault, LinkState};
 
 /// The shortest interval that TCPCL can negotiate. Urgent bundles don't wait for it: see [`OVERDUE`].
 pub const HEARTBEAT: Duration = Duration::from_secs(1);
@@ -92,27 +93,27 @@ impl Watchdog {
         now: Instant,
         neighbour: &Neighbour,
         awaited: Awaited,
-    ) -> Result<(LinkState, Option<Instant>), Fault> {
+    ) -> Result<(ContactState, Option<Instant>), Fault> {
         let mut due = None;
         if self.has_heartbeat {
             let silent_at = self.last_heard + self.longest_silence;
             due = Some(self.silence.pending(now, silent_at).ok_or(Fault::Silent)?);
         }
-        let Some(since) = awaited.since else { return Ok((LinkState::Up, due)) };
+        let Some(since) = awaited.since else { return Ok((ContactState::Up, due)) };
         let journey = neighbour.round_trip() + neighbour.sending_time(awaited.bytes);
         // The heartbeat's tick looks at this often enough.
         if now >= since + journey + ANSWER_TIMEOUT {
             return Err(Fault::Stalled);
         }
-        let Some(sent) = awaited.urgent_since else { return Ok((LinkState::Up, due)) };
+        let Some(sent) = awaited.urgent_since else { return Ok((ContactState::Up, due)) };
         let mut overdue_at = sent.max(self.last_heard) + journey + OVERDUE;
         if self.has_heartbeat {
             // Where a heartbeat is missing already, the emergency need not wait for its own answer.
             overdue_at = overdue_at.min(sent.max(self.last_heard + longest_gap(neighbour) + OVERDUE));
         }
         Ok(match self.suspicion.pending(now, overdue_at) {
-            Some(at) => (LinkState::Up, Some(due.map_or(at, |due| due.min(at)))),
-            None => (LinkState::Suspect, due),
+            Some(at) => (ContactState::Up, Some(due.map_or(at, |due| due.min(at)))),
+            None => (ContactState::Suspect, due),
         })
     }
 }

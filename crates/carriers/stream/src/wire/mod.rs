@@ -7,3 +7,6 @@ pub mod tcpcl;
 
 #[cfg(test)]
 mod tests;
+
+/// Of the payloads, and so of all that nodes say to each other on a link.
+pub const VERSION: u8 = 3;

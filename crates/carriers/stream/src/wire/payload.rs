@@ -1,13 +1,13 @@
-//! What one node says to its neighbour in one transfer, and the tag that proves who said it.
+//! What one node says to its neighbour in one transfer, sealed so that only that neighbour can read it.
 
 use bytes::Bytes;
 use constant_time_eq::constant_time_eq_16;
-use harbor_bundle::{Bundle, BundleId, Lifetime, Obstacle};
+use harbor_bundle::{Bundle, BundleId, Lifetime};
 use serde::{Deserialize, Serialize};
 
+use super::VERSION;
 use crate::Fault;
 
-const VERSION: u8 = 2;
 const TAG_BYTES: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,51 +38,61 @@ pub enum Payload {
     Remnants(Vec<(BundleId, u32)>),
 }
 
-/// Authenticates one direction of one session.
+/// Seals one direction of one session, in the SIV construction of RFC 5297 with keyed BLAKE3 as both its functions:
+/// the tag of the plain text is also the nonce of the key stream. Keys across a foreign relay outlast their
+/// sessions, and this stays safe when a transfer's number repeats.
 #[derive(Clone)]
-pub struct Key(pub [u8; 32]);
+pub struct Key {
+    tags: [u8; 32],
+    stream: [u8; 32],
+}
 
 impl Key {
-    /// Replaces the contents of `out` with the payload, as transfer `number`. A searching bundle's
-    /// obstacles follow it.
+    pub fn new(secret: [u8; 32]) -> Self {
+        let [tags, stream] = [b"tags", b"text"].map(|purpose| blake3::keyed_hash(&secret, purpose).into());
+        Self { tags, stream }
+    }
+
+    /// Replaces the contents of `out` with the payload, as transfer `number`.
     pub fn seal(&self, number: u64, payload: &Payload, out: &mut Vec<u8>) {
         out.clear();
         *out = postcard::to_extend(&(VERSION, number, payload), std::mem::take(out))
             .expect("a Vec takes any number of bytes");
-        if let Payload::Bundle(bundle) | Payload::Rest { bundle, .. } = payload
-            && let Some(obstacles) = &bundle.route.search
-        {
-            *out =
-                postcard::to_extend(obstacles, std::mem::take(out)).expect("a Vec takes any number of bytes");
-        }
-        let tag = self.tag(out);
-        out.extend_from_slice(&tag);
+        self.encrypt(out);
+    }
+
+    /// The version stays in clear.
+    pub(super) fn encrypt(&self, body: &mut Vec<u8>) {
+        let tag = self.tag(body);
+        self.mask(&tag, body.get_mut(1..).unwrap_or_default());
+        body.extend_from_slice(&tag);
     }
 
     /// The transfer's number and payload. Nothing is decoded before the tag is found right.
     pub fn open(&self, sealed: &[u8]) -> Result<(u64, Payload), Fault> {
         let (body, tag) = sealed.split_last_chunk().ok_or(Fault::Forged)?;
-        if !constant_time_eq_16(tag, &self.tag(body)) {
+        let mut body = body.to_vec();
+        self.mask(tag, body.get_mut(1..).unwrap_or_default());
+        if !constant_time_eq_16(tag, &self.tag(&body)) {
             return Err(Fault::Forged);
         }
-        let Ok(((VERSION, number, mut payload), rest)) = postcard::take_from_bytes(body) else {
+        let Ok(((VERSION, number, payload), [])) = postcard::take_from_bytes(&body) else {
             return Err(Fault::BadPayload);
         };
-        if !rest.is_empty() {
-            match (&mut payload, postcard::take_from_bytes::<Vec<Obstacle>>(rest)) {
-                (Payload::Bundle(bundle) | Payload::Rest { bundle, .. }, Ok((obstacles, [])))
-                    if obstacles.len() <= Obstacle::MOST =>
-                {
-                    bundle.route.search = Some(obstacles)
-                }
-                _ => return Err(Fault::BadPayload),
-            }
-        }
         Ok((number, payload))
     }
 
     fn tag(&self, body: &[u8]) -> [u8; TAG_BYTES] {
-        let hash = blake3::keyed_hash(&self.0, body);
+        let hash = blake3::keyed_hash(&self.tags, body);
         std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+
+    fn mask(&self, tag: &[u8; TAG_BYTES], text: &mut [u8]) {
+        let (mut stream, mut block) =
+            (blake3::Hasher::new_keyed(&self.stream).update(tag).finalize_xof(), [0; 1024]);
+        for chunk in text.chunks_mut(block.len()) {
+            stream.fill(&mut block[..chunk.len()]);
+            chunk.iter_mut().zip(&block).for_each(|(byte, mask)| *byte ^= mask);
+        }
     }
 }

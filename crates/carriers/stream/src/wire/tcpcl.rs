@@ -171,7 +171,7 @@ impl<'a> Message<'a> {
             Fault::Silent | Fault::Stalled | Fault::HandshakeTimeout => idle_timeout,
             Fault::OtherVersion => version_mismatch,
             Fault::Stranger | Fault::Forged | Fault::UnknownExtension => contact_failure,
-            Fault::TooLong | Fault::Crowded | Fault::ControlOverflow => resource_exhaustion,
+            Fault::TooLong | Fault::Crowded => resource_exhaustion,
             _ => unknown,
         };
         Some(Self::Term { is_reply: false, reason })

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::{Bundle, BundleId, Envelope, Kind, Lifetime, Mailbox, Obstacle, Route};
-use harbor_region::{LinkId, NodeId};
+use harbor_bundle::{Bundle, BundleId, Deferral, Envelope, Kind, Lifetime, Mailbox, Route};
+use harbor_region::NodeId;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -98,21 +98,40 @@ fn a_damaged_bundle_never_gives_another_payload() {
 #[test]
 fn a_payload_opens_only_unaltered_and_with_its_key() {
     let (key, payload, mut sealed) =
-        (Key([1; 32]), Payload::Control(Bytes::from_static(b"news")), Vec::new());
+        (Key::new([1; 32]), Payload::Control(Bytes::from_static(b"news")), Vec::new());
     key.seal(7, &payload, &mut sealed);
     assert_eq!(key.open(&sealed), Ok((7, payload)));
-    assert_eq!(Key([2; 32]).open(&sealed), Err(Fault::Forged));
+    assert_eq!(Key::new([2; 32]).open(&sealed), Err(Fault::Forged));
     assert!(mutants(&sealed).all(|bytes| key.open(&bytes) == Err(Fault::Forged)));
+}
+
+fn plain(number: u64, payload: &Payload) -> Vec<u8> {
+    postcard::to_allocvec(&(super::VERSION, number, payload)).unwrap()
+}
+
+fn open_as_sealed(key: &Key, body: &[u8]) -> Result<(u64, Payload), Fault> {
+    let mut sealed = body.to_vec();
+    key.encrypt(&mut sealed);
+    key.open(&sealed)
+}
+
+#[test]
+fn a_sealed_payload_shows_nothing_and_never_repeats_a_key_stream() {
+    let key = Key::new([1; 32]);
+    let [a, b] = [0, 1].map(|last| {
+        let mut sealed = Vec::new();
+        key.seal(7, &Payload::Control([vec![0; 3000], vec![last]].concat().into()), &mut sealed);
+        sealed
+    });
+    assert!(a.windows(4).all(|bytes| bytes != [0; 4]));
+    assert!(a[..1024] != a[1024..2048] && a.iter().zip(&b).filter(|(a, b)| a == b).count() < 40);
 }
 
 #[test]
 fn nonsense_under_a_right_tag_is_an_error_and_no_panic() {
-    let (key, mut sealed) = (Key([1; 32]), Vec::new());
-    key.seal(7, &Payload::Mark { answered: 300, refused: (280..300).collect() }, &mut sealed);
-    let refusals = mutants(&sealed[..sealed.len() - 16]).filter(|body| {
-        let tag = blake3::keyed_hash(&key.0, body);
-        key.open(&[body, &tag.as_bytes()[..16]].concat()) == Err(Fault::BadPayload)
-    });
+    let (key, mark) = (Key::new([1; 32]), Payload::Mark { answered: 300, refused: (280..300).collect() });
+    let plain = plain(7, &mark);
+    let refusals = mutants(&plain).filter(|body| open_as_sealed(&key, body) == Err(Fault::BadPayload));
     assert!(refusals.count() > 10_000);
 }
 
@@ -121,18 +140,17 @@ fn a_damaged_piece_or_list_under_a_right_tag_is_refused_or_can_be_sent_on() {
     let (id, lifetime, sealed) = (BundleId([7; 16]), Lifetime::DEFAULT, Bytes::from_static(b"piece"));
     let to = Mailbox { home: NodeId(300), hint: 7 };
     let envelope = Envelope { to, kind: Kind::Bulk, lifetime, sealed: sealed.clone() };
-    let route = Route { search: Some(vec![Obstacle::Link(LinkId(9)); 3]), ..Route::to(NodeId(6)) };
+    let route = Route::to(NodeId(6));
     let bundle = Bundle { envelope, route, age: Duration::ZERO };
-    let (key, mut bytes, mut again) = (Key([1; 32]), Vec::new(), Vec::new());
+    let (key, mut again) = (Key::new([1; 32]), Vec::new());
     for payload in [
         Payload::Piece { id, lifetime, offset: 70_000, sealed },
         Payload::Rest { id, offset: 70_000, bundle: bundle.clone() },
         Payload::Remnants(vec![(id, 70_000); 3]),
         Payload::Bundle(bundle),
     ] {
-        key.seal(7, &payload, &mut bytes);
-        for body in mutants(&bytes[..bytes.len() - 16]) {
-            match key.open(&[&body, &blake3::keyed_hash(&key.0, &body).as_bytes()[..16]].concat()) {
+        for body in mutants(&plain(7, &payload)) {
+            match open_as_sealed(&key, &body) {
                 Ok((number, payload)) => {
                     key.seal(number, &payload, &mut again);
                     assert_eq!(key.open(&again), Ok((number, payload)));
@@ -149,23 +167,11 @@ fn a_damaged_piece_or_list_under_a_right_tag_is_refused_or_can_be_sent_on() {
 fn a_bundle_is_laid_out_as_documented() {
     let (to, sealed) = (Mailbox { home: NodeId(300), hint: 7 }, Bytes::from_static(b"hi"));
     let envelope = Envelope { to, kind: Kind::Normal, lifetime: Lifetime::DEFAULT, sealed };
-    let route =
-        Route { heir: 1, redirects: 2, detours: 3, hops: 4, exit: Some(NodeId(5)), ..Route::to(NodeId(6)) };
+    let route = Route { redirects: 2, deferral: Deferral(5), detours: 3, hops: 4, ..Route::to(NodeId(6)) };
     let (bundle, mut bytes) = (Bundle { envelope, route, age: Duration::new(8, 9) }, Vec::new());
-    Key([1; 32]).seal(10, &Payload::Bundle(bundle), &mut bytes);
-    let (envelope, route) = ([0xac, 2, 7, 1, 120, 2, b'h', b'i'], [6, 1, 2, 0, 3, 0, 4, 1, 5]);
-    assert_eq!(bytes[..bytes.len() - 16], [&[2, 10, 0][..], &envelope, &route, &[8, 9]].concat());
-}
-
-#[test]
-fn a_searching_bundle_keeps_its_obstacles_up_to_the_limit() {
-    let (to, sealed) = (Mailbox { home: NodeId(300), hint: 7 }, Bytes::from_static(b"hi"));
-    let envelope = Envelope { to, kind: Kind::Normal, lifetime: Lifetime::DEFAULT, sealed };
-    for count in [0, 1, Obstacle::MOST, Obstacle::MOST + 1] {
-        let route = Route { search: Some(vec![Obstacle::Link(LinkId(9)); count]), ..Route::to(NodeId(6)) };
-        let payload = Payload::Bundle(Bundle { envelope: envelope.clone(), route, age: Duration::ZERO });
-        let (key, mut bytes) = (Key([1; 32]), Vec::new());
-        key.seal(10, &payload, &mut bytes);
-        assert_eq!(key.open(&bytes).ok(), (count <= Obstacle::MOST).then_some((10, payload)));
-    }
+    Key::new([1; 32]).seal(10, &Payload::Bundle(bundle), &mut bytes);
+    let (envelope, route) = ([0xac, 2, 7, 1, 120, 2, b'h', b'i'], [6, 2, 0, 5, 3, 0, 4]);
+    let mut expected = [&[3, 10, 0][..], &envelope, &route, &[8, 9]].concat();
+    Key::new([1; 32]).encrypt(&mut expected);
+    assert_eq!(bytes, expected);
 }

@@ -1,9 +1,9 @@
 //! Bundles cross, in order of urgency, and custody passes only once they are on disk.
 
 use bytes::Bytes;
-use harbor_bundle::{Kind, Lane, Standing};
+use harbor_bundle::{Kind, Standing};
 use harbor_carrier::{Carrier, Event, Verdict};
-use harbor_stream::{LARGEST_CONTROL_BYTES, LinkState};
+use harbor_stream::LARGEST_CONTROL_BYTES;
 
 use crate::pair::*;
 
@@ -22,7 +22,7 @@ fn every_kind_crosses_whole_in_both_directions() {
     for side in [&pair.a, &pair.b] {
         assert_eq!(side.arrived.len(), sent.len());
         assert!(sent.iter().all(|bundle| side.arrived.iter().any(|arrived| arrived.1 == *bundle)));
-        assert!(side.held.0.keys().all(|&ticket| side.fates.contains(&Event::Handed(ticket))));
+        assert!(side.held.bundles.keys().all(|&ticket| side.fates.contains(&Event::Handed(ticket))));
     }
 }
 
@@ -68,16 +68,15 @@ fn an_emergency_passes_a_photo_on_a_slow_link() {
 }
 
 #[test]
-fn a_repair_yields_to_receipts_and_to_first_copies_of_its_lane() {
+fn a_repair_yields_to_first_copies_of_its_kind() {
     use Standing::{Fresh, Repair};
     let mut pair = Pair::up(FIBER);
     let order = [
+        (Kind::Emergency, Fresh),
         (Kind::Emergency, Repair),
         (Kind::Normal, Fresh),
-        (Kind::Receipt, Fresh),
         (Kind::Normal, Repair),
         (Kind::Bulk, Fresh),
-        (Kind::Bulk, Repair),
     ];
     for (kind, standing) in order.into_iter().rev() {
         let mut sent = bundle(kind, 50);
@@ -119,19 +118,18 @@ fn a_full_peer_slows_its_lane_and_no_other() {
 }
 
 #[test]
-fn a_dead_link_returns_every_ticket_once() {
+fn a_dead_link_returns_every_ticket_that_it_took_once() {
     let mut pair = Pair::up(WIFI);
     let mut tickets = vec![pair.send(Kind::Bulk, 1 << 20)];
     pair.run(millis(50));
     pair.set_cut(true);
-    while pair.a.streams.room(LINK, Lane::Text) > 0 {
-        tickets.push(pair.send(Kind::Normal, 100));
-    }
-    tickets.extend([pair.send(Kind::Normal, 100), pair.send(Kind::Emergency, 100)]);
+    tickets.extend((0..4096).map(|_| pair.send(Kind::Normal, 100)));
+    tickets.push(pair.send(Kind::Emergency, 100));
     pair.run(seconds(4));
     tickets.push(pair.send(Kind::Normal, 100));
     pair.run(seconds(1));
-    assert_eq!(pair.a.fates.len(), tickets.len());
+    tickets.retain(|ticket| !pair.a.held.waiting.iter().any(|waiting| waiting.contains(ticket)));
+    assert!(tickets.len() > 1 && pair.a.fates.len() == tickets.len());
     assert!(tickets.iter().all(|&ticket| pair.a.fates.contains(&Event::Returned(ticket))));
 }
 
@@ -139,21 +137,17 @@ fn a_dead_link_returns_every_ticket_once() {
 fn a_void_ticket_is_forgotten() {
     let mut pair = Pair::up(FIBER);
     let [void, live] = [pair.send(Kind::Normal, 1), pair.send(Kind::Normal, 2)];
-    pair.a.held.0.remove(&void);
+    pair.a.held.bundles.remove(&void);
     pair.run(seconds(1));
     assert_eq!((pair.b.arrived.len(), &pair.a.fates[..]), (1, &[Event::Handed(live)][..]));
 }
 
 #[test]
-fn control_messages_keep_their_order_or_end_the_session() {
+fn control_messages_keep_their_order() {
     let mut pair = Pair::up(WIFI);
     let messages: Vec<_> =
         (0..=20).map(|step| Bytes::from(vec![7; LARGEST_CONTROL_BYTES * step / 20])).collect();
-    messages.iter().for_each(|message| pair.a.streams.send_control(LINK, message.clone()));
+    messages.iter().for_each(|message| pair.a.held.tell(message.clone()));
     pair.run(seconds(3));
     assert_eq!(pair.b.control, messages);
-
-    pair.a.streams.send_control(LINK, vec![0; LARGEST_CONTROL_BYTES + 1].into());
-    pair.run(millis(1));
-    assert_eq!((pair.a.state(), pair.a.faults("control_overflow")), (LinkState::Down, 1));
 }

@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 use harbor_bundle::Kind;
+use harbor_carrier::ContactState;
 use harbor_carrier::Event;
 use harbor_physics::End;
 use harbor_region::NodeKeys;
-use harbor_stream::{Connection, Input, LinkState, Output};
+use harbor_stream::{Connection, Input, Output};
 
 use crate::pair::*;
 
@@ -42,7 +43,7 @@ fn meet_relay(mut side: Side, is_foreign: bool) -> Side {
 #[test]
 fn a_plain_peer_is_refused_unless_the_operator_expects_it() {
     let side = meet_relay(Pair::new(FIBER).a, false);
-    assert_eq!((side.state(), side.faults("stranger")), (LinkState::Down, 1));
+    assert_eq!((side.state(), side.faults("stranger")), (ContactState::Down, 1));
 }
 
 #[test]
@@ -53,7 +54,7 @@ fn a_plain_acknowledgement_only_says_relayed() {
     let too_long = a.offer(pair.now, bundle(Kind::Bulk, 70_000));
     let answers = converse(&mut b, &converse(&mut a, &[]));
     assert_eq!((answers[0], answers.len()), (XFER_ACK, 6 * 18), "one for each segment, and no mark");
-    assert_eq!(b.arrived[0].1, a.held.0[&ticket]);
+    assert_eq!(b.arrived[0].1, a.held.bundles[&ticket]);
     converse(&mut a, &answers);
     assert_eq!(a.fates, [Event::Returned(too_long), Event::Relayed(ticket)]);
 }
@@ -68,5 +69,5 @@ fn a_forged_or_reflected_bundle_is_refused_and_the_relay_is_not_blamed() {
         converse(side, &[])
     });
     assert!(transfers.iter().all(|transfer| converse(&mut b, transfer)[0] == XFER_REFUSE));
-    assert_eq!((b.arrived.len(), b.faults("forged"), b.state()), (0, 2, LinkState::Up));
+    assert_eq!((b.arrived.len(), b.faults("forged"), b.state()), (0, 2, ContactState::Up));
 }

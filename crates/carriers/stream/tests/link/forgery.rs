@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use harbor_bundle::Kind;
+use harbor_carrier::ContactState;
 use harbor_carrier::{Event, Verdict};
 use harbor_physics::End;
 use harbor_region::{NodeKeys, Plan};
-use harbor_stream::{Connection, Input, LinkState, Output};
+use harbor_stream::{Connection, Input, Output};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -35,12 +36,12 @@ fn a_new_plan_ends_only_the_session_of_a_revoked_node() {
     let mut pair = Pair::up(FIBER);
     pair.b.streams.set_plan(pair.now, pair.plan.clone());
     pair.run(seconds(5));
-    assert_eq!(pair.b.states.len(), 1);
+    assert!(pair.b.states.iter().all(|&(_, state)| state == ContactState::Up));
 
     let revoked = Plan::new(region(FIBER), vec![None, Some(pair.keys[1].public())]);
     pair.b.streams.set_plan(pair.now, Arc::new(revoked));
     pair.run(seconds(5));
-    assert_eq!((pair.a.state(), pair.b.state()), (LinkState::Down, LinkState::Down));
+    assert_eq!((pair.a.state(), pair.b.state()), (ContactState::Down, ContactState::Down));
     assert!(pair.b.faults("stranger") > 0);
 }
 
@@ -113,13 +114,15 @@ fn random_damage_never_alters_a_bundle_or_releases_one_that_was_not_kept() {
         for size in 0..20 {
             pair.run(millis(500));
             pair.send(Kind::Normal, size);
-            pair.a.streams.send_control(LINK, Bytes::from_static(b"news"));
+            pair.a.held.tell(Bytes::from_static(b"news"));
         }
         assert!(pair.b.control.iter().all(|message| message == "news"));
-        assert!(pair.b.arrived.iter().all(|(_, bundle)| pair.a.held.0.values().any(|sent| sent == bundle)));
+        assert!(
+            pair.b.arrived.iter().all(|(_, bundle)| pair.a.held.bundles.values().any(|sent| sent == bundle))
+        );
         for fate in &pair.a.fates {
             if let Event::Handed(ticket) = fate {
-                let sent = &pair.a.held.0[ticket];
+                let sent = &pair.a.held.bundles[ticket];
                 assert!(
                     is_even(sent) && pair.b.arrived.iter().any(|arrived| arrived.1 == *sent),
                     "seed {seed}"

@@ -1,9 +1,9 @@
 //! Cuts are found soon, healthy links are left alone, and a link that returns is used at once.
 
 use harbor_bundle::Kind;
+use harbor_carrier::ContactState::{Down, Suspect, Up};
 use harbor_carrier::Event;
 use harbor_physics::End;
-use harbor_stream::LinkState::{Down, Suspect, Up};
 
 use crate::pair::*;
 

@@ -1,15 +1,18 @@
 //! Two carriers joined by the lab's model of an IP link, in virtual time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lifetime, Mailbox, Route};
-use harbor_carrier::{Arrival, Carrier, Event, Parcel, Shelf, Ticket, Verdict};
+use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lane, Lifetime, Mailbox, Route};
+use harbor_carrier::{
+    Arrival, Backlog, Carrier, Contact, ContactState, Due, Event, Parcel, Pile, SegmentId, Ticket, Urgency,
+    Verdict,
+};
 use harbor_physics::{End, Wire};
 use harbor_region::{Link, LinkId, NodeId, NodeKeys, Plan, Region};
-use harbor_stream::{Connection, DIAL_TIMEOUT, Input, LinkEvent, LinkState, Output, Streams};
+use harbor_stream::{Connection, DIAL_TIMEOUT, Input, Output, Streams};
 
 pub const LINK: LinkId = LinkId(0);
 pub const FIBER: &str = "carrier = 'fiber'\nrate_bps = 100000000\ndelay_ms = 3\nloss = 0.0";
@@ -42,12 +45,47 @@ pub fn bundle(kind: Kind, sealed_bytes: usize) -> Bundle {
     Bundle { envelope, route: Route::to(NodeId(1)), age: millis(1500) }
 }
 
+/// What waits for the link.
 #[derive(Default)]
-pub struct Held(pub BTreeMap<Ticket, Bundle>);
+pub struct Held {
+    pub bundles: BTreeMap<Ticket, Bundle>,
+    pub waiting: [VecDeque<Ticket>; Lane::ALL.len()],
+    news: VecDeque<Bytes>,
+    piles: Vec<Pile>,
+    revision: u64,
+}
 
-impl Shelf for Held {
+impl Held {
+    pub fn tell(&mut self, message: Bytes) {
+        self.news.push_back(message);
+        self.revision += 1;
+    }
+}
+
+impl Backlog for Held {
+    fn piles(&self) -> &[Pile] {
+        if self.waiting.iter().all(VecDeque::is_empty) { &[] } else { &self.piles }
+    }
+
+    fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    fn take(&mut self, now: Instant, _: Contact, lane: Lane, _: u32) -> Option<Parcel> {
+        let ticket = self.waiting[lane as usize].pop_front()?;
+        Some(Parcel { ticket, lane, sealed_bytes: 0, due: Due::at(now) })
+    }
+
     fn load(&mut self, _: Instant, ticket: Ticket) -> Option<Bundle> {
-        self.0.get(&ticket).cloned()
+        self.bundles.get(&ticket).cloned()
+    }
+
+    fn announcements(&self) -> &[(SegmentId, Urgency)] {
+        if self.news.is_empty() { &[] } else { &[(SegmentId(0), Urgency::Prompt)] }
+    }
+
+    fn news(&mut self, _: Instant, _: SegmentId, _: usize) -> Option<Bytes> {
+        self.news.pop_front()
     }
 }
 
@@ -61,7 +99,7 @@ pub struct Side {
     pub arrived: Vec<(Instant, Bundle)>,
     /// What became of its tickets.
     pub fates: Vec<Event>,
-    pub states: Vec<(Instant, LinkState)>,
+    pub states: Vec<(Instant, ContactState)>,
     pub control: Vec<Bytes>,
     pub is_paused: bool,
     pub wakes: usize,
@@ -85,7 +123,7 @@ impl Side {
         }
     }
 
-    pub fn state(&self) -> LinkState {
+    pub fn state(&self) -> ContactState {
         self.streams.state(LINK)
     }
 
@@ -94,33 +132,35 @@ impl Side {
     }
 
     pub fn offer(&mut self, now: Instant, bundle: Bundle) -> Ticket {
-        let ticket = Ticket(self.held.0.last_key_value().map_or(0, |(last, _)| last.0 + 1));
-        let parcel = Parcel {
-            ticket,
-            lane: bundle.lane(),
-            sealed_bytes: bundle.envelope.sealed.len() as u32,
-            age: bundle.age,
-            lifetime: bundle.envelope.lifetime,
-            standing: bundle.route.standing,
-            overland: false,
-        };
-        self.held.0.insert(ticket, bundle);
-        self.streams.offer(now, LINK, parcel);
+        let (held, lane) = (&mut self.held, bundle.lane());
+        let ticket = Ticket(held.bundles.last_key_value().map_or(0, |(last, _)| last.0 + 1));
+        // The carrier looks only at which link a pile is for.
+        let contact = Contact { segment: SegmentId(0), peer: NodeId(0) };
+        held.piles = vec![Pile {
+            contact,
+            lane,
+            bundles: 1,
+            sealed_bytes: 0,
+            due: Due::at(now),
+            next_sealed_bytes: 0,
+            since: now,
+        }];
+        held.bundles.insert(ticket, bundle);
+        held.waiting[lane as usize].push_back(ticket);
+        held.revision += 1;
         ticket
     }
 
     pub fn drive(&mut self, now: Instant) {
         self.wakes += usize::from(self.streams.deadline().is_some_and(|due| due <= now));
         self.streams.drive(now, &mut self.held);
-        while let Some(event) = self.streams.poll_link_event() {
-            match event {
-                LinkEvent::Changed { to, .. } => self.states.push((now, to)),
-                LinkEvent::Control { message, .. } => self.control.push(message),
-            }
-        }
         while let Some(event) = self.streams.poll_event() {
             let Event::Arrived { arrival, bundle, .. } = event else {
-                self.fates.push(event);
+                match event {
+                    Event::Changed(_, state) => self.states.push((now, state)),
+                    Event::News { bytes, .. } => self.control.push(bytes),
+                    _ => self.fates.push(event),
+                }
                 continue;
             };
             match (self.verdict)(&bundle) {
@@ -175,7 +215,7 @@ impl Pair {
     }
 
     pub fn is_up(&self) -> bool {
-        self.a.state() == LinkState::Up && self.b.state() == LinkState::Up
+        self.a.state() == ContactState::Up && self.b.state() == ContactState::Up
     }
 
     /// Offers a bundle at end `a`.

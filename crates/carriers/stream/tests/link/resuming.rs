@@ -1,9 +1,9 @@
 //! A bundle that a cut or a closing window interrupts goes on from where it stopped.
 
 use harbor_bundle::{Bundle, Kind, Lifetime};
+use harbor_carrier::ContactState;
 use harbor_carrier::{Event, Verdict};
 use harbor_physics::End;
-use harbor_stream::LinkState;
 
 use crate::pair::*;
 
@@ -25,7 +25,7 @@ fn is_handed(pair: &Pair) -> bool {
 fn interrupt(pair: &mut Pair, meanwhile: impl FnOnce(&mut Pair)) {
     pair.set_cut(true);
     pair.run(seconds(60));
-    assert_eq!(pair.a.state(), LinkState::Down);
+    assert_eq!(pair.a.state(), ContactState::Down);
     meanwhile(pair);
     pair.set_cut(false);
     pair.run_until(seconds(20), Pair::is_up).expect("a new session");
@@ -144,7 +144,7 @@ fn nothing_is_kept_of_a_bundle_once_the_sender_has_let_go() {
 fn a_ticket_that_is_replaced_on_the_way_costs_no_second_copy() {
     let mut pair = partway();
     let new = pair.a.offer(pair.now, photo());
-    pair.a.held.0.pop_first();
+    pair.a.held.bundles.pop_first();
     pair.run(seconds(50));
     assert_eq!((&pair.a.fates[..], pair.b.arrived.len()), (&[Event::Handed(new)][..], 1));
 }

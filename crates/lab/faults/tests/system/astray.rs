@@ -1,95 +1,9 @@
 //! Mail that the usual ways lead astray: round loops, past a home that is alive, or after stale notes.
 
-use std::time::Duration;
+use harbor_region::{NodeId, NodeKind};
+use harbor_scenario::{Action, ResidentId, StartDisk, What};
 
-use harbor_bundle::Class;
-use harbor_region::{LinkId, NodeId, NodeKind, Region};
-use harbor_scenario::{
-    Action, Body, Message, MessageId, Paths, Resident, ResidentId, Scenario, StartDisk, Step, What,
-};
-use harbor_sim::Outcome;
-
-use crate::valley::play_within;
-
-const ANN: ResidentId = ResidentId(0);
-const BOB: ResidentId = ResidentId(1);
-const CAI: ResidentId = ResidentId(2);
-const HOUR_S: u64 = 3600;
-
-const FIBER: &str = "carrier = 'fiber', rate_bps = 100000000, delay_ms = 2";
-const WIFI: &str = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5";
-const WINDOW: &str = "carrier = 'wifi', rate_bps = 10000000, delay_ms = 5, every_s = 300, for_s = 30";
-
-struct Story {
-    region: Region,
-    /// Ann's, and then Bob's. Cai lives at the last node.
-    homes: [u16; 2],
-    steps: Vec<Step>,
-}
-
-impl Story {
-    /// Nodes stand in a row, and those with a link are gateways.
-    fn new(homes: [u16; 2], links: &[(u16, u16, &str)], channels: &[&[u16]]) -> Self {
-        let wired: Vec<_> = links.iter().flat_map(|&(a, b, _)| [a, b]).collect();
-        let last = channels.concat().into_iter().chain(wired.clone()).max().unwrap_or(0);
-        let node = |n| {
-            let kind = if wired.contains(&n) { "gateway" } else { "radio" };
-            format!("{{ name = 'n{n}', kind = '{kind}', x_km = {n}.0, y_km = 0.0, storage_mib = 16 }},")
-        };
-        let link = |(l, (a, b, carrier))| format!("{{ name = 'l{l}', a = 'n{a}', b = 'n{b}', {carrier} }},");
-        let channel = |(c, members): (usize, &&[u16])| {
-            let members: Vec<_> = members.iter().map(|n| format!("n{n}")).collect();
-            let radio = "rate_bps = 3000, frame_bytes = 200, overhead_ms = 40, loss = 0.0, duty = 0.1";
-            format!("{{ name = 'c{c}', members = {members:?}, {radio} }},")
-        };
-        let text = format!(
-            "node = [{}]\nlink = [{}]\nchannel = [{}]",
-            (0..=last).map(node).collect::<String>(),
-            links.iter().copied().enumerate().map(link).collect::<String>(),
-            channels.iter().enumerate().map(channel).collect::<String>(),
-        );
-        Self { region: Region::parse(&text).expect("a sound region"), homes, steps: Vec::new() }
-    }
-
-    fn at(&mut self, at_s: u64, action: Action) {
-        self.steps.push(Step { at: Duration::from_secs(at_s), action });
-    }
-
-    fn sever(&mut self, link: u16) {
-        let paths = Paths { links: vec![LinkId(link)], channels: Vec::new() };
-        self.at(10, Action::Cut { paths, from: None });
-    }
-
-    fn outage(&mut self, node: u16, [from_s, until_s]: [u64; 2]) {
-        self.at(from_s, Action::Kill(vec![NodeId(node)]));
-        self.at(until_s, Action::Start { nodes: vec![NodeId(node)], disk: StartDisk::Kept });
-    }
-
-    fn go(&mut self, at_s: u64, resident: ResidentId, node: u16) {
-        self.at(at_s, Action::Move { resident, node: Some(NodeId(node)) });
-    }
-
-    fn send(&mut self, at_s: u64, [from, to]: [ResidentId; 2], bytes: usize) {
-        let (id, lifetime) = (MessageId::Number(self.steps.len() as u64), Message::DEFAULT_LIFETIME);
-        let (class, body) = (Class::Normal, Body::Bytes(bytes));
-        self.at(at_s, Action::Send(Message { id, from, to, class, body, lifetime }));
-    }
-
-    /// Every message must be shown, and have its receipt, by then.
-    fn settles_by(self, end_s: u64) {
-        self.play(end_s, &["unshown=0", "unsettled=0"]);
-    }
-
-    fn play(mut self, end_s: u64, limits: &[&str]) -> Outcome {
-        self.at(end_s, Action::End);
-        self.steps.sort_by_key(|step| step.at);
-        let resident = |(name, home): (&str, _)| Resident { name: name.into(), home: NodeId(home) };
-        let homes = self.homes.into_iter().chain([self.region.nodes.len() as u16 - 1]);
-        let residents = ["ann", "bob", "cai"].into_iter().zip(homes).map(resident).collect();
-        let scenario = Scenario::new(self.region, residents, vec![(ANN, BOB)], self.steps);
-        play_within(&scenario, 1, &mut (), true, limits).0
-    }
-}
+use crate::story::{ANN, BOB, CAI, FIBER, HOUR_S, Story, WIFI, WINDOW};
 
 #[test]
 fn gateways_that_each_count_on_the_others_fiber_find_the_way_that_is_left() {
@@ -147,7 +61,7 @@ fn a_note_gets_into_a_home_that_is_full_of_its_residents_mail() {
     let mut story = Story::new([0, 1], &[], &[&[0, 1, 2]]);
     story.region.nodes[1].storage_bytes = 32 << 10;
     story.at(5, Action::Move { resident: BOB, node: None });
-    (0..600).for_each(|_| story.send(10, [ANN, BOB], 20));
+    (0..600).for_each(|_| _ = story.send(10, [ANN, BOB], 20));
     story.go(HOUR_S, BOB, 2);
     story.settles_by(12 * HOUR_S);
 }
@@ -157,7 +71,7 @@ fn mail_that_a_full_home_refused_soon_goes_to_an_heir_when_that_home_dies() {
     let mut story = Story::new([2, 1], &[], &[&[0, 1, 2]]);
     story.region.nodes[1].storage_bytes = 32 << 10;
     story.at(5, Action::Move { resident: BOB, node: None });
-    (0..30).for_each(|_| story.send(10, [ANN, BOB], 1000));
+    (0..30).for_each(|_| _ = story.send(10, [ANN, BOB], 1000));
     story.at(3 * HOUR_S, Action::Kill(vec![NodeId(1)]));
     story.go(3 * HOUR_S, BOB, 0);
     // The home took at most 40% of its store, and those twelve must wait for repair.
@@ -169,9 +83,8 @@ fn mail_for_one_who_never_comes_back_does_not_block_the_small_nodes_that_it_wait
     let mut story = Story::new([0, 2], &[], &[&[0, 1], &[1, 2], &[2, 3]]);
     story.region.nodes[1..3].iter_mut().for_each(|node| node.storage_bytes = 32 << 10);
     story.at(5, Action::Move { resident: BOB, node: None });
-    (0..80).for_each(|_| story.send(10, [ANN, BOB], 1000));
-    let id = MessageId::Number(story.steps.len() as u64);
-    story.send(4 * HOUR_S, [ANN, CAI], 1000);
+    (0..80).for_each(|_| _ = story.send(10, [ANN, BOB], 1000));
+    let id = story.send(4 * HOUR_S, [ANN, CAI], 1000);
     let delivered = What::Delivered { id };
     assert!(story.play(8 * HOUR_S, &[]).history.iter().any(|event| event.what == delivered));
 }
@@ -189,4 +102,51 @@ fn two_who_shelter_at_a_relay_get_their_mail_when_every_home_and_heir_is_gone() 
     story.send(60, [ANN, BOB], 20);
     story.go(3 * HOUR_S, BOB, 1);
     story.settles_by(5 * HOUR_S);
+}
+
+/// Bob's home is node 0, and its first heir node 1. Sixty of his neighbours shelter with him at node 3.
+fn evacuation() -> Story {
+    let mut story = Story::new([2, 0], &[], &[&[0, 1, 2, 3]]);
+    story.crowd = vec![0; 60];
+    (1..63).for_each(|resident| story.go(10 + u64::from(resident), ResidentId(resident), 3));
+    story
+}
+
+#[test]
+fn a_shelter_tells_the_heir_as_soon_as_a_home_that_had_its_notes_is_lost() {
+    let mut story = evacuation();
+    story.at(600, Action::Kill(vec![NodeId(0)]));
+    story.send(610, [ANN, BOB], 20);
+    story.settles_by(1500);
+}
+
+#[test]
+fn a_refresh_tells_a_home_that_has_lost_its_disk() {
+    let mut story = evacuation();
+    story.at(600, Action::Kill(vec![NodeId(0)]));
+    story.at(601, Action::Start { nodes: vec![NodeId(0)], disk: StartDisk::Empty });
+    story.send(610, [ANN, BOB], 20);
+    story.settles_by(2400);
+}
+
+#[test]
+fn a_note_takes_about_a_dozen_bytes_and_is_refreshed_ever_less_often() {
+    let mut story = evacuation();
+    story.go(100, ANN, 2);
+    story.send(12 * HOUR_S - 100, [ANN, BOB], 20);
+    // At once, and after a half, one and a half, three and a half, seven and a half and eleven and a half hours.
+    let bytes = story.play(12 * HOUR_S, &["unshown=0"]).summary.air_bytes["notes"];
+    assert!((6 * 61 * 9..6 * 61 * 14).contains(&bytes), "{bytes}");
+}
+
+#[test]
+fn a_crowd_that_is_too_large_for_a_small_nodes_disk_is_still_found() {
+    let mut story = Story::new([0, 1], &[(0, 1, WIFI)], &[]);
+    story.region.nodes.iter_mut().for_each(|node| node.storage_bytes = 64 << 10);
+    story.crowd = vec![0; 600];
+    for resident in (3..603).map(ResidentId) {
+        story.go(10, resident, 1);
+        story.send(20 + u64::from(resident.0), [ANN, resident], 20);
+    }
+    story.settles_by(700);
 }

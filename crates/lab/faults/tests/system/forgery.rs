@@ -73,7 +73,7 @@ impl Tap for FalseCustody {
         }
     }
 
-    fn status(&mut self, at: Duration, node: NodeId, status: &harbor_node::Status) {
+    fn status(&mut self, at: Duration, node: NodeId, status: &harbor_stack::Status) {
         if node == TOWN && (2..120).contains(&at.as_secs()) {
             assert_eq!(status.queued.iter().sum::<u64>(), 1, "the town let go at {at:?}");
         }

@@ -1,10 +1,12 @@
 //! The whole system in virtual time: real apps, nodes, links and disks.
 
 mod astray;
+mod fairness;
 mod forgery;
 mod plaintext;
 mod seeds;
 mod stories;
+mod story;
 mod stranded;
 mod traps;
 mod valley;

@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::Class;
 use harbor_bundle::app::{Packet, ToNode};
-use harbor_node::Status;
 use harbor_region::{ChannelId, LinkId, NodeId};
 use harbor_scenario::{Action, Body};
 use harbor_sim::{Tap, Transmission};
+use harbor_stack::Status;
 use harbor_store::{Disk, MemoryDisk};
 
 use crate::valley::{ANN, BOB, CAI, DEE, TOWN, Valley};

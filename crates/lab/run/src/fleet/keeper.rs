@@ -8,9 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use harbor_daemon::Config;
 use harbor_daemon::config::Listen;
-use harbor_node::Status;
 use harbor_region::NodeId;
 use harbor_scenario::{Action, StartDisk};
+use harbor_stack::Status;
 use rustix::process::Signal;
 use tokio::sync::{mpsc, watch};
 

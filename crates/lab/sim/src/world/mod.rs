@@ -5,10 +5,10 @@ mod actions;
 use std::sync::Arc;
 
 use harbor_bundle::Instant;
-use harbor_node::{AppConnection, Config, Input, Output};
-use harbor_radio::Atlas;
 use harbor_region::{ChannelId, LinkId, NodeId, Plan, Region};
 use harbor_scenario::{AirLog, Scenario, StartDisk, Summary};
+use harbor_stack::Atlas;
+use harbor_stack::{AppConnection, Config, Input, Output};
 use harbor_town::{Cue, Ending, Script, Tally, Town};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -71,7 +71,8 @@ impl<'a> World<'a> {
         let town = Town::found(scenario, rng.random(), 1, unix_time(Instant::ZERO))?.remove(0);
 
         let (plan, keys) = Plan::with_seeded_keys(region.in_lab(), rng.random());
-        let (atlas, plan) = (Arc::new(Atlas::new(&plan)), Arc::new(plan));
+        let plan = Arc::new(plan);
+        let atlas = Arc::new(Atlas::new(&plan));
         let host = |(id, keys)| {
             let (plan, atlas) = (Arc::clone(&plan), Arc::clone(&atlas));
             let config = Config { plan, atlas, id, keys, seed: rng.random(), foreign_links: Vec::new() };

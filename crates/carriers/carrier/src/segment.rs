@@ -1,0 +1,41 @@
+//! A carrier's part of the contact graph. Every node works out the same segments from the plan.
+
+use std::time::Duration;
+
+use harbor_region::{NodeId, Window};
+
+/// Nodes that can hand each other bundles: the two ends of a link, or the members of a channel.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Segment {
+    pub name: String,
+    /// A node's place here is its member number.
+    pub members: Vec<NodeId>,
+    /// For each member, the sorted numbers of those that it reaches. `None` if each reaches all.
+    pub hearers: Option<Vec<Vec<u16>>>,
+    /// The expected time that a small bundle takes when nothing else waits.
+    pub delay: Duration,
+    /// Of sealed bytes while a member sends, after headers, answers and losses.
+    pub bytes_per_s: f64,
+    pub largest_sealed_bytes: u32,
+    pub capacity: Capacity,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Capacity {
+    /// A session between two members, whose bytes cost nothing and whose state is watched all the time.
+    Unmetered {
+        /// It is planned to be up only then.
+        window: Option<Window>,
+        /// A disaster tends to take all such segments at once, as it does fiber.
+        is_fragile: bool,
+    },
+    /// The members share its time, and every byte counts. A fault is found only by sending.
+    Metered { duty: Option<Duty> },
+}
+
+/// Each member may send for `allowance` in any `window`.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Duty {
+    pub allowance: Duration,
+    pub window: Duration,
+}

@@ -1,0 +1,112 @@
+//! Shares out a modem's duty allowance. Each priority leaves a reserve for those above it.
+
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_modem::{Ledger, Statement};
+use harbor_region::Channel;
+
+use super::{Priority, Timing};
+use crate::t;
+
+pub struct Duty {
+    all: Ledger,
+    /// What was lately spent on urgent traffic and on texts is the forecast of what each will want.
+    urgent: Ledger,
+    texts: Ledger,
+    control: Duration,
+    exchange: Duration,
+}
+
+impl Duty {
+    pub fn new(channel: &Channel, timing: &Timing) -> Self {
+        let all = Ledger::new(channel);
+        Self {
+            urgent: all.clone(),
+            texts: all.clone(),
+            all,
+            control: timing.control,
+            exchange: timing.exchange,
+        }
+    }
+
+    pub fn restate(&mut self, now: Instant, statement: &Statement) {
+        self.all.restate(now, statement);
+    }
+
+    /// An answer is charged at the priority of what it answers.
+    pub fn spend(&mut self, now: Instant, priority: Priority, airtime: Duration) {
+        self.all.spend(now, airtime);
+        match priority {
+            Priority::Emergency | Priority::Expedited => self.urgent.spend(now, airtime),
+            Priority::Ordinary => self.texts.spend(now, airtime),
+            _ => {}
+        }
+        [&mut self.all, &mut self.urgent, &mut self.texts].into_iter().for_each(|ledger| ledger.expire(now));
+    }
+
+    pub fn window(&self) -> Duration {
+        self.all.window()
+    }
+
+    /// From 0 to 1.
+    pub fn spent(&self, now: Instant) -> f64 {
+        self.all.allowance().map_or(0.0, |allowance| self.all.spent(now).div_duration_f64(allowance).min(1.0))
+    }
+
+    /// The same on the scale of [`harbor_carrier::Carrier::spent`], where the reserve is always the last tenth.
+    pub fn pressure(&self, now: Instant) -> f64 {
+        let Some(allowance) = self.all.allowance() else { return 0.0 };
+        let texts_limit = 1.0 - self.reserve(now, Priority::Ordinary).div_duration_f64(allowance);
+        let spent = self.spent(now);
+        0.9 * (spent / texts_limit).min(1.0) + 0.1 * ((spent - texts_limit) / (1.0 - texts_limit)).max(0.0)
+    }
+
+    /// How long the modem takes to earn this much airtime.
+    pub fn time_to_earn(&self, airtime: Duration) -> Duration {
+        let share = self.all.allowance().map_or(1.0, |allowance| allowance.div_duration_f64(self.window()));
+        airtime.div_f64(share.max(1e-4))
+    }
+
+    /// Whether little is left but the reserve for answers.
+    pub fn is_exhausted(&self, now: Instant) -> bool {
+        self.available(now, Priority::Emergency) < 2 * self.exchange
+    }
+
+    pub fn available(&self, now: Instant, priority: Priority) -> Duration {
+        self.all.available(now).saturating_sub(self.reserve(now, priority))
+    }
+
+    /// When to ask again, which is `now` if so much may be spent. Nothing waits for nearly all of its
+    /// share, which duty that comes back a frame at a time might never reach.
+    pub fn permits_at(&self, now: Instant, priority: Priority, airtime: Duration) -> Instant {
+        let Some(allowance) = self.all.allowance() else { return now };
+        let reserve = self.reserve(now, priority);
+        let wanted = reserve + airtime.min(allowance.saturating_sub(reserve) * 2 / 3).max(self.control);
+        // The reserve shrinks as its forecast lapses.
+        let review = now + self.window() / 16;
+        self.all.permits_at(now, wanted).map_or(review, |at| at.min(review))
+    }
+
+    fn reserve(&self, now: Instant, priority: Priority) -> Duration {
+        let Some(allowance) = self.all.allowance() else { return Duration::ZERO };
+        // A modem that can't answer would be taken for dead.
+        let answers = (allowance / 100).max(3 * self.control).min(allowance / 8);
+        let urgent = (self.exchange.mul_f64(t!("RES", 45.0))
+            + self.urgent.spent(now).mul_f64(t!("RESK", 0.7)))
+        .min(allowance.mul_f64(t!("RESMAX", 0.2)));
+        match priority {
+            Priority::Answer => Duration::ZERO,
+            Priority::Emergency => answers,
+            Priority::Control => answers + urgent / 4,
+            Priority::Expedited | Priority::Routine => answers + urgent * 3 / 4,
+            Priority::Ordinary => answers + urgent,
+            Priority::Background => {
+                answers
+                    + urgent
+                    + allowance.mul_f64(t!("BG", 0.25))
+                    + self.texts.spent(now).mul_f64(t!("BGK", 4.0))
+            }
+        }
+    }
+}

@@ -1,0 +1,169 @@
+//! What a modem knows of one neighbour: whether it answers, and when to try it again.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Lane};
+use harbor_carrier::ContactState;
+use harbor_region::Channel;
+
+use crate::t;
+use crate::wire::keys::{LinkKeys, Nonce};
+
+/// Chance alone takes a contact down in fewer than one exchange of so many.
+const FALSE_DOWN_ODDS: f64 = 1e7;
+/// A neighbour that others may be jamming is given at least this long to answer.
+const JAMMED_FOR: Duration = Duration::from_secs(45);
+const LEAST_SILENCE: Duration = Duration::from_secs(6);
+const LONGEST_PROBE_GAP: Duration = Duration::from_secs(600);
+/// The news of so many of its runs is told from replays.
+const MOST_EPOCHS: usize = 16;
+
+pub struct Neighbour {
+    pub keys: LinkKeys,
+    pub state: ContactState,
+    /// It hears members who can't sense this one, so a miss is likely a collision.
+    pub has_hidden_terminals: bool,
+    /// So many misses in a row are too many for the planned loss.
+    patience: u32,
+    /// The nonces of the last batch in each lane, and of the request that is still unanswered.
+    pub nonces: [Nonce; 5],
+    pub request: Nonce,
+    /// The lane that the request is for, unless it is a probe.
+    pub requested: Option<Lane>,
+    pub misses: u32,
+    first_missed_at: Instant,
+    missed_at: Instant,
+    /// From 0 to 1, drawn at each miss.
+    luck: f64,
+    heard_at: Option<Instant>,
+    /// Until then its silence may be for want of duty.
+    exhausted_until: Instant,
+    /// Ordinary turns wait until then, as it has declined one.
+    pub busy_until: Instant,
+    /// When the last ordinary batch for it was made.
+    pub served_at: Instant,
+    /// The node wants to hear how the next exchange ends.
+    pub is_queried: bool,
+    /// For how long it had failed to answer when it was last tried. It sets the gap between probes.
+    silence: Duration,
+    /// The newest serial of news in each run of its node.
+    serials: VecDeque<u32>,
+}
+
+impl Neighbour {
+    pub fn new(channel: &Channel, keys: LinkKeys, has_hidden_terminals: bool, nonces: [Nonce; 6]) -> Self {
+        // The chance that a miss follows a miss: both frames must come, and a run of losses must end.
+        let heard = 1.0 - channel.loss;
+        let again = 1.0 - heard * heard / channel.burst.max(1.0);
+        let odds = std::iter::successors(Some(FALSE_DOWN_ODDS), |odds| Some(odds * again));
+        let [request, nonces @ ..] = nonces;
+        Self {
+            keys,
+            state: ContactState::Up,
+            has_hidden_terminals,
+            patience: odds.take(100).take_while(|&odds| odds > 1.0).count().max(8) as u32,
+            nonces,
+            request,
+            requested: None,
+            misses: 0,
+            first_missed_at: Instant::ZERO,
+            missed_at: Instant::ZERO,
+            luck: 0.0,
+            heard_at: None,
+            exhausted_until: Instant::ZERO,
+            busy_until: Instant::ZERO,
+            served_at: Instant::ZERO,
+            is_queried: false,
+            silence: Duration::ZERO,
+            serials: VecDeque::new(),
+        }
+    }
+
+    /// Any frame of its own. That proves only one way, so a contact that is down is probed sooner.
+    pub fn hear(&mut self, now: Instant, exhausted_for: Duration) {
+        (self.heard_at, self.exhausted_until) = (Some(now), now + exhausted_for);
+    }
+
+    /// It has just started.
+    pub fn greet(&mut self, now: Instant) {
+        self.hear(now, Duration::ZERO);
+        (self.misses, self.silence) = (0, Duration::ZERO);
+    }
+
+    /// An authentic answer. Gives any state to report.
+    pub fn answer(&mut self) -> Option<ContactState> {
+        self.misses = 0;
+
+        self.enter(ContactState::Up)
+    }
+
+    /// A poll has gone unanswered. Gives any state to report.
+    pub fn miss(&mut self, now: Instant, luck: f64) -> Option<ContactState> {
+        self.first_missed_at = if self.misses == 0 { now } else { self.first_missed_at };
+        (self.misses, self.missed_at, self.luck) = (self.misses + 1, now, luck);
+        self.silence = (now - self.first_missed_at).max(LEAST_SILENCE);
+        let is_heard = self.heard_at.is_some_and(|at| at > self.first_missed_at);
+        let doubt = if is_heard { 3 } else { 1 };
+        let is_excused =
+            now < self.exhausted_until || self.has_hidden_terminals && self.silence < JAMMED_FOR * doubt;
+        if self.state == ContactState::Down || self.misses >= self.patience * doubt && !is_excused {
+            return self.enter(ContactState::Down);
+        }
+        let suspicion = if self.has_hidden_terminals { t!("SUSH", 5.0) } else { t!("SUS", 3.0) } as u32;
+        if self.misses >= suspicion && self.state == ContactState::Up {
+            self.state = ContactState::Suspect;
+            return Some(self.state);
+        }
+        None
+    }
+
+    /// It answers, but takes nothing in.
+    pub fn give_up(&mut self, now: Instant, stalls: u32) -> Option<ContactState> {
+        (stalls >= 3 * self.patience).then_some(())?;
+        (self.missed_at, self.silence) = (now, LONGEST_PROBE_GAP);
+        self.enter(ContactState::Down)
+    }
+
+    fn enter(&mut self, state: ContactState) -> Option<ContactState> {
+        let is_news = std::mem::replace(&mut self.state, state) != state;
+        (std::mem::take(&mut self.is_queried) || is_news).then_some(state)
+    }
+
+    /// The end of its back-off, which is binary exponential in units of one exchange.
+    pub fn retry_at(&self, now: Instant, unit: Duration, is_emergency: bool, window: Duration) -> Instant {
+        // The first misses are likely lost frames, unless someone is hidden.
+        let collisions = self.misses.saturating_sub(if self.has_hidden_terminals { 0 } else { 2 });
+        let most = match (is_emergency, self.has_hidden_terminals) {
+            _ if now < self.exhausted_until => 16,
+            (true, false) => 1,
+            (true, true) => t!("BOE", 4.0) as u32,
+            (false, _) => 5,
+        };
+        let longest = (unit * ((1 << collisions.min(most)) - 1)).min(window / 8);
+        self.missed_at + longest.mul_f64(self.luck)
+    }
+
+    /// When a contact that is down is next tried. `least_gap` is what the duty can afford.
+    pub fn probe_at(&self, least_gap: Duration) -> Instant {
+        let is_heard = self.heard_at.is_some_and(|at| at > self.missed_at);
+        let backoff = (self.silence / 6).min(LONGEST_PROBE_GAP);
+        let gap = match backoff {
+            Duration::ZERO => Duration::ZERO,
+            _ if is_heard || self.is_queried => (backoff / 8).max(least_gap),
+            _ => backoff.max(least_gap),
+        };
+        self.missed_at + gap.mul_f64(1.0 + self.luck / 2.0)
+    }
+
+    /// Whether news with this serial is no replay.
+    pub fn accept_news(&mut self, serial: u32) -> bool {
+        let place = self.serials.iter().position(|newest| newest >> 16 == serial >> 16);
+        if place.is_some_and(|place| self.serials[place] >= serial) {
+            return false;
+        }
+        self.serials.remove(place.unwrap_or(MOST_EPOCHS - 1));
+        self.serials.push_front(serial);
+        true
+    }
+}

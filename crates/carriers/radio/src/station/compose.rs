@@ -1,0 +1,228 @@
+//! Makes the frame for a task, as late as possible.
+
+use bytes::Bytes;
+use harbor_bundle::{Instant, Lane};
+use harbor_carrier::{Backlog, Due, Urgency};
+use rand::RngExt;
+
+use super::schedule::Bid;
+use super::{Given, Poll, Shared, Station, Task, Turn};
+use crate::access::Priority;
+use crate::link::most_bundles;
+use crate::link::outbound::{Outbound, fragment_bytes};
+use crate::wire::Member;
+use crate::wire::batch::HEADER_BYTES;
+use crate::wire::frame::{Body, Frame, NEWS_BYTES, News, cts_tag};
+use crate::wire::hello::Hello;
+
+/// About what a batch takes beyond its bundles: the start of its table, its tag and its poll.
+const BATCH_BYTES: usize = 14;
+
+impl Station {
+    /// `None` if the task turns out to have nothing to send.
+    pub(super) fn compose(
+        &mut self,
+        now: Instant,
+        bid: Bid,
+        backlog: &mut dyn Backlog,
+        shared: &mut Shared,
+    ) -> Option<(Bytes, Given)> {
+        let Bid { task, claim, .. } = bid;
+        let mut given = Given {
+            task,
+            priority: claim.priority,
+            frame: None,
+            account: Vec::new(),
+            turn: None,
+            is_answered: false,
+        };
+        let (to, body) = match task {
+            Task::Hello => {
+                let bytes = Hello::encode(self.me, &self.gossip_key, &self.channel.name);
+                given.account.push(("news", bytes.len()));
+                return Some((bytes, given));
+            }
+            Task::Announce => (self.me, Body::Empty),
+            Task::Answer(poll) => (poll.from(), self.answer(poll)),
+            Task::Probe(to) => (to, self.request(to, None, 0, 0)?),
+            Task::Ask(to, lane, nonce) => {
+                let is_named =
+                    |batch: &&mut Outbound| (batch.to, batch.lane, batch.nonce) == (to, lane, nonce);
+                self.outbound.iter_mut().find(is_named)?.is_polled = true;
+                (to, Body::Data { lane, fragment: None, poll: Some(nonce) })
+            }
+            // A frame that can't be taken back must be cheap to flush, so the channel is won with an empty one.
+            Task::Send(to, lane) if !lane.is_urgent() && self.may_be_parked(now, bid) => {
+                given.turn = Some(Turn { to, lane, frames_left: 0, rounds: 0, has_begun: false });
+                (self.me, Body::Empty)
+            }
+            Task::Send(to, lane) if !lane.is_urgent() && self.needs_request(bid) => {
+                let overdue_s =
+                    Due::at(now).0.saturating_sub(claim.due.0).clamp(i16::MIN.into(), i16::MAX.into());
+                (to, self.request(to, Some(lane), bid.frames as u8, overdue_s as i16)?)
+            }
+            Task::Send(to, lane) => {
+                let frames_left = if lane.is_urgent() { self.turn_frames(to, lane) } else { bid.frames };
+                let turn = self.turn.take().filter(|turn| claim.follows.is_some() && turn.has_begun);
+                let turn = turn.unwrap_or(Turn { to, lane, frames_left, rounds: 0, has_begun: true });
+                if self.sending(to, lane).is_none_or(|place| self.outbound[place].is_untried()) {
+                    self.fill_batch(now, bid, turn, backlog);
+                }
+                let body = self.next_data(turn, &mut given)?;
+                // A turn that has yet to win the channel starts when its first frame has left.
+                self.turn = claim.follows.map(|_| turn);
+                (to, body)
+            }
+        };
+
+        let purpose = match body {
+            Body::Data { fragment: Some(_), .. } => "frame header",
+            Body::Data { .. } | Body::Rts { .. } => "poll",
+            Body::Ack { .. } | Body::Cts { .. } => "answer",
+            Body::Empty if task == Task::Announce => "news",
+            Body::Empty => "poll",
+        };
+        let mut frame = Frame { is_exhausted: self.duty.is_exhausted(now), ..Frame::new(self.me, to, body) };
+        let (plain_bytes, data_bytes) = (frame.encoded_bytes(), given.bytes());
+        // News would delay an emergency or an answer, and a frame that is parked must stay short.
+        let is_parked = frame.body == Body::Empty && task != Task::Announce;
+        if claim.priority > Priority::Emergency && !is_parked && !matches!(task, Task::Answer(_)) {
+            frame.news = self.news_within(now, bid, self.spec.most_bytes - plain_bytes, backlog, shared);
+        }
+        if task == Task::Announce && frame.news.is_none() {
+            (self.news, self.no_news_in) = (None, Some(backlog.revision()));
+            return None;
+        }
+        let bytes = frame.encode(&self.frame_key);
+        given.account.extend([(purpose, plain_bytes - data_bytes), ("news", bytes.len() - plain_bytes)]);
+        Some((bytes, Given { frame: Some(frame), ..given }))
+    }
+
+    pub(super) fn answer(&self, poll: Poll) -> Body {
+        let link_key = self.neighbours[&poll.from()].keys.inbound;
+        match poll {
+            Poll::Request { nonce, frames, .. } => {
+                Body::Cts { frames, tag: cts_tag(&link_key.for_poll(nonce), frames) }
+            }
+            Poll::Batch(id) => {
+                let (progress, key) = self.inbound.progress(id);
+                let tag = progress.tag(&key.unwrap_or_else(|| link_key.for_poll(id.nonce)));
+                Body::Ack { lane: id.lane, progress, tag }
+            }
+        }
+    }
+
+    fn may_be_parked(&self, now: Instant, bid: Bid) -> bool {
+        let is_long = bid.airtime > 4 * self.timing.control;
+        self.timing.is_rounded && is_long && bid.claim.follows.is_none() && !self.contention.is_idle(now)
+    }
+
+    /// A request keeps a collision short, and clears the receiver's side of the channel. It is not worth it for
+    /// a turn that is little longer.
+    fn needs_request(&self, bid: Bid) -> bool {
+        let is_long = bid.airtime.min(self.timing.frame * (bid.frames + 1)) > 16 * self.timing.control;
+        let has_begun = bid.claim.follows.is_some() && self.turn.is_some_and(|turn| turn.has_begun);
+        !has_begun && (is_long || bid.claim.misses > 1 && bid.frames > 1)
+    }
+
+    fn request(&mut self, to: Member, lane: Option<Lane>, frames: u8, overdue_s: i16) -> Option<Body> {
+        let neighbour = self.neighbours.get_mut(&to)?;
+        neighbour.requested = lane;
+        Some(Body::Rts { nonce: neighbour.request, frames, overdue_s })
+    }
+
+    /// The turn's next fragment, its poll, or both if they fit.
+    fn next_data(&mut self, turn: Turn, given: &mut Given) -> Option<Body> {
+        let Turn { to, lane, frames_left, rounds, .. } = turn;
+        let batch = self.sending(to, lane).map(|place| &mut self.outbound[place])?;
+        let fragment = frames_left.checked_sub(1).and_then(|_| batch.take_fragment());
+        given.account = fragment.as_ref().map_or(Vec::new(), |fragment| batch.account(fragment.index));
+        let polling =
+            Frame::new(self.me, to, Body::Data { lane, fragment: fragment.clone(), poll: Some(batch.nonce) });
+        let polls = (frames_left <= 1 || batch.unsent().next().is_none())
+            && polling.encoded_bytes() <= self.spec.most_bytes;
+        batch.is_polled |= polls;
+        given.turn = Some(Turn {
+            frames_left: frames_left.saturating_sub(1),
+            rounds: rounds + u32::from(polls),
+            ..turn
+        });
+        Some(if polls { polling.body } else { Body::Data { lane, fragment, poll: None } })
+    }
+
+    /// The bytes of bundles that fit so many frames.
+    fn room(&self, to: Member, frames: u32) -> usize {
+        fragment_bytes(self.me, to, self.spec.most_bytes, frames.max(1)) * frames.max(1) as usize
+            - BATCH_BYTES
+    }
+
+    /// Whether more has come that could join a batch that has yet to be tried.
+    pub(super) fn can_top_up(&self, to: Member, lane: Lane, backlog: &dyn Backlog) -> bool {
+        let Some(batch) = self.sending(to, lane).map(|place| &self.outbound[place]) else { return false };
+        let pile = backlog.piles().iter().find(|pile| (pile.contact, pile.lane) == (self.contact(to), lane));
+        batch.is_untried()
+            && pile.is_some_and(|pile| pile.next_sealed_bytes as usize + HEADER_BYTES <= batch.room)
+    }
+
+    /// Makes a batch for this turn, from any that has yet to be tried and what waits behind it.
+    fn fill_batch(
+        &mut self,
+        now: Instant,
+        bid: Bid,
+        Turn { to, lane, frames_left, .. }: Turn,
+        backlog: &mut dyn Backlog,
+    ) {
+        let untried = self.sending(to, lane).map(|place| self.outbound.remove(place));
+        let mut tickets = untried.map(|batch| batch.tickets).unwrap_or_default().into_iter();
+        let (mut room, mut bundles) =
+            (self.room(to, frames_left.min(self.affordable_frames(now, bid.claim.priority))), Vec::new());
+        while room > 0 || bundles.is_empty() || tickets.len() > 0 {
+            let most = if bundles.is_empty() { u32::MAX } else { room.saturating_sub(HEADER_BYTES) as u32 };
+            let take = || backlog.take(now, self.contact(to), lane, most).map(|parcel| parcel.ticket);
+            let Some(ticket) = tickets.next().or_else(take) else { break };
+            if let Some(bundle) = backlog.load(now, ticket) {
+                let is_full = bundles.len() + 1 >= most_bundles(self.spec.most_bytes);
+                room = if is_full {
+                    0
+                } else {
+                    room.saturating_sub(HEADER_BYTES + bundle.envelope.sealed.len())
+                };
+                bundles.push((ticket, bundle));
+            }
+        }
+        let Some(neighbour) = self.neighbours.get_mut(&to).filter(|_| !bundles.is_empty()) else { return };
+        let nonce = &mut neighbour.nonces[lane as usize];
+        *nonce = nonce.wrapping_add(1);
+        neighbour.served_at = if lane.is_urgent() { neighbour.served_at } else { now };
+        let fragment_bytes = |fragments| fragment_bytes(self.me, to, self.spec.most_bytes, fragments);
+        let mut batch = Outbound::new(
+            (to, lane, bid.claim.due),
+            bundles,
+            (&neighbour.keys.outbound, *nonce),
+            fragment_bytes,
+        );
+        batch.room = room;
+        self.outbound.push(batch);
+    }
+
+    fn news_within(
+        &mut self,
+        now: Instant,
+        bid: Bid,
+        spare_bytes: usize,
+        backlog: &mut dyn Backlog,
+        shared: &mut Shared,
+    ) -> Option<News> {
+        let room = spare_bytes.checked_sub(NEWS_BYTES).filter(|&room| room > 0)?;
+        if self.news.is_none() {
+            let bytes = backlog.news(now, self.contact(self.me).segment, room)?;
+            let is_spent = self.news_serial as u16 == u16::MAX;
+            self.news_serial =
+                if is_spent { u32::from(shared.rng.random::<u16>()) << 16 } else { self.news_serial + 1 };
+            let urgency =
+                if bid.claim.priority == Priority::Control { Urgency::Prompt } else { Urgency::Routine };
+            self.news = Some((News { serial: self.news_serial, bytes }, urgency));
+        }
+        self.news.as_ref().map(|(news, _)| news.clone()).filter(|news| news.bytes.len() <= room)
+    }
+}

@@ -1,0 +1,243 @@
+//! What a station does with the frames that it hears.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::{Bundle, Instant, Lane};
+use harbor_carrier::{Arrival, Event, Verdict};
+use rand::RngExt;
+
+use super::{MOST_ROUNDS, Owed, Poll, Shared, Station, Task, Turn};
+use crate::access::Priority;
+use crate::link::inbound::BatchId;
+use crate::link::most_bundles;
+use crate::wire::frame::{Body, Frame, Progress, cts_tag};
+use crate::wire::hello::Hello;
+use crate::wire::keys::Tag;
+use crate::wire::{Member, VERSION, batch};
+
+impl Station {
+    pub(super) fn receive(&mut self, now: Instant, bytes: &Bytes, shared: &mut Shared) {
+        if let Some(hello) = Hello::decode(bytes, &self.gossip_key, &self.channel.name) {
+            return self.receive_hello(now, hello, shared);
+        }
+        let mut frame = match Frame::decode(bytes, &self.frame_key) {
+            Some(Ok(frame)) => frame,
+            Some(Err(_)) => return shared.drops.add("malformed frame", 1),
+            None => return shared.drops.add("foreign frame", 1),
+        };
+        let (from, is_mine) = (frame.from, frame.to == self.me);
+        let exhausted_for = if frame.is_exhausted { self.duty.window() } else { Duration::ZERO };
+        // Keys are costly, so a neighbour is looked at only once it matters.
+        if is_mine || frame.is_exhausted || frame.news.is_some() {
+            self.neighbour(from, shared);
+        }
+        if let Some(neighbour) = self.neighbours.get_mut(&from) {
+            neighbour.hear(now, exhausted_for);
+            if let Some(news) = frame.news.take().filter(|news| neighbour.accept_news(news.serial)) {
+                shared.events.push_back(Event::News { from: self.contact(from), bytes: news.bytes });
+            }
+        } else if is_mine || usize::from(from) >= self.members.len() {
+            return shared.drops.add("unknown sender", 1);
+        }
+
+        let was_free = self.contention.is_free_for(now, from);
+        self.observe(now, &frame, shared);
+        // An answer can't come while the channel is busy, or before a frame that its sender had parked.
+        for awaited in self.awaited.iter_mut().filter(|awaited| self.timing.is_coarse || awaited.from == from)
+        {
+            awaited.until += self.spec.airtime(bytes.len()) + 2 * self.spec.slot;
+        }
+        if frame.body == Body::Empty {
+            return;
+        }
+        self.owed.iter_mut().for_each(|owed| owed.is_next = false);
+        // The channel that a request asked for has gone to another.
+        self.owed
+            .retain(|owed| self.timing.is_coarse || !matches!(owed.poll, Poll::Request { frames: 1.., .. }));
+        let turn = self.turn.take();
+        match frame.body {
+            _ if !is_mine => {}
+            Body::Data { lane, fragment, poll } => {
+                fragment.into_iter().for_each(|fragment| self.inbound.add(now, from, lane, fragment));
+                poll.into_iter()
+                    .for_each(|nonce| self.receive_poll(now, BatchId { from, lane, nonce }, shared));
+            }
+            Body::Rts { nonce, frames, .. } => {
+                self.owe(Poll::Request { from, nonce, frames: if was_free { frames } else { 0 } }, now);
+            }
+            Body::Cts { frames, tag } => self.receive_cts(now, from, (frames, tag), turn, shared),
+            Body::Ack { lane, progress, tag } => {
+                self.receive_ack(now, (from, lane), (progress, tag), turn, shared)
+            }
+            Body::Empty => {}
+        }
+    }
+
+    fn receive_hello(&mut self, now: Instant, Hello { version, from }: Hello, shared: &mut Shared) {
+        let Some(&node) = self.channel.members.get(usize::from(from)) else { return };
+        if version != VERSION {
+            shared.other_versions.insert(node, version);
+            return shared.drops.add("other version", 1);
+        }
+        shared.other_versions.remove(&node);
+        self.neighbours.get_mut(&from).into_iter().for_each(|neighbour| neighbour.greet(now));
+    }
+
+    fn owe(&mut self, poll: Poll, ready_at: Instant) {
+        self.owed.retain(|owed| {
+            owed.poll != poll && (owed.priority > Priority::Answer || owed.poll.from() != poll.from())
+        });
+        self.owed.push_back(Owed { poll, ready_at, priority: Priority::Answer, is_next: true });
+    }
+
+    fn receive_poll(&mut self, now: Instant, id: BatchId, shared: &mut Shared) {
+        let is_new = self.inbound.take_complete(id).is_some_and(|(sealed, began_at)| {
+            self.deliver(id, &sealed, now - began_at, shared).map_err(|why| shared.drops.add(why, 1)).is_ok()
+        });
+        self.owe(Poll::Batch(id), now + if is_new { self.timing.disk_wait(id.lane) } else { Duration::ZERO });
+    }
+
+    fn deliver(
+        &mut self,
+        id: BatchId,
+        sealed: &Bytes,
+        since_sent: Duration,
+        shared: &mut Shared,
+    ) -> Result<(), &'static str> {
+        let link_key = self.neighbours[&id.from].keys.inbound;
+        let (packed, key) = link_key.open(id.lane, id.nonce, sealed).ok_or("forged batch")?;
+        if self.inbound.has_seen(&key) {
+            return Err("repeated batch");
+        }
+        let bundles = batch::unpack(id.lane, &packed, most_bundles(self.spec.most_bytes));
+        let (first, mut verdicts) = (Arrival(shared.arrivals), Vec::new());
+        for bundle in bundles.map_err(|_| "malformed batch")? {
+            let (arrival, nodes) = (Arrival(shared.arrivals), shared.plan.region.nodes.len());
+            let is_valid = |Bundle { envelope, route, .. }: &Bundle| {
+                envelope.is_within_limits()
+                    && envelope.to.home.index() < nodes
+                    && route.target.index() < nodes
+            };
+            shared.arrivals += 1;
+            if let Some(mut bundle) = bundle.filter(is_valid) {
+                bundle.age += since_sent;
+                shared.events.push_back(Event::Arrived { arrival, from: self.contact(id.from), bundle });
+                verdicts.push(None);
+            } else {
+                // Its sender may have a newer plan, and keeps it.
+                shared.drops.add("invalid bundle", 1);
+                verdicts.push(Some(Verdict::Full));
+            }
+        }
+        self.inbound.remember(id, key, first, verdicts);
+        Ok(())
+    }
+
+    fn receive_cts(
+        &mut self,
+        now: Instant,
+        from: Member,
+        (frames, tag): (u8, Tag),
+        turn: Option<Turn>,
+        shared: &mut Shared,
+    ) {
+        let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
+        if cts_tag(&neighbour.keys.outbound.for_poll(neighbour.request), frames) != tag {
+            self.turn = turn;
+            return shared.drops.add("stale answer", 1);
+        }
+        neighbour.request = neighbour.request.wrapping_add(1);
+        if let Some(lane) = neighbour.requested.take() {
+            if frames == 0 {
+                neighbour.busy_until = now + self.timing.frame.mul_f64(shared.rng.random_range(2.0..12.0));
+            } else if !self.contention.is_quiet(now) {
+                self.turn =
+                    Some(Turn { to: from, lane, frames_left: frames.into(), rounds: 0, has_begun: true });
+            }
+        }
+        self.count_answer(from, shared);
+    }
+
+    fn receive_ack(
+        &mut self,
+        now: Instant,
+        (from, lane): (Member, Lane),
+        (progress, tag): (Progress, Tag),
+        turn: Option<Turn>,
+        shared: &mut Shared,
+    ) {
+        let link_key = self.neighbours[&from].keys.outbound;
+        let Some(place) = self.outbound.iter().position(|batch| {
+            (batch.to, batch.lane) == (from, lane)
+                && match progress {
+                    Progress::Partial(_) => {
+                        batch.is_polled && progress.tag(&link_key.for_poll(batch.nonce)) == tag
+                    }
+                    _ => progress.tag(&batch.key) == tag,
+                }
+        }) else {
+            self.turn = turn;
+            return shared.drops.add("stale answer", 1);
+        };
+        self.count_answer(from, shared);
+        let batch = &mut self.outbound[place];
+        (batch.is_polled, batch.misses) = (false, 0);
+        match progress {
+            Progress::Stored { refused } => {
+                let verdict = |(place, ticket)| match refused.get(place) {
+                    Some(true) => Event::Refused(ticket),
+                    _ => Event::Handed(ticket),
+                };
+                shared
+                    .events
+                    .extend(self.outbound.remove(place).tickets.into_iter().enumerate().map(verdict));
+            }
+            Progress::Whole => batch.acknowledge_whole(now),
+            // It has restarted before the batch reached its disk.
+            Progress::Partial(_) if batch.whole.is_some() => {
+                shared.events.extend(self.outbound.remove(place).tickets.into_iter().map(Event::Returned));
+            }
+            Progress::Partial(received) => {
+                batch.acknowledge(received);
+                let (frames_left, stalls) = (batch.lost(), batch.stalls);
+                self.turn = turn
+                    .filter(|turn| {
+                        (turn.to, turn.lane) == (from, lane) && turn.rounds < MOST_ROUNDS && frames_left > 0
+                    })
+                    .map(|turn| Turn { frames_left, ..turn });
+                let state =
+                    self.neighbours.get_mut(&from).and_then(|neighbour| neighbour.give_up(now, stalls));
+                self.report(from, state, shared);
+            }
+        }
+    }
+
+    fn count_answer(&mut self, from: Member, shared: &mut Shared) {
+        self.awaited.retain(|awaited| awaited.from != from);
+
+        for given in self.modem.frames_mut().filter(|given| given.task.peer() == Some(from)) {
+            given.is_answered = true;
+        }
+        let state = self.neighbours.get_mut(&from).and_then(|neighbour| neighbour.answer());
+        self.report(from, state, shared);
+    }
+}
+
+impl Poll {
+    pub(super) fn from(self) -> Member {
+        match self {
+            Self::Batch(BatchId { from, .. }) | Self::Request { from, .. } => from,
+        }
+    }
+}
+
+impl Task {
+    /// The neighbour whose answer it needs.
+    pub(super) fn peer(self) -> Option<Member> {
+        match self {
+            Self::Send(to, _) | Self::Ask(to, ..) | Self::Probe(to) => Some(to),
+            Self::Answer(_) | Self::Announce | Self::Hello => None,
+        }
+    }
+}

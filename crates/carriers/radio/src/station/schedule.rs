@@ -1,0 +1,220 @@
+//! Chooses what a station should send next: the most urgent task that is ready and has the duty.
+
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Lane};
+use harbor_carrier::{Backlog, ContactState, Due, Event, Pile, Urgency};
+
+use super::{Poll, Shared, Station, Task, Turn};
+use crate::access::Priority;
+use crate::access::contention::Claim;
+use crate::link::outbound::Outbound;
+use crate::t;
+use crate::wire::Member;
+use crate::wire::batch::HEADER_BYTES;
+
+/// No new batch starts for a neighbour whose disk is so many behind.
+const MOST_UNSTORED: usize = 32;
+/// A batch that has not reached the neighbour's disk by then is given back.
+const DISK_PATIENCE: Duration = Duration::from_secs(600);
+/// Probes of contacts that are down take at most one part in so many of the duty.
+const PROBE_SHARE: u32 = 16;
+
+/// A task that wants the channel.
+#[derive(Clone, Copy)]
+pub struct Bid {
+    pub task: Task,
+    pub claim: Claim,
+    /// Of the frames that it would send in one turn.
+    pub frames: u32,
+    ready_at: Instant,
+    pub airtime: Duration,
+    /// The priority whose reserve of duty it must leave.
+    pub spends_as: Priority,
+}
+
+impl Station {
+    pub(super) fn choose(
+        &mut self,
+        now: Instant,
+        backlog: &mut dyn Backlog,
+        shared: &mut Shared,
+    ) -> Option<Bid> {
+        self.give_back(|batch| batch.whole.is_some_and(|(since, _)| now - since >= DISK_PATIENCE), shared);
+        let mut bids = self.bid_for_upkeep(now, backlog);
+        bids.extend(self.outbound.iter().map(|batch| self.bid_for_batch(now, batch)));
+        let segment = self.contact(self.me).segment;
+        for pile in backlog.piles().iter().filter(|pile| pile.contact.segment == segment) {
+            let to = self.members.get(&pile.contact.peer).copied();
+            match to.filter(|&to| self.neighbour(to, shared).is_some()) {
+                Some(to) => bids.extend(self.bid_for_pile(now, to, pile)),
+                None if self.unknown.insert(pile.contact.peer) => {
+                    shared.events.push_back(Event::Changed(pile.contact, ContactState::Down));
+                }
+                None => {}
+            }
+        }
+
+        // Another frame would only get in the way of the answer.
+        bids.retain(|bid| {
+            let shares_burst = self.timing.is_coarse && bid.claim.priority == Priority::Emergency;
+            self.awaited.iter().all(|awaited| {
+                bid.task != awaited.task && (shares_burst || bid.claim.priority < awaited.priority)
+            })
+        });
+        // Coming before all that is due keeps the channel for a turn, and its place for a frame in the modem.
+        let given = self.modem.newest().filter(|given| !given.is_answered).map(|given| given.task);
+        bids.sort_by_key(|bid| {
+            (bid.claim.priority, bid.claim.follows.is_none(), Some(bid.task) != given, bid.claim.due)
+        });
+        bids.into_iter().find(|bid| {
+            self.is_time(now, bid.ready_at)
+                && self.is_time(now, self.duty.permits_at(now, bid.spends_as, bid.airtime))
+        })
+    }
+
+    /// For one control frame.
+    fn bid(&self, task: Task, priority: Priority, ready_at: Instant) -> Bid {
+        let misses = task.peer().map_or(0, |peer| self.neighbours[&peer].misses);
+        let claim = Claim { misses, ..Claim::new(priority) };
+        Bid { task, claim, frames: 0, ready_at, airtime: self.timing.control, spends_as: priority }
+    }
+
+    fn bid_for_upkeep(&self, now: Instant, backlog: &dyn Backlog) -> Vec<Bid> {
+        let mut bids = Vec::new();
+        for owed in &self.owed {
+            let mut bid = self.bid(Task::Answer(owed.poll), owed.priority, owed.ready_at);
+            let is_urgent = matches!(owed.poll, Poll::Batch(id) if id.lane.is_urgent());
+            (bid.claim.follows, bid.spends_as) =
+                (owed.is_next.then_some((!is_urgent).into()), Priority::Answer);
+            bids.push(bid);
+        }
+        bids.extend(self.hellos.last().map(|&at| self.bid(Task::Hello, Priority::Control, at)));
+
+        let announced = backlog.announcements().iter().filter(|(segment, _)| segment.0 == self.id.0);
+        let urgency = announced
+            .map(|&(_, urgency)| urgency)
+            .min()
+            .filter(|_| self.no_news_in != Some(backlog.revision()));
+        if let Some(urgency) = urgency.into_iter().chain(self.news.as_ref().map(|news| news.1)).min() {
+            let priority = if urgency == Urgency::Prompt { Priority::Control } else { Priority::Routine };
+            bids.push(Bid { airtime: self.timing.exchange, ..self.bid(Task::Announce, priority, now) });
+        }
+
+        let least_gap = self.duty.time_to_earn(self.timing.control) * PROBE_SHARE * self.doubted.len() as u32;
+        for &member in &self.doubted {
+            let neighbour = &self.neighbours[&member];
+            let at = match neighbour.state {
+                ContactState::Down => neighbour.probe_at(least_gap),
+                _ => self.retry_at(now, member, Priority::Control),
+            };
+            bids.push(self.bid(Task::Probe(member), Priority::Control, at));
+        }
+        bids
+    }
+
+    fn retry_at(&self, now: Instant, to: Member, priority: Priority) -> Instant {
+        let neighbour = &self.neighbours[&to];
+        let at = neighbour.retry_at(
+            now,
+            self.timing.exchange,
+            priority == Priority::Emergency,
+            self.duty.window(),
+        );
+        if priority >= Priority::Ordinary { at.max(neighbour.busy_until) } else { at }
+    }
+
+    fn bid_for_batch(&self, now: Instant, batch: &Outbound) -> Bid {
+        let (to, lane) = (batch.to, batch.lane);
+        if let Some((since, told_at)) = batch.whole {
+            let at = told_at + (told_at - since).max(8 * self.timing.frame);
+            let at = at.max(self.retry_at(now, to, Priority::Routine));
+            return self.bid(Task::Ask(to, lane, batch.nonce), Priority::Routine, at);
+        }
+        let bytes = (batch.unsent().count() * self.spec.most_bytes).min(batch.bytes());
+        let mut bid = self.bid_for_turn(now, to, lane, batch.due, bytes);
+        if lane.is_urgent() {
+            bid.claim.misses = batch.misses;
+        }
+        // Nothing of a batch counts until all of it has come, so its last repeats draw on the reserve.
+        if batch.is_sent() {
+            bid.spends_as = bid.spends_as.min(Priority::Routine);
+        }
+        bid
+    }
+
+    fn bid_for_pile(&self, now: Instant, to: Member, pile: &Pile) -> Option<Bid> {
+        let neighbour = &self.neighbours[&to];
+        let unstored = self.outbound.iter().filter(|batch| (batch.to, batch.lane) == (to, pile.lane)).count();
+        if neighbour.state == ContactState::Down
+            || self.sending(to, pile.lane).is_some()
+            || unstored >= MOST_UNSTORED
+        {
+            return None;
+        }
+        let bytes = pile.sealed_bytes as usize + HEADER_BYTES * pile.bundles as usize;
+        let mut bid = self.bid_for_turn(now, to, pile.lane, pile.due, bytes);
+        if pile.lane.is_urgent() {
+            bid.claim.misses = 0;
+        }
+        if bid.claim.follows.is_none() {
+            // A small pile waits for company, the longer as duty runs out.
+            let spent = self.duty.spent(now);
+            let linger_s = match bid.claim.priority {
+                Priority::Emergency => 0.0,
+                Priority::Expedited if self.contention.is_quiet(now) => t!("LX", 4.0),
+                Priority::Expedited => 0.0,
+                Priority::Ordinary => t!("LO", 60.0) * spent,
+                _ => 2.0 + t!("LB", 200.0) * spent,
+            };
+            let full = self.turn_frames(to, pile.lane) as usize * self.spec.most_bytes;
+            let since = if pile.lane.is_urgent() { pile.since } else { pile.since.max(neighbour.served_at) };
+            let empty = 1.0 - (bytes as f64 / full as f64).min(1.0);
+            bid.ready_at = bid.ready_at.max(since + Duration::from_secs_f64(linger_s * empty));
+        }
+        Some(bid)
+    }
+
+    fn bid_for_turn(&self, now: Instant, to: Member, lane: Lane, due: Due, bytes: usize) -> Bid {
+        let priority = match lane {
+            Lane::Emergency => Priority::Emergency,
+            Lane::UrgentReceipt => Priority::Expedited,
+            Lane::Receipt | Lane::Bulk if due > Due::at(now) => Priority::Background,
+            Lane::Text | Lane::Receipt | Lane::Bulk => Priority::Ordinary,
+        };
+        let mut bid = self.bid(Task::Send(to, lane), priority, self.retry_at(now, to, priority));
+        let frames = (bytes.div_ceil(self.spec.most_bytes * 15 / 16) as u32).min(self.turn_frames(to, lane));
+        (bid.claim.due, bid.frames) = (due, frames.min(self.affordable_frames(now, priority)));
+        bid.airtime += self.spec.airtime(bytes.min(self.spec.most_bytes)) * frames;
+        let is_mine = |turn: Turn| {
+            (turn.to, turn.lane) == (to, lane) && (turn.has_begun || !self.contention.is_quiet(now))
+        };
+        if self.turn.is_some_and(is_mine) {
+            (bid.claim.follows, bid.ready_at) = (Some((!lane.is_urgent()).into()), now);
+        }
+        if self.turn.is_some_and(|turn| is_mine(turn) && turn.has_begun) {
+            (bid.airtime, bid.spends_as) =
+                (bid.airtime.min(self.timing.frame), priority.min(Priority::Routine));
+        }
+        bid
+    }
+
+    pub(super) fn affordable_frames(&self, now: Instant, priority: Priority) -> u32 {
+        (self.duty.available(now, priority).div_duration_f64(self.timing.frame) as u32).max(1)
+    }
+
+    /// A longer turn spreads its overhead over more frames, and keeps others waiting.
+    pub(super) fn turn_frames(&self, to: Member, lane: Lane) -> u32 {
+        // Neither a hidden sender nor a coarse modem can cut in.
+        let is_unbreakable = self.timing.is_coarse || self.neighbours[&to].has_hidden_terminals;
+        let longest = match lane {
+            Lane::Emergency => t!("TE", 1.8),
+            Lane::UrgentReceipt => 0.6,
+            Lane::Text | Lane::Receipt if !is_unbreakable => t!("TO", 19.0),
+            _ => t!("TS", 7.0),
+        };
+        let least = if lane == Lane::UrgentReceipt { 1 } else { 3 };
+        ((longest / self.timing.frame.as_secs_f64()) as u32)
+            .clamp(least, if self.timing.is_coarse { 6.max(self.spec.frames_held() as u32 - 2) } else { 32 })
+    }
+}

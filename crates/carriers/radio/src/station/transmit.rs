@@ -1,0 +1,240 @@
+//! Keeps the right frame in the modem, and follows it until it has left.
+
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_carrier::Backlog;
+use rand::RngExt;
+
+use super::schedule::Bid;
+use super::{Awaited, Given, MOST_ROUNDS, Poll, STALL, Shared, Station, Task};
+use crate::access::contention::{Claim, Slot};
+use crate::access::{Priority, Timing};
+use crate::link::outbound::Outbound;
+use crate::t;
+use crate::wire::Member;
+use crate::wire::frame::{Body, batch_number};
+
+impl Station {
+    pub fn drive(&mut self, now: Instant, backlog: &mut dyn Backlog, shared: &mut Shared) {
+        if self.seen == Some(backlog.revision()) && self.deadline.is_none_or(|deadline| now < deadline) {
+            return;
+        }
+        self.deadline = None;
+        while let Some(place) = self.awaited.iter().position(|awaited| awaited.until <= now) {
+            let awaited = self.awaited.remove(place);
+            self.count_miss(now, awaited, shared);
+        }
+        while self.is_attached && self.is_working && self.step(now, backlog, shared) {}
+        if let Some(at) = self.awaited.iter().map(|awaited| awaited.until).chain(self.modem.deadline()).min()
+        {
+            self.is_time(now, at);
+        }
+        let frames = self.modem.frames().count() as u32;
+        if self.is_attached && (frames == 0 || self.modem.is_held()) {
+            self.busy_since = None;
+        } else if self.is_working {
+            let stalls_at = *self.busy_since.get_or_insert(now) + STALL + self.timing.frame * frames;
+            let has_stalled = self.is_time(now, stalls_at);
+            self.set_working(!has_stalled, shared);
+        }
+        self.seen = Some(backlog.revision());
+    }
+
+    fn count_miss(&mut self, now: Instant, Awaited { task, from, .. }: Awaited, shared: &mut Shared) {
+        if let Task::Send(to, lane) = task {
+            self.turn.take_if(|turn| lane.is_urgent() || turn.rounds >= MOST_ROUNDS);
+            // Asking is slower than repeating, and for a short frame no cheaper.
+            if let Some(batch) = self.sending(to, lane).map(|place| &mut self.outbound[place]) {
+                batch.misses += 1;
+                if batch.fragments() == 1
+                    && (lane.is_urgent() || self.spec.airtime(batch.bytes()) < 3 * self.timing.control)
+                {
+                    batch.rewind(0);
+                }
+            }
+        }
+        let luck = shared.rng.random();
+        let state = self.neighbours.get_mut(&from).and_then(|neighbour| neighbour.miss(now, luck));
+        self.report(from, state, shared);
+    }
+
+    /// Gives whether there may be more to do.
+    fn step(&mut self, now: Instant, backlog: &mut dyn Backlog, shared: &mut Shared) -> bool {
+        let ready = self
+            .choose(now, backlog, shared)
+            .map(|bid| (bid, self.contention.slot(now, bid.claim, self.luck)));
+        let ready = ready.filter(|(_, slot)| self.is_time(now, slot.opens_at));
+        let has_room = if self.timing.is_coarse {
+            self.modem.frames().count() < self.spec.frames_held()
+        } else {
+            self.make_room(now, ready, backlog)
+        };
+        let Some((bid, mut slot)) = ready.filter(|_| has_room) else { return false };
+        let Some((bytes, given)) = self.compose(now, bid, backlog, shared) else {
+            return self.seen.replace(backlog.revision()) != self.seen || bid.task == Task::Announce;
+        };
+        // The frame ahead of it is flushed at once, and takes the slot that this one was given.
+        let is_behind = self.modem.newest().is_some() && !self.timing.is_coarse;
+        if is_behind {
+            slot.at = slot.at.min(now.max(self.contention.cleared_at()));
+            let polls = self.modem.newest().is_some_and(|ahead| ahead.polls().is_some());
+            self.owed.iter_mut().for_each(|owed| owed.is_next &= !polls);
+        }
+        // When a coarse modem is said to have sent a frame, its answer has often come already.
+        if self.timing.is_coarse {
+            self.burst_until = self.burst_until.max(now) + self.spec.airtime(bytes.len());
+            self.commit(self.burst_until, &given);
+        }
+        self.modem.give(now, bytes, given, slot.wait, slot.at);
+        self.timing.is_coarse || is_behind
+    }
+
+    /// Deals with the frame that the modem has, and gives whether it should get the one that is ready.
+    fn make_room(&mut self, now: Instant, ready: Option<(Bid, Slot)>, backlog: &dyn Backlog) -> bool {
+        if let Some(given) = self.modem.newest() {
+            let can_withdraw = self.spec.can_withdraw();
+            match ready {
+                Some((bid, slot))
+                    if bid.task == given.task && !(can_withdraw && self.is_outdated(given, backlog)) =>
+                {
+                    self.modem.set_wait(now, slot.wait);
+                    return false;
+                }
+                _ if can_withdraw => self.modem.withdraw(),
+                Some((bid, _)) if bid.claim.priority < given.priority => {}
+                // It can't be taken back, so it goes as soon as it does no harm.
+                _ => {
+                    let priority = given.priority.clamp(Priority::Emergency, Priority::Routine);
+                    let slot = self.contention.slot(now, Claim::new(priority), self.luck);
+                    if self.is_time(now, slot.opens_at) {
+                        self.modem.set_wait(now, slot.wait)
+                    } else {
+                        self.modem.hold()
+                    }
+                    return false;
+                }
+            }
+        }
+        // A frame that may yet go must not be made again.
+        ready.is_some_and(|(bid, _)| self.modem.frames().all(|given| given.task != bid.task))
+    }
+
+    /// Whether the same task would now make a better frame.
+    fn is_outdated(&self, given: &Given, backlog: &dyn Backlog) -> bool {
+        match given.task {
+            Task::Answer(poll) => given.body() != Some(&self.answer(poll)),
+            Task::Send(to, lane) if lane.is_urgent() => {
+                given.is_answered || self.can_top_up(to, lane, backlog)
+            }
+            _ => given.is_answered,
+        }
+    }
+
+    /// The frame has left, or is sure to.
+    fn commit(&mut self, ends_at: Instant, given: &Given) {
+        match given.task {
+            Task::Hello => _ = self.hellos.pop(),
+            // If the disk has caught up meanwhile, there is more to say.
+            Task::Answer(poll) if given.body() == Some(&self.answer(poll)) => {
+                self.owed.retain(|owed| owed.poll != poll)
+            }
+            _ => {}
+        }
+        self.news
+            .take_if(|(news, _)| given.frame.as_ref().is_some_and(|frame| frame.news.as_ref() == Some(news)));
+        if let Some((batch, index)) = self.batch_of(given) {
+            batch.mark_sent(index);
+        }
+        // An empty frame that was parked has no bearing on a turn that has begun since.
+        let is_own_turn = self.turn.is_some_and(|turn| given.task == Task::Send(turn.to, turn.lane));
+        if given.turn.is_none_or(|turn| turn.has_begun) || !is_own_turn {
+            self.turn = given.turn.filter(|_| !given.is_answered);
+        }
+        if let Some(from) = given.polls().filter(|_| !given.is_answered) {
+            let until = ends_at + self.timeout(ends_at, from, given);
+            self.awaited.retain(|awaited| awaited.from != from);
+            self.awaited.push(Awaited { task: given.task, from, priority: given.priority, until });
+        }
+    }
+
+    /// From a poll's end until its answer counts as missed.
+    fn timeout(&self, now: Instant, from: Member, poll: &Given) -> Duration {
+        let Timing { answer, exchange, frame, slot, is_rounded, .. } = self.timing;
+        let disk = if let Some(Body::Data { lane, .. }) = poll.body() {
+            self.timing.disk_wait(*lane)
+        } else {
+            Duration::ZERO
+        };
+        // The answer may be behind a parked frame, and a repeat that was made too soon could not be taken back.
+        let parked = if is_rounded && self.contention.is_quiet(now) {
+            exchange.mul_f64(t!("RISK", 1.0))
+        } else {
+            Duration::ZERO
+        };
+        // A modem that collides never senses the other frame, so a repeat must outwait it.
+        let may_be_jammed = self.contention.has_long_frames(now) || self.neighbours[&from].misses > 0;
+        let jam = if may_be_jammed { frame + 2 * slot } else { Duration::ZERO };
+        (answer + disk + parked).max(jam.saturating_sub(self.spec.airtime(poll.bytes())))
+    }
+
+    pub(super) fn handle_left(&mut self, now: Instant, shared: &mut Shared) {
+        let Some(given) = self.modem.handle_left() else { return };
+        self.set_working(true, shared);
+        if t!("TRACE", -1.0) == f64::from(self.id.0) || t!("TRACE", -1.0) == 999.0 {
+            let mut f = given.frame.clone();
+            if let Some(crate::wire::frame::Frame { body: Body::Data { fragment: Some(x), .. }, .. }) = &mut f
+            {
+                x.bytes.clear();
+            }
+            if let Some(crate::wire::frame::Frame {
+                body: Body::Ack { progress: crate::wire::frame::Progress::Stored { refused }, .. },
+                ..
+            }) = &mut f
+            {
+                refused.clear();
+            }
+            eprintln!(
+                "TR {:.3} ch{} {} {}B {:?} {}",
+                now.as_secs_f64(),
+                self.id.0,
+                self.me,
+                given.account.iter().map(|a| a.1).sum::<usize>(),
+                given.priority,
+                f.map_or("hello".into(), |f| format!(
+                    "->{} {}{}{:?}",
+                    f.to,
+                    if f.is_exhausted { "EXH " } else { "" },
+                    if f.news.is_some() { "NEWS " } else { "" },
+                    f.body
+                ))
+            );
+        } // TUNING
+        given.account.iter().for_each(|&(purpose, bytes)| shared.air_bytes.add(purpose, bytes));
+        let airtime = self.spec.airtime(given.bytes());
+        let is_urgent_answer = matches!(given.task, Task::Answer(Poll::Batch(id)) if id.lane.is_urgent());
+        self.duty.spend(now, if is_urgent_answer { Priority::Emergency } else { given.priority }, airtime);
+        if !self.timing.is_coarse {
+            self.commit(now, &given);
+            given.frame.iter().for_each(|frame| self.observe(now, frame, shared));
+        }
+    }
+
+    pub(super) fn handle_withdrawn(&mut self, count: usize) {
+        for given in self.modem.handle_withdrawn(count) {
+            if let Some((batch, index)) = self.batch_of(&given) {
+                batch.rewind(index);
+            }
+        }
+    }
+
+    /// The batch of the fragment that it carries, and that fragment's index.
+    fn batch_of(&mut self, given: &Given) -> Option<(&mut Outbound, u32)> {
+        let (Task::Send(to, lane), Body::Data { fragment: Some(fragment), .. }) = (given.task, given.body()?)
+        else {
+            return None;
+        };
+        let batch = self.sending(to, lane).map(|place| &mut self.outbound[place])?;
+        (batch_number(batch.nonce) == fragment.number).then_some((batch, fragment.index))
+    }
+}

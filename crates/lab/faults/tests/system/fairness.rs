@@ -1,0 +1,111 @@
+//! Who gets the air: a sender's excess delays only their own mail, and bulk takes what is left.
+
+use std::time::Duration;
+
+use harbor_bundle::Class;
+use harbor_bundle::app::ToNode;
+use harbor_region::NodeId;
+use harbor_scenario::{MessageId, Reason, ResidentId, What};
+use harbor_sim::{Outcome, Tap};
+
+use crate::story::{ANN, BOB, CAI, HOUR_S, Story, WIFI};
+
+/// Ann and the crowd live at node 0, one radio hop from Bob and Cai.
+fn one_hop(crowd: usize) -> Story {
+    let mut story = Story::new([0, 1], &[], &[&[0, 1]]);
+    story.crowd = vec![0; crowd];
+    story
+}
+
+const HOG: ResidentId = ResidentId(3);
+
+fn delivered_s(outcome: &Outcome, id: MessageId) -> u64 {
+    let delivered = What::Delivered { id };
+    outcome.history.iter().find(|event| event.what == delivered).map_or(u64::MAX, |event| event.at.as_secs())
+}
+
+fn refusal(outcome: &Outcome, of: &MessageId) -> Option<(Reason, Option<Duration>)> {
+    outcome.history.iter().find_map(|event| match &event.what {
+        What::Refused { id, reason, retry_after } if id == of => Some((*reason, *retry_after)),
+        _ => None,
+    })
+}
+
+/// An altered app, which makes each large envelope two hours old and says that it has no leave.
+struct Backdater;
+
+impl Tap for Backdater {
+    fn to_node(&mut self, _: Duration, _: NodeId, packet: &mut ToNode) {
+        if let ToNode::Submit(submit) = packet
+            && submit.envelope.sealed.len() > 1000
+        {
+            (submit.age, submit.request) = (Duration::from_secs(2 * HOUR_S), None);
+        }
+    }
+}
+
+#[test]
+fn a_megabyte_of_texts_delays_anothers_by_one_burst_at_most() {
+    let mut story = one_hop(1);
+    (0..128).for_each(|_| _ = story.send(10, [HOG, CAI], 8000));
+    let [early, late] = [20, 2 * HOUR_S].map(|at_s| story.send(at_s, [ANN, BOB], 20));
+    let outcome = story.play(3 * HOUR_S, &[]);
+    assert!(delivered_s(&outcome, early) < 600 && delivered_s(&outcome, late) < 2 * HOUR_S + 300);
+}
+
+#[test]
+fn nor_can_they_be_sent_through_a_home_that_an_ip_path_reaches() {
+    let mut story = Story::new([0, 2], &[(0, 1, WIFI)], &[&[1, 2]]);
+    story.crowd = vec![0, 1];
+    story.go(5, ResidentId(4), 2);
+    (0..128).for_each(|n| _ = story.send(60 + n, [HOG, ResidentId(4)], 8000));
+    let text = story.send(2 * HOUR_S, [ANN, BOB], 20);
+    assert!(delivered_s(&story.play(3 * HOUR_S, &[]), text) < 2 * HOUR_S + 300);
+}
+
+#[test]
+fn a_claimed_age_earns_no_earlier_turn() {
+    let mut story = one_hop(8);
+    let honest: Vec<_> = (0..100).map(|_| story.send(10, [ANN, BOB], 100)).collect();
+    let backdated: Vec<_> = (3..11).map(|hog| story.send(11, [ResidentId(hog), CAI], 8000)).collect();
+    let outcome = story.play_through(&mut Backdater, 3 * HOUR_S, &[]);
+    let last_honest = honest.into_iter().map(|id| delivered_s(&outcome, id)).max();
+    assert!(last_honest < backdated.into_iter().map(|id| delivered_s(&outcome, id)).max());
+}
+
+#[test]
+fn a_first_call_gets_through_a_flood_of_keys_at_its_own_gateway() {
+    let mut story = one_hop(200);
+    for call in 0..2000 {
+        story.send_as(Class::Emergency, 10 + u64::from(call), [ResidentId(3 + call % 200), CAI], 199);
+    }
+    let call = story.send_as(Class::Emergency, 1500, [ANN, BOB], 50);
+    assert!(delivered_s(&story.play(HOUR_S, &[]), call) < 1530);
+}
+
+#[test]
+fn photos_go_while_the_air_has_room_and_again_at_the_retry_time() {
+    let photos = |retry_s: Option<u64>| {
+        let mut story = one_hop(0);
+        let mut ids: Vec<_> = (0..40).map(|n| story.send_as(Class::Bulk, 10 + n, [ANN, BOB], 8000)).collect();
+        ids.extend(retry_s.map(|at_s| story.send_as(Class::Bulk, at_s, [ANN, BOB], 8000)));
+        let outcome = story.play(12 * HOUR_S, &["unshown=0"]);
+        ids.iter().map(|id| refusal(&outcome, id)).collect::<Vec<_>>()
+    };
+    let refusals = photos(None);
+    assert_eq!(refusals[..5], [None; 5]);
+    let Some((Reason::Overload, Some(retry_after))) = refusals[39] else { panic!("{refusals:?}") };
+    assert_eq!(photos(Some(50 + retry_after.as_secs()))[40], None);
+}
+
+#[test]
+fn a_file_too_large_for_the_radios_gets_no_retry_time_and_goes_within_a_shelter() {
+    let mut story = one_hop(0);
+    story.region.nodes.iter_mut().for_each(|node| node.storage_bytes = 64 << 20);
+    let far = story.send_as(Class::Bulk, 10, [ANN, BOB], 8 << 20);
+    story.go(20, BOB, 0);
+    let near = story.send_as(Class::Bulk, 30, [ANN, BOB], 8 << 20);
+    let outcome = story.play(100, &[]);
+    assert_eq!(refusal(&outcome, &far), Some((Reason::Overload, None)));
+    assert!(delivered_s(&outcome, near) < 40);
+}

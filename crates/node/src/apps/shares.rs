@@ -1,0 +1,301 @@
+//! Fair shares of the air, by virtual clocks.
+//!
+//! Every queue serves a lane in order of due time, so the origin alone can hold a sender to their share: it
+//! defers what runs ahead of their clock, and demotes what runs far ahead. Keys are free, so a node's
+//! senders also draw on common pools, where a key's first bytes have a pool of their own.
+
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Kind, ResidentKey, Standing};
+use harbor_region::Desk;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::custody::Sender;
+
+/// A virtual clock's terms. The clock reads the time at which all that it was charged is paid off.
+#[derive(Clone, Copy)]
+struct Meter {
+    /// This much may go at once with no deferral.
+    burst: f64,
+    per_s: f64,
+    /// What would be deferred for longer is demoted, and is not charged.
+    limit_s: f64,
+}
+
+/// One sender's bytes of each class. The burst is more than the busiest resident sends in a storm.
+const SENDER: Meter = Meter { burst: 32_768.0, per_s: 4.0, limit_s: 3600.0 };
+
+/// The bytes of senders who owe at most `LIGHT_BYTES`, and of the rest.
+const LIGHT: Meter = Meter { burst: 262_144.0, per_s: 60.0, limit_s: 3600.0 };
+const HEAVY: Meter = Meter { burst: 65_536.0, per_s: 16.0, limit_s: 3600.0 };
+const LIGHT_BYTES: f64 = 2048.0;
+
+/// One sender's emergencies, by count: enough for a frantic few minutes, and then one a minute.
+const CALLER: Meter = Meter { burst: 10.0, per_s: 1.0 / 60.0, limit_s: 0.0 };
+
+/// The bytes of first calls, and of replies. Further calls have less.
+const FIRST_CALLS: Meter = Meter { burst: 4096.0, per_s: 20.0, limit_s: 600.0 };
+const FURTHER_CALLS: Meter = Meter { burst: 2048.0, per_s: 4.0, limit_s: 600.0 };
+
+/// What a bundle costs on each hop besides its sealed bytes.
+const OVERHEAD_BYTES: f64 = 12.0;
+
+/// A desk that the plan lists answers a whole district. It draws on no pool.
+const DESK_FACTOR: f64 = 50.0;
+
+/// After this long a call is a first one again, and replies that were earned are stale.
+const CALL_MEMORY: Duration = Duration::from_secs(3600);
+
+/// Keeps the table under 1 MiB. While it is full, newcomers count as heavy senders.
+const MAX_ACCOUNTS: usize = 14_000;
+
+const PRUNE_EVERY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Shares {
+    desks: FxHashSet<Sender>,
+    accounts: FxHashMap<Sender, Account>,
+    /// By whether the keys are long known, and then by whether the bundles need the air.
+    pools: [[Pools; 2]; 2],
+    next_pruning: Instant,
+    peak_bytes: usize,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Account {
+    /// Texts, receipts and bulk.
+    bytes: [Instant; 3],
+    calls: Instant,
+    has_called_until: Instant,
+    /// Each emergency that a resident is handed earns one reply and one urgent receipt.
+    replies: u32,
+    receipts: u32,
+    earned_until: Instant,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Pools {
+    /// For each class, the light and the heavy.
+    bytes: [[Instant; 2]; 3],
+    first_calls: Instant,
+    further_calls: Instant,
+    replies: Instant,
+}
+
+/// A copy of one sender's clocks. What is charged to it counts once it is committed.
+pub struct Ledger {
+    now: Instant,
+    sender: Sender,
+    is_long_known: bool,
+    pub needs_air: bool,
+    is_desk: bool,
+    /// The table has no room for them.
+    is_untracked: bool,
+    account: Account,
+    pools: Pools,
+}
+
+impl Meter {
+    /// Moves a clock on, and says by how much it has then run ahead. `None` if that is past the limit.
+    fn charge(self, now: Instant, clock: &mut Instant, cost: f64) -> Option<Duration> {
+        let paid = now.max(*clock) + Duration::from_micros((cost / self.per_s * 1e6) as u64);
+        let ahead_s = (paid - now).as_secs_f64() - self.burst / self.per_s;
+        (ahead_s <= self.limit_s).then(|| {
+            *clock = paid;
+            Duration::from_secs_f64(ahead_s.max(0.0))
+        })
+    }
+}
+
+/// The deferral of a bundle that leaves by IP, from the bytes of its sender's that have no receipt yet. It
+/// matters on a slow link, and when the link proves to have been cut.
+pub fn deferral_by_ip(unsettled_bytes: u64) -> Duration {
+    Duration::from_secs_f64(
+        ((unsettled_bytes as f64 - SENDER.burst) / SENDER.per_s).clamp(0.0, SENDER.limit_s),
+    )
+}
+
+impl Ledger {
+    /// How a bundle travels: its standing, and how much later than now it falls due.
+    pub fn charge(&mut self, kind: Kind, sealed_bytes: u64) -> (Standing, Duration) {
+        let cost = sealed_bytes as f64 + OVERHEAD_BYTES;
+        let mut is_heavy = self.is_untracked;
+        let (standing, class) = match kind {
+            Kind::Emergency => {
+                let until = std::mem::replace(&mut self.account.has_called_until, self.now + CALL_MEMORY);
+                is_heavy |= self.now < until;
+                match self.charge_call(cost, is_heavy) {
+                    Some(deferral) => return (Standing::Fresh, deferral),
+                    None => (Standing::Demoted, 0),
+                }
+            }
+            Kind::UrgentReceipt if self.account.receipts > 0 || !self.needs_air => {
+                self.account.receipts = self.account.receipts.saturating_sub(1);
+                return (Standing::Fresh, Duration::ZERO);
+            }
+            Kind::UrgentReceipt => (Standing::Demoted, 1),
+            Kind::Normal | Kind::Note => (Standing::Fresh, 0),
+            Kind::Receipt => (Standing::Fresh, 1),
+            Kind::Bulk => (Standing::Fresh, 2),
+        };
+        if !self.needs_air {
+            return (standing, Duration::ZERO);
+        }
+        self.charge_bytes(class, cost, is_heavy)
+            .map_or((Standing::Excess, Duration::MAX), |wait| (standing, wait))
+    }
+
+    /// Calls by IP have pools too, as each earns its recipient a claim on the air.
+    fn charge_call(&mut self, cost: f64, is_further: bool) -> Option<Duration> {
+        let mut account = self.account;
+        let (meter, pool) = if account.replies > 0 {
+            account.replies -= 1;
+            (FIRST_CALLS, &mut self.pools.replies)
+        } else {
+            CALLER.charge(
+                self.now,
+                &mut account.calls,
+                if self.is_desk { 1.0 / DESK_FACTOR } else { 1.0 },
+            )?;
+            match is_further {
+                true => (FURTHER_CALLS, &mut self.pools.further_calls),
+                false => (FIRST_CALLS, &mut self.pools.first_calls),
+            }
+        };
+        let deferral = if self.is_desk { Duration::ZERO } else { meter.charge(self.now, pool, cost)? };
+        self.account = account;
+        Some(deferral)
+    }
+
+    fn charge_bytes(&mut self, class: usize, cost: f64, is_heavy: bool) -> Option<Duration> {
+        let mut clock = self.account.bytes[class];
+        let mut deferral =
+            SENDER.charge(self.now, &mut clock, if self.is_desk { cost / DESK_FACTOR } else { cost })?;
+        // What is deferred already must not use up a pool that others need.
+        if deferral.is_zero() && !self.is_desk {
+            let is_heavy = is_heavy || (clock - self.now).as_secs_f64() * SENDER.per_s > LIGHT_BYTES;
+            let pool = &mut self.pools.bytes[class][usize::from(is_heavy)];
+            deferral = if is_heavy { HEAVY } else { LIGHT }.charge(self.now, pool, cost)?;
+        }
+        self.account.bytes[class] = clock;
+        Some(deferral)
+    }
+}
+
+impl Shares {
+    pub fn set_desks(&mut self, desks: &[Desk]) {
+        self.desks = desks.iter().map(|desk| Sender::of(&ResidentKey(desk.key))).collect();
+    }
+
+    pub fn ledger(&self, now: Instant, sender: Sender, is_long_known: bool, needs_air: bool) -> Ledger {
+        let account = self.accounts.get(&sender).copied();
+        let is_desk = self.desks.contains(&sender);
+        Ledger {
+            now,
+            sender,
+            is_long_known,
+            needs_air,
+            is_desk,
+            is_untracked: account.is_none() && !is_desk && self.accounts.len() >= MAX_ACCOUNTS,
+            account: account.unwrap_or_default(),
+            pools: self.pools[usize::from(is_long_known)][usize::from(needs_air)],
+        }
+    }
+
+    pub fn commit(&mut self, ledger: &Ledger) {
+        self.pools[usize::from(ledger.is_long_known)][usize::from(ledger.needs_air)] = ledger.pools;
+        if !ledger.is_untracked && ledger.account != Account::default() {
+            self.accounts.insert(ledger.sender, ledger.account);
+            self.peak_bytes = self.peak_bytes.max(self.memory_bytes().0);
+        }
+        if self.next_pruning <= ledger.now {
+            self.next_pruning = ledger.now + PRUNE_EVERY;
+            let clocks = |it: &Account| it.bytes.into_iter().chain([it.has_called_until, it.earned_until]);
+            self.accounts.retain(|_, account| clocks(account).any(|clock| clock > ledger.now));
+            self.accounts.shrink_to(2 * self.accounts.len());
+        }
+    }
+
+    /// False if more text is being forwarded to one resident over the air than they could send. Its origin
+    /// may have seen only an IP path to their keeper.
+    pub fn may_forward(&mut self, now: Instant, Sender(resident): Sender, sealed_bytes: u32) -> bool {
+        // An account apart, so that nobody can use up what another may send.
+        let mut ledger = self.ledger(now, Sender(resident.map(|byte| !byte)), false, false);
+        let cost =
+            f64::from(sealed_bytes) / if self.desks.contains(&Sender(resident)) { DESK_FACTOR } else { 1.0 };
+        let is_within = SENDER.charge(now, &mut ledger.account.bytes[0], cost).is_some();
+        self.commit(&ledger);
+        is_within
+    }
+
+    /// The resident has been handed an emergency from another node.
+    pub fn credit(&mut self, now: Instant, resident: Sender) {
+        let mut ledger = self.ledger(now, resident, false, false);
+        let Account { replies, receipts, earned_until, .. } = &mut ledger.account;
+        let kept = u32::from(now < std::mem::replace(earned_until, now + CALL_MEMORY));
+        [replies, receipts].into_iter().for_each(|earned| *earned = (*earned * kept).saturating_add(1));
+        self.commit(&ledger);
+    }
+
+    /// The size of the table now, and at its largest. It is all that outlasts the bundles that it counts.
+    pub fn memory_bytes(&self) -> (usize, usize) {
+        (self.accounts.capacity() * size_of::<(Sender, Account)>(), self.peak_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Instant = Instant::from_micros(1);
+
+    fn send(shares: &mut Shares, at_s: u64, key: u32, kind: Kind, bytes: u64) -> (Standing, Duration) {
+        let sender = Sender(u64::from(key).to_be_bytes());
+        let mut ledger = shares.ledger(START + Duration::from_secs(at_s), sender, key == u32::MAX, true);
+        let stamp = ledger.charge(kind, bytes);
+        shares.commit(&ledger);
+        stamp
+    }
+
+    const UNSTAMPED: (Standing, Duration) = (Standing::Fresh, Duration::ZERO);
+
+    #[test]
+    fn an_ordinary_burst_is_unstamped_also_beside_a_hog() {
+        let mut shares = Shares::default();
+        let hog: Vec<_> = (0..1000).map(|_| send(&mut shares, 0, 0, Kind::Normal, 8192)).collect();
+        assert_eq!(hog.iter().filter(|(standing, _)| *standing != Standing::Excess).count(), 5);
+        for text in 0..2500 {
+            let sender = if text % 10 == 0 { 1 } else { 2 + text % 300 };
+            assert_eq!(send(&mut shares, u64::from(text) / 20, sender, Kind::Normal, 70), UNSTAMPED);
+        }
+    }
+
+    #[test]
+    fn minted_keys_share_one_pool_and_leave_that_of_the_long_known_alone() {
+        let mut shares = Shares::default();
+        let taken =
+            (0..5000).filter(|&key| send(&mut shares, 0, key, Kind::Normal, 8192).0 == Standing::Fresh);
+        assert_eq!(taken.count(), 15);
+        assert_eq!(send(&mut shares, 0, 5000, Kind::Normal, 70), UNSTAMPED);
+        assert_eq!(send(&mut shares, 0, u32::MAX, Kind::Normal, 8192), UNSTAMPED);
+    }
+
+    #[test]
+    fn a_flood_of_callers_has_a_bounded_share_and_a_first_call_goes_before_a_tenth() {
+        let mut shares = Shares::default();
+        let urgent = (0..2400).filter(|&at_s| {
+            send(&mut shares, at_s.into(), at_s % 200, Kind::Emergency, 250).0 == Standing::Fresh
+        });
+        assert!(urgent.count() * 250 < 36_000, "of 600 kB");
+        assert_ne!(send(&mut shares, 2400, 0, Kind::Emergency, 250), UNSTAMPED);
+        assert_eq!(send(&mut shares, 2400, 200, Kind::Emergency, 250), UNSTAMPED);
+    }
+
+    #[test]
+    fn a_full_table_stays_within_its_memory_and_gives_newcomers_no_more() {
+        let mut shares = Shares::default();
+        let urgent =
+            (0..50_000).filter(|&key| send(&mut shares, 0, key, Kind::Emergency, 88).0 == Standing::Fresh);
+        assert!(urgent.count() < 210 && shares.memory_bytes().1 <= 1 << 20);
+    }
+}

@@ -1,0 +1,165 @@
+//! Link state: what each node has said of its own contacts.
+//!
+//! Only the node at a hop's near end speaks for it, and numbers what it says. A hop that nobody has spoken of
+//! is as the plan has it, so a calm region needs no words on the air.
+
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_region::NodeId;
+use rustc_hash::FxHashMap;
+
+use crate::graph::{Graph, Hop, PortId};
+
+/// One node that gets no answer may be mute itself. After this many, the others don't each try in turn.
+const WITNESSES: u16 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum State {
+    Up,
+    /// Up, but it has dropped repeatedly of late, or this end's disk is failing.
+    Shaky,
+    /// Up, to a bundle node that speaks no link state.
+    Foreign,
+    /// Not up, and not expected to be: it is between its planned windows, or its node has only just started.
+    Closed,
+    /// Said of a hop from a port to itself, it means the whole port.
+    Down,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Fact {
+    pub version: u32,
+    pub state: State,
+    /// When it came about, which may be before this node started.
+    pub since: Since,
+}
+
+/// Whole seconds on the node's clock.
+pub(crate) type Since = i32;
+
+pub(crate) fn second(now: Instant) -> Since {
+    harbor_carrier::Due::at(now).0
+}
+
+/// What is said of one port on a metered segment.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Record {
+    /// How many neighbours can't reach it, and how many it can't reach.
+    pub accusers: u16,
+    pub accused: u16,
+    /// Since when it is taken to be out.
+    pub out_since: Option<Since>,
+}
+
+#[derive(Default)]
+pub(crate) struct Links {
+    facts: FxHashMap<Hop, Fact>,
+    /// Every metered port that some fact names.
+    records: FxHashMap<PortId, Record>,
+    fragile_down: usize,
+    /// By set of twins: when one of their nodes was last found down, and so may have lost mail.
+    losses: FxHashMap<usize, Since>,
+}
+
+impl State {
+    /// In the order of their numbers on the wire.
+    pub const ALL: [Self; 5] = [Self::Up, Self::Shaky, Self::Foreign, Self::Closed, Self::Down];
+
+    pub fn is_up(self) -> bool {
+        self <= Self::Foreign
+    }
+}
+
+impl Fact {
+    /// Comparing states too means that a version reused after a restart can't split the region.
+    pub fn rank(&self) -> (u32, State) {
+        (self.version, self.state)
+    }
+
+    pub fn age(&self, now: Instant) -> Duration {
+        Duration::from_secs(second(now).saturating_sub(self.since).try_into().unwrap_or(0))
+    }
+}
+
+impl Links {
+    pub fn get(&self, hop: Hop) -> Option<Fact> {
+        self.facts.get(&hop).copied()
+    }
+
+    pub fn state(&self, hop: Hop) -> Option<State> {
+        self.get(hop).map(|fact| fact.state)
+    }
+
+    pub fn hops(&self) -> impl Iterator<Item = Hop> {
+        self.facts.keys().copied()
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = (PortId, Record)> {
+        self.records.iter().map(|(&port, &record)| (port, record))
+    }
+
+    pub fn record(&self, port: PortId) -> Record {
+        self.records.get(&port).copied().unwrap_or_default()
+    }
+
+    pub fn has_fragile_down(&self) -> bool {
+        self.fragile_down > 0
+    }
+
+    pub fn last_loss(&self, graph: &Graph, port: PortId) -> Option<Since> {
+        self.losses.get(&graph.port(port).twins).copied()
+    }
+
+    pub fn set(&mut self, graph: &Graph, hop: Hop, fact: Fact) {
+        let was_down = self.facts.insert(hop, fact).is_some_and(|old| old.state == State::Down);
+        let is_down = fact.state == State::Down;
+        if graph.layout(hop.from).is_fragile() {
+            self.fragile_down = self.fragile_down + usize::from(is_down) - usize::from(was_down);
+        }
+        if graph.is_metered(hop.from) {
+            [hop.from, hop.to].into_iter().for_each(|port| self.review(graph, port));
+        }
+        if is_down || was_down {
+            for &port in graph.ports_of(graph.port(hop.to).node) {
+                let last = self.losses.entry(graph.port(port).twins).or_insert(fact.since);
+                *last = fact.since.max(*last);
+            }
+        }
+    }
+
+    fn review(&mut self, graph: &Graph, port: PortId) {
+        let down_since = |hop| self.get(hop).filter(|fact| fact.state == State::Down).map(|fact| fact.since);
+        let against = || graph.neighbours(port).filter_map(|from| down_since(Hop { from, to: port }));
+        let accusers = against().count() as u16;
+        let accused =
+            graph.neighbours(port).filter_map(|to| down_since(Hop { from: port, to })).count() as u16;
+        let out_since =
+            down_since(Hop { from: port, to: port }).or(against().min().filter(|_| accusers >= WITNESSES));
+        self.records.insert(port, Record { accusers, accused, out_since });
+    }
+
+    /// Both ends must agree, since a dead node's last word stays for ever.
+    pub fn is_live(&self, hop: Hop) -> bool {
+        match (self.state(hop), self.state(hop.reversed())) {
+            (Some(State::Foreign), _) => true,
+            (Some(near), Some(far)) => near.is_up() && far.is_up(),
+            _ => false,
+        }
+    }
+
+    /// By node: whether unmetered links that are up join it to this one. News of those is always fresh.
+    pub fn reach(&self, graph: &Graph, me: NodeId) -> Vec<bool> {
+        let (mut reach, mut open) = (vec![false; graph.plan.region.nodes.len()], vec![me]);
+        while let Some(node) = open.pop() {
+            if std::mem::replace(&mut reach[node.index()], true) {
+                continue;
+            }
+            for &from in graph.ports_of(node).iter().filter(|&&port| !graph.is_metered(port)) {
+                let live = graph.neighbours(from).filter(|&to| self.is_live(Hop { from, to }));
+                open.extend(live.map(|to| graph.port(to).node));
+            }
+        }
+        reach
+    }
+}

@@ -1,0 +1,199 @@
+//! The work at each port that can run out of room, and the price that this puts on using it.
+//!
+//! A port draws on two budgets: its own duty, and the time that it shares with the rest of its segment. A price
+//! rises steeply with the work on either, as only the fullest decide when the last text arrives. So traffic
+//! spreads over twins, parallel trunks and long ways round before any of them runs out.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Lane};
+use harbor_carrier::{Capacity, Segment};
+
+use crate::graph::{Graph, PortId};
+
+pub fn knob(name: &str, default: f64) -> f64 {
+    use std::sync::OnceLock;
+    static KNOBS: OnceLock<BTreeMap<String, f64>> = OnceLock::new();
+    let all = KNOBS.get_or_init(|| {
+        std::env::vars()
+            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
+            .collect()
+    });
+    if all.is_empty() { default } else { all.get(name).copied().unwrap_or(default) }
+}
+
+/// The share of its duty that a carrier lets texts use. The rest is kept for emergencies.
+const TEXTS_SHARE: f64 = 0.9;
+/// Emergencies start to avoid a port once it has spent this share, and it then gets as dear as a full one.
+const URGENT_SHARE: f64 = 0.94;
+/// A wait longer than this may explain a late receipt.
+const BUSY_S: f64 = 60.0;
+
+/// Lanes that wait for the same work, and so see the same prices.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Tier {
+    Urgent,
+    Texts,
+    Rest,
+}
+
+impl Tier {
+    pub fn of(lane: Lane) -> Self {
+        match lane {
+            Lane::Emergency | Lane::UrgentReceipt => Self::Urgent,
+            Lane::Text => Self::Texts,
+            Lane::Receipt | Lane::Bulk => Self::Rest,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Load {
+    /// The share of its duty that is used.
+    pub spent: f64,
+    /// The sending time that waits in the lanes down to texts, and in all.
+    pub texts_s: f64,
+    pub all_s: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Report {
+    pub load: Load,
+    pub at: Instant,
+    /// It is the port's own, and not the mean of its twins.
+    pub is_exact: bool,
+}
+
+/// What using a port costs, in idle hops, and how long a bundle would wait there.
+#[derive(Clone, Copy)]
+pub(crate) struct Quote {
+    pub price: f64,
+    pub wait_s: f64,
+}
+
+#[derive(Default)]
+pub(crate) struct Loads(BTreeMap<PortId, Report>);
+
+impl Load {
+    pub fn waiting_s(&self, tier: Tier) -> f64 {
+        match tier {
+            Tier::Urgent => 0.0,
+            Tier::Texts => self.texts_s,
+            Tier::Rest => self.all_s,
+        }
+    }
+
+    /// `shared_s` is what waits at all the ports that share its time.
+    pub fn quote(&self, segment: &Segment, tier: Tier, shared_s: f64) -> Quote {
+        let (dearest, power) = (knob("K", 30.0), knob("P", 4.0) as i32);
+        let Capacity::Metered { duty: Some(duty) } = segment.capacity else {
+            return Quote {
+                price: 1.0 + dearest * (shared_s / knob("T", 1000.0)).powi(power),
+                wait_s: shared_s,
+            };
+        };
+        let used = match tier {
+            Tier::Urgent => ((self.spent - URGENT_SHARE) / (1.0 - URGENT_SHARE)).max(0.0),
+            _ => (self.spent + self.waiting_s(tier) / duty.allowance.as_secs_f64()) / TEXTS_SHARE,
+        };
+        // Duty comes back a window after it was spent, which on average was half a window ago.
+        let starved_s = if used > 1.0 && self.waiting_s(tier) > 0.0 {
+            (used - 0.5) * duty.window.as_secs_f64()
+        } else {
+            0.0
+        };
+        let price = 1.0 + dearest * (used.powi(power) + (shared_s / knob("T", 1000.0)).powi(power));
+        Quote { price, wait_s: starved_s.max(shared_s) }
+    }
+
+    fn alone(&self, segment: &Segment, tier: Tier) -> Quote {
+        self.quote(segment, tier, self.waiting_s(tier))
+    }
+
+    pub fn is_busy(&self, segment: &Segment) -> bool {
+        self.alone(segment, Tier::Rest).wait_s > BUSY_S
+    }
+
+    /// How much routes could change on hearing of this in place of `old`: the factor by which a price moves.
+    pub fn surprise(&self, old: &Self, segment: &Segment, twins: usize) -> f64 {
+        let factor = |tier| {
+            if let Capacity::Unmetered { window: Some(window), .. } = segment.capacity {
+                let slack_s = window.open.as_secs_f64() / 4.0;
+                return ratio(self.waiting_s(tier) + slack_s, old.waiting_s(tier) + slack_s);
+            }
+            let prices =
+                [self, old].map(|load| load.quote(segment, tier, load.waiting_s(tier) * twins as f64));
+            let waits = prices.map(|quote| (quote.wait_s + knob("WAITBASE", 120.0)).sqrt());
+            ratio(prices[0].price, prices[1].price).max(ratio(waits[0], waits[1]))
+        };
+        [Tier::Urgent, Tier::Texts, Tier::Rest].map(factor).into_iter().fold(1.0, f64::max)
+    }
+
+    /// How long it can hold without being renewed, as news that it has ended may be lost.
+    pub fn life(&self, segment: &Segment) -> Duration {
+        let least_s = match segment.capacity {
+            Capacity::Metered { duty: Some(duty) } => self.spent * duty.window.as_secs_f64(),
+            Capacity::Unmetered { window: Some(window), .. } => window.every.as_secs_f64(),
+            _ => 0.0,
+        };
+        Duration::from_secs((least_s + 10.0 * BUSY_S + self.alone(segment, Tier::Rest).wait_s) as u64)
+    }
+}
+
+fn ratio(a: f64, b: f64) -> f64 {
+    a.max(b) / a.min(b)
+}
+
+impl Loads {
+    pub fn get(&self, port: PortId) -> Option<&Report> {
+        self.0.get(&port)
+    }
+
+    pub fn load(&self, port: PortId) -> Load {
+        self.get(port).map(|report| report.load).unwrap_or_default()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (PortId, &Report)> {
+        self.0.iter().map(|(&port, report)| (port, report))
+    }
+
+    pub fn set(&mut self, port: PortId, report: Report) {
+        self.0.insert(port, report);
+    }
+
+    /// Takes another node's word if it is newer. True if that is worth passing on.
+    pub fn hear(&mut self, graph: &Graph, port: PortId, report: Report) -> bool {
+        let is_newer = |held: &Report| {
+            // A port tells its neighbours of every change, so their exact word is seldom outdated.
+            let head_start = if held.is_exact && !report.is_exact {
+                held.load.life(graph.segment(port)) / 2
+            } else {
+                Duration::ZERO
+            };
+            report.at > held.at + head_start
+        };
+        self.get(port).is_none_or(is_newer)
+            && self
+                .0
+                .insert(port, report)
+                .is_none_or(|old| old.load != report.load || (report.at - old.at).as_secs_f64() > BUSY_S)
+    }
+
+    /// The mean of a set of twins, as of the latest word of any.
+    pub fn mean(&self, twins: &[PortId]) -> Option<Report> {
+        let reports = || twins.iter().filter_map(|&port| self.get(port));
+        let mean =
+            |part: fn(&Load) -> f64| reports().map(|it| part(&it.load)).sum::<f64>() / twins.len() as f64;
+        let load =
+            Load { spent: mean(|it| it.spent), texts_s: mean(|it| it.texts_s), all_s: mean(|it| it.all_s) };
+        Some(Report { load, at: reports().map(|report| report.at).max()?, is_exact: false })
+    }
+
+    /// Forgets what has not been renewed. True if there was any.
+    pub fn expire(&mut self, now: Instant, graph: &Graph) -> bool {
+        let count = self.0.len();
+        self.0.retain(|&port, report| now - report.at < report.load.life(graph.segment(port)));
+        self.0.len() < count
+    }
+}

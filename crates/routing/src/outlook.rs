@@ -1,0 +1,93 @@
+//! What the network can do now. Any node asked about may be one that this node's plan lacks.
+
+use std::time::Duration;
+
+use harbor_bundle::app::Outlook;
+use harbor_bundle::{Instant, Lane};
+use harbor_carrier::Due;
+use harbor_region::NodeId;
+
+use crate::{Journey, Router, Step};
+
+/// A sealed text, for questions that are about no bundle in particular.
+const TYPICAL_TEXT_BYTES: u32 = 100;
+/// A pile with fewer bundles than this leaves at once.
+const FLOWING_BUNDLES: u32 = 32;
+
+impl Router {
+    /// Whether a path of unmetered links is up. A node reaches itself.
+    pub fn reaches(&self, node: NodeId) -> bool {
+        self.reach().get(node.index()) == Some(&true)
+    }
+
+    /// The same, by node.
+    pub fn reach(&self) -> &[bool] {
+        self.picture.reach()
+    }
+
+    fn text_route(&mut self, now: Instant, target: NodeId) -> Option<Step> {
+        self.route(now, Journey { target, lane: Lane::Text, sealed_bytes: TYPICAL_TEXT_BYTES })
+    }
+
+    /// False once every way has been down for a grace.
+    pub fn has_route(&mut self, now: Instant, node: NodeId) -> bool {
+        self.reaches(node) || self.text_route(now, node).is_some()
+    }
+
+    /// The home, or else its first heir that has a route.
+    pub fn keeper(&mut self, now: Instant, home: NodeId) -> Option<NodeId> {
+        let graph = self.picture.graph.clone();
+        graph.plan.heirs(home).iter().copied().find(|&node| self.has_route(now, node))
+    }
+
+    /// The expected wait, with backlogs and duty. `None` if no route can carry a bundle of that size.
+    pub fn estimate(
+        &mut self,
+        now: Instant,
+        target: NodeId,
+        lane: Lane,
+        sealed_bytes: u32,
+    ) -> Option<Duration> {
+        let step = self.route(now, Journey { target, lane, sealed_bytes });
+        step.map(|step| step.wait).or((target == self.picture.me).then_some(Duration::ZERO))
+    }
+
+    pub fn outlook(&mut self, now: Instant, target: NodeId) -> Outlook {
+        if self.reaches(target) {
+            return Outlook::Fast;
+        }
+        let (graph, me) = (self.picture.graph.clone(), self.picture.me);
+        let is_abroad = |(node, &is_reached): (NodeId, &bool)| {
+            is_reached && graph.plan.island_of(node) != graph.plan.island_of(me)
+        };
+        let is_last_mile = graph.plan.region.node_ids().zip(self.reach()).any(is_abroad);
+        let step = self.text_route(now, target).filter(|step| !step.is_blocked);
+        step.map_or(Outlook::NoPath, |step| Outlook::Slow { wait: step.wait, is_last_mile })
+    }
+
+    /// Whether such a bundle would leave again at once, on a link that has next to nothing waiting.
+    pub fn is_flowing(&mut self, now: Instant, journey: Journey) -> bool {
+        let Some(Step { hop, .. }) = self.route(now, journey) else { return false };
+        let (graph, links) = (&self.picture.graph, &self.picture.links);
+        let mut piles = self.piles(graph.owner(hop.from).0).iter();
+        !graph.is_metered(hop.from)
+            && links.is_live(hop)
+            && piles.all(|pile| {
+                (pile.contact, pile.lane) != (graph.contact(hop), journey.lane)
+                    || pile.bundles < FLOWING_BUNDLES
+            })
+    }
+
+    /// Since when no port that this node has heard of has had a backlog.
+    pub fn quiet_since(&self) -> Option<Instant> {
+        self.quiet_since
+    }
+
+    /// When a node on the way to the target, or a twin of one, was last found down. It may have lost what it held.
+    pub fn last_loss(&mut self, now: Instant, target: NodeId) -> Option<Due> {
+        self.absorb(now);
+        let tree = self.trees.get(now, &self.picture, Lane::Text, TYPICAL_TEXT_BYTES);
+        let (graph, links) = (&self.picture.graph, &self.picture.links);
+        tree.way(graph, target).filter_map(|hop| links.last_loss(graph, hop.to)).max().map(Due)
+    }
+}

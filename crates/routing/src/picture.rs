@@ -1,0 +1,354 @@
+//! This node's picture of the region: link state and loads, kept up to date from its own carriers and from news.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::Instant;
+use harbor_carrier::{ContactState, Urgency};
+use harbor_region::NodeId;
+
+use crate::clock::PlanClock;
+use crate::gossip::{Gossip, Sources};
+use crate::graph::{Graph, Hop, PortId};
+use crate::links::{Fact, Links, State, second};
+use crate::loads::{Load, Loads, Report};
+use crate::search::{Doubt, GRACE, View};
+use crate::watch::Watch;
+use crate::wire::{Error, Message};
+
+/// Heartbeats settle a suspected cut within this time.
+const SUSPICION: Duration = Duration::from_millis(2500);
+/// Neighbours have said whether their own fiber is cut within this time.
+const RUMOUR: Duration = Duration::from_secs(15);
+/// A port's own load is news once it moves a price by this factor.
+const NOTABLE: f64 = 1.08;
+
+/// What may have changed since the router last looked.
+#[derive(Default)]
+pub(crate) struct Changes {
+    pub routes: bool,
+    pub prices: bool,
+    pub news: bool,
+}
+
+pub(crate) struct Picture {
+    pub graph: Arc<Graph>,
+    pub me: NodeId,
+    pub links: Links,
+    pub loads: Loads,
+    pub changes: Changes,
+    /// Contacts that the carriers should try.
+    pub probes: Vec<Hop>,
+    /// As [`Links::reach`]. Worked out afresh once a link has changed.
+    reach: OnceCell<Vec<bool>>,
+    watch: Watch,
+    clock: PlanClock,
+    gossip: Gossip,
+    suspects: BTreeSet<Hop>,
+    /// Until when a neighbour's suspicion of the fiber is shared, and a bundle's word that it is cut is believed.
+    suspicion_until: Instant,
+    rumour_until: Instant,
+    doubt_since: Option<Instant>,
+    /// When some belief will have aged enough to change a route.
+    reviews: BTreeSet<Instant>,
+}
+
+/// Borrows what gossip is made from, and leaves the gossip itself free.
+macro_rules! sources {
+    ($picture:ident, $now:ident) => {
+        &Sources { now: $now, graph: &$picture.graph, links: &$picture.links, loads: &$picture.loads }
+    };
+}
+
+impl Picture {
+    pub fn new(now: Instant, graph: Arc<Graph>, me: NodeId, seed: [u8; 32]) -> Self {
+        let ports = graph.ports_of(me).iter().filter(|&&port| !graph.is_metered(port));
+        let hops = ports.flat_map(|&from| graph.neighbours(from).map(move |to| Hop { from, to }));
+        let mut picture = Self {
+            me,
+            links: Links::default(),
+            loads: Loads::default(),
+            changes: Changes::default(),
+            probes: Vec::new(),
+            reach: OnceCell::new(),
+            watch: Watch::new(now, hops),
+            clock: PlanClock::new(me),
+            gossip: Gossip::new(&graph, me, seed),
+            suspects: BTreeSet::new(),
+            suspicion_until: now,
+            rumour_until: now,
+            doubt_since: None,
+            reviews: BTreeSet::new(),
+            graph,
+        };
+        picture.advertise(now);
+        picture
+    }
+
+    pub fn reach(&self) -> &[bool] {
+        self.reach.get_or_init(|| self.links.reach(&self.graph, self.me))
+    }
+
+    pub fn view(&self, now: Instant) -> View<'_> {
+        let doubt = match self.doubt_since {
+            _ if self.suspects_fiber() || now < self.suspicion_until => Doubt::All,
+            Some(since) if now < since + RUMOUR => Doubt::Unseen,
+            Some(_) => Doubt::Distant,
+            None => Doubt::None,
+        };
+        let reach = self.reach();
+        let (graph, links, loads, suspects) = (&*self.graph, &self.links, &self.loads, &self.suspects);
+        View {
+            graph,
+            links,
+            loads,
+            reach,
+            suspects,
+            doubt,
+            me: self.me,
+            now,
+            plan_micros: self.clock.read(now),
+        }
+    }
+
+    pub fn is_suspect(&self, hop: Hop) -> bool {
+        self.suspects.contains(&hop)
+    }
+
+    fn suspects_fiber(&self) -> bool {
+        self.suspects.iter().any(|hop| self.graph.layout(hop.from).is_fragile())
+    }
+
+    /// Whether a bundle that leaves by this port should warn the next node off the fiber.
+    pub fn warns_of_fiber(&self, now: Instant, port: PortId, came_warning: bool) -> bool {
+        self.suspects_fiber()
+            || if self.graph.is_metered(port) {
+                came_warning || self.links.has_fragile_down()
+            } else {
+                came_warning && now < self.suspicion_until
+            }
+    }
+
+    /// A bundle has come by this port with such a warning, ahead of any link state.
+    pub fn hear_warning(&mut self, now: Instant, port: PortId) {
+        if !self.graph.is_metered(port) {
+            self.share_suspicion(now);
+        } else if !self.links.has_fragile_down() && self.rumour_until < now + RUMOUR {
+            self.rumour_until = now + 2 * RUMOUR;
+            self.reviews.insert(self.rumour_until);
+            self.review_doubt(now);
+        }
+    }
+
+    fn share_suspicion(&mut self, now: Instant) {
+        if self.suspicion_until <= now {
+            self.suspicion_until = now + SUSPICION;
+            self.reviews.insert(self.suspicion_until);
+            self.changes.routes = true;
+        }
+    }
+
+    fn review_doubt(&mut self, now: Instant) {
+        let doubts = self.links.has_fragile_down() || now < self.rumour_until;
+        if doubts != self.doubt_since.is_some() {
+            self.doubt_since = doubts.then_some(now);
+            self.reviews.extend(doubts.then_some(now + RUMOUR));
+            self.changes.routes = true;
+        }
+    }
+
+    /// True if a session has begun.
+    pub fn handle_contact(&mut self, now: Instant, hop: Hop, state: ContactState) -> bool {
+        let was_suspect = self.suspects.remove(&hop);
+        self.suspects.extend((state == ContactState::Suspect).then_some(hop));
+        self.changes.routes |= was_suspect || state == ContactState::Suspect;
+        if self.graph.is_metered(hop.from) {
+            let is_vouching = self.links.record(hop.from).out_since.is_some() && hop.from != hop.to;
+            match state {
+                ContactState::Down => self.publish(now, hop, State::Down),
+                ContactState::Up if is_vouching || self.links.get(hop).is_some() => {
+                    self.publish(now, hop, State::Up)
+                }
+                _ => {}
+            }
+        } else if self.watch.set(now, hop, state) {
+            if was_suspect && self.graph.layout(hop.from).is_fragile() {
+                // A neighbour's fiber, which went with ours, may look whole for a moment more.
+                self.share_suspicion(now);
+            }
+            self.gossip.part(hop.from);
+            if state == ContactState::Up {
+                self.gossip.meet(sources!(self, now), hop.from);
+            }
+            if let Some(window) = self.graph.layout(hop.from).window().filter(|_| state != ContactState::Down)
+            {
+                self.clock.see_opening(now, window);
+                self.elect_clock(now);
+            }
+            self.changes.news = true;
+            self.advertise(now);
+            return state == ContactState::Up;
+        }
+        false
+    }
+
+    pub fn handle_ailing(&mut self, now: Instant, is_ailing: bool) {
+        if std::mem::replace(&mut self.watch.is_ailing, is_ailing) != is_ailing {
+            self.advertise(now);
+        }
+    }
+
+    pub fn handle_plan_time(&mut self, now: Instant, plan_micros: i64) {
+        if self.graph.has_windows && self.clock.hear(now, self.me, plan_micros) {
+            self.gossip.nudge_links();
+            self.changes.news = true;
+            self.elect_clock(now);
+        }
+    }
+
+    fn elect_clock(&mut self, now: Instant) {
+        if self.clock.elect() {
+            self.watch.restart_checks(now);
+        }
+    }
+
+    fn advertise(&mut self, now: Instant) {
+        self.watch.states(&self.graph).into_iter().for_each(|(hop, state)| self.publish(now, hop, state));
+    }
+
+    fn publish(&mut self, now: Instant, hop: Hop, state: State) {
+        let held = self.links.get(hop);
+        if held.is_none_or(|held| held.state != state) {
+            let version = held.map_or(0, |held| held.version.saturating_add(1));
+            self.learn(now, hop, Fact { version, state, since: second(now) });
+        }
+    }
+
+    fn learn(&mut self, now: Instant, hop: Hop, fact: Fact) {
+        let (old, plan, speaker) = (self.links.get(hop), &self.graph.plan, self.graph.port(hop.from).node);
+        self.links.set(&self.graph, hop, fact);
+        let is_near = plan.island_of(speaker) == plan.island_of(self.me) && fact.age(now) < GRACE;
+        self.gossip.spread_fact(sources!(self, now), hop, fact, old, is_near);
+        if fact.state == State::Down {
+            let whole_second = Instant::ZERO + Duration::from_secs((now - Instant::ZERO).as_secs());
+            self.reviews.extend(GRACE.checked_sub(fact.age(now)).map(|left| whole_second + left));
+        }
+        if !self.graph.is_metered(hop.from) {
+            self.reach.take();
+        }
+        (self.changes.routes, self.changes.news) = (true, true);
+        self.review_doubt(now);
+    }
+
+    /// Takes news from a neighbour, whom the carrier has authenticated.
+    pub fn handle_news(&mut self, now: Instant, came_by: Hop, bytes: &[u8]) -> Result<(), Error> {
+        let (message, graph) = (Message::decode(bytes)?, self.graph.clone());
+        let jitter = self.gossip.hear_message(sources!(self, now), came_by.from, bytes.len());
+        if let Some(session) = &message.session {
+            if session.is_greeting {
+                self.gossip.hear_greeting(sources!(self, now), came_by.from);
+            }
+            let peer = graph.port(came_by.to).node;
+            if session.plan_micros.is_some_and(|reading| self.clock.hear(now, peer, reading)) {
+                self.elect_clock(now);
+            }
+        }
+        for (hop, fact) in message.facts.iter().filter_map(|item| item.read(now, &graph)) {
+            self.hear_fact(now, came_by, hop, fact, jitter);
+        }
+        for (port, report) in message.loads.iter().filter_map(|item| item.read(now, &graph)) {
+            self.hear_load(now, came_by.from, port, report);
+        }
+        if graph.is_metered(came_by.from) {
+            // Those who take this port for dead may only be out of its reach. This neighbour is not.
+            let own = self.links.record(came_by.from);
+            if own.out_since.is_some() && own.accused == 0 && self.links.get(came_by).is_none() {
+                self.probes.push(came_by);
+            }
+        } else if self.watch.hear(came_by) {
+            self.advertise(now);
+        }
+        self.changes.news = true;
+        Ok(())
+    }
+
+    fn hear_fact(&mut self, now: Instant, came_by: Hop, hop: Hop, fact: Fact, jitter: f64) {
+        let held = self.links.get(hop);
+        let is_new = held.is_none_or(|held| held.rank() < fact.rank());
+        if is_new {
+            self.learn(now, hop, fact);
+        }
+        // A restarted node meets what it said before. It outbids that, or else finds out whether it still holds.
+        if is_new && self.graph.port(hop.from).node == self.me {
+            match held {
+                Some(held) => self.publish(now, hop, held.state),
+                None if hop.from == hop.to => self.publish(now, hop, State::Up),
+                None => self.probes.extend((fact.state == State::Down).then_some(hop)),
+            }
+        }
+        let is_stale = self.links.get(hop).is_some_and(|held| held.rank() > fact.rank());
+        self.gossip.hear_fact(sources!(self, now), came_by, hop, is_stale, is_new, jitter);
+    }
+
+    fn hear_load(&mut self, now: Instant, came_by: PortId, port: PortId, report: Report) {
+        let graph = self.graph.clone();
+        self.gossip.hear_load(came_by, port, &report);
+        let ports = if report.is_exact { &[port][..] } else { &graph.twins[graph.port(port).twins] };
+        for &port in ports.iter().filter(|&&port| graph.port(port).node != self.me) {
+            if self.loads.hear(&graph, port, report) {
+                self.gossip.spread_load(sources!(self, now), port, Some(came_by));
+                self.changes.prices = true;
+            }
+        }
+    }
+
+    /// Takes a reading of one of this node's own ports.
+    pub fn handle_load(&mut self, now: Instant, port: PortId, load: Load) {
+        let (held, segment) = (self.loads.get(port), self.graph.segment(port));
+        let is_lapsing = held.is_some_and(|held| now - held.at > held.load.life(segment) / 2);
+        let old = if is_lapsing { Load::default() } else { self.loads.load(port) };
+        if load.surprise(&old, segment, self.graph.twins[self.graph.port(port).twins].len()) >= NOTABLE {
+            self.loads.set(port, Report { load, at: now, is_exact: true });
+            self.gossip.spread_load(sources!(self, now), port, None);
+            (self.changes.prices, self.changes.news) = (true, true);
+        }
+    }
+
+    pub fn retell(&mut self, now: Instant, port: PortId, is_everything: bool) {
+        self.gossip.retell(sources!(self, now), port, is_everything);
+        self.changes.news = true;
+    }
+
+    pub fn queue_news(&mut self, port: PortId, message: Bytes) -> bool {
+        self.changes.news = true;
+        self.gossip.queue(port, message)
+    }
+
+    pub fn news(&mut self, now: Instant, port: PortId, most_bytes: usize) -> Option<Bytes> {
+        let reading = self.clock.read_own(now);
+        self.gossip.compose(sources!(self, now), port, reading, most_bytes)
+    }
+
+    pub fn announcements(&mut self, now: Instant) -> (Vec<(PortId, Urgency)>, Option<Instant>) {
+        self.gossip.announcements(sources!(self, now))
+    }
+
+    pub fn drive(&mut self, now: Instant) {
+        if self.watch.drive(now, &self.graph, &self.clock) {
+            self.advertise(now);
+            self.changes.routes |= self.graph.has_windows;
+        }
+        while self.reviews.first().is_some_and(|&at| at <= now) {
+            self.reviews.pop_first();
+            self.changes.routes = true;
+            self.review_doubt(now);
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.watch.deadline().into_iter().chain(self.reviews.first().copied()).min()
+    }
+}

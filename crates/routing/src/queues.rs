@@ -1,0 +1,128 @@
+//! The bundles that wait for each first hop, in order of due time. They stay here until a carrier takes them, so
+//! a change of route or price can still move them.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use harbor_bundle::{Instant, Lane};
+use harbor_carrier::{Contact, Due, Pile, Ticket};
+use harbor_region::NodeId;
+
+use crate::graph::{CarrierId, Graph, Hop, PortId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Waiting {
+    pub due: Due,
+    pub ticket: Ticket,
+    pub sealed_bytes: u32,
+    pub target: NodeId,
+}
+
+/// One carrier's piles, and beside each its hop and its bundles.
+#[derive(Default)]
+struct Shelf {
+    piles: Vec<Pile>,
+    heaps: Vec<(Hop, BinaryHeap<Reverse<Waiting>>)>,
+    revision: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Queues {
+    /// By carrier.
+    shelves: Vec<Shelf>,
+}
+
+impl Shelf {
+    fn place(&self, contact: Contact, lane: Lane) -> Result<usize, usize> {
+        self.piles.binary_search_by_key(&(contact, lane), |pile| (pile.contact, pile.lane))
+    }
+
+    /// Brings a pile up to date after its heap has changed by so many bytes.
+    fn settle(&mut self, place: usize, change: i64) {
+        self.revision += 1;
+        let (pile, (_, heap)) = (&mut self.piles[place], &self.heaps[place]);
+        match heap.peek() {
+            Some(Reverse(next)) => {
+                (pile.due, pile.next_sealed_bytes, pile.bundles) =
+                    (next.due, next.sealed_bytes, heap.len() as u32);
+                pile.sealed_bytes = pile.sealed_bytes.strict_add_signed(change);
+            }
+            None => _ = (self.piles.remove(place), self.heaps.remove(place)),
+        }
+    }
+}
+
+impl Queues {
+    pub fn piles(&self, carrier: CarrierId) -> &[Pile] {
+        self.shelves.get(carrier.index()).map_or(&[], |shelf| &shelf.piles)
+    }
+
+    pub fn revision(&self, carrier: CarrierId) -> u64 {
+        self.shelves.get(carrier.index()).map_or(0, |shelf| shelf.revision)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Hop, &Pile)> {
+        self.shelves.iter().flat_map(|shelf| shelf.heaps.iter().map(|(hop, _)| *hop).zip(&shelf.piles))
+    }
+
+    pub fn at(&self, port: PortId) -> impl Iterator<Item = &Pile> {
+        self.iter().filter(move |(hop, _)| hop.from == port).map(|(_, pile)| pile)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let heaps = self.shelves.iter().flat_map(|shelf| &shelf.heaps);
+        heaps.map(|(_, heap)| heap.capacity() * size_of::<Waiting>()).sum()
+    }
+
+    fn shelf(&mut self, carrier: CarrierId) -> &mut Shelf {
+        let place = carrier.index();
+        self.shelves.resize_with(self.shelves.len().max(place + 1), Shelf::default);
+        &mut self.shelves[place]
+    }
+
+    pub fn push(&mut self, now: Instant, graph: &Graph, hop: Hop, lane: Lane, waiting: Waiting) {
+        let (shelf, contact) = (self.shelf(graph.owner(hop.from).0), graph.contact(hop));
+        let place = shelf.place(contact, lane).unwrap_or_else(|place| {
+            let Waiting { due, sealed_bytes: next_sealed_bytes, .. } = waiting;
+            shelf.piles.insert(
+                place,
+                Pile { contact, lane, bundles: 0, sealed_bytes: 0, due, next_sealed_bytes, since: now },
+            );
+            shelf.heaps.insert(place, (hop, BinaryHeap::new()));
+            place
+        });
+        shelf.heaps[place].1.push(Reverse(waiting));
+        shelf.settle(place, waiting.sealed_bytes.into());
+    }
+
+    pub fn pop(
+        &mut self,
+        carrier: CarrierId,
+        contact: Contact,
+        lane: Lane,
+        most_bytes: u32,
+    ) -> Option<(Hop, Waiting)> {
+        let shelf = self.shelves.get_mut(carrier.index())?;
+        let place =
+            shelf.place(contact, lane).ok().filter(|&it| shelf.piles[it].next_sealed_bytes <= most_bytes)?;
+        let (hop, heap) = &mut shelf.heaps[place];
+        let (hop, Reverse(waiting)) = (*hop, heap.pop()?);
+        shelf.settle(place, -i64::from(waiting.sealed_bytes));
+        Some((hop, waiting))
+    }
+
+    /// Takes out the bundles of one pile that `leaves` chooses.
+    pub fn extract(&mut self, graph: &Graph, hop: Hop, lane: Lane, mut leaves: impl FnMut(&Waiting) -> bool) {
+        let shelf = self.shelf(graph.owner(hop.from).0);
+        let Ok(place) = shelf.place(graph.contact(hop), lane) else { return };
+        let mut change = None;
+        shelf.heaps[place].1.retain(|Reverse(waiting)| {
+            let is_leaving = leaves(waiting);
+            if is_leaving {
+                *change.get_or_insert(0) -= i64::from(waiting.sealed_bytes);
+            }
+            !is_leaving
+        });
+        change.inspect(|&change| shelf.settle(place, change));
+    }
+}

@@ -1,0 +1,363 @@
+//! The one route search: the cheapest way from this node to every other, over all carriers.
+//!
+//! Costs are microseconds. An unmetered hop costs the time that it takes, the wait for a window included. A
+//! metered hop costs a multiple of that, by its price.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Lane};
+use harbor_carrier::Capacity;
+use harbor_region::NodeId;
+
+use crate::calendar::{Call, micros};
+use crate::graph::{Graph, Hop, Layout, PortId};
+use crate::links::{Links, Record, Since, State, second};
+use crate::loads::{Load, Loads, Quote, Tier, knob};
+
+/// A metered hop costs at least this many times its delay, so that any IP path beats it.
+const METERED_FACTOR: f64 = 10.0;
+/// Any steady path beats a shaky link, which still serves when it is the only way.
+const SHAKY: u64 = 2_000_000;
+/// A hop that has just gone down. Mail for a node that is restarting gathers next to it.
+const BLOCKED: u64 = 1 << 48;
+/// Fiber that is probably cut. It is tried when nothing else is left.
+const DOUBTFUL: u64 = 1 << 52;
+/// Keeps the sum of all prices on a way under those two.
+const DEAREST: f64 = (1u64 << 40) as f64;
+
+/// How long a hop must have been down before it counts as gone. A restart takes less.
+pub(crate) const GRACE: Duration = Duration::from_secs(30);
+
+/// A bundle that needs a route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Journey {
+    pub target: NodeId,
+    pub lane: Lane,
+    pub sealed_bytes: u32,
+}
+
+/// The start of the cheapest way to a target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Step {
+    pub hop: Hop,
+    /// That hop has just gone down, and no way is better than waiting for it.
+    pub is_blocked: bool,
+    /// How long the bundle should take to arrive, behind all that waits on its way.
+    pub wait: Duration,
+    /// No part of the way is metered or has a window.
+    pub is_free: bool,
+    pub metered_hops: u8,
+}
+
+/// Journeys that share a search.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Class {
+    pub tier: Tier,
+    /// Only segments that take this much will do.
+    fits: u32,
+    /// Bulk within a quarter in size shares a search, and the time of anything else is slight.
+    timed_bytes: u32,
+}
+
+/// How far fragile links are counted on, beyond what is known of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Doubt {
+    None,
+    /// Some are down. Only a neighbour's are counted on, as it would have said if they were down too.
+    Distant,
+    /// That is so new that a neighbour may not have said yet.
+    Unseen,
+    /// One has stopped answering this instant, so urgent bundles avoid even those that look up.
+    All,
+}
+
+/// The region as this node sees it now.
+pub(crate) struct View<'a> {
+    pub graph: &'a Graph,
+    pub links: &'a Links,
+    pub loads: &'a Loads,
+    pub reach: &'a [bool],
+    pub suspects: &'a BTreeSet<Hop>,
+    pub doubt: Doubt,
+    pub me: NodeId,
+    pub now: Instant,
+    pub plan_micros: i64,
+}
+
+/// The best way found to one node.
+#[derive(Clone, Copy)]
+struct Label {
+    cost: u64,
+    first: Hop,
+    last: Hop,
+    /// Backlogs on the way drain side by side, so only the longest counts toward the wait.
+    travel_s: f32,
+    backlog_s: f32,
+    metered_hops: u8,
+    is_blocked: bool,
+    is_free: bool,
+    has_crossed_fragile: bool,
+}
+
+pub(crate) struct Tree(Vec<Option<Label>>);
+
+struct Search<'a> {
+    view: &'a View<'a>,
+    class: Class,
+    labels: Vec<Option<Label>>,
+    open: BinaryHeap<Reverse<(u64, NodeId)>>,
+    /// By port.
+    records: Vec<Option<Record>>,
+    quotes: Vec<Option<Quote>>,
+    /// By segment: what waits at all its ports, and the least cost at which all have been reached.
+    shared_s: Vec<f64>,
+    entered: Vec<u64>,
+}
+
+impl Class {
+    pub fn of(graph: &Graph, lane: Lane, sealed_bytes: u32) -> Self {
+        let fits = graph.size_limits.iter().copied().find(|&limit| sealed_bytes <= limit).unwrap_or(u32::MAX);
+        let step = 1 << sealed_bytes.max(1).ilog2().saturating_sub(2);
+        let timed_bytes = if lane == Lane::Bulk { sealed_bytes.next_multiple_of(step) } else { 0 };
+        Self { tier: Tier::of(lane), fits, timed_bytes }
+    }
+}
+
+impl Tree {
+    pub fn search(view: &View, class: Class) -> Self {
+        let mut search = Search::new(view, class);
+        let nowhere = Hop { from: PortId(0), to: PortId(0) };
+        let start = Label {
+            cost: 0,
+            first: nowhere,
+            last: nowhere,
+            travel_s: 0.0,
+            backlog_s: 0.0,
+            metered_hops: 0,
+            is_blocked: false,
+            is_free: true,
+            has_crossed_fragile: false,
+        };
+        search.labels[view.me.index()] = Some(start);
+        search.leave(view.me, start);
+        while let Some(Reverse((cost, node))) = search.open.pop() {
+            if let Some(label) = search.labels[node.index()].filter(|label| label.cost == cost) {
+                search.leave(node, label);
+            }
+        }
+        search.labels[view.me.index()] = None;
+        Self(search.labels)
+    }
+
+    pub fn step(&self, target: NodeId) -> Option<Step> {
+        let Label { first, is_blocked, travel_s, backlog_s, is_free, metered_hops, .. } =
+            (*self.0.get(target.index())?)?;
+        Some(Step {
+            hop: first,
+            is_blocked,
+            wait: Duration::from_millis((1000.0 * (travel_s + backlog_s)) as u64),
+            is_free,
+            metered_hops,
+        })
+    }
+
+    /// The hops of the way to a target, from the last to the first.
+    pub fn way(&self, graph: &Graph, target: NodeId) -> impl Iterator<Item = Hop> {
+        let last_to = |node: NodeId| Some((*self.0.get(node.index())?)?.last);
+        std::iter::successors(last_to(target), move |hop| last_to(graph.port(hop.from).node))
+    }
+}
+
+impl<'a> Search<'a> {
+    fn new(view: &'a View<'a>, class: Class) -> Self {
+        let graph = view.graph;
+        let (mut records, mut quotes) = (vec![None; graph.ports.len()], vec![None; graph.ports.len()]);
+        let mut shared_s = vec![0.0; graph.segments.len()];
+        view.links.records().for_each(|(port, record)| records[port.index()] = Some(record));
+        for (port, report) in view.loads.iter() {
+            shared_s[graph.port(port).segment] +=
+                report.load.waiting_s(class.tier) * graph.layout(port).overlap;
+            quotes[port.index()] = Some(report.load.quote(graph.segment(port), class.tier, 0.0));
+        }
+        let (labels, entered) = (vec![None; view.reach.len()], vec![u64::MAX; graph.segments.len()]);
+        Self { view, class, labels, open: BinaryHeap::new(), records, quotes, shared_s, entered }
+    }
+
+    fn leave(&mut self, node: NodeId, label: Label) {
+        for &port in self.view.graph.ports_of(node) {
+            let layout = self.view.graph.layout(port);
+            match layout.spec.capacity {
+                _ if layout.spec.largest_sealed_bytes < self.class.fits => {}
+                Capacity::Metered { .. } => self.transmit(port, layout, label),
+                Capacity::Unmetered { .. } => {
+                    for to in self.view.graph.neighbours(port) {
+                        self.follow(Hop { from: port, to }, layout, label);
+                    }
+                }
+            }
+        }
+    }
+
+    fn sending_s(&self, layout: &Layout) -> f64 {
+        f64::from(self.class.timed_bytes) / layout.spec.bytes_per_s
+    }
+
+    fn transmit(&mut self, from: PortId, layout: &Layout, label: Label) {
+        let View { graph, loads, me, suspects, .. } = *self.view;
+        let (port, is_urgent) = (graph.port(from), self.class.tier == Tier::Urgent);
+        let (is_own, is_clean) = (port.node == me, self.records[from.index()].is_none());
+        if is_clean && label.cost >= self.entered[port.segment] {
+            return;
+        }
+        let load = if self.quotes[from.index()].is_some() { loads.load(from) } else { Load::default() };
+        let quote = load.quote(&layout.spec, self.class.tier, self.shared_s[port.segment]);
+        let hop_s = layout.spec.delay.as_secs_f64() + self.sending_s(layout);
+        let scarcity = match layout.spec.capacity {
+            Capacity::Metered { duty: Some(duty) } if !is_urgent => {
+                duty.window.div_duration_f64(duty.allowance)
+            }
+            _ => 1.0,
+        };
+        let idle = 1e6 * hop_s * scarcity.max(METERED_FACTOR);
+        // Others' prices are old news, so a node keeps its own traffic unless they are clearly better.
+        let price = if is_own { 0.98 + (quote.price - 1.0) * knob("OWN", 0.7) } else { quote.price };
+        let cost = label.cost + (idle * price).min(DEAREST) as u64;
+        if is_clean && cost >= self.entered[port.segment] {
+            return;
+        }
+        if is_clean && port.reaches_all && !is_own {
+            self.entered[port.segment] = cost;
+        }
+        let next = Label {
+            travel_s: label.travel_s + hop_s as f32,
+            backlog_s: label.backlog_s.max(quote.wait_s as f32),
+            metered_hops: label.metered_hops.saturating_add(1),
+            is_free: false,
+            ..label
+        };
+        for to in graph.neighbours(from) {
+            let hop = Hop { from, to };
+            let Some((penalty, complaints)) = self.judge(hop) else { continue };
+            let is_suspect = is_own && is_urgent && suspects.contains(&hop);
+            // All choose alike among twins, so that mail gathers into full batches. Emergencies start from the
+            // other end, where modems are idle.
+            let twin = graph.port(to);
+            let rank = if is_urgent {
+                usize::from(twin.rank)
+            } else {
+                graph.twins[twin.twins].len() - 1 - usize::from(twin.rank)
+            };
+            let answer = self.quotes[to.index()].map_or(0.0, |quote| knob("ANS", 0.04) * (quote.price - 1.0));
+            let extra = answer
+                + 0.015 * rank.min(8) as f64
+                + 0.2 * f64::from(complaints)
+                + 0.6 * f64::from(is_suspect);
+            self.relax(
+                hop,
+                Label { cost: cost + penalty + (idle * extra).min(DEAREST) as u64, ..next },
+                penalty == BLOCKED,
+            );
+        }
+    }
+
+    /// What link state adds to a metered hop's cost, and how many complaints there are of its ends.
+    fn judge(&self, hop: Hop) -> Option<(u64, u16)> {
+        let [near, far] = match [hop.from, hop.to].map(|port| self.records[port.index()]) {
+            [None, None] => return Some((0, 0)),
+            records => records.map(Option::unwrap_or_default),
+        };
+        let (down_since, is_vouched) = self.said_of(hop);
+        let out_since = near.out_since.into_iter().chain(far.out_since).min().filter(|_| !is_vouched);
+        Some((
+            self.outage(down_since.into_iter().chain(out_since).min())?,
+            near.accused.min(3) + far.accusers.min(1),
+        ))
+    }
+
+    /// Since when either end has said that a hop is down, and whether either has said anything.
+    fn said_of(&self, hop: Hop) -> (Option<Since>, bool) {
+        let facts = [hop, hop.reversed()].map(|hop| self.view.links.get(hop));
+        let down = facts.iter().flatten().filter(|fact| fact.state == State::Down);
+        (down.map(|fact| fact.since).min(), facts.iter().any(Option::is_some))
+    }
+
+    fn outage(&self, since: Option<Since>) -> Option<u64> {
+        match since {
+            None => Some(0),
+            Some(since) => {
+                (second(self.view.now) < since.saturating_add(GRACE.as_secs() as Since)).then_some(BLOCKED)
+            }
+        }
+    }
+
+    fn follow(&mut self, hop: Hop, layout: &Layout, label: Label) {
+        let View { graph, links, loads, reach, suspects, doubt, plan_micros, .. } = *self.view;
+        if self.labels[graph.port(hop.to).node.index()].is_some_and(|known| known.cost <= label.cost) {
+            return;
+        }
+        let is_urgent = self.class.tier == Tier::Urgent;
+        let is_seen = reach[graph.port(hop.from).node.index()] && links.state(hop).is_some();
+        let is_live = is_seen && links.is_live(hop);
+        let Some(mut penalty) = self.outage(self.said_of(hop).0.filter(|_| !is_live)) else { return };
+        if is_seen && !is_live && layout.window().is_none() {
+            penalty = BLOCKED;
+        }
+        let is_blocked = penalty == BLOCKED;
+        let least_doubt = match label.metered_hops {
+            _ if is_seen => Doubt::All,
+            1 => Doubt::Unseen,
+            _ => Doubt::Distant,
+        };
+        let is_doubted = layout.is_fragile() && !label.has_crossed_fragile && doubt >= least_doubt;
+        if is_doubted && (is_urgent || !is_seen) || is_urgent && suspects.contains(&hop) {
+            penalty += DOUBTFUL;
+        }
+        if [hop, hop.reversed()].iter().any(|&hop| links.state(hop) == Some(State::Shaky)) {
+            penalty += SHAKY;
+        }
+        let mut span = (1e6 * self.sending_s(layout)) as i64;
+        let window =
+            layout.window().filter(|window| !is_live || Call::explaining(window, plan_micros).is_some());
+        if let Some(window) = window {
+            let time = plan_micros + (1e6 * f64::from(label.travel_s + label.backlog_s)) as i64;
+            let margin = if graph.port(hop.from).node == self.view.me { 1.0 } else { 1.15 };
+            let work = span + (1e6 * margin * loads.load(hop.from).waiting_s(self.class.tier)) as i64;
+            span = Call::at(&window, time).finish(time, work, layout.spec.delay) - time;
+        }
+        let span = (span + micros(layout.spec.delay)).clamp(1, DEAREST as i64 * 16);
+        let next = Label {
+            cost: label.cost + penalty + span.unsigned_abs(),
+            travel_s: label.travel_s + span as f32 / 1e6,
+            is_free: label.is_free && window.is_none(),
+            has_crossed_fragile: label.has_crossed_fragile || layout.is_fragile(),
+            ..label
+        };
+        self.relax(hop, next, is_blocked);
+    }
+
+    fn relax(&mut self, hop: Hop, mut label: Label, is_blocked: bool) {
+        let graph = self.view.graph;
+        let node = graph.port(hop.to).node;
+        if self.labels[node.index()].is_some_and(|known| known.cost <= label.cost) {
+            return;
+        }
+        let ports = graph.ports_of(node);
+        if ports.is_empty() {
+            return;
+        }
+        if graph.port(hop.from).node == self.view.me {
+            (label.first, label.is_blocked) = (hop, is_blocked);
+        }
+        label.last = hop;
+        self.labels[node.index()] = Some(label);
+        // Most nodes have one modem, and lead nowhere that the last did not.
+        if ports.len() > 1
+            || self.records[hop.to.index()].is_some()
+            || label.cost < self.entered[graph.port(hop.to).segment]
+        {
+            self.open.push(Reverse((label.cost, node)));
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! Faults and prices on metered segments.
+
+use harbor_bundle::Lane::{Emergency, Text};
+use harbor_carrier::ContactState::{Down, Up};
+use harbor_region::Medium::{Fiber, Wifi};
+use harbor_region::NodeId;
+
+use crate::net::{AIR, Net, call, channel, link};
+
+/// Two ways from 0 to 3: by 1, and a longer one by 2 and 4. Node 5 is behind 0.
+fn ring() -> Net {
+    let trunks = [[0, 1], [1, 3], [0, 2], [2, 4], [4, 3], [5, 0]];
+    Net::with_channels(Vec::new(), trunks.iter().map(|members| channel(members)).collect())
+}
+
+#[test]
+fn a_calm_region_says_nothing_on_the_air() {
+    let mut net = Net::with_channels(vec![link(0, 1, Fiber), call(0, 2, 100_000)], vec![channel(&[0, 1, 2])]);
+    net.run(7200.0);
+    assert_eq!(net.bytes[AIR.index()], 0);
+}
+
+#[test]
+fn a_dead_hop_is_routed_round_and_used_again_once_it_answers() {
+    let mut net = ring();
+    assert_eq!(net.walk(5, 3, Text), [5, 0, 1, 3]);
+    net.report(AIR, 1, [1, 3], Down);
+    net.run(1.0);
+    assert_eq!(net.walk(5, 3, Text), [5, 0, 2, 4, 3]);
+    net.report(AIR, 1, [1, 3], Up);
+    net.run(10.0);
+    assert_eq!(net.walk(5, 3, Text), [5, 0, 1, 3]);
+}
+
+#[test]
+fn mail_gathers_next_to_a_node_that_restarts_and_has_no_route_to_one_that_is_gone() {
+    let mut net =
+        Net::with_channels(Vec::new(), [[0, 1], [1, 2], [2, 3]].iter().map(|it| channel(it)).collect());
+    net.report(AIR, 2, [2, 3], Down);
+    net.run(10.0);
+    assert_eq!(net.walk(0, 3, Emergency), [0, 1, 2]);
+    net.run(60.0);
+    assert!((0..3).all(|at| !net.routers[at].has_route(net.now, NodeId(3))));
+}
+
+#[test]
+fn a_node_that_missed_the_end_of_a_fault_learns_of_it() {
+    let mut net = Net::with_channels(Vec::new(), [[0, 1], [1, 2]].iter().map(|it| channel(it)).collect());
+    net.report(AIR, 1, [1, 2], Down);
+    net.run(100.0);
+    net.deaf = vec![0];
+    net.report(AIR, 1, [1, 2], Up);
+    net.run(100.0);
+    assert_eq!(net.walk(0, 2, Text), [0]);
+    net.deaf.clear();
+    net.run(3600.0);
+    assert_eq!(net.walk(0, 2, Text), [0, 1, 2]);
+}
+
+#[test]
+fn one_witness_condemns_only_its_own_hop_and_two_the_port_until_a_third_vouches() {
+    let mut net = Net::with_channels(Vec::new(), vec![channel(&[0, 1, 2, 3])]);
+    net.report(AIR, 0, [0, 3], Down);
+    net.run(60.0);
+    assert_eq!((net.walk(0, 3, Text).len(), net.walk(2, 3, Text)), (3, vec![2, 3]));
+    net.report(AIR, 0, [1, 3], Down);
+    net.run(60.0);
+    assert_eq!(net.walk(2, 3, Text), [2]);
+    net.report(AIR, 0, [3, 2], Up);
+    net.run(60.0);
+    assert_eq!(net.walk(0, 3, Text), [0, 2, 3]);
+}
+
+#[test]
+fn a_backlog_splits_over_parallel_trunks_and_stays_split() {
+    let mut net = Net::with_channels(Vec::new(), vec![channel(&[0, 1]), channel(&[0, 1])]);
+    (0..4000).for_each(|_| net.queue(0, 1, Text, 50));
+    for _ in 0..5 {
+        net.run(300.0);
+        let piles = net.routers[0].piles(AIR);
+        assert!(
+            piles.len() == 2 && piles.iter().all(|pile| (1600..=2400).contains(&pile.bundles)),
+            "{piles:?}"
+        );
+    }
+}
+
+#[test]
+fn texts_go_the_long_way_round_a_distant_backlog_and_emergencies_do_not() {
+    let mut net = ring();
+    net.report(AIR, 0, [1, 0], Down);
+    (0..2000).for_each(|_| net.queue(1, 3, Text, 50));
+    net.run(60.0);
+    net.report(AIR, 0, [1, 0], Up);
+    net.run(130.0);
+    assert_eq!(net.walk(5, 3, Emergency), [5, 0, 1, 3]);
+    assert_eq!(net.walk(5, 3, Text), [5, 0, 2, 4, 3]);
+}
+
+#[test]
+fn a_bundle_that_is_too_large_for_the_air_waits_for_a_window() {
+    let mut net = Net::with_channels(vec![call(0, 1, 1000)], vec![channel(&[0, 1])]);
+    let mut is_by_air = |bytes| net.step(0, 1, Text, bytes).map(|step| net.graph.is_metered(step.hop.from));
+    assert_eq!([10_000, 10_001].map(&mut is_by_air), [Some(true), Some(false)]);
+}
+
+#[test]
+fn one_cut_puts_distant_fiber_in_doubt_but_a_neighbours_is_still_used() {
+    // Islands 0-1, 2-3 and 4-5 lie along channels, and all have fiber to 6. Node 7 is beyond the last.
+    let mut links = vec![link(0, 1, Wifi), link(2, 3, Wifi), link(4, 5, Wifi)];
+    links.extend([0, 2, 4].map(|gateway| link(gateway, 6, Fiber)));
+    let channels = [&[1, 2][..], &[3, 8], &[8, 4], &[5, 7]].map(channel);
+    let mut net = Net::with_channels(links, channels.into());
+    assert_eq!(net.walk(1, 7, Text), [1, 0, 6, 4, 5, 7]);
+    net.set(3, false);
+    net.run(20.0);
+    assert_eq!(net.walk(1, 7, Text), [1, 2, 6, 4, 5, 7]);
+    net.set_where(false, |link| link.medium == Fiber);
+    net.run(3.0);
+    assert_eq!(net.walk(1, 7, Text), [1, 2, 3, 8, 4, 5, 7]);
+}

@@ -1,0 +1,56 @@
+//! What a node exchanges with its driver.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use harbor_bundle::app::{Packet, ToApp, ToNode};
+use harbor_modem::{ModemCommand, ModemEvent};
+use harbor_node::AppConnection;
+use harbor_region::{ChannelId, LinkId, NodeId, NodeKeys, Plan};
+
+use crate::Atlas;
+
+/// All that a node is told when it starts.
+#[derive(Clone)]
+pub struct Config {
+    pub plan: Arc<Plan>,
+    pub atlas: Arc<Atlas>,
+    pub id: NodeId,
+    pub keys: NodeKeys,
+    /// Challenges and nonces come from it, so it must be secret and new at every boot.
+    pub seed: [u8; 32],
+    /// Links on which another make of bundle node stands in the middle.
+    pub foreign_links: Vec<LinkId>,
+}
+
+#[derive(Clone)]
+pub enum Input {
+    Stream(harbor_stream::Input),
+    Modem(ChannelId, ModemEvent),
+    /// Each gets one answer, from [`crate::Stack::poll_file_answer`].
+    File(harbor_file::Input),
+    /// A connection's first packet opens it.
+    App(AppConnection, Packet<ToNode>),
+    AppClosed(AppConnection),
+    /// The driver dropped input that it could not decode, for this reason. The node counts it.
+    Malformed(&'static str),
+    /// Answers the [`Output::Sync`] that is under way.
+    Synced {
+        ok: bool,
+    },
+    /// The wall clock's reading as time since the plan's zero. Give it at the start and whenever the
+    /// clock steps. It only times planned windows, and it may be wrong.
+    PlanTime(Duration),
+    /// The operator has added or revoked nodes.
+    Plan(Arc<Plan>, Arc<Atlas>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    Stream(harbor_stream::Output),
+    Modem(ChannelId, ModemCommand),
+    App(AppConnection, Packet<ToApp>),
+    /// Make every write so far durable, off the loop, and answer with [`Input::Synced`]. Only one is
+    /// under way at a time.
+    Sync,
+}

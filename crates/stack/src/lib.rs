@@ -1,0 +1,182 @@
+//! A node joined to the carriers that ship with it: IP links, radios and USB sticks.
+//!
+//! A [`Stack`] is a state machine with no sockets, files or clock. Its driver, which is the daemon or the simulator,
+//! hands it each [`Input`], calls [`Stack::drive`], carries out each [`Output`], and comes back at [`Stack::deadline`].
+
+mod io;
+mod status;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use harbor_bundle::Instant;
+use harbor_carrier::{Carrier, ContactState};
+use harbor_file::Files;
+use harbor_modem::ModemEvent;
+use harbor_node::Node;
+use harbor_radio::Radio;
+use harbor_region::{ChannelId, LinkId, Plan};
+use harbor_routing::{CarrierId, Graph};
+use harbor_store::Disk;
+use harbor_stream::Streams;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+pub use harbor_node::{AppConnection, StoreStatus};
+pub use harbor_stream::WIRE_VERSION as LINK_VERSION;
+pub use io::{Config, Input, Output};
+pub use status::{LinkStatus, Status};
+
+/// The places of the carriers in the graph, and in [`Stack::drive`].
+pub const STREAMS: CarrierId = CarrierId(0);
+const RADIO: CarrierId = CarrierId(1);
+
+/// What every node works out from the plan alike. It is costly to make, so nodes in one process share one.
+pub struct Atlas {
+    pub graph: Arc<Graph>,
+    radio: Arc<harbor_radio::Atlas>,
+}
+
+impl Atlas {
+    pub fn new(plan: &Arc<Plan>) -> Self {
+        let segments = vec![harbor_stream::segments(plan), harbor_radio::segments(plan), Vec::new()];
+        Self {
+            graph: Arc::new(Graph::new(plan.clone(), segments)),
+            radio: Arc::new(harbor_radio::Atlas::new(plan)),
+        }
+    }
+}
+
+pub struct Stack<D> {
+    config: Config,
+    rng: ChaCha20Rng,
+    node: Node<D>,
+    streams: Streams,
+    radio: Radio,
+    files: Files,
+    /// The modems that are attached, each with its last word on its duty, for the radio of a new plan.
+    modems: BTreeMap<ChannelId, Option<ModemEvent>>,
+}
+
+impl<D: Disk> Stack<D> {
+    /// Takes up whatever the disk holds. It fails only if the disk can't be read, or is not a node's.
+    pub fn open(config: Config, disk: D, now: Instant) -> std::io::Result<Self> {
+        let mut rng = ChaCha20Rng::from_seed(config.seed);
+        let Config { plan, id, keys, .. } = config.clone();
+        let mut streams = Streams::new(plan.clone(), id, keys.clone(), rng.random(), now);
+        config.foreign_links.iter().for_each(|&link| streams.set_foreign(link));
+        Ok(Self {
+            node: Node::open(now, config.atlas.graph.clone(), id, rng.random(), disk)?,
+            streams,
+            radio: new_radio(now, &config, &mut rng),
+            files: Files::new(plan, id, keys),
+            modems: BTreeMap::new(),
+            config,
+            rng,
+        })
+    }
+
+    pub fn handle(&mut self, now: Instant, input: Input) {
+        match input {
+            Input::Stream(input) => self.streams.handle(now, input),
+            Input::Modem(channel, event) => {
+                match event {
+                    ModemEvent::Attached => _ = self.modems.insert(channel, None),
+                    ModemEvent::Duty(_) => _ = self.modems.insert(channel, Some(event.clone())),
+                    ModemEvent::Detached => _ = self.modems.remove(&channel),
+                    _ => {}
+                }
+                self.radio.handle_modem(now, channel, event);
+            }
+            Input::File(input) => self.files.handle(input),
+            Input::App(connection, packet) => self.node.handle_app(now, connection, packet),
+            Input::AppClosed(connection) => self.node.handle_app_closed(connection),
+            Input::Malformed(reason) => self.node.handle_malformed(reason),
+            Input::Synced { ok } => self.node.handle_synced(now, ok),
+            Input::PlanTime(reading) => self.node.handle_plan_time(now, reading),
+            Input::Plan(plan, atlas) => self.set_plan(now, plan, atlas),
+        }
+    }
+
+    /// Call it after `open`, after each batch of inputs, and at the deadline. Then drain the outputs.
+    pub fn drive(&mut self, now: Instant) {
+        self.node.drive(now, &mut [&mut self.streams, &mut self.radio, &mut self.files]);
+        if self.files.wants_offers() {
+            self.node.stranded().for_each(|(ticket, lane, target)| self.files.offer(ticket, lane, target));
+        }
+        self.files.answer(|ticket| self.node.copy(now, ticket));
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        let modem = self.radio.poll_modem().map(|(channel, command)| Output::Modem(channel, command));
+        modem
+            .or_else(|| self.node.poll_app().map(|(connection, packet)| Output::App(connection, packet)))
+            .or_else(|| self.node.poll_sync().then_some(Output::Sync))
+            .or_else(|| self.streams.poll_output().map(Output::Stream))
+    }
+
+    /// The answer to the last [`Input::File`], once a drive has made it.
+    pub fn poll_file_answer(&mut self) -> Option<harbor_file::Output> {
+        self.files.poll_output()
+    }
+
+    /// It is in the past while a long job is being done in slices.
+    pub fn deadline(&self) -> Option<Instant> {
+        let deadlines =
+            [self.node.deadline(), self.streams.deadline(), self.radio.deadline(), self.files.deadline()];
+        deadlines.into_iter().flatten().min()
+    }
+
+    pub fn status(&self, now: Instant) -> Status {
+        let (mut node, radio) = (self.node.status(), self.radio.stats(now));
+        node.add_drops("stream_", self.streams.faults());
+        node.add_drops("file_", self.files.faults());
+        node.add_drops("radio_", radio.drops.clone());
+        let (region, me) = (&self.config.plan.region, self.config.id);
+        let own = (0..).map(LinkId).zip(&region.links).filter(|(_, link)| link.a == me || link.b == me);
+        let links = own.map(|(id, link)| LinkStatus {
+            name: link.name.clone(),
+            peer: region.node(if link.a == me { link.b } else { link.a }).name.clone(),
+            up: self.streams.state(id) != ContactState::Down,
+            suspect: self.streams.state(id) == ContactState::Suspect,
+            peer_version: self.streams.other_version(id),
+        });
+        Status { node, links: links.collect(), radio }
+    }
+
+    /// For the driver's syncs and faults. The files must be left to the node.
+    pub fn disk_mut(&mut self) -> &mut D {
+        self.node.disk_mut()
+    }
+
+    /// Stops the node as a crash would.
+    pub fn into_disk(self) -> D {
+        self.node.into_disk()
+    }
+
+    /// Sessions on unchanged links carry on, and the radio starts afresh.
+    fn set_plan(&mut self, now: Instant, plan: Arc<Plan>, atlas: Arc<Atlas>) {
+        self.drive(now);
+        self.node.handle_graph(now, atlas.graph.clone(), &[RADIO]);
+        self.streams.set_plan(now, plan.clone());
+        self.files.set_plan(plan.clone());
+        (self.config.plan, self.config.atlas) = (plan, atlas);
+        self.radio = new_radio(now, &self.config, &mut self.rng);
+        for (&channel, duty) in &self.modems {
+            for event in [ModemEvent::Attached].into_iter().chain(duty.clone()) {
+                self.radio.handle_modem(now, channel, event);
+            }
+        }
+    }
+}
+
+fn new_radio(now: Instant, config: &Config, rng: &mut ChaCha20Rng) -> Radio {
+    Radio::new(
+        now,
+        config.plan.clone(),
+        config.atlas.radio.clone(),
+        config.id,
+        config.keys.clone(),
+        rng.random(),
+    )
+}

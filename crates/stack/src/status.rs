@@ -1,0 +1,33 @@
+//! A node's status, with what its carriers have to add.
+
+use std::ops::Deref;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    #[serde(flatten)]
+    pub node: harbor_node::Status,
+    pub links: Vec<LinkStatus>,
+    pub radio: harbor_radio::Stats,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub name: String,
+    pub peer: String,
+    pub up: bool,
+    /// It is up, but an urgent bundle has gone unanswered.
+    pub suspect: bool,
+    /// The neighbour's wire version, if the link is down because that is not [`crate::LINK_VERSION`].
+    #[serde(default)]
+    pub peer_version: Option<u8>,
+}
+
+impl Deref for Status {
+    type Target = harbor_node::Status;
+
+    fn deref(&self) -> &Self::Target {
+        &self.node
+    }
+}
