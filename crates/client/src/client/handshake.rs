@@ -9,7 +9,8 @@ use std::time::Duration;
 use harbor_bundle::app::Delivery;
 use harbor_bundle::{BundleId, Instant, Kind, Lifetime};
 
-use super::receive::{Expected, Incoming, Stop};
+use super::open::Expected;
+use super::receive::{Incoming, Stop};
 use super::{Client, next_stamp_ms};
 use crate::seal::{Binding, Print, Ratchet, fresh_public, fresh_root};
 use crate::state::{Conversation, PendingOffer, Sending};

@@ -4,6 +4,7 @@ mod contacts;
 mod devices;
 mod handshake;
 mod link;
+mod open;
 mod receipts;
 mod receive;
 mod restore;

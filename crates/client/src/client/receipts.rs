@@ -9,7 +9,8 @@ use harbor_bundle::app::{Outlook, ToNode};
 use harbor_bundle::{Envelope, Instant, Kind};
 
 use super::Client;
-use super::receive::{Expected, Incoming, Stop};
+use super::open::Expected;
+use super::receive::{Incoming, Stop};
 use crate::seal::{Binding, Key, Print, TAG_BYTES};
 use crate::state::{Conversation, Hold, Owed};
 use crate::wire::{Extras, Form, Header, Run};

@@ -6,7 +6,7 @@ use harbor_bundle::app::{Delivery, ToNode};
 use harbor_bundle::{Class, Instant, Kind, Lifetime};
 
 use super::Client;
-use crate::seal::{Binding, Key, Print, Step, TAG_BYTES, pair_secret};
+use crate::seal::{Print, TAG_BYTES, pair_secret};
 use crate::state::{Arrival, Conversation, Series};
 use crate::wire::{Extras, Form, GapExpiry, Header, Sender, Written};
 use crate::{Body, Card, Discard, Error, Event, Storage, Trust};
@@ -26,23 +26,8 @@ pub struct Incoming<'a> {
     pub now: Instant,
     pub delivery: &'a Delivery,
     pub header: Header,
-    header_bytes: &'a [u8],
-    sealed: &'a [u8],
-}
-
-/// What a tag covers that the envelope doesn't say.
-#[derive(Clone, Copy, Default)]
-pub struct Expected {
-    pub series: u64,
-    pub digest: Print,
-    pub is_dated: bool,
-}
-
-/// An authentic message, and the key that it opened with.
-struct Opened {
-    plain: Vec<u8>,
-    expected: Expected,
-    ratchet: Option<(usize, Step)>,
+    pub header_bytes: &'a [u8],
+    pub sealed: &'a [u8],
 }
 
 /// What an introduction or a handshake claims of its sender.
@@ -160,22 +145,6 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    pub(super) fn try_key(
-        &mut self,
-        key: &Key,
-        incoming: &Incoming<'_>,
-        expected: Expected,
-    ) -> Option<Vec<u8>> {
-        let Expected { series, digest, is_dated } = expected;
-        let envelope = &incoming.delivery.envelope;
-        let (to, kind, lifetime) = (envelope.to, envelope.kind, envelope.lifetime);
-        self.stats.decryptions += 1;
-        key.open(
-            &Binding { to, kind, lifetime, header: incoming.header_bytes, series, digest, is_dated },
-            incoming.sealed,
-        )
-    }
-
     fn receive_message(
         &mut self,
         conversation: &mut Conversation,
@@ -268,63 +237,6 @@ impl<S: Storage> Client<S> {
             _ => GapExpiry::after_writing(code.filter(|_| is_dated), lifetime).saturating_sub(age),
         };
         patience.min(Lifetime::LONGEST.duration())
-    }
-
-    /// The first key that is tried fits, except just after a handshake or a restore.
-    fn open_message(
-        &mut self,
-        conversation: &mut Conversation,
-        incoming: &Incoming<'_>,
-        number: u32,
-    ) -> Result<Opened, Discard> {
-        let (inbox, print) = (&conversation.inbox, Print::of(incoming.sealed));
-        // The ways in which the message may have been sealed: with a time of writing, or by version 1.
-        let (named, datings) = match incoming.header.form {
-            Form::Introduction { series, from: Sender::Veiled(_), .. } => (Some(series), &[true][..]),
-            Form::Introduction { series, .. } => (Some(series), &[false][..]),
-            _ if conversation.may_get_version_1 => (None, &[true, false][..]),
-            _ => (None, &[true][..]),
-        };
-        let mut try_key = |key: &Key, series| {
-            datings.iter().find_map(|&is_dated| {
-                let expected = Expected { series, digest: Print::default(), is_dated };
-                Some((self.try_key(key, incoming, expected)?, expected))
-            })
-        };
-        let unknown =
-            named.filter(|&id| inbox.index_of(id).is_none() && inbox.can_begin(id)).map(Series::new);
-        let known = inbox.series.iter().rev().filter(|series| named.is_none_or(|id| id == series.id));
-        let mut duplicate_in = None;
-        for series in known.chain(&unknown) {
-            // The key of a message that has arrived is gone, so a duplicate is known by its print.
-            if series.has(number) && (inbox.prints.has(print) || !inbox.prints.is_complete()) {
-                duplicate_in = duplicate_in.or(inbox.index_of(series.id));
-                continue;
-            }
-            for (index, ratchet) in series.ratchets.iter().enumerate().rev() {
-                if let Some(step) = ratchet.step(number)
-                    && let Some((plain, expected)) = try_key(&step.key, series.id)
-                {
-                    return Ok(Opened { plain, expected, ratchet: Some((index, step)) });
-                }
-            }
-            if let Some((plain, expected)) = try_key(&conversation.their_lasting_key(), series.id) {
-                return Ok(Opened { plain, expected, ratchet: None });
-            }
-        }
-        let index = duplicate_in.ok_or(Discard::Unopened)?;
-        let is_true = inbox.seals.has(conversation.pair.seal_of(incoming.delivery.envelope.id()))
-            || (conversation.may_get_version_1
-                && try_key(&conversation.their_lasting_key(), inbox.series[index].id).is_some());
-        if !is_true {
-            // If it is true after all, a later receipt or the answer to their next offer settles it.
-            let is_known_false = inbox.seals.is_complete() && !conversation.may_get_version_1;
-            return Err(if is_known_false { Discard::Unopened } else { Discard::Stale });
-        }
-        if conversation.contact.trust != Trust::Blocked {
-            self.owe_receipt(conversation, incoming, index, number, incoming.delivery.age);
-        }
-        Err(Discard::Duplicate)
     }
 
     /// Returns the new series' index.

@@ -3,6 +3,7 @@
 use harbor_bundle::Instant;
 
 use super::Client;
+use crate::clock::Faith;
 use crate::state::Conversation;
 use crate::{Error, Event, Storage, Trust};
 
@@ -11,6 +12,8 @@ impl<S: Storage> Client<S> {
     /// recover, but only once receipts have been overdue for a while.
     pub fn restored_from_backup(&mut self, now: Instant) -> Result<(), Error> {
         self.profile.is_displaced = false;
+        // What a gateway confirmed was another device's clock.
+        self.clock.iter_mut().for_each(|clock| clock.faith = Faith::Unchecked);
         self.withhold_drafts();
         self.start_afresh(now)
     }

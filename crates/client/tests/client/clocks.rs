@@ -182,3 +182,12 @@ fn with_a_wrong_clock_at_either_end_the_age_is_what_the_nodes_counted() {
         }
     }
 }
+
+#[test]
+fn a_backup_does_not_vouch_for_the_clock_of_the_device_that_it_is_restored_to() {
+    let mut world = World::on_devices(0);
+    (world.wrong_s[A], world.gateway_started) = (7200, world.now);
+    world.restore(A, world.backup(A), true);
+    world.flush();
+    assert_eq!(age_after_an_outage(&mut world, Class::Normal), secs(100));
+}

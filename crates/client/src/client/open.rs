@@ -1,0 +1,98 @@
+//! Finding the key that opens a delivery, or that it has come before.
+
+use super::Client;
+use super::receive::Incoming;
+use crate::seal::{Binding, Key, Print, Step};
+use crate::state::{Conversation, Series};
+use crate::wire::{Form, Sender};
+use crate::{Discard, Storage, Trust};
+
+/// What a tag covers that the envelope doesn't say.
+#[derive(Clone, Copy, Default)]
+pub struct Expected {
+    pub series: u64,
+    pub digest: Print,
+    pub is_dated: bool,
+}
+
+/// An authentic message, and the key that it opened with.
+pub struct Opened {
+    pub plain: Vec<u8>,
+    pub expected: Expected,
+    pub ratchet: Option<(usize, Step)>,
+}
+
+impl<S: Storage> Client<S> {
+    pub(super) fn try_key(
+        &mut self,
+        key: &Key,
+        incoming: &Incoming<'_>,
+        expected: Expected,
+    ) -> Option<Vec<u8>> {
+        let Expected { series, digest, is_dated } = expected;
+        let envelope = &incoming.delivery.envelope;
+        let (to, kind, lifetime) = (envelope.to, envelope.kind, envelope.lifetime);
+        self.stats.decryptions += 1;
+        key.open(
+            &Binding { to, kind, lifetime, header: incoming.header_bytes, series, digest, is_dated },
+            incoming.sealed,
+        )
+    }
+
+    /// The first key that is tried fits, except just after a handshake or a restore.
+    pub(super) fn open_message(
+        &mut self,
+        conversation: &mut Conversation,
+        incoming: &Incoming<'_>,
+        number: u32,
+    ) -> Result<Opened, Discard> {
+        let (inbox, print) = (&conversation.inbox, Print::of(incoming.sealed));
+        // The ways in which the message may have been sealed: with a time of writing, or by version 1.
+        let (named, datings) = match incoming.header.form {
+            Form::Introduction { series, from: Sender::Veiled(_), .. } => (Some(series), &[true][..]),
+            Form::Introduction { series, .. } => (Some(series), &[false][..]),
+            _ if conversation.may_get_version_1 => (None, &[true, false][..]),
+            _ => (None, &[true][..]),
+        };
+        let mut try_key = |key: &Key, series| {
+            datings.iter().find_map(|&is_dated| {
+                let expected = Expected { series, digest: Print::default(), is_dated };
+                Some((self.try_key(key, incoming, expected)?, expected))
+            })
+        };
+        let unknown =
+            named.filter(|&id| inbox.index_of(id).is_none() && inbox.can_begin(id)).map(Series::new);
+        let known = inbox.series.iter().rev().filter(|series| named.is_none_or(|id| id == series.id));
+        let mut duplicate_in = None;
+        for series in known.chain(&unknown) {
+            // The key of a message that has arrived is gone, so a duplicate is known by its print.
+            if series.has(number) && (inbox.prints.has(print) || !inbox.prints.is_complete()) {
+                duplicate_in = duplicate_in.or(inbox.index_of(series.id));
+                continue;
+            }
+            for (index, ratchet) in series.ratchets.iter().enumerate().rev() {
+                if let Some(step) = ratchet.step(number)
+                    && let Some((plain, expected)) = try_key(&step.key, series.id)
+                {
+                    return Ok(Opened { plain, expected, ratchet: Some((index, step)) });
+                }
+            }
+            if let Some((plain, expected)) = try_key(&conversation.their_lasting_key(), series.id) {
+                return Ok(Opened { plain, expected, ratchet: None });
+            }
+        }
+        let index = duplicate_in.ok_or(Discard::Unopened)?;
+        let is_true = inbox.seals.has(conversation.pair.seal_of(incoming.delivery.envelope.id()))
+            || (conversation.may_get_version_1
+                && try_key(&conversation.their_lasting_key(), inbox.series[index].id).is_some());
+        if !is_true {
+            // If it is true after all, a later receipt or the answer to their next offer settles it.
+            let is_known_false = inbox.seals.is_complete() && !conversation.may_get_version_1;
+            return Err(if is_known_false { Discard::Unopened } else { Discard::Stale });
+        }
+        if conversation.contact.trust != Trust::Blocked {
+            self.owe_receipt(conversation, incoming, index, number, incoming.delivery.age);
+        }
+        Err(Discard::Duplicate)
+    }
+}
