@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 checkout=$PWD
 commit=$(git rev-parse HEAD)
-archive=$(scripts/release.sh)
+archive=$(scripts/release.sh "$(uname -m)")
 
 elsewhere=$(mktemp -d)
 trap 'rm -rf "$elsewhere"' EXIT

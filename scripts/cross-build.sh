@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Builds a static `harbor` for one of the release targets, and prints its path.
 #
-#     scripts/cross-build.sh x86_64|aarch64|armv7 [PROFILE]
+#     scripts/cross-build.sh x86_64|aarch64|armv7
 #
 # It needs micromamba and Debian's C compiler for the target.
 set -euo pipefail
@@ -11,9 +11,8 @@ case ${1:-} in
 x86_64) target=x86_64-unknown-linux-gnu compiler=x86_64-linux-gnu-gcc ;;
 aarch64) target=aarch64-unknown-linux-gnu compiler=aarch64-linux-gnu-gcc ;;
 armv7) target=armv7-unknown-linux-gnueabihf compiler=arm-linux-gnueabihf-gcc ;;
-*) echo "usage: $0 x86_64|aarch64|armv7 [PROFILE]" >&2 && exit 2 ;;
+*) echo "usage: $0 x86_64|aarch64|armv7" >&2 && exit 2 ;;
 esac
-profile=${2:-release}
 command -v "$compiler" >/dev/null || { echo "$compiler is missing: see docs/releasing.md" >&2 && exit 1; }
 
 tools=$(scripts/toolchain.sh)
@@ -22,5 +21,5 @@ variable=${target//-/_}
 env PATH="$tools/bin:$PATH" RUSTC_BOOTSTRAP=1 "CC_$variable=$compiler" \
     "CARGO_TARGET_${variable^^}_LINKER=$compiler" \
     "CARGO_TARGET_${variable^^}_RUSTFLAGS=-C target-feature=+crt-static -C strip=symbols" \
-    cargo build -q --locked -Zbuild-std --profile "$profile" --target "$target" --target-dir target/cross
-echo "$PWD/target/cross/$target/${profile/#dev/debug}/harbor"
+    cargo build -q --locked -Zbuild-std --release --target "$target" --target-dir target/cross
+echo "$PWD/target/cross/$target/release/harbor"

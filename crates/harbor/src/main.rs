@@ -11,6 +11,7 @@ mod files;
 mod modem_args;
 mod node;
 mod output;
+mod pi;
 mod plan;
 mod radio;
 mod region;
@@ -51,6 +52,8 @@ enum Command {
     Radio(radio::Args),
     /// Play a storm on your own region, and say what to add to it
     Plan(plan::Args),
+    /// Turn a node's folder into all that a fresh Raspberry Pi needs
+    Pi(pi::Args),
     /// Write the web site from which residents install the app on their phones
     Site(site::Args),
     /// Play a scenario on real processes, in real time
@@ -87,6 +90,7 @@ fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
         Command::Import(args) => stick::import(args),
         Command::Region(args) => region::run(args),
         Command::Radio(args) => radio::run(args),
+        Command::Pi(args) => pi::run(args),
         Command::Site(args) => site::run(args),
         Command::Plan(args) => plan::run(args),
         Command::Run(args) => run::run(args),

@@ -16,6 +16,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc, watch};
 
+pub use self::notices::poster;
 use self::routes::Routes;
 
 /// A browser opens six, so this is a hundred phones loading at once.

@@ -17,7 +17,8 @@ pub fn portal(address: &str) -> String {
     page(steps, address, "")
 }
 
-pub fn poster(address: &str) -> String {
+/// With the name of an open `wifi` network, a first code joins it.
+pub fn poster(address: &str, wifi: Option<&str>) -> String {
     let steps = [
         ("en", "To call for help or write to family: join this place’s Wi-Fi, and scan the code."),
         (
@@ -27,17 +28,29 @@ pub fn poster(address: &str) -> String {
         ("ht", "Pou mande sekou oswa ekri fanmi ou: konekte sou Wi-Fi kote sa a, epi eskane kòd la."),
         ("zh", "如需求助或联系家人：请连接此处的 Wi-Fi，然后扫描二维码。"),
     ];
-    let code =
-        QrCode::encode_text(&format!("http://{address}/"), QrCodeEcc::Quartile).expect("an address fits");
+    let open = qr_code(&format!("http://{address}/"));
+    let Some(name) = wifi else { return page(steps, address, &open) };
+    let quoted: String =
+        name.chars().flat_map(|c| "\\;,:\"".contains(c).then_some('\\').into_iter().chain([c])).collect();
+    let join = qr_code(&format!("WIFI:T:nopass;S:{quoted};;"));
+    let name = name.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;");
+    let codes = format!(
+        r#"<div style="display:grid;grid-template-columns:1fr 1fr;align-items:end">
+<div><h2>1. Wi-Fi<br>{name}</h2>{join}</div><div><h2>2. Harbor Reach</h2>{open}</div></div>"#
+    );
+    page(steps, address, &codes)
+}
+
+fn qr_code(text: &str) -> String {
+    let code = QrCode::encode_text(text, QrCodeEcc::Quartile).expect("an address or a network's name fits");
     let modules = (0..code.size()).flat_map(|y| (0..code.size()).map(move |x| (x, y)));
     let dark = modules.filter(|&(x, y)| code.get_module(x, y));
     let path: String = dark.map(|(x, y)| format!("M{x} {y}h1v1h-1z")).collect();
     let side = code.size() + 2 * QUIET_MODULES;
-    let picture = format!(
+    format!(
         r#"<svg role="img" aria-label="QR code" viewBox="-{QUIET_MODULES} -{QUIET_MODULES} {side} {side}"
         shape-rendering="crispEdges" style="max-height:55vh"><path d="{path}"/></svg>"#
-    );
-    page(steps, address, &picture)
+    )
 }
 
 fn page(steps: [(&str, &str); 4], address: &str, picture: &str) -> String {

@@ -102,11 +102,10 @@ fn percent(share: f64) -> u8 {
 fn busiest(region: &Region, channel: &Channel, airtimes: &[Vec<f32>]) -> Vec<f64> {
     let listeners = if channel.range_km.is_some() { usize::MAX } else { 1 };
     let mut most = vec![0.0; airtimes.first().map_or(0, Vec::len)];
-    for listener in channel.members.iter().take(listeners).map(|&id| region.node(id)) {
+    for &listener in channel.members.iter().take(listeners) {
         let mut heard = vec![0.0; most.len()];
-        for (sender, steps) in channel.members.iter().map(|&id| region.node(id)).zip(airtimes) {
-            let apart_km = (sender.x_km - listener.x_km).hypot(sender.y_km - listener.y_km);
-            if channel.range_km.is_none_or(|range_km| apart_km <= range_km) {
+        for (&sender, steps) in channel.members.iter().zip(airtimes) {
+            if region.in_range(channel, sender, listener) {
                 heard.iter_mut().zip(steps).for_each(|(sum, airtime)| *sum += f64::from(*airtime));
             }
         }

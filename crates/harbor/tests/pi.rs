@@ -1,0 +1,80 @@
+//! `harbor pi`, as a user runs it. `scripts/check-pi.sh` gives its kit to the real programs.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Command;
+
+use anyhow::{Result, ensure};
+
+const REGION: &str = r#"
+name = "cove"
+node = [
+    { name = "hall", kind = "gateway", x_km = 0, y_km = 0, storage_mib = 64, apps = "10.73.0.1:4557" },
+    { name = "mast", kind = "relay", x_km = 1, y_km = 0, storage_mib = 64, address = "127.0.0.1:4600" },
+]
+link = [{ name = "hop", a = "hall", b = "mast", carrier = "wifi", rate_bps = 1000000 }]
+"#;
+
+/// Whether it succeeded, and all that it printed.
+fn harbor(folder: &Path, args: &[&str]) -> Result<(bool, String)> {
+    let output = Command::new(env!("CARGO_BIN_EXE_harbor")).current_dir(folder).args(args).output()?;
+    Ok((output.status.success(), String::from_utf8([output.stdout, output.stderr].concat())?))
+}
+
+fn deployed() -> Result<tempfile::TempDir> {
+    let folder = tempfile::tempdir()?;
+    fs::write(folder.path().join("region.toml"), REGION)?;
+    for step in ["keys", "sign"] {
+        let (succeeded, said) = harbor(folder.path(), &["region", step, "region.toml", "deploy"])?;
+        ensure!(succeeded, "{said}");
+    }
+    Ok(folder)
+}
+
+#[test]
+fn a_kit_is_private_has_only_what_its_node_needs_and_keeps_names_as_text() -> Result<()> {
+    let folder = deployed()?;
+    let (here, kit) = (folder.path(), folder.path().join("kit"));
+    let args = ["pi", "deploy/nodes/hall", "kit", "--country", "us", "--ssid", "<b>Café; @PORT@"];
+    ensure!(harbor(here, &args)?.0);
+    let hostapd = fs::read_to_string(kit.join("etc/harbor/hostapd.conf"))?;
+    ensure!(
+        hostapd.contains("\nssid=<b>Café; @PORT@\n") && hostapd.contains("country_code=US\n"),
+        "{hostapd}"
+    );
+    let poster = fs::read_to_string(kit.join("poster.html"))?;
+    ensure!(poster.contains("&lt;b&gt;Café") && poster.matches("<svg").count() == 2);
+    ensure!(
+        [kit.clone(), kit.join("node/node.key")]
+            .iter()
+            .all(|path| { path.metadata().is_ok_and(|about| about.permissions().mode() & 0o077 == 0) })
+    );
+
+    ensure!(harbor(here, &["pi", "deploy/nodes/hall", "kit", "--access-point", "eth1"])?.0);
+    ensure!(!kit.join("etc/harbor/hostapd.conf").exists() && kit.join("etc/harbor/dnsmasq.conf").exists());
+    ensure!(harbor(here, &["pi", "deploy/nodes/mast", "kit"])?.0);
+    ensure!(!kit.join("etc/harbor").exists() && !kit.join("poster.html").exists());
+    ensure!(fs::read_to_string(kit.join("install.sh"))?.contains("units='harbor-node.service'"));
+    Ok(())
+}
+
+#[test]
+fn a_kit_that_could_not_work_is_refused_with_the_cause() -> Result<()> {
+    let folder = deployed()?;
+    for (args, cause) in [
+        ("deploy/nodes/hall kit", "--country"),
+        ("deploy kit", "has no node.toml"),
+        ("deploy/nodes/mast kit --country US", "apps = \"10.73.0.1:4557\""),
+        ("deploy/nodes/hall kit --country USA", "two letters"),
+        ("deploy/nodes/hall kit --country US --ssid a\nwpa=2", "one line"),
+        ("deploy/nodes/hall kit --access-point eth\"1", "interface's name"),
+        ("deploy/nodes/hall kit --no-wifi --program region.toml", "not a Linux program"),
+        ("deploy/nodes/hall deploy --no-wifi", "holds other files"),
+    ] {
+        let (succeeded, said) =
+            harbor(folder.path(), &Vec::from_iter(["pi"].into_iter().chain(args.split(' '))))?;
+        ensure!(!succeeded && said.contains(cause) && !folder.path().join("kit").exists(), "{args}: {said}");
+    }
+    Ok(())
+}

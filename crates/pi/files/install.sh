@@ -1,0 +1,63 @@
+#!/bin/sh
+# Installs this node on Raspberry Pi OS or Debian. Run it as root, and then reboot.
+# Running it again updates the node, and keeps its mail.
+set -eu
+cd "$(dirname "$0")"
+packages='@PACKAGES@'
+units='@UNITS@'
+buses='@BUSES@'
+
+fail() {
+    echo "$1" >&2
+    exit 1
+}
+
+[ "$(id -u)" = 0 ] || fail "Run this with sudo."
+[ -f harbor ] || fail "Put the program 'harbor' from this machine's release archive ($(uname -m)) beside this script."
+# A copy from a USB stick has lost its permissions.
+install -m 755 harbor /usr/local/bin/harbor.new
+if ! /usr/local/bin/harbor.new --version >/dev/null 2>&1; then
+    rm /usr/local/bin/harbor.new
+    fail "This 'harbor' does not run here. Take the release archive for $(uname -m)."
+fi
+
+missing=
+for package in $packages; do
+    dpkg-query -W -f '${Status}' "$package" 2>/dev/null | grep -q 'ok installed' || missing="$missing $package"
+done
+if [ -n "$missing" ]; then
+    # shellcheck disable=SC2086 # It is a list.
+    { apt-get update -q && DEBIAN_FRONTEND=noninteractive apt-get install -q -y --no-install-recommends $missing; } ||
+        fail "This machine needs the internet once, to install:$missing"
+fi
+mv /usr/local/bin/harbor.new /usr/local/bin/harbor
+
+id harbor >/dev/null 2>&1 || useradd --system --home-dir /var/lib/harbor --shell /usr/sbin/nologin harbor
+for group in dialout spi gpio; do
+    if getent group "$group" >/dev/null; then usermod --append --groups "$group" harbor; fi
+done
+install -d -o harbor -g harbor -m 700 /var/lib/harbor
+install -o harbor -g harbor -m 600 node/* /var/lib/harbor/
+
+# What an earlier kit put here may not be wanted now.
+for unit in harbor-wifi harbor-dhcp harbor-lan; do
+    if [ -f "/etc/systemd/system/$unit.service" ]; then systemctl disable "$unit"; fi
+    rm -f "/etc/systemd/system/$unit.service"
+done
+rm -f /etc/NetworkManager/conf.d/harbor.conf
+find etc -type f -exec install -D -m 644 {} /{} \;
+# shellcheck disable=SC2086 # It is a list.
+systemctl enable $units
+
+for bus in $buses; do
+    if ! command -v raspi-config >/dev/null; then
+        echo "Turn on this machine's $bus yourself: the modem needs it."
+    elif [ "$bus" = SPI ]; then
+        raspi-config nonint do_spi 0
+    else
+        raspi-config nonint do_serial_hw 0
+        raspi-config nonint do_serial_cons 1
+    fi
+done
+sync
+echo "Installed. Delete this folder, which holds the node's key. Then reboot, and run: harbor status @STATUS@"
