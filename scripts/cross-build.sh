@@ -17,9 +17,11 @@ command -v "$compiler" >/dev/null || { echo "$compiler is missing: see docs/rele
 
 tools=$(scripts/toolchain.sh)
 variable=${target//-/_}
+# Once an armv7 program's code passes 16 MiB, GNU ld enters Thumb code as ARM, and it crashes before `main`.
+lld="-C link-arg=-fuse-ld=lld -C link-arg=-B$("$tools/bin/rustc" --print target-libdir)/../bin/gcc-ld"
 # The toolchain has no standard library for ARM, so it is built from source, which cargo counts as unstable.
 env PATH="$tools/bin:$PATH" RUSTC_BOOTSTRAP=1 "CC_$variable=$compiler" \
     "CARGO_TARGET_${variable^^}_LINKER=$compiler" \
-    "CARGO_TARGET_${variable^^}_RUSTFLAGS=-C target-feature=+crt-static -C strip=symbols" \
+    "CARGO_TARGET_${variable^^}_RUSTFLAGS=-C target-feature=+crt-static -C strip=symbols $lld" \
     cargo build -q --locked -Zbuild-std --release --target "$target" --target-dir target/cross
 echo "$PWD/target/cross/$target/release/harbor"
