@@ -81,6 +81,7 @@ phone busybox nslookup -type=a captive.test "$(<dns)" | grep 'Address: 10.73.0.1
 get() { phone busybox wget -q -O - "$@"; }
 eventually get http://10.73.0.1:4557/here.txt | grep -x hall
 get --header 'Host: captive.test' http://10.73.0.1/generate_204 | grep -o 'http://10.73.0.1:4557/'
+get -S http://10.73.0.1/here.txt 2>&1 | grep -i 'location: http://10.73.0.1:4557/here.txt'
 if get http://10.73.0.1:4558/status; then echo "the firewall lets phones at other ports" >&2 && exit 1; fi
 /usr/local/bin/harbor status | grep 'Problems: none'
 echo "The kit installs, and a phone finds the node."

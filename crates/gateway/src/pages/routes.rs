@@ -19,6 +19,7 @@ use tokio::sync::{OnceCell, watch};
 use super::pacing::{self, Body, Lane};
 use super::{Place, notices};
 
+const HTTP_PORT: u16 = 80;
 const HEADERS: [(HeaderName, &str); 3] = [
     (header::CONTENT_SECURITY_POLICY, "frame-ancestors 'none'"),
     (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
@@ -64,6 +65,13 @@ impl Routes {
             let address = SocketAddr::new(local.ip().to_canonical(), local.port());
             return self.fresh(INDEX, notices::portal(&address.to_string()).into());
         };
+        // Port 80 is redirected here for those tests. As an origin of its own, it would make a second identity.
+        if host.port_u16().unwrap_or(HTTP_PORT) == HTTP_PORT && local.port() != HTTP_PORT {
+            let moved = format!("http://{}:{}{}", host.host(), local.port(), request.uri().path());
+            let mut response = bare(StatusCode::FOUND);
+            response.headers_mut().extend(HeaderValue::try_from(moved).map(|to| (header::LOCATION, to)));
+            return response;
+        }
         let place = self.place.borrow().clone();
         let name = request.uri().path().strip_prefix('/').filter(|name| !name.is_empty()).unwrap_or(INDEX);
         match name {
