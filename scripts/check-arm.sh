@@ -8,7 +8,7 @@ harbor=$(realpath "$1")
 arm=("$2" "$(realpath "$3")")
 port=${4:-14556}
 scratch=$(mktemp -d)
-trap 'jobs -p | xargs -r kill; wait; rm -rf "$scratch"' EXIT
+trap 'jobs -p | xargs -r kill 2>/dev/null || true; wait; rm -rf "$scratch"' EXIT
 cd "$scratch"
 
 node() {
