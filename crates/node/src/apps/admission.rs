@@ -17,7 +17,8 @@ use super::{AppId, Apps};
 use crate::context::Context;
 use crate::custody::{Claim, Sender};
 
-/// The air has no room for bulk while more than this waits on its way.
+/// The air has no room for bulk while texts, or it, would wait longer than this on its way.
+const TEXT_BACKLOG: Duration = Duration::from_secs(60);
 const BULK_BACKLOG: Duration = Duration::from_secs(1800);
 
 /// When to try again, where nothing gives a better guess.
@@ -124,12 +125,15 @@ impl Apps {
 fn refuse_way<D>(cx: &mut Context<D>, target: NodeId, sealed_bytes: u32, life: Duration) -> Option<Refusal> {
     let mut estimate = |lane, bytes| cx.routes.estimate(cx.now, target, lane, bytes);
     // An emergency waits only for its windows.
-    let backlog = estimate(Lane::Bulk, 0)?.saturating_sub(estimate(Lane::Emergency, 0)?);
+    let idle = estimate(Lane::Emergency, 0)?;
+    let [texts, backlog] =
+        [Lane::Text, Lane::Bulk].map(|lane| estimate(lane, 0).unwrap_or_default().saturating_sub(idle));
     let mut idle_wait =
         |bytes| Some(estimate(Lane::Bulk, bytes)?.saturating_sub(backlog)).filter(|wait| *wait < life);
     if let Some(wait) = idle_wait(sealed_bytes) {
-        let excess = backlog.saturating_sub(BULK_BACKLOG.min(life - wait));
-        return (!excess.is_zero()).then_some(Refusal::Overload { retry_after: excess.max(RETRY_AFTER) });
+        let is_busy = texts > TEXT_BACKLOG || backlog > BULK_BACKLOG.min(life - wait);
+        // Bulk may use only a part of the duty that the estimate counts on.
+        return is_busy.then_some(Refusal::Overload { retry_after: (2 * backlog).max(RETRY_AFTER) });
     }
     let (mut fits, mut fails) = (0, sealed_bytes);
     while fails - fits > 1 {

@@ -6,7 +6,6 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Lane, Standing};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
@@ -100,12 +99,16 @@ impl Apps {
             {
                 continue;
             } else if claimants.len() == 1 {
-                let needs_air = entry.lane == Lane::Text && !cx.routes.reaches(at);
-                if needs_air && !self.shares.may_forward(cx.now, id, cx.custody.sealed_bytes(key, entry)) {
-                    let marks = entry.marks.with_standing(Standing::Excess);
-                    cx.custody.index.update(key, |entry| (entry.marks, entry.lane) = (marks, Lane::Bulk));
-                }
                 cx.tally.count("redirected");
+                // A repair adds nothing to a copy that has yet to leave.
+                let is_ahead =
+                    |held: &Entry| held.course.target == at && matches!(held.place, Place::Leaving(_));
+                if cx.custody.index.with_fingerprint(entry.fingerprint).any(|(_, held)| is_ahead(&held))
+                    && let Ok(record) = cx.custody.read(key)
+                    && cx.custody.find(record.bundle.envelope.id(), is_ahead).is_some()
+                {
+                    return cx.custody.let_go(cx.now, key, entry);
+                }
                 return cx.custody.send_on(key, Course::to(at, Stage::Forwarded));
             } else if cx.custody.copy(cx.now, key, Course::to(at, Stage::Copy), true).is_some() {
                 cx.custody.offers.serve(key, id, true);

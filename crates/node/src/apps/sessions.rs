@@ -82,8 +82,8 @@ impl Apps {
         }
         let resident = Sender::of(&attach.key);
         if let Some(earlier) = self.whereabouts.directory.get(resident).and_then(|known| known.app) {
+            self.detach(earlier);
             self.tell(earlier, ToApp::Displaced);
-            self.dismiss(earlier);
         }
         let has_just_moved = self.whereabouts.welcome(cx, app, attach);
         let session = Session {

@@ -216,18 +216,6 @@ impl Shares {
         }
     }
 
-    /// False if more text is being forwarded to one resident over the air than they could send. Its origin
-    /// may have seen only an IP path to their keeper.
-    pub fn may_forward(&mut self, now: Instant, Sender(resident): Sender, sealed_bytes: u32) -> bool {
-        // An account apart, so that nobody can use up what another may send.
-        let mut ledger = self.ledger(now, Sender(resident.map(|byte| !byte)), false, false);
-        let cost =
-            f64::from(sealed_bytes) / if self.desks.contains(&Sender(resident)) { DESK_FACTOR } else { 1.0 };
-        let is_within = SENDER.charge(now, &mut ledger.account.bytes[0], cost).is_some();
-        self.commit(&ledger);
-        is_within
-    }
-
     /// The resident has been handed an emergency from another node.
     pub fn credit(&mut self, now: Instant, resident: Sender) {
         let mut ledger = self.ledger(now, resident, false, false);

@@ -149,11 +149,9 @@ impl Apps {
 
     /// The clocks that a bundle for this mailbox is charged to, if it sets out for this target.
     pub(super) fn ledger<D>(&self, cx: &Context<D>, sender: Sender, to: Mailbox, target: NodeId) -> Ledger {
-        let directory = &self.whereabouts.directory;
-        let since = directory.get(sender).and_then(|known| known.since);
+        let since = self.whereabouts.directory.get(sender).and_then(|known| known.since);
         let is_long_known = since.is_some_and(|since| since + LONG_KNOWN <= cx.custody.clock.uptime(cx.now));
-        let mut places = directory.claimants(to).map(|claimant| claimant.at).chain([target]);
-        self.shares.ledger(cx.now, sender, is_long_known, places.any(|at| !cx.routes.reaches(at)))
+        self.shares.ledger(cx.now, sender, is_long_known, self.whereabouts.far_end(cx, to, target).is_some())
     }
 
     /// A message for someone who is attached here is receipted at once, and gives its room back. But it must

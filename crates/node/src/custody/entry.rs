@@ -54,10 +54,6 @@ impl Marks {
         Self(self.0 & !Self::OVERLAND | u8::from(overland))
     }
 
-    pub fn with_standing(self, standing: Standing) -> Self {
-        Self(self.0 & !(3 << 1) | (standing as u8) << 1)
-    }
-
     pub fn detours(self) -> u8 {
         (self.0 & Self::DETOURS) >> 3
     }

@@ -85,12 +85,9 @@ impl Repair {
         since: Second,
     ) {
         let (course, second) = (apps.whereabouts.address_repair(cx, entry), cx.custody.clock.second(cx.now));
-        let journey = Journey {
-            target: course.target,
-            lane: entry.lane,
-            sealed_bytes: cx.custody.sealed_bytes(key, entry),
-        };
-        let (is_reached, changed) = self.reach.get(course.target.index()).copied().unwrap_or_default();
+        let target = apps.whereabouts.far_end(cx, entry.to, entry.course.target).unwrap_or(course.target);
+        let journey = Journey { target, lane: entry.lane, sealed_bytes: cx.custody.sealed_bytes(key, entry) };
+        let (is_reached, changed) = self.reach.get(target.index()).copied().unwrap_or_default();
         let class = usize::from(!entry.lane.is_urgent());
         let due = if is_reached {
             // A path that has just returned first carries the backlog, which holds most first copies.
@@ -148,9 +145,7 @@ impl Repair {
         // The receipt waits in a lower lane than the message, and has as far to go.
         let lane = if entry.lane.is_urgent() { entry.lane } else { entry.lane.max(Lane::Receipt) };
         let round_trip = cx.routes.route(now, Journey { lane, ..journey }).map(|step| 2 * step.wait);
-        let is_suspect = round_trip.is_none()
-            || journey.target != entry.course.target
-            || loss.is_some_and(|loss| loss >= since);
+        let is_suspect = round_trip.is_none() || loss.is_some_and(|loss| loss >= since);
         let due = since + (patience + round_trip.unwrap_or_default());
         if entry.lane.is_urgent() || second < due {
             return due.min(second + (due - second).min(patience));

@@ -38,6 +38,13 @@ impl Whereabouts {
         shortcut.map_or(home, |at| Course::to(at, Stage::Hinted))
     }
 
+    /// The end of a bundle's way that no IP path reaches, if there is one. Its receipt may take as long as the
+    /// air does, also where its keeper is near.
+    pub fn far_end<D>(&self, cx: &Context<D>, to: Mailbox, target: NodeId) -> Option<NodeId> {
+        let places = self.directory.claimants(to).map(|claimant| claimant.at);
+        [target].into_iter().chain(places).find(|&node| !cx.routes.reaches(node))
+    }
+
     /// The places of a mailbox's claimants that an IP path reaches, if none reaches the target.
     pub fn shortcuts<D>(&self, cx: &Context<D>, to: Mailbox, target: NodeId) -> Vec<NodeId> {
         if cx.routes.reaches(target) {

@@ -30,7 +30,7 @@ const GATHERING: Duration = Duration::from_secs(4);
 /// How often the keepers are looked at.
 const WATCH_EVERY: Duration = Duration::from_secs(30);
 
-/// The wait between refreshes doubles from the first to the longest.
+/// The wait between refreshes grows from the first to the longest.
 const REFRESHES: [Duration; 2] = [Duration::from_secs(1800), Duration::from_secs(4 * 3600)];
 
 /// Any more wait for a refresh.
@@ -114,7 +114,7 @@ impl Announcements {
             if std::mem::replace(&mut refresh.keeper, keeper) != keeper {
                 refresh.wait = REFRESHES[0];
             } else if refresh.due <= cx.now && self.unsent.is_empty() {
-                refresh.wait = (refresh.wait * 2).min(REFRESHES[1]);
+                refresh.wait = (refresh.wait * 4).min(REFRESHES[1]);
             } else {
                 continue;
             }
@@ -176,17 +176,26 @@ fn encode(me: NodeId, directory: &Directory, ids: &[Sender]) -> Option<Vec<u8>> 
 impl Whereabouts {
     /// Reads notes that have reached the node that they were bound for.
     pub fn open_note<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) {
-        let body = |version| envelope.sealed.strip_prefix(&[version]);
-        if let Some(Ok((at, notes))) = body(BATCH_V2).map(postcard::from_bytes::<Batch>) {
-            let mut stamp_ms = 0_u64;
-            for (id, step_ms) in notes {
-                stamp_ms = stamp_ms.saturating_add(step_ms);
-                self.learn(cx, Sender(id), envelope.to.home, Note { at, stamp_ms, signed: None });
+        match envelope.sealed.split_first() {
+            Some((&BATCH_V2, batch)) => self.open_batch(cx, envelope.to.home, batch),
+            Some((&SIGNED_V1, note)) if let Ok(note) = postcard::from_bytes(note) => {
+                _ = self.learn_signed(cx, note, None)
             }
-        } else if let Some(Ok(note)) = body(SIGNED_V1).map(postcard::from_bytes) {
-            self.learn_signed(cx, note, None);
-        } else {
-            cx.tally.drop("malformed_note");
+            _ => cx.tally.drop("malformed_note"),
+        }
+    }
+
+    pub(super) fn open_batch<D: Disk>(&mut self, cx: &mut Context<D>, home: NodeId, batch: &[u8]) {
+        let Ok((at, notes)) = postcard::from_bytes::<Batch>(batch) else {
+            return cx.tally.drop("malformed_note");
+        };
+        let (mut stamp_ms, mut has_news) = (0_u64, false);
+        for (id, step_ms) in notes {
+            stamp_ms = stamp_ms.saturating_add(step_ms);
+            has_news |= self.learn(cx, Sender(id), home, Note { at, stamp_ms, signed: None });
+        }
+        if has_news {
+            self.spread_batch(cx, home, batch);
         }
     }
 }

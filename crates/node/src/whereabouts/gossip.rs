@@ -22,6 +22,9 @@ const PACE: Duration = Duration::from_millis(20);
 enum Message {
     Digest(u128),
     Notes(Vec<Signed>),
+    /// A home, and a batch that came for it over the air. It floods once, so that senders' nodes know whose
+    /// mail needs the air, and is never sent to catch up.
+    Batch(NodeId, Vec<u8>),
 }
 
 #[derive(Default)]
@@ -62,11 +65,17 @@ impl Whereabouts {
             Ok(Message::Notes(notes)) if notes.len() <= BATCH => {
                 notes.into_iter().for_each(|note| _ = self.learn_signed(cx, note, Some(neighbour)));
             }
+            Ok(Message::Batch(home, batch)) => self.open_batch(cx, home, &batch),
             Ok(Message::Notes(_)) | Err(_) => cx.tally.drop("malformed_gossip"),
         }
     }
 
-    pub fn gossip<D: Disk>(&mut self, cx: &mut Context<D>) {
+    pub(super) fn spread_batch<D: Disk>(&mut self, cx: &mut Context<D>, home: NodeId, batch: &[u8]) {
+        let message = Message::Batch(home, batch.to_vec());
+        self.gossip.neighbours.clone().into_keys().for_each(|neighbour| self.say(cx, neighbour, &message));
+    }
+
+    pub(super) fn gossip<D: Disk>(&mut self, cx: &mut Context<D>) {
         let is_due = self.gossip.next_batch.take_if(|next| *next <= cx.now).is_some();
         if self.gossip.fresh.is_empty() && !is_due {
             return;

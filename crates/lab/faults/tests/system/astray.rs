@@ -134,9 +134,9 @@ fn a_note_takes_about_a_dozen_bytes_and_is_refreshed_ever_less_often() {
     let mut story = evacuation();
     story.go(100, ANN, 2);
     story.send(12 * HOUR_S - 100, [ANN, BOB], 20);
-    // At once, and after a half, one and a half, three and a half, seven and a half and eleven and a half hours.
-    let bytes = story.play(12 * HOUR_S, &["unshown=0"]).summary.air_bytes["notes"];
-    assert!((6 * 61 * 9..6 * 61 * 14).contains(&bytes), "{bytes}");
+    // At once, and after half an hour, and then two, four and four hours more.
+    let bytes = story.play(12 * HOUR_S, &["unshown=0"]).summary.air_bytes["note"];
+    assert!((5 * 61 * 9..5 * 61 * 14).contains(&bytes), "{bytes}");
 }
 
 #[test]

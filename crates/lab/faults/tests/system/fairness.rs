@@ -60,17 +60,22 @@ fn nor_can_they_be_sent_through_a_home_that_an_ip_path_reaches() {
     story.go(5, ResidentId(4), 2);
     (0..128).for_each(|n| _ = story.send(60 + n, [HOG, ResidentId(4)], 8000));
     let text = story.send(2 * HOUR_S, [ANN, BOB], 20);
-    assert!(delivered_s(&story.play(3 * HOUR_S, &[]), text) < 2 * HOUR_S + 300);
+    let outcome = story.play(3 * HOUR_S, &[]);
+    assert!(delivered_s(&outcome, text) < 2 * HOUR_S + 300);
+    assert!(outcome.summary.air_bytes.get("repair").is_none_or(|&bytes| bytes < 20_000));
 }
 
 #[test]
 fn a_claimed_age_earns_no_earlier_turn() {
     let mut story = one_hop(8);
-    let honest: Vec<_> = (0..100).map(|_| story.send(10, [ANN, BOB], 100)).collect();
-    let backdated: Vec<_> = (3..11).map(|hog| story.send(11, [ResidentId(hog), CAI], 8000)).collect();
+    (0..100).for_each(|_| _ = story.send(10, [ANN, BOB], 100));
+    (3..11).for_each(|hog| _ = story.send(12, [ResidentId(hog), CAI], 8000));
     let outcome = story.play_through(&mut Backdater, 3 * HOUR_S, &[]);
-    let last_honest = honest.into_iter().map(|id| delivered_s(&outcome, id)).max();
-    assert!(last_honest < backdated.into_iter().map(|id| delivered_s(&outcome, id)).max());
+    let shown = outcome.history.iter().filter_map(|event| match event.what {
+        What::Shown { place, .. } => Some(place.from == ANN),
+        _ => None,
+    });
+    assert_eq!(shown.collect::<Vec<_>>(), [vec![true; 100], vec![false; 8]].concat());
 }
 
 #[test]
