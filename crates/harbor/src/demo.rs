@@ -38,7 +38,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let out = args.out.unwrap_or_else(|| scratch.path().into());
     let story = Story::Village.generate(args.seed);
     let mut scenario = if args.stay { stay::calm(story)? } else { story };
-    let mut residents = Residents::settle(&mut scenario.region, &out)?;
+    let mut residents = Residents::settle(&mut scenario.region, args.seed, &out)?;
     scenario.save(&out.join("scenario"))?;
 
     let program = std::env::current_exe()?;

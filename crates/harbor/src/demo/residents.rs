@@ -30,7 +30,8 @@ pub(super) struct Residents {
 
 impl Residents {
     /// Ana and Ben live at opposite ends of the region, and have each other's cards. Lists the desk in it.
-    pub fn settle(region: &mut Region, out: &Path) -> anyhow::Result<Self> {
+    /// The nodes' keys come from the run's `seed`, and an app attaches only to a node whose key it knows.
+    pub fn settle(region: &mut Region, seed: u64, out: &Path) -> anyhow::Result<Self> {
         let is_gateway = |&node: &NodeId| region.node(node).kind == NodeKind::Gateway;
         let mut gateways: Vec<_> = region.node_ids().filter(is_gateway).collect();
         gateways.sort_by(|&a, &b| region.node(a).x_km.total_cmp(&region.node(b).x_km));
@@ -38,7 +39,7 @@ impl Residents {
 
         // It vouches for nothing outside this demo, so it need not be secret.
         let operator = OperatorKey::new([1; 32]);
-        let (folders, mut plan) = (tempfile::tempdir()?, Plan::unkeyed(region.clone()));
+        let (folders, mut plan) = (tempfile::tempdir()?, Plan::with_seeded_keys(region.clone(), seed).0);
         let open = |name: &'static str, home| {
             let folder = Folder::open(&folders.path().join(name))?;
             let mut session = Session::open(&folder)?;
