@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use crate::Folder;
 use crate::api::{Command, Problem, Status};
 use crate::link::{DIALS_AT_ONCE, Sockets};
+use crate::reserve::ReserveFile;
 
 /// Records that share a commit.
 const BATCH_RECORDS: usize = 64;
@@ -37,7 +38,11 @@ impl Driver {
     pub fn open(folder: &Folder) -> Result<Self, Problem> {
         folder.remove_old_copies();
         let database = Database::open(folder.database().map_err(Problem::storage)?)?;
-        let app = App::new(Engine::open(database, now())?, DIALS_AT_ONCE, now());
+        let engine = match folder.reserve() {
+            Ok(file) => Engine::with_reserve(database, Box::new(ReserveFile(file)), now())?,
+            Err(_) => Engine::open(database, now())?,
+        };
+        let app = App::new(engine, DIALS_AT_ONCE, now());
         let ((sender, news), status) =
             (mpsc::channel(BATCH_RECORDS), watch::Sender::new(app.status().clone()));
         Ok(Self { app, sockets: Sockets::new(sender), news, status })

@@ -45,6 +45,10 @@ impl Folder {
         Ok(path)
     }
 
+    pub(crate) fn reserve(&self) -> io::Result<File> {
+        OpenOptions::new().append(true).create(true).mode(0o600).open(self.0.join("app.reserve"))
+    }
+
     /// Version 0.1 made its backups here, and a crash may have left an unsealed copy of the database.
     pub(crate) fn remove_old_copies(&self) {
         let _ = fs::remove_dir_all(self.0.join("app.db-copies"));

@@ -15,6 +15,7 @@ mod driver;
 mod folder;
 mod host;
 mod link;
+mod reserve;
 mod session;
 mod web;
 

@@ -3,6 +3,7 @@
 mod backup;
 mod chat;
 mod emergencies;
+mod full_device;
 mod gateways;
 mod guard;
 mod identity;
