@@ -5,29 +5,19 @@ import { randomBytes } from "node:crypto";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { LAPTOP, PHONE, Screen, launch } from "./screen.js";
-import { Village } from "./village.js";
+import { LAPTOP, PHONE, Screen } from "./screen.js";
+import { begin } from "./story.js";
 
 const MARKED_NAME = `<b>Ines</b><img src=x onerror=alert(1)>`;
 const MARKED_TEXT = `<script>alert(1)</script> &amp; <a href="javascript:alert(1)">tap</a>`;
 const PASSPHRASE = "seven wet gulls";
 
 test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
-  const village = new Village();
-  context.after(() => village.close());
-  const [browser] = await Promise.all([launch(), village.ready()]);
-  context.after(() => browser.close());
+  const { village, browser, step } = await begin(context);
   const [inesApp, omarApp] = await Promise.all([village.startApp("ines"), village.startApp("omar")]);
   const ines = await Screen.open(browser, inesApp.link, LAPTOP);
   const omar = await Screen.open(browser, omarApp.link, PHONE);
   const desk = await Screen.open(browser, village.desk.link, LAPTOP);
-
-  /** Each step builds on the last, so the first to fail ends the story. */
-  const step = async (/** @type {string} */ name, /** @type {() => Promise<void>} */ play) => {
-    let isDone = false;
-    await context.test(name, () => play().then(() => void (isDone = true)));
-    assert(isDone, name);
-  };
 
   await step("they make identities at opposite ends of the village", async () => {
     for (const [screen, name, home] of /** @type {const} */ ([
@@ -54,15 +44,16 @@ test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
 
     await omar.press("Add a contact");
     await omar.pick("Read a photo of a QR code", { name: "qr.png", mimeType: "image/png", buffer });
-    await omar.page.waitForFunction(() => document.querySelector("dialog textarea:valid"));
+    await omar.isTold(/Card found/);
+    await omar.inspect("add");
     await omar.press("Add");
     await omar.page.getByRole("heading", { name: MARKED_NAME }).waitFor();
 
     await ines.press("Add a contact");
     await ines.dialog.getByLabel("Their card").fill(omarsCard.slice(0, -1));
-    await ines.press("Add");
     await ines.isTold(/cut short or mistyped/);
-    await ines.dialog.getByLabel("Their card").fill(omarsCard);
+    await ines.dialog.getByLabel("Their card").fill(`> ${omarsCard.slice(0, 50)}\n> ${omarsCard.slice(50)}. Love, O.`);
+    await ines.isTold(/Card found/);
     await ines.press("Add");
     await ines.page.getByRole("heading", { name: "Omar Haddad" }).waitFor();
   });
@@ -105,7 +96,7 @@ test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
     await village.pressEnter();
     await ines.isTold(/Radio only.*: texts take/);
     await ines.pick("Attach a photo or file", survey);
-    await ines.dialog.waitFor();
+    await ines.isTold(/146 KB · about \d+ \w+ by radio/);
     await ines.press("Send");
     await ines.sees(survey.name, "Saved");
     await ines.say("The internet is down. Did the survey reach you?");
@@ -120,15 +111,38 @@ test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
     await ines.dialog.waitFor();
     await ines.press("Send");
     await ines.sees("film.bin", "Not sent", /too busy for files. Try again after \d/);
+    await ines.list.getByText("Not delivered").waitFor();
     await ines.inspect("refused");
+  });
+
+  await step("a double click on Send again sends one", async () => {
+    const [films, again] = [
+      ines.thread.getByText("film.bin"),
+      ines.thread.getByRole("button", { name: "Send again", exact: true }),
+    ];
+    await again.dblclick();
+    await ines.sees("film.bin", "Sent again below");
+    await ines.sees("film.bin", "Not sent");
+    assert.deepEqual([await films.count(), await again.count()], [2, 1]);
+  });
+
+  await step("a file that is on its way can be cancelled", async () => {
+    await ines.pick("Attach a photo or file", { ...survey, name: "mistake.bin", buffer: randomBytes(20_000) });
+    await ines.dialog.waitFor();
+    await ines.press("Send");
+    await ines.sees("mistake.bin", "Saved");
+    await ines.click(ines.thread.getByRole("button", { name: /Saved/ }).last());
+    await ines.dialog.waitFor();
+    await ines.press("Stop sending");
+    await ines.sees("mistake.bin", "Cancelled");
   });
 
   await step("an emergency text reaches the desk by radio, and comes first there", async () => {
     await omar.press("Send an emergency text");
     await omar.dialog.getByLabel("Emergency text").fill("å".repeat(100));
-    await omar.isTold(/200 of 199 bytes: 1 too many/);
+    await omar.isTold(/Letters to remove: 1$/);
     await omar.dialog.getByLabel("Emergency text").fill("Water in the cellar at 4 Quay Lane. Two adults.");
-    await omar.isTold(/47 of 199 bytes/);
+    await omar.isTold(/Letters left: 152/);
     await omar.inspect("emergency");
     await omar.press("Send emergency text");
     await omar.sees("4 Quay Lane", "Delivered");
@@ -161,13 +175,20 @@ test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
     await ines.openChat("Unknown");
     await ines.inspect("stranger");
     await ines.press("Block");
+    await ines.isTold(/They are not told/);
+    await ines.press("Block");
     await ines.isTold(/You blocked them/);
+    await ines.press("Unblock");
+    await ines.isTold(/^Not a contact/);
     await ines.press("Add a contact");
     await ines.dialog.getByLabel("Their card").fill(card);
+    await ines.isTold(/Card found/);
     await ines.press("Add");
     await ines.isTold(/someone pretending/);
     await ines.press("Use the new key");
     await ines.sees("belongs to another key");
+    await ines.openChat("Omar Haddad (old key)");
+    assert.doesNotMatch(await ines.page.locator("#chat-about").innerText(), /Verified/);
   });
 
   await step("a backup carries an identity and its history to another device", async () => {

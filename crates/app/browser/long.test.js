@@ -1,4 +1,5 @@
-// A long conversation opens at its end, and scrolls back to its start. MESSAGES sets its length.
+// A long conversation opens at its first unread message or its end, scrolls through, and can be searched.
+// MESSAGES sets its length.
 
 import assert from "node:assert/strict";
 import { connect } from "node:net";
@@ -6,23 +7,17 @@ import { join } from "node:path";
 import { test } from "node:test";
 
 import { PAGE_ROWS } from "../page/types.js";
-import { LAPTOP, Screen, launch } from "./screen.js";
-import { Village } from "./village.js";
+import { LAPTOP } from "./screen.js";
+import { begin } from "./story.js";
 
 const MESSAGES = Number(process.env.MESSAGES ?? 3 * PAGE_ROWS + 50);
 const OPENINGS = 5;
 
 test("a long conversation", { timeout: 900_000 }, async (context) => {
-  const village = new Village();
-  context.after(() => village.close());
-  const [browser] = await Promise.all([launch(), village.ready()]);
-  context.after(() => browser.close());
-  const [writer, reader] = ["Writer", "Reader"].map((name) =>
-    village.script(name, "--region", village.plan, "init", name, village.ana.home),
-  );
+  const { village, settle, open } = await begin(context);
+  const [writer, reader] = [settle("Writer"), settle("Reader")];
   village.script("Reader", "add", writer);
-  const [{ link }] = await Promise.all([village.startApp("Reader"), village.startApp("Writer")]);
-  const screen = await Screen.open(browser, link, LAPTOP);
+  const [screen] = await Promise.all([open("Reader", LAPTOP), village.startApp("Writer")]);
   const { page, thread } = screen;
 
   const socket = connect(join(village.folder, "Writer/app.sock")).resume();
@@ -33,14 +28,21 @@ test("a long conversation", { timeout: 900_000 }, async (context) => {
   await screen.list.getByText(`${MESSAGES} unread`).waitFor({ timeout: 0 });
   socket.destroy();
 
+  await screen.openChat("Writer");
+  await screen.sees(`${MESSAGES} unread messages`);
+  assert(await isInSight(thread.getByText("Report 1:")), "the first unread message is out of sight");
+  await screen.click(page.getByRole("button", { name: /^\d+ unread$/ }));
+  await screen.list.getByText("unread").waitFor({ state: "hidden" });
+  await page.keyboard.press("Escape");
+  await thread.waitFor({ state: "hidden" });
+
   const timesMs = [];
   for (let round = 0; round < OPENINGS; round++) {
     await page.reload();
     await screen.list.getByRole("listitem").waitFor();
     timesMs.push(Math.round(await page.evaluate(timeOpening)));
     assert.equal(await thread.getByText(/^Report/).count(), PAGE_ROWS);
-    const last = await thread.getByText(`Report ${MESSAGES}:`).boundingBox();
-    assert(last && last.y > 0 && last.y < LAPTOP.viewport.height, "the last message is out of sight");
+    assert(await isInSight(thread.getByText(`Report ${MESSAGES}:`)), "the last message is out of sight");
     await page.keyboard.press("Escape");
     await thread.waitFor({ state: "hidden" });
   }
@@ -57,7 +59,28 @@ test("a long conversation", { timeout: 900_000 }, async (context) => {
     numbers,
     Array.from({ length: MESSAGES }, (_, index) => index + 1),
   );
+
+  await page.keyboard.press("Escape");
+  const start = performance.now();
+  await page.getByRole("searchbox").fill("REPORT 17: water");
+  const hit = screen.list.getByText("Report 17:");
+  await hit.waitFor();
+  context.diagnostic(`from typing to the search's results: ${Math.round(performance.now() - start)} ms`);
+  await hit.click();
+  await thread.getByText("Report 17:").waitFor();
+  assert(await isInSight(thread.getByText("Report 17:")), "the message that was found is out of sight");
+  await screen.inspect("search");
+  for (let shown = 16 + PAGE_ROWS; shown < Math.min(MESSAGES, 4 * PAGE_ROWS); shown += PAGE_ROWS) {
+    await thread.evaluate((scroller) => scroller.scrollTo(0, scroller.scrollHeight));
+    await thread.getByText(`Report ${shown + 1}:`).waitFor();
+  }
 });
+
+/** @param {import("playwright-core").Locator} line */
+async function isInSight(line) {
+  const box = await line.boundingBox();
+  return box && box.y > 0 && box.y < LAPTOP.viewport.height;
+}
 
 /** Runs in the page. */
 async function timeOpening() {

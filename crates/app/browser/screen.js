@@ -8,20 +8,37 @@ import axe from "axe-core";
 import { chromium } from "playwright-core";
 
 /** A text may wait a minute for a radio. Only a broken app makes a test wait this long. */
-const PATIENCE_MS = 180_000;
+const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 180_000);
+/** The page takes two quicker taps for one. */
+const TAP_GAP_MS = 400;
 export const LAPTOP = { viewport: { width: 1100, height: 700 } };
 export const PHONE = { viewport: { width: 375, height: 700 }, isMobile: true, hasTouch: true };
 
-export function launch() {
+/** @param {string[]} flags */
+export function launch(flags = []) {
   const onPath = (process.env.PATH ?? "").split(delimiter).map((folder) => join(folder, "chromium"));
   const executablePath = process.env.CHROMIUM ?? onPath.find(existsSync);
   assert(executablePath, "put chromium on PATH, or its path in CHROMIUM");
-  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+  return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic", ...flags] });
+}
+
+/** Runs in the page, and notes each tone and notification on its way to the browser. */
+function eavesdrop() {
+  /** @type {string[]} */
+  const signals = [];
+  const watched = (/** @type {any} */ real, /** @type {(...values: any[]) => string} */ tell) =>
+    real && new Proxy(real, { construct: (_, values) => (signals.push(tell(...values)), new real(...values)) });
+  Object.assign(window, {
+    signals,
+    OscillatorNode: watched(OscillatorNode, (_, { type }) => (type === "sine" ? "chime" : "siren")),
+    Notification: watched(window.Notification, (title, { body }) => `${title}: ${body}`),
+  });
 }
 
 export class Screen {
   /** @type {string[]} Script errors, breaches of the page's policy, and requests that leave it. */
   faults = [];
+  #pressedAt = 0;
 
   /** @param {import("playwright-core").Page} page */
   constructor(page) {
@@ -43,6 +60,7 @@ export class Screen {
     page.on("pageerror", (error) => faults.push(error.message));
     page.on("console", (line) => /Content Security|Trusted/.test(line.text()) && faults.push(line.text()));
     page.on("request", (sent) => new URL(sent.url()).origin !== new URL(link).origin && faults.push(sent.url()));
+    await page.addInitScript(eavesdrop);
     await page.goto(link);
     return screen;
   }
@@ -50,16 +68,45 @@ export class Screen {
   /** @param {string} name */
   async press(name) {
     const scope = (await this.dialog.count()) ? this.dialog : this.page;
-    await scope.getByRole("button", { name, exact: true }).click();
+    await this.click(scope.getByRole("button", { name, exact: true }));
+  }
+
+  /** @param {import("playwright-core").Locator} target */
+  async click(target) {
+    await this.page.waitForTimeout(Math.max(0, this.#pressedAt + TAP_GAP_MS - performance.now()));
+    await target.click();
+    this.#pressedAt = performance.now();
+  }
+
+  /**
+   * A driven browser always has the focus, so this only makes the page think otherwise.
+   * @param {boolean} hasFocus
+   */
+  setFocus(hasFocus) {
+    return this.page.evaluate((hasFocus) => {
+      document.hasFocus = () => hasFocus;
+      dispatchEvent(new Event(hasFocus ? "focus" : "blur"));
+    }, hasFocus);
+  }
+
+  /** @returns {Promise<string[]>} The tones and notifications since it was last asked */
+  signals() {
+    return this.page.evaluate("signals.splice(0)");
+  }
+
+  /** @param {RegExp} signal */
+  async isSignalled(signal) {
+    const heard = (/** @type {string} */ pattern) => Reflect.get(window, "signals").join("\n").match(pattern);
+    await this.page.waitForFunction(heard, signal.source);
   }
 
   /**
    * @param {string} button
-   * @param {{name: string, mimeType: string, buffer: Buffer}} file
+   * @param {{name: string, mimeType: string, buffer: Buffer}[]} files
    */
-  async pick(button, file) {
+  async pick(button, ...files) {
     const [chooser] = await Promise.all([this.page.waitForEvent("filechooser"), this.press(button)]);
-    await chooser.setFiles(file);
+    await chooser.setFiles(files);
   }
 
   /**
@@ -74,8 +121,8 @@ export class Screen {
   /** @param {string} name */
   async openChat(name) {
     const back = this.page.getByRole("button", { name: "Back to conversations" });
-    if (await back.isVisible()) await back.click();
-    await this.list.getByRole("listitem").filter({ hasText: name }).getByRole("button").click();
+    if (await back.isVisible()) await this.click(back);
+    await this.click(this.list.getByRole("listitem").filter({ hasText: name }).getByRole("button").first());
     await this.page.getByRole("heading", { name, level: 2 }).waitFor();
   }
 

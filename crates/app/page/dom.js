@@ -4,8 +4,8 @@
 
 /**
  * The tags that have properties of their own. With all of HTML's, the type checker gives up.
- * @typedef {"a" | "button" | "canvas" | "dialog" | "form" | "img" | "input" | "label" | "option" | "progress"
- *   | "select" | "textarea"} RichTag
+ * @typedef {"a" | "button" | "canvas" | "details" | "dialog" | "form" | "img" | "input" | "label" | "option" | "progress"
+ *   | "select" | "textarea" | "video"} RichTag
  */
 
 /**
@@ -71,11 +71,52 @@ export function icon(name) {
 }
 
 /**
+ * It takes no second press until the first is done.
  * @param {string} text
- * @param {() => unknown} onclick
+ * @param {() => unknown} act
  */
-export function button(text, onclick, className = "") {
+export function button(text, act, className = "") {
+  let isBusy = false;
+  const onclick = async () => {
+    if (isBusy) return;
+    isBusy = true;
+    try {
+      await act();
+    } finally {
+      isBusy = false;
+    }
+  };
   return el("button", { type: "button", className, onclick }, text);
+}
+
+/**
+ * A button with only a picture.
+ * @param {string} name Its icon
+ * @param {string} label
+ * @param {() => unknown} act
+ */
+export function tool(name, label, act) {
+  return fill(Object.assign(button("", act, "tool"), { ariaLabel: label, title: label }), icon(name));
+}
+
+/** Whether the resident can be taken to see what is on the page. */
+export function isWatched() {
+  return document.hasFocus() && !document.hidden && !document.querySelector("dialog[open]");
+}
+
+/**
+ * Moves the focus along `stops` with the arrow keys.
+ * @param {KeyboardEvent} event
+ * @param {Iterable<Element>} stops
+ */
+export function stepFocus(event, stops) {
+  const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
+  if (!step) return;
+  const all = /** @type {HTMLElement[]} */ ([...stops]);
+  const at = all.indexOf(/** @type {HTMLElement} */ (event.target));
+  if (at < 0) return;
+  event.preventDefault();
+  all[at + step]?.focus();
 }
 
 /** @param {string} text Only for screen readers */

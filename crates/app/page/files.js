@@ -1,6 +1,7 @@
 // Moving bytes between the device's files and the interface's Base64.
 
 import { el } from "./dom.js";
+import { t } from "./language.js";
 import { size } from "./words.js";
 
 /**
@@ -10,10 +11,10 @@ import { size } from "./words.js";
  */
 export function encode(blob, largestBytes = Infinity) {
   return new Promise((resolve, reject) => {
-    if (blob.size > largestBytes) throw new Error(`the file is too large: it may have ${size(largestBytes)}`);
+    if (blob.size > largestBytes) throw new Error(t("A file may have up to {size}.", { size: size(largestBytes) }));
     const reader = new FileReader();
     reader.onload = () => resolve(String(reader.result).split(",")[1] ?? "");
-    reader.onerror = () => reject(new Error("the file can’t be read"));
+    reader.onerror = () => reject(new Error(t("This file can’t be read.")));
     reader.readAsDataURL(blob.slice());
   });
 }
@@ -30,20 +31,36 @@ export function decode(base64, type = "application/octet-stream") {
 }
 
 /**
- * @param {string} base64
+ * @param {Blob} blob
  * @param {string} name
  */
-export function download(base64, name) {
-  const href = URL.createObjectURL(decode(base64));
+export function download(blob, name) {
+  const href = URL.createObjectURL(blob);
   el("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
-/** @returns {Promise<File | undefined>} */
-export function pickFile(accept = "") {
-  return new Promise((resolve) => {
-    const done = () => resolve(input.files?.[0]);
-    const input = el("input", { type: "file", accept, onchange: done, oncancel: done });
-    input.click();
-  });
+/**
+ * Not every browser says when its picker is dismissed, so nothing waits for it.
+ * @param {Partial<HTMLInputElement>} options
+ * @param {(files: File[]) => unknown} take
+ */
+export function pickFiles(options, take) {
+  const input = el("input", { ...options, type: "file", onchange: () => take([...(input.files ?? [])]) });
+  input.click();
+}
+
+/**
+ * Plain http has no `navigator.clipboard`.
+ * @param {string} text
+ */
+export async function copy(text) {
+  if (navigator.clipboard) return navigator.clipboard.writeText(text);
+  const [box, focused] = [el("textarea", { value: text, className: "unseen" }), document.activeElement];
+  ([...document.querySelectorAll("dialog[open]")].at(-1) ?? document.body).append(box);
+  box.select();
+  const isCopied = document.execCommand("copy");
+  box.remove();
+  if (focused instanceof HTMLElement) focused.focus();
+  if (!isCopied) throw new Error(t("This browser won’t copy it. Select the text and copy it yourself."));
 }

@@ -1,32 +1,85 @@
 // Starts the page, and passes each status to the views.
 
-import { LOST, connect } from "./backend.js";
-import { showMyCard, showAddContact } from "./dialogs/cards.js";
+import { onLanguage, setLanguage, t } from "./language.js";
+import "./presses.js";
+
+import { LOST, ask, connect, status } from "./backend.js";
+import { showMyCard } from "./dialogs/card.js";
+import { followCardLink, showAddContact } from "./dialogs/contact.js";
 import { showEmergency } from "./dialogs/emergency.js";
 import { showSettings } from "./dialogs/settings.js";
-import { byId, setText } from "./dom.js";
+import { byId, coalesced, setText } from "./dom.js";
+import { loadMemos, memo } from "./memos.js";
+import { tellNews } from "./news.js";
 import { refreshChat, showReach } from "./views/chat.js";
 import { refreshList } from "./views/list.js";
+import { showTips } from "./views/tips.js";
+import { toast } from "./views/toast.js";
 import { showWelcome } from "./views/welcome.js";
 import { sentence } from "./words.js";
 
-/** @param {import("./types.js").Status} status */
-function show(status) {
-  const { me, failure } = status;
-  setText(byId("trouble"), failure ? `${sentence(failure)} Nothing can be sent or received until it works.` : "");
+/** Ages and "Today" go stale. */
+const REFRESH_MS = 60_000;
+
+/** @type {string | null | undefined} Whose memos are loaded. A restore brings others. */
+let loadedFor;
+let isConnected = false;
+
+const show = coalesced(async () => {
+  if (!isConnected) return;
+  const key = status().me?.key ?? null;
+  if (loadedFor !== key) {
+    await loadMemos();
+    loadedFor = key;
+    await setLanguage(memo("language"));
+  }
+  const { me, gateway, network, turned_away } = status();
+  showTrouble();
   byId("app").hidden = !me;
   byId("welcome").hidden = Boolean(me);
-  if (!me) return showWelcome(status.region);
+  if (!me) return showWelcome();
   byId("welcome").replaceChildren();
-  setText(byId("me"), `${me.name} · ${status.gateway ? `at ${status.gateway}` : "offline"}`);
-  showReach(byId("network"), status.network);
-  refreshList();
+  setText(byId("me"), `${me.name} · ${gateway ? t("at {gateway}", { gateway }) : t("offline")}`);
+  showReach(byId("network"), network);
+  byId("displaced").hidden = network.pace !== "displaced";
+  byId("turned-away").hidden = !turned_away || Boolean(gateway);
+  setText(byId("turned-away"), turned_away ? sentence(turned_away) : "");
+  showTips();
+  followCardLink();
   refreshChat();
+  refreshList();
+  tellNews();
+});
+
+function showTrouble() {
+  const { failure, room } = status();
+  const shortage = {
+    ample: "",
+    no_files: t("This device is almost full. Texts still work. Free some space to send or get photos and files."),
+    only_emergencies: t("This device is full. Only emergency texts can be sent. Free some space."),
+  }[room];
+  const breakdown = `${t("Nothing can be sent or received, because this device can’t store it. Free some space.")} (${failure})`;
+  setText(byId("trouble"), failure ? breakdown : shortage);
+}
+
+/** @param {string} [why] */
+function showLost(why = LOST) {
+  isConnected = false;
+  setText(byId("trouble"), t(why));
+  // The last word about the network is no longer known to be true.
+  for (const id of ["network", "chat-network"]) showReach(byId(id), undefined);
 }
 
 byId("show-card").onclick = showMyCard;
 byId("add-contact").onclick = () => showAddContact();
+byId("use-here").onclick = () => ask("use_here", {});
 byId("settings").onclick = showSettings;
 byId("emergency").onclick = () => showEmergency();
-addEventListener("unhandledrejection", ({ reason }) => setText(byId("trouble"), sentence(reason)));
-connect(show, () => setText(byId("trouble"), LOST));
+addEventListener("unhandledrejection", ({ reason }) => isConnected && toast(sentence(reason)));
+addEventListener("hashchange", show);
+onLanguage(show);
+setInterval(show, REFRESH_MS);
+connect(() => {
+  isConnected = true;
+  show();
+}, showLost);

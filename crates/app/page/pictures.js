@@ -1,11 +1,10 @@
 // Drawing pictures: shrinking a photo, and the two directions of a QR code.
 
 import { el } from "./dom.js";
+import { t } from "./language.js";
 
 /** The light border that the QR standard asks for. */
 const QUIET_MODULES = 4;
-/** Enough for a code that fills a fifth of the photo. */
-const SCAN_PIXELS = 1600;
 
 /** @param {HTMLCanvasElement} canvas */
 function whitened(canvas) {
@@ -16,7 +15,7 @@ function whitened(canvas) {
 }
 
 /**
- * @param {Blob} photo
+ * @param {ImageBitmapSource} photo
  * @param {number} longestSide
  */
 async function redraw(photo, longestSide) {
@@ -42,18 +41,39 @@ export async function shrink(photo, longestSide, quality) {
   return new Promise((resolve) => canvas.toBlob(resolve, "image/jpeg", quality));
 }
 
-/** @param {Blob} photo */
-export async function brightness(photo) {
-  const context = await redraw(photo, SCAN_PIXELS);
+/**
+ * @param {ImageBitmapSource} photo
+ * @param {number} longestSide
+ */
+export async function brightness(photo, longestSide) {
+  const context = await redraw(photo, longestSide);
   const { data, width, height } = context.getImageData(0, 0, context.canvas.width, context.canvas.height);
   return { width, pixels: new Blob([new Uint8Array(width * height).map((_, at) => data[4 * at + 1])]) };
+}
+
+/**
+ * @param {Blob} picture
+ * @param {Partial<HTMLImageElement>} properties
+ */
+export function image(picture, properties) {
+  return showIn(el("img", properties), picture);
+}
+
+/**
+ * @param {HTMLImageElement} image
+ * @param {Blob} picture
+ */
+export function showIn(image, picture) {
+  const src = URL.createObjectURL(picture);
+  image.onload = image.onerror = () => URL.revokeObjectURL(src);
+  return Object.assign(image, { src });
 }
 
 /** @param {string[]} rows */
 export function qrCode(rows) {
   const side = rows.length + 2 * QUIET_MODULES;
   const canvas = el("canvas", { width: side, height: side, className: "qr", role: "img" });
-  canvas.ariaLabel = "QR code of your card";
+  canvas.ariaLabel = t("QR code of your card");
   const context = whitened(canvas);
   context.fillStyle = "#000";
   rows.forEach((row, y) => {

@@ -1,84 +1,187 @@
-// Times, sizes and states in a resident's words.
+// Times, sizes, names and states in a resident's words.
 
-/** @import {Message, NoticeState, OwnState} from "./types.js" */
+import { locale, t } from "./language.js";
 
-const CLOCK = new Intl.DateTimeFormat(undefined, { timeStyle: "short" });
-const DATE = new Intl.DateTimeFormat(undefined, { dateStyle: "medium" });
-const SHORT_DATE = new Intl.DateTimeFormat(undefined, { month: "short", day: "numeric" });
+/** @import {Conversation, Message, NoticeState, OwnState, Reach, Status} from "./types.js" */
 
-/** @type {Record<OwnState, {icon: string, text: string, meaning: string}>} */
+/** @type {Record<string, Intl.DateTimeFormatOptions>} */
+const STYLES = {
+  clock: { timeStyle: "short" },
+  date: { dateStyle: "medium" },
+  shortDate: { month: "short", day: "numeric" },
+};
+/** @type {Map<string, Intl.DateTimeFormat>} Making one takes as long as drawing a message. */
+const formats = new Map();
+const DAY_MS = 24 * 3600 * 1000;
+
+/** @type {Record<OwnState, () => {icon: string, text: string, meaning: string}>} */
 const OWN_STATES = {
-  waiting: { icon: "clock", text: "Waiting for a node", meaning: "It is only on this device, and goes by itself." },
-  saved: { icon: "check", text: "Saved", meaning: "A node has it on disk, and it is on its way." },
-  delivered: { icon: "checks", text: "Delivered", meaning: "Their app has confirmed it." },
-  expired: { icon: "alert", text: "Expired without confirmation", meaning: "It may still have arrived." },
-  refused: { icon: "alert", text: "Not sent", meaning: "The node refused it." },
-  withheld: {
+  waiting: () => ({
+    icon: "clock",
+    text: t("Waiting to send"),
+    meaning: t("It is only on this device. It goes by itself while the app is open."),
+  }),
+  saved: () => ({ icon: "check", text: t("Saved"), meaning: t("The network has it, and it is on its way.") }),
+  delivered: () => ({
+    icon: "checks",
+    text: t("Delivered"),
+    meaning: t("It is on their device. They may not have read it yet."),
+  }),
+  expired: () => ({
     icon: "alert",
-    text: "May not have been sent",
-    meaning: "It was still waiting when the backup was made. It may have gone since, so it will not go by itself.",
-  },
+    text: t("Not confirmed"),
+    meaning: t("Its time ran out with no confirmation. It may still have arrived."),
+  }),
+  refused: () => ({ icon: "alert", text: t("Not sent"), meaning: t("The network did not take it.") }),
+  cancelled: () => ({
+    icon: "close",
+    text: t("Cancelled"),
+    meaning: t("You stopped it. If it had left this device, it may still arrive."),
+  }),
+  withheld: () => ({
+    icon: "alert",
+    text: t("May not have been sent"),
+    meaning: t("It was still waiting when the backup was made. It may have gone since, so it will not go by itself."),
+  }),
 };
 
 /** @type {Record<NoticeState, (count: number) => string>} */
 const NOTICES = {
-  pending: (count) => (count > 1 ? `${count} messages are still on their way` : "A message is still on its way"),
-  missing: (count) => `${count > 1 ? `${count} messages` : "A message"} never arrived`,
-  unreadable: () => "A message arrived that can’t be read",
+  pending: (count) =>
+    count > 1 ? t("{count} messages are still on their way", { count }) : t("A message is still on its way"),
+  missing: (count) => (count > 1 ? t("{count} messages never arrived", { count }) : t("A message never arrived")),
+  elsewhere: (count) =>
+    count > 1
+      ? t("{count} messages are not in your backup. They may be on your old device.", { count })
+      : t("A message is not in your backup. It may be on your old device."),
+  unreadable: () => t("A message arrived that can’t be read"),
   vacant: () => "",
-  key_changed: () => "This name now belongs to another key. Compare safety numbers before you trust the new one.",
-  restored: () => "An app was restored from a backup. Earlier messages may be absent, out of order or repeated.",
+  key_changed: () => t("This name now belongs to another key. Compare safety numbers before you trust the new one."),
+  restored: () => t("An app was restored from a backup. Earlier messages may be absent, out of order or repeated."),
 };
 
 /** @param {Message} message */
 export function ownState({ state }) {
-  return state in OWN_STATES ? OWN_STATES[/** @type {OwnState} */ (state)] : undefined;
+  return state in OWN_STATES ? OWN_STATES[/** @type {OwnState} */ (state)]() : undefined;
 }
 
 /** @param {Message} message */
-export function notice({ state }, count = 1) {
+export function hasFailed({ state, is_resent }) {
+  return ["refused", "expired", "withheld"].includes(state) && !is_resent;
+}
+
+/** @param {Message} message */
+export function isUnderWay({ state }) {
+  return state === "waiting" || state === "saved";
+}
+
+/** @param {Message} message */
+export function notice({ state, count: own }, count = own) {
   return state in NOTICES ? NOTICES[/** @type {NoticeState} */ (state)](count) : undefined;
 }
 
 /** @param {Message} message */
 export function summary(message) {
-  return notice(message) ?? message.text ?? (message.file?.picture ? "Photo" : `File: ${message.file?.name}`);
+  return notice(message) ?? message.text ?? (message.file?.picture ? t("Photo") : (message.file?.name ?? ""));
 }
 
-/** @param {number} ms */
-export function clock(ms) {
-  return CLOCK.format(ms);
+/** @param {Conversation} conversation */
+export function nameOf({ key, name, is_named, former_name }) {
+  if (is_named) return name;
+  return former_name ? t("{name} (old key)", { name: former_name }) : stranger(key);
+}
+
+/**
+ * @param {Message} message
+ * @param {Status["desks"]} desks
+ */
+export function senderOf({ contact, name }, desks) {
+  return name || (desks.find(({ key }) => key === contact)?.name ?? stranger(contact));
+}
+
+/** @param {string} key */
+function stranger(key) {
+  return `${t("Unknown")} ${key.slice(0, 6).toUpperCase()}`;
+}
+
+/** @param {Reach} reach */
+export function networkLine({ phrases }) {
+  return phrases.map(({ template, minutes }) => t(template, { span: about(minutes) })).join(". ");
+}
+
+/**
+ * @param {string} style
+ * @param {number} ms
+ */
+function format(style, ms) {
+  const key = `${locale} ${style}`;
+  if (!formats.has(key)) formats.set(key, new Intl.DateTimeFormat(locale, STYLES[style]));
+  return formats.get(key)?.format(ms) ?? "";
+}
+
+/**
+ * The time of day, with the date unless it is that of `besideMs`.
+ * @param {number} ms
+ */
+export function clock(ms, besideMs = Date.now()) {
+  return isSameDay(ms, besideMs) ? format("clock", ms) : `${format("shortDate", ms)}, ${format("clock", ms)}`;
 }
 
 /** @param {number} ms */
 export function day(ms) {
-  return isToday(ms) ? "Today" : DATE.format(ms);
+  if (isSameDay(ms, Date.now())) return t("Today");
+  return isSameDay(ms, Date.now() - DAY_MS) ? t("Yesterday") : format("date", ms);
 }
 
 /** @param {number} ms */
 export function when(ms) {
-  return isToday(ms) ? clock(ms) : SHORT_DATE.format(ms);
+  return format(isSameDay(ms, Date.now()) ? "clock" : "shortDate", ms);
+}
+
+/**
+ * @param {number} a
+ * @param {number} b
+ */
+function isSameDay(a, b) {
+  return new Date(a).toDateString() === new Date(b).toDateString();
 }
 
 /** @param {number} ms */
-function isToday(ms) {
-  return new Date(ms).toDateString() === new Date().toDateString();
+export function ago(ms) {
+  const minutes = Math.floor((Date.now() - ms) / 60_000);
+  if (minutes < 1) return t("just now");
+  return minutes < 120
+    ? t("{count} min ago", { count: minutes })
+    : t("{count} h ago", { count: Math.floor(minutes / 60) });
 }
 
-/** @param {number} seconds At least a minute */
-export function span(seconds) {
-  const minutes = Math.round(seconds / 60);
-  return minutes < 90 ? `${minutes} min` : `${Math.round(minutes / 60)} h`;
+/** @param {number} minutes */
+export function about(minutes) {
+  if (minutes < 1.5) return minutes < 0.5 ? t("under a minute") : t("about a minute");
+  if (minutes <= 90) return t("about {count} minutes", { count: Math.round(minutes) });
+  return t("about {count} hours", { count: Math.round(minutes / 60) });
 }
 
 /** @param {number} bytes */
 export function size(bytes) {
-  if (bytes < 1024) return `${bytes} bytes`;
-  return bytes < 1024 * 1024 ? `${Math.round(bytes / 1024)} KB` : `${+(bytes / 1024 / 1024).toFixed(1)} MB`;
+  if (bytes < 1024 * 1024) return `${Math.max(Math.sign(bytes), Math.round(bytes / 1024))} KB`;
+  return `${(bytes / 1024 / 1024).toLocaleString(locale, { maximumFractionDigits: 1 })} MB`;
 }
 
-/** @param {unknown} error */
+/** @param {string} text */
+export function bytesIn(text) {
+  return new TextEncoder().encode(text).length;
+}
+
+/**
+ * A problem of the app's or the page's, as a sentence.
+ * @param {unknown} error
+ */
 export function sentence(error) {
-  const text = error instanceof Error ? error.message : String(error);
-  return text.charAt(0).toUpperCase() + text.slice(1) + (text.endsWith(".") ? "" : ".");
+  const english = error instanceof Error ? error.message : String(error);
+  const isStorage = error instanceof Error && error.cause === "storage";
+  const text = isStorage ? `${t("This device could not store it.")} (${english})` : t(english);
+  return (
+    text.charAt(0).toUpperCase() + text.slice(1) + (/[.。?)]$/.test(text) ? "" : locale.startsWith("zh") ? "。" : ".")
+  );
 }

@@ -1,61 +1,133 @@
-// Sending a photo or a file. A radio carries a few hundred bytes a second, so a photo is offered in sizes.
+// Sending photos and files. A radio carries a few dozen bytes a second, so photos are offered in sizes.
 
 import { send, status } from "../backend.js";
-import { el } from "../dom.js";
+import { el, fill, icon, tool } from "../dom.js";
 import { encode } from "../files.js";
-import { shrink } from "../pictures.js";
+import { t } from "../language.js";
+import { image, shrink } from "../pictures.js";
 import { LARGEST_FILE_BYTES } from "../types.js";
-import { size } from "../words.js";
+import { about, nameOf, size } from "../words.js";
 import { choice, form, showDialog } from "./dialog.js";
 
+/** @import {Conversation, Reach} from "../types.js" */
+/** @typedef {{file: File, versions: {name: string, blob: Blob}[]}} Item Its versions are in the order of SIZES */
+
 const SIZES = [
-  { label: "Small", longestSide: 480, quality: 0.5 },
-  { label: "Standard", longestSide: 1600, quality: 0.8 },
+  { label: () => t("Small"), longestSide: 480, quality: 0.5 },
+  { label: () => t("Standard"), longestSide: 1600, quality: 0.8 },
 ];
+const ORIGINAL = SIZES.length;
+/** Their shrunken versions are all in memory at once. */
+const MOST_FILES = 32;
+/** What a camera makes, and so may say where it was. */
+const FROM_CAMERA = /^(image|video)\/|\.(hei[cf]|hif|avif|dng|tiff?|jpe?g|mov|mp4)$/i;
 
 /**
- * @param {import("../types.js").Conversation} to
- * @param {File} file
+ * @param {Conversation} to
+ * @param {File[]} files
  */
-export async function showAttach(to, file) {
-  const { reach, network } = status();
-  const isFast = (reach[to.home] ?? network).pace === "fast";
-  const shrunk = await smallerVersions(file);
-  const label = shrunk.length > 0 ? "Original, may hold its location" : file.name;
-  const versions = [...shrunk, { label, name: file.name, blob: file }];
-  const usual = isFast && shrunk.length > 0 ? shrunk.length - 1 : 0;
-  const radios = versions.map((_, index) => el("input", { type: "radio", name: "size", checked: index === usual }));
-  const choices = versions.map(({ label, blob }, index) => choice(radios[index], label, size(blob.size)));
-
-  const preview = shrunk.length > 0 && el("img", { className: "preview-photo", alt: file.name });
-  if (preview) {
-    preview.src = URL.createObjectURL(shrunk[shrunk.length - 1].blob);
-    preview.onload = () => URL.revokeObjectURL(preview.src);
-  }
-  const fields = [
-    preview,
-    el("fieldset", {}, el("legend", {}, "What to send"), ...choices),
-    !isFast &&
-      el("p", { className: "hint" }, "There is no fast link now. Files go behind all texts, and may be refused."),
-  ];
-  const submit = async () => {
-    const { name, blob } = versions[radios.findIndex((radio) => radio.checked)];
-    await send(to.key, { file: { name, bytes: await encode(blob, LARGEST_FILE_BYTES) } });
-    dialog.close();
+export async function showAttach(to, files) {
+  if (files.length > MOST_FILES) throw new Error(t("Choose up to {count} files at a time.", { count: MOST_FILES }));
+  /** @type {Item[]} */
+  let items = [];
+  for (const file of files) items.push({ file, versions: await smallerVersions(file) });
+  const reach = status().reach[to.key] ?? status().network;
+  let chosen = reach.pace === "fast" ? ORIGINAL - 1 : 0;
+  const version = (/** @type {Item} */ { file, versions }, index = chosen) =>
+    versions[index] ?? { name: file.name, blob: file };
+  const cost = (/** @type {number} */ index) => {
+    const bytes = items.reduce((sum, item) => sum + version(item, index).blob.size, 0);
+    return [size(bytes), travelTime(bytes, reach)].filter(Boolean).join(" · ");
   };
-  const dialog = showDialog(`Send to ${to.name}`, form(fields, "Send", submit));
+  const drop = (/** @type {Item} */ item) => {
+    items = items.filter((other) => other !== item);
+    if (items.length > 0) draw();
+    else dialog.close();
+  };
+
+  const body = el("div", { className: "form" });
+  const draw = () => {
+    const labels = [...SIZES.map(({ label }) => label()), t("Original, may hold its location")];
+    const choices = labels.map((label, index) => {
+      const radio = el("input", {
+        type: "radio",
+        name: "size",
+        checked: index === chosen,
+        onchange: () => (chosen = index),
+      });
+      return choice(radio, label, cost(index));
+    });
+    const hasSizes = items.some(({ versions }) => versions.length > 0);
+    const slowness = t("There is no fast link now. Files go after all texts, and large ones may be refused.");
+    fill(
+      body,
+      el(
+        "ul",
+        { className: "attachments" },
+        ...items.map((item) => preview(item, items.length > 1 && (() => drop(item)))),
+      ),
+      hasSizes ? el("fieldset", {}, el("legend", {}, t("Photo size")), ...choices) : el("p", {}, cost(ORIGINAL)),
+      reach.pace !== "fast" && el("p", { className: "hint" }, slowness),
+    );
+  };
+  const submit = async () => {
+    const large = items.map((item) => version(item)).find(({ blob }) => blob.size > LARGEST_FILE_BYTES);
+    if (large)
+      throw new Error(`${large.name}: ${t("A file may have up to {size}.", { size: size(LARGEST_FILE_BYTES) })}`);
+    // Each leaves the list as it goes, so that another try after a failure repeats none.
+    while (dialog.open) {
+      const [item] = items;
+      const { name, blob } = version(item);
+      await send(to.key, { file: { name, bytes: await encode(blob) } });
+      drop(item);
+    }
+  };
+  if (items.length === 0) return;
+  draw();
+  const dialog = showDialog(t("Send to {name}", { name: nameOf(to) }), form([body], t("Send"), submit));
 }
 
 /**
- * None if it is not a picture that the browser can draw.
+ * @param {Item} item
+ * @param {false | (() => void)} remove
+ */
+function preview({ file, versions }, remove) {
+  const remover = remove && tool("close", t("Remove {name}", { name: file.name }), remove);
+  if (versions.length > 0)
+    return el("li", { className: "picture" }, image(versions[0].blob, { alt: file.name }), remover);
+  const isFromCamera = FROM_CAMERA.test(file.type) || FROM_CAMERA.test(file.name);
+  const warning = t(
+    "This browser can’t make it smaller. It goes as it is, and may hold the location where it was taken. A screenshot of it would not.",
+  );
+  const facts = el(
+    "span",
+    {},
+    el("bdi", {}, file.name),
+    el("small", {}, size(file.size)),
+    isFromCamera && el("small", { className: "problem" }, warning),
+  );
+  return el("li", {}, icon("file"), facts, remover);
+}
+
+/**
+ * @param {number} bytes
+ * @param {Reach} reach
+ */
+function travelTime(bytes, { wait_s, file_bytes_per_s }) {
+  return file_bytes_per_s && t("{span} by radio", { span: about(((wait_s ?? 0) + bytes / file_bytes_per_s) / 60) });
+}
+
+/**
+ * None if it is not a picture that the browser can draw. Only Safari draws HEIC.
  * @param {File} file
  */
 async function smallerVersions(file) {
   const name = `${file.name.replace(/\.[^.]*$/, "")}.jpg`;
   const versions = [];
-  for (const { label, longestSide, quality } of SIZES) {
+  for (const { longestSide, quality } of SIZES) {
     const blob = await shrink(file, longestSide, quality).catch(() => null);
-    if (blob) versions.push({ label, name, blob });
+    if (!blob) return [];
+    versions.push({ name, blob });
   }
   return versions;
 }

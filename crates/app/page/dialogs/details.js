@@ -1,41 +1,73 @@
-// A contact's details: the safety number, their name, blocking, and clearing the conversation.
+// A contact's details: the safety number, their name and card, blocking, and clearing the conversation.
 
 import { ask } from "../backend.js";
 import { button, el } from "../dom.js";
-import { field, form, showConfirm, showDialog } from "./dialog.js";
+import { t } from "../language.js";
+import { nameOf } from "../words.js";
+import { copyButton, field, form, showConfirm, showDialog } from "./dialog.js";
 
-const HOW_TO_VERIFY =
-  "Compare it with the one on their screen, in person or by voice. If they match, nobody is between you.";
-const CLEARING = "Its messages and files are erased from this device. Those still on their way stay.";
+/** @import {Conversation, Trust} from "../types.js" */
 
 /**
- * @param {import("../types.js").Conversation} conversation
- * @param {() => Promise<void>} clear
+ * @param {Conversation} conversation
+ * @param {number} revision The resident has it on screen as of this
  */
-export function showDetails({ key: contact, name, card, trust, safety_number }, clear) {
-  const trusting = (/** @type {string} */ text, /** @type {import("../types.js").Trust} */ level, className = "") =>
-    button(text, () => ask("set_trust", { contact, trust: level }).then(() => dialog.close()), className);
+export function showDetails(conversation, revision) {
+  const { key: contact, name, is_named, card, trust, safety_number, is_walk_up } = conversation;
+  const closing = (/** @type {string} */ text, /** @type {() => unknown} */ act, className = "") =>
+    button(
+      text,
+      async () => {
+        await act();
+        dialog.close();
+      },
+      className,
+    );
+  const trusting = (/** @type {Trust} */ trust) => () => ask("set_trust", { contact, trust });
   const groups = safety_number.split(" ").map((group) => el("span", {}, `${group} `));
-  const newName = el("input", { value: name, required: true, autocomplete: "off" });
+  const newName = el("input", { value: is_named ? name : "", required: true, autocomplete: "off", dir: "auto" });
   const rename = () => ask("add_contact", { card, name: newName.value, replace: false }).then(() => dialog.close());
+  const clear = () => {
+    const warning = t(
+      "Its messages and files are erased from this device. Open emergencies stay, and so do messages still on their way.",
+    );
+    showConfirm(t("Clear this conversation?"), warning, t("Clear"), () => ask("clear", { contact, revision }));
+  };
   const dialog = showDialog(
-    name,
-    el("h3", {}, "Safety number"),
-    el("p", { className: "safety-number" }, ...groups),
-    el("p", { className: "hint" }, HOW_TO_VERIFY),
-    trust === "verified" && trusting("Clear verification", "accepted"),
-    trust === "accepted" && trusting("Mark as verified", "verified", "primary"),
+    nameOf(conversation),
+    is_walk_up &&
+      el(
+        "p",
+        { className: "note" },
+        t("They started on a gateway’s own page. Whoever runs that gateway could read their messages or pose as them."),
+      ),
+    el("h3", {}, t("Safety number")),
+    el("p", { className: "safety-number", dir: "ltr" }, ...groups),
+    el(
+      "p",
+      { className: "hint" },
+      t("Compare it with the one on their screen, in person or by voice. If they match, nobody is between you."),
+    ),
+    trust === "verified" && closing(t("Clear verification"), trusting("accepted")),
+    trust === "accepted" && closing(t("Mark as verified"), trusting("verified"), "primary"),
     el("hr"),
-    form([field("Name", newName)], "Rename", rename, ""),
+    form([field(t("Name"), newName)], trust === "stranger" ? t("Accept as a contact") : t("Rename"), rename, ""),
+    copyButton(t("Copy their card"), is_named ? `${name} ${card}` : card),
     el("hr"),
     el(
       "div",
       { className: "pair" },
-      button("Clear messages", () => {
-        dialog.close();
-        showConfirm("Clear this conversation?", CLEARING, "Clear", clear);
-      }),
-      trust === "blocked" ? trusting("Unblock", "accepted") : trusting("Block", "blocked", "alarming"),
+      closing(t("Clear messages"), clear),
+      trust === "blocked"
+        ? closing(t("Unblock"), () => ask("unblock", { contact }))
+        : closing(t("Block"), () => showBlock(conversation), "alarming"),
     ),
   );
+}
+
+/** @param {Conversation} conversation */
+export function showBlock(conversation) {
+  const warning = t("All that they send will be thrown away, even an emergency. They are not told.");
+  const block = () => ask("set_trust", { contact: conversation.key, trust: "blocked" });
+  showConfirm(t("Block {name}?", { name: nameOf(conversation) }), warning, t("Block"), block);
 }

@@ -1,6 +1,8 @@
 // What every dialog and form shares. The browser's own dialog keeps the focus inside, and closes on Escape.
 
-import { el, icon } from "../dom.js";
+import { button, el, tool } from "../dom.js";
+import { copy } from "../files.js";
+import { t } from "../language.js";
 import { sentence } from "../words.js";
 
 /** @import {Child} from "../dom.js" */
@@ -12,7 +14,9 @@ let lastId = 0;
  * @param {Child[]} children
  */
 export function showDialog(title, ...children) {
-  const close = el("button", { className: "tool", ariaLabel: "Close", onclick: () => dialog.close() }, icon("close"));
+  // Pressing twice, before the first has opened, asks for it only once.
+  [...document.querySelectorAll("dialog")].find((open) => open.ariaLabel === title)?.close();
+  const close = tool("close", t("Close"), () => dialog.close());
   const header = el("div", { className: "heading" }, el("h2", { dir: "auto" }, title), close);
   const dialog = el("dialog", { ariaLabel: title, onclose: () => dialog.remove() }, header, ...children);
   document.body.append(dialog);
@@ -68,8 +72,29 @@ export function form(fields, action, submit, className = "primary") {
  * @param {() => Promise<unknown>} act
  */
 export function showConfirm(title, warning, action, act) {
+  const confirm = form([el("p", {}, warning)], action, () => act().then(() => dialog.close()), "danger");
   const dialog = showDialog(
     title,
-    form([el("p", {}, warning)], action, () => act().then(() => dialog.close()), "danger"),
+    confirm,
+    button(t("Cancel"), () => dialog.close()),
   );
+}
+
+/**
+ * @param {string} label
+ * @param {string} text
+ */
+export function copyButton(label, text, className = "") {
+  const tell = (/** @type {string} */ outcome) => (it.textContent = outcome);
+  const it = button(
+    label,
+    () =>
+      copy(text).then(
+        () => tell(t("Copied")),
+        (error) => tell(sentence(error)),
+      ),
+    className,
+  );
+  it.ariaLive = "polite";
+  return it;
 }

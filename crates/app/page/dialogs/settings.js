@@ -1,50 +1,134 @@
-// The resident's own name, their backup, and a new plan of the region.
+// The resident's language, notifications and name, their backup, and a new plan of the region.
 
 import { ask, status } from "../backend.js";
-import { button, el } from "../dom.js";
-import { download } from "../files.js";
-import { regionForm } from "../views/welcome.js";
+import { button, el, fill } from "../dom.js";
+import { decode, download, encode } from "../files.js";
+import { LANGUAGES, language, setLanguage, t } from "../language.js";
+import { memo, setMemo } from "../memos.js";
+import { notificationState } from "../news.js";
+import { trySiren } from "../ringer.js";
+import { LARGEST_BACKUP_BYTES } from "../types.js";
+import { showTips } from "../views/tips.js";
 import { choice, field, form, showDialog } from "./dialog.js";
+
+/** @type {(() => import("../dom.js").Child)[]} What a driver of the page adds. */
+export const settingsSections = [];
 
 export function showSettings() {
   const { me, region } = status();
-  const name = el("input", { value: me?.name, required: true });
+  if (!me) return;
+  const name = el("input", { value: me.name, required: true, dir: "auto" });
   const leading = (/** @type {string} */ text, /** @type {() => void} */ show) =>
     button(text, () => {
       dialog.close();
       show();
     });
   const rename = () => ask("rename", { name: name.value }).then(() => dialog.close());
-  const dialog = showDialog(
-    "Settings",
-    form([field("Name on your card", name, `Your home is ${me?.home}, in ${region}.`)], "Save", rename, ""),
-    el("hr"),
-    el("div", { className: "pair" }, leading("Back up", showBackup), leading("Update the region", showRegion)),
+  const home = t("Your home is {home}, in {region}.", { home: me.home, region: region ?? "" });
+  const walkUp = t(
+    "This identity was made on a gateway’s own page, so that gateway may know its keys. When you can, start afresh in the county’s app and swap cards again.",
   );
+  const dialog = showDialog(
+    t("Settings"),
+    me.is_walk_up && el("p", { className: "note" }, walkUp),
+    form([field(t("Name on your card"), name, home)], t("Save"), rename, ""),
+    el("hr"),
+    languageField(() => {
+      dialog.close();
+      showSettings();
+    }),
+    el("hr"),
+    notifications(),
+    el("hr"),
+    el("div", { className: "pair" }, leading(t("Back up"), showBackup), leading(t("Update the region"), showRegion)),
+    ...settingsSections.map((section) => section()),
+  );
+}
+
+/** @param {() => void} [onChange] */
+export function languageField(onChange) {
+  const options = Object.entries(LANGUAGES).map(([value, name]) =>
+    el("option", { value, lang: value, selected: value === language }, name),
+  );
+  const select = el("select", {}, ...options);
+  select.onchange = async () => {
+    setMemo("language", select.value);
+    await setLanguage(select.value);
+    onChange?.();
+  };
+  const caveat = t("A language model made this translation, and no person has checked it.");
+  return language === "en" ? field("Language", select) : field(`${t("Language")} · Language`, select, caveat);
+}
+
+function notifications() {
+  const box = el("fieldset");
+  /** Each memo says that its box is unticked. */
+  const option = (/** @type {string} */ key, /** @type {string} */ label) => {
+    const input = el("input", { type: "checkbox", checked: !memo(key) });
+    input.onchange = () => setMemo(key, input.checked ? "" : "yes");
+    return choice(input, label);
+  };
+  const hint = (/** @type {string} */ text) => el("p", { className: "hint" }, text);
+  /** @returns {HTMLElement} */
+  const draw = () => {
+    const permission = {
+      default: () =>
+        button(t("Turn on notifications"), () => Notification.requestPermission().then(draw).then(showTips)),
+      granted: () => option("discreet", t("Show the words in notifications")),
+      denied: () => hint(t("Your browser blocks notifications from this page.")),
+      unavailable: () => hint(t("This browser can’t show notifications here.")),
+    }[notificationState()];
+    return fill(
+      box,
+      el("legend", {}, t("Notifications")),
+      option("quiet", t("Play a sound for each message")),
+      permission(),
+      hint(
+        t(
+          "An emergency always sounds the alarm. Nothing can ring while the app is closed, or on a phone while it is not on screen.",
+        ),
+      ),
+      button(t("Try the alarm"), trySiren),
+    );
+  };
+  return draw();
 }
 
 function showRegion() {
   const dialog = showDialog(
-    "Update the region",
-    regionForm("Update", () => dialog.close()),
+    t("Update the region"),
+    regionForm(t("Update"), () => dialog.close()),
   );
 }
 
-function showBackup() {
+/**
+ * @param {string} action
+ * @param {() => void} [onDone]
+ */
+export function regionForm(action, onDone) {
+  const plan = el("input", { type: "file", required: true });
+  const hint = t("The file region.plan, from whoever runs your network. It lists the gateways and dispatch desks.");
+  return form([field(t("Region plan"), plan, hint)], action, async () => {
+    await ask("set_region", { plan: await encode(plan.files?.[0] ?? new Blob(), LARGEST_BACKUP_BYTES) });
+    onDone?.();
+  });
+}
+
+export function showBackup() {
   const secret = () => el("input", { type: "password", required: true, minLength: 8, autocomplete: "new-password" });
   const [passphrase, repeated] = [secret(), secret()];
   const withFiles = el("input", { type: "checkbox", checked: true });
   const fields = [
-    el("p", {}, "A backup holds your keys, contacts and messages. Keep it somewhere other than this device."),
-    field("Passphrase", passphrase, "Use several words. Nobody can open the backup without them."),
-    field("Passphrase again", repeated),
-    choice(withFiles, "Include photos and files"),
+    el("p", {}, t("A backup holds your keys, contacts and messages. Keep it somewhere other than this device.")),
+    field(t("Passphrase"), passphrase, t("Use several words. Nobody can open the backup without them.")),
+    field(t("Passphrase again"), repeated),
+    choice(withFiles, t("Include photos and files")),
   ];
   const submit = async () => {
-    if (passphrase.value !== repeated.value) throw new Error("the two passphrases differ");
+    if (passphrase.value !== repeated.value) throw new Error(t("The two passphrases differ."));
     const backup = await ask("backup", { passphrase: passphrase.value, with_files: withFiles.checked });
-    download(backup, `harbor-${new Date().toISOString().slice(0, 10)}.backup`);
+    download(decode(backup), `harbor-${new Date().toISOString().slice(0, 10)}.backup`);
     dialog.close();
   };
-  const dialog = showDialog("Back up", form(fields, "Save the backup", submit));
+  const dialog = showDialog(t("Back up"), form(fields, t("Save the backup"), submit));
 }

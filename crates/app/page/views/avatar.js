@@ -2,12 +2,14 @@
 
 import { el, icon } from "../dom.js";
 
-const LETTERS = new Intl.Segmenter();
+/** Firefox has had it only since 125. */
+const LETTERS = Intl.Segmenter && new Intl.Segmenter();
 
 /** @param {import("../types.js").Conversation} conversation */
-export function avatar({ key, name, is_desk, trust }) {
-  const [first] = LETTERS.segment(name.replace(/^[\p{P}\p{Sm}\s]+/u, "") || name);
-  const face = is_desk ? icon("shield") : trust === "stranger" ? icon("person") : first?.segment.toUpperCase();
+export function avatar({ key, name, is_desk, is_named }) {
+  const word = name.replace(/^[\p{P}\p{Sm}\s]+/u, "") || name;
+  const [first] = LETTERS ? Array.from(LETTERS.segment(word), ({ segment }) => segment) : word;
+  const face = is_desk ? icon("shield") : is_named ? first.toUpperCase() : icon("person");
   const circle = el("span", { className: "avatar", ariaHidden: "true" }, face);
   circle.style.setProperty("--hue", String(parseInt(key.slice(0, 4), 16) % 360));
   return circle;

@@ -1,42 +1,42 @@
-// The open conversation: its header, its network line, and any question that it puts to the resident.
+// The open conversation: its header and its network line, above the thread and the composer.
 
 import { ask, status } from "../backend.js";
-import { showAddContact } from "../dialogs/cards.js";
 import { showDetails } from "../dialogs/details.js";
 import { showEmergency } from "../dialogs/emergency.js";
-import { button, byId, coalesced, el, fill, setText } from "../dom.js";
-import { closeChat, onRoute, openKey } from "../route.js";
+import { byId, coalesced, fill, setText } from "../dom.js";
+import { t } from "../language.js";
+import { closeChat, onRoute, openKey, takeTarget } from "../route.js";
+import { nameOf, networkLine } from "../words.js";
 import { avatar } from "./avatar.js";
 import { composeTo } from "./composer.js";
 import { focusRow } from "./list.js";
+import { showPrompt } from "./prompt.js";
 import { Thread } from "./thread.js";
 
 /** @import {Conversation, Reach} from "../types.js" */
 
 /** @type {Thread | undefined} */
 let thread;
-let shownPrompt = "";
 
 /**
  * @param {HTMLElement} line
- * @param {Reach} reach
+ * @param {Reach | undefined} reach
  */
-export function showReach(line, { pace, text }) {
-  line.dataset.pace = pace;
-  setText(line, text);
+export function showReach(line, reach) {
+  line.dataset.pace = reach?.pace ?? "offline";
+  setText(line, reach ? networkLine(reach) : t("Not connected"));
 }
 
 export const refreshChat = coalesced(async () => {
-  const key = openKey();
-  if (!key) return showNothing();
+  const [key, target] = [openKey(), takeTarget()];
+  if (!key || !status().me) return showNothing();
   const conversation = await ask("open", { contact: key });
   const isNew = thread?.key !== key;
-  if (!thread || isNew) thread = new Thread(key);
-  showHeader(conversation);
-  showPrompt(conversation, thread);
-  await thread.update(conversation);
+  if (!thread || isNew || thread.cleared !== conversation.cleared) thread = new Thread(conversation);
+  showHeader(conversation, thread);
+  showPrompt(conversation, isNew);
   if (isNew) composeTo(conversation);
-  if (conversation.unread > 0 && !document.hidden) await ask("mark_read", { contact: key, revision: thread.revision });
+  await thread.update(conversation, target);
 });
 
 function showNothing() {
@@ -45,58 +45,40 @@ function showNothing() {
   thread = undefined;
 }
 
-/** @param {Conversation} conversation */
-function showHeader(conversation) {
-  const { key, name, home, trust, is_desk } = conversation;
-  const standing = { stranger: "Not a contact", accepted: "", verified: "Verified", blocked: "Blocked" }[trust];
-  byId("chat").hidden = false;
-  fill(byId("chat-avatar"), avatar(conversation));
-  setText(byId("chat-name"), name);
-  setText(byId("chat-about"), [is_desk && "Dispatch desk", standing, `Home: ${home}`].filter(Boolean).join(" · "));
-  showReach(byId("chat-network"), Object.hasOwn(status().reach, home) ? status().reach[home] : status().network);
-  byId("composer").hidden = trust === "blocked";
-  byId("chat-emergency").onclick = () => showEmergency(conversation);
-  byId("details").onclick = () =>
-    showDetails(conversation, async () => {
-      await ask("clear", { contact: key });
-      thread = undefined;
-      await refreshChat();
-    });
-}
-
 /**
  * @param {Conversation} conversation
  * @param {Thread} shown
  */
-function showPrompt(conversation, shown) {
-  const { key: contact, trust, emergency_at_ms } = conversation;
-  const needsHandling = Boolean(emergency_at_ms && status().me?.is_desk);
-  const prompt = `${contact} ${trust} ${needsHandling}`;
-  if (prompt === shownPrompt && byId("thread").childElementCount > 0) return;
-  shownPrompt = prompt;
-  const block = button("Block", () => ask("set_trust", { contact, trust: "blocked" }));
-  const say = (/** @type {string} */ text) => el("p", {}, text);
-  if (trust === "blocked") {
-    const unblock = button("Unblock", () => ask("set_trust", { contact, trust: "accepted" }));
-    fill(byId("prompt"), say("You blocked them. What they send is thrown away, even an emergency."), unblock);
-  } else if (needsHandling) {
-    const handled = () => ask("mark_handled", { contact, revision: shown.revision });
-    fill(
-      byId("prompt"),
-      say("This emergency stays on top until it is handled."),
-      button("Mark as handled", handled, "primary"),
-    );
-  } else if (trust === "stranger") {
-    const accept = button("Accept", () => showAddContact(conversation), "primary");
-    fill(byId("prompt"), say("They are not a contact, and could be anyone who has your card."), block, accept);
-  } else {
-    fill(byId("prompt"));
-  }
+function showHeader(conversation, shown) {
+  const { key, home, trust, is_desk, is_walk_up, unread } = conversation;
+  const { reach, network, attention } = status();
+  const standing = { stranger: t("Not a contact"), accepted: "", verified: t("Verified"), blocked: t("Blocked") }[
+    trust
+  ];
+  const facts = [is_desk && t("Dispatch desk"), standing, is_walk_up && t("Walk-up"), t("Home: {home}", { home })];
+  byId("chat").hidden = false;
+  fill(byId("chat-avatar"), avatar(conversation));
+  setText(byId("chat-name"), nameOf(conversation));
+  setText(byId("chat-about"), facts.filter(Boolean).join(" · "));
+  showReach(byId("chat-network"), reach[key] ?? network);
+
+  const count = attention.unread - unread;
+  byId("elsewhere").hidden = count <= 0;
+  setText(byId("elsewhere"), count > 99 ? "99+" : String(count));
+  byId("back").ariaLabel = t("Back to conversations") + (count > 0 ? `: ${count} ${t("unread")}` : "");
+
+  byId("composer").hidden = trust === "blocked";
+  byId("chat-emergency").onclick = () => showEmergency(conversation);
+  byId("details").onclick = () => showDetails(conversation, shown.revision);
 }
 
 byId("back").onclick = closeChat;
-byId("chat").onkeydown = (event) => {
-  if (event.key === "Escape" && !event.isComposing) closeChat();
-};
-document.addEventListener("visibilitychange", () => thread && refreshChat());
+addEventListener("keydown", ({ key, isComposing, repeat, target }) => {
+  const isInChat = target === document.body || byId("chat").contains(/** @type {Node} */ (target));
+  if (key === "Escape" && isInChat && !isComposing && !repeat && !document.querySelector("dialog[open]")) closeChat();
+});
+const look = () => thread?.markSeen();
+addEventListener("focus", look);
+addEventListener("close", look, true);
+document.addEventListener("visibilitychange", look);
 onRoute(refreshChat);

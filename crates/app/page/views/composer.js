@@ -1,10 +1,13 @@
-// Where the resident writes. Each conversation keeps its own draft while the page is open.
+// Where the resident writes. Each conversation keeps its own draft.
 
 import { send } from "../backend.js";
 import { showAttach } from "../dialogs/attach.js";
 import { byId } from "../dom.js";
-import { pickFile } from "../files.js";
-import { sentence } from "../words.js";
+import { pickFiles } from "../files.js";
+import { t } from "../language.js";
+import { memo, setMemo } from "../memos.js";
+import { LONGEST_TEXT_BYTES } from "../types.js";
+import { bytesIn, sentence } from "../words.js";
 
 /** @import {Conversation} from "../types.js" */
 
@@ -12,8 +15,8 @@ const form = /** @type {HTMLFormElement} */ (byId("composer"));
 const draft = /** @type {HTMLTextAreaElement} */ (byId("draft"));
 const problem = byId("composer-problem");
 const isTouch = matchMedia("(pointer: coarse)");
-/** @type {Map<string, string>} */
-const drafts = new Map();
+/** Safari ends a composition before the Enter that ends it, and marks that key only by this code. */
+const COMPOSING = 229;
 /** @type {Conversation} */
 let to;
 
@@ -21,7 +24,7 @@ let to;
 export function composeTo(conversation) {
   to = conversation;
   problem.textContent = "";
-  write(drafts.get(to.key) ?? "");
+  write(memo(`draft ${to.key}`));
   // On a phone, the keyboard would cover what there is to read.
   (isTouch.matches || form.hidden ? byId("chat-name") : draft).focus();
 }
@@ -29,42 +32,51 @@ export function composeTo(conversation) {
 /** @param {string} text */
 function write(text) {
   if (draft.value !== text) draft.value = text;
-  drafts.set(to.key, text);
+  setMemo(`draft ${to.key}`, text);
   draft.style.height = "auto";
   draft.style.height = `${draft.scrollHeight}px`;
 }
 
-/** @param {File | undefined} file */
-function attach(file) {
-  if (file && !form.hidden) showAttach(to, file);
+/**
+ * @param {Event} event
+ * @param {FileList | undefined} files
+ */
+function takeFiles(event, files) {
+  if (!files?.length) return;
+  event.preventDefault();
+  if (!form.hidden) showAttach(to, [...files]);
 }
 
 form.onsubmit = async (/** @type {Event} */ event) => {
   event.preventDefault();
   const [{ key }, text] = [to, draft.value.trim()];
   if (!text) return;
-  problem.textContent = "";
+  problem.textContent =
+    bytesIn(text) > LONGEST_TEXT_BYTES ? t("This is too long for one message. Send it in parts.") : "";
+  if (problem.textContent) return;
   write("");
   draft.focus();
   try {
     await send(key, { text });
   } catch (error) {
-    problem.textContent = `Not sent. ${sentence(error)}`;
-    drafts.set(key, [text, drafts.get(key)].filter(Boolean).join("\n"));
-    write(drafts.get(to.key) ?? "");
+    problem.textContent = `${t("Not sent")}. ${sentence(error)}`;
+    setMemo(`draft ${key}`, [text, memo(`draft ${key}`)].filter(Boolean).join("\n"));
+    write(memo(`draft ${to.key}`));
   }
 };
 draft.oninput = () => write(draft.value);
 draft.onkeydown = (/** @type {KeyboardEvent} */ event) => {
-  if (event.key !== "Enter" || event.shiftKey || event.isComposing || isTouch.matches) return;
+  if (event.key !== "Enter" || event.shiftKey || event.isComposing || event.keyCode === COMPOSING || isTouch.matches)
+    return;
   event.preventDefault();
-  form.requestSubmit();
+  if (!event.repeat) form.requestSubmit();
 };
-draft.onpaste = (/** @type {ClipboardEvent} */ { clipboardData }) => attach(clipboardData?.files[0]);
-byId("attach").onclick = async () => attach(await pickFile());
-byId("chat").ondragover = (event) => event.preventDefault();
-byId("chat").ondrop = (event) => {
-  if (!event.dataTransfer?.files.length) return;
-  event.preventDefault();
-  attach(event.dataTransfer.files[0]);
-};
+// An office program puts a picture of the copied words beside them.
+draft.onpaste = (/** @type {ClipboardEvent} */ event) =>
+  void (event.clipboardData?.types.includes("text/rtf") || takeFiles(event, event.clipboardData?.files));
+byId("attach").onclick = () => pickFiles({ multiple: true }, (files) => showAttach(to, files));
+byId("chat").ondrop = (event) => takeFiles(event, event.dataTransfer?.files);
+// A file that misses the conversation would replace the page.
+for (const drag of /** @type {const} */ (["dragover", "drop"])) {
+  addEventListener(drag, (event) => event.dataTransfer?.types.includes("Files") && event.preventDefault());
+}

@@ -1,110 +1,182 @@
-// The list of conversations, with open emergencies on top, and the alarm that points to them.
+// The list of conversations, with open emergencies on top, and the alarm that points to them. It also shows
+// what a search finds, and at a desk what has been handled.
 
 import { ask, status } from "../backend.js";
-import { announce, arrange, button, byId, coalesced, el, fill, icon, setText, unseen } from "../dom.js";
+import { showMyCard } from "../dialogs/card.js";
+import { showAddContact } from "../dialogs/contact.js";
+import { arrange, button, byId, coalesced, el, fill, setText, stepFocus } from "../dom.js";
+import { language, t } from "../language.js";
+import { exportLog } from "../log.js";
 import { onRoute, openChat, openKey } from "../route.js";
 import { PAGE_ROWS } from "../types.js";
-import { ownState, summary, when } from "../words.js";
-import { avatar } from "./avatar.js";
+import { nameOf } from "../words.js";
+import { conversationRow, drawRow, foundRow, handledRow } from "./row.js";
 
 /** @import {Conversation} from "../types.js" */
+/** @import {Row} from "./row.js" */
+/** @typedef {{id: string, title: string, rows: Row[]}} Section */
 
 const search = /** @type {HTMLInputElement} */ (byId("search"));
-/** @type {Map<string, {item: HTMLElement, opener: HTMLElement, json: string, unread: number}>} */
-let rows = new Map();
-let pages = 1;
-let isFirstLoad = true;
+const filters = [...byId("filters").querySelectorAll("button")];
+/** @type {Map<string, {item: HTMLElement, opener: HTMLElement, look: string}>} */
+let drawn = new Map();
+/** @type {Map<string, {box: HTMLElement, heading: HTMLElement, list: HTMLElement}>} */
+const boxes = new Map();
+let [filter, pages, hasMore, shownLook, shownEmpty] = ["all", 1, false, "", ""];
 
 export const refreshList = coalesced(async () => {
+  const { revision, me, desks } = status();
+  if (!me) return;
+  const [words, minute] = [search.value.trim(), Math.floor(Date.now() / 60_000)];
+  const look = JSON.stringify([revision, me, desks, words, filter, pages, language, openKey(), minute]);
+  if (look === shownLook) return;
   const all = await ask("conversations", { search: "", skip: 0 });
-  /** @type {Conversation[]} */
-  const found = search.value ? [] : [...all];
-  for (let skip = search.value ? 0 : PAGE_ROWS; skip < pages * PAGE_ROWS; skip += PAGE_ROWS) {
-    if (found.length === skip) found.push(...(await ask("conversations", { search: search.value, skip })));
-  }
-  const focused = /** @type {HTMLElement?} */ (document.activeElement);
-  rows = new Map(found.map((conversation) => [conversation.key, row(conversation)]));
-  arrange(
-    byId("list"),
-    Array.from(rows.values(), ({ item }) => item),
-  );
-  // A row that moves loses the focus.
-  if (document.activeElement !== focused) focused?.focus({ preventScroll: true });
-  byId("list-more").hidden = found.length < pages * PAGE_ROWS;
-  byId("list-empty").hidden = found.length > 0;
-  setText(byId("list-empty"), search.value ? "Nobody has that name." : "Show your card to a neighbor, or add theirs.");
+  hasMore = false;
+  const sections = (words ? await find(words) : await browse(all)).filter(({ rows }) => rows.length > 0);
+  draw(sections);
+  byId("filters").hidden = !me.is_desk || Boolean(words);
+  filters.forEach((each) => (each.ariaPressed = String(each.value === filter)));
+  byId("list-more").hidden = !hasMore;
+  showEmpty(sections.length > 0 ? "" : words ? "search" : me.is_desk ? "desk" : "new");
   showAlarm(all);
-  isFirstLoad = false;
+  shownLook = look;
 });
 
-/** @param {Conversation} conversation */
-function row(conversation) {
-  const { key, name, unread, last, trust, emergency_at_ms } = conversation;
-  const [json, old] = [JSON.stringify(conversation), rows.get(key)];
-  const opener = old?.opener ?? button("", () => openChat(key), "row");
-  opener.ariaCurrent = key === openKey() ? "true" : null;
-  if (old?.json === json) return old;
-  if (!isFirstLoad && !search.value && key !== openKey() && unread > (old?.unread ?? 0)) {
-    announce(`New message from ${name}`);
-  }
+/**
+ * As many pages as the resident has asked for.
+ * @template T
+ * @param {(skip: number) => Promise<T[]>} page
+ */
+async function paged(page) {
+  /** @type {T[]} */
+  const rows = [];
+  for (let skip = 0; skip < pages * PAGE_ROWS && rows.length === skip; skip += PAGE_ROWS)
+    rows.push(...(await page(skip)));
+  hasMore ||= rows.length === pages * PAGE_ROWS;
+  return rows;
+}
 
-  const state = last && ownState(last);
-  const tag = emergency_at_ms
-    ? "Emergency"
-    : { stranger: "Request", blocked: "Blocked", accepted: "", verified: "" }[trust];
-  opener.classList.toggle("urgent", Boolean(emergency_at_ms));
-  fill(
-    opener,
-    avatar(conversation),
-    el("span", { className: "name", dir: "auto" }, name),
-    el("span", { className: "when" }, last && when(emergency_at_ms ?? last.at_ms)),
-    el(
-      "span",
-      { className: "preview" },
-      tag && el("span", { className: "tag" }, tag),
-      el("bdi", {}, last ? summary(last).slice(0, 120) : "No messages yet"),
-    ),
-    unread > 0
-      ? el("span", { className: "mark count" }, String(unread), unseen(" unread"))
-      : state && el("span", { className: "mark", title: state.text }, icon(state.icon), unseen(state.text)),
-  );
-  return { item: old?.item ?? el("li", {}, opener), opener, json, unread };
+/**
+ * @param {Conversation[]} first The first page of all
+ * @returns {Promise<Section[]>}
+ */
+async function browse(first) {
+  if (filter === "handled") {
+    const found = await paged((skip) => ask("emergencies", { only_handled: true, skip }));
+    return [{ id: "handled", title: t("Handled emergencies"), rows: found.map(handledRow) }];
+  }
+  const without_emergencies = filter === "other";
+  const page = async (/** @type {number} */ skip) =>
+    skip || without_emergencies ? ask("conversations", { search: "", skip, without_emergencies }) : first;
+  const rows = (await paged(page)).map(conversationRow);
+  if (!status().me?.is_desk) return [{ id: "chats", title: "", rows }];
+  const title = t("Open emergencies: {count}", { count: status().attention.open_emergencies });
+  return [
+    { id: "open", title, rows: rows.filter(({ mood }) => mood === "urgent") },
+    { id: "chats", title: t("Conversations"), rows: rows.filter(({ mood }) => mood !== "urgent") },
+  ];
+}
+
+/**
+ * @param {string} words
+ * @returns {Promise<Section[]>}
+ */
+async function find(words) {
+  // The app knows strangers and old keys only by their English names.
+  const [unknown, oldKey] = [t("Unknown").toLowerCase(), t("{name} (old key)", { name: "" }).trim()];
+  const english = words.toLowerCase().replace(unknown, "unknown").replace(oldKey, "(old key)");
+  const names = await paged((skip) => ask("conversations", { search: english, skip }));
+  const found = await paged((skip) => ask("search", { words, skip }));
+  return [
+    { id: "chats", title: t("Conversations"), rows: names.map(conversationRow) },
+    { id: "found", title: t("Messages"), rows: found.map((each) => foundRow(each, words)) },
+  ];
+}
+
+/** @param {Section[]} sections */
+function draw(sections) {
+  const [focused, old] = [/** @type {HTMLElement?} */ (document.activeElement), drawn];
+  drawn = new Map();
+  const item = (/** @type {Row} */ row) => {
+    const [look, before] = [JSON.stringify([row, language]), old.get(row.id)];
+    const opener = before?.opener ?? el("button");
+    opener.ariaCurrent = row.id === openKey() ? "true" : null;
+    if (before?.look !== look) {
+      opener.className = `row ${row.mood ?? ""} ${row.unread ? "unread" : ""}`;
+      opener.onclick = () => openChat(row.conversation.key, row.message);
+      fill(opener, ...drawRow(row));
+    }
+    const entry = { item: before?.item ?? el("li", {}, opener), opener, look };
+    drawn.set(row.id, entry);
+    return entry.item;
+  };
+  const box = (/** @type {Section} */ { id, title, rows }) => {
+    const [heading, list] = [el("h3"), el("ul")];
+    const exporter = id === "handled" && button(t("Export all as CSV"), exportLog, "plain");
+    const key = `${id} ${language}`;
+    const parts = boxes.get(key) ?? {
+      heading,
+      list,
+      box: el("div", {}, el("div", { className: "section" }, heading, exporter), list),
+    };
+    boxes.set(key, parts);
+    setText(parts.heading, title);
+    parts.heading.hidden = !title;
+    arrange(parts.list, rows.map(item));
+    return parts.box;
+  };
+  arrange(byId("list"), sections.map(box));
+  // A row that moves loses the focus.
+  if (document.activeElement !== focused) focused?.focus({ preventScroll: true });
+}
+
+/** @param {"" | "search" | "desk" | "new"} why */
+function showEmpty(why) {
+  if (shownEmpty === why + language) return;
+  shownEmpty = why + language;
+  const say = (/** @type {string} */ text) => el("p", { className: "hint", role: "status" }, text);
+  const parts = {
+    "": [],
+    search: [say(t("No name or message has those words."))],
+    desk: [say(t("Nothing here yet."))],
+    new: [
+      say(t("To write to someone, you need their card. Swap cards with family and neighbors before a storm.")),
+      button(t("Share my card"), showMyCard, "primary"),
+      button(t("Add someone’s card"), () => showAddContact()),
+    ],
+  };
+  fill(byId("list-empty"), ...parts[why]);
 }
 
 /** @param {Conversation[]} all The first page, which has the emergencies */
 function showAlarm(all) {
-  const unread = all.reduce((sum, each) => sum + each.unread, 0);
-  const urgent = all.filter((each) => each.emergency_at_ms && each.trust !== "blocked");
-  document.title = `${urgent.length ? "Emergency! " : ""}${unread ? `(${unread}) ` : ""}${status().me?.name} · Harbor Reach`;
-  const others = urgent.filter((each) => each.key !== openKey());
-  const [first] = others;
-  const more =
-    others.length > 1 ? ` and ${urgent.length === PAGE_ROWS ? "at least " : ""}${others.length - 1} more` : "";
-  const text = first ? `Emergency from ${first.name}${more}` : "";
-  if (byId("alarm").textContent !== text)
-    fill(byId("alarm"), first && button(text, () => openChat(first.key), "banner"));
-}
-
-/** @param {KeyboardEvent} event */
-function moveFocus(event) {
-  const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
-  const stops = [search, ...Array.from(rows.values(), ({ opener }) => opener)];
-  const at = stops.indexOf(/** @type {HTMLElement} */ (event.target));
-  if (!step || at < 0) return;
-  event.preventDefault();
-  stops[at + step]?.focus();
+  const first = all.find((each) => each.emergency && each.key !== openKey());
+  const here = all.find((each) => each.key === openKey())?.open_emergencies ?? 0;
+  const count = status().attention.open_emergencies - here - (first?.open_emergencies ?? 0);
+  const name = first ? nameOf(first) : "";
+  const text =
+    count > 0 ? t("Emergency from {name}, and {count} more", { name, count }) : t("Emergency from {name}", { name });
+  if (!first) return void fill(byId("alarm"));
+  if (byId("alarm").textContent !== text) fill(byId("alarm"), el("button", { className: "banner" }, text));
+  byId("alarm").onclick = () => openChat(first.key, first.emergency?.id);
 }
 
 /** @param {string} key */
 export function focusRow(key) {
-  (rows.get(key)?.opener ?? search).focus();
+  // On a phone, the search box would bring up the keyboard.
+  (drawn.get(key)?.opener ?? byId("show-card")).focus();
 }
 
-byId("side").onkeydown = moveFocus;
-search.oninput = () => {
-  pages = 1;
+/** @param {string} chosen */
+function restart(chosen) {
+  [filter, pages] = [chosen, 1];
+  byId("list-scroller").scrollTop = 0;
   refreshList();
-};
+}
+
+byId("side").onkeydown = (event) => stepFocus(event, [search, ...byId("list").querySelectorAll(".row")]);
+search.oninput = () => restart(filter);
+filters.forEach((each) => (each.onclick = () => restart(each.value)));
 byId("list-more").onclick = () => {
   pages++;
   refreshList();

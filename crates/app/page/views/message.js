@@ -1,55 +1,87 @@
 // One line of a conversation: a bubble with its state, or a notice such as a gap.
 
-import { ask, send } from "../backend.js";
-import { button, el, icon, unseen } from "../dom.js";
-import { decode, download } from "../files.js";
-import { clock, notice, ownState, size, span } from "../words.js";
+import { ask } from "../backend.js";
+import { showAddContact } from "../dialogs/contact.js";
+import { showMessage } from "../dialogs/message.js";
+import { saveFile, showViewer } from "../dialogs/viewer.js";
+import { button, el, fill, icon, unseen } from "../dom.js";
+import { decode } from "../files.js";
+import { t } from "../language.js";
+import { showIn } from "../pictures.js";
+import { clock, hasFailed, notice, ownState, sentence, size } from "../words.js";
 
-/** @import {Attachment, Content, Message, Picture, Status} from "../types.js" */
+/** @import {Attachment, Message, Picture, Status} from "../types.js" */
+
+/**
+ * @typedef {object} Setting
+ * @property {boolean} isLate It came after the ones below it
+ * @property {number} dayMs A time on the day that it stands under
+ * @property {boolean} showsPictures
+ * @property {() => Message[]} album The conversation's photos
+ */
 
 /** A shorter journey is not worth a mention. */
-const NOTABLE_TRAVEL_S = 60;
+const NOTABLE_TRAVEL_MS = 120_000;
+/** A photo is fitted whole into a square of this side. */
+const PHOTO_REM = 18;
 
 /**
  * @param {Message} message
  * @param {number} count How many of its kind stand in a row
  */
 export function noticeLine(message, count) {
-  const sign = icon({ pending: "clock", restored: "info" }[String(message.state)] ?? "alert");
-  return el("li", { className: `notice ${message.state}` }, sign, notice(message, count));
+  const sign = icon({ pending: "clock", restored: "info", elsewhere: "info" }[String(message.state)] ?? "alert");
+  const item = el("li", { className: `notice ${message.state}` }, sign, notice(message, count));
+  item.dataset.id = String(message.id);
+  return item;
 }
 
 /**
  * @param {Message} message
- * @param {boolean} isLate It came after the ones below it
- * @param {boolean} showsPictures
+ * @param {Setting} setting
  */
-export function bubble(message, isLate, showsPictures) {
-  const { id, text, file, is_emergency, at_ms, travelled_s } = message;
+export function bubble(message, setting) {
+  const { id, text, file, state, is_emergency, is_resent } = message;
   const own = ownState(message);
-  const facts = [
-    clock(at_ms),
-    travelled_s >= NOTABLE_TRAVEL_S && `took ${span(travelled_s)}`,
-    isLate && "arrived late",
+  const looks = [
+    own ? "ours" : "theirs",
+    is_emergency && "urgent",
+    hasFailed(message) && "failed",
+    (is_resent || state === "cancelled") && "spent",
   ];
   const item = el(
     "li",
-    { className: `bubble ${own ? "ours" : "theirs"} ${message.state} ${is_emergency ? "urgent" : ""}` },
-    unseen(own ? "You: " : "They: "),
-    is_emergency && el("strong", { className: "flag" }, icon("alert"), "Emergency"),
+    { className: ["bubble", ...looks].filter(Boolean).join(" ") },
+    unseen(`${own ? t("You") : t("They")}: `),
+    is_emergency && el("strong", { className: "flag" }, icon("alert"), t("Emergency")),
     text !== null && el("p", { className: "text", dir: "auto" }, text),
-    file && attachment(id, file, showsPictures || Boolean(own)),
-    file && message.state === "waiting" && el("progress", { max: 100, value: 0, ariaLabel: "Handed to the gateway" }),
-    el(
-      "p",
-      { className: "facts" },
-      facts.filter(Boolean).join(" · "),
-      own && el("span", { className: "state", title: own.meaning }, icon(own.icon), own.text),
-    ),
-    ["refused", "expired", "withheld"].includes(message.state) && failure(message),
+    !own && text !== null && /HARBOR\d:/.test(text) && button(t("Add this card"), () => showAddContact(text), "inside"),
+    file && attachment(message, file, setting),
+    file && state === "waiting" && el("progress", { max: 100, value: 0, ariaLabel: t("Sent to the gateway") }),
+    facts(message, setting),
+    file && state === "waiting" && button(t("Cancel"), () => ask("cancel", { message: id }), "inside"),
+    hasFailed(message) && failure(message),
   );
   item.dataset.id = String(id);
   return item;
+}
+
+/**
+ * The time is that of writing, as an old "Leaving now" must not look fresh.
+ * @param {Message} message
+ * @param {Setting} setting
+ */
+function facts(message, { isLate, dayMs }) {
+  const { at_ms, written_at_ms, is_resent } = message;
+  const [own, written] = [ownState(message), clock(written_at_ms, dayMs)];
+  const isOld = at_ms - written_at_ms >= NOTABLE_TRAVEL_MS;
+  const times = isOld
+    ? el("strong", {}, t("Written {written} · arrived {arrived}", { written, arrived: clock(at_ms, dayMs) }))
+    : el("span", {}, isLate ? `${written} · ${t("arrived late")}` : written);
+  const state = own && el("span", { className: "state" }, icon(own.icon), is_resent ? t("Sent again below") : own.text);
+  const opener = button("", () => showMessage(message), "facts");
+  opener.title = t("Message details");
+  return fill(opener, times, state);
 }
 
 /**
@@ -64,34 +96,27 @@ export function showHandover(list, handover) {
 
 /** @param {Message} message */
 function failure(message) {
-  const { refusal } = message;
-  const retry = refusal?.retry_at_ms ? ` Try again after ${clock(refusal.retry_at_ms + 59_999)}.` : "";
-  const why = refusal ? `Refused: ${refusal.reason}.${retry}` : ownState(message)?.meaning;
-  const again = button("Send again", async () => send(message.contact, await contentOf(message)));
+  const { id, refusal } = message;
+  const retry = refusal?.retry_at_ms
+    ? ` ${t("Try again after {time}.", { time: clock(refusal.retry_at_ms + 59_999) })}`
+    : "";
+  const why = refusal ? sentence(refusal.reason) + retry : ownState(message)?.meaning;
+  const again = button(t("Send again"), () => ask("send_again", { message: id }), "inside");
   return el("div", { className: "failure" }, el("p", {}, why), again);
 }
 
 /**
  * @param {Message} message
- * @returns {Promise<Content>}
- */
-async function contentOf({ id, text, file, is_emergency }) {
-  if (file) return { file: { name: file.name, bytes: await ask("file", { message: id }) } };
-  return is_emergency ? { emergency: text ?? "" } : { text: text ?? "" };
-}
-
-/**
- * @param {number} message
  * @param {Attachment} file
- * @param {boolean} showsPicture
+ * @param {Setting} setting
  */
-function attachment(message, { name, size_bytes, picture }, showsPicture) {
-  const save = button("", async () => download(await ask("file", { message }), name), "attachment");
+function attachment(message, { name, size_bytes, picture }, { showsPictures, album }) {
+  const isShown = showsPictures || Boolean(ownState(message));
+  const view = () => showViewer(message, isShown ? album() : [message]);
+  const opener = button("", picture ? view : () => saveFile(message), "attachment");
+  if (picture && isShown) return fill(opener, photo(message.id, name, picture));
   const about = el("span", {}, el("bdi", {}, name), el("small", {}, size(size_bytes)));
-  save.title = `Save ${name}`;
-  if (picture && showsPicture) save.append(photo(message, name, picture));
-  else save.append(icon("file"), unseen("Save "), about);
-  return save;
+  return fill(opener, icon(picture ? "photo" : "file"), unseen(`${picture ? t("Show") : t("Save")} `), about);
 }
 
 /**
@@ -101,15 +126,19 @@ function attachment(message, { name, size_bytes, picture }, showsPicture) {
  * @param {Picture} picture
  */
 function photo(message, name, { media_type, width, height }) {
-  const image = el("img", { width, height, alt: `Photo: ${name}` });
-  image.style.aspectRatio = `auto ${width} / ${height}`;
-  image.onload = image.onerror = () => URL.revokeObjectURL(image.src);
+  const image = el("img", { alt: `${t("Photo")}: ${name}` });
+  const fit = (/** @type {number} */ ratio) => {
+    image.style.aspectRatio = String(ratio);
+    image.style.width = `${PHOTO_REM * Math.min(1, ratio)}rem`;
+  };
+  fit(width / height);
+  // A camera's note may turn the picture on its side.
+  image.addEventListener("load", () => fit(image.naturalWidth / image.naturalHeight));
   const sight = new IntersectionObserver(async (entries) => {
     if (!entries.some((entry) => entry.isIntersecting)) return;
     sight.disconnect();
     // A backup may have left the bytes out, and then the name stands in.
-    const bytes = await ask("file", { message }).catch(() => "");
-    image.src = URL.createObjectURL(decode(bytes, media_type));
+    showIn(image, decode(await ask("file", { message }).catch(() => ""), media_type));
   });
   sight.observe(image);
   return image;

@@ -1,18 +1,19 @@
-// A conversation's messages. Only the last page is loaded at first, and earlier ones as the resident scrolls.
+// A conversation's messages on screen: where it opens, how it scrolls, and what counts as read.
 
 import { ask, status } from "../backend.js";
-import { announce, arrange, byId, coalesced, el } from "../dom.js";
-import { PAGE_ROWS } from "../types.js";
-import { day, notice, ownState, summary } from "../words.js";
+import { announce, arrange, byId, el, fill, icon, isWatched, stepFocus } from "../dom.js";
+import { language, t } from "../language.js";
+import { day, nameOf, notice, ownState, summary } from "../words.js";
+import { Lines } from "./lines.js";
 import { bubble, noticeLine, showHandover } from "./message.js";
 
 /** @import {Conversation, Message} from "../types.js" */
 
-/** Past this, a thread that is at its end forgets its oldest rows. */
-const MOST_ROWS = 3 * PAGE_ROWS;
 const NEAR_PX = 80;
 
-const [scroller, list, earlier, jump] = ["scroller", "thread", "earlier", "jump"].map(byId);
+const [scroller, list, earlier, later, jump] = ["scroller", "thread", "earlier", "later", "jump"].map(byId);
+/** @type {Thread | undefined} The one that owns the elements above. */
+let current;
 let isAtEnd = true;
 
 function scrollToEnd() {
@@ -20,134 +21,214 @@ function scrollToEnd() {
 }
 
 export class Thread {
-  /** The history is shown as of this revision. */
-  revision = -1;
-  /** @type {Message[]} In the order of their ids. */
-  #messages = [];
+  #conversation;
+  #lines;
   /** @type {Map<string, HTMLElement>} By all that each one's look depends on. */
   #items = new Map();
-  #showsPictures = false;
-
-  /** @param {string} key */
-  constructor(key) {
-    this.key = key;
-    list.replaceChildren();
-    earlier.hidden = jump.hidden = isAtEnd = true;
-    const loadEarlier = coalesced(() => this.#loadEarlier());
-    earlier.onclick = loadEarlier;
-    scroller.onscroll = () => {
-      isAtEnd = scroller.scrollHeight - scroller.scrollTop - scroller.clientHeight < NEAR_PX;
-      if (isAtEnd && jump.dataset.way === "down") jump.hidden = true;
-      if (scroller.scrollTop < NEAR_PX && !isAtEnd && !earlier.hidden) loadEarlier();
-    };
-  }
+  /** @type {{id: number, count: number} | undefined} The divider stands above this message. */
+  #unread;
+  /** @type {Message | undefined} One that filled a gap above the view. */
+  #late;
+  /** Loads and updates take turns. */
+  #turn = Promise.resolve();
+  #isPaging = false;
+  #marked = "";
+  #lastOwn = 0;
 
   /** @param {Conversation} conversation */
-  async update({ name, trust }) {
-    const { revision } = status();
-    /** @type {Message[]} */
-    let changes = [];
-    if (this.revision >= 0) changes = await ask("changes", { contact: this.key, after: this.revision });
-    if (this.revision < 0 || (changes.length === PAGE_ROWS && isAtEnd)) {
-      changes = [];
-      this.#messages = await ask("messages", { contact: this.key, before: null });
-      earlier.hidden = this.#messages.length < PAGE_ROWS;
-    }
-    for (let page = changes; page.length === PAGE_ROWS; changes.push(...page)) {
-      page = await ask("changes", { contact: this.key, after: page[PAGE_ROWS - 1].revision });
-    }
-    this.revision = Math.max(
-      revision,
-      ...[changes.at(-1), ...this.#messages.slice(-PAGE_ROWS)].map((it) => it?.revision ?? 0),
+  constructor(conversation) {
+    this.key = conversation.key;
+    this.cleared = conversation.cleared;
+    this.#conversation = conversation;
+    this.#lines = new Lines(this.key);
+    this.#lastOwn = conversation.last?.id ?? 0;
+    current = this;
+    list.replaceChildren();
+    earlier.hidden = later.hidden = jump.hidden = isAtEnd = true;
+    earlier.onclick = () => this.#page(true);
+    later.onclick = () => this.#page(false);
+    scroller.onscroll = () => this.#onScroll();
+  }
+
+  get revision() {
+    return this.#lines.revision;
+  }
+
+  /** @param {() => Promise<unknown>} work */
+  #inTurn(work) {
+    const done = this.#turn.then(() => (current === this ? work() : undefined));
+    this.#turn = done.then(
+      () => {},
+      () => {},
     );
-    // A stranger's picture is not put before the resident's eyes unasked, but a desk needs to see it.
-    this.#showsPictures = trust !== "stranger" || Boolean(status().me?.is_desk);
-    changes.forEach((change) => this.#merge(change));
-    if (isAtEnd && this.#messages.length > MOST_ROWS) {
-      this.#messages = this.#messages.slice(-PAGE_ROWS);
-      earlier.hidden = false;
-    }
-    this.#paint();
-    if (isAtEnd) scrollToEnd();
-    this.#pointOut(changes, name);
+    return done;
   }
 
-  /** @param {Message} change */
-  #merge(change) {
-    const before = this.#messages.findLastIndex(({ id }) => id <= change.id);
-    if (this.#messages[before]?.id === change.id) {
-      this.#messages[before] = change;
-    } else if (before >= 0 || earlier.hidden) {
-      this.#messages.splice(before + 1, 0, change);
-      if (ownState(change)) isAtEnd = true;
-    }
+  /**
+   * @param {Conversation} conversation
+   * @param {number} [target] The message to go to
+   */
+  update(conversation, target) {
+    return this.#inTurn(async () => {
+      const { first_unread, unread } = conversation;
+      const isOpening = this.revision < 0;
+      // The divider stays where it is while they read, and moves only to what comes while they are away.
+      const isFresh =
+        isOpening || (!isWatched() && (this.#conversation.unread === 0 || this.#unread?.id === first_unread));
+      if (first_unread && isFresh) this.#unread = { id: first_unread, count: unread };
+      this.#conversation = conversation;
+      if (isOpening) return this.#goTo(target ?? first_unread, Boolean(target));
+
+      const changes = await this.#lines.catchUp();
+      const written = changes.findLast((change) => ownState(change) && change.id > this.#lastOwn);
+      if (written) [this.#lastOwn, this.#unread] = [written.id, undefined];
+      if (target || written) await this.#goTo(target, Boolean(target));
+      if (isAtEnd) this.#lines.trim();
+      this.#paint();
+      for (const change of changes.slice(-3).filter(({ state }) => state !== "vacant")) {
+        announce(ownState(change)?.text ?? notice(change) ?? `${nameOf(conversation)}: ${summary(change)}`);
+      }
+      const top = this.#inSight()[0];
+      this.#late = changes.findLast(({ state, id }) => state === "received" && id < top) ?? this.#late;
+      this.#settle();
+    });
   }
 
-  async #loadEarlier() {
-    const page = await ask("messages", { contact: this.key, before: this.#messages[0]?.id ?? null });
-    if (list.dataset.key !== this.key) return;
-    const fromEnd = scroller.scrollHeight - scroller.scrollTop;
-    isAtEnd = false;
-    this.#messages.unshift(...page);
-    earlier.hidden = page.length < PAGE_ROWS;
+  /**
+   * @param {number | null | undefined} id Without it, the end
+   * @param {boolean} isPointedOut
+   */
+  async #goTo(id, isPointedOut) {
+    const isHeld = this.revision >= 0 && (id ? this.#lines.has(id) : !this.#lines.hasLater);
+    if (!isHeld) await this.#lines.load(id);
+    if (current !== this) return;
+    isAtEnd = !id;
     this.#paint();
-    scroller.scrollTop = scroller.scrollHeight - fromEnd;
+    const line = list.querySelector(isPointedOut ? `[data-id="${id}"]` : ".divider");
+    if (id) line?.scrollIntoView({ block: isPointedOut ? "center" : "start" });
+    if (isPointedOut) line?.animate({ outline: ["3px solid orange", "3px solid transparent"] }, 2500);
+    this.#onScroll();
+  }
+
+  #onScroll() {
+    const isNearEnd = scroller.scrollHeight - scroller.scrollTop - scroller.clientHeight < NEAR_PX;
+    isAtEnd = isNearEnd && !this.#lines.hasLater;
+    if (isNearEnd && this.#lines.hasLater) this.#page(false);
+    else if (scroller.scrollTop < NEAR_PX && !isNearEnd && this.#lines.hasEarlier) this.#page(true);
+    this.#settle();
+  }
+
+  /** @param {boolean} isEarlier */
+  async #page(isEarlier) {
+    if (this.#isPaging) return;
+    this.#isPaging = true;
+    const turn = this.#inTurn(async () => {
+      await (isEarlier ? this.#lines.loadEarlier() : this.#lines.loadLater());
+      if (current !== this) return;
+      const fromEnd = scroller.scrollHeight - scroller.scrollTop;
+      isAtEnd = false;
+      this.#paint();
+      if (isEarlier) scroller.scrollTop = scroller.scrollHeight - fromEnd;
+    });
+    await turn.finally(() => (this.#isPaging = false));
   }
 
   /** Works back from the end, as a message that filled a gap belongs to the day of the one after it. */
   #paint() {
+    if (current !== this) return;
     /** @type {Map<string, HTMLElement>} */
     const items = new Map();
     const add = (/** @type {string} */ look, /** @type {() => HTMLElement} */ make) =>
       items.set(look, this.#items.get(look) ?? make());
-    const messages = this.#messages.filter(({ state }) => state !== "vacant");
+    const messages = this.#lines.messages.filter(({ state }) => state !== "vacant");
+    // A stranger's picture is not put before the resident's eyes unasked, but a desk needs to see it.
+    const showsPictures = !["stranger", "blocked"].includes(this.#conversation.trust) || Boolean(status().me?.is_desk);
+    const album = () => this.#lines.messages.filter(({ file }) => file?.picture);
     let [placedMs, count] = [Infinity, 0];
     for (let at = messages.length - 1; at >= 0; at--) {
       const [message, previous] = [messages[at], messages[at - 1]];
       const isLate = message.state === "received" && message.at_ms > placedMs;
       placedMs = Math.min(placedMs, message.at_ms);
-      count++;
+      count += message.count;
       if (notice(message) && previous?.state === message.state) continue;
-      const look = `${message.id} ${message.revision} ${count} ${this.#showsPictures && Boolean(message.file)}`;
-      add(look, () => (notice(message) ? noticeLine(message, count) : bubble(message, isLate, this.#showsPictures)));
+      const setting = { isLate, dayMs: placedMs, showsPictures, album };
+      const look = `${message.id} ${message.revision} ${count} ${language} ${showsPictures && Boolean(message.file)}`;
+      add(look, () => (notice(message) ? noticeLine(message, count) : bubble(message, setting)));
       count = 0;
+      if (message.id === this.#unread?.id) {
+        const { count } = this.#unread;
+        const text = count > 1 ? t("{count} unread messages", { count }) : t("1 unread message");
+        add(text, () => el("li", { className: "divider" }, text));
+      }
       const today = day(placedMs);
       if (!previous || day(Math.min(previous.at_ms, placedMs)) !== today) {
         add(today, () => el("li", { className: "day" }, today));
       }
     }
     this.#items = items;
-    list.dataset.key = this.key;
     arrange(list, [...items.values()].reverse());
+    // Tab stops once in the thread's details, and the arrow keys go on from there.
+    const stops = [...list.querySelectorAll("button.facts")];
+    stops.forEach((stop) => stop.setAttribute("tabindex", stop === stops.at(-1) ? "0" : "-1"));
+    [earlier.hidden, later.hidden] = [!this.#lines.hasEarlier, !this.#lines.hasLater];
     showHandover(list, status().handover);
+    if (isAtEnd) scrollToEnd();
   }
 
-  /**
-   * Speaks the latest news, and offers a way to it if it is out of sight.
-   * @param {Message[]} changes
-   * @param {string} name
-   */
-  #pointOut(changes, name) {
-    for (const change of changes.slice(-3)) {
-      announce(ownState(change)?.text ?? notice(change) ?? `${name}: ${summary(change)}`);
-    }
-    const arrived = changes.findLast(({ state }) => state === "received");
-    if (!arrived) return;
-    const find = () => list.querySelector(`[data-id="${arrived.id}"]`);
-    const [place, view] = [find()?.getBoundingClientRect(), scroller.getBoundingClientRect()];
-    if (place && place.bottom > view.top && place.top < view.bottom) return;
-    const isBelow = place && place.top >= view.bottom;
-    jump.dataset.way = isBelow ? "down" : "up";
-    jump.textContent = isBelow ? "↓ New message" : "↑ An earlier message has arrived";
-    jump.hidden = false;
-    jump.onclick = async () => {
-      jump.hidden = true;
-      while (!find() && !earlier.hidden && list.dataset.key === this.key) await this.#loadEarlier();
-      find()?.scrollIntoView({ block: "center" });
+  /** The ids of the messages of which more than an edge shows. */
+  #inSight() {
+    const view = scroller.getBoundingClientRect();
+    const shows = (/** @type {Element} */ line) => {
+      const { top, bottom, height } = line.getBoundingClientRect();
+      return Math.min(bottom, view.bottom) - Math.max(top, view.top) > Math.min(height / 2, view.height / 2);
+    };
+    return [...list.querySelectorAll("[data-id]")].filter(shows).map((line) => Number(line.getAttribute("data-id")));
+  }
+
+  markSeen() {
+    if (current !== this || this.#conversation.unread === 0 || !isWatched()) return;
+    const ids = this.#inSight();
+    const mark = { contact: this.key, revision: this.revision, in_sight: [ids[0], ids[ids.length - 1]] };
+    if (ids.length === 0 || this.#marked === JSON.stringify(mark)) return;
+    this.#marked = JSON.stringify(mark);
+    // A device that can't store the mark says so already.
+    ask("mark_read", mark).catch(() => {});
+  }
+
+  /** Marks what is in sight, and offers a way to the most pressing thing that is not. */
+  #settle() {
+    if (current !== this) return;
+    this.markSeen();
+    const { emergency, unread } = this.#conversation;
+    const ids = emergency || this.#late ? this.#inSight() : [];
+    if (ids.includes(this.#late?.id ?? 0)) this.#late = undefined;
+    // A desk has its open emergency beside the composer already.
+    const call = emergency && !status().me?.is_desk && !ids.includes(emergency.id) ? emergency : undefined;
+    const goal = call ?? this.#late;
+    const text = call
+      ? t("Emergency")
+      : goal
+        ? t("An earlier message has arrived")
+        : unread
+          ? `${unread} ${t("unread")}`
+          : "";
+    jump.hidden = !goal && isAtEnd;
+    jump.className = call ? "danger" : text ? "primary" : "tool";
+    jump.ariaLabel = text || t("Go to the latest message");
+    if (jump.dataset.look !== text + goal?.id) fill(jump, icon(goal && goal.id < ids[0] ? "up" : "down"), text);
+    jump.dataset.look = text + goal?.id;
+    jump.onclick = () => {
+      // The button is about to go, and would take the focus with it.
+      scroller.focus({ preventScroll: true });
+      this.#inTurn(() => this.#goTo(goal?.id, Boolean(goal)));
     };
   }
 }
 
+list.onkeydown = (/** @type {KeyboardEvent} */ event) => stepFocus(event, list.querySelectorAll("button.facts"));
 // A picture that loads, a keyboard or a growing draft must not push the last message out of sight.
-const resizes = new ResizeObserver(() => isAtEnd && scrollToEnd());
+const resizes = new ResizeObserver(() => {
+  if (isAtEnd) scrollToEnd();
+  current?.markSeen();
+});
 [scroller, list].forEach((element) => resizes.observe(element));

@@ -1,74 +1,66 @@
 // The first run: choose the region, and then make an identity or restore one.
 
-import { ask } from "../backend.js";
-import { field, form, showDialog } from "../dialogs/dialog.js";
+import { ask, status } from "../backend.js";
+import { linkedCard } from "../dialogs/contact.js";
+import { copyButton, field, form, showDialog } from "../dialogs/dialog.js";
+import { languageField, regionForm } from "../dialogs/settings.js";
 import { button, byId, el, fill } from "../dom.js";
 import { encode } from "../files.js";
+import { language, t } from "../language.js";
 import { LARGEST_BACKUP_BYTES } from "../types.js";
 
-/** @type {string | null | undefined} */
-let shownRegion;
+const name = el("input", { required: true, autocomplete: "name", dir: "auto" });
+let shown = "";
 
-/** @param {string?} region */
-export async function showWelcome(region) {
-  if (region === shownRegion) return;
-  shownRegion = region;
+export async function showWelcome() {
+  const { region, here } = status();
+  const look = JSON.stringify([region, here, language]);
+  if (look === shown) return;
+  const homes = region === null ? [] : await ask("homes", {});
+  shown = look;
+  const invitation = t(
+    "Someone sent you their card. It is added once you have started. If you already use the app, copy the card and add it there.",
+  );
   fill(
     byId("welcome"),
     el("img", { src: "logo.svg", alt: "", width: 72, height: 72 }),
-    el("h1", {}, "Welcome to Harbor Reach"),
-    el("p", { className: "hint" }, "Private messages that keep moving when the internet fails."),
-    region === null ? regionForm("Continue") : identityForm(region, await ask("homes", {})),
-    button("Restore from a backup", showRestore, "plain"),
+    el("h1", {}, t("Welcome to Harbor Reach")),
+    el("p", { className: "hint" }, t("Private messages that keep moving when the internet fails.")),
+    linkedCard() &&
+      el("div", { className: "note" }, el("p", {}, invitation), copyButton(t("Copy the card"), location.href)),
+    region === null ? regionForm(t("Continue")) : identityForm(homes, homes.length === 1 ? homes[0] : here),
+    // A gateway's page could read the keys in a backup.
+    here === undefined && button(t("Restore from a backup"), showRestore, "plain"),
+    languageField(),
   );
   byId("welcome").querySelector("input")?.focus();
 }
 
 /**
- * @param {string} action
- * @param {() => void} [onDone]
- */
-export function regionForm(action, onDone) {
-  const plan = el("input", { type: "file", required: true });
-  const hint = "The file region.plan, from whoever runs your network. It lists the gateways and dispatch desks.";
-  return form([field("Region plan", plan, hint)], action, async () => {
-    await ask("set_region", { plan: await chosen(plan) });
-    onDone?.();
-  });
-}
-
-/**
- * @param {string} region
  * @param {string[]} homes
+ * @param {string | undefined} usual
  */
-function identityForm(region, homes) {
-  const name = el("input", { required: true, autocomplete: "name" });
-  const options = homes.map((value) => el("option", { value }, value));
-  const home = el("select", { required: true }, el("option", { value: "" }, "Choose…"), ...options);
+function identityForm(homes, usual) {
+  const options = homes.map((value) => el("option", { value, selected: value === usual }, value));
+  const home = el("select", { required: true }, el("option", { value: "" }, t("Choose…")), ...options);
   const fields = [
-    field("Your name", name, "It goes on your card, and is never sent over the network."),
-    field("Home", home, `The node of ${region} nearest to where you live. Your mail waits there.`),
+    field(t("Your name"), name, t("Only people who get your card see it.")),
+    field(t("Home"), home, t("The gateway nearest to where you live. Your messages wait there for you.")),
   ];
-  return form(fields, "Create my identity", () => ask("create_identity", { name: name.value, home: home.value }));
+  return form(fields, t("Create my identity"), () => ask("create_identity", { name: name.value, home: home.value }));
 }
 
 function showRestore() {
-  const backup = el("input", { type: "file", required: true });
+  const file = el("input", { type: "file", required: true });
   const passphrase = el("input", { type: "password", required: true, autocomplete: "current-password" });
   const fields = [
-    field("Backup", backup, "Stop using the device that it came from: an identity lives on one at a time."),
-    field("Passphrase", passphrase),
+    field(t("Backup"), file, t("Stop using the device that it came from: an identity lives on one at a time.")),
+    field(t("Passphrase"), passphrase),
   ];
-  const dialog = showDialog(
-    "Restore from a backup",
-    form(fields, "Restore", async () => {
-      await ask("restore", { backup: await chosen(backup), passphrase: passphrase.value });
-      dialog.close();
-    }),
-  );
-}
-
-/** @param {HTMLInputElement} input */
-function chosen(input) {
-  return encode(input.files?.[0] ?? new Blob(), LARGEST_BACKUP_BYTES);
+  const restore = async () => {
+    const backup = await encode(file.files?.[0] ?? new Blob(), LARGEST_BACKUP_BYTES);
+    await ask("restore", { backup, passphrase: passphrase.value });
+    dialog.close();
+  };
+  const dialog = showDialog(t("Restore from a backup"), form(fields, t("Restore"), restore));
 }

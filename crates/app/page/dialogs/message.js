@@ -1,0 +1,43 @@
+// One message's details: its times, what its state means, and what can be done with it.
+
+import { ask, status } from "../backend.js";
+import { button, el } from "../dom.js";
+import { t } from "../language.js";
+import { clock, isUnderWay, ownState } from "../words.js";
+import { copyButton, showConfirm, showDialog } from "./dialog.js";
+
+/** @param {import("../types.js").Message} shown */
+export async function showMessage(shown) {
+  // Handling is no change of revision, so the thread's copy may be behind.
+  const [message] = await ask("messages_from", { contact: shown.contact, first: shown.id });
+  if (message?.id !== shown.id) return;
+  const { id, text, state, is_emergency, is_open, handled_at_ms } = message;
+  const own = ownState(message);
+  const facts = [
+    [t("Written"), clock(message.written_at_ms)],
+    own ? [own.text, own.meaning] : [t("Arrived"), clock(message.at_ms)],
+    ...(handled_at_ms ? [[t("Handled"), clock(handled_at_ms)]] : []),
+  ];
+  const close = () => dialog.close();
+  const set = () => ask("set_handled", { message: id, is_handled: !is_open }).then(close);
+  const erase = () => {
+    dialog.close();
+    const warning = t("It is erased from this device only.");
+    showConfirm(t("Delete this message?"), warning, t("Delete"), () => ask("erase", { message: id }));
+  };
+  const dialog = showDialog(
+    t("Message details"),
+    el("dl", {}, ...facts.flatMap(([term, value]) => [el("dt", {}, term), el("dd", {}, value)])),
+    el(
+      "div",
+      { className: "pair" },
+      text !== null && copyButton(t("Copy"), text),
+      is_emergency && !own && status().me?.is_desk && button(is_open ? t("Mark as handled") : t("Open again"), set),
+      isUnderWay(message) && button(t("Stop sending"), () => ask("cancel", { message: id }).then(close)),
+      state === "cancelled" &&
+        !message.is_resent &&
+        button(t("Send again"), () => ask("send_again", { message: id }).then(close)),
+      !is_open && !isUnderWay(message) && button(t("Delete"), erase, "alarming"),
+    ),
+  );
+}

@@ -1,0 +1,46 @@
+// A desk's emergencies as a CSV file, which spreadsheets open safely.
+
+import { ask } from "./backend.js";
+import { download } from "./files.js";
+import { PAGE_ROWS } from "./types.js";
+
+/** @import {Found} from "./types.js" */
+
+/** @type {Record<string, (found: Found) => string>} */
+const COLUMNS = {
+  written: ({ message }) => localTime(message.written_at_ms),
+  arrived: ({ message }) => localTime(message.at_ms),
+  state: ({ message }) => (message.is_open ? "open" : "handled"),
+  handled: ({ message }) => localTime(message.handled_at_ms),
+  caller: ({ conversation }) => conversation.name,
+  home: ({ conversation }) => conversation.home,
+  text: ({ message }) => message.text ?? "",
+  card: ({ conversation }) => conversation.card,
+};
+
+export async function exportLog() {
+  /** @type {Found[]} */
+  const calls = [];
+  for (let skip = 0; calls.length === skip; skip += PAGE_ROWS) {
+    calls.push(...(await ask("emergencies", { only_handled: false, skip })));
+  }
+  calls.sort((a, b) => a.message.written_at_ms - b.message.written_at_ms);
+  const rows = [Object.keys(COLUMNS), ...calls.map((call) => Object.values(COLUMNS).map((read) => read(call)))];
+  // Without the byte-order mark, Excel reads it in the machine's old code page.
+  const text = "\ufeff" + rows.map((row) => row.map(cell).join(",") + "\r\n").join("");
+  download(new Blob([text], { type: "text/csv" }), `emergencies-${localTime(Date.now()).slice(0, 10)}.csv`);
+}
+
+/**
+ * A caller's words must not run as a formula, even where the spreadsheet splits cells at semicolons or lines.
+ * @param {string} text
+ */
+function cell(text) {
+  return `"${text.replace(/(^|[;\t\r\n])(?=[\s"]*[=+\-@＝＋－＠])/g, "$1'").replaceAll('"', '""')}"`;
+}
+
+/** @param {number?} ms */
+function localTime(ms) {
+  if (ms === null) return "";
+  return new Date(ms - new Date(ms).getTimezoneOffset() * 60_000).toISOString().slice(0, 19).replace("T", " ");
+}

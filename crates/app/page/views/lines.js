@@ -1,0 +1,82 @@
+// The stretch of a conversation that the page holds: a page or a few, kept up to date by its changes.
+
+import { ask, status } from "../backend.js";
+import { PAGE_ROWS } from "../types.js";
+
+/** @import {Message} from "../types.js" */
+
+export class Lines {
+  /** @type {Message[]} In the order of their ids. */
+  messages = [];
+  /** They are as of this revision. */
+  revision = -1;
+  hasEarlier = false;
+  hasLater = false;
+
+  /** @param {string} contact */
+  constructor(contact) {
+    this.contact = contact;
+  }
+
+  /** @param {number} id */
+  has(id) {
+    return this.messages.some((message) => message.id === id);
+  }
+
+  /** @param {number?} [around] Without it, the last page */
+  async load(around) {
+    const [{ contact }, { revision }] = [this, status()];
+    let messages = await ask("messages", { contact, before: null });
+    let hasLater = false;
+    const hasEarlier = messages.length === PAGE_ROWS;
+    if (around && hasEarlier && around < messages[0].id) {
+      const before = await ask("messages", { contact, before: around });
+      messages = [...before, ...(await ask("messages_from", { contact, first: around }))];
+      hasLater = true;
+    }
+    Object.assign(this, { messages, hasLater, revision });
+    this.hasEarlier = hasLater ? messages.length === 2 * PAGE_ROWS : hasEarlier;
+  }
+
+  async loadEarlier() {
+    const page = await ask("messages", { contact: this.contact, before: this.messages[0]?.id ?? null });
+    this.messages.unshift(...page);
+    this.hasEarlier = page.length === PAGE_ROWS;
+  }
+
+  async loadLater() {
+    const page = await ask("messages_from", { contact: this.contact, first: (this.messages.at(-1)?.id ?? 0) + 1 });
+    this.messages.push(...page);
+    this.hasLater = page.length === PAGE_ROWS;
+  }
+
+  /** Returns what has changed, whether or not it lies within the stretch. */
+  async catchUp() {
+    const { revision } = status();
+    /** @type {Message[]} */
+    const changes = [];
+    for (let isBehind = this.revision < revision; isBehind;) {
+      const page = await ask("changes", { contact: this.contact, after: changes.at(-1)?.revision ?? this.revision });
+      changes.push(...page);
+      isBehind = page.length === PAGE_ROWS;
+    }
+    this.revision = Math.max(revision, changes.at(-1)?.revision ?? 0);
+    changes.forEach((change) => this.#merge(change));
+    return changes;
+  }
+
+  /** @param {Message} change */
+  #merge(change) {
+    const before = this.messages.findLastIndex(({ id }) => id <= change.id);
+    const isOutside = before < 0 ? this.hasEarlier : before === this.messages.length - 1 && this.hasLater;
+    if (this.messages[before]?.id === change.id) this.messages[before] = change;
+    else if (!isOutside) this.messages.splice(before + 1, 0, change);
+  }
+
+  /** Past three pages, forgets all but the last. */
+  trim() {
+    if (this.messages.length <= 3 * PAGE_ROWS) return;
+    this.messages = this.messages.slice(-PAGE_ROWS);
+    this.hasEarlier = true;
+  }
+}
