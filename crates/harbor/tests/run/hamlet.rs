@@ -33,7 +33,7 @@ members = ["east", "west", "farm"]
 
 pub struct Hamlet {
     folder: TempDir,
-    scenario: Scenario,
+    pub scenario: Scenario,
 }
 
 impl Hamlet {

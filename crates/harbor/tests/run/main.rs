@@ -6,3 +6,4 @@ mod hamlet;
 mod leftovers;
 #[cfg(target_os = "linux")]
 mod machines;
+mod modems;
