@@ -6,6 +6,7 @@ import globals from "globals";
 const MARKUP = ["innerHTML", "outerHTML", "insertAdjacentHTML"];
 
 export default [
+  { ignores: ["app/page/phone/built"] },
   js.configs.recommended,
   { rules: { eqeqeq: "error", "prefer-const": ["error", { destructuring: "all" }], "no-eval": "error" } },
   {
@@ -13,5 +14,5 @@ export default [
     languageOptions: { globals: globals.browser },
     rules: { "no-restricted-properties": ["error", ...MARKUP.map((property) => ({ property }))] },
   },
-  { files: ["app/browser/**"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
+  { files: ["app/browser/**", "app/phones/**"], languageOptions: { globals: { ...globals.node, ...globals.browser } } },
 ];

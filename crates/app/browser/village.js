@@ -14,13 +14,19 @@ export class Village {
   plan = join(this.folder, "demo/region.plan");
   /** @type {import("node:child_process").ChildProcess[]} */
   #children = [];
-  #demo = this.#start("demo", "--stay", "--out", join(this.folder, "demo"));
+  #demo;
   /** The demo's own residents. */
   ana = { link: "", home: "" };
   ben = { link: "", home: "" };
   desk = { link: "", home: "" };
   /** The live map's link. */
   map = "";
+
+  /** @param {string[]} options */
+  constructor(...options) {
+    this.#demo = this.#start("demo", "--stay", "--out", join(this.folder, "demo"), ...options);
+    this.said = this.#demo.said;
+  }
 
   async ready() {
     for (const resident of [this.ana, this.ben, this.desk]) {

@@ -694,4 +694,79 @@ export default {
     "它太大了，目前可用的连接传不了",
   ],
   "an earlier message": ["un mensaje anterior", "yon mesaj anvan", "较早的一条消息"],
+
+  // Phones
+  "Less private: whoever runs this Wi-Fi, or is on it, could read your messages and pose as you.": [
+    "Menos privado: quien maneje este Wi-Fi, o esté en él, podría leer sus mensajes y hacerse pasar por usted.",
+    "Mwens prive: moun ki jere Wi-Fi sa a, oswa ki sou li, ka li mesaj ou epi pase pou ou.",
+    "私密性较低：管理或连接此 Wi-Fi 的人可能读取您的消息并冒充您。",
+  ],
+  "Harbor Reach is open in another tab. Only one can be used at a time.": [
+    "Harbor Reach está abierto en otra pestaña. Solo se puede usar una a la vez.",
+    "Harbor Reach louvri nan yon lòt onglè. Ou ka sèvi ak yon sèl alafwa.",
+    "Harbor Reach 已在另一个标签页中打开。一次只能使用一个。",
+  ],
+  "The browser has erased this app’s data. Start again, from a backup if you have one.": [
+    "El navegador borró los datos de esta aplicación. Empiece de nuevo, desde una copia de seguridad si la tiene.",
+    "Navigatè a efase done aplikasyon sa a. Rekòmanse, ak yon kopi sekou si ou genyen youn.",
+    "浏览器已清除此应用的数据。请重新开始，如有备份可从备份恢复。",
+  ],
+  "This browser can’t keep the app’s data. Leave private browsing, or update the browser.": [
+    "Este navegador no puede guardar los datos. Salga de la navegación privada o actualice el navegador.",
+    "Navigatè sa a pa ka kenbe done yo. Soti nan navigasyon prive, oswa mete navigatè a ajou.",
+    "此浏览器无法保存应用数据。请退出无痕浏览或更新浏览器。",
+  ],
+  "The app could not be loaded. Check the Wi-Fi.": [
+    "No se pudo cargar la aplicación. Revise el Wi-Fi.",
+    "Aplikasyon an pa t ka chaje. Tcheke Wi-Fi a.",
+    "应用无法加载。请检查 Wi-Fi。",
+  ],
+  "The app has stopped. Your messages are still on this phone.": [
+    "La aplicación se detuvo. Sus mensajes siguen en este teléfono.",
+    "Aplikasyon an kanpe. Mesaj ou yo toujou sou telefòn sa a.",
+    "应用已停止。您的消息仍保存在此手机上。",
+  ],
+  "Storing the app on this phone. Stay online for a moment.": [
+    "Guardando la aplicación en este teléfono. Siga conectado un momento.",
+    "N ap sere aplikasyon an sou telefòn sa a. Rete konekte yon ti moman.",
+    "正在将应用保存到此手机。请保持联网片刻。",
+  ],
+  "The app is not stored on this phone yet. Open it again while you have internet.": [
+    "La aplicación aún no está guardada en este teléfono. Ábrala de nuevo cuando tenga internet.",
+    "Aplikasyon an poko sere sou telefòn sa a. Louvri l ankò lè ou gen entènèt.",
+    "应用尚未保存到此手机。请在有互联网时再次打开。",
+  ],
+  "First add this page to your Home Screen, and open it from there.": [
+    "Primero añada esta página a su pantalla de inicio y ábrala desde allí.",
+    "Anvan, ajoute paj sa a sou ekran dakèy ou, epi louvri l la.",
+    "请先将此页面添加到主屏幕，再从主屏幕打开。",
+  ],
+  "Use it here": ["Usarlo aquí", "Sèvi avè l isit la", "在此使用"],
+  "Start again": ["Empezar de nuevo", "Rekòmanse", "重新开始"],
+  "Find a gateway": ["Buscar un punto de acceso", "Chèche yon pwen aksè", "查找接入点"],
+  "Join the gateway’s Wi-Fi, and stay on it even if the phone says that it has no internet. Turn off mobile data and any VPN.":
+    [
+      "Conéctese al Wi-Fi del punto de acceso y quédese en él aunque el teléfono diga que no tiene internet. Apague los datos móviles y cualquier VPN.",
+      "Konekte sou Wi-Fi pwen aksè a, epi rete sou li menm si telefòn nan di pa gen entènèt. Fèmen done mobil ak nenpòt VPN.",
+      "请连接接入点的 Wi-Fi，即使手机提示没有互联网也保持连接。请关闭移动数据和 VPN。",
+    ],
+  "Address on its poster": ["Dirección en su cartel", "Adrès ki sou afich li", "海报上的地址"],
+  "Look there": ["Buscar allí", "Chèche la", "查找此地址"],
+  "Move to a safer app": [
+    "Pasar a una aplicación más segura",
+    "Pase nan yon aplikasyon ki pi sekirize",
+    "转移到更安全的应用",
+  ],
+  "This page may not open away from a gateway, and the phone may erase it. Save a backup now, erase this copy, and restore the backup in the county’s app or on a laptop.":
+    [
+      "Puede que esta página no abra lejos de un punto de acceso, y el teléfono podría borrarla. Guarde ahora una copia de seguridad, borre estos datos y restáurela en la aplicación del condado o en una computadora.",
+      "Paj sa a ka pa louvri lwen yon pwen aksè, epi telefòn nan ka efase l. Fè yon kopi sekou kounye a, efase kopi sa a, epi retabli kopi sekou a nan aplikasyon konte a oswa sou yon òdinatè.",
+      "离开接入点后此页面可能无法打开，手机也可能将其清除。请立即保存备份，清除此副本，然后在县里的应用或电脑上恢复备份。",
+    ],
+  "Erase this copy": ["Borrar estos datos", "Efase kopi sa a", "清除此副本"],
+  "Without a backup, your identity and messages are gone for good.": [
+    "Sin una copia de seguridad, su identidad y sus mensajes se pierden para siempre.",
+    "San yon kopi sekou, idantite ou ak mesaj ou yo pèdi nèt.",
+    "如果没有备份，您的身份和消息将永久丢失。",
+  ],
 };

@@ -1,9 +1,11 @@
 //! `harbor demo`: a village storm on real processes, told as it happens, and then checked.
 
 mod narrator;
+mod phones;
 mod residents;
 mod stay;
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::{Arc, Mutex, PoisonError, mpsc};
@@ -31,9 +33,13 @@ pub struct Args {
     /// Keep a calm village up until Ctrl-C, to chat in. Enter cuts the fiber, and repairs it
     #[arg(long)]
     stay: bool,
+    /// Let phones join at this address of this machine, by a QR code
+    #[arg(long, value_name = "IP", requires = "stay")]
+    listen: Option<IpAddr>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    args.listen.map(phones::check).transpose()?;
     let scratch = tempfile::tempdir()?;
     let out = args.out.unwrap_or_else(|| scratch.path().into());
     let story = Story::Village.generate(args.seed);
@@ -42,7 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     scenario.save(&out.join("scenario"))?;
 
     let program = std::env::current_exe()?;
-    let run = Run::new(Options {
+    let mut run = Run::new(Options {
         program,
         out: out.clone(),
         seed: args.seed,
@@ -50,6 +56,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         spread: None,
         revives: true,
     });
+    run.apps_host = args.listen;
     let map = LiveMap::serve(&scenario.region, 0, args.stay.then(|| run.controls()))?;
     let (narrator, invitation) =
         (Mutex::new(Narrator::new(&scenario)?), invitation(&residents, &map, args.stay));
@@ -73,8 +80,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let outline = scenario.outline()?;
     // The reports end with the run, which drops the watcher.
     let outcome = std::thread::scope(|scope| {
-        let guide =
-            scope.spawn(|| reported.into_iter().try_for_each(|(node, apps)| residents.locate(node, apps)));
+        let guide = scope.spawn(|| {
+            let mut shown = None;
+            reported.into_iter().try_for_each(|(node, apps)| {
+                if args.listen.is_some()
+                    && node == residents.first_home()
+                    && shown.replace(apps) != Some(apps)
+                {
+                    print(phones::invitation(apps));
+                }
+                residents.locate(node, apps)
+            })
+        });
         let outcome = crate::run::play(run, &scenario, &outline, watcher);
         guide.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(outcome)
     })?;

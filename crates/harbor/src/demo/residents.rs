@@ -37,8 +37,8 @@ impl Residents {
         gateways.sort_by(|&a, &b| region.node(a).x_km.total_cmp(&region.node(b).x_km));
         let [west, middle, east] = [0, gateways.len() / 2, gateways.len() - 1].map(|index| gateways[index]);
 
-        // It vouches for nothing outside this demo, so it need not be secret.
-        let operator = OperatorKey::new([1; 32]);
+        // A phone has the nodes' own plan, and a card is good only under the operator who signed that.
+        let operator = harbor_run::operator(seed);
         let (folders, mut plan) = (tempfile::tempdir()?, Plan::with_seeded_keys(region.clone(), seed).0);
         let open = |name: &'static str, home| {
             let folder = Folder::open(&folders.path().join(name))?;
@@ -72,6 +72,11 @@ impl Residents {
             format!("  {who:<28} {}\n", app.page.link())
         };
         self.apps.iter().map(line).collect()
+    }
+
+    /// Where a phone joins.
+    pub fn first_home(&self) -> NodeId {
+        self.apps[0].home
     }
 
     pub fn plan_file(&self) -> &Path {

@@ -1,6 +1,7 @@
 //! One run, from its options to its summary.
 
 use std::fs::{self, File};
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, Receiver};
 use std::sync::{Arc, Mutex, OnceLock, PoisonError};
@@ -59,12 +60,14 @@ pub struct Run {
     options: Options,
     controls: Controls,
     orders: Receiver<Order>,
+    /// On one machine, where the nodes listen for apps, if not on loopback.
+    pub apps_host: Option<IpAddr>,
 }
 
 impl Run {
     pub fn new(options: Options) -> Self {
         let (sender, orders) = mpsc::channel();
-        Self { options, controls: Controls(sender), orders }
+        Self { options, controls: Controls(sender), orders, apps_host: None }
     }
 
     pub fn controls(&self) -> Controls {
@@ -73,7 +76,7 @@ impl Run {
 
     /// Blocks until the run is over. However it ends, no node is left running.
     pub fn play(self, scenario: &Scenario, outline: &Outline, watcher: Watcher) -> anyhow::Result<Outcome> {
-        let Self { options, controls, orders } = self;
+        let Self { options, controls, orders, apps_host } = self;
         let (region, clock) = (&scenario.region.in_lab(), Clock::new());
         refuse_disk_faults(scenario)?;
         let fingerprint = scenario.fingerprint()?;
@@ -86,6 +89,9 @@ impl Run {
             Some(spread) => Layout::spread(region, spread)?,
             None => Layout::one_machine(region),
         };
+        if let Some(host) = apps_host {
+            layout.nodes.iter_mut().for_each(|node| node.at.apps.set_ip(host));
+        }
         let missed = layout.zero.map_or(Duration::ZERO, |zero| clock.now() - zero);
         ensure!(
             missed.is_zero() || !layout.has_apps,

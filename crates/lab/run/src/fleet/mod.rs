@@ -42,6 +42,11 @@ pub(crate) struct Fleet {
     thread: JoinHandle<BTreeMap<NodeId, NodeRecord>>,
 }
 
+/// Who signs the plan of a run with this seed.
+pub fn operator(seed: u64) -> OperatorKey {
+    OperatorKey::new(ChaCha8Rng::seed_from_u64(seed.rotate_left(32) ^ 1).random())
+}
+
 impl Fleet {
     /// Writes every node's files. No node runs until it is started.
     pub fn create(
@@ -55,8 +60,8 @@ impl Fleet {
     ) -> anyhow::Result<Self> {
         let nodes = options.out.join("nodes");
         let (plan, keys) = Plan::with_seeded_keys(region.clone(), options.seed);
-        let mut rng = ChaCha8Rng::seed_from_u64(!options.seed);
-        let operator = OperatorKey::new(rng.random());
+        let rng = ChaCha8Rng::seed_from_u64(!options.seed);
+        let operator = operator(options.seed);
         fs::create_dir_all(&nodes)?;
         fs::write(nodes.join(PLAN_FILE), operator.sign(&plan))?;
 

@@ -1,0 +1,85 @@
+// Runs the engine's worker for as long as this tab is the newest. It starts on import, ahead of the page's views.
+
+import { dial } from "./sockets.js";
+import { SITE, isWalkUp, script } from "./way.js";
+
+/** @import {Start, Stop, ToPage, ToWorker} from "./messages.js" */
+/** @typedef {Extract<ToPage, {ready: true} | {line: string} | {stop: Stop}>} News */
+
+const tabs = new BroadcastChannel(SITE);
+/** @type {Map<number, import("./sockets.js").Socket>} */
+const sockets = new Map();
+/** @type {News[]} */
+const early = [];
+/** @type {(news: News) => void} */
+let tell = (news) => void early.push(news);
+/** @type {Worker | undefined} */
+let worker;
+
+/** @param {(news: News) => void} listener */
+export function listen(listener) {
+  tell = listener;
+  early.splice(0).forEach(listener);
+}
+
+/** @param {ToWorker | Start} message */
+export function post(message) {
+  worker?.postMessage(message, "record" in message ? [message.record] : []);
+}
+
+/** Ends a walk-up identity in this browser. */
+export async function erase() {
+  end();
+  await new Promise((resolve) => (indexedDB.deleteDatabase("harbor").onsuccess = resolve));
+  location.reload();
+}
+
+function start(isReadOnly = false) {
+  worker = new Worker(script("engine"), { type: "module" });
+  worker.onmessage = ({ data }) => /** @type {ToPage[]} */ (data).forEach(obey);
+  worker.onerror = ({ message }) => obey(message ? { stop: "broken", detail: message } : { stop: "unreachable" });
+  post({ isWalkUp, isReadOnly });
+}
+
+function end() {
+  if (worker) worker.onmessage = null;
+  worker?.terminate();
+  worker = undefined;
+  sockets.forEach((socket) => socket.close());
+  sockets.clear();
+}
+
+/** @param {ToPage} order */
+function obey(order) {
+  if (!worker) return;
+  if ("dial" in order) {
+    const id = order.dial;
+    const socket = dial(order.address, {
+      onOpen: () => post({ opened: id }),
+      onRecord: (record) => post({ heard: id, record }),
+      onClose: () => post({ closed: id }),
+    });
+    sockets.set(id, socket);
+  } else if ("write" in order) {
+    sockets.get(order.write)?.send(order.record);
+  } else if ("close" in order) {
+    sockets.get(order.close)?.close();
+    sockets.delete(order.close);
+  } else if ("restart" in order) {
+    end();
+    start(order.restart.isReadOnly);
+  } else {
+    if ("stop" in order) end();
+    tell(order);
+  }
+}
+
+// This only spares the older tab a wait. The store itself never lets two tabs write.
+tabs.onmessage = () => obey({ stop: "elsewhere" });
+tabs.postMessage("mine");
+addEventListener("online", () => post({ moved: true }));
+document.addEventListener("visibilitychange", () => document.hidden || post({ moved: true }));
+// A page that is kept for the back button would hold the store.
+addEventListener("pagehide", end);
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+start();

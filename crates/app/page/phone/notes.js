@@ -1,0 +1,76 @@
+// The line atop every screen of a phone, and what a phone adds to the settings.
+
+import { settingsSections } from "../dialogs/settings.js";
+import { button, byId, el, fill } from "../dom.js";
+import { language, onLanguage, t } from "../language.js";
+import { showFind, showMove } from "./dialogs.js";
+import { isWalkUp } from "./way.js";
+
+/**
+ * @typedef {object} Facts
+ * @property {"busy" | "done" | "failed"} storing Whether the app would open with no network
+ * @property {import("../types.js").Status} [status]
+ * @property {import("./messages.js").Stop} [stop]
+ * @property {string} [detail]
+ */
+
+/** A search that will succeed has done so by now. */
+const SEARCH_MS = 6000;
+
+let shown = "";
+let hasSearched = false;
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let search;
+let redraw = () => {};
+
+/** @param {import("./messages.js").Stop} stop */
+export function explain(stop) {
+  return {
+    elsewhere: t("Harbor Reach is open in another tab. Only one can be used at a time."),
+    erased: t("The browser has erased this app’s data. Start again, from a backup if you have one."),
+    unsupported: t("This browser can’t keep the app’s data. Leave private browsing, or update the browser."),
+    unreachable: t("The app could not be loaded. Check the Wi-Fi."),
+    broken: t("The app has stopped. Your messages are still on this phone."),
+  }[stop];
+}
+
+/** @param {Facts} facts */
+export function showNotes(facts) {
+  redraw = () => showNotes(facts);
+  const { storing, status, stop, detail } = facts;
+  if (!status?.me || status.gateway) {
+    clearTimeout(search);
+    [search, hasSearched] = [undefined, false];
+  } else {
+    search ??= setTimeout(() => ((hasSearched = true), redraw()), SEARCH_MS);
+  }
+  const isNewInBrowser = !isWalkUp && status && !status.me && !matchMedia("(display-mode: standalone)").matches;
+  const look = JSON.stringify([language, storing, stop, hasSearched, isNewInBrowser]);
+  if (look === shown) return;
+  shown = look;
+  const line = (/** @type {import("../dom.js").Child[]} */ ...children) => el("p", { role: "status" }, ...children);
+  fill(
+    byId("device-note"),
+    isWalkUp &&
+      line(t("Less private: whoever runs this Wi-Fi, or is on it, could read your messages and pose as you.")),
+    storing === "busy" && line(t("Storing the app on this phone. Stay online for a moment.")),
+    storing === "failed" && line(t("The app is not stored on this phone yet. Open it again while you have internet.")),
+    isNewInBrowser && line(t("First add this page to your Home Screen, and open it from there.")),
+    stop &&
+      line(
+        detail,
+        button(stop === "elsewhere" ? t("Use it here") : t("Start again"), () => location.reload(), "plain"),
+      ),
+    !stop && hasSearched && line(button(t("Find a gateway"), showFind, "plain")),
+  );
+}
+
+onLanguage(() => redraw());
+settingsSections.push(() =>
+  el(
+    "div",
+    { className: "pair" },
+    button(t("Find a gateway"), showFind),
+    isWalkUp && button(t("Move to a safer app"), showMove),
+  ),
+);

@@ -1,0 +1,191 @@
+// A walk-up phone's store: the files are in memory, and each commit saves their changed blocks to IndexedDB.
+//
+// `sizes` has each file's size by its path, and `blocks` has its bytes by [path, number]. `notes` has the
+// owning tab's number and the reserve.
+
+import { BLOCK_BYTES, Volume } from "./files.js";
+import { Halt } from "./halt.js";
+import { AMPLE_BYTES, PROBE_EVERY_MS, RESERVE_BYTES, STEP_BYTES, ballast } from "./reserve.js";
+
+const VERSION = 1;
+const STORES = ["notes", "sizes", "blocks"];
+/** Half of the reserve, as the browser's own records cost room too. */
+const USABLE_BYTES = RESERVE_BYTES / 2;
+const FREEING_MS = 6000;
+
+/**
+ * @template T
+ * @param {IDBRequest<T>} request
+ * @returns {Promise<T>}
+ */
+function result(request) {
+  return new Promise((resolve, reject) => {
+    request.onsuccess = () => resolve(request.result);
+    request.onerror = () => reject(request.error);
+  });
+}
+
+class Store {
+  /** @type {number | undefined} */
+  #owner;
+
+  /** @param {IDBDatabase} database */
+  constructor(database) {
+    this.database = database;
+  }
+
+  /**
+   * From now on no older tab can write, so what is read after this stays true.
+   * @returns {Promise<boolean>} False if the browser took no write
+   */
+  claim() {
+    const [owner] = crypto.getRandomValues(new Uint32Array(1));
+    const claimed = this.#transact(async ([notes]) => void notes.put(owner, "owner"));
+    return claimed.then(
+      () => Boolean((this.#owner = owner) + 1),
+      () => false,
+    );
+  }
+
+  /** Chromium frees the room a moment after the record, so this waits until a write is taken again. */
+  async giveUpReserve() {
+    await this.#transact(async ([notes]) => void notes.delete("reserve")).catch(() => {});
+    const ends = performance.now() + FREEING_MS;
+    while (
+      performance.now() < ends &&
+      !(await this.tryRoom(STEP_BYTES).then(
+        () => true,
+        () => false,
+      ))
+    ) {
+      await new Promise((resolve) => setTimeout(resolve, FREEING_MS / 30));
+    }
+  }
+
+  /**
+   * Rejects unless this much fits. One long value that fails leaves nothing behind, whereas many short ones
+   * leave Chromium over its quota, and taking no write at all.
+   * @param {number} bytes
+   */
+  async tryRoom(bytes) {
+    await this.#transact(async ([notes]) => void notes.put(ballast(bytes), "trial"));
+    await this.#transact(async ([notes]) => void notes.delete("trial"));
+  }
+
+  async load() {
+    const volume = new Volume();
+    const transaction = this.database.transaction(STORES);
+    const [notes, ...stores] = STORES.map((name) => transaction.objectStore(name));
+    const hasReserve = result(notes.count("reserve"));
+    const requests = stores.flatMap((store) => [result(store.getAllKeys()), result(store.getAll())]);
+    const [paths, sizes, places, blocks] = await Promise.all(requests);
+    paths.forEach((path, at) => Object.assign(volume.file(path), { size: sizes[at], savedSize: sizes[at] }));
+    places.forEach(([path, number], at) => (volume.file(path).blocks[number] = blocks[at]));
+    return { volume, hasReserve: Boolean(await hasReserve) };
+  }
+
+  /**
+   * Resolves once it is on the disk. Nothing is written unless this tab still owns the store.
+   * @param {(stores: IDBObjectStore[]) => void} change
+   */
+  write(change) {
+    return this.#transact(async (stores) => {
+      const owner = await result(stores[0].get("owner"));
+      if (owner !== this.#owner) throw new Halt({ stop: owner === undefined ? "erased" : "elsewhere" });
+      change(stores);
+    });
+  }
+
+  /** @param {(stores: IDBObjectStore[]) => Promise<void>} work */
+  #transact(work) {
+    return new Promise((resolve, reject) => {
+      const transaction = this.database.transaction(STORES, "readwrite", { durability: "strict" });
+      transaction.oncomplete = resolve;
+      transaction.onabort = () => reject(transaction.error);
+      work(STORES.map((name) => transaction.objectStore(name))).catch((error) => {
+        reject(error);
+        transaction.abort();
+      });
+    });
+  }
+}
+
+/**
+ * @param {Store} store
+ * @param {Volume} volume
+ */
+async function save(store, volume) {
+  const changed = [...volume.files].filter(([, file]) => file.changed.size || file.size !== file.savedSize);
+  if (!changed.length) return;
+  const bytes = changed.reduce((sum, [, file]) => sum + file.size - file.savedSize, 0);
+  if (bytes > 2 * STEP_BYTES) await store.tryRoom(3 * bytes);
+  await store.write(([, sizes, blocks]) => {
+    for (const [path, file] of changed) {
+      if (file.size !== file.savedSize) sizes.put(file.size, path);
+      for (const number of file.changed) {
+        if (file.blocks[number]) blocks.put(file.blocks[number], [path, number]);
+        else if (number * BLOCK_BYTES < file.savedSize) blocks.delete([path, number]);
+      }
+      file.changed.clear();
+      file.savedSize = file.size;
+    }
+  });
+}
+
+/**
+ * @param {boolean} isReadOnly
+ * @param {(error: Halt) => void} halt
+ * @returns {Promise<import("./main.js").Disk>}
+ */
+export async function openIndexed(isReadOnly, halt) {
+  const request = indexedDB.open("harbor", VERSION);
+  request.onupgradeneeded = () => STORES.forEach((name) => request.result.createObjectStore(name));
+  const database = await result(request);
+  database.onclose = database.onversionchange = () => halt(new Halt({ stop: "erased" }));
+  const store = new Store(database);
+  const isOurs = (await store.claim()) || (await store.giveUpReserve().then(() => store.claim()));
+  const { volume, hasReserve } = await store.load();
+  volume.mount();
+  volume.isReadOnly = isReadOnly || !isOurs;
+
+  // A failed save gives the reserve up. So a store that has none is short of room, unless it is new.
+  let isAmple = !volume.isReadOnly && (hasReserve || !volume.files.size);
+  let spareBytes = volume.isReadOnly ? 0 : USABLE_BYTES;
+  const keepReserve = () => store.write(([notes]) => notes.put(ballast(RESERVE_BYTES), "reserve"));
+  const probe = async () => {
+    try {
+      // Another tab may have written since this one read.
+      if (!isOurs) return (await store.claim()) ? halt(new Halt({ restart: { isReadOnly: false } })) : probeLater();
+      await store.tryRoom(AMPLE_BYTES);
+      await keepReserve();
+      [isAmple, volume.roomBytes, volume.isReadOnly] = [true, Infinity, false];
+    } catch {
+      // The browser may have found room for a text, if not for a file.
+      if (volume.isReadOnly) [volume.isReadOnly, volume.roomBytes] = [false, 2 * STEP_BYTES];
+      probeLater();
+    }
+  };
+  const probeLater = () => void setTimeout(probe, PROBE_EVERY_MS);
+  if (!isAmple) {
+    volume.roomBytes = 0;
+    probeLater();
+  } else if (!hasReserve) {
+    keepReserve().catch(() => {});
+  }
+
+  return {
+    commit: () =>
+      save(store, volume).catch(async (error) => {
+        if (error instanceof Halt) throw error;
+        await store.giveUpReserve();
+        throw new Halt({ restart: { isReadOnly: !isAmple } });
+      }),
+    topUp: () => isAmple,
+    spend() {
+      if (!spareBytes) return undefined;
+      spareBytes -= STEP_BYTES;
+      volume.roomBytes += STEP_BYTES;
+      return spareBytes / USABLE_BYTES;
+    },
+  };
+}

@@ -1,0 +1,106 @@
+// The engine's worker. Nothing that the engine says leaves it until the browser has stored what led to it.
+
+import init, { Phone, supply_model } from "../built/engine.js";
+import { Halt } from "./halt.js";
+import { openIndexed } from "./indexed.js";
+import { openOpfs } from "./opfs.js";
+
+/** @import {Start, ToPage, ToWorker} from "../messages.js" */
+
+/**
+ * @typedef {object} Disk
+ * @property {() => Promise<void>} commit Resolves once all that was written is stored, and is still ours.
+ * @property {() => boolean} topUp As the engine's `Reserve`.
+ * @property {() => number | undefined} spend
+ */
+
+const SITE = new URL("../..", import.meta.url);
+const RETRY_MS = 3000;
+
+/** @type {ToWorker[]} */
+const inputs = [];
+/** @type {ToPage[]} */
+const held = [];
+let wake = () => {};
+
+/** @param {ToWorker} input */
+function give(input) {
+  inputs.push(input);
+  wake();
+}
+
+/** @param {string} name */
+async function download(name) {
+  const response = await fetch(new URL(name, SITE));
+  if (!response.ok) throw new Error(`${name}: ${response.status}`);
+  return new Uint8Array(await response.arrayBuffer());
+}
+
+/** @returns {never} */
+function unreachable() {
+  throw new Halt({ stop: "unreachable" });
+}
+
+/** Until it is here, what we send is longer, and what comes for us waits at the gateway. */
+async function loadModel() {
+  while (!(await download("text-v1.bin").then(supply_model, () => false))) {
+    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+  }
+  wake();
+}
+
+/** @param {Start} start */
+async function run({ isWalkUp, isReadOnly }) {
+  const [disk, plan, names] = await Promise.all([
+    isWalkUp ? openIndexed(isReadOnly, halt) : openOpfs(),
+    download("region.plan").catch(unreachable),
+    isWalkUp ? undefined : download("names.json").catch(unreachable),
+    init().catch((error) => (error instanceof TypeError ? unreachable() : Promise.reject(error))),
+  ]);
+  const phone = await Phone.open(
+    {
+      topUp: disk.topUp,
+      spend: disk.spend,
+      wallMs: Date.now,
+      steadyMs: () => performance.now(),
+      say: (/** @type {string} */ line) => held.push({ line }),
+      dial: (/** @type {number} */ dial, /** @type {string} */ address) => held.push({ dial, address }),
+      write: (/** @type {number} */ write, /** @type {Uint8Array<ArrayBuffer>} */ record) =>
+        held.push({ write, record }),
+      close: (/** @type {number} */ close) => held.push({ close }),
+    },
+    isWalkUp,
+  );
+  held.push({ ready: true });
+  phone.introduce(plan, isWalkUp ? location.origin : undefined, new TextDecoder().decode(names));
+  // The first screen comes first.
+  setTimeout(loadModel, 500);
+
+  for (;;) {
+    for (const input of inputs.splice(0)) {
+      if ("line" in input) phone.command(input.line);
+      else if ("opened" in input) phone.opened(input.opened);
+      else if ("heard" in input) phone.heard(input.heard, new Uint8Array(input.record));
+      else if ("closed" in input) phone.closed(input.closed);
+      else phone.moved();
+    }
+    const patienceMs = phone.turn();
+    const woken = new Promise((resolve) => (wake = () => resolve(undefined)));
+    const timer = setTimeout(wake, patienceMs);
+    await disk.commit();
+    if (held.length) postMessage(held.splice(0));
+    await woken;
+    clearTimeout(timer);
+  }
+}
+
+/** @param {unknown} error */
+function halt(error) {
+  postMessage([error instanceof Halt ? error.order : { stop: "broken", detail: String(error) }]);
+  close();
+}
+
+onmessage = ({ data }) => {
+  onmessage = ({ data }) => give(data);
+  run(data).catch(halt);
+};

@@ -1,0 +1,103 @@
+// A phone: a real browser with a profile that outlives it.
+
+import { mkdirSync, readFileSync, readdirSync, statSync } from "node:fs";
+import { join } from "node:path";
+
+import { chromium, firefox } from "playwright-core";
+
+import { PHONE, Screen } from "../browser/screen.js";
+import { PATIENCE_MS, run, until } from "./county.js";
+import { WEB_HOST } from "./website.js";
+
+/** @typedef {"chromium" | "firefox"} Make */
+
+export class Phone {
+  /** @type {import("playwright-core").BrowserContext | undefined} */
+  #browser;
+  #make;
+  #profile;
+  #downloads;
+
+  /**
+   * @param {Make} make
+   * @param {string} profile A folder
+   */
+  constructor(make, profile) {
+    this.#make = make;
+    this.#profile = profile;
+    this.#downloads = `${profile}-downloads`;
+    mkdirSync(this.#downloads);
+  }
+
+  /** @param {number} [quotaBytes] */
+  async start(quotaBytes) {
+    const find = (/** @type {string} */ program) =>
+      process.env[program.toUpperCase()] ?? run(`which ${program}`).trim();
+    const common = { viewport: PHONE.viewport, ignoreHTTPSErrors: true, downloadsPath: this.#downloads };
+    this.#browser = await (this.#make === "chromium"
+      ? chromium.launchPersistentContext(this.#profile, {
+          ...common,
+          ...PHONE,
+          executablePath: find("chromium"),
+          args: [
+            ...["--disable-gpu", "--disable-quic", "--ignore-certificate-errors"],
+            `--ip-address-space-overrides=${WEB_HOST}:443=public`,
+            "--force-fieldtrials=WebRTC-NoSdpMangleUfrag/Enabled/",
+          ],
+        })
+      : firefox.launchPersistentContext(this.#profile, {
+          ...common,
+          channel: "moz-firefox",
+          executablePath: process.env.FIREFOX ?? find("firefox-esr"),
+          // A site may have a fifth of this many kilobytes.
+          firefoxUserPrefs: {
+            "dom.quotaManager.temporaryStorage.fixedLimit": quotaBytes ? (5 * quotaBytes) >> 10 : -1,
+          },
+        }));
+    return this.#browser;
+  }
+
+  /** @param {string} link It opens in a new tab. */
+  async open(link) {
+    const screen = new Screen(await (this.#browser ?? (await this.start())).newPage());
+    const { page, faults } = screen;
+    page.setDefaultTimeout(PATIENCE_MS);
+    // Firefox counts each gateway that is out of reach as an error of the page.
+    page.on("pageerror", (error) => error.message.includes("ws://") || faults.push(error.message));
+    page.on("console", (line) => /Content.Security|Trusted|panicked/.test(line.text()) && faults.push(line.text()));
+    if (process.env.PAGE_LOGS) page.on("console", (line) => console.log(line.text()));
+    await page.goto(link);
+    return screen;
+  }
+
+  /**
+   * Firefox doesn't tell its driver of a download.
+   * @param {() => Promise<void>} start
+   */
+  async download(start) {
+    const earlier = readdirSync(this.#downloads);
+    const added = () =>
+      readdirSync(this.#downloads)
+        .filter((name) => !earlier.includes(name))
+        .map((name) => join(this.#downloads, name));
+    await start();
+    await until(() => added().length === 1 && !/\.(part|crdownload)$/.test(added()[0]) && statSync(added()[0]).size);
+    return readFileSync(added()[0]);
+  }
+
+  /** As when the system reclaims its memory. The browser leads a process group of its own. */
+  async kill() {
+    const children = readdirSync("/proc/self/task").flatMap((task) =>
+      readFileSync(`/proc/self/task/${task}/children`, "utf8").split(" "),
+    );
+    const pid = children.find((pid) => pid && readFileSync(`/proc/${pid}/cmdline`, "utf8").includes(this.#profile));
+    process.kill(-Number(pid), "SIGKILL");
+    await until(() => !readdirSync("/proc").includes(String(pid)));
+    await this.close();
+  }
+
+  async close() {
+    await this.#browser?.close().catch(() => {});
+    this.#browser = undefined;
+  }
+}
