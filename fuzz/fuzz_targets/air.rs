@@ -1,37 +1,51 @@
-//! Radio frames: as they are, and as a batch or a status under the right tag.
+//! Radio frames: as they are, under the channel's check, and as a batch or news under the right tag.
 
 #![no_main]
 
 use std::sync::LazyLock;
 
 use harbor_fuzz::{CHANNEL, MAP, Rig, pair_key, pieces};
-use harbor_stack::Input;
 use harbor_radio::{ModemEvent, WIRE_VERSION};
+use harbor_stack::Input;
 
 static LINK_KEY: LazyLock<[u8; 32]> =
     LazyLock::new(|| keyed(&pair_key("harbor radio link"), &[&[WIRE_VERSION, 0, 0]]));
+static FRAME_KEY: LazyLock<[u8; 32]> = LazyLock::new(|| {
+    let gossip = blake3::derive_key("harbor radio gossip", MAP.keys[0].gossip());
+    keyed(&gossip, &[b"frame", &[WIRE_VERSION], b"air"])
+});
 
 fn keyed(key: &[u8; 32], parts: &[&[u8]]) -> [u8; 32] {
     blake3::keyed_hash(key, &parts.concat()).into()
 }
 
-/// One piece from member 0 to member 1, which is the last and polls.
-fn batch(track: u8, body: &[u8]) -> Vec<u8> {
-    let tag = keyed(&keyed(&LINK_KEY, &[b"batch", &[track], body]), &[]);
-    [&[0, 0x60 | track << 3, 1, 0], body, &tag[..4]].concat()
+fn checked(frame: &[u8]) -> Vec<u8> {
+    let has_news = frame.first().is_some_and(|first| first >> 7 == 1);
+    [frame, &keyed(&FRAME_KEY, &[frame])[..if has_news { 4 } else { 2 }]].concat()
 }
 
-fn status(body: &[u8]) -> Vec<u8> {
-    let key = blake3::derive_key("harbor radio gossip", MAP.keys[0].gossip());
-    [&[0, 0xC0], body, &keyed(&key, &[&[0; 3], body])[..4]].concat()
+/// One fragment from member 0 to member 1, which is the last and polls with a nonce of zero.
+fn batch(lane: u8, packed: &[u8]) -> Vec<u8> {
+    let tag = keyed(&keyed(&LINK_KEY, &[b"batch", &[lane, 0, 0], packed]), &[]);
+    checked(&[&[0, 0xC1 | lane << 3, 0x06, 0, 0], packed, &tag[..4]].concat())
+}
+
+/// A frame of only news, from member 0.
+fn news(serial: u32, body: &[u8]) -> Vec<u8> {
+    // The flag for news, both addresses, the kind of frame and the serial, and then the length's code.
+    let (head, length) = ((1 << 12 | 0b0111) << 32 | u64::from(serial), body.len() as u64 + 16);
+    let length_bits = 2 * length.ilog2() - 3;
+    let header = (head << length_bits | length) << (64 - 45 - length_bits);
+    checked(&[&header.to_be_bytes()[..(45 + length_bits as usize).div_ceil(8)], body].concat())
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut rig = Rig::empty();
-    for (form, body) in pieces(input).filter_map(<[u8]>::split_first) {
-        let frame = match form % 6 {
-            track @ 0..4 => batch(track, body),
-            4 => status(body),
+    for (serial, (form, body)) in (1..).zip(pieces(input).filter_map(<[u8]>::split_first)) {
+        let frame = match form % 8 {
+            lane @ 0..5 => batch(lane, body),
+            5 => news(serial, body),
+            6 => checked(body),
             _ => body.to_vec(),
         };
         rig.give(Input::Modem(CHANNEL, ModemEvent::Heard(frame.into())));

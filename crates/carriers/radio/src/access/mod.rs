@@ -22,9 +22,9 @@ pub enum Priority {
     Emergency,
     /// Prompt news, hellos and probes.
     Control,
-    /// Urgent receipts and emergencies' second copies.
+    /// Urgent receipts, emergencies' second copies, and acknowledgements that waited for the disk.
     Expedited,
-    /// Routine news, and acknowledgements that waited for the disk.
+    /// Routine news, and questions to a slow disk.
     Routine,
     /// Texts, and whatever has fallen due.
     Ordinary,
@@ -70,7 +70,7 @@ impl Timing {
             control,
             frame: spec.airtime(spec.most_bytes) + spec.slot,
             answer: if is_coarse {
-                (own_wait + spec.slot * 8).mul_f64(crate::t!("CANS", 2.5))
+                (own_wait + spec.slot * 8).mul_f64(crate::t!("CANS", 5.0))
             } else {
                 spec.turnaround() + 3 * slot
             } + control

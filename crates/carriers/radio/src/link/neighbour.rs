@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Lane};
+use harbor_bundle::Instant;
 use harbor_carrier::ContactState;
 use harbor_region::Channel;
 
@@ -13,7 +13,7 @@ use crate::wire::keys::{LinkKeys, Nonce};
 /// Chance alone takes a contact down in fewer than one exchange of so many.
 const FALSE_DOWN_ODDS: f64 = 1e7;
 /// A neighbour that others may be jamming is given at least this long to answer.
-const JAMMED_FOR: Duration = Duration::from_secs(45);
+const JAMMED_FOR: Duration = Duration::from_secs(60);
 const LEAST_SILENCE: Duration = Duration::from_secs(6);
 const LONGEST_PROBE_GAP: Duration = Duration::from_secs(600);
 /// The news of so many of its runs is told from replays.
@@ -29,8 +29,7 @@ pub struct Neighbour {
     /// The nonces of the last batch in each lane, and of the request that is still unanswered.
     pub nonces: [Nonce; 5],
     pub request: Nonce,
-    /// The lane that the request is for, unless it is a probe.
-    pub requested: Option<Lane>,
+
     pub misses: u32,
     first_missed_at: Instant,
     missed_at: Instant,
@@ -65,7 +64,7 @@ impl Neighbour {
             patience: odds.take(100).take_while(|&odds| odds > 1.0).count().max(8) as u32,
             nonces,
             request,
-            requested: None,
+
             misses: 0,
             first_missed_at: Instant::ZERO,
             missed_at: Instant::ZERO,
@@ -104,14 +103,14 @@ impl Neighbour {
         (self.misses, self.missed_at, self.luck) = (self.misses + 1, now, luck);
         self.silence = (now - self.first_missed_at).max(LEAST_SILENCE);
         let is_heard = self.heard_at.is_some_and(|at| at > self.first_missed_at);
-        let doubt = if is_heard { 3 } else { 1 };
+        let doubt = if is_heard { 4 } else { 1 };
         let is_excused =
             now < self.exhausted_until || self.has_hidden_terminals && self.silence < JAMMED_FOR * doubt;
         if self.state == ContactState::Down || self.misses >= self.patience * doubt && !is_excused {
             return self.enter(ContactState::Down);
         }
         let suspicion = if self.has_hidden_terminals { t!("SUSH", 5.0) } else { t!("SUS", 3.0) } as u32;
-        if self.misses >= suspicion && self.state == ContactState::Up {
+        if self.misses >= suspicion * if is_heard { 2 } else { 1 } && self.state == ContactState::Up {
             self.state = ContactState::Suspect;
             return Some(self.state);
         }

@@ -10,13 +10,11 @@ use super::{Given, Poll, Shared, Station, Task, Turn};
 use crate::access::Priority;
 use crate::link::most_bundles;
 use crate::link::outbound::{Outbound, fragment_bytes};
+use crate::t;
 use crate::wire::Member;
-use crate::wire::batch::HEADER_BYTES;
-use crate::wire::frame::{Body, Frame, NEWS_BYTES, News, cts_tag};
+use crate::wire::batch::{BATCH_BYTES, HEADER_BYTES};
+use crate::wire::frame::{Body, Frame, NEWS_BYTES, News, Reservation};
 use crate::wire::hello::Hello;
-
-/// About what a batch takes beyond its bundles: the start of its table, its tag and its poll.
-const BATCH_BYTES: usize = 14;
 
 impl Station {
     /// `None` if the task turns out to have nothing to send.
@@ -44,7 +42,7 @@ impl Station {
             }
             Task::Announce => (self.me, Body::Empty),
             Task::Answer(poll) => (poll.from(), self.answer(poll)),
-            Task::Probe(to) => (to, self.request(to, None, 0, 0)?),
+            Task::Probe(to) => (to, self.request(to, Reservation::NONE, 0)),
             Task::Ask(to, lane, nonce) => {
                 let is_named =
                     |batch: &&mut Outbound| (batch.to, batch.lane, batch.nonce) == (to, lane, nonce);
@@ -52,14 +50,16 @@ impl Station {
                 (to, Body::Data { lane, fragment: None, poll: Some(nonce) })
             }
             // A frame that can't be taken back must be cheap to flush, so the channel is won with an empty one.
-            Task::Send(to, lane) if !lane.is_urgent() && self.may_be_parked(now, bid) => {
+            Task::Send(to, lane) if self.may_be_parked(now, bid) => {
                 given.turn = Some(Turn { to, lane, frames_left: 0, rounds: 0, has_begun: false });
                 (self.me, Body::Empty)
             }
-            Task::Send(to, lane) if !lane.is_urgent() && self.needs_request(bid) => {
+            Task::Send(to, lane) if self.needs_request(now, bid, to, lane) => {
                 let overdue_s =
                     Due::at(now).0.saturating_sub(claim.due.0).clamp(i16::MIN.into(), i16::MAX.into());
-                (to, self.request(to, Some(lane), bid.frames as u8, overdue_s as i16)?)
+                let eighths = (8.0 * bid.airtime.div_duration_f64(self.timing.frame))
+                    .min(f64::from(8 * bid.frames)) as u16;
+                (to, self.request(to, Reservation { lane, eighths: eighths.max(1) }, overdue_s as i16))
             }
             Task::Send(to, lane) => {
                 let frames_left = if lane.is_urgent() { self.turn_frames(to, lane) } else { bid.frames };
@@ -86,7 +86,7 @@ impl Station {
         let (plain_bytes, data_bytes) = (frame.encoded_bytes(), given.bytes());
         // News would delay an emergency or an answer, and a frame that is parked must stay short.
         let is_parked = frame.body == Body::Empty && task != Task::Announce;
-        if claim.priority > Priority::Emergency && !is_parked && !matches!(task, Task::Answer(_)) {
+        if task == Task::Announce || claim.priority >= Priority::Ordinary && !is_parked {
             frame.news = self.news_within(now, bid, self.spec.most_bytes - plain_bytes, backlog, shared);
         }
         if task == Task::Announce && frame.news.is_none() {
@@ -101,8 +101,8 @@ impl Station {
     pub(super) fn answer(&self, poll: Poll) -> Body {
         let link_key = self.neighbours[&poll.from()].keys.inbound;
         match poll {
-            Poll::Request { nonce, frames, .. } => {
-                Body::Cts { frames, tag: cts_tag(&link_key.for_poll(nonce), frames) }
+            Poll::Request { nonce, granted, .. } => {
+                Body::Cts { granted, tag: granted.tag(&link_key.for_poll(nonce)) }
             }
             Poll::Batch(id) => {
                 let (progress, key) = self.inbound.progress(id);
@@ -114,21 +114,35 @@ impl Station {
 
     fn may_be_parked(&self, now: Instant, bid: Bid) -> bool {
         let is_long = bid.airtime > 4 * self.timing.control;
-        self.timing.is_rounded && is_long && bid.claim.follows.is_none() && !self.contention.is_idle(now)
+        let can_wait = bid.claim.priority >= Priority::Ordinary
+            || bid.claim.priority == Priority::Expedited && self.contention.is_quiet(now);
+        self.timing.is_rounded
+            && is_long
+            && can_wait
+            && bid.claim.follows.is_none()
+            && !self.contention.is_idle(now)
     }
 
     /// A request keeps a collision short, and clears the receiver's side of the channel. It is not worth it for
-    /// a turn that is little longer.
-    fn needs_request(&self, bid: Bid) -> bool {
-        let is_long = bid.airtime.min(self.timing.frame * (bid.frames + 1)) > 16 * self.timing.control;
+    /// a turn that is little longer, nor for an urgent one unless hidden terminals are about.
+    fn needs_request(&self, now: Instant, bid: Bid, to: Member, lane: Lane) -> bool {
+        let is_exposed = self.neighbours[&to].has_hidden_terminals;
+        let is_contested = is_exposed && (self.neighbours[&to].misses > 0 || now < self.contested_until);
+        let worth = match lane.is_urgent() {
+            _ if is_contested => t!("RW", 3.0),
+            true if is_exposed => 10.0,
+            true => return false,
+            false if bid.claim.misses > 1 => 10.0,
+            false => 16.0,
+        };
         let has_begun = bid.claim.follows.is_some() && self.turn.is_some_and(|turn| turn.has_begun);
-        !has_begun && (is_long || bid.claim.misses > 1 && bid.frames > 1)
+        !has_begun
+            && bid.airtime.min(self.timing.frame * bid.frames + self.timing.control)
+                > self.timing.control.mul_f64(worth)
     }
 
-    fn request(&mut self, to: Member, lane: Option<Lane>, frames: u8, overdue_s: i16) -> Option<Body> {
-        let neighbour = self.neighbours.get_mut(&to)?;
-        neighbour.requested = lane;
-        Some(Body::Rts { nonce: neighbour.request, frames, overdue_s })
+    fn request(&self, to: Member, asked: Reservation, overdue_s: i16) -> Body {
+        Body::Rts { nonce: self.neighbours[&to].request, asked, overdue_s }
     }
 
     /// The turn's next fragment, its poll, or both if they fit.

@@ -28,7 +28,7 @@ use crate::link::inbound::{BatchId, Inbound};
 use crate::link::neighbour::Neighbour;
 use crate::link::outbound::Outbound;
 use crate::stats::{Account, Tally};
-use crate::wire::frame::{Body, Frame, News};
+use crate::wire::frame::{Body, Frame, News, Reservation};
 use crate::wire::keys::{Key, LinkKeys, Nonce};
 use crate::wire::{Member, VERSION};
 
@@ -54,6 +54,7 @@ pub struct Shared {
 
 pub struct Station {
     pub id: ChannelId,
+
     channel: Channel,
     me: Member,
     members: BTreeMap<NodeId, Member>,
@@ -87,11 +88,14 @@ pub struct Station {
     awaited: Vec<Awaited>,
     /// When a coarse modem would have sent all that it was given, if it did not wait.
     burst_until: Instant,
+    /// Until then hidden terminals are taken to be active, as a poll has lately gone unanswered.
+    contested_until: Instant,
     /// When to say that it has started, last first. Once might be lost.
     hellos: Vec<Instant>,
     /// Taken from the node, and not yet on the air.
     news: Option<(News, Urgency)>,
     news_serial: u32,
+    news_luck: u32,
     /// The backlog's revision when it announced news and had none that fitted.
     no_news_in: Option<u64>,
 
@@ -116,7 +120,7 @@ enum Task {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Poll {
     Batch(BatchId),
-    Request { from: Member, nonce: Nonce, frames: u8 },
+    Request { from: Member, nonce: Nonce, granted: Reservation },
 }
 
 /// A poll that this modem has yet to answer.
@@ -176,6 +180,7 @@ impl Station {
             members: channel.members.iter().copied().zip(0..).collect(),
             spec,
             timing,
+
             gossip_key,
             frame_key: gossip_key.derive(&[b"frame", &[VERSION], channel.name.as_bytes()]),
             is_attached: false,
@@ -195,10 +200,12 @@ impl Station {
 
             awaited: Vec::new(),
             burst_until: now,
+            contested_until: now,
             hellos: Vec::new(),
             news: None,
             news_serial: u32::from(shared.rng.random::<u16>()) << 16,
             no_news_in: None,
+            news_luck: 0,
             seen: None,
             deadline: Some(now),
             channel,
@@ -215,9 +222,9 @@ impl Station {
                 self.set_working(self.is_attached, shared);
                 // At random, as all of a channel's members may start at once.
                 let neighbours = shared.atlas.neighbours(self.id, self.me).unwrap_or(self.members.len());
-                let spread = self.timing.exchange * (4 + neighbours as u32);
+                let spread = 2 * self.timing.control * (8 + neighbours as u32);
                 self.hellos =
-                    [3.0, 0.0].map(|round| now + spread.mul_f64(round + shared.rng.random::<f64>())).into();
+                    [1.0, 0.0].map(|round| now + spread.mul_f64(round + shared.rng.random::<f64>())).into();
             }
             ModemEvent::Heard(frame) => self.receive(now, &frame, shared),
             ModemEvent::Left => self.handle_left(now, shared),
@@ -243,9 +250,12 @@ impl Station {
         let Some(poll) = self.inbound.settle(arrival, verdict).map(Poll::Batch) else { return };
         match self.owed.iter_mut().find(|owed| owed.poll == poll) {
             Some(owed) => owed.ready_at = now,
-            None => {
-                self.owed.push_back(Owed { poll, ready_at: now, priority: Priority::Routine, is_next: false })
-            }
+            None => self.owed.push_back(Owed {
+                poll,
+                ready_at: now,
+                priority: Priority::Expedited,
+                is_next: false,
+            }),
         }
         self.stir(now);
     }
@@ -319,6 +329,10 @@ impl Station {
     /// A frame has ended, this modem's own or another's.
     fn observe(&mut self, now: Instant, frame: &Frame, shared: &mut Shared) {
         self.contention.observe(now, frame, shared.atlas.hears(self.id, self.me, frame.to));
+        if frame.body == Body::Empty && frame.news.is_some() {
+            self.contention.note_news(now, self.spec.airtime(frame.encoded_bytes()));
+            self.news_luck = shared.rng.random();
+        }
         self.modem.restart();
         self.luck = shared.rng.random();
     }

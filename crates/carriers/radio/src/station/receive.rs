@@ -11,7 +11,7 @@ use super::{MOST_ROUNDS, Owed, Poll, Shared, Station, Task, Turn};
 use crate::access::Priority;
 use crate::link::inbound::BatchId;
 use crate::link::most_bundles;
-use crate::wire::frame::{Body, Frame, Progress, cts_tag};
+use crate::wire::frame::{Body, Frame, Progress, Reservation};
 use crate::wire::hello::Hello;
 use crate::wire::keys::Tag;
 use crate::wire::{Member, VERSION, batch};
@@ -21,7 +21,7 @@ impl Station {
         if let Some(hello) = Hello::decode(bytes, &self.gossip_key, &self.channel.name) {
             return self.receive_hello(now, hello, shared);
         }
-        let mut frame = match Frame::decode(bytes, &self.frame_key) {
+        let frame = match Frame::decode(bytes, &self.frame_key) {
             Some(Ok(frame)) => frame,
             Some(Err(_)) => return shared.drops.add("malformed frame", 1),
             None => return shared.drops.add("foreign frame", 1),
@@ -34,14 +34,18 @@ impl Station {
         }
         if let Some(neighbour) = self.neighbours.get_mut(&from) {
             neighbour.hear(now, exhausted_for);
-            if let Some(news) = frame.news.take().filter(|news| neighbour.accept_news(news.serial)) {
+            if let Some(news) = frame.news.clone().filter(|news| neighbour.accept_news(news.serial)) {
                 shared.events.push_back(Event::News { from: self.contact(from), bytes: news.bytes });
             }
         } else if is_mine || usize::from(from) >= self.members.len() {
             return shared.drops.add("unknown sender", 1);
         }
 
-        let was_free = self.contention.is_free_for(now, from);
+        let grant = if let Body::Rts { asked, .. } = frame.body {
+            self.contention.grant(now, from, asked)
+        } else {
+            None
+        };
         self.observe(now, &frame, shared);
         // An answer can't come while the channel is busy, or before a frame that its sender had parked.
         for awaited in self.awaited.iter_mut().filter(|awaited| self.timing.is_coarse || awaited.from == from)
@@ -53,8 +57,10 @@ impl Station {
         }
         self.owed.iter_mut().for_each(|owed| owed.is_next = false);
         // The channel that a request asked for has gone to another.
-        self.owed
-            .retain(|owed| self.timing.is_coarse || !matches!(owed.poll, Poll::Request { frames: 1.., .. }));
+        self.owed.retain(|owed| {
+            self.timing.is_coarse
+                || !matches!(owed.poll, Poll::Request { granted: Reservation { eighths: 1.., .. }, .. })
+        });
         let turn = self.turn.take();
         match frame.body {
             _ if !is_mine => {}
@@ -63,10 +69,10 @@ impl Station {
                 poll.into_iter()
                     .for_each(|nonce| self.receive_poll(now, BatchId { from, lane, nonce }, shared));
             }
-            Body::Rts { nonce, frames, .. } => {
-                self.owe(Poll::Request { from, nonce, frames: if was_free { frames } else { 0 } }, now);
+            Body::Rts { nonce, .. } => {
+                grant.into_iter().for_each(|granted| self.owe(Poll::Request { from, nonce, granted }, now))
             }
-            Body::Cts { frames, tag } => self.receive_cts(now, from, (frames, tag), turn, shared),
+            Body::Cts { granted, tag } => self.receive_cts(now, from, (granted, tag), turn, shared),
             Body::Ack { lane, progress, tag } => {
                 self.receive_ack(now, (from, lane), (progress, tag), turn, shared)
             }
@@ -138,23 +144,21 @@ impl Station {
         &mut self,
         now: Instant,
         from: Member,
-        (frames, tag): (u8, Tag),
+        (granted, tag): (Reservation, Tag),
         turn: Option<Turn>,
         shared: &mut Shared,
     ) {
         let Some(neighbour) = self.neighbours.get_mut(&from) else { return };
-        if cts_tag(&neighbour.keys.outbound.for_poll(neighbour.request), frames) != tag {
+        if granted.tag(&neighbour.keys.outbound.for_poll(neighbour.request)) != tag {
             self.turn = turn;
             return shared.drops.add("stale answer", 1);
         }
         neighbour.request = neighbour.request.wrapping_add(1);
-        if let Some(lane) = neighbour.requested.take() {
-            if frames == 0 {
-                neighbour.busy_until = now + self.timing.frame.mul_f64(shared.rng.random_range(2.0..12.0));
-            } else if !self.contention.is_quiet(now) {
-                self.turn =
-                    Some(Turn { to: from, lane, frames_left: frames.into(), rounds: 0, has_begun: true });
-            }
+        let (lane, frames_left) = (granted.lane, granted.frames());
+        if frames_left == 0 {
+            neighbour.busy_until = now + self.timing.frame.mul_f64(shared.rng.random_range(2.0..12.0));
+        } else if lane.is_urgent() || !self.contention.is_quiet(now) {
+            self.turn = Some(Turn { to: from, lane, frames_left, rounds: 0, has_begun: true });
         }
         self.count_answer(from, shared);
     }

@@ -11,7 +11,7 @@ use crate::access::contention::Claim;
 use crate::link::outbound::Outbound;
 use crate::t;
 use crate::wire::Member;
-use crate::wire::batch::HEADER_BYTES;
+use crate::wire::batch::{BATCH_BYTES, HEADER_BYTES};
 
 /// No new batch starts for a neighbour whose disk is so many behind.
 const MOST_UNSTORED: usize = 32;
@@ -98,7 +98,10 @@ impl Station {
             .filter(|_| self.no_news_in != Some(backlog.revision()));
         if let Some(urgency) = urgency.into_iter().chain(self.news.as_ref().map(|news| news.1)).min() {
             let priority = if urgency == Urgency::Prompt { Priority::Control } else { Priority::Routine };
-            bids.push(Bid { airtime: self.timing.exchange, ..self.bid(Task::Announce, priority, now) });
+            let mut bid =
+                self.bid(Task::Announce, priority, self.contention.news_at(priority, self.news_luck));
+            (bid.airtime, bid.claim.preempts) = (self.timing.exchange, urgency == Urgency::Prompt);
+            bids.push(bid);
         }
 
         let least_gap = self.duty.time_to_earn(self.timing.control) * PROBE_SHARE * self.doubted.len() as u32;
@@ -152,7 +155,7 @@ impl Station {
         {
             return None;
         }
-        let bytes = pile.sealed_bytes as usize + HEADER_BYTES * pile.bundles as usize;
+        let bytes = pile.sealed_bytes as usize + HEADER_BYTES * pile.bundles as usize + BATCH_BYTES;
         let mut bid = self.bid_for_turn(now, to, pile.lane, pile.due, bytes);
         if pile.lane.is_urgent() {
             bid.claim.misses = 0;
@@ -162,7 +165,7 @@ impl Station {
             let spent = self.duty.spent(now);
             let linger_s = match bid.claim.priority {
                 Priority::Emergency => 0.0,
-                Priority::Expedited if self.contention.is_quiet(now) => t!("LX", 4.0),
+                Priority::Expedited if self.contention.is_quiet(now) => t!("LX", 15.0),
                 Priority::Expedited => 0.0,
                 Priority::Ordinary => t!("LO", 60.0) * spent,
                 _ => 2.0 + t!("LB", 200.0) * spent,
@@ -183,11 +186,16 @@ impl Station {
             Lane::Text | Lane::Receipt | Lane::Bulk => Priority::Ordinary,
         };
         let mut bid = self.bid(Task::Send(to, lane), priority, self.retry_at(now, to, priority));
+        bid.claim.preempts = lane.is_urgent();
         let frames = (bytes.div_ceil(self.spec.most_bytes * 15 / 16) as u32).min(self.turn_frames(to, lane));
         (bid.claim.due, bid.frames) = (due, frames.min(self.affordable_frames(now, priority)));
-        bid.airtime += self.spec.airtime(bytes.min(self.spec.most_bytes)) * frames;
+        if let Some(full) = frames.checked_sub(1) {
+            let rest = bytes.saturating_sub(full as usize * self.spec.most_bytes * 15 / 16);
+            bid.airtime += self.timing.frame * full + self.spec.airtime(rest.min(self.spec.most_bytes));
+        }
         let is_mine = |turn: Turn| {
-            (turn.to, turn.lane) == (to, lane) && (turn.has_begun || !self.contention.is_quiet(now))
+            (turn.to, turn.lane) == (to, lane)
+                && (turn.has_begun || self.contention.opens_at(priority) <= now)
         };
         if self.turn.is_some_and(is_mine) {
             (bid.claim.follows, bid.ready_at) = (Some((!lane.is_urgent()).into()), now);
@@ -208,12 +216,13 @@ impl Station {
         // Neither a hidden sender nor a coarse modem can cut in.
         let is_unbreakable = self.timing.is_coarse || self.neighbours[&to].has_hidden_terminals;
         let longest = match lane {
-            Lane::Emergency => t!("TE", 1.8),
+            Lane::Emergency if is_unbreakable => t!("TEH", 1.8),
+            Lane::Emergency => t!("TE", 4.0),
             Lane::UrgentReceipt => 0.6,
             Lane::Text | Lane::Receipt if !is_unbreakable => t!("TO", 19.0),
             _ => t!("TS", 7.0),
         };
-        let least = if lane == Lane::UrgentReceipt { 1 } else { 3 };
+        let least = if lane.is_urgent() { 1 } else { 3 };
         ((longest / self.timing.frame.as_secs_f64()) as u32)
             .clamp(least, if self.timing.is_coarse { 6.max(self.spec.frames_held() as u32 - 2) } else { 32 })
     }

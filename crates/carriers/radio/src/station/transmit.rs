@@ -42,6 +42,8 @@ impl Station {
     }
 
     fn count_miss(&mut self, now: Instant, Awaited { task, from, .. }: Awaited, shared: &mut Shared) {
+        self.contention.restart(now);
+        self.contested_until = now + Duration::from_secs_f64(t!("CON", 10.0));
         if let Task::Send(to, lane) = task {
             self.turn.take_if(|turn| lane.is_urgent() || turn.rounds >= MOST_ROUNDS);
             // Asking is slower than repeating, and for a short frame no cheaper.
@@ -105,7 +107,12 @@ impl Station {
                 Some((bid, _)) if bid.claim.priority < given.priority => {}
                 // It can't be taken back, so it goes as soon as it does no harm.
                 _ => {
-                    let priority = given.priority.clamp(Priority::Emergency, Priority::Routine);
+                    let lowest = if given.body() == Some(&Body::Empty) {
+                        Priority::Background
+                    } else {
+                        Priority::Control
+                    };
+                    let priority = given.priority.clamp(Priority::Emergency, lowest);
                     let slot = self.contention.slot(now, Claim::new(priority), self.luck);
                     if self.is_time(now, slot.opens_at) {
                         self.modem.set_wait(now, slot.wait)
@@ -173,7 +180,8 @@ impl Station {
             Duration::ZERO
         };
         // A modem that collides never senses the other frame, so a repeat must outwait it.
-        let may_be_jammed = self.contention.has_long_frames(now) || self.neighbours[&from].misses > 0;
+        let may_be_jammed = self.contention.has_long_frames(now) && t!("JAM", 2.0) > 0.0
+            || self.neighbours[&from].misses > t!("JAMM", 0.0) as u32;
         let jam = if may_be_jammed { frame + 2 * slot } else { Duration::ZERO };
         (answer + disk + parked).max(jam.saturating_sub(self.spec.airtime(poll.bytes())))
     }
@@ -181,35 +189,6 @@ impl Station {
     pub(super) fn handle_left(&mut self, now: Instant, shared: &mut Shared) {
         let Some(given) = self.modem.handle_left() else { return };
         self.set_working(true, shared);
-        if t!("TRACE", -1.0) == f64::from(self.id.0) || t!("TRACE", -1.0) == 999.0 {
-            let mut f = given.frame.clone();
-            if let Some(crate::wire::frame::Frame { body: Body::Data { fragment: Some(x), .. }, .. }) = &mut f
-            {
-                x.bytes.clear();
-            }
-            if let Some(crate::wire::frame::Frame {
-                body: Body::Ack { progress: crate::wire::frame::Progress::Stored { refused }, .. },
-                ..
-            }) = &mut f
-            {
-                refused.clear();
-            }
-            eprintln!(
-                "TR {:.3} ch{} {} {}B {:?} {}",
-                now.as_secs_f64(),
-                self.id.0,
-                self.me,
-                given.account.iter().map(|a| a.1).sum::<usize>(),
-                given.priority,
-                f.map_or("hello".into(), |f| format!(
-                    "->{} {}{}{:?}",
-                    f.to,
-                    if f.is_exhausted { "EXH " } else { "" },
-                    if f.news.is_some() { "NEWS " } else { "" },
-                    f.body
-                ))
-            );
-        } // TUNING
         given.account.iter().for_each(|&(purpose, bytes)| shared.air_bytes.add(purpose, bytes));
         let airtime = self.spec.airtime(given.bytes());
         let is_urgent_answer = matches!(given.task, Task::Answer(Poll::Batch(id)) if id.lane.is_urgent());

@@ -14,6 +14,8 @@ use super::bits::{Reader, Writer, number_bits};
 
 /// About what the table takes for each bundle.
 pub const HEADER_BYTES: usize = 4;
+/// About what a batch takes beyond its bundles: the start of its table, its tag and its poll.
+pub const BATCH_BYTES: usize = 14;
 /// The orders of the codes for the least value of each column.
 const NODE_ORDER: u32 = 9;
 const LENGTH_ORDER: u32 = 6;

@@ -48,19 +48,26 @@ pub enum Body {
         progress: Progress,
         tag: Tag,
     },
-    /// Request to send so many frames, whose first bundle is so overdue. A request for none is a probe.
+    /// Request to send a turn whose first bundle is so overdue. A request for no time is a probe.
     Rts {
         nonce: Nonce,
-        frames: u8,
+        asked: Reservation,
         overdue_s: i16,
     },
-    /// Clear to send so many.
+    /// Clear to send.
     Cts {
-        frames: u8,
+        granted: Reservation,
         tag: Tag,
     },
-    /// The frame is only for its news.
+    /// The frame is only for its news, or to win the channel.
     Empty,
+}
+
+/// The length of a turn, in eighths of a full frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reservation {
+    pub lane: Lane,
+    pub eighths: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -149,9 +156,26 @@ impl Progress {
     }
 }
 
-/// The tag of a CTS, under the key for its request's nonce.
-pub fn cts_tag(key: &Key, frames: u8) -> Tag {
-    key.tag(&[b"cts", &[frames]])
+impl Reservation {
+    pub const NONE: Self = Self { lane: Lane::Text, eighths: 0 };
+
+    pub fn frames(self) -> u32 {
+        self.eighths.div_ceil(8).into()
+    }
+
+    /// The tag of a CTS, under the key for its request's nonce.
+    pub fn tag(self, key: &Key) -> Tag {
+        key.tag(&[b"cts", &[self.lane as u8], &self.eighths.to_be_bytes()])
+    }
+
+    fn put(self, bits: &mut Writer) {
+        bits.field(3, self.lane as u8);
+        bits.field(9, self.eighths);
+    }
+
+    fn take(bits: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self { lane: bits.choice(3, &Lane::ALL)?, eighths: bits.field(9)? })
+    }
 }
 
 impl Body {
@@ -177,15 +201,15 @@ impl Body {
                 bits.field(3, *lane as u8);
                 bits.field(16, *nonce);
             }
-            Self::Rts { nonce, frames, overdue_s } => {
+            Self::Rts { nonce, asked, overdue_s } => {
                 bits.field(3, 2u8);
                 bits.field(16, *nonce);
-                bits.field(6, *frames);
+                asked.put(bits);
                 bits.field(16, overdue_s.cast_unsigned());
             }
-            Self::Cts { frames, tag } => {
+            Self::Cts { granted, tag } => {
                 bits.field(4, 6u8);
-                bits.field(6, *frames);
+                granted.put(bits);
                 bits.field(32, u32::from_be_bytes(*tag));
             }
             Self::Data { .. } | Self::Empty => bits.field(4, 7u8),
@@ -212,11 +236,11 @@ impl Body {
             }
             2 => Self::Rts {
                 nonce: bits.field(16)?,
-                frames: bits.field(6)?,
+                asked: Reservation::take(bits)?,
                 overdue_s: bits.field::<u16>(16)?.cast_signed(),
             },
             _ if bits.flag()? => Self::Empty,
-            _ => Self::Cts { frames: bits.field(6)?, tag: tag(bits)? },
+            _ => Self::Cts { granted: Reservation::take(bits)?, tag: tag(bits)? },
         })
     }
 }

@@ -39,7 +39,7 @@ fn withstands(target: Target, reason: &str) {
 
 #[test]
 fn forged_frames_cost_only_time() {
-    withstands(Target::Frames, "radio_forged");
+    withstands(Target::Frames, "radio_foreign");
 }
 
 #[test]
@@ -52,7 +52,7 @@ fn forged_messages_and_receipts_cost_only_time() {
     withstands(Target::Deliveries, "app_unopened");
 }
 
-/// For two minutes the mast hears only polls, and the town hears each answer as "stored".
+/// For two minutes the town hears an invented "stored" in place of each frame.
 struct FalseCustody(u64);
 
 impl Tap for FalseCustody {
@@ -63,19 +63,17 @@ impl Tap for FalseCustody {
         by: NodeId,
         frames: &mut Vec<bytes::Bytes>,
     ) {
-        const STORED: u8 = 0xA0;
-        if (1..120).contains(&at.as_secs()) {
-            // The sender's address, an answer's head, its addressee, and a guess at its tag.
+        if by == TOWN && (1..120).contains(&at.as_secs()) {
+            // The head of a text's "stored" from member 1 to member 0, and guesses at its tag and check.
             self.0 += 1;
-            let answer = [[1, STORED, 0].as_slice(), &(self.0 as u32).to_be_bytes()].concat();
-            *frames =
-                if by == TOWN { vec![answer.into()] } else { vec![bytes::Bytes::from_static(&[0, 0x58, 1])] };
+            let answer = [[0x04, 0x05, 0x80].as_slice(), &self.0.to_be_bytes()[2..]].concat();
+            *frames = vec![answer.into()];
         }
     }
 
     fn status(&mut self, at: Duration, node: NodeId, status: &harbor_stack::Status) {
         if node == TOWN && (2..120).contains(&at.as_secs()) {
-            assert_eq!(status.queued.iter().sum::<u64>(), 1, "the town let go at {at:?}");
+            assert_eq!((status.store.bundles, status.kept_for_repair), (1, 0), "the town let go at {at:?}");
         }
     }
 }
