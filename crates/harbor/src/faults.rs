@@ -45,7 +45,7 @@ fn play_many(args: &Args) -> anyhow::Result<bool> {
         play_seeds(args.seed..args.seed.saturating_add(args.count.into()), jobs, |seed, verdict| {
             bar.inc(1);
             if let Err(failure) = verdict {
-                bar.suspend(|| say!("seed {seed}: {failure}").ok());
+                bar.suspend(|| say!("seed {seed} ({}): {failure}", Trial::draw(seed).modem.word()).ok());
             }
         });
     bar.finish_and_clear();

@@ -2,9 +2,14 @@
 
 use std::time::Duration;
 
-use harbor_region::{Channel, Link, LinkId, Medium, Node, NodeId, NodeKind, Region, Site, Window};
+use harbor_region::{Channel, Link, LinkId, Medium, ModemKind, Node, NodeId, NodeKind, Region, Site, Window};
 
 use crate::dice::Dice;
+
+pub(crate) const MODEMS: [ModemKind; 6] = {
+    use ModemKind::{Ideal, MeshCore, RNode, Sx1262};
+    [Ideal, Ideal, Sx1262, Sx1262, MeshCore, RNode]
+};
 
 /// A district's nodes stand in a row this far apart, so a range of 4 or 7 km hides some from others.
 const SPACING_KM: f64 = 3.0;
@@ -187,13 +192,25 @@ impl Surveyor<'_> {
                 channel.frame_bytes = dice.pick(&[32, 51, 127, 200, 255, 1500]);
                 channel.overhead = Duration::from_millis(dice.pick(&[5, 40, 300]));
                 channel.duty_window = Duration::from_secs(dice.pick(&[600, 3600]));
-                // A modem must be able to send a few full frames within its allowance.
-                if channel.duty_window.mul_f64(channel.duty) < 8 * channel.airtime(channel.frame_bytes) {
-                    channel.duty = 1.0;
-                }
+                lift_tiny_duty(&mut channel);
             }
             channels.push(channel);
             channels.len() - 1
         })
+    }
+}
+
+/// The region with this kind of modem on every channel.
+pub(crate) fn equipped(region: &Region, kind: ModemKind) -> Region {
+    let mut region = region.clone();
+    region.equip(kind);
+    region.channels.iter_mut().for_each(lift_tiny_duty);
+    region
+}
+
+/// A modem must be able to send a few full frames within its allowance.
+fn lift_tiny_duty(channel: &mut Channel) {
+    if channel.duty_window.mul_f64(channel.duty) < 8 * channel.airtime(channel.frame_bytes) {
+        channel.duty = 1.0;
     }
 }

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
-use harbor_region::{ChannelId, LinkId, NodeId, Region};
+use harbor_region::{ChannelId, LinkId, ModemKind, NodeId, Region};
 use harbor_scenario::{Action, DiskState, Paths, Resident, ResidentId, Scenario, StartDisk, Step};
 use harbor_sim::{Options, Tap};
 
@@ -49,6 +49,7 @@ pub struct Trial {
     refuges: Vec<Vec<NodeId>>,
     pub options: Options,
     pub forged: Option<Target>,
+    pub modem: ModemKind,
 }
 
 impl Trial {
@@ -75,7 +76,8 @@ impl Trial {
             ..Options::default()
         };
         let forged = dice.chance(0.2).then(|| dice.pick(&Target::ALL));
-        Self { region, residents, contacts, episodes, storm, refuges, options, forged }
+        let modem = dice.pick(&terrain::MODEMS);
+        Self { region, residents, contacts, episodes, storm, refuges, options, forged, modem }
     }
 
     pub fn scenario(&self) -> Scenario {
@@ -84,7 +86,12 @@ impl Trial {
         let calm = self.calm(&steps).into_iter().map(|action| Step { at: self.storm, action });
         steps.extend(calm.chain([Step { at: self.storm + CALM, action: Action::End }]));
         steps.sort_by_key(|step| step.at);
-        Scenario::new(self.region.clone(), self.residents.clone(), self.contacts.clone(), steps)
+        Scenario::new(
+            terrain::equipped(&self.region, self.modem),
+            self.residents.clone(),
+            self.contacts.clone(),
+            steps,
+        )
     }
 
     pub fn play(&self) -> Result<Pass, Failure> {
@@ -105,6 +112,7 @@ impl Trial {
             still_fails
         };
         try_out(&mut self, &|trial| trial.forged = None);
+        try_out(&mut self, &|trial| trial.modem = ModemKind::Ideal);
         for chunk in [64, 16, 4, 1, 1] {
             let mut first = 0;
             while first < self.episodes.len() {

@@ -3,9 +3,10 @@
 use std::num::NonZeroUsize;
 
 use harbor_faults::{Trial, play_seeds};
+use harbor_region::ModemKind;
 use harbor_scenario::Scenario;
 
-/// Each of these once failed for a reason of its own. journal/fault-simulator.md says which.
+/// Each of these once failed for a reason of its own, on the ideal modem. journal/fault-simulator.md says which.
 const ONCE_FAILED: &[u64] = &[
     1, 7, 12, 29, 86, 114, 157, 192, 201, 342, 348, 353, 370, 380, 468, 492, 543, 569, 576, 726, 764, 1002,
     1215, 1261, 1365, 1421, 1629, 2214, 2610, 2614, 2916, 3292, 3494, 4144, 4217, 4434, 4864, 4947, 4986,
@@ -24,7 +25,9 @@ fn the_first_seeds_pass() {
 #[test]
 fn the_seeds_that_once_failed_pass() {
     for &seed in ONCE_FAILED {
-        Trial::draw(seed).play().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+        let mut trial = Trial::draw(seed);
+        trial.modem = ModemKind::Ideal;
+        trial.play().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
 }
 
