@@ -112,11 +112,7 @@ impl TestArgs {
 pub fn run(Args::Test(args): Args) -> anyhow::Result<ExitCode> {
     let channel = args.channel()?;
     let tuned = channel.lora().map(|tuning| format!(" on {} MHz", f64::from(tuning.frequency_hz) / 1e6));
-    say!(
-        "Sending{} at {} bit/s. This takes a minute or two.\n",
-        tuned.unwrap_or_default(),
-        channel.rate_bps
-    )?;
+    say!("Sending{} at {} bit/s. This takes about a minute.\n", tuned.unwrap_or_default(), channel.rate_bps)?;
     let report = survey(&mut RealPair::open(&channel, [args.a, args.b])?, &channel, args.frames.into())?;
     say!("{report}")?;
     Ok(if report.is_linked() && report.slots_fit() != Some(false) {

@@ -1,0 +1,38 @@
+# Drivers, and how they are played without hardware
+
+The one driver that worked needed KISS's ACKMODE, which no firmware has. The protocol also parked frames in the modem with P = 0, which
+Direwolf never lets go of in time, and it sent frames shorter than Direwolf takes.
+
+## The host holds each frame
+
+For the SX1262 and MeshCore the driver counts the wait and hands a frame over only when it should go. So a frame can be replaced or taken back, and priority
+needs nothing of the firmware. Each modem has a plain thread, as tokio's timers tick once a millisecond and a 15 ms slot has 1 ms to spare.
+
+| choice | instead of | why |
+| --- | --- | --- |
+| A small SX1262 driver of our own | The `lora-phy` crate | It needs async SPI and pins, and rests with the oscillator off. A 10 ms start doesn't fit a slot |
+| Sensing by the preamble and header flags | A CAD scan | A scan stops reception |
+| The usual private sync word | One for each region | The chip finds no header in a frame with another word, so the driver would talk over other gadgets |
+| MeshCore stays half duplex | Full duplex, which is exactly the profile | Its last check of the channel comes about 3 ms after the host's |
+| MeshCore is asked each slot during a frame, and a little more often than the shortest frame otherwise | Asking only before sending | It reports no frame that it can't decode, and such a frame must restart the wait too |
+| An RNode's frame is taken to end after its longest window | Reading ends from its airtime statistics | The statistics also come every second, and the profile has no report. They serve only to catch a mute modem |
+| A parked frame for plain KISS stays in the host | P = 0 in the TNC | Direwolf reads P once, as the wait begins |
+
+Only the first column was built. The alternatives were ruled out from the sources, and have no figures.
+
+## An SX1262 in `harbor run`
+
+The chip could be modelled inside each node, with only radio events on the socket, or in the emulator, with SPI on the socket. The first puts lab code into the
+daemon. The fear about the second was its round trips, on 750 processes. So writes are queued without an answer, the three status reads share one trip, and
+a valid header wakes nobody. A frame then costs each listener three trips.
+
+On `storm` with 750 processes and the protocol of 0.1.0, on a shared 32-core VM at a load of 40 to 75, the emulator reached a frame's end 0.09 ms late at the median and
+0.23 ms at p99. All nodes together took 2.1 cores. The emulator's channel thread moved from `poll` on every socket to epoll, for channels of 750 members.
+
+## What the tests found
+
+`harbor radio test` first read MeshCore's sensing as 7.5 ms, where the truth was 10.24. The guess was noise in the search. It was the firmware's own check of the
+channel, two cable crossings after the host's, which the emulated device plays and the profile leaves out. The report now allows for it.
+
+The drivers and the emulated devices have one author, a model, and come from the same sources. So they can share a misreading, and no test here would show it.
+Direwolf is the only independent party: two nodes pass texts through two of them in `harbor/tests/modems`.
