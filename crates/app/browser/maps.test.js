@@ -1,4 +1,4 @@
-// The report and the live map, in a real browser.
+// The report, the live map and the operator's page, in a real browser.
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
@@ -110,4 +110,40 @@ test("the live map outlasts failed requests, and shows faults that nobody script
 
   await page.getByRole("button", { name: "Cut the fiber" }).click();
   await says(/fiber links cut/);
+});
+
+test("the operator's page shows every node with its age, and says when no gateway answers", async (context) => {
+  const village = new Village();
+  context.after(() => village.close());
+  await village.ready();
+  const nodes = join(village.folder, "demo/nodes");
+  const names = readdirSync(nodes).filter((name) => /^\d/.test(name));
+  const folder = join(nodes, names.find((name) => name.startsWith("0001")) ?? "");
+  const [, apps] = /listen\.apps=(\S+)/.exec(readFileSync(join(folder, "log"), "utf8")) ?? [];
+  const link = await village.watch(folder, apps);
+
+  const page = await browser.newPage(LAPTOP);
+  page.setDefaultTimeout(120_000);
+  page.on("pageerror", assert.ifError);
+  await page.goto(link);
+  const rows = page.getByRole("region", { name: "Table of nodes" }).getByRole("row");
+  await rows
+    .filter({ hasText: /relay.*up.*\d s ago.*latest/ })
+    .nth(2)
+    .waitFor();
+  assert.equal(await rows.count(), names.length + 1);
+  await assertAccessible(page);
+  await assertZoomsAndFinds(page);
+
+  const stranger = await browser.newPage(LAPTOP);
+  await stranger.goto(link.replace(/#.*/, ""));
+  await stranger.getByText("Open the whole link").waitFor();
+  assert.equal(await stranger.getByRole("row").count(), 0);
+
+  process.kill(someNode(village), "SIGKILL");
+  await page
+    .getByRole("status")
+    .filter({ hasText: /No gateway has answered for/ })
+    .waitFor();
+  assert.equal(await rows.count(), names.length + 1);
 });

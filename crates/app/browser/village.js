@@ -57,6 +57,16 @@ export class Village {
     return execFileSync(HARBOR, ["app", "--folder", join(this.folder, name), ...words], { encoding: "utf8" }).trim();
   }
 
+  /**
+   * @param {string} folder A node's
+   * @param {string} gateway
+   * @returns {Promise<string>} The link to the operator's page
+   */
+  async watch(folder, gateway) {
+    const [link] = await this.#start("watch", folder, gateway).said(/http:\S+/);
+    return link;
+  }
+
   async close() {
     await Promise.all(this.#children.map(stop));
     rmSync(this.folder, { recursive: true });

@@ -23,9 +23,9 @@ use tokio::time::{sleep_until, timeout};
 
 use crate::clock::Uptime;
 use crate::event::{self, Event, Events};
-use crate::phones;
 use crate::problems::Concern;
 use crate::setup::Setup;
+use crate::{Remote, phones};
 
 /// Twice what the busiest shelter is expected to bring.
 pub(crate) const MOST_CONNECTIONS: usize = 4096;
@@ -162,6 +162,15 @@ pub(crate) async fn serve(listener: TcpListener, door: Arc<Door>, channels: Conc
         let door = door.clone();
         tokio::spawn(async move {
             let Some(stream) = Box::pin(door.pages.divert(stream)).await else { return };
+            if crate::watch::is_asking(&stream).await {
+                if Box::pin(crate::watch::answer(stream, &door.keys, Remote(door.events.clone())))
+                    .await
+                    .is_err()
+                {
+                    door.tell(Input::Malformed("watch_refused")).await;
+                }
+                return;
+            }
             // Boxed, so that the handshake's state is not a part of the task for all its life.
             match Box::pin(upgrade(stream)).await {
                 Ok(mut socket) => {

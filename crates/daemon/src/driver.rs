@@ -29,7 +29,7 @@ use crate::names::Names;
 use crate::problems::{Concern, Problems};
 use crate::report::{ModemReport, Report};
 use crate::setup::Setup;
-use crate::{apps, http, links, stick};
+use crate::{apps, http, links, rounds, stick};
 
 /// The longest that one batch keeps taking inputs. Modems wait meanwhile, and their slots are 10 ms.
 const BATCH_TIME: Duration = Duration::from_millis(1);
@@ -76,7 +76,7 @@ pub struct Daemon {
 
 /// Asks things of a running [`Daemon`].
 #[derive(Clone)]
-pub struct Remote(Events);
+pub struct Remote(pub(crate) Events);
 
 impl Remote {
     pub async fn report(&self) -> anyhow::Result<Report> {
@@ -139,6 +139,7 @@ impl Daemon {
             problems.concern("listener", "files"),
             remote,
         ));
+        tokio::spawn(rounds::make(Remote(events.0.clone()), problems.clone(), data.clone()));
         let names = Names::open(spare::addresses(data), problems.clone());
 
         let mut daemon = Self {
@@ -224,6 +225,10 @@ impl Daemon {
                 self.handle_input(Input::File(input));
             }
             Event::Report(reply) => drop(reply.send(self.report(self.uptime.now()))),
+            Event::Overview(reply) => {
+                let (Setup { id, plan, .. }, heard) = (&self.setup, self.node.heard(self.uptime.now()));
+                let _ = reply.send(crate::Overview { node: *id, plan_serial: plan.serial, heard });
+            }
             Event::Setup(reply) => drop(reply.send(self.setup.clone())),
             Event::Reloaded(setup, done) => {
                 self.take_up(*setup);

@@ -36,6 +36,7 @@ pub(crate) enum Event {
     },
     File(harbor_file::Input, oneshot::Sender<harbor_file::Output>),
     Report(oneshot::Sender<Report>),
+    Overview(oneshot::Sender<crate::Overview>),
     Setup(oneshot::Sender<Setup>),
     Reloaded(Box<Setup>, oneshot::Sender<()>),
 }

@@ -10,7 +10,8 @@
 //! | `data`, `listener`, `names` | The disk, ports and DNS, any of which a node can do without |
 //! | `links`, `modem`, `apps` | TCP to other nodes, KISS to modems, WebSocket from apps |
 //! | `stick`, `local` | The local socket for `harbor export` and `harbor import` |
-//! | `problems`, `report`, `metrics`, `http`, `logbook` | What the operator sees |
+//! | `problems`, `report`, `metrics`, `http`, `logbook` | What the operator sees of this node |
+//! | `rounds`, `watch` | Its health, and giving the operator that of all the nodes |
 
 mod apps;
 mod clock;
@@ -30,8 +31,10 @@ mod phones;
 mod plans;
 mod problems;
 mod report;
+mod rounds;
 mod setup;
 mod stick;
+mod watch;
 
 pub use config::Config;
 pub use driver::{Daemon, Remote, runtime};
@@ -39,3 +42,4 @@ pub use http::fetch_report;
 pub use problems::Problem;
 pub use report::{ModemReport, Report};
 pub use stick::FilePort;
+pub use watch::{Overview, fetch_overview};

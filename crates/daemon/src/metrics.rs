@@ -14,6 +14,8 @@ pub(crate) fn render(report: &Report) -> Result<String> {
         ("plan_serial", "The serial of the signed plan in use", report.plan_serial),
         ("problems", "Things that are wrong now", report.problems.len() as u64),
         ("reachable_nodes", "Nodes that an IP path reaches, this one included", node.reachable_nodes),
+        ("heard_nodes", "Nodes whose health this one has heard, itself included", node.health.heard),
+        ("overdue_nodes", "Those of them that have missed three turns", node.health.overdue),
         ("attached_apps", "Residents' apps that are attached", node.attached_apps),
         ("app_connections", "Open WebSocket connections", report.app_connections),
         ("mailbox_bundles", "Bundles that wait here for their recipients", node.in_mailboxes),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
-use harbor_stack::{LinkStatus, Status};
+use harbor_stack::{HealthStatus, LinkStatus, Status};
 use indicatif::{BinaryBytes, HumanDuration};
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,8 @@ impl Display for Report {
                 link.peer.escape_debug()
             )?;
         }
+        let HealthStatus { heard, overdue, .. } = node.health;
+        writeln!(out, "\nHealth: {heard} nodes heard of, {overdue} of them overdue")?;
         writeln!(out, "\nModems: {}", self.modems.len())?;
         for modem in &self.modems {
             let state = if modem.attached { "attached" } else { "missing" };
@@ -96,6 +98,7 @@ fn span(seconds: f64) -> HumanDuration {
 
 fn state(link: &LinkStatus) -> &'static str {
     match (link.up, link.suspect) {
+        (false, _) if link.peer_version.is_some() => "VERSION",
         (false, _) => "down",
         (true, true) => "suspect",
         (true, false) => "up",

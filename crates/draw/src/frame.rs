@@ -1,11 +1,21 @@
 //! What goes round a page's content.
 
+use std::sync::Arc;
+
+use axum::Router;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::middleware::{self, Next};
+use axum::response::{Html, IntoResponse, Response};
+use axum::routing::get;
+use harbor_localweb::{Guard, Server};
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 pub const STYLE: &str = concat!(include_str!("page.css"), include_str!("drawings.css"));
 /// It posts to `scene` with the token in the link's fragment, and takes over each element of the
 /// answer by its id. A button posts to its `value`.
-pub const SCRIPT: &str = include_str!("live.js");
+const SCRIPT: &str = include_str!("live.js");
 
 /// A second line of defence behind the templates' escaping: nothing runs, and nothing is fetched.
 const POLICY: &str = "default-src 'none'; style-src 'unsafe-inline'";
@@ -19,7 +29,7 @@ pub fn standalone(title: &str, content: Markup) -> String {
     page(title, head, content)
 }
 
-/// Its server must have [`STYLE`] at `style.css` and [`SCRIPT`] at `live.js`, and answer `scene` with [`scene`].
+/// The page for [`serve`]. It holds nothing of the network but its name.
 pub fn live(title: &str, redraw_every_ms: u32, buttons: Markup) -> String {
     let head = html! {
         link rel="stylesheet" href="style.css";
@@ -34,6 +44,27 @@ pub fn live(title: &str, redraw_every_ms: u32, buttons: Markup) -> String {
         div #scene {}
     };
     page(title, head, content)
+}
+
+/// Serves a [`live`] page on localhost, and `guarded` only to that page, opened by its link. Among those routes,
+/// `/scene` must answer a POST with a [`scene`].
+pub fn serve(port: u16, page: String, guarded: Router) -> anyhow::Result<Server> {
+    Server::start(port, |guard| {
+        guarded
+            .route_layer(middleware::from_fn_with_state(guard, admit))
+            .route("/", get(Html(page)))
+            .route("/favicon.ico", get(StatusCode::NO_CONTENT))
+            .route("/style.css", get(([(CONTENT_TYPE, "text/css")], STYLE)))
+            .route("/live.js", get(([(CONTENT_TYPE, "text/javascript")], SCRIPT)))
+    })
+}
+
+async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
+    if guard.admits(request.headers(), AUTHORIZATION) {
+        next.run(request).await
+    } else {
+        StatusCode::FORBIDDEN.into_response()
+    }
 }
 
 /// What a [`live`] page shows now. `state` sums it up.

@@ -1,7 +1,7 @@
 // Shows what the server draws, and passes the buttons on. All drawing is done in Rust.
 
 const REDRAW_EVERY_MS = Number(document.querySelector("header")?.dataset.redrawMs);
-const REQUEST_TIMEOUT_MS = 10_000;
+const REQUEST_TIMEOUT_MS = 20_000;
 const FORBIDDEN = 403;
 
 /** @type {Date | undefined} */

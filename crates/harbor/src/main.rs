@@ -22,6 +22,7 @@ mod sim;
 mod site;
 mod status;
 mod stick;
+mod watch;
 
 use std::process::ExitCode;
 
@@ -41,6 +42,8 @@ enum Command {
     Node(node::Args),
     /// Show a running node's links, queues and store
     Status(status::Args),
+    /// Show the whole network's health, as any one gateway knows it
+    Watch(watch::Args),
     /// Copy a running node's waiting bundles to a USB stick
     Export(stick::ExportArgs),
     /// Give a running node the bundles on a USB stick
@@ -86,6 +89,7 @@ fn dispatch(command: Command) -> anyhow::Result<ExitCode> {
         Command::App(args) => app::run(args),
         Command::Node(args) => node::run(args),
         Command::Status(args) => status::run(args),
+        Command::Watch(args) => watch::run(args),
         Command::Export(args) => stick::export(args),
         Command::Import(args) => stick::import(args),
         Command::Region(args) => region::run(args),

@@ -76,6 +76,7 @@ impl Status {
         let (census, store) = (custody.index.census(), custody.store.stats());
         let store_drops = [
             ("corrupt_record", store.corrupt_records),
+            ("damaged_bytes", store.damaged_bytes),
             ("failed_read", store.failed_reads),
             ("failed_write", store.failed_writes),
             ("failed_sync", store.failed_syncs),

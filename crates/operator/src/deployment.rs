@@ -53,6 +53,12 @@ impl Deployment {
         Ok(Self { folder: folder.to_owned(), operator, latest })
     }
 
+    /// The latest plan, and keys that are no node's but hold the secret that all nodes share.
+    pub fn watching(self) -> anyhow::Result<(Plan, harbor_region::NodeKeys)> {
+        let plan = self.latest.context("nothing has been signed yet; `harbor region sign` does that")?;
+        Ok((plan, self.operator.node_keys(fresh_secret()?)))
+    }
+
     /// Anything in a name but letters, digits, `-` and `_` is escaped, so it can't leave the folder.
     pub fn node_folder(&self, name: &str) -> PathBuf {
         let escape = |c: char| match c {

@@ -3,15 +3,18 @@
 //! A [`Stack`] is a state machine with no sockets, files or clock. Its driver, which is the daemon or the simulator,
 //! hands it each [`Input`], calls [`Stack::drive`], carries out each [`Output`], and comes back at [`Stack::deadline`].
 
+mod health;
 mod io;
 mod status;
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use harbor_bundle::Instant;
 use harbor_carrier::{Carrier, ContactState};
 use harbor_file::Files;
+use harbor_health::{Board, Heard, Tapped};
 use harbor_modem::ModemEvent;
 use harbor_node::Node;
 use harbor_radio::Radio;
@@ -24,6 +27,7 @@ use rand_chacha::ChaCha20Rng;
 
 pub use harbor_node::{AppConnection, StoreStatus};
 pub use harbor_stream::WIRE_VERSION as LINK_VERSION;
+pub use health::{HealthStatus, Machine};
 pub use io::{Config, Input, Output};
 pub use status::{LinkStatus, Status};
 
@@ -54,6 +58,9 @@ pub struct Stack<D> {
     streams: Streams,
     radio: Radio,
     files: Files,
+    board: RefCell<Board>,
+    machine: Machine,
+    opened: Instant,
     /// The modems that are attached, each with its last word on its duty, for the radio of a new plan.
     modems: BTreeMap<ChannelId, Option<ModemEvent>>,
 }
@@ -62,6 +69,9 @@ impl<D: Disk> Stack<D> {
     /// Takes up whatever the disk holds. It fails only if the disk can't be read, or is not a node's.
     pub fn open(config: Config, disk: D, now: Instant) -> std::io::Result<Self> {
         let mut rng = ChaCha20Rng::from_seed(config.seed);
+        let mut own_stream = rng.clone();
+        own_stream.set_stream(1);
+        let board_seed = own_stream.random();
         let Config { plan, id, keys, .. } = config.clone();
         let mut streams = Streams::new(plan.clone(), id, keys.clone(), rng.random(), now);
         config.foreign_links.iter().for_each(|&link| streams.set_foreign(link));
@@ -69,6 +79,9 @@ impl<D: Disk> Stack<D> {
             node: Node::open(now, config.atlas.graph.clone(), id, rng.random(), disk)?,
             streams,
             radio: new_radio(now, &config, &mut rng),
+            board: RefCell::new(Board::new(now, config.atlas.graph.clone(), id, &keys, board_seed)),
+            machine: Machine::default(),
+            opened: now,
             files: Files::new(plan, id, keys),
             modems: BTreeMap::new(),
             config,
@@ -94,13 +107,23 @@ impl<D: Disk> Stack<D> {
             Input::Malformed(reason) => self.node.handle_malformed(reason),
             Input::Synced { ok } => self.node.handle_synced(now, ok),
             Input::PlanTime(reading) => self.node.handle_plan_time(now, reading),
+            Input::Machine(machine) => {
+                self.machine = machine;
+                self.publish_health(now);
+            }
             Input::Plan(plan, atlas) => self.set_plan(now, plan, atlas),
         }
     }
 
     /// Call it after `open`, after each batch of inputs, and at the deadline. Then drain the outputs.
     pub fn drive(&mut self, now: Instant) {
-        self.node.drive(now, &mut [&mut self.streams, &mut self.radio, &mut self.files]);
+        if self.board.get_mut().wants_record(now) {
+            self.publish_health(now);
+        }
+        self.board.get_mut().drive(now);
+        let mut streams = Tapped { carrier: &mut self.streams, id: STREAMS, board: &self.board, now };
+        let mut radio = Tapped { carrier: &mut self.radio, id: RADIO, board: &self.board, now };
+        self.node.drive(now, &mut [&mut streams, &mut radio, &mut self.files]);
         if self.files.wants_offers() {
             self.node.stranded().for_each(|(ticket, lane, target)| self.files.offer(ticket, lane, target));
         }
@@ -124,7 +147,7 @@ impl<D: Disk> Stack<D> {
     pub fn deadline(&self) -> Option<Instant> {
         let deadlines =
             [self.node.deadline(), self.streams.deadline(), self.radio.deadline(), self.files.deadline()];
-        deadlines.into_iter().flatten().min()
+        deadlines.into_iter().chain([self.board.borrow().deadline()]).flatten().min()
     }
 
     pub fn status(&self, now: Instant) -> Status {
@@ -141,7 +164,12 @@ impl<D: Disk> Stack<D> {
             suspect: self.streams.state(id) == ContactState::Suspect,
             peer_version: self.streams.other_version(id),
         });
-        Status { node, links: links.collect(), radio }
+        Status { node, links: links.collect(), radio, health: HealthStatus::of(self.heard(now)) }
+    }
+
+    /// The latest health record that this node holds of each.
+    pub fn heard(&self, now: Instant) -> Vec<Heard> {
+        self.board.borrow().heard(now)
     }
 
     /// For the driver's syncs and faults. The files must be left to the node.
@@ -154,10 +182,17 @@ impl<D: Disk> Stack<D> {
         self.node.into_disk()
     }
 
+    fn publish_health(&mut self, now: Instant) {
+        let record =
+            health::record(&self.status(now), self.machine, self.config.plan.serial, now - self.opened);
+        self.board.get_mut().publish(now, record);
+    }
+
     /// Sessions on unchanged links carry on, and the radio starts afresh.
     fn set_plan(&mut self, now: Instant, plan: Arc<Plan>, atlas: Arc<Atlas>) {
         self.drive(now);
         self.node.handle_graph(now, atlas.graph.clone(), &[RADIO]);
+        self.board.get_mut().handle_graph(atlas.graph.clone());
         self.streams.set_plan(now, plan.clone());
         self.files.set_plan(plan.clone());
         (self.config.plan, self.config.atlas) = (plan, atlas);

@@ -10,6 +10,8 @@ pub struct Status {
     pub node: harbor_node::Status,
     pub links: Vec<LinkStatus>,
     pub radio: harbor_radio::Stats,
+    #[serde(default)]
+    pub health: crate::HealthStatus,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

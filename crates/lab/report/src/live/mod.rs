@@ -9,14 +9,12 @@ mod view;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use axum::Router;
-use axum::extract::{Request, State};
+use axum::extract::State;
 use axum::http::StatusCode;
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
-use axum::middleware::{self, Next};
-use axum::response::{Html, IntoResponse, Response};
-use axum::routing::{get, post};
-use harbor_draw::frame::{self, SCRIPT, STYLE};
-use harbor_localweb::{Guard, Server};
+use axum::response::Html;
+use axum::routing::post;
+use harbor_draw::frame;
+use harbor_localweb::Server;
 use harbor_region::{Medium, Region};
 use harbor_run::{Controls, Watcher};
 use harbor_scenario::{Action, Paths};
@@ -43,18 +41,11 @@ impl LiveMap {
     pub fn serve(region: &Region, port: u16, controls: Option<Controls>) -> anyhow::Result<Self> {
         let shared =
             Arc::new(Shared { region: region.clone(), view: Mutex::new(View::new(region)), controls });
-        let server = Server::start(port, |guard| {
-            Router::new()
-                .route("/scene", post(scene))
-                .route("/fiber/cut", post(|state| act(state, |paths| Action::Cut { paths, from: None })))
-                .route("/fiber/restore", post(|state| act(state, Action::Restore)))
-                .route_layer(middleware::from_fn_with_state(guard, admit))
-                .route("/", get(shell))
-                .route("/favicon.ico", get(StatusCode::NO_CONTENT))
-                .route("/style.css", get(([(CONTENT_TYPE, "text/css")], STYLE)))
-                .route("/live.js", get(([(CONTENT_TYPE, "text/javascript")], SCRIPT)))
-                .with_state(shared.clone())
-        })?;
+        let routes = Router::new()
+            .route("/scene", post(scene))
+            .route("/fiber/cut", post(|state| act(state, |paths| Action::Cut { paths, from: None })))
+            .route("/fiber/restore", post(|state| act(state, Action::Restore)));
+        let server = frame::serve(port, shell(&shared), routes.with_state(shared.clone()))?;
         Ok(Self { server, shared })
     }
 
@@ -78,22 +69,14 @@ impl Shared {
     }
 }
 
-async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next) -> Response {
-    if guard.admits(request.headers(), AUTHORIZATION) {
-        next.run(request).await
-    } else {
-        StatusCode::FORBIDDEN.into_response()
-    }
-}
-
-async fn shell(State(shared): State<Arc<Shared>>) -> Html<String> {
+fn shell(shared: &Shared) -> String {
     let buttons = html! {
         @if shared.controls.is_some() {
             button value="fiber/cut" { "Cut the fiber" }
             button value="fiber/restore" { "Restore the fiber" }
         }
     };
-    Html(frame::live(&shared.region.name, REDRAW_EVERY_MS, buttons))
+    frame::live(&shared.region.name, REDRAW_EVERY_MS, buttons)
 }
 
 async fn scene(State(shared): State<Arc<Shared>>) -> Html<String> {

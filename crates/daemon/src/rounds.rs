@@ -1,0 +1,128 @@
+//! Looks over the node and its machine every few seconds, for what no event announces.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use harbor_health::{Battery, Trouble};
+use harbor_stack::{Input, LINK_VERSION, Machine, Status};
+
+use crate::Remote;
+use crate::event::Event;
+use crate::problems::{Concern, Problems};
+
+const ROUND_EVERY: Duration = Duration::from_secs(5);
+const POWER_SUPPLIES: &str = "/sys/class/power_supply";
+
+pub(crate) async fn make(remote: Remote, problems: Problems, data: PathBuf) -> Option<()> {
+    let (mut strangers, mut told) = (BTreeMap::new(), None);
+    loop {
+        let report = remote.report().await.ok()?;
+        if let Some(bytes) = report.node.drops.get("store_damaged_bytes").filter(|_| told.is_none()) {
+            tracing::warn!(
+                bytes,
+                "skipped damage in the store; a power cut leaves a little, and a dying card more"
+            );
+        }
+        name_strangers(&report.node, &problems, &mut strangers);
+
+        let troubles = problems.list().iter().fold(0, |bits, problem| bits | trouble(&problem.part).bit());
+        let data = data.clone();
+        let read = move || (disk_percent(&data).unwrap_or(0), battery(POWER_SUPPLIES.as_ref()));
+        let (disk_percent, battery) = tokio::task::spawn_blocking(read).await.ok()?;
+        let machine = Machine { troubles, disk_percent, battery };
+        if told.replace(machine) != Some(machine) {
+            remote.0.send(Event::Input(Input::Machine(machine))).await.ok()?;
+        }
+        tokio::time::sleep(ROUND_EVERY).await;
+    }
+}
+
+/// Neighbours of another release, with which this node can exchange nothing.
+fn name_strangers(status: &Status, problems: &Problems, known: &mut BTreeMap<String, Concern>) {
+    let by_link = status.links.iter().filter_map(|link| {
+        Some((
+            &link.peer,
+            format!("its links have wire version {}, and ours {LINK_VERSION}", link.peer_version?),
+        ))
+    });
+    let by_radio = status.radio.other_versions.iter();
+    let by_radio =
+        by_radio.map(|(name, version)| (name, format!("its radio has another wire version, {version}")));
+    let found = BTreeMap::from_iter(by_radio.chain(by_link));
+    known.extract_if(.., |name, _| !found.contains_key(name)).for_each(|(_, concern)| concern.clear());
+    for (name, words) in found {
+        let concern = known.entry(name.clone()).or_insert_with(|| problems.concern("neighbour", name));
+        concern.raise(format_args!("{words}; give both nodes the same release"));
+    }
+}
+
+fn trouble(part: &str) -> Trouble {
+    match part {
+        "store" | "store_files" => Trouble::Store,
+        "modem" | "duty" => Trouble::Modem,
+        "link" | "name" => Trouble::Link,
+        "listener" => Trouble::Listener,
+        "plan" => Trouble::Plan,
+        "neighbour" => Trouble::OtherVersion,
+        _ => Trouble::Other,
+    }
+}
+
+/// As `df` counts it: blocks that only root may use are left out.
+fn disk_percent(folder: &Path) -> Option<u8> {
+    let disk = rustix::fs::statvfs(folder).ok()?;
+    let used = disk.f_blocks.saturating_sub(disk.f_bfree);
+    (100 * used).checked_div(used + disk.f_bavail).map(|percent| percent as u8)
+}
+
+/// The emptiest that powers the machine, as Linux's power supply class reports it.
+fn battery(supplies: &Path) -> Option<Battery> {
+    let read = |supply: fs::DirEntry| {
+        let word = |name| fs::read_to_string(supply.path().join(name)).unwrap_or_default().trim().to_owned();
+        let is_ours = ["Battery", "UPS"].contains(&&*word("type")) && word("scope") != "Device";
+        let percent = word("capacity").parse().ok().filter(|_| is_ours)?;
+        Some(Battery { percent, is_draining: word("status") == "Discharging" })
+    };
+    fs::read_dir(supplies).ok()?.flatten().filter_map(read).min_by_key(|battery| battery.percent)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_neighbour_of_another_release_is_named_for_as_long_as_it_is_one() {
+        let (problems, mut known, mut status) = (Problems::default(), BTreeMap::new(), Status::default());
+        let link =
+            harbor_stack::LinkStatus { peer: "hill".into(), peer_version: Some(1), ..Default::default() };
+        (status.links, status.radio.other_versions) = (vec![link], [("farm".into(), 2)].into());
+        name_strangers(&status, &problems, &mut known);
+        let said = Vec::from_iter(problems.list().into_iter().map(|it| format!("{}: {}", it.name, it.cause)));
+        assert!(
+            said[0].starts_with("farm: its radio")
+                && said[1].starts_with("hill: its links have wire version 1")
+        );
+        name_strangers(&Status::default(), &problems, &mut known);
+        assert_eq!(problems.list(), []);
+    }
+
+    #[test]
+    fn the_battery_is_the_machines_and_not_a_mouses() -> std::io::Result<()> {
+        let supplies = tempfile::tempdir()?;
+        assert_eq!(battery(supplies.path()), None);
+        for (supply, files) in [
+            ("AC", "type=Mains"),
+            ("mouse", "type=Battery scope=Device capacity=5"),
+            ("BAT0", "type=Battery capacity=62 status=Discharging"),
+        ] {
+            fs::create_dir(supplies.path().join(supply))?;
+            for (name, word) in files.split(' ').filter_map(|file| file.split_once('=')) {
+                fs::write(supplies.path().join(supply).join(name), format!("{word}\n"))?;
+            }
+        }
+        assert_eq!(battery(supplies.path()), Some(Battery { percent: 62, is_draining: true }));
+        Ok(())
+    }
+}

@@ -1,0 +1,381 @@
+//! The latest record of each node, and spreading it: over links at once, and on the air as `air` allows.
+//!
+//! No wall clock comes into it. A record travels with its age, and the one that was made last wins.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::Instant;
+use harbor_carrier::{ContactState, SegmentId};
+use harbor_region::{NodeId, NodeKeys, NodeKind};
+use harbor_routing::{CarrierId, Graph, PortId};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::Record;
+use crate::air::{self, Air};
+use crate::wire::{self, Cipher, Item};
+
+/// How often a node makes a record, and so how often its links carry one.
+const RECORD_EVERY: Duration = Duration::from_secs(60);
+/// Whoever has missed this many turns is overdue.
+const PATIENCE_TURNS: u32 = 3;
+/// What follows a message on a link within this time goes as one batch.
+const LINK_PACE: Duration = Duration::from_secs(1);
+/// How often a node looks whether it has something for the air.
+const AIR_TICK: Duration = Duration::from_secs(20);
+
+/// One node's latest record, as another holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heard {
+    pub node: NodeId,
+    pub age: Duration,
+    /// Past this age it has missed several turns, by the way that this record came.
+    pub overdue_after: Duration,
+    pub by_radio: bool,
+    /// Its records take several radio hops, so an old one may mean only that they are slow.
+    pub is_far: bool,
+    pub record: Bytes,
+}
+
+impl Heard {
+    pub fn is_old(&self) -> bool {
+        self.age > self.overdue_after
+    }
+
+    /// It would have been heard from by now, if it were up and not cut off.
+    pub fn is_overdue(&self) -> bool {
+        self.is_old() && !self.is_far
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct Entry {
+    /// On this node's clock, which may have begun later.
+    pub made_ms: i64,
+    pub edition: u8,
+    serial: u8,
+    by_radio: bool,
+    /// It came over the air from a node that wants it passed on there.
+    is_wanted_afar: bool,
+    record: Bytes,
+}
+
+pub struct Board {
+    me: NodeId,
+    graph: Arc<Graph>,
+    cipher: Cipher,
+    rng: ChaCha20Rng,
+    entries: BTreeMap<NodeId, Entry>,
+    /// Until it has one, the board says nothing.
+    own: Option<Record>,
+    next_record: Option<Instant>,
+    /// For each link that is up, whose records it has yet to be given.
+    links: BTreeMap<PortId, BTreeSet<NodeId>>,
+    next_batch: Instant,
+    airs: Vec<Air>,
+    next_tick: Instant,
+    /// The ports on which a carrier should ask for a message now.
+    due: BTreeSet<PortId>,
+    pub(crate) revision: u64,
+}
+
+fn millis(at: Instant) -> i64 {
+    (at.as_micros() / 1000) as i64
+}
+
+impl Entry {
+    pub fn age(&self, now: Instant) -> Duration {
+        Duration::from_millis((millis(now) - self.made_ms).try_into().unwrap_or(0))
+    }
+
+    fn item(&self, now: Instant, node: NodeId, flag: bool) -> Item {
+        Item {
+            node,
+            serial: self.serial,
+            edition: self.edition,
+            flag,
+            age: self.age(now),
+            record: self.record.clone(),
+        }
+    }
+}
+
+impl Board {
+    pub fn new(now: Instant, graph: Arc<Graph>, me: NodeId, keys: &NodeKeys, seed: [u8; 32]) -> Self {
+        let (entries, links, airs, due) = Default::default();
+        let (cipher, rng) = (Cipher::new(keys.gossip()), ChaCha20Rng::from_seed(seed));
+        let (next_batch, next_tick) = (now, now);
+        let (own, next_record) = (None, None);
+        Self {
+            me,
+            graph,
+            cipher,
+            rng,
+            entries,
+            own,
+            next_record,
+            links,
+            next_batch,
+            airs,
+            next_tick,
+            due,
+            revision: 0,
+        }
+    }
+
+    /// Carriers must then report their contacts afresh.
+    pub fn handle_graph(&mut self, graph: Arc<Graph>) {
+        (self.graph, self.links, self.airs, self.due) = (graph, BTreeMap::new(), Vec::new(), BTreeSet::new());
+        self.next_record = self.next_record.map(|_| Instant::ZERO);
+    }
+
+    /// True when the driver should [`Self::publish`] again.
+    pub fn wants_record(&self, now: Instant) -> bool {
+        self.next_record.is_some_and(|due| due <= now)
+    }
+
+    pub fn publish(&mut self, now: Instant, record: Record) {
+        if self.airs.is_empty() {
+            let ports = self.graph.ports_of(self.me).iter().filter(|&&port| self.graph.is_metered(port));
+            self.airs = ports.map(|&port| Air::new(now, &self.graph, port, self.rng.random())).collect();
+        }
+        let is_news = self.own.replace(record).is_some_and(|old| old.gist() != record.gist());
+        let (serial, edition) = match self.entries.get(&self.me) {
+            Some(old) => (old.serial.wrapping_add(1), (old.edition + u8::from(is_news)) % 4),
+            None => (self.rng.random(), 0),
+        };
+        let record = Bytes::copy_from_slice(&record.encode());
+        let entry =
+            Entry { made_ms: millis(now), edition, serial, by_radio: false, is_wanted_afar: false, record };
+        self.keep(self.me, entry, None);
+        self.next_record = Some(now + RECORD_EVERY);
+    }
+
+    pub fn heard(&self, now: Instant) -> Vec<Heard> {
+        let linked = self.entries.keys().filter(|&&node| self.is_linked(now, node));
+        let ports = linked.flat_map(|&node| self.graph.ports_of(node));
+        let near = BTreeSet::from_iter(ports.flat_map(|&port| self.graph.neighbours(port)));
+        let heard = |(&node, entry): (&NodeId, &Entry)| Heard {
+            node,
+            age: entry.age(now),
+            overdue_after: self.overdue_after(node, entry),
+            by_radio: entry.by_radio,
+            is_far: entry.by_radio && !self.graph.ports_of(node).iter().any(|port| near.contains(port)),
+            record: entry.record.clone(),
+        };
+        self.entries.iter().map(heard).collect()
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let is_owed = |(port, owed): (&PortId, &BTreeSet<_>)| !owed.is_empty() && !self.due.contains(port);
+        let batch = self.links.iter().any(is_owed).then_some(self.next_batch);
+        let tick = (!self.airs.is_empty()).then_some(self.next_tick);
+        [self.next_record, batch, tick].into_iter().flatten().min()
+    }
+
+    /// Call it before the carriers are driven.
+    pub fn drive(&mut self, now: Instant) {
+        let before = self.due.len();
+        if self.next_batch <= now {
+            self.due.extend(self.links.iter().filter(|(_, owed)| !owed.is_empty()).map(|(&port, _)| port));
+            self.next_batch = if self.due.len() > before { now + LINK_PACE } else { self.next_batch };
+        }
+        if self.next_tick <= now && !self.airs.is_empty() {
+            self.next_tick = now + AIR_TICK.mul_f64(0.5 + self.rng.random::<f64>());
+            let has_words = |air: &&Air| {
+                air.is_own_due(now, &self.entries[&self.me]) || !self.worthy(now, air).is_empty()
+            };
+            self.due.extend(Vec::from_iter(self.airs.iter().filter(has_words).map(|air| air.port)));
+        }
+        self.revision += u64::from(self.due.len() > before);
+    }
+
+    pub(crate) fn port(&self, carrier: CarrierId, segment: SegmentId) -> Option<PortId> {
+        self.graph.port_on(self.me, carrier, segment)
+    }
+
+    /// Each with whether it is metered.
+    pub(crate) fn segments_due(&self, carrier: CarrierId) -> impl Iterator<Item = (SegmentId, bool)> {
+        let owned = self.due.iter().map(|&port| (self.graph.owner(port), self.graph.is_metered(port)));
+        owned
+            .filter(move |((owner, _), _)| *owner == carrier)
+            .map(|((_, segment), is_metered)| (segment, is_metered))
+    }
+
+    pub(crate) fn handle_contact(&mut self, port: PortId, state: ContactState) {
+        match state {
+            _ if self.graph.is_metered(port) => {}
+            ContactState::Up | ContactState::Suspect => {
+                self.links.entry(port).or_insert_with(|| self.entries.keys().copied().collect());
+            }
+            ContactState::Down | ContactState::Foreign => {
+                self.links.remove(&port);
+                self.due.remove(&port);
+            }
+        }
+    }
+
+    /// False if the message is malformed.
+    pub(crate) fn handle_message(
+        &mut self,
+        now: Instant,
+        port: PortId,
+        from: NodeId,
+        message: &[u8],
+    ) -> bool {
+        let Some(items) = self.cipher.open(from, message) else { return false };
+        let (is_air, air) = (self.graph.is_metered(port), self.airs.iter().position(|air| air.port == port));
+        if let Some(air) = air.filter(|_| items.iter().any(|item| item.node != from)) {
+            self.airs[air].count_relay(now, message.len(), false, self.rng.random());
+        }
+        for Item { node, serial, edition, flag, age, record } in items {
+            if node == self.me || node.index() >= self.graph.plan().region.nodes.len() {
+                continue;
+            }
+            let made_ms = millis(now) - age.as_millis() as i64;
+            let entry = Entry {
+                made_ms,
+                edition,
+                serial,
+                by_radio: is_air || flag,
+                is_wanted_afar: is_air && flag,
+                record,
+            };
+            // The same record comes back a little younger or older, as its time on the way is not counted.
+            let is_same = |held: &Entry| held.serial == serial && held.record == entry.record;
+            let held = self.entries.get_mut(&node);
+            let was_unwanted = held.as_ref().is_none_or(|held| !(is_same(held) && held.is_wanted_afar));
+            let heard = match held {
+                Some(held) if is_same(held) => {
+                    held.is_wanted_afar |= entry.is_wanted_afar;
+                    held.clone()
+                }
+                Some(held) if held.made_ms >= made_ms => entry,
+                _ => self.keep(node, entry, Some(port)),
+            };
+            if let Some(air) = air.filter(|_| flag) {
+                self.airs[air].count_told(node, &heard, was_unwanted);
+            }
+        }
+        true
+    }
+
+    pub(crate) fn message(&mut self, now: Instant, port: PortId, most_bytes: usize) -> Option<Bytes> {
+        if !self.due.contains(&port) {
+            return None;
+        }
+        let room = most_bytes.saturating_sub(wire::HEADER_BYTES);
+        let items = match self.airs.iter().position(|air| air.port == port) {
+            Some(air) => self.items_for_air(now, air, room)?,
+            None => self.items_for_link(now, port, room),
+        };
+        if self.links.get(&port).is_none_or(BTreeSet::is_empty) {
+            self.due.remove(&port);
+            self.revision += 1;
+        }
+        (!items.is_empty()).then(|| self.cipher.seal(self.me, self.rng.random(), &items))
+    }
+
+    fn keep(&mut self, node: NodeId, entry: Entry, came_by: Option<PortId>) -> Entry {
+        for (&port, owed) in &mut self.links {
+            _ = if Some(port) == came_by { owed.remove(&node) } else { owed.insert(node) };
+        }
+        self.entries.insert(node, entry.clone());
+        entry
+    }
+
+    fn items_for_link(&mut self, now: Instant, port: PortId, mut room: usize) -> Vec<Item> {
+        let (mut items, owed) = (Vec::new(), self.links.entry(port).or_default());
+        while let Some(&node) = owed.first() {
+            let item = self.entries[&node].item(now, node, self.entries[&node].by_radio);
+            let Some(left) = room.checked_sub(item.encoded_len()) else { break };
+            (room, _) = (left, owed.remove(&node));
+            items.extend((item.age < wire::OLDEST).then_some(item));
+        }
+        items
+    }
+
+    /// `None` if not even one fits, in which case a later frame may have room.
+    fn items_for_air(&mut self, now: Instant, index: usize, room: usize) -> Option<Vec<Item>> {
+        let own = self.entries[&self.me].clone();
+        let own_item = own.item(now, self.me, self.is_far_from_gateways(now));
+        let mut room = room.checked_sub(own_item.encoded_len())?;
+        let worthy = self.worthy(now, &self.airs[index]);
+        let (air, mut items) = (&mut self.airs[index], Vec::new());
+        if air.is_own_due(now, &own) {
+            air.count_own(now, &own);
+            items.push(own_item);
+        } else {
+            room += own_item.encoded_len();
+        }
+        let mut relayed_bytes = 0;
+        for node in worthy {
+            let item = self.entries[&node].item(now, node, true);
+            let Some(left) = room.checked_sub(item.encoded_len()) else { break };
+            (room, relayed_bytes) = (left, relayed_bytes + item.encoded_len());
+            air.count_told(node, &self.entries[&node], false);
+            if !items.iter().any(|first| first.node == node) {
+                items.push(item);
+            }
+        }
+        if relayed_bytes > 0 {
+            air.count_relay(now, wire::HEADER_BYTES + relayed_bytes, true, 0.0);
+        }
+        Some(items)
+    }
+
+    /// The records to pass on there now, the worthiest first. While links join all gateways, they need no radio.
+    fn worthy(&self, now: Instant, air: &Air) -> Vec<NodeId> {
+        if !air.may_relay(now) {
+            return Vec::new();
+        }
+        let region = &self.graph.plan().region;
+        let gathers = self.is_gateway(self.me) || !self.links.is_empty();
+        if gathers
+            && region.node_ids().filter(|&node| self.is_gateway(node)).all(|node| self.is_linked(now, node))
+        {
+            return Vec::new();
+        }
+        let known = self.entries.iter().filter(|(_, entry)| gathers || entry.is_wanted_afar);
+        let worth = |(&node, entry): (&NodeId, &Entry)| {
+            Some((air.worth(now, node, entry, self.is_gateway(node))?, node))
+        };
+        let mut worthy = Vec::from_iter(known.filter_map(worth));
+        worthy.sort_by_key(|&(worth, node)| std::cmp::Reverse((worth, self.entries[&node].made_ms)));
+        worthy.into_iter().map(|(_, node)| node).collect()
+    }
+
+    /// Whether no gateway that is alive would hear this node's record from itself.
+    fn is_far_from_gateways(&self, now: Instant) -> bool {
+        let is_near = |node: NodeId| {
+            let shares = |&port: &PortId| {
+                self.airs.iter().any(|air| self.graph.neighbours(air.port).any(|to| to == port))
+            };
+            self.is_gateway(node) && self.is_fresh(now, node) && self.graph.ports_of(node).iter().any(shares)
+        };
+        !self.is_gateway(self.me) && !self.entries.keys().copied().any(is_near)
+    }
+
+    fn is_gateway(&self, node: NodeId) -> bool {
+        let node = self.graph.plan().region.node(node);
+        node.kind == NodeKind::Gateway && !node.revoked
+    }
+
+    fn is_linked(&self, now: Instant, node: NodeId) -> bool {
+        self.entries.get(&node).is_some_and(|entry| !entry.by_radio) && self.is_fresh(now, node)
+    }
+
+    fn is_fresh(&self, now: Instant, node: NodeId) -> bool {
+        self.entries.get(&node).is_some_and(|entry| entry.age(now) <= self.overdue_after(node, entry))
+    }
+
+    fn overdue_after(&self, node: NodeId, entry: &Entry) -> Duration {
+        let ports =
+            self.graph.ports_of(node).iter().filter(|&&port| entry.by_radio && self.graph.is_metered(port));
+        PATIENCE_TURNS * ports.map(|&port| air::period(&self.graph, port)).max().unwrap_or(RECORD_EVERY)
+    }
+}

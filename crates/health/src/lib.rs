@@ -1,0 +1,22 @@
+//! Each node's health in a few bytes, spread to every gateway for the operator to watch.
+//!
+//! A [`Board`] is a state machine with no sockets or clock. It rides on the carriers' news, beside the router's.
+//! Nothing that a node does depends on it.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `record` | What a node says of itself |
+//! | `board` | The latest record of each node, and spreading it over links |
+//! | `air` | What to say on a radio channel, and when |
+//! | `wire` | Records as messages |
+//! | `tap` | Stands between a node and a carrier, to add these messages and take them out |
+
+mod air;
+mod board;
+mod record;
+mod tap;
+mod wire;
+
+pub use board::{Board, Heard};
+pub use record::{Battery, Record, Trouble};
+pub use tap::Tapped;

@@ -1,0 +1,150 @@
+//! What a node says of itself.
+
+use std::time::Duration;
+
+const VERSION: u8 = 1;
+const BYTES: usize = 12;
+/// Counts are logarithms to this base, past the few that are exact. That keeps each within about 4%, up to 160 million.
+const COUNT_BASE: f64 = 1.07;
+const EXACT_COUNTS: u8 = 16;
+const NO_BATTERY: u8 = 0x7F;
+const DRAINING: u8 = 0x80;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Record {
+    /// The program's major, minor and patch versions, of which 4, 6 and 6 bits are kept.
+    pub release: [u8; 3],
+    /// The low bits of the plan's serial: enough to tell that two differ.
+    pub plan: u16,
+    /// Of [`Trouble::bit`].
+    pub troubles: u8,
+    /// Emergencies that have yet to leave, and all bundles that have.
+    pub emergencies: u64,
+    pub waiting: u64,
+    /// Of the allowance of its hardest-pressed modem.
+    pub duty_percent: u8,
+    /// Of its quota or of its disk, whichever is fuller.
+    pub disk_percent: u8,
+    pub battery: Option<Battery>,
+    pub uptime: Duration,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Battery {
+    pub percent: u8,
+    pub is_draining: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    Store,
+    Modem,
+    Link,
+    Listener,
+    Plan,
+    OtherVersion,
+    Other,
+}
+
+impl Trouble {
+    pub const ALL: [Self; 7] =
+        [Self::Store, Self::Modem, Self::Link, Self::Listener, Self::Plan, Self::OtherVersion, Self::Other];
+
+    pub fn bit(self) -> u8 {
+        1 << self as u8
+    }
+}
+
+impl Record {
+    pub fn encode(&self) -> [u8; BYTES] {
+        let [major, minor, patch] = self.release.map(u16::from);
+        let release = (major.min(15) << 12 | minor.min(63) << 6 | patch.min(63)).to_be_bytes();
+        let plan = self.plan.to_be_bytes();
+        let battery = self.battery.map_or(NO_BATTERY, |battery| {
+            battery.percent.min(100) | if battery.is_draining { DRAINING } else { 0 }
+        });
+        let [emergencies, waiting, uptime] =
+            [self.emergencies, self.waiting, self.uptime.as_secs() / 60].map(shrink);
+        let (troubles, duty, disk) = (self.troubles, self.duty_percent, self.disk_percent);
+        [
+            VERSION,
+            release[0],
+            release[1],
+            plan[0],
+            plan[1],
+            troubles,
+            emergencies,
+            waiting,
+            duty,
+            disk,
+            battery,
+            uptime,
+        ]
+    }
+
+    /// `None` for another version's, which nodes pass on all the same.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        let &[VERSION, r0, r1, p0, p1, troubles, emergencies, waiting, duty, disk, battery, uptime] = bytes
+        else {
+            return None;
+        };
+        let release = u16::from_be_bytes([r0, r1]);
+        let percent = battery & !DRAINING;
+        Some(Self {
+            release: [release >> 12, release >> 6 & 63, release & 63].map(|part| part as u8),
+            plan: u16::from_be_bytes([p0, p1]),
+            troubles,
+            emergencies: grow(emergencies),
+            waiting: grow(waiting),
+            duty_percent: duty,
+            disk_percent: disk,
+            battery: (percent <= 100).then_some(Battery { percent, is_draining: battery & DRAINING != 0 }),
+            uptime: Duration::from_secs(60 * grow(uptime)),
+        })
+    }
+
+    /// What an operator would act on. A change in it is news, and goes ahead of a mere refresh.
+    pub(crate) fn gist(&self) -> impl PartialEq + use<> {
+        let battery = self.battery.map(|battery| (battery.percent / 25, battery.is_draining));
+        let levels = (self.duty_percent >= 90, self.disk_percent >= 75, (self.waiting / 10 + 1).ilog10());
+        (self.release, self.plan, self.troubles, battery, levels)
+    }
+}
+
+fn shrink(count: u64) -> u8 {
+    let exact = f64::from(EXACT_COUNTS);
+    let count = count as f64;
+    (if count <= exact { count } else { exact + (count / exact).log(COUNT_BASE).round() }) as u8
+}
+
+fn grow(byte: u8) -> u64 {
+    let steps = byte.saturating_sub(EXACT_COUNTS);
+    (f64::from(byte - steps) * COUNT_BASE.powi(steps.into())).round() as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_keeps_its_bytes_and_counts_stay_within_4_percent() {
+        let record = Record {
+            release: [0, 2, 1],
+            plan: 0xABCD,
+            troubles: Trouble::Modem.bit(),
+            emergencies: 3,
+            waiting: 16,
+            duty_percent: 91,
+            disk_percent: 7,
+            battery: Some(Battery { percent: 40, is_draining: true }),
+            uptime: Duration::from_secs(300),
+        };
+        let bytes = [1, 0, 0x81, 0xAB, 0xCD, 2, 3, 16, 91, 7, 0xA8, 5];
+        assert_eq!((record.encode(), Record::decode(&bytes)), (bytes, Some(record)));
+        assert_eq!(Record::decode(&Record::default().encode()), Some(Record::default()));
+        assert_eq!(Record::decode(&[2; BYTES]), None);
+        for count in (0..3000).chain([100_000, 16_000_000]) {
+            assert!(grow(shrink(count)).abs_diff(count) as f64 <= 0.04 * count as f64 + 0.5, "{count}");
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! This node's health record, made from its status and from what only its driver knows.
+
+use std::time::Duration;
+
+use harbor_health::{Battery, Heard, Record};
+use serde::{Deserialize, Serialize};
+
+use crate::Status;
+
+/// What the driver knows of the machine. A node spreads its health only once it has been told this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Machine {
+    /// Of [`harbor_health::Trouble::bit`].
+    pub troubles: u8,
+    /// How full the file system is that holds the store.
+    pub disk_percent: u8,
+    pub battery: Option<Battery>,
+}
+
+/// How well this node knows the health of the others.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct HealthStatus {
+    /// Nodes whose record it holds, itself included.
+    pub heard: u64,
+    pub overdue: u64,
+    pub median_age_s: u64,
+}
+
+impl HealthStatus {
+    pub(crate) fn of(mut heard: Vec<Heard>) -> Self {
+        heard.sort_unstable_by_key(|heard| heard.age);
+        Self {
+            heard: heard.len() as u64,
+            overdue: heard.iter().filter(|heard| heard.is_overdue()).count() as u64,
+            median_age_s: heard.get(heard.len() / 2).map_or(0, |heard| heard.age.as_secs()),
+        }
+    }
+}
+
+pub(crate) fn record(status: &Status, machine: Machine, plan_serial: u64, uptime: Duration) -> Record {
+    let release =
+        [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
+    let quota_percent = 100 * status.store.live_bytes / status.store.quota_bytes.max(1);
+    Record {
+        release: release.map(|part| part.parse().unwrap_or(u8::MAX)),
+        plan: plan_serial as u16,
+        troubles: machine.troubles,
+        emergencies: status.queued[0],
+        waiting: status.queued.iter().sum(),
+        duty_percent: (100.0 * status.radio.duty_used.values().copied().fold(0.0, f64::max)).round() as u8,
+        disk_percent: machine.disk_percent.max(quota_percent.min(100) as u8),
+        battery: machine.battery,
+        uptime,
+    }
+}

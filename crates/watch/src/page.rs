@@ -1,0 +1,103 @@
+//! A survey as a map and a table.
+
+use harbor_draw::parts::{card, gauge, tiles};
+use harbor_draw::{NodeLook, Row, Scene, frame, node_table, words};
+use harbor_health::Record;
+use maud::{Markup, html};
+
+use crate::survey::{Sighting, State, Survey};
+
+/// So that one bundle doesn't look like a flood.
+const FULL_HALO_BUNDLES: u64 = 100;
+const HEADINGS: [&str; 11] = [
+    "State",
+    "Heard",
+    "Waiting",
+    "Emergencies",
+    "Duty",
+    "Disk",
+    "Battery",
+    "Up for",
+    "Plan",
+    "Version",
+    "Needs attention",
+];
+const MAP_NOTE: &str = "Each node as it last reported. Links are drawn as planned, and a channel has the colour of the \
+    most duty that any of its members has spent.";
+const NODES_NOTE: &str = "Every figure in a row is as old as its report. An overdue node has missed three turns: it is down, \
+    cut off, or too busy with mail to report. Old news has come over several radio hops, which can take hours.";
+
+/// `is_lost` if the gateway has stopped answering.
+pub fn draw(survey: &Survey, is_lost: bool) -> String {
+    let scene = scene(survey);
+    let records = || survey.nodes.iter().filter_map(|node| node.record);
+    let content = html! {
+        p.note {
+            "As " (survey.source) " knows it."
+            @if survey.source_has_newer_plan { " It has a newer plan than yours, so nodes may be missing here." }
+        }
+        (tiles([
+            ("Up", format!("{} of {}", survey.count(State::Up), survey.nodes.len())),
+            ("Overdue", words::count(survey.count(State::Overdue))),
+            ("Old news", words::count(survey.count(State::Old))),
+            ("Not heard", words::count(survey.count(State::Unheard))),
+            ("Bundles waiting", words::count(records().map(|record| record.waiting).sum())),
+            ("Emergencies waiting", words::count(records().map(|record| record.emergencies).sum())),
+        ]))
+        (card("Map", MAP_NOTE, scene.draw()))
+        (card("Nodes", NODES_NOTE, node_table(&scene, &HEADINGS, survey.nodes.iter().map(row))))
+    };
+    let state = match is_lost {
+        true => format!("No gateway has answered for {}", words::span(survey.since.as_secs().max(1) as f64)),
+        false => survey.headline(),
+    };
+    frame::scene(&survey.plan.region.name, survey.is_well() && !is_lost, &state, content)
+}
+
+fn scene<'a>(survey: &Survey<'a>) -> Scene<'a> {
+    let region = &survey.plan.region;
+    let meanings = ["bundles waiting", "cut", "overdue or not heard"];
+    let mut scene = Scene { full_load: FULL_HALO_BUNDLES, meanings, ..Scene::of(region) };
+    for sighting in &survey.nodes {
+        let record = sighting.record.unwrap_or_default();
+        let words = sighting
+            .age
+            .map(|_| format!("{} waiting {}", words::count(record.waiting), sighting.age_words()));
+        scene.nodes[sighting.node.index()] = NodeLook {
+            load: record.waiting,
+            duty: f64::from(record.duty_percent) / 100.0,
+            is_down: sighting.state < State::Old,
+            words: words.unwrap_or_default(),
+        };
+    }
+    for (channel, look) in region.channels.iter().zip(&mut scene.channels) {
+        look.duty = channel.members.iter().map(|member| scene.nodes[member.index()].duty).fold(0.0, f64::max);
+    }
+    scene
+}
+
+fn row(sighting: &Sighting) -> Row {
+    let mut cells = vec![
+        html! { span.bad[sighting.state < State::Old].warning[sighting.state == State::Old] { (sighting.state_words()) } },
+        html! { (sighting.age_words()) },
+    ];
+    cells.extend(
+        sighting.record.as_ref().map(|record| figures(record, sighting.has_latest_plan)).unwrap_or_default(),
+    );
+    cells.push(html! { span.prose.bad { (sighting.worries.join("; ")) } });
+    Row { node: sighting.node, cells }
+}
+
+fn figures(record: &Record, has_latest_plan: bool) -> [Markup; 8] {
+    let [major, minor, patch] = record.release;
+    [
+        html! { (words::count(record.waiting)) },
+        html! { (words::count(record.emergencies)) },
+        gauge(f64::from(record.duty_percent) / 100.0),
+        gauge(f64::from(record.disk_percent) / 100.0),
+        html! { @if let Some(battery) = record.battery { (battery.percent) "%" @if battery.is_draining { ", draining" } } },
+        html! { @if record.uptime.is_zero() { "under 1 min" } @else { (words::span(record.uptime.as_secs_f64())) } },
+        html! { @if has_latest_plan { "latest" } @else { span.bad { "another" } } },
+        html! { (major) "." (minor) "." (patch) },
+    ]
+}
