@@ -201,8 +201,7 @@ impl Surveyor<'_> {
 }
 
 /// The region with this kind of modem on every channel.
-pub(crate) fn equipped(region: &Region, kind: ModemKind) -> Region {
-    let mut region = region.clone();
+pub(crate) fn equipped(mut region: Region, kind: ModemKind) -> Region {
     region.equip(kind);
     region.channels.iter_mut().for_each(lift_tiny_duty);
     region

@@ -54,8 +54,13 @@ pub struct Trial {
 
 impl Trial {
     pub fn draw(seed: u64) -> Self {
+        Self::draw_on(seed, Dice::new(!seed).pick(&terrain::MODEMS))
+    }
+
+    /// The traffic is sized for what that modem can carry.
+    pub fn draw_on(seed: u64, modem: ModemKind) -> Self {
         let dice = &mut Dice::new(seed);
-        let region = terrain::draw(dice);
+        let region = terrain::equipped(terrain::draw(dice), modem);
         let residents = traffic::residents(dice, &region);
         let contacts = traffic::contacts(dice, residents.len());
         let storm = Duration::from_secs(dice.pick(&[20, 120, 600, 2400]));
@@ -76,7 +81,6 @@ impl Trial {
             ..Options::default()
         };
         let forged = dice.chance(0.2).then(|| dice.pick(&Target::ALL));
-        let modem = dice.pick(&terrain::MODEMS);
         Self { region, residents, contacts, episodes, storm, refuges, options, forged, modem }
     }
 
@@ -86,12 +90,7 @@ impl Trial {
         let calm = self.calm(&steps).into_iter().map(|action| Step { at: self.storm, action });
         steps.extend(calm.chain([Step { at: self.storm + CALM, action: Action::End }]));
         steps.sort_by_key(|step| step.at);
-        Scenario::new(
-            terrain::equipped(&self.region, self.modem),
-            self.residents.clone(),
-            self.contacts.clone(),
-            steps,
-        )
+        Scenario::new(self.region.clone(), self.residents.clone(), self.contacts.clone(), steps)
     }
 
     pub fn play(&self) -> Result<Pass, Failure> {
@@ -112,7 +111,6 @@ impl Trial {
             still_fails
         };
         try_out(&mut self, &|trial| trial.forged = None);
-        try_out(&mut self, &|trial| trial.modem = ModemKind::Ideal);
         for chunk in [64, 16, 4, 1, 1] {
             let mut first = 0;
             while first < self.episodes.len() {

@@ -25,8 +25,7 @@ fn the_first_seeds_pass() {
 #[test]
 fn the_seeds_that_once_failed_pass() {
     for &seed in ONCE_FAILED {
-        let mut trial = Trial::draw(seed);
-        trial.modem = ModemKind::Ideal;
+        let trial = Trial::draw_on(seed, ModemKind::Ideal);
         trial.play().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
 }
