@@ -10,16 +10,19 @@ use std::time::Duration;
 use harbor_bundle::app::{Refusal, ToApp};
 use harbor_bundle::{Class, Instant, Kind, Lane, Lifetime, Mailbox, Standing};
 use harbor_region::NodeId;
-use harbor_store::Disk;
+use harbor_store::{Disk, Key};
 
 use super::submission::Need;
 use super::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::{Claim, Sender};
+use crate::custody::{Claim, Entry, Sender};
 
 /// The air has no room for bulk while texts, or it, would wait longer than this on its way.
 const TEXT_BACKLOG: Duration = Duration::from_secs(60);
 const BULK_BACKLOG: Duration = Duration::from_secs(1800);
+
+/// Excess leaves at gaps of this many times its own time on the air.
+const EXCESS_PACE: u32 = 10;
 
 /// When to try again, where nothing gives a better guess.
 const RETRY_AFTER: Duration = Duration::from_secs(300);
@@ -100,6 +103,26 @@ impl Apps {
             Refusal::TooLarge { .. } => "refused_too_large",
         });
         self.tell(app, ToApp::Refused { request, refusal });
+    }
+
+    /// How long a resident's excess must wait here. It could not be refused, but like bulk it goes only while the
+    /// air has room, or it would use up duty that others' texts are about to need.
+    pub fn hold_excess<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<Duration> {
+        if entry.standing() != Standing::Excess || !entry.is_own() {
+            return None;
+        }
+        let target = self.whereabouts.far_end(cx, entry.to, entry.course.target)?;
+        if cx.now < self.next_excess {
+            return Some(self.next_excess - cx.now);
+        }
+        let (bytes, life) = (cx.custody.sealed_bytes(key, entry), entry.lifetime.duration());
+        let is_starved = entry.age(cx.custody.clock.second(cx.now)) > life / 8;
+        if !is_starved && matches!(refuse_way(cx, target, bytes, life), Some(Refusal::Overload { .. })) {
+            return Some(RETRY_AFTER);
+        }
+        let [sending, waiting] = [bytes, 0].map(|bytes| cx.routes.estimate(cx.now, target, Lane::Bulk, bytes));
+        self.next_excess = cx.now + (EXCESS_PACE * sending?.saturating_sub(waiting?)).min(RETRY_AFTER);
+        None
     }
 
     /// It is enough that the way to one of the mailbox's claimants has room.

@@ -44,6 +44,7 @@ pub struct Apps {
     sessions: Sessions,
     postponed: Postponed,
     shares: Shares,
+    next_excess: Instant,
     deliveries: Deliveries,
     outputs: VecDeque<(AppConnection, Packet<ToApp>)>,
 }
@@ -56,7 +57,7 @@ impl Apps {
             driven_at: Instant::ZERO,
             sessions: Sessions::default(),
             postponed: Postponed::default(),
-            shares: Shares::default(),
+            shares: Shares::default(), next_excess: Instant::ZERO,
             deliveries: Deliveries::default(),
             outputs: VecDeque::new(),
         };

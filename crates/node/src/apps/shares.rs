@@ -141,8 +141,10 @@ impl Ledger {
         if !self.needs_air {
             return (standing, Duration::ZERO);
         }
+        // Bulk is held to its share by admission.
+        let excess = if kind == Kind::Bulk { standing } else { Standing::Excess };
         self.charge_bytes(class, cost, is_heavy)
-            .map_or((Standing::Excess, Duration::MAX), |wait| (standing, wait))
+            .map_or((excess, Duration::MAX), |wait| (standing, wait))
     }
 
     /// Calls by IP have pools too, as each earns its recipient a claim on the air.
@@ -175,7 +177,7 @@ impl Ledger {
         if deferral.is_zero() && !self.is_desk {
             let is_heavy = is_heavy || (clock - self.now).as_secs_f64() * SENDER.per_s > LIGHT_BYTES;
             let pool = &mut self.pools.bytes[class][usize::from(is_heavy)];
-            deferral = if is_heavy { HEAVY } else { LIGHT }.charge(self.now, pool, cost)?;
+            deferral = if is_heavy { Meter { burst: harbor_routing::knob("HB", 65536.0), per_s: harbor_routing::knob("HR", 16.0), limit_s: harbor_routing::knob("HL", 3600.0) } } else { LIGHT }.charge(self.now, pool, cost)?;
         }
         self.account.bytes[class] = clock;
         Some(deferral)

@@ -116,7 +116,7 @@ impl Apps {
         let route = Route { standing, deferral: deferral(claimed_age, wait), ..course.route() };
         let bundle = Bundle { route, envelope, age };
         // A text that is demoted to the lane of bulk keeps its right to room.
-        let claim = if standing == Standing::Excess && kind != Kind::Bulk {
+        let claim = if standing == Standing::Excess {
             Claim::Text
         } else {
             Claim::of(bundle.lane())

@@ -59,6 +59,9 @@ impl Transit {
         if course.target == cx.me {
             return apps.receive(cx, key, &entry);
         }
+        if let Some(rest) = apps.hold_excess(cx, key, &entry) {
+            return cx.custody.rest(now, key, rest);
+        }
         let step = cx.routes.route(now, Journey { target: course.target, lane: entry.lane, sealed_bytes });
         let Some(step) = step.filter(|step| !step.is_blocked) else {
             return cx.custody.rest(now, key, NO_ROUTE_REST);
