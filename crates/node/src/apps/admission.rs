@@ -12,7 +12,6 @@ use harbor_bundle::{Class, Instant, Kind, Lane, Lifetime, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
-use super::submission::Need;
 use super::{AppId, Apps};
 use crate::context::Context;
 use crate::custody::{Claim, Entry, Sender};
@@ -83,7 +82,7 @@ impl Apps {
         // The size is that of the packed body, and packing may add a byte.
         let refusal = if body_bytes as usize > class.largest_body_bytes() + 1 {
             Some(Refusal::Invalid)
-        } else if !(Need { sender, claim, bytes, to }).fits(cx.custody) {
+        } else if !cx.custody.has_room(claim, bytes) || !cx.custody.is_within_share(sender, claim, bytes) {
             Some(Refusal::Quota { retry_after: RETRY_AFTER })
         } else if class == Class::Bulk {
             self.refuse_bulk(cx, to, sealed_bytes as u32, lifetime)

@@ -45,6 +45,14 @@ impl Apps {
         if goes_at_once {
             return cx.custody.send_on(key, Course::to(keeper, Stage::Open));
         }
+        // Some node found no way to the keeper, so the recipient's shelter may have found none either.
+        if let [Claimant { at, .. }] = claimants[..]
+            && stage == Stage::Open
+            && at != cx.me
+            && cx.routes.has_route(cx.now, at)
+        {
+            return cx.custody.send_on(key, Course::to(at, Stage::Forwarded));
+        }
         let second = cx.custody.clock.second(cx.now);
         let least = if is_staying && stage != Stage::Open { VISITORS_TERM } else { TERMS[0] };
         let until = second + entry.age(second).clamp(least, TERMS[1]);
@@ -137,9 +145,7 @@ impl Apps {
             // The keeper has served the others.
             Stage::Copy => true,
             Stage::Forwarded => round.placed,
-            Stage::Open | Stage::Hinted => {
-                round.placed && !owed_elsewhere && entry.course.stage == Stage::Hinted
-            }
+            Stage::Open | Stage::Hinted => round.placed && !owed_elsewhere,
         };
         if is_done {
             cx.custody.let_go(cx.now, key, entry);

@@ -28,30 +28,26 @@ const SHORTCUT_WAIT: Duration = Duration::from_secs(2);
 /// An app then submits its whole outbox, so it is not asked often.
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(2);
 
+/// Of one app. The rest come again with these.
+const MAX_NEEDS: usize = 32;
+
 /// An app that has attached submits all that it still cares about within this time.
 const RESUBMISSION_TIME: Duration = Duration::from_secs(30);
 
 /// The apps that are waiting for room.
 #[derive(Default)]
 pub struct Postponed {
-    /// Of each app's unsaved envelopes, the one that is easiest to make room for.
-    needs: BTreeMap<AppId, Need>,
+    /// Of each app's unsaved envelopes, the smallest for each mailbox and claim.
+    needs: BTreeMap<AppId, Vec<Need>>,
     next_look: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Need {
-    pub sender: Sender,
-    pub claim: Claim,
-    pub bytes: u64,
-    pub to: Mailbox,
-}
-
-impl Need {
-    pub fn fits<D: Disk>(self, custody: &Custody<D>) -> bool {
-        custody.has_room(self.claim, self.bytes)
-            && custody.is_within_share(self.sender, self.claim, self.bytes)
-    }
+struct Need {
+    sender: Sender,
+    claim: Claim,
+    bytes: u64,
+    to: Mailbox,
 }
 
 impl Postponed {
@@ -64,9 +60,11 @@ impl Postponed {
     }
 
     fn add(&mut self, now: Instant, app: AppId, need: Need) {
-        let easiest = self.needs.entry(app).or_insert(need);
-        if (need.claim, easiest.bytes) > (easiest.claim, need.bytes) {
-            *easiest = need;
+        let needs = self.needs.entry(app).or_default();
+        match needs.iter().position(|other| (other.to, other.claim) == (need.to, need.claim)) {
+            Some(place) => needs[place].bytes = needs[place].bytes.min(need.bytes),
+            None if needs.len() < MAX_NEEDS => needs.push(need),
+            None => {}
         }
         self.next_look.get_or_insert(now + LOOK_FOR_ROOM_EVERY);
     }
@@ -157,24 +155,19 @@ impl Apps {
     /// A message for someone who is attached here is receipted at once, and gives its room back. But it must
     /// leave the reserve, which that receipt may need.
     fn has_room_for<D: Disk>(&self, cx: &mut Context<D>, Need { sender, claim, bytes, to }: Need) -> bool {
-        let [room, share] = match self.is_attended(to) {
-            true => [Claim::Text, Claim::Relief].map(|least| claim.max(least)),
-            false => [claim; 2],
-        };
-        cx.custody.can_store(claim)
-            && cx.custody.has_room(room, bytes)
-            && cx.custody.is_within_share(sender, share, bytes)
+        let room = if self.is_attended(to) { claim.max(Claim::Text) } else { claim };
+        cx.custody.can_store(claim) && cx.custody.has_room(room, bytes) && cx.custody.may_submit(sender, claim, to, bytes)
     }
 
     pub fn recall_postponed<D: Disk>(&mut self, cx: &mut Context<D>) {
         if self.postponed.next_look.take_if(|look| *look <= cx.now).is_none() {
             return;
         }
-        for (app, need) in std::mem::take(&mut self.postponed.needs) {
-            if self.has_room_for(cx, need) {
+        for (app, needs) in std::mem::take(&mut self.postponed.needs) {
+            if needs.iter().any(|&need| self.has_room_for(cx, need)) {
                 self.tell(app, ToApp::Resubmit);
             } else {
-                self.postponed.add(cx.now, app, need);
+                needs.into_iter().for_each(|need| self.postponed.add(cx.now, app, need));
             }
         }
     }

@@ -5,7 +5,7 @@ use harbor_region::NodeId;
 use harbor_store::{Disk, RECORD_OVERHEAD_BYTES};
 use rustc_hash::FxHashMap;
 
-use super::{Custody, Entry, Sender, record};
+use super::{Custody, Entry, Role, Sender, record};
 
 /// Memory grows with the count of bundles, so a store is also full at this many: about 200 MiB.
 const MAX_BUNDLES: u64 = 4_000_000;
@@ -14,8 +14,9 @@ const MAX_BUNDLES: u64 = 4_000_000;
 const CROWDED_PERCENT: u64 = 40;
 const SHARE_PERCENT: u64 = 10;
 
-/// Receipts may go beyond it, or two senders at their limits could never release each other's messages.
-const RECEIPT_SHARE_PERCENT: u64 = 60;
+/// What is sealed already may go beyond a sender's share, up to this, if its mailbox is within its own. Otherwise
+/// mail for one who never comes back would hold up the rest, and the receipts that release others' mail.
+const SEALED_SHARE_PERCENT: u64 = 60;
 
 /// What a failing disk may leave waiting in memory: some thousands of emergency texts.
 const MAX_STRANDED_BYTES: u64 = 1 << 20;
@@ -33,28 +34,41 @@ pub enum Claim {
     Emergency,
 }
 
-/// How many bundles, and how many bytes, are held for each mailbox at each target. This node's own
-/// residents' don't count: they have their senders' shares, and are kept for repair after they have left.
+/// How many bundles, and how many bytes, are held for each mailbox.
 #[derive(Default)]
-pub struct Destinations(FxHashMap<(Mailbox, NodeId), (u32, u64)>);
+pub struct Destinations(FxHashMap<(Mailbox, Holding), (u32, u64)>);
+
+/// Residents' own bundles are kept after they have left, so they must not use up the share of passing mail.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Holding {
+    BoundFor(NodeId),
+    OwnMessages,
+    OwnReceipts,
+}
 
 impl Destinations {
+    fn of(entry: &Entry) -> (Mailbox, Holding) {
+        let holding = match entry.role {
+            Role::Transit | Role::Note => Holding::BoundFor(entry.course.target),
+            Role::OwnMessage => Holding::OwnMessages,
+            Role::OwnReceipt => Holding::OwnReceipts,
+        };
+        (entry.to, holding)
+    }
+
+    fn bytes(&self, mailbox: Mailbox, holding: Holding) -> u64 {
+        self.0.get(&(mailbox, holding)).map_or(0, |&(_, bytes)| bytes)
+    }
+
     pub(super) fn add(&mut self, entry: &Entry, bytes: usize) {
-        if entry.is_own() {
-            return;
-        }
-        let held = self.0.entry((entry.to, entry.course.target)).or_default();
+        let held = self.0.entry(Self::of(entry)).or_default();
         *held = (held.0 + 1, held.1 + bytes as u64);
     }
 
     /// A corrupt record's size is lost, so it is the count that ends an entry.
     pub(super) fn subtract(&mut self, entry: &Entry, bytes: usize) {
-        if entry.is_own() {
-            return;
-        }
-        let destination = (entry.to, entry.course.target);
-        if let Some((count @ 2.., held_bytes)) = self.0.remove(&destination) {
-            self.0.insert(destination, (count - 1, held_bytes.saturating_sub(bytes as u64)));
+        if let Some((count @ 2.., held_bytes)) = self.0.remove(&Self::of(entry)) {
+            self.0.insert(Self::of(entry), (count - 1, held_bytes.saturating_sub(bytes as u64)));
         }
     }
 
@@ -63,7 +77,7 @@ impl Destinations {
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        self.0.capacity() * size_of::<((Mailbox, NodeId), (u32, u64))>()
+        self.0.capacity() * size_of::<((Mailbox, Holding), (u32, u64))>()
     }
 }
 
@@ -105,22 +119,27 @@ impl<D: Disk> Custody<D> {
 
     /// Whether a sender who also held this many more bytes would still leave room for others.
     pub fn is_within_share(&self, sender: Sender, claim: Claim, more_bytes: u64) -> bool {
-        let held_bytes = self.held_by(sender);
-        let share_percent = if claim == Claim::Relief { RECEIPT_SHARE_PERCENT } else { SHARE_PERCENT };
-        claim == Claim::Emergency || self.is_fair(held_bytes, more_bytes, share_percent)
+        claim == Claim::Emergency || self.is_fair(self.held_by(sender), more_bytes)
+    }
+
+    /// The same for an envelope that is sealed, and so can't be refused.
+    pub fn may_submit(&self, sender: Sender, claim: Claim, to: Mailbox, more_bytes: u64) -> bool {
+        let holding = if claim == Claim::Relief { Holding::OwnReceipts } else { Holding::OwnMessages };
+        self.is_within_share(sender, claim, more_bytes)
+            || self.is_fair(self.destinations.bytes(to, holding), more_bytes)
+                && self.held_by(sender) * 100 <= self.quota_bytes * SEALED_SHARE_PERCENT
     }
 
     /// Whether this many more bytes for one destination would still leave room for others. Its mail may
     /// wait for days, and all that must pass through this node would wait behind it.
     pub fn is_within_share_of(&self, mailbox: Mailbox, target: NodeId, more_bytes: u64) -> bool {
-        let held_bytes = self.destinations.0.get(&(mailbox, target)).map_or(0, |&(_, bytes)| bytes);
-        self.is_fair(held_bytes, more_bytes, SHARE_PERCENT)
+        self.is_fair(self.destinations.bytes(mailbox, Holding::BoundFor(target)), more_bytes)
     }
 
-    fn is_fair(&self, held_bytes: u64, more_bytes: u64, share_percent: u64) -> bool {
+    fn is_fair(&self, held_bytes: u64, more_bytes: u64) -> bool {
         held_bytes == 0
             || self.percent_full_with(more_bytes) < CROWDED_PERCENT
-            || (held_bytes + more_bytes) * 100 <= self.quota_bytes * share_percent
+            || (held_bytes + more_bytes) * 100 <= self.quota_bytes * SHARE_PERCENT
     }
 
     /// While the disk fails nothing is acknowledged, but emergencies still pass through memory.
