@@ -23,12 +23,15 @@ struct Meter {
 }
 
 /// One sender's bytes of each class. The burst is more than the busiest resident sends in a storm.
-const SENDER: Meter = Meter { burst: 32_768.0, per_s: 4.0, limit_s: 3600.0 };
+const SENDER: Meter = Meter { burst: 24_576.0, per_s: 4.0, limit_s: 1800.0 };
 
 /// The bytes of senders who owe at most `LIGHT_BYTES`, and of the rest.
 const LIGHT: Meter = Meter { burst: 262_144.0, per_s: 60.0, limit_s: 3600.0 };
 const HEAVY: Meter = Meter { burst: 65_536.0, per_s: 16.0, limit_s: 3600.0 };
 const LIGHT_BYTES: f64 = 2048.0;
+
+/// The bytes of further calls that were demoted to texts.
+const DEMOTED: Meter = Meter { burst: 8192.0, per_s: 4.0, limit_s: 1800.0 };
 
 /// One sender's emergencies, by count: enough for a frantic few minutes, and then one a minute.
 const CALLER: Meter = Meter { burst: 10.0, per_s: 1.0 / 60.0, limit_s: 0.0 };
@@ -80,6 +83,7 @@ struct Pools {
     first_calls: Instant,
     further_calls: Instant,
     replies: Instant,
+    demoted: Instant,
 }
 
 /// A copy of one sender's clocks. What is charged to it counts once it is committed.
@@ -119,12 +123,12 @@ impl Ledger {
     /// How a bundle travels: its standing, and how much later than now it falls due.
     pub fn charge(&mut self, kind: Kind, sealed_bytes: u64) -> (Standing, Duration) {
         let cost = sealed_bytes as f64 + OVERHEAD_BYTES;
-        let mut is_heavy = self.is_untracked;
+        let mut is_further = false;
         let (standing, class) = match kind {
             Kind::Emergency => {
                 let until = std::mem::replace(&mut self.account.has_called_until, self.now + CALL_MEMORY);
-                is_heavy |= self.now < until;
-                match self.charge_call(cost, is_heavy) {
+                is_further = self.is_untracked || self.now < until;
+                match self.charge_call(cost, is_further) {
                     Some(deferral) => return (Standing::Fresh, deferral),
                     None => (Standing::Demoted, 0),
                 }
@@ -143,7 +147,7 @@ impl Ledger {
         }
         // Bulk is held to its share by admission.
         let excess = if kind == Kind::Bulk { standing } else { Standing::Excess };
-        self.charge_bytes(class, cost, is_heavy)
+        self.charge_bytes(class, cost, is_further)
             .map_or((excess, Duration::MAX), |wait| (standing, wait))
     }
 
@@ -169,15 +173,20 @@ impl Ledger {
         Some(deferral)
     }
 
-    fn charge_bytes(&mut self, class: usize, cost: f64, is_heavy: bool) -> Option<Duration> {
+    fn charge_bytes(&mut self, class: usize, cost: f64, is_further_call: bool) -> Option<Duration> {
         let mut clock = self.account.bytes[class];
         let mut deferral =
             SENDER.charge(self.now, &mut clock, if self.is_desk { cost / DESK_FACTOR } else { cost })?;
         // What is deferred already must not use up a pool that others need.
         if deferral.is_zero() && !self.is_desk {
-            let is_heavy = is_heavy || (clock - self.now).as_secs_f64() * SENDER.per_s > LIGHT_BYTES;
-            let pool = &mut self.pools.bytes[class][usize::from(is_heavy)];
-            deferral = if is_heavy { Meter { burst: harbor_routing::knob("HB", 65536.0), per_s: harbor_routing::knob("HR", 16.0), limit_s: harbor_routing::knob("HL", 3600.0) } } else { LIGHT }.charge(self.now, pool, cost)?;
+            let is_heavy = self.is_untracked || (clock - self.now).as_secs_f64() * SENDER.per_s > LIGHT_BYTES;
+            let [light, heavy] = &mut self.pools.bytes[class];
+            let (meter, pool) = match (is_further_call, is_heavy) {
+                (true, _) => (DEMOTED, &mut self.pools.demoted),
+                (false, true) => (HEAVY, heavy),
+                (false, false) => (LIGHT, light),
+            };
+            deferral = meter.charge(self.now, pool, cost)?;
         }
         self.account.bytes[class] = clock;
         Some(deferral)
@@ -253,7 +262,7 @@ mod tests {
     fn an_ordinary_burst_is_unstamped_also_beside_a_hog() {
         let mut shares = Shares::default();
         let hog: Vec<_> = (0..1000).map(|_| send(&mut shares, 0, 0, Kind::Normal, 8192)).collect();
-        assert_eq!(hog.iter().filter(|(standing, _)| *standing != Standing::Excess).count(), 5);
+        assert_eq!(hog.iter().filter(|(standing, _)| *standing != Standing::Excess).count(), 3);
         for text in 0..2500 {
             let sender = if text % 10 == 0 { 1 } else { 2 + text % 300 };
             assert_eq!(send(&mut shares, u64::from(text) / 20, sender, Kind::Normal, 70), UNSTAMPED);
