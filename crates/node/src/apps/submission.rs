@@ -14,7 +14,7 @@ use harbor_store::{Disk, Key};
 use super::shares::{Ledger, deferral_by_ip};
 use super::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::{Ack, Claim, Course, Custody, Entry, Record, Sender, Stage};
+use crate::custody::{Ack, Claim, Course, Entry, Record, Sender, Stage};
 
 /// Keys that first attached this long ago have pools of their own, which no flood of new keys can drain.
 const LONG_KNOWN: Duration = Duration::from_secs(24 * 3600);

@@ -1,20 +1,41 @@
 //! The project's small scenarios, each on three seeds.
 
+use std::collections::HashSet;
+
 use harbor_check::Figures;
 use harbor_generate::Story;
+use harbor_region::NodeKind;
+use harbor_scenario::{Action, Body, Digest, Message, What};
 
 use crate::valley::play_within;
 
 fn play(story: Story, limits: &[&str]) -> [Figures; 3] {
     [1, 2, 3].map(|seed| {
-        play_within(&story.generate(seed), seed, &mut (), story == Story::FullStores, limits).1.figures
+        play_within(&story.generate(seed), seed, &mut (), false, limits).1.figures
     })
 }
 
 #[test]
 fn full_stores_refuse_some_messages_but_no_emergency_and_lose_none() {
     let limits = ["unshown=0", "unsettled=0", "emergency_refused=0", "peak_store_bytes=1048576"];
-    assert!(play(Story::FullStores, &limits).iter().all(|figures| figures.get("refused") > Some(0.0)));
+    for seed in 1..=3 {
+        let scenario = Story::FullStores.generate(seed);
+        let (outcome, report) = play_within(&scenario, seed, &mut (), true, &limits);
+        assert!(report.figures.get("refused") > Some(0.0));
+        let is_large_by_radio = |message: &Message| {
+            let home = scenario.region.node(scenario.residents[message.from.index()].home);
+            home.kind == NodeKind::Radio && matches!(message.body, Body::Bytes(8000))
+        };
+        let may_wait: HashSet<_> = (scenario.timeline().unwrap())
+            .filter_map(|step| match step.unwrap().action {
+                Action::Send(message) if is_large_by_radio(&message) => Some(Digest::of(&message.body_bytes())),
+                _ => None,
+            })
+            .collect();
+        for event in outcome.history.iter().filter(|event| event.at.as_secs() >= 900) {
+            assert!(!matches!(event.what, What::Shown { digest, .. } if !may_wait.contains(&digest)), "{event:?}");
+        }
+    }
 }
 
 #[test]

@@ -98,7 +98,8 @@ pub fn full_stores(mut script: Script) -> Scenario {
     });
     script.traffic(60.0..110.0, 1.0, 1.0);
     script.traffic(240.0..270.0, 5.0, 0.05);
-    script.end(900.0)
+    // Writers who have only a radio node send more than its share of an hour's duty.
+    script.end(6.0 * 3600.0)
 }
 
 /// A valley in which each node hears only the two on either side of it.
