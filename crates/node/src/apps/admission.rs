@@ -119,7 +119,8 @@ impl Apps {
         if !is_starved && matches!(refuse_way(cx, target, bytes, life), Some(Refusal::Overload { .. })) {
             return Some(RETRY_AFTER);
         }
-        let [sending, waiting] = [bytes, 0].map(|bytes| cx.routes.estimate(cx.now, target, Lane::Bulk, bytes));
+        let [sending, waiting] =
+            [bytes, 0].map(|bytes| cx.routes.estimate(cx.now, target, Lane::Bulk, bytes));
         self.next_excess = cx.now + (EXCESS_PACE * sending?.saturating_sub(waiting?)).min(RETRY_AFTER);
         None
     }

@@ -57,7 +57,8 @@ impl Apps {
             driven_at: Instant::ZERO,
             sessions: Sessions::default(),
             postponed: Postponed::default(),
-            shares: Shares::default(), next_excess: Instant::ZERO,
+            shares: Shares::default(),
+            next_excess: Instant::ZERO,
             deliveries: Deliveries::default(),
             outputs: VecDeque::new(),
         };

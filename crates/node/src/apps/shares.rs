@@ -147,8 +147,7 @@ impl Ledger {
         }
         // Bulk is held to its share by admission.
         let excess = if kind == Kind::Bulk { standing } else { Standing::Excess };
-        self.charge_bytes(class, cost, is_further)
-            .map_or((excess, Duration::MAX), |wait| (standing, wait))
+        self.charge_bytes(class, cost, is_further).map_or((excess, Duration::MAX), |wait| (standing, wait))
     }
 
     /// Calls by IP have pools too, as each earns its recipient a claim on the air.

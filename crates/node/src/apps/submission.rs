@@ -114,11 +114,7 @@ impl Apps {
         let route = Route { standing, deferral: deferral(claimed_age, wait), ..course.route() };
         let bundle = Bundle { route, envelope, age };
         // A text that is demoted to the lane of bulk keeps its right to room.
-        let claim = if standing == Standing::Excess {
-            Claim::Text
-        } else {
-            Claim::of(bundle.lane())
-        };
+        let claim = if standing == Standing::Excess { Claim::Text } else { Claim::of(bundle.lane()) };
         let need = Need { sender, claim, bytes, to };
         let record = Record { sender: Some(sender), ..cx.custody.record_of(cx.now, id, bundle) };
         let Some(key) = self.has_room_for(cx, need).then(|| cx.custody.take(&record)).flatten() else {
@@ -156,7 +152,9 @@ impl Apps {
     /// leave the reserve, which that receipt may need.
     fn has_room_for<D: Disk>(&self, cx: &mut Context<D>, Need { sender, claim, bytes, to }: Need) -> bool {
         let room = if self.is_attended(to) { claim.max(Claim::Text) } else { claim };
-        cx.custody.can_store(claim) && cx.custody.has_room(room, bytes) && cx.custody.may_submit(sender, claim, to, bytes)
+        cx.custody.can_store(claim)
+            && cx.custody.has_room(room, bytes)
+            && cx.custody.may_submit(sender, claim, to, bytes)
     }
 
     pub fn recall_postponed<D: Disk>(&mut self, cx: &mut Context<D>) {

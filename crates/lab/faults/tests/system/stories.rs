@@ -10,9 +10,7 @@ use harbor_scenario::{Action, Body, Digest, Message, What};
 use crate::valley::play_within;
 
 fn play(story: Story, limits: &[&str]) -> [Figures; 3] {
-    [1, 2, 3].map(|seed| {
-        play_within(&story.generate(seed), seed, &mut (), false, limits).1.figures
-    })
+    [1, 2, 3].map(|seed| play_within(&story.generate(seed), seed, &mut (), false, limits).1.figures)
 }
 
 #[test]
@@ -23,17 +21,23 @@ fn full_stores_refuse_some_messages_but_no_emergency_and_lose_none() {
         let (outcome, report) = play_within(&scenario, seed, &mut (), true, &limits);
         assert!(report.figures.get("refused") > Some(0.0));
         let is_large_by_radio = |message: &Message| {
-            let home = scenario.region.node(scenario.residents[message.from.index()].home);
-            home.kind == NodeKind::Radio && matches!(message.body, Body::Bytes(8000))
+            let kinds = [message.from, message.to]
+                .map(|end| scenario.region.node(scenario.residents[end.index()].home).kind);
+            kinds.contains(&NodeKind::Radio) && matches!(message.body, Body::Bytes(8000))
         };
         let may_wait: HashSet<_> = (scenario.timeline().unwrap())
             .filter_map(|step| match step.unwrap().action {
-                Action::Send(message) if is_large_by_radio(&message) => Some(Digest::of(&message.body_bytes())),
+                Action::Send(message) if is_large_by_radio(&message) => {
+                    Some(Digest::of(&message.body_bytes()))
+                }
                 _ => None,
             })
             .collect();
         for event in outcome.history.iter().filter(|event| event.at.as_secs() >= 900) {
-            assert!(!matches!(event.what, What::Shown { digest, .. } if !may_wait.contains(&digest)), "{event:?}");
+            assert!(
+                !matches!(event.what, What::Shown { digest, .. } if !may_wait.contains(&digest)),
+                "{event:?}"
+            );
         }
     }
 }

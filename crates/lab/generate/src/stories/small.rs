@@ -98,7 +98,7 @@ pub fn full_stores(mut script: Script) -> Scenario {
     });
     script.traffic(60.0..110.0, 1.0, 1.0);
     script.traffic(240.0..270.0, 5.0, 0.05);
-    // Writers who have only a radio node send more than its share of an hour's duty.
+    // Large messages of those who have only a radio node take more than their share of an hour's duty.
     script.end(6.0 * 3600.0)
 }
 
