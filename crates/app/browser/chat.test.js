@@ -106,11 +106,11 @@ test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
     await Promise.all([omar.inspect("gap"), ines.inspect("radio")]);
   });
 
-  await step("a file that the radios can’t carry is refused, with a time to try again", async () => {
+  await step("a file that the radios can’t carry is refused, with the size that they can", async () => {
     await ines.pick("Attach a photo or file", { ...survey, name: "film.bin", buffer: randomBytes(8_300_000) });
     await ines.dialog.waitFor();
     await ines.press("Send");
-    await ines.sees("film.bin", "Not sent", /too busy for files. Try again after \d/);
+    await ines.sees("film.bin", "Not sent", /too large for the links that work now. Send up to \d/);
     await ines.list.getByText("Not delivered").waitFor();
     await ines.inspect("refused");
   });
@@ -199,14 +199,17 @@ test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
     await omar.press("Back up");
     for (const box of await omar.dialog.getByLabel("Passphrase").all()) await box.fill(PASSPHRASE);
     const backup = await omar.save("Save the backup");
-    await omarApp.stop();
-    await omar.isTold(/can’t reach the app/);
-
     const moved = await Screen.open(browser, (await village.startApp("moved")).link, PHONE);
     await moved.press("Restore from a backup");
     await moved.dialog.getByLabel("Backup").setInputFiles(backup);
     await moved.dialog.getByLabel("Passphrase").fill(PASSPHRASE);
     await moved.press("Restore");
+    await omar.isTold(/Your messages go to another device/);
+    await omar.inspect("displaced");
+    await omar.press("Use this device");
+    await moved.isTold(/Your messages go to another device/);
+    await omarApp.stop();
+    await omar.isTold(/can’t reach the app/);
     await moved.openChat(MARKED_NAME);
     await moved.sees(MARKED_TEXT);
     await moved.say("Back again");

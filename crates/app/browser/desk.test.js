@@ -45,7 +45,9 @@ test("a desk's queue", { timeout: 900_000 }, async (context) => {
     await prompt.getByRole("button", { name: "Mark as handled" }).dblclick({ delay: 80 });
     await prompt.getByText("A child is inside").waitFor();
     await desk.isTold(/Open emergencies: 2/);
+    await desk.sees("Smoke from the mill", "Handled");
     await desk.press("Undo");
+    await desk.thread.getByText("Handled").waitFor({ state: "hidden" });
     await desk.isTold(/Open emergencies: 3/);
   });
 
@@ -61,7 +63,12 @@ test("a desk's queue", { timeout: 900_000 }, async (context) => {
   });
 
   await step("one that comes just before the click stays open, and nobody is blocked", async () => {
+    await desk.signals();
     call("ada", "Now the roof is falling");
+    // The conversation is open in a window with the focus, and still the alarm goes on.
+    await desk.isSignalled(/siren/);
+    await desk.signals();
+    await desk.isSignalled(/siren/);
     await prompt.getByRole("button", { name: "Mark as handled" }).dblclick();
     await prompt.getByText("Now the roof is falling").waitFor();
     await prompt.getByRole("button", { name: "Mark as handled" }).dblclick();

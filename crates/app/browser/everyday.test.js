@@ -1,7 +1,7 @@
 // What a resident expects of any messenger: drafts, unread marks, notifications, photos, and their language.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -9,8 +9,7 @@ import { test } from "node:test";
 import { PHONE, Screen } from "./screen.js";
 import { begin } from "./story.js";
 
-/** The start of a HEIC file, which only Safari could draw. */
-const HEIC = Buffer.from("\0\0\0\x18ftypheic\0\0\0\0mif1heic", "latin1");
+const HEIC = readFileSync(join(import.meta.dirname, "../../engine/tests/red-and-blue.heic"));
 const ARABIC = "نحن بخير، الماء عند الباب!";
 
 test("a resident's day", { timeout: 900_000 }, async (context) => {
@@ -79,7 +78,7 @@ test("a resident's day", { timeout: 900_000 }, async (context) => {
       const buffer = await me.page.screenshot({ clip: { x: 0, y: 0, width, height } });
       return { name, mimeType: "image/png", buffer };
     };
-    const heic = { name: "roof.HEIC", mimeType: "application/octet-stream", buffer: HEIC };
+    const heic = { name: "roof.HEIC", mimeType: "application/octet-stream", buffer: HEIC.subarray(0, 100) };
     const files = [
       await picture("tall.png", 175, 700),
       await picture("wide.png", 375, 120),
@@ -92,6 +91,13 @@ test("a resident's day", { timeout: 900_000 }, async (context) => {
     await me.dialog.getByRole("button", { name: "Send", exact: true }).dblclick();
     await me.sees("roof.HEIC");
     assert.equal(await me.thread.locator(".attachment").count(), 3);
+  });
+
+  await step("a HEIC photo is shrunk like any other", async () => {
+    await me.pick("Attach a photo or file", { name: "flag.heic", mimeType: "image/heic", buffer: HEIC });
+    await me.dialog.getByRole("img", { name: "flag.heic" }).waitFor();
+    await me.press("Send");
+    await me.thread.getByRole("img", { name: "Photo: flag.jpg" }).waitFor();
   });
 
   await step("a tall photo is shown whole, and opens in a viewer", async () => {

@@ -39,7 +39,8 @@ export const tellNews = coalesced(async () => {
   const unseen = messages.filter(({ contact }) => contact !== openKey() || !isWatched());
   if (messages[0]?.is_emergency) startSiren();
   else if (unseen.length > 0) chime();
-  if (status().attention.unseen_emergencies === 0) stopSiren();
+  // A desk's window may have the focus while its chair is empty.
+  if (status().attention[me?.is_desk ? "open_emergencies" : "unseen_emergencies"] === 0) stopSiren();
   unseen.slice(0, MOST_NOTIFIED).forEach(tell);
 });
 

@@ -1,10 +1,27 @@
 // Drawing pictures: shrinking a photo, and the two directions of a QR code.
 
+import { ask } from "./backend.js";
 import { el } from "./dom.js";
+import { decode, encode } from "./files.js";
 import { t } from "./language.js";
 
 /** The light border that the QR standard asks for. */
 const QUIET_MODULES = 4;
+
+/** Several times what a phone's camera writes. */
+const LARGEST_HEIC_BYTES = 32 * 1024 * 1024;
+
+/**
+ * A picture, ready to draw. Only Safari decodes HEIC itself, so elsewhere the app is asked to.
+ * @param {Blob} photo
+ */
+export function openPicture(photo) {
+  return createImageBitmap(photo).catch(async (error) => {
+    if (!/^ftyp(hei|hev|mif|msf)/.test(await photo.slice(4, 12).text())) throw error;
+    const { width, rgba } = await ask("decode_photo", { bytes: await encode(photo, LARGEST_HEIC_BYTES) });
+    return createImageBitmap(new ImageData(new Uint8ClampedArray(await decode(rgba).arrayBuffer()), width));
+  });
+}
 
 /** @param {HTMLCanvasElement} canvas */
 function whitened(canvas) {
@@ -31,7 +48,7 @@ async function redraw(photo, longestSide) {
 
 /**
  * A JPEG of the pixels alone, so it doesn't say where or when it was taken.
- * @param {Blob} photo
+ * @param {ImageBitmap} photo
  * @param {number} longestSide
  * @param {number} quality
  * @returns {Promise<Blob?>}

@@ -769,4 +769,17 @@ export default {
     "San yon kopi sekou, idantite ou ak mesaj ou yo pèdi nèt.",
     "如果没有备份，您的身份和消息将永久丢失。",
   ],
+
+  // Preparing and refusing files and cards
+  "Preparing…": ["Preparando…", "N ap prepare…", "正在准备…"],
+  "Send up to {size}, or wait for a fast link.": [
+    "Envíe hasta {size}, o espere a tener una conexión rápida.",
+    "Voye jiska {size}, oswa tann yon koneksyon rapid.",
+    "请发送不超过 {size} 的文件，或等待快速连接恢复。",
+  ],
+  "this card is from another region, so no message could reach its owner": [
+    "esta tarjeta es de otra región, así que ningún mensaje llegaría a su dueño",
+    "kat sa a soti nan yon lòt rejyon, kidonk okenn mesaj pa t ap rive jwenn mèt li",
+    "这张名片来自其他地区，消息无法送达其主人",
+  ],
 };

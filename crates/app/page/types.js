@@ -69,7 +69,7 @@
  * @property {boolean} is_resent
  * @property {string?} text
  * @property {Attachment?} file
- * @property {{reason: string, retry_at_ms: number?}?} refusal
+ * @property {{reason: string, retry_at_ms: number?, largest_bytes: number?}?} refusal
  */
 
 /** @typedef {{conversation: Conversation, message: Message}} Found */
@@ -103,6 +103,7 @@
  * @property {[{contact: string, first: number}, Message[]]} messages_from
  * @property {[{contact: string?, after: number}, Message[]]} changes
  * @property {[{message: number}, string]} file
+ * @property {[{bytes: string}, {width: number, rgba: string}]} decode_photo
  * @property {[{contact: string, label: number, content: Content}, Message]} send
  * @property {[{message: number}, Message]} send_again
  * @property {[{message: number}, Message]} cancel

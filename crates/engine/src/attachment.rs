@@ -12,7 +12,7 @@ const NAMELESS: &str = "file";
 /// What most file systems allow.
 const LONGEST_NAME_BYTES: usize = u8::MAX as usize;
 /// More than a phone's camera makes. A larger picture is offered as a file, as drawing it could hang the page.
-const MOST_PIXELS: usize = 64 << 20;
+pub const MOST_PIXELS: usize = 64 << 20;
 
 pub fn wrap(name: &str, bytes: &[u8]) -> Result<Vec<u8>, Problem> {
     let name = &name[..name.floor_char_boundary(LONGEST_NAME_BYTES)];

@@ -7,12 +7,15 @@
 //! | [`link`] | Finds a gateway and keeps the engine attached, through a driver's sockets |
 //! | `store` | SQLite: the client's records, the history, and backups |
 //! | `attachment`, `card` | What a file and a shared card look like in transit |
+//! | `heic` | Decodes the photos that browsers can't |
 //! | `words` | What a search finds |
 
 pub mod api;
 mod attachment;
 mod card;
 mod engine;
+#[cfg(feature = "heic")]
+mod heic;
 pub mod link;
 mod store;
 mod words;

@@ -4,8 +4,9 @@ import { send, status } from "../backend.js";
 import { el, fill, icon, tool } from "../dom.js";
 import { encode } from "../files.js";
 import { t } from "../language.js";
-import { image, shrink } from "../pictures.js";
+import { image, openPicture, shrink } from "../pictures.js";
 import { LARGEST_FILE_BYTES } from "../types.js";
+import { hideToast, toast } from "../views/toast.js";
 import { about, nameOf, size } from "../words.js";
 import { choice, form, showDialog } from "./dialog.js";
 
@@ -30,7 +31,10 @@ export async function showAttach(to, files) {
   if (files.length > MOST_FILES) throw new Error(t("Choose up to {count} files at a time.", { count: MOST_FILES }));
   /** @type {Item[]} */
   let items = [];
+  const waiting = setTimeout(() => toast(t("Preparing…")), 400);
   for (const file of files) items.push({ file, versions: await smallerVersions(file) });
+  clearTimeout(waiting);
+  hideToast();
   const reach = status().reach[to.key] ?? status().network;
   let chosen = reach.pace === "fast" ? ORIGINAL - 1 : 0;
   const version = (/** @type {Item} */ { file, versions }, index = chosen) =>
@@ -118,16 +122,18 @@ function travelTime(bytes, { wait_s, file_bytes_per_s }) {
 }
 
 /**
- * None if it is not a picture that the browser can draw. Only Safari draws HEIC.
+ * None if it is not a picture that can be drawn here.
  * @param {File} file
  */
 async function smallerVersions(file) {
   const name = `${file.name.replace(/\.[^.]*$/, "")}.jpg`;
+  const picture = await openPicture(file).catch(() => null);
+  if (!picture) return [];
   const versions = [];
   for (const { longestSide, quality } of SIZES) {
-    const blob = await shrink(file, longestSide, quality).catch(() => null);
-    if (!blob) return [];
-    versions.push({ name, blob });
+    const blob = await shrink(picture, longestSide, quality);
+    if (blob) versions.push({ name, blob });
   }
-  return versions;
+  picture.close();
+  return versions.length === SIZES.length ? versions : [];
 }

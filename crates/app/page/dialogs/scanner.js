@@ -4,7 +4,7 @@ import { ask } from "../backend.js";
 import { el } from "../dom.js";
 import { encode } from "../files.js";
 import { t } from "../language.js";
-import { brightness } from "../pictures.js";
+import { brightness, openPicture } from "../pictures.js";
 import { showDialog } from "./dialog.js";
 
 /** A photo of a screen has ripples that vanish at one size or another. */
@@ -23,8 +23,9 @@ async function read(picture, side) {
 
 /** @param {Blob} photo */
 export async function readPhoto(photo) {
+  const picture = await openPicture(photo).catch(() => null);
   for (const side of PHOTO_SIDES) {
-    const text = await read(photo, side).catch(() => "");
+    const text = picture && (await read(picture, side).catch(() => ""));
     if (text) return text;
   }
   throw new Error(t("No QR code can be read in this picture. Try a closer one, or a screenshot."));

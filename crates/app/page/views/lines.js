@@ -50,6 +50,17 @@ export class Lines {
     this.hasLater = page.length === PAGE_ROWS;
   }
 
+  /** Handling an emergency is no change of revision, so those that are held are read again. */
+  async rereadEmergencies() {
+    let reached = 0;
+    for (const { id, is_emergency } of [...this.messages]) {
+      if (!is_emergency || id <= reached) continue;
+      const page = await ask("messages_from", { contact: this.contact, first: id });
+      page.filter((it) => it.is_emergency && this.has(it.id)).forEach((it) => this.#merge(it));
+      reached = page.at(-1)?.id ?? Infinity;
+    }
+  }
+
   /** Returns what has changed, whether or not it lies within the stretch. */
   async catchUp() {
     const { revision } = status();

@@ -32,7 +32,9 @@ export const refreshList = coalesced(async () => {
   if (look === shownLook) return;
   const all = await ask("conversations", { search: "", skip: 0 });
   hasMore = false;
-  const sections = (words ? await find(words) : await browse(all)).filter(({ rows }) => rows.length > 0);
+  const sections = (words ? await find(words) : await browse(all)).filter(
+    ({ id, rows }) => rows.length > 0 || id === "handled",
+  );
   draw(sections);
   byId("filters").hidden = !me.is_desk || Boolean(words);
   filters.forEach((each) => (each.ariaPressed = String(each.value === filter)));

@@ -41,11 +41,11 @@ export function noticeLine(message, count) {
  * @param {Setting} setting
  */
 export function bubble(message, setting) {
-  const { id, text, file, state, is_emergency, is_resent } = message;
+  const { id, text, file, state, is_emergency, is_resent, handled_at_ms } = message;
   const own = ownState(message);
   const looks = [
     own ? "ours" : "theirs",
-    is_emergency && "urgent",
+    is_emergency && !handled_at_ms && "urgent",
     hasFailed(message) && "failed",
     (is_resent || state === "cancelled") && "spent",
   ];
@@ -53,7 +53,14 @@ export function bubble(message, setting) {
     "li",
     { className: ["bubble", ...looks].filter(Boolean).join(" ") },
     unseen(`${own ? t("You") : t("They")}: `),
-    is_emergency && el("strong", { className: "flag" }, icon("alert"), t("Emergency")),
+    is_emergency &&
+      el(
+        "strong",
+        { className: "flag" },
+        icon(handled_at_ms ? "check" : "alert"),
+        t("Emergency"),
+        handled_at_ms ? ` · ${t("Handled {time}", { time: clock(handled_at_ms) })}` : "",
+      ),
     text !== null && el("p", { className: "text", dir: "auto" }, text),
     !own && text !== null && /HARBOR\d:/.test(text) && button(t("Add this card"), () => showAddContact(text), "inside"),
     file && attachment(message, file, setting),
@@ -100,7 +107,10 @@ function failure(message) {
   const retry = refusal?.retry_at_ms
     ? ` ${t("Try again after {time}.", { time: clock(refusal.retry_at_ms + 59_999) })}`
     : "";
-  const why = refusal ? sentence(refusal.reason) + retry : ownState(message)?.meaning;
+  const limit = refusal?.largest_bytes
+    ? ` ${t("Send up to {size}, or wait for a fast link.", { size: size(refusal.largest_bytes) })}`
+    : "";
+  const why = refusal ? sentence(refusal.reason) + retry + limit : ownState(message)?.meaning;
   const again = button(t("Send again"), () => ask("send_again", { message: id }), "inside");
   return el("div", { className: "failure" }, el("p", {}, why), again);
 }

@@ -76,10 +76,14 @@ export class Thread {
       const isFresh =
         isOpening || (!isWatched() && (this.#conversation.unread === 0 || this.#unread?.id === first_unread));
       if (first_unread && isFresh) this.#unread = { id: first_unread, count: unread };
+      const wasHandled =
+        conversation.open_emergencies !== this.#conversation.open_emergencies ||
+        conversation.emergency?.id !== this.#conversation.emergency?.id;
       this.#conversation = conversation;
       if (isOpening) return this.#goTo(target ?? first_unread, Boolean(target));
 
       const changes = await this.#lines.catchUp();
+      if (wasHandled) await this.#lines.rereadEmergencies();
       const written = changes.findLast((change) => ownState(change) && change.id > this.#lastOwn);
       if (written) [this.#lastOwn, this.#unread] = [written.id, undefined];
       if (target || written) await this.#goTo(target, Boolean(target));
@@ -152,7 +156,7 @@ export class Thread {
       count += message.count;
       if (notice(message) && previous?.state === message.state) continue;
       const setting = { isLate, dayMs: placedMs, showsPictures, album };
-      const look = `${message.id} ${message.revision} ${count} ${language} ${showsPictures && Boolean(message.file)}`;
+      const look = `${message.id} ${message.revision} ${message.handled_at_ms} ${count} ${language} ${showsPictures && Boolean(message.file)}`;
       add(look, () => (notice(message) ? noticeLine(message, count) : bubble(message, setting)));
       count = 0;
       if (message.id === this.#unread?.id) {

@@ -13,8 +13,11 @@ let timer;
  * @param {() => Promise<unknown>} [undo]
  */
 export function toast(text, undo) {
-  const hide = () => fill(byId("toast"));
-  fill(byId("toast"), el("p", {}, text), undo && button(t("Undo"), () => undo().then(hide), "plain"));
+  fill(byId("toast"), el("p", {}, text), undo && button(t("Undo"), () => undo().then(hideToast), "plain"));
   clearTimeout(timer);
-  timer = setTimeout(hide, LIFE_MS);
+  timer = setTimeout(hideToast, LIFE_MS);
+}
+
+export function hideToast() {
+  fill(byId("toast"));
 }

@@ -117,6 +117,10 @@ pub enum Command {
     File {
         message: i64,
     },
+    /// The [`super::Pixels`] of a HEIC photo, reduced if it is large.
+    DecodePhoto {
+        bytes: Base64,
+    },
     /// The new [`super::Message`]. If `label` was used before, it is that message, and nothing is sent.
     Send {
         contact: String,
@@ -165,7 +169,12 @@ pub enum Command {
 impl Command {
     /// Whether it may hold megabytes.
     pub(crate) fn is_bulky(&self) -> bool {
-        matches!(self, Self::Restore { .. } | Self::Send { content: Content::File { .. }, .. })
+        matches!(
+            self,
+            Self::Restore { .. }
+                | Self::DecodePhoto { .. }
+                | Self::Send { content: Content::File { .. }, .. }
+        )
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::Reach;
+use super::{Base64, Reach};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -210,8 +210,16 @@ pub struct Picture {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pixels {
+    pub width: usize,
+    pub rgba: Base64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Refusal {
     /// One of a few fixed sentences, which the page translates.
     pub reason: String,
     pub retry_at_ms: Option<i64>,
+    /// If it was too large: what would have fitted.
+    pub largest_bytes: Option<u32>,
 }

@@ -63,6 +63,10 @@ impl Engine {
                 let card = contact.map(|contact| self.find(&contact)).transpose()?;
                 answer(store.changes(card.map(|card| card.key), after)?)
             }
+            #[cfg(feature = "heic")]
+            Command::DecodePhoto { bytes } => answer(crate::heic::decode(&bytes.0)?),
+            #[cfg(not(feature = "heic"))]
+            Command::DecodePhoto { .. } => Err(Problem::invalid("this app has no decoder for HEIC photos")),
             Command::File { message } => answer(self.file(message)?),
 
             Command::Send { contact, label, content } => answer(self.send(&contact, label, &content)?),

@@ -163,7 +163,11 @@ fn explain(refusal: app::Refusal, now_ms: i64) -> Refusal {
         app::Refusal::Invalid => ("the gateway does not take this message or address", None),
     };
     let after_ms = |wait: Duration| now_ms.saturating_add(wait.as_millis().try_into().unwrap_or(i64::MAX));
-    Refusal { reason: reason.into(), retry_at_ms: retry_after.map(after_ms) }
+    let largest_bytes = match refusal {
+        app::Refusal::TooLarge { largest_bytes } => Some(largest_bytes),
+        _ => None,
+    };
+    Refusal { reason: reason.into(), retry_at_ms: retry_after.map(after_ms), largest_bytes }
 }
 
 #[cfg(test)]
