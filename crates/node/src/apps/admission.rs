@@ -10,6 +10,7 @@ use std::time::Duration;
 use harbor_bundle::app::{Refusal, ToApp};
 use harbor_bundle::{Class, Instant, Kind, Lane, Lifetime, Mailbox, Standing};
 use harbor_region::NodeId;
+use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 
 use super::{AppId, Apps};
@@ -19,6 +20,9 @@ use crate::custody::{Claim, Entry, Sender};
 /// The air has no room for bulk while texts, or it, would wait longer than this on its way.
 const TEXT_BACKLOG: Duration = Duration::from_secs(60);
 const BULK_BACKLOG: Duration = Duration::from_secs(1800);
+
+/// For one file, on all its hops. On a usual modem that is five hours of all its duty.
+const MOST_AIRTIME: Duration = Duration::from_secs(1800);
 
 /// Excess leaves at gaps of this many times its own time on the air.
 const EXCESS_PACE: u32 = 10;
@@ -146,13 +150,16 @@ impl Apps {
 
 /// With no route at all, nothing is known against the way that will appear.
 fn refuse_way<D>(cx: &mut Context<D>, target: NodeId, sealed_bytes: u32, life: Duration) -> Option<Refusal> {
-    let mut estimate = |lane, bytes| cx.routes.estimate(cx.now, target, lane, bytes);
+    let mut step = |lane, sealed_bytes| cx.routes.route(cx.now, Journey { target, lane, sealed_bytes });
     // An emergency waits only for its windows.
-    let idle = estimate(Lane::Emergency, 0)?;
-    let [texts, backlog] =
-        [Lane::Text, Lane::Bulk].map(|lane| estimate(lane, 0).unwrap_or_default().saturating_sub(idle));
-    let mut idle_wait =
-        |bytes| Some(estimate(Lane::Bulk, bytes)?.saturating_sub(backlog)).filter(|wait| *wait < life);
+    let idle = step(Lane::Emergency, 0)?.wait;
+    let [texts, backlog] = [Lane::Text, Lane::Bulk]
+        .map(|lane| step(lane, 0).map_or(Duration::ZERO, |step| step.wait.saturating_sub(idle)));
+    let mut idle_wait = |bytes| {
+        let step = step(Lane::Bulk, bytes)?;
+        let wait = step.wait.saturating_sub(backlog);
+        (wait < life && (step.metered_hops == 0 || wait < idle + MOST_AIRTIME)).then_some(wait)
+    };
     if let Some(wait) = idle_wait(sealed_bytes) {
         let is_busy = texts > TEXT_BACKLOG || backlog > BULK_BACKLOG.min(life - wait);
         // Bulk may use only a part of the duty that the estimate counts on.

@@ -107,7 +107,7 @@ fn photos_go_while_the_air_has_room_and_again_at_the_retry_time() {
 fn a_file_too_large_for_the_radios_gets_no_retry_time_and_goes_within_a_shelter() {
     let mut story = one_hop(0);
     story.region.nodes.iter_mut().for_each(|node| node.storage_bytes = 64 << 20);
-    let far = story.send_as(Class::Bulk, 10, [ANN, BOB], 8 << 20);
+    let far = story.send_as(Class::Bulk, 10, [ANN, BOB], 1 << 20);
     story.go(20, BOB, 0);
     let near = story.send_as(Class::Bulk, 30, [ANN, BOB], 8 << 20);
     let outcome = story.play(100, &[]);
