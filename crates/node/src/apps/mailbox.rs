@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use harbor_bundle::Lane;
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
@@ -144,7 +145,9 @@ impl Apps {
             _ if is_keeper => round.placed || entry.role == Role::OwnMessage,
             // The keeper has served the others.
             Stage::Copy => true,
-            Stage::Forwarded => round.placed,
+            // Its owner may be one whom the keeper has yet to hear of. But repair replaces what travels with
+            // receipts, much of which no app can open any more.
+            Stage::Forwarded => round.placed || matches!(entry.lane, Lane::Receipt | Lane::UrgentReceipt),
             Stage::Open | Stage::Hinted => round.placed && !owed_elsewhere,
         };
         if is_done {
