@@ -45,6 +45,11 @@ impl Link {
         matches!(self.phase, Phase::Attached(_))
     }
 
+    /// How long the app had been attached by then.
+    pub fn attached_for(&self, by: Instant) -> Duration {
+        if let Phase::Attached(since) = self.phase { by - since } else { Duration::ZERO }
+    }
+
     pub fn deadline(&self) -> Option<Instant> {
         if let Phase::Resting(until) = self.phase { Some(until) } else { None }
     }

@@ -139,7 +139,7 @@ impl<S: Storage> Client<S> {
         }
         for handle in std::mem::take(&mut self.prompt_receipts) {
             self.with(handle, |client, conversation| {
-                client.send_receipts(conversation, false);
+                client.send_receipts(conversation, receipts::Path::Fast);
                 Ok(())
             })?;
         }

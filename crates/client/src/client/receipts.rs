@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, ToNode};
-use harbor_bundle::{Envelope, Instant, Kind};
+use harbor_bundle::{BundleId, Envelope, Instant, Kind};
 
 use super::Client;
 use super::open::Expected;
@@ -22,10 +22,22 @@ const FAST_AGE: Duration = Duration::from_secs(2);
 const CALM_WAIT: Duration = Duration::from_secs(30);
 /// The app may go offline for good at any time, and then a held receipt is never sent.
 const LONGEST_HOLD: Duration = Duration::from_secs(20 * 60);
+/// A phone that was opened a moment ago is soon closed, so a hold is at most this many times the stay so far.
+const STAY_FACTOR: u32 = 4;
 /// Reviews begin this far apart and double, so receipts follow soon after a short outage.
 const REVIEW_GAPS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(120)];
 /// A receipt leaves while the sender's patience is at least this many times the expected wait.
 const SAFETY_FACTOR: u32 = 8;
+
+/// What lies ahead of a receipt.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Path {
+    Fast,
+    Slow,
+    /// Slow, with time to spare. A duplicate more likely crossed its receipt than outlived it, so only every
+    /// second one is answered.
+    Queued,
+}
 
 impl<S: Storage> Client<S> {
     pub(super) fn owe_receipt(
@@ -39,9 +51,8 @@ impl<S: Storage> Client<S> {
         let (now, delivery) = (incoming.now, incoming.delivery);
         conversation.inbox.series[series]
             .owe(number, if delivery.urgent { Owed::Urgent } else { Owed::Ordinary });
-        // The lifetime code rounds up by at most an eighth.
         let lifetime = delivery.envelope.lifetime;
-        let expiry = now + (lifetime.duration() / 9 * 8).saturating_sub(age);
+        let expiry = Hold::expiry(now, lifetime, age);
         let hold = conversation.hold.get_or_insert(Hold { since: now, review_at: now, expiry, lifetime });
         *hold = Hold {
             review_at: now,
@@ -67,13 +78,20 @@ impl<S: Storage> Client<S> {
             let held = now - hold.since;
             // Half the wait, so as not to miss the planned window that it may stand for.
             let gap = held.clamp(REVIEW_GAPS[0], REVIEW_GAPS[1]).min(wait / 2);
-            let has_time = (hold.expiry - now) / SAFETY_FACTOR > wait && held + gap <= LONGEST_HOLD;
+            let longest = LONGEST_HOLD.min(self.link.attached_for(hold.since) * STAY_FACTOR);
+            let has_time = (hold.expiry - now) / SAFETY_FACTOR > wait && held + gap <= longest;
             if wait >= CALM_WAIT && has_time {
                 hold.review_at = now + gap;
                 return;
             }
         }
-        self.send_receipts(conversation, outlook != Outlook::Fast);
+        let has_time = (hold.expiry - now) / SAFETY_FACTOR > hold.travelled();
+        let path = match outlook {
+            Outlook::Fast => Path::Fast,
+            Outlook::Slow { .. } if has_time => Path::Queued,
+            _ => Path::Slow,
+        };
+        self.send_receipts(conversation, path);
     }
 
     pub(super) fn take_riding_receipt(
@@ -92,7 +110,7 @@ impl<S: Storage> Client<S> {
     }
 
     /// Sends all that are owed. On a slow path, one takes back an earlier one that it covers.
-    pub(super) fn send_receipts(&mut self, conversation: &mut Conversation, is_slow: bool) {
+    pub(super) fn send_receipts(&mut self, conversation: &mut Conversation, path: Path) {
         let (Some(hold), Some(handle)) = (conversation.hold.take(), conversation.their_handle) else {
             return;
         };
@@ -109,12 +127,19 @@ impl<S: Storage> Client<S> {
             };
             let extras = self.news_for(conversation);
             let header = Header { extras: extras.flags(), form }.encode();
-            self.stats.spend(Purpose::Receipt, header.len() + TAG_BYTES);
             let plain = extras.encode(&mut self.stats);
             let (to, lifetime) = (conversation.contact.card.mailbox(), hold.lifetime);
             let binding =
                 Binding { to, kind, lifetime, header: &header, series, digest: run.digest, is_dated: false };
             let envelope = self.seal_control(conversation, &binding, &plain);
+            let is_same = |(earlier, ..): &mut (BundleId, _, _)| *earlier == envelope.id();
+            if path == Path::Queued
+                && extras == Extras::default()
+                && conversation.slow_receipt.take_if(is_same).is_some()
+            {
+                continue;
+            }
+            self.stats.spend(Purpose::Receipt, header.len() + TAG_BYTES);
             let bundle = self.post(envelope, conversation.seen_at);
             let is_covered =
                 |&mut (_, id, first): &mut _| id == series && (run.first..=run.last).contains(&first);
@@ -123,7 +148,7 @@ impl<S: Storage> Client<S> {
             {
                 self.recall(earlier);
             }
-            if is_slow && kind == Kind::Receipt {
+            if path != Path::Fast && kind == Kind::Receipt {
                 conversation.slow_receipt = Some((bundle, series, run.first));
             }
         }

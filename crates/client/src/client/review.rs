@@ -15,6 +15,10 @@ const HOUR: Duration = Duration::from_secs(3600);
 const FAST_PATIENCE: Duration = Duration::from_secs(60);
 /// Over radio, silence is normal for hours in a storm, and a handshake costs as much as four texts.
 const SLOW_PATIENCE: Duration = Duration::from_secs(6 * 3600);
+/// Receipts go only when no text waits, so under a backlog one may take many times a text's wait.
+const RECEIPT_WAITS: u32 = 24;
+/// It leaves time to recover from a restore within the default lifetime.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 const URGENT_PATIENCE: Duration = Duration::from_secs(5 * 60);
 /// Over radio an answer may be long in coming, and the next offer would void it.
 const SLOW_ANSWER: Duration = HOUR;
@@ -103,7 +107,10 @@ impl<S: Storage> Client<S> {
             Outlook::Slow { .. } if sending.waiting.is_some_and(|waiting| waiting.is_urgent) => {
                 URGENT_PATIENCE
             }
-            Outlook::Slow { wait, .. } => SLOW_PATIENCE.max(wait.saturating_mul(4)),
+            Outlook::Slow { wait, .. } => wait
+                .saturating_mul(RECEIPT_WAITS)
+                .clamp(SLOW_PATIENCE, LONGEST_PATIENCE)
+                .max(wait.saturating_mul(4)),
             // That is only of their home, which may be gone for good while they are reached elsewhere.
             Outlook::NoPath => SLOW_PATIENCE,
         };

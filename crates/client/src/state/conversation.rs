@@ -84,6 +84,18 @@ pub struct Hold {
     pub lifetime: Lifetime,
 }
 
+impl Hold {
+    /// When the sender of a message of this age may report it expired. The lifetime code rounds up by at most an eighth.
+    pub fn expiry(now: Instant, lifetime: Lifetime, age: Duration) -> Instant {
+        now + (lifetime.duration() / 9 * 8).saturating_sub(age)
+    }
+
+    /// About how long the slowest of the messages took to come.
+    pub fn travelled(&self) -> Duration {
+        Self::expiry(self.since, self.lifetime, Duration::ZERO) - self.expiry
+    }
+}
+
 impl Conversation {
     pub fn new(contact: Contact, pair: Secret, handle: u32) -> Self {
         Self {

@@ -10,6 +10,7 @@ use crate::world::*;
 fn arrive_slowly(class: Class, lifetime_s: u64) -> (World, harbor_client::MessageId) {
     let mut world = World::friends();
     world.outlook = BUSY;
+    world.wait(secs(3600));
     let id = world.send_as(A, B, class, "hello", secs(lifetime_s));
     world.wait(secs(10));
     let parcel = world.take_one();
@@ -133,4 +134,55 @@ fn busy_radios_carry_no_handshake_for_hours() {
     world.send(A, B, "stuck in a queue");
     world.wait(secs(5 * 3600));
     assert!(world.apps.iter().all(|app| app.stats().sealed_bytes(Purpose::Handshake) == 0));
+}
+
+#[test]
+fn a_long_backlog_brings_no_handshake_for_a_day() {
+    let mut world = World::friends();
+    world.outlook = Outlook::Slow { wait: secs(3600), is_last_mile: false };
+    world.send(A, B, "stuck in a queue");
+    world.take_one();
+    world.wait(secs(23 * 3600));
+    assert!(world.air.is_empty());
+    world.wait(secs(8 * 3600));
+    world.take_one();
+}
+
+#[test]
+fn an_app_that_was_just_opened_holds_no_receipt() {
+    for is_just_opened in [false, true] {
+        let mut world = World::friends();
+        world.outlook = BUSY;
+        let ids = ["one", "two"].map(|text| world.send(A, B, text));
+        let parcels = world.take_air();
+        world.wait(secs(600));
+        if is_just_opened {
+            world.restart(B);
+        }
+        world.hand(B, &parcels[0]);
+        assert_eq!(world.air.len(), usize::from(is_just_opened));
+        world.wait(secs(330));
+        world.hand(B, &parcels[1]);
+        world.wait(secs(1200));
+        assert_eq!(world.air.len(), 1 + usize::from(is_just_opened));
+        world.flush();
+        assert!(ids.iter().all(|&id| world.is_delivered(A, id)));
+    }
+}
+
+#[test]
+fn on_the_radios_a_receipt_is_sent_again_for_the_second_duplicate() {
+    let mut world = World::friends();
+    world.outlook = BUSY;
+    let id = world.send(A, B, "hello");
+    let parcel = world.take_one();
+    let receipts = [(); 3].map(|()| {
+        world.take_air();
+        world.wait(secs(60));
+        world.hand(B, &parcel);
+        world.wait(secs(1200));
+        world.air.len()
+    });
+    world.flush();
+    assert!(receipts == [1, 0, 1] && world.is_delivered(A, id));
 }
