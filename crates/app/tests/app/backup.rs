@@ -1,7 +1,7 @@
 //! Backing up, and carrying on from an old backup.
 
 use anyhow::Result;
-use harbor_app::api::{Base64, Cause, Command, State};
+use harbor_app::api::{Base64, Cause, Command, Pace, State};
 
 use crate::town::{Town, cause, file, text};
 
@@ -115,5 +115,25 @@ fn a_backup_of_version_1_is_restored_whole() -> Result<()> {
     assert_eq!(new.texts("Ben")?, ["Hello", "Hei på deg"]);
     let message = new.messages("Ben")?[2].id;
     assert_eq!(new.0.call::<Base64>(&Command::File { message })?.0, b"attached");
+    Ok(())
+}
+
+#[test]
+fn of_two_devices_the_first_is_told_and_stays_away_until_it_is_used_again() -> Result<()> {
+    let mut town = Town::new()?;
+    let (mut first, mut ben) = town.friends()?;
+    first.deliver("Ben", text("hello"))?;
+    let Base64(backup) =
+        first.0.call(&Command::Backup { passphrase: PASSPHRASE.into(), with_files: true })?;
+    let mut second = town.open("new phone")?;
+    second.order(restore(&backup, PASSPHRASE))?;
+    first.await_status(|status| status.network.pace == Pace::Displaced)?;
+    ben.deliver("Ana", text("to the second"))?;
+
+    first.order(Command::UseHere)?;
+    second.await_status(|status| status.network.pace == Pace::Displaced)?;
+    ben.deliver("Ana", text("to the first"))?;
+    assert_eq!(first.texts("Ben")?, ["hello", "to the first"]);
+    assert_eq!(second.texts("Ben")?, ["hello", "to the second"]);
     Ok(())
 }
