@@ -48,3 +48,9 @@ serde's derived readers can't make that distinction, nor forgive letter case, so
 serves both TOML and JSON. We expected its generality to be the cost of reading a timeline. It was not: a third of
 the time went on cache misses in looking up residents' names. With short names stored inside the table, validating
 `three-days` went from 21.8 s to 18.3 s (one run each, on a busy machine).
+
+## A verdict that claims too much
+
+The promises allow a message to wait until it expires, so a run in which half of the emergencies were never shown kept them all, and was
+headed "Every promise held". Failing such a run would be wrong too: many scenarios strand mail on purpose. So the exit code still follows the
+promises, and the last line names what was never shown. A run that was stopped early used to count as a broken promise. It now fails under its own name.

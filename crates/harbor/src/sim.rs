@@ -26,6 +26,9 @@ pub struct Args {
     seed: u64,
     #[command(flatten)]
     modem: ModemArgs,
+    /// Have the nodes spread their health, as real ones do
+    #[arg(long)]
+    health: bool,
     /// Double these assumed numbers of the modems' profile, without telling the nodes
     #[arg(long, value_name = "NUMBERS", value_delimiter = ',', value_parser = one_of(&Assumed::WORDS))]
     double: Vec<Assumed>,
@@ -75,6 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let mut scenario = Scenario::load(&args.scenario)?;
     args.modem.apply(&mut scenario.region);
     let options = Options {
+        health: args.health,
         seed: args.seed,
         sync_time: Duration::from_millis(args.sync_ms.into()),
         modem_jitter: Duration::from_millis(args.modem_jitter_ms.into()),

@@ -76,3 +76,28 @@ async fn the_status_port_serves_a_report_and_metrics() -> anyhow::Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn health_keeps_crossing_a_link_after_a_new_plan() -> anyhow::Result<()> {
+    let site = Site::new()?;
+    let west = site.start("west", "")?;
+    let listen = west.report().await?.listen;
+    let east = site.start("east", &format!("dial.cable = '{}'", listen.links))?;
+    wait_until(&west, |report| report.node.health.heard == 2).await?;
+
+    site.sign(REGION, 2)?;
+    west.reload().await?;
+    east.reload().await?;
+    let keys = harbor_region::KeyFile::load(&site.folder.path().join("east.key"))?.keys;
+    let is_new = |heard: &harbor_health::Heard| {
+        harbor_health::Record::decode(&heard.record).is_some_and(|it| it.plan == 2)
+    };
+    let poll = async {
+        while !harbor_daemon::fetch_overview(&listen.apps.to_string(), &keys).await?.heard.iter().all(is_new)
+        {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(crate::site::PATIENCE, poll).await?
+}

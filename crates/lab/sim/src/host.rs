@@ -46,6 +46,7 @@ struct Machine {
     snapshot: MemoryDisk,
     disk_state: DiskState,
     usual_sync_time: Duration,
+    spreads_health: bool,
     clock_shift_s: f64,
     /// Bytes written in earlier lives, and the disk's own count when the latest life began.
     written_before: u64,
@@ -60,14 +61,15 @@ impl Process {
 }
 
 impl Host {
-    pub(crate) fn new(config: Config, sync_time: Duration) -> Self {
+    pub(crate) fn new(config: Config, options: &crate::Options) -> Self {
         let machine = Machine {
             rng: ChaCha8Rng::from_seed(config.seed),
             config,
             idle_disk: MemoryDisk::default(),
             snapshot: MemoryDisk::default(),
             disk_state: DiskState::Healthy,
-            usual_sync_time: sync_time,
+            usual_sync_time: options.sync_time,
+            spreads_health: options.health,
             clock_shift_s: 0.0,
             written_before: 0,
             written_mark: 0,
@@ -94,6 +96,9 @@ impl Host {
         let node = Box::new(Stack::open(config, disk, now + Duration::from_micros(origin_us))?);
         self.process = Some(Process { node, origin_us, sync_ends: None, paused: None, slices: 0 });
         self.step_clock(now, 0.0);
+        if self.machine.spreads_health {
+            self.handle(now, Input::Machine(Default::default()));
+        }
         Ok(())
     }
 

@@ -76,7 +76,7 @@ impl<'a> World<'a> {
         let host = |(id, keys)| {
             let (plan, atlas) = (Arc::clone(&plan), Arc::clone(&atlas));
             let config = Config { plan, atlas, id, keys, seed: rng.random(), foreign_links: Vec::new() };
-            Host::new(config, options.sync_time)
+            Host::new(config, options)
         };
         let hosts: Vec<_> = region.node_ids().zip(keys).map(host).collect();
         let link = |(link, id)| TcpLink::new(LinkId(id), link, rng.random());
