@@ -3,9 +3,9 @@
 #![no_main]
 
 use bytes::Bytes;
-use harbor_bundle::{Bundle, Instant};
-use harbor_carrier::{Carrier, Parcel, Shelf, Ticket};
-use harbor_fuzz::{MAP, NEIGHBOUR, Rig, pieces};
+use harbor_bundle::{Bundle, Instant, Lane};
+use harbor_carrier::{Backlog, Carrier, Contact, Due, Parcel, Pile, SegmentId, Ticket, Urgency};
+use harbor_fuzz::{MAP, ME, NEIGHBOUR, Rig, pieces};
 use harbor_stack::{Input, Output};
 use harbor_region::LinkId;
 use harbor_stream::{self as stream, Connection, Streams};
@@ -13,33 +13,59 @@ use harbor_stream::{self as stream, Connection, Streams};
 const LINK: LinkId = LinkId(0);
 const CONNECTION: Connection = Connection(1);
 
-/// The neighbour's bundles, each at the place that its ticket names.
+/// What the neighbour has to send: its bundles, each at the place that its ticket names, and its news.
 #[derive(Default)]
-struct Bundles(Vec<Bundle>);
+struct Bundles {
+    bundles: Vec<Bundle>,
+    /// The last bundle, until it is taken.
+    pile: Option<Pile>,
+    news: Option<Bytes>,
+    revision: u64,
+}
 
-impl Shelf for Bundles {
+impl Backlog for Bundles {
+    fn piles(&self) -> &[Pile] {
+        self.pile.as_slice()
+    }
+
+    fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    fn take(&mut self, _: Instant, _: Contact, lane: Lane, _: u32) -> Option<Parcel> {
+        let Pile { due, next_sealed_bytes: sealed_bytes, .. } = self.pile.take_if(|pile| pile.lane == lane)?;
+        Some(Parcel { ticket: Ticket(self.bundles.len() as u64 - 1), lane, sealed_bytes, due })
+    }
+
     fn load(&mut self, _: Instant, ticket: Ticket) -> Option<Bundle> {
-        self.0.get(ticket.0 as usize).cloned()
+        self.bundles.get(ticket.0 as usize).cloned()
+    }
+
+    fn announcements(&self) -> &[(SegmentId, Urgency)] {
+        if self.news.is_some() { &[(SegmentId(0), Urgency::Prompt)] } else { &[] }
+    }
+
+    fn news(&mut self, _: Instant, _: SegmentId, _: usize) -> Option<Bytes> {
+        self.news.take()
     }
 }
 
 impl Bundles {
-    /// Adds a bundle with any route and obstacles, and with its sealed bytes repeated so that it may go in pieces.
-    fn add(&mut self, body: &[u8]) -> Option<Parcel> {
-        let (repeats, search, mut bundle): (u8, _, Bundle) = postcard::from_bytes(body).ok()?;
-        bundle.route.search = search;
+    /// Adds a bundle with any route, and with its sealed bytes repeated so that it may go in pieces.
+    fn add(&mut self, now: Instant, body: &[u8]) {
+        let Ok((repeats, mut bundle)) = postcard::from_bytes::<(u8, Bundle)>(body) else { return };
         bundle.envelope.sealed = bundle.envelope.sealed.repeat(usize::from(repeats) * 16 + 1).into();
-        let parcel = Parcel {
-            ticket: Ticket(self.0.len() as u64),
+        let bytes = bundle.envelope.sealed.len() as u32;
+        self.pile = Some(Pile {
+            contact: Contact { segment: SegmentId(0), peer: ME },
             lane: bundle.lane(),
-            sealed_bytes: bundle.envelope.sealed.len() as u32,
-            age: bundle.age,
-            lifetime: bundle.envelope.lifetime,
-            standing: bundle.route.standing,
-            overland: bundle.route.overland,
-        };
-        self.0.push(bundle);
-        Some(parcel)
+            bundles: 1,
+            sealed_bytes: bytes.into(),
+            due: Due::at(now),
+            next_sealed_bytes: bytes,
+            since: now,
+        });
+        self.bundles.push(bundle);
     }
 }
 
@@ -49,6 +75,7 @@ fn received(bytes: Bytes) -> stream::Input {
 
 /// Carries what the neighbour has to say, with `damage` added to it, and the node's answers.
 fn exchange(rig: &mut Rig, neighbour: &mut Streams, shelf: &mut Bundles, damage: &[u8]) {
+    shelf.revision += 1;
     neighbour.drive(rig.now, shelf);
     let mut bytes = Vec::new();
     while let Some(output) = neighbour.poll_output() {
@@ -76,11 +103,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         match form % 4 {
             0 => _ = rig.give(Input::Stream(received(Bytes::copy_from_slice(body)))),
             3 => {
-                shelf.add(body).into_iter().for_each(|parcel| neighbour.offer(rig.now, LINK, parcel));
+                shelf.add(rig.now, body);
                 exchange(&mut rig, &mut neighbour, shelf, &[]);
             }
             form => {
-                neighbour.send_control(LINK, Bytes::copy_from_slice(body));
+                shelf.news = Some(Bytes::copy_from_slice(body));
                 exchange(&mut rig, &mut neighbour, shelf, if form == 1 { &[] } else { body });
             }
         }

@@ -15,7 +15,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     Region::parse(&region.to_toml()).expect("what was written reads back");
     let operator = OperatorKey::new([1; 32]);
     let signed = operator.sign(&Plan::with_seeded_keys(region, 1).0);
-    let plan = Plan::open(&signed, &operator.id()).expect("what was signed opens");
+    let plan = std::sync::Arc::new(Plan::open(&signed, &operator.id()).expect("what was signed opens"));
     Atlas::new(&plan);
     plan.region.node_ids().for_each(|node| assert_eq!(plan.heirs(node)[0], node));
 });

@@ -7,9 +7,9 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_stack::{Config, Input, Stack, Output};
-use harbor_radio::{Atlas, ModemCommand, ModemEvent};
+use harbor_modem::{ModemCommand, ModemEvent};
 use harbor_region::{ChannelId, NodeId, NodeKeys, Plan, Region};
+use harbor_stack::{Atlas, Config, Input, Output, Stack};
 use harbor_store::MemoryDisk;
 
 pub const NEIGHBOUR: NodeId = NodeId(0);
@@ -47,7 +47,8 @@ pub struct Map {
 
 pub static MAP: LazyLock<Map> = LazyLock::new(|| {
     let (plan, keys) = Plan::with_seeded_keys(Region::parse(REGION).expect("a sound region"), 1);
-    Map { atlas: Arc::new(Atlas::new(&plan)), plan: Arc::new(plan), keys }
+    let plan = Arc::new(plan);
+    Map { atlas: Arc::new(Atlas::new(&plan)), plan, keys }
 });
 
 /// The key that the neighbour shares with the node for one purpose.

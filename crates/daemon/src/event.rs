@@ -34,7 +34,7 @@ pub(crate) enum Event {
         packet: Packet<ToNode>,
         turn: OwnedSemaphorePermit,
     },
-    File(harbor_file::Input, oneshot::Sender<harbor_file::Output>),
+    File(harbor_file::Request, oneshot::Sender<harbor_file::Output>),
     Report(oneshot::Sender<Report>),
     Overview(oneshot::Sender<crate::Overview>),
     Setup(oneshot::Sender<Setup>),

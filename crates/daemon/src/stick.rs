@@ -1,13 +1,13 @@
 //! The socket through which `harbor export` and `harbor import` reach a running node's file carrier.
 //!
 //! The command reads and writes the stick, so the node needs no access to it and never waits for it.
-//! Each message is a version byte, a length of four bytes, and one input or output of the carrier.
+//! Each message is a version byte, a length of four bytes, and one request or output of the carrier.
 
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use harbor_file::{Input, LARGEST_FILE_BYTES, Output};
+use harbor_file::{LARGEST_FILE_BYTES, Output, Request};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -18,7 +18,7 @@ use crate::local::LocalSocket;
 use crate::problems::Concern;
 use crate::{Config, Remote};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// A file, and the few fields beside it.
 const LARGEST_MESSAGE_BYTES: usize = LARGEST_FILE_BYTES + 64;
 /// Far longer than the slowest stick or flash card needs for one file.
@@ -47,9 +47,9 @@ impl FilePort {
         Ok(Self(LocalSocket::of(&Config::load(config)?).connect().await?))
     }
 
-    pub async fn ask(&mut self, input: &Input) -> anyhow::Result<Output> {
+    pub async fn ask(&mut self, request: &Request) -> anyhow::Result<Output> {
         let exchange = async {
-            send(&mut self.0, input).await?;
+            send(&mut self.0, request).await?;
             receive(&mut self.0).await
         };
         exchange.await.context("the node did not answer")

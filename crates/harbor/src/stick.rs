@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
 use harbor_daemon::FilePort;
-use harbor_file::{Input, LARGEST_FILE_BYTES, Output, Refusal};
+use harbor_file::{Input, LARGEST_FILE_BYTES, Output, Refusal, Request};
 
 use crate::files;
 use crate::output::{complain, say};
@@ -15,7 +15,8 @@ use crate::output::{complain, say};
 const EXTENSION: &str = "bundles";
 
 #[derive(clap::Args)]
-#[command(after_help = "The node keeps its own copies, so a lost stick loses nothing.")]
+#[command(after_help = "It takes the mail of every node that this one reaches over IP. They keep their own copies, so a lost \
+    stick loses nothing. The exit code is 1 if any node's mail was left out.")]
 pub struct ExportArgs {
     /// The running node's configuration file
     config: PathBuf,
@@ -45,31 +46,50 @@ pub fn export(args: ExportArgs) -> anyhow::Result<ExitCode> {
         // A stick that is not mounted must not be mistaken for a folder to make.
         let mut numbers = unused_numbers(&files_in(&args.folder)?);
         let mut port = FilePort::connect(&args.config).await?;
-        let mut input = Input::Export { to: args.to.clone(), all: args.all };
-        let (mut written, mut files) = (0, 0);
-        loop {
-            match port.ask(&input).await? {
-                Output::Started { passed_over: 0, .. } => {}
-                Output::Started { passed_over, .. } => {
-                    say!("Leaving {passed_over} bundles that are bound the other way (--all takes them)")?;
+        let Output::Nodes(others) = port.ask(&Request::Nodes).await? else {
+            bail!("the node answered another question")
+        };
+        let (mut written, mut left, mut files, mut is_complete) = (0, 0, 0, true);
+        for source in [None].into_iter().chain(others.iter().filter(|&name| *name != args.to).map(Some)) {
+            let mut input = Input::Export { to: args.to.clone(), all: args.all };
+            loop {
+                let request = match source {
+                    Some(name) => Request::At(name.clone(), input),
+                    None => Request::Here(input),
+                };
+                match (port.ask(&request).await?, source) {
+                    (Output::Started { bundles, passed_over }, _) => {
+                        left += passed_over;
+                        if bundles == 0 {
+                            break;
+                        }
+                    }
+                    (Output::File { bundles, contents }, _) => {
+                        let number = numbers.next().context("the folder has run out of file names")?;
+                        let path = args.folder.join(format!("{number:08}.{EXTENSION}"));
+                        files::write_new(&path, files::ORDINARY, &contents).with_context(|| {
+                            format!("cannot write {}; the {written} bundles before it are safe", path.display())
+                        })?;
+                        (written, files) = (written + bundles, files + 1);
+                    }
+                    (Output::Finished, _) => break,
+                    (Output::Refused(refusal), None) => bail!(refusal),
+                    (Output::Refused(refusal), Some(name)) => {
+                        complain(format_args!("mail at {name:?} is left out: {refusal}"));
+                        is_complete = false;
+                        break;
+                    }
+                    _ => bail!("the node answered another question"),
                 }
-                Output::File { bundles, contents } => {
-                    let number = numbers.next().context("the folder has run out of file names")?;
-                    let path = args.folder.join(format!("{number:08}.{EXTENSION}"));
-                    files::write_new(&path, files::ORDINARY, &contents).with_context(|| {
-                        format!("cannot write {}; the {written} bundles before it are safe", path.display())
-                    })?;
-                    (written, files) = (written + bundles, files + 1);
-                }
-                Output::Finished => break,
-                Output::Refused(refusal) => bail!(refusal),
-                Output::Imported { .. } => bail!("the node answered another question"),
+                input = Input::Next;
             }
-            input = Input::Next;
         }
         File::open(&args.folder)?.sync_all()?;
+        if left > 0 {
+            say!("Leaving {left} bundles that are bound the other way (--all takes them)")?;
+        }
         say!("Exported {written} bundles for {} in {files} files", args.to)?;
-        Ok(ExitCode::SUCCESS)
+        Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
 }
 
@@ -82,7 +102,7 @@ pub fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
         for path in paths {
             let problem = match read_bounded(&path) {
                 Err(error) => error.to_string(),
-                Ok(contents) => match port.ask(&Input::Import(contents.into())).await? {
+                Ok(contents) => match port.ask(&Request::Here(Input::Import(contents.into()))).await? {
                     Output::Imported { kept, full } => {
                         (imported, files) = (imported + kept, files + 1);
                         if full == 0 {

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use harbor_bundle::app::{Packet, ToApp, ToNode};
 use harbor_bundle::{Bundle, Instant, Lane, Route};
 use harbor_carrier::{Carrier, Ticket, Verdict};
@@ -191,6 +192,21 @@ impl<D: Disk> Node<D> {
 
     pub fn status(&self) -> Status {
         Status::gather(self.id, &self.custody, &self.router, &self.apps, &self.tally)
+    }
+
+    /// Whether a path of unmetered links to the node is up.
+    pub fn reaches(&self, node: NodeId) -> bool {
+        self.router.reaches(node)
+    }
+
+    /// Sends the driver's own message one link along such a path, at the next drive. It may be lost.
+    pub fn send_errand(&mut self, now: Instant, target: NodeId, message: &[u8]) {
+        self.router.send_errand(now, target, message);
+    }
+
+    /// A message that a neighbour's driver has sent in that way.
+    pub fn poll_errand(&mut self) -> Option<Bytes> {
+        self.transit.errands.pop_front()
     }
 
     /// The bundles that no path which is up can take, each with its lane and target, for copying by hand.

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Instant;
+use harbor_carrier::Due;
 use harbor_region::NodeId;
 use rustc_hash::FxHashMap;
 
@@ -39,17 +40,25 @@ pub(crate) struct Fact {
 pub(crate) type Since = i32;
 
 pub(crate) fn second(now: Instant) -> Since {
-    harbor_carrier::Due::at(now).0
+    Due::at(now).0
 }
 
 /// What is said of one port on a metered segment.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Record {
-    /// How many neighbours can't reach it, and how many it can't reach.
+    /// How many neighbours can't reach it, and how many it can't reach that others can.
     pub accusers: u16,
     pub accused: u16,
     /// Since when it is taken to be out.
     pub out_since: Option<Since>,
+}
+
+/// A node has been down, and so may have lost mail.
+#[derive(Clone, Copy, Debug)]
+pub struct Loss {
+    /// It has not come back. One that has usually still has its disk.
+    pub lasts: bool,
+    pub at: Due,
 }
 
 #[derive(Default)]
@@ -58,8 +67,8 @@ pub(crate) struct Links {
     /// Every metered port that some fact names.
     records: FxHashMap<PortId, Record>,
     fragile_down: usize,
-    /// By set of twins: when one of their nodes was last found down, and so may have lost mail.
-    losses: FxHashMap<usize, Since>,
+    /// By set of twins: the last time that one of their nodes went down or came back.
+    losses: FxHashMap<usize, Loss>,
 }
 
 impl State {
@@ -107,7 +116,7 @@ impl Links {
         self.fragile_down > 0
     }
 
-    pub fn last_loss(&self, graph: &Graph, port: PortId) -> Option<Since> {
+    pub fn last_loss(&self, graph: &Graph, port: PortId) -> Option<Loss> {
         self.losses.get(&graph.port(port).twins).copied()
     }
 
@@ -117,13 +126,22 @@ impl Links {
         if graph.layout(hop.from).is_fragile() {
             self.fragile_down = self.fragile_down + usize::from(is_down) - usize::from(was_down);
         }
+        let mut has_failed = is_down || was_down;
         if graph.is_metered(hop.from) {
-            [hop.from, hop.to].into_iter().for_each(|port| self.review(graph, port));
+            let was_out = self.record(hop.to).out_since.is_some();
+            self.review(graph, hop.to);
+            let accusers: Vec<_> =
+                graph.neighbours(hop.to).filter(|&from| self.get(Hop { from, ..hop }).is_some()).collect();
+            accusers.into_iter().for_each(|port| self.review(graph, port));
+            has_failed &= was_out
+                || self.record(hop.to).out_since.is_some()
+                || graph.neighbours(hop.to).nth(1).is_none();
         }
-        if is_down || was_down {
+        if has_failed {
             for &port in graph.ports_of(graph.port(hop.to).node) {
-                let last = self.losses.entry(graph.port(port).twins).or_insert(fact.since);
-                *last = fact.since.max(*last);
+                let loss = Loss { lasts: is_down, at: Due(fact.since) };
+                let last = self.losses.entry(graph.port(port).twins).or_insert(loss);
+                *last = std::cmp::max_by_key(*last, loss, |loss| loss.at);
             }
         }
     }
@@ -132,8 +150,10 @@ impl Links {
         let down_since = |hop| self.get(hop).filter(|fact| fact.state == State::Down).map(|fact| fact.since);
         let against = || graph.neighbours(port).filter_map(|from| down_since(Hop { from, to: port }));
         let accusers = against().count() as u16;
-        let accused =
-            graph.neighbours(port).filter_map(|to| down_since(Hop { from: port, to })).count() as u16;
+        let accused = graph
+            .neighbours(port)
+            .filter(|&to| down_since(Hop { from: port, to }).is_some() && self.record(to).out_since.is_none())
+            .count() as u16;
         let out_since =
             down_since(Hop { from: port, to: port }).or(against().min().filter(|_| accusers >= WITNESSES));
         self.records.insert(port, Record { accusers, accused, out_since });

@@ -4,29 +4,31 @@
 //! rises steeply with the work on either, as only the fullest decide when the last text arrives. So traffic
 //! spreads over twins, parallel trunks and long ways round before any of them runs out.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Lane};
 use harbor_carrier::{Capacity, Segment};
+use rustc_hash::FxHashMap;
 
 use crate::graph::{Graph, PortId};
 
-pub fn knob(name: &str, default: f64) -> f64 {
-    use std::sync::OnceLock;
-    static KNOBS: OnceLock<BTreeMap<String, f64>> = OnceLock::new();
-    let all = KNOBS.get_or_init(|| {
-        std::env::vars()
-            .filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_owned(), v.parse().ok()?)))
-            .collect()
-    });
-    if all.is_empty() { default } else { all.get(name).copied().unwrap_or(default) }
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("K_", $name)).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
+        });
+        *VALUE
+    }};
 }
 
 /// The share of its duty that a carrier lets texts use. The rest is kept for emergencies.
 const TEXTS_SHARE: f64 = 0.9;
-/// Emergencies start to avoid a port once it has spent this share, and it then gets as dear as a full one.
-const URGENT_SHARE: f64 = 0.94;
+/// And about the share that receipts and bulk may, which leave the rest to texts.
+const REST_SHARE: f64 = 0.6;
+/// Emergencies prefer a port's twins once it has spent the first share, and it has run out at the second.
+const URGENT_SHARE: f64 = 0.92;
+const SPENT: f64 = 0.985;
 /// A wait longer than this may explain a late receipt.
 const BUSY_S: f64 = 60.0;
 
@@ -73,7 +75,13 @@ pub(crate) struct Quote {
 }
 
 #[derive(Default)]
-pub(crate) struct Loads(BTreeMap<PortId, Report>);
+pub(crate) struct Loads(FxHashMap<PortId, Held>);
+
+struct Held {
+    report: Report,
+    lapses_at: Instant,
+    is_busy: bool,
+}
 
 impl Load {
     pub fn waiting_s(&self, tier: Tier) -> f64 {
@@ -86,16 +94,25 @@ impl Load {
 
     /// `shared_s` is what waits at all the ports that share its time.
     pub fn quote(&self, segment: &Segment, tier: Tier, shared_s: f64) -> Quote {
-        let (dearest, power) = (knob("K", 30.0), knob("P", 4.0) as i32);
+        let (dearest, power) =
+            (if tier == Tier::Rest { knob!("KR", 2.0) } else { knob!("K", 15.0) }, knob!("P", 4.0) as i32);
         let Capacity::Metered { duty: Some(duty) } = segment.capacity else {
             return Quote {
-                price: 1.0 + dearest * (shared_s / knob("T", 1000.0)).powi(power),
+                price: 1.0 + dearest * (shared_s / knob!("T", 1000.0)).powi(power),
                 wait_s: shared_s,
             };
         };
         let used = match tier {
-            Tier::Urgent => ((self.spent - URGENT_SHARE) / (1.0 - URGENT_SHARE)).max(0.0),
-            _ => (self.spent + self.waiting_s(tier) / duty.allowance.as_secs_f64()) / TEXTS_SHARE,
+            Tier::Urgent => {
+                // A modem that is running low loses ties with its twins. Only one that has run out is worth a detour.
+                let low = ((self.spent - URGENT_SHARE) / (SPENT - URGENT_SHARE)).max(0.0);
+                return Quote {
+                    price: 1.0 + if low < 1.0 { knob!("LOW", 0.4) * low } else { knob!("OUT", 8.0) },
+                    wait_s: 0.0,
+                };
+            }
+            Tier::Texts => (self.spent + self.texts_s / duty.allowance.as_secs_f64()) / TEXTS_SHARE,
+            Tier::Rest => (self.spent + self.all_s / duty.allowance.as_secs_f64()) / REST_SHARE,
         };
         // Duty comes back a window after it was spent, which on average was half a window ago.
         let starved_s = if used > 1.0 && self.waiting_s(tier) > 0.0 {
@@ -103,16 +120,12 @@ impl Load {
         } else {
             0.0
         };
-        let price = 1.0 + dearest * (used.powi(power) + (shared_s / knob("T", 1000.0)).powi(power));
+        let price = 1.0 + dearest * (used.powi(power) + (shared_s / knob!("T", 1000.0)).powi(power));
         Quote { price, wait_s: starved_s.max(shared_s) }
     }
 
     fn alone(&self, segment: &Segment, tier: Tier) -> Quote {
         self.quote(segment, tier, self.waiting_s(tier))
-    }
-
-    pub fn is_busy(&self, segment: &Segment) -> bool {
-        self.alone(segment, Tier::Rest).wait_s > BUSY_S
     }
 
     /// How much routes could change on hearing of this in place of `old`: the factor by which a price moves.
@@ -124,7 +137,7 @@ impl Load {
             }
             let prices =
                 [self, old].map(|load| load.quote(segment, tier, load.waiting_s(tier) * twins as f64));
-            let waits = prices.map(|quote| (quote.wait_s + knob("WAITBASE", 120.0)).sqrt());
+            let waits = prices.map(|quote| (quote.wait_s + knob!("WAITBASE", 120.0)).sqrt());
             ratio(prices[0].price, prices[1].price).max(ratio(waits[0], waits[1]))
         };
         [Tier::Urgent, Tier::Texts, Tier::Rest].map(factor).into_iter().fold(1.0, f64::max)
@@ -147,7 +160,7 @@ fn ratio(a: f64, b: f64) -> f64 {
 
 impl Loads {
     pub fn get(&self, port: PortId) -> Option<&Report> {
-        self.0.get(&port)
+        self.0.get(&port).map(|held| &held.report)
     }
 
     pub fn load(&self, port: PortId) -> Load {
@@ -155,29 +168,33 @@ impl Loads {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (PortId, &Report)> {
-        self.0.iter().map(|(&port, report)| (port, report))
+        self.0.iter().map(|(&port, held)| (port, &held.report))
     }
 
-    pub fn set(&mut self, port: PortId, report: Report) {
-        self.0.insert(port, report);
+    pub fn is_busy(&self) -> bool {
+        self.0.values().any(|held| held.is_busy)
+    }
+
+    pub fn set(&mut self, graph: &Graph, port: PortId, report: Report) {
+        let segment = graph.segment(port);
+        let is_busy = report.load.alone(segment, Tier::Rest).wait_s > BUSY_S;
+        self.0.insert(port, Held { report, lapses_at: report.at + report.load.life(segment), is_busy });
     }
 
     /// Takes another node's word if it is newer. True if that is worth passing on.
     pub fn hear(&mut self, graph: &Graph, port: PortId, report: Report) -> bool {
-        let is_newer = |held: &Report| {
+        let mut is_news = true;
+        if let Some(Held { report: old, lapses_at, .. }) = self.0.get(&port) {
             // A port tells its neighbours of every change, so their exact word is seldom outdated.
-            let head_start = if held.is_exact && !report.is_exact {
-                held.load.life(graph.segment(port)) / 2
-            } else {
-                Duration::ZERO
-            };
-            report.at > held.at + head_start
-        };
-        self.get(port).is_none_or(is_newer)
-            && self
-                .0
-                .insert(port, report)
-                .is_none_or(|old| old.load != report.load || (report.at - old.at).as_secs_f64() > BUSY_S)
+            let head_start =
+                if old.is_exact && !report.is_exact { (*lapses_at - old.at) / 2 } else { Duration::ZERO };
+            if report.at <= old.at + head_start {
+                return false;
+            }
+            is_news = old.load != report.load || (report.at - old.at).as_secs_f64() > BUSY_S;
+        }
+        self.set(graph, port, report);
+        is_news
     }
 
     /// The mean of a set of twins, as of the latest word of any.
@@ -191,9 +208,9 @@ impl Loads {
     }
 
     /// Forgets what has not been renewed. True if there was any.
-    pub fn expire(&mut self, now: Instant, graph: &Graph) -> bool {
+    pub fn expire(&mut self, now: Instant) -> bool {
         let count = self.0.len();
-        self.0.retain(|&port, report| now - report.at < report.load.life(graph.segment(port)));
+        self.0.retain(|_, held| now < held.lapses_at);
         self.0.len() < count
     }
 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use harbor_bundle::app::Outlook;
 use harbor_bundle::{Instant, Lane};
-use harbor_carrier::Due;
 use harbor_region::NodeId;
 
-use crate::{Journey, Router, Step};
+use crate::search::Terms;
+use crate::{Journey, Loss, Router, Step};
 
 /// A sealed text, for questions that are about no bundle in particular.
 const TYPICAL_TEXT_BYTES: u32 = 100;
@@ -31,7 +31,8 @@ impl Router {
 
     /// False once every way has been down for a grace.
     pub fn has_route(&mut self, now: Instant, node: NodeId) -> bool {
-        self.reaches(node) || self.text_route(now, node).is_some()
+        let journey = Journey { target: node, lane: Lane::Text, sealed_bytes: TYPICAL_TEXT_BYTES };
+        self.reaches(node) || self.route_plainly(now, journey, None).is_some()
     }
 
     /// The home, or else its first heir that has a route.
@@ -83,11 +84,20 @@ impl Router {
         self.quiet_since
     }
 
-    /// When a node on the way to the target, or a twin of one, was last found down. It may have lost what it held.
-    pub fn last_loss(&mut self, now: Instant, target: NodeId) -> Option<Due> {
+    /// How long the scarcest port on the shortest way takes to send such a bundle and earn back the duty.
+    pub fn toll(&mut self, now: Instant, journey: Journey) -> Duration {
         self.absorb(now);
-        let tree = self.trees.get(now, &self.picture, Lane::Text, TYPICAL_TEXT_BYTES);
+        let tree = self.trees.get(now, &self.picture, journey.lane, journey.sealed_bytes, Terms::Plain);
+        let graph = &self.picture.graph;
+        let per_byte_s = tree.way(graph, journey.target).map(|hop| 1.0 / graph.segment(hop.from).lasting_bytes_per_s());
+        Duration::from_secs_f64(f64::from(journey.sealed_bytes) * per_byte_s.fold(0.0, f64::max))
+    }
+
+    /// When a node on the way to the target, or a twin of one, was last found down. It may have lost what it held.
+    pub fn last_loss(&mut self, now: Instant, target: NodeId) -> Option<Loss> {
+        self.absorb(now);
+        let tree = self.trees.get(now, &self.picture, Lane::Text, TYPICAL_TEXT_BYTES, Terms::Plain);
         let (graph, links) = (&self.picture.graph, &self.picture.links);
-        tree.way(graph, target).filter_map(|hop| links.last_loss(graph, hop.to)).max().map(Due)
+        tree.way(graph, target).filter_map(|hop| links.last_loss(graph, hop.to)).max_by_key(|loss| loss.at)
     }
 }

@@ -30,6 +30,7 @@ const NOTABLE: f64 = 1.08;
 #[derive(Default)]
 pub(crate) struct Changes {
     pub routes: bool,
+    pub own_prices: bool,
     pub prices: bool,
     pub news: bool,
 }
@@ -300,7 +301,9 @@ impl Picture {
         for &port in ports.iter().filter(|&&port| graph.port(port).node != self.me) {
             if self.loads.hear(&graph, port, report) {
                 self.gossip.spread_load(sources!(self, now), port, Some(came_by));
-                self.changes.prices = true;
+                // What a sibling holds is as good as this node's own.
+                let is_near = self.reach()[graph.port(port).node.index()];
+                *if is_near { &mut self.changes.own_prices } else { &mut self.changes.prices } = true;
             }
         }
     }
@@ -311,15 +314,23 @@ impl Picture {
         let is_lapsing = held.is_some_and(|held| now - held.at > held.load.life(segment) / 2);
         let old = if is_lapsing { Load::default() } else { self.loads.load(port) };
         if load.surprise(&old, segment, self.graph.twins[self.graph.port(port).twins].len()) >= NOTABLE {
-            self.loads.set(port, Report { load, at: now, is_exact: true });
+            self.loads.set(&self.graph, port, Report { load, at: now, is_exact: true });
             self.gossip.spread_load(sources!(self, now), port, None);
-            (self.changes.prices, self.changes.news) = (true, true);
+            (self.changes.own_prices, self.changes.news) = (true, true);
         }
     }
 
-    pub fn retell(&mut self, now: Instant, port: PortId, is_everything: bool) {
-        self.gossip.retell(sources!(self, now), port, is_everything);
+    pub fn retell(&mut self, now: Instant, port: PortId, is_everything: bool, is_urgent: bool) {
+        self.gossip.retell(sources!(self, now), port, is_everything, is_urgent);
         self.changes.news = true;
+    }
+
+    /// A bundle has been turned back, perhaps by a neighbour whose word on its fiber was missed.
+    pub fn renew_doubt(&mut self, now: Instant) {
+        if self.doubt_since.is_some_and(|since| now >= since + RUMOUR) {
+            self.doubt_since = None;
+            self.review_doubt(now);
+        }
     }
 
     pub fn queue_news(&mut self, port: PortId, message: Bytes) -> bool {

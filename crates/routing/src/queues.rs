@@ -16,6 +16,9 @@ pub struct Waiting {
     pub ticket: Ticket,
     pub sealed_bytes: u32,
     pub target: NodeId,
+    /// Of the route that it was queued for.
+    pub metered_hops: u8,
+    pub is_plain: bool,
 }
 
 /// One carrier's piles, and beside each its hop and its bundles.

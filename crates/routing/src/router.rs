@@ -6,19 +6,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::{Instant, Lane};
-use harbor_carrier::{Contact, ContactState, Pile, SegmentId, Ticket, Urgency};
+use harbor_carrier::{Contact, ContactState, Due, Pile, SegmentId, Ticket, Urgency};
 use harbor_region::NodeId;
 
 use crate::graph::{CarrierId, Graph, Hop, PortId};
+use crate::knob;
 use crate::links::State;
-use crate::loads::{Load, knob};
-use crate::picture::Picture;
+use crate::loads::Load;
+use crate::picture::{Changes, Picture};
 use crate::queues::{Queues, Waiting};
-use crate::search::{Class, Journey, Step, Tree};
-use crate::wire::{CONTROL_TOPIC, Error};
+use crate::search::{Class, Journey, Step, Terms, Tree};
+use crate::wire::{CONTROL_TOPIC, ERRAND_TOPIC, Error};
 
 /// While traffic moves, this node's own loads are read and routes are priced afresh this often.
 const REPRICE_EVERY: Duration = Duration::from_secs(2);
+/// News of distant ports is older than this anyway.
+const DISTANT_REPRICE_EVERY: Duration = Duration::from_secs(10);
 /// Duty comes back, and others' reports lapse, with no traffic at all.
 const IDLE_READING: Duration = Duration::from_secs(60);
 
@@ -33,6 +36,7 @@ pub struct Router {
     announcements_revision: u64,
     next_announcement: Option<Instant>,
     read_at: Instant,
+    priced_at: Instant,
     next_reading: Option<Instant>,
     next_balancing: Option<Instant>,
     /// When the last backlog that this node knew of ended. `None` while there is one.
@@ -40,27 +44,25 @@ pub struct Router {
     epoch: u64,
 }
 
-/// The searches made since routes or prices last changed, and those from before.
+/// The searches made since routes or prices last changed.
 #[derive(Default)]
-pub(crate) struct Trees {
-    current: BTreeMap<Class, (Instant, Tree)>,
-    previous: BTreeMap<Class, (Instant, Tree)>,
-}
+pub(crate) struct Trees(BTreeMap<Class, (Instant, Tree)>);
 
 impl Trees {
-    pub fn get(&mut self, now: Instant, picture: &Picture, lane: Lane, sealed_bytes: u32) -> &Tree {
-        let class = Class::of(&picture.graph, lane, sealed_bytes);
+    pub fn get(
+        &mut self,
+        now: Instant,
+        picture: &Picture,
+        lane: Lane,
+        sealed_bytes: u32,
+        terms: Terms,
+    ) -> &Tree {
+        let class = Class::of(&picture.graph, lane, sealed_bytes, terms);
         // The wait for a window changes with no news at all.
-        if picture.graph.has_windows
-            && self.current.get(&class).is_some_and(|(at, _)| now - *at >= REPRICE_EVERY)
-        {
-            self.current.remove(&class);
+        if picture.graph.has_windows && self.0.get(&class).is_some_and(|(at, _)| now - *at >= REPRICE_EVERY) {
+            self.0.remove(&class);
         }
-        &self.current.entry(class).or_insert_with(|| (now, Tree::search(&picture.view(now), class))).1
-    }
-
-    fn retire(&mut self) {
-        self.previous.append(&mut self.current);
+        &self.0.entry(class).or_insert_with(|| (now, Tree::search(&picture.view(now), class))).1
     }
 }
 
@@ -76,6 +78,7 @@ impl Router {
             announcements_revision: 0,
             next_announcement: None,
             read_at: now,
+            priced_at: now,
             next_reading: None,
             next_balancing: None,
             quiet_since: Some(now),
@@ -121,20 +124,69 @@ impl Router {
             && self.picture.warns_of_fiber(now, port, came_overland)
     }
 
-    /// A bundle that has been turned back so often is leaving by this port, so somebody there lacks some news.
-    pub fn handle_detours(&mut self, now: Instant, port: PortId, detours: u8) {
-        if detours > 0 {
-            self.picture.retell(now, port, detours > 1);
+    /// A bundle that has been turned back so often is leaving by this port. The first time may have been for a
+    /// price, but after that somebody lacks news of a fault.
+    pub fn handle_detours(&mut self, now: Instant, port: PortId, lane: Lane, detours: u8) {
+        if detours > 1 {
+            self.picture.retell(now, port, detours > 2, lane.is_urgent());
         }
     }
 
     /// `None` for this node itself, and for a target that is unknown or has no way.
     pub fn route(&mut self, now: Instant, journey: Journey) -> Option<Step> {
         self.absorb(now);
-        self.trees.get(now, &self.picture, journey.lane, journey.sealed_bytes).step(journey.target)
+        self.trees
+            .get(now, &self.picture, journey.lane, journey.sealed_bytes, Terms::Priced)
+            .step(journey.target)
     }
 
-    pub fn enqueue(&mut self, now: Instant, hop: Hop, lane: Lane, waiting: Waiting) {
+    /// The same for a bundle that a neighbour has just handed over. The two hear of prices at different times, so
+    /// it turns back only for a large gain, and that is `None`.
+    pub fn route_onward(&mut self, now: Instant, journey: Journey, came_by: Hop) -> Option<Step> {
+        let best = self.route(now, journey)?;
+        if !self.picture.graph.turns_back(came_by, best.hop) {
+            return Some(best);
+        }
+        let tree =
+            self.trees.get(now, &self.picture, journey.lane, journey.sealed_bytes, Terms::Onward(came_by));
+        tree.step(journey.target).filter(|step| step.cost as f64 <= knob!("ONWARD", 3.0) * best.cost as f64)
+    }
+
+    /// The shortest way, whatever the prices, for a bundle that they have led back the way that it came. If that
+    /// way leads back too, and for the sake of some fiber, word that the fiber is cut must have been missed.
+    pub fn route_plainly(&mut self, now: Instant, journey: Journey, came_by: Option<Hop>) -> Option<Step> {
+        self.absorb(now);
+        let (tree, graph) = (
+            self.trees.get(now, &self.picture, journey.lane, journey.sealed_bytes, Terms::Plain),
+            &self.picture.graph,
+        );
+        let step = tree.step(journey.target)?;
+        let is_turning = came_by.is_some_and(|came_by| graph.turns_back(came_by, step.hop));
+        if is_turning && tree.way(graph, journey.target).any(|hop| graph.layout(hop.from).is_fragile()) {
+            self.picture.renew_doubt(now);
+            return self.route_plainly(now, journey, None);
+        }
+        Some(step)
+    }
+
+    pub fn enqueue(&mut self, now: Instant, journey: Journey, step: Step, ticket: Ticket, due: Due) {
+        let Journey { target, lane, sealed_bytes } = journey;
+        self.push(
+            now,
+            step.hop,
+            lane,
+            Waiting {
+                due,
+                ticket,
+                sealed_bytes,
+                target,
+                metered_hops: step.metered_hops,
+                is_plain: step.terms == Terms::Plain,
+            },
+        );
+    }
+
+    fn push(&mut self, now: Instant, hop: Hop, lane: Lane, waiting: Waiting) {
         self.queues.push(now, &self.picture.graph, hop, lane, waiting);
         self.stir(hop.from);
     }
@@ -186,6 +238,13 @@ impl Router {
             .any(|hop| self.picture.queue_news(hop.from, message.clone()))
     }
 
+    /// Queues a message on the first link towards a node. It is lost if that is no unmetered link that is up.
+    pub fn send_errand(&mut self, now: Instant, target: NodeId, message: &[u8]) {
+        if let Some(step) = self.route(now, Journey { target, lane: Lane::Text, sealed_bytes: 0 }) {
+            self.picture.queue_news(step.hop.from, Bytes::from([&[ERRAND_TOPIC], message].concat()));
+        }
+    }
+
     pub fn is_suspect(&self, hop: Hop) -> bool {
         self.picture.is_suspect(hop)
     }
@@ -215,9 +274,9 @@ impl Router {
     pub fn drive(&mut self, now: Instant, spent: impl Fn(PortId) -> f64) {
         self.picture.drive(now);
         self.absorb(now);
-        if self.picture.changes.prices {
-            self.next_reading = Some(self.read_at + REPRICE_EVERY);
-        }
+        let Changes { own_prices, prices, .. } = self.picture.changes;
+        let wait = own_prices.then_some(REPRICE_EVERY).or(prices.then_some(DISTANT_REPRICE_EVERY));
+        self.next_reading = self.next_reading.into_iter().chain(wait.map(|wait| self.read_at + wait)).min();
         if self.next_reading.is_some_and(|due| due <= now) {
             self.reprice(now, spent);
         }
@@ -241,7 +300,7 @@ impl Router {
     pub(crate) fn absorb(&mut self, now: Instant) {
         if std::mem::take(&mut self.picture.changes.routes) {
             self.epoch += 1;
-            self.trees.retire();
+            self.trees.0.clear();
             self.balance(now, true);
         }
     }
@@ -270,17 +329,20 @@ impl Router {
                 Load { spent: spent(port), texts_s: waiting_s(Lane::Text), all_s: waiting_s(Lane::Bulk) };
             self.picture.handle_load(now, port, load);
         }
-        if self.picture.loads.expire(now, &graph) | std::mem::take(&mut self.picture.changes.prices) {
-            self.trees.retire();
-            let is_busy =
-                self.picture.loads.iter().any(|(port, report)| report.load.is_busy(graph.segment(port)));
-            self.quiet_since = (!is_busy).then(|| self.quiet_since.unwrap_or(now));
+        let Picture { loads, changes, .. } = &mut self.picture;
+        let is_distant_due = now >= self.priced_at + DISTANT_REPRICE_EVERY;
+        if std::mem::take(&mut changes.own_prices) || is_distant_due && (changes.prices | loads.expire(now)) {
+            (changes.prices, self.priced_at) = (false, now);
+            self.trees.0.retain(|class, _| class.terms == Terms::Plain);
+            self.quiet_since = (!loads.is_busy()).then(|| self.quiet_since.unwrap_or(now));
             if self.queues.iter().next().is_some() {
-                self.next_balancing.get_or_insert(now + Duration::from_secs_f64(knob("EVERY", 15.0)));
+                self.next_balancing.get_or_insert(now + Duration::from_secs_f64(knob!("EVERY", 15.0)));
             }
         }
         self.read_at = now;
-        self.next_reading = self.picture.loads.iter().next().map(|_| now + IDLE_READING);
+        let idle = self.picture.loads.iter().next().map(|_| now + IDLE_READING);
+        self.next_reading =
+            self.picture.changes.prices.then_some(self.priced_at + DISTANT_REPRICE_EVERY).or(idle);
     }
 
     /// Moves queued bundles to the hops that are now their best. A move for the sake of a price changes that price,
@@ -298,11 +360,19 @@ impl Router {
             let share = if is_for_faults {
                 0.0
             } else {
-                knob("SLICE", 0.125).max(knob("SLICEB", 2000.0) / pile_bytes as f64)
+                knob!("SLICE", 0.125).max(knob!("SLICEB", 2000.0) / pile_bytes as f64)
             };
             let mut credit = 0.0;
             queues.extract(&graph, hop, lane, |&waiting| {
-                let step = trees.get(now, picture, lane, waiting.sealed_bytes).step(waiting.target);
+                let step = trees
+                    .get(
+                        now,
+                        picture,
+                        lane,
+                        waiting.sealed_bytes,
+                        if waiting.is_plain { Terms::Plain } else { Terms::Priced },
+                    )
+                    .step(waiting.target);
                 let Some(step) = step.filter(|step| !step.is_blocked) else {
                     stranded.push(waiting.ticket);
                     return true;
@@ -310,14 +380,8 @@ impl Router {
                 if step.hop == hop {
                     return false;
                 }
-                let has_turned = || {
-                    let before = trees.previous.get(&Class::of(&graph, lane, waiting.sealed_bytes));
-                    before
-                        .and_then(|(_, tree)| tree.step(waiting.target))
-                        .is_none_or(|old| old.hop != step.hop)
-                };
-                if is_sticky && step.hop.from != hop.from && !step.is_free && !(is_for_faults && has_turned())
-                {
+                let is_shortcut = step.is_free || is_for_faults && step.metered_hops < waiting.metered_hops;
+                if is_sticky && step.hop.from != hop.from && !is_shortcut {
                     credit += share;
                     if credit < 1.0 {
                         is_unfinished = true;
@@ -325,17 +389,16 @@ impl Router {
                     }
                     credit -= 1.0;
                 }
-                moves.push((step.hop, lane, waiting));
+                moves.push((step.hop, lane, Waiting { metered_hops: step.metered_hops, ..waiting }));
                 true
             });
         }
         for (hop, lane, waiting) in moves {
-            self.enqueue(now, hop, lane, waiting);
+            self.push(now, hop, lane, waiting);
             self.next_reading = Some(self.read_at + REPRICE_EVERY);
         }
         if is_unfinished {
-            self.next_balancing.get_or_insert(now + Duration::from_secs_f64(knob("EVERY", 15.0)));
+            self.next_balancing.get_or_insert(now + Duration::from_secs_f64(knob!("EVERY", 15.0)));
         }
-        self.trees.previous.clear();
     }
 }

@@ -13,8 +13,9 @@ use harbor_region::NodeId;
 
 use crate::calendar::{Call, micros};
 use crate::graph::{Graph, Hop, Layout, PortId};
+use crate::knob;
 use crate::links::{Links, Record, Since, State, second};
-use crate::loads::{Load, Loads, Quote, Tier, knob};
+use crate::loads::{Load, Loads, Quote, Tier};
 
 /// A metered hop costs at least this many times its delay, so that any IP path beats it.
 const METERED_FACTOR: f64 = 10.0;
@@ -49,16 +50,28 @@ pub struct Step {
     /// No part of the way is metered or has a window.
     pub is_free: bool,
     pub metered_hops: u8,
+    pub(crate) terms: Terms,
+    pub(crate) cost: u64,
 }
 
 /// Journeys that share a search.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Class {
     pub tier: Tier,
+    pub terms: Terms,
     /// Only segments that take this much will do.
     fits: u32,
     /// Bulk within a quarter in size shares a search, and the time of anything else is slight.
     timed_bytes: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Terms {
+    Priced,
+    /// The same for a bundle that came by this hop, and is not to turn back.
+    Onward(Hop),
+    /// Without prices, all nodes that know of the same faults agree on the way forward.
+    Plain,
 }
 
 /// How far fragile links are counted on, beyond what is known of them.
@@ -101,7 +114,10 @@ struct Label {
     has_crossed_fragile: bool,
 }
 
-pub(crate) struct Tree(Vec<Option<Label>>);
+pub(crate) struct Tree {
+    labels: Vec<Option<Label>>,
+    terms: Terms,
+}
 
 struct Search<'a> {
     view: &'a View<'a>,
@@ -117,11 +133,11 @@ struct Search<'a> {
 }
 
 impl Class {
-    pub fn of(graph: &Graph, lane: Lane, sealed_bytes: u32) -> Self {
+    pub fn of(graph: &Graph, lane: Lane, sealed_bytes: u32, terms: Terms) -> Self {
         let fits = graph.size_limits.iter().copied().find(|&limit| sealed_bytes <= limit).unwrap_or(u32::MAX);
         let step = 1 << sealed_bytes.max(1).ilog2().saturating_sub(2);
         let timed_bytes = if lane == Lane::Bulk { sealed_bytes.next_multiple_of(step) } else { 0 };
-        Self { tier: Tier::of(lane), fits, timed_bytes }
+        Self { tier: Tier::of(lane), terms, fits, timed_bytes }
     }
 }
 
@@ -148,24 +164,26 @@ impl Tree {
             }
         }
         search.labels[view.me.index()] = None;
-        Self(search.labels)
+        Self { labels: search.labels, terms: class.terms }
     }
 
     pub fn step(&self, target: NodeId) -> Option<Step> {
-        let Label { first, is_blocked, travel_s, backlog_s, is_free, metered_hops, .. } =
-            (*self.0.get(target.index())?)?;
+        let Label { cost, first, is_blocked, travel_s, backlog_s, is_free, metered_hops, .. } =
+            (*self.labels.get(target.index())?)?;
         Some(Step {
             hop: first,
             is_blocked,
             wait: Duration::from_millis((1000.0 * (travel_s + backlog_s)) as u64),
             is_free,
             metered_hops,
+            terms: self.terms,
+            cost,
         })
     }
 
     /// The hops of the way to a target, from the last to the first.
     pub fn way(&self, graph: &Graph, target: NodeId) -> impl Iterator<Item = Hop> {
-        let last_to = |node: NodeId| Some((*self.0.get(node.index())?)?.last);
+        let last_to = |node: NodeId| Some((*self.labels.get(node.index())?)?.last);
         std::iter::successors(last_to(target), move |hop| last_to(graph.port(hop.from).node))
     }
 }
@@ -176,7 +194,7 @@ impl<'a> Search<'a> {
         let (mut records, mut quotes) = (vec![None; graph.ports.len()], vec![None; graph.ports.len()]);
         let mut shared_s = vec![0.0; graph.segments.len()];
         view.links.records().for_each(|(port, record)| records[port.index()] = Some(record));
-        for (port, report) in view.loads.iter() {
+        for (port, report) in view.loads.iter().filter(|_| class.terms != Terms::Plain) {
             shared_s[graph.port(port).segment] +=
                 report.load.waiting_s(class.tier) * graph.layout(port).overlap;
             quotes[port.index()] = Some(report.load.quote(graph.segment(port), class.tier, 0.0));
@@ -222,7 +240,7 @@ impl<'a> Search<'a> {
         };
         let idle = 1e6 * hop_s * scarcity.max(METERED_FACTOR);
         // Others' prices are old news, so a node keeps its own traffic unless they are clearly better.
-        let price = if is_own { 0.98 + (quote.price - 1.0) * knob("OWN", 0.7) } else { quote.price };
+        let price = if is_own { 0.98 + (quote.price - 1.0) * knob!("OWN", 0.7) } else { quote.price };
         let cost = label.cost + (idle * price).min(DEAREST) as u64;
         if is_clean && cost >= self.entered[port.segment] {
             return;
@@ -238,6 +256,9 @@ impl<'a> Search<'a> {
             ..label
         };
         for to in graph.neighbours(from) {
+            if self.labels[graph.port(to).node.index()].is_some_and(|known| known.cost <= cost) {
+                continue;
+            }
             let hop = Hop { from, to };
             let Some((penalty, complaints)) = self.judge(hop) else { continue };
             let is_suspect = is_own && is_urgent && suspects.contains(&hop);
@@ -249,10 +270,11 @@ impl<'a> Search<'a> {
             } else {
                 graph.twins[twin.twins].len() - 1 - usize::from(twin.rank)
             };
-            let answer = self.quotes[to.index()].map_or(0.0, |quote| knob("ANS", 0.04) * (quote.price - 1.0));
+            let answer =
+                self.quotes[to.index()].map_or(0.0, |quote| knob!("ANS", 0.04) * (quote.price - 1.0));
             let extra = answer
                 + 0.015 * rank.min(8) as f64
-                + 0.2 * f64::from(complaints)
+                + 0.2 * f64::from(complaints).powi(2)
                 + 0.6 * f64::from(is_suspect);
             self.relax(
                 hop,
@@ -264,21 +286,21 @@ impl<'a> Search<'a> {
 
     /// What link state adds to a metered hop's cost, and how many complaints there are of its ends.
     fn judge(&self, hop: Hop) -> Option<(u64, u16)> {
-        let [near, far] = match [hop.from, hop.to].map(|port| self.records[port.index()]) {
-            [None, None] => return Some((0, 0)),
-            records => records.map(Option::unwrap_or_default),
+        let (near, far) = match (self.records[hop.from.index()], self.records[hop.to.index()]) {
+            (None, None) => return Some((0, 0)),
+            (near, far) => (near.unwrap_or_default(), far.unwrap_or_default()),
         };
         let (down_since, is_vouched) = self.said_of(hop);
         let out_since = near.out_since.into_iter().chain(far.out_since).min().filter(|_| !is_vouched);
         Some((
             self.outage(down_since.into_iter().chain(out_since).min())?,
-            near.accused.min(3) + far.accusers.min(1),
+            near.accused + far.accusers.min(1),
         ))
     }
 
     /// Since when either end has said that a hop is down, and whether either has said anything.
     fn said_of(&self, hop: Hop) -> (Option<Since>, bool) {
-        let facts = [hop, hop.reversed()].map(|hop| self.view.links.get(hop));
+        let facts = [self.view.links.get(hop), self.view.links.get(hop.reversed())];
         let down = facts.iter().flatten().filter(|fact| fact.state == State::Down);
         (down.map(|fact| fact.since).min(), facts.iter().any(Option::is_some))
     }
@@ -347,7 +369,13 @@ impl<'a> Search<'a> {
         if ports.is_empty() {
             return;
         }
-        if graph.port(hop.from).node == self.view.me {
+        let is_first = graph.port(hop.from).node == self.view.me;
+        if let Terms::Onward(came_by) = self.class.terms
+            && (node == graph.port(came_by.to).node || is_first && graph.turns_back(came_by, hop))
+        {
+            return;
+        }
+        if is_first {
             (label.first, label.is_blocked) = (hop, is_blocked);
         }
         label.last = hop;

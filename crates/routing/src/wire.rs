@@ -15,6 +15,8 @@ use crate::loads::{Load, Report};
 const TOPIC: u8 = 2;
 /// The first byte of news that a router only carries, for another part of the node.
 pub const CONTROL_TOPIC: u8 = 1;
+/// And of a message that is passed from link to link, for a node further away.
+pub const ERRAND_TOPIC: u8 = 3;
 
 /// The most that a message adds to its items on a metered segment.
 pub(crate) const HEADER_BYTES: usize = 5;

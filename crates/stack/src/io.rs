@@ -28,7 +28,7 @@ pub enum Input {
     Stream(harbor_stream::Input),
     Modem(ChannelId, ModemEvent),
     /// Each gets one answer, from [`crate::Stack::poll_file_answer`].
-    File(harbor_file::Input),
+    File(harbor_file::Request),
     /// A connection's first packet opens it.
     App(AppConnection, Packet<ToNode>),
     AppClosed(AppConnection),

@@ -6,6 +6,7 @@
 mod health;
 mod io;
 mod status;
+mod stick;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -13,7 +14,6 @@ use std::sync::Arc;
 
 use harbor_bundle::Instant;
 use harbor_carrier::{Carrier, ContactState};
-use harbor_file::Files;
 use harbor_health::{Board, Heard, Tapped};
 use harbor_modem::ModemEvent;
 use harbor_node::Node;
@@ -24,6 +24,8 @@ use harbor_store::Disk;
 use harbor_stream::Streams;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+
+use stick::Stick;
 
 pub use harbor_node::{AppConnection, StoreStatus};
 pub use harbor_stream::WIRE_VERSION as LINK_VERSION;
@@ -57,7 +59,7 @@ pub struct Stack<D> {
     node: Node<D>,
     streams: Streams,
     radio: Radio,
-    files: Files,
+    stick: Stick,
     board: RefCell<Board>,
     machine: Machine,
     opened: Instant,
@@ -82,7 +84,7 @@ impl<D: Disk> Stack<D> {
             board: RefCell::new(Board::new(now, config.atlas.graph.clone(), id, &keys, board_seed)),
             machine: Machine::default(),
             opened: now,
-            files: Files::new(plan, id, keys),
+            stick: Stick::new(plan, id, keys, rng.random()),
             modems: BTreeMap::new(),
             config,
             rng,
@@ -101,7 +103,7 @@ impl<D: Disk> Stack<D> {
                 }
                 self.radio.handle_modem(now, channel, event);
             }
-            Input::File(input) => self.files.handle(input),
+            Input::File(request) => self.stick.handle(request),
             Input::App(connection, packet) => self.node.handle_app(now, connection, packet),
             Input::AppClosed(connection) => self.node.handle_app_closed(connection),
             Input::Malformed(reason) => self.node.handle_malformed(reason),
@@ -121,13 +123,14 @@ impl<D: Disk> Stack<D> {
             self.publish_health(now);
         }
         self.board.get_mut().drive(now);
+        loop {
         let mut streams = Tapped { carrier: &mut self.streams, id: STREAMS, board: &self.board, now };
         let mut radio = Tapped { carrier: &mut self.radio, id: RADIO, board: &self.board, now };
-        self.node.drive(now, &mut [&mut streams, &mut radio, &mut self.files]);
-        if self.files.wants_offers() {
-            self.node.stranded().for_each(|(ticket, lane, target)| self.files.offer(ticket, lane, target));
+        self.node.drive(now, &mut [&mut streams, &mut radio, &mut self.stick.files]);
+            if !self.stick.drive(now, &mut self.node) {
+                return;
+            }
         }
-        self.files.answer(|ticket| self.node.copy(now, ticket));
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -140,20 +143,20 @@ impl<D: Disk> Stack<D> {
 
     /// The answer to the last [`Input::File`], once a drive has made it.
     pub fn poll_file_answer(&mut self) -> Option<harbor_file::Output> {
-        self.files.poll_output()
+        self.stick.poll_output()
     }
 
     /// It is in the past while a long job is being done in slices.
     pub fn deadline(&self) -> Option<Instant> {
         let deadlines =
-            [self.node.deadline(), self.streams.deadline(), self.radio.deadline(), self.files.deadline()];
+            [self.node.deadline(), self.streams.deadline(), self.radio.deadline(), self.stick.deadline()];
         deadlines.into_iter().chain([self.board.borrow().deadline()]).flatten().min()
     }
 
     pub fn status(&self, now: Instant) -> Status {
         let (mut node, radio) = (self.node.status(), self.radio.stats(now));
         node.add_drops("stream_", self.streams.faults());
-        node.add_drops("file_", self.files.faults());
+        node.add_drops("file_", self.stick.files.faults());
         node.add_drops("radio_", radio.drops.clone());
         let (region, me) = (&self.config.plan.region, self.config.id);
         let own = (0..).map(LinkId).zip(&region.links).filter(|(_, link)| link.a == me || link.b == me);
@@ -194,7 +197,7 @@ impl<D: Disk> Stack<D> {
         self.node.handle_graph(now, atlas.graph.clone(), &[RADIO]);
         self.board.get_mut().handle_graph(atlas.graph.clone());
         self.streams.set_plan(now, plan.clone());
-        self.files.set_plan(plan.clone());
+        self.stick.set_plan(plan.clone());
         (self.config.plan, self.config.atlas) = (plan, atlas);
         self.radio = new_radio(now, &self.config, &mut self.rng);
         for (&channel, duty) in &self.modems {

@@ -20,6 +20,16 @@ pub struct Segment {
     pub capacity: Capacity,
 }
 
+impl Segment {
+    /// What a member can keep up for ever, within its duty.
+    pub fn lasting_bytes_per_s(&self) -> f64 {
+        match self.capacity {
+            Capacity::Metered { duty: Some(duty) } => self.bytes_per_s * duty.allowance.div_duration_f64(duty.window),
+            _ => self.bytes_per_s,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Capacity {
     /// A session between two members, whose bytes cost nothing and whose state is watched all the time.

@@ -5,6 +5,16 @@ use bytes::Bytes;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
+/// What a command asks of the node that the stick is plugged into.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    Here(Input),
+    /// Which other nodes it reaches over IP.
+    Nodes,
+    /// To pass this on to one of those.
+    At(String, Input),
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Input {
     /// Starts an export for the node of this name, in place of any earlier one. Without `all`, it
@@ -35,6 +45,8 @@ pub enum Output {
         full: u64,
     },
     Refused(Refusal),
+    /// The answer to [`Request::Nodes`].
+    Nodes(Vec<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -49,6 +61,10 @@ pub enum Refusal {
     Stranger(NodeId),
     #[error("it is damaged or forged")]
     Forged,
+    #[error("node {0:?} does not answer")]
+    Silent(String),
+    #[error("another export has taken this one's place")]
+    Interrupted,
 }
 
 impl Refusal {
@@ -60,6 +76,8 @@ impl Refusal {
             Self::ForAnother(_) => "for_another",
             Self::Stranger(_) => "stranger",
             Self::Forged => "forged",
+            Self::Silent(_) => "silent",
+            Self::Interrupted => "interrupted",
         }
     }
 }

@@ -15,7 +15,7 @@ use harbor_carrier::{Arrival, Backlog, Carrier, Contact, Event, SegmentId, Ticke
 use harbor_region::{NodeId, NodeKeys, Plan};
 
 pub use format::LARGEST_FILE_BYTES;
-pub use io::{Input, Output, Refusal};
+pub use io::{Input, Output, Refusal, Request};
 
 struct Export {
     to: NodeId,

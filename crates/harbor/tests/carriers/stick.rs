@@ -5,10 +5,11 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Result, ensure};
+use harbor_bench::NodeProcess;
 use harbor_bundle::Class;
 use harbor_region::NodeId;
 
-use crate::{HARBOR, attach, card, rig};
+use crate::{HARBOR, attach, card, photo, rig};
 
 /// The exit code, and all that it printed.
 fn harbor(verb: &str, config: &Path, stick: &Path, options: &[&str]) -> Result<(Option<i32>, String)> {
@@ -70,5 +71,33 @@ async fn a_damaged_file_is_named_and_the_rest_are_imported() -> Result<()> {
     drop(there);
     let (code, said) = harbor("import", &at_there, stick, &[])?;
     ensure!(code != Some(0) && said.contains("is it running"), "{said}");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_stick_takes_the_mail_of_every_node_that_its_own_reaches() -> Result<()> {
+    let [here_id, hall_id, pier_id, there_id] = [0, 1, 2, 3].map(NodeId);
+    let rig = rig(&["here", "hall", "pier", "there"], &[["here", "hall"], ["hall", "pier"]]);
+    let dialling = |id, link: &str, peer: &NodeProcess| {
+        rig.start(id, |config| drop(config.dial.insert(link.into(), peer.listen.links.to_string())))
+    };
+    let (pier, there) = (rig.start(pier_id, |_| {})?, rig.start(there_id, |_| {})?);
+    let hall = dialling(hall_id, "hall-pier", &pier)?;
+    let (here, stick) = (dialling(here_id, "here-hall", &hall)?, tempfile::tempdir()?);
+    here.await_reach(3).await?;
+    // The photo's file crosses the links in several pieces.
+    let mut sent = vec![photo(200_000), b"The hall is full".to_vec()];
+    attach(pier_id, &pier).await?.send(card(there_id), Class::Bulk, &sent[0]).await?;
+    attach(hall_id, &hall).await?.send(card(there_id), Class::Emergency, &sent[1]).await?;
+
+    let (code, said) = harbor("export", &rig.config_path(here_id), stick.path(), &["--to", "there"])?;
+    ensure!(code == Some(0) && !said.contains("Exported 0"), "{said}");
+    let (code, said) = harbor("import", &rig.config_path(there_id), stick.path(), &[])?;
+    ensure!(code == Some(0), "{said}");
+    let mut recipient = attach(there_id, &there).await?;
+    let mut shown = vec![recipient.read().await?, recipient.read().await?];
+    shown.sort();
+    sent.sort();
+    ensure!(shown == sent);
     Ok(())
 }

@@ -36,7 +36,7 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
         if lane.is_urgent() {
             self.in_flight.insert(waiting.ticket, hop);
         }
-        routes.handle_detours(now, hop.from, entry.marks.detours());
+        routes.handle_detours(now, hop.from, lane, entry.marks.detours());
         let overland = routes.is_overland(now, hop.from, lane, entry.marks.is_overland());
         let hops = if routes.graph().is_metered(hop.from) { 0 } else { entry.hops.saturating_add(1) };
         custody

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use harbor_bundle::{Lane, Standing};
 use harbor_carrier::Due;
-use harbor_routing::{Hop, Journey, Step, Waiting};
+use harbor_routing::{Hop, Journey, Step};
 use harbor_store::{Disk, Key};
 
 use super::Transit;
@@ -62,7 +62,8 @@ impl Transit {
         if let Some(rest) = apps.hold_excess(cx, key, &entry) {
             return cx.custody.rest(now, key, rest);
         }
-        let step = cx.routes.route(now, Journey { target: course.target, lane: entry.lane, sealed_bytes });
+        let journey = Journey { target: course.target, lane: entry.lane, sealed_bytes };
+        let step = choose(cx, key, &mut entry, journey, came_by);
         let Some(step) = step.filter(|step| !step.is_blocked) else {
             return cx.custody.rest(now, key, NO_ROUTE_REST);
         };
@@ -73,17 +74,33 @@ impl Transit {
         }
         self.refusals.note_try(now, &entry);
         let (due, ticket) = (due(cx, &entry, step), cx.custody.hand_out(key));
-        cx.routes.enqueue(
-            now,
-            step.hop,
-            entry.lane,
-            Waiting { due, ticket, sealed_bytes, target: course.target },
-        );
+        cx.routes.enqueue(now, journey, step, ticket, due);
     }
 }
 
-/// Nodes that disagree pass a bundle back and forth until news has caught up. It is never dropped for that, but
-/// rests for longer each time. Gives that rest, if it is due one.
+/// Nodes hear of prices at different times. A bundle that they would send back the way that it came goes by the
+/// shortest way from then on, so prices can't make it circle.
+fn choose<D: Disk>(
+    cx: &mut Context<D>,
+    key: Key,
+    entry: &mut Entry,
+    journey: Journey,
+    came_by: Option<Hop>,
+) -> Option<Step> {
+    if entry.marks.detours() == 0 {
+        let Some(came_by) = came_by else { return cx.routes.route(cx.now, journey) };
+        if let Some(step) = cx.routes.route_onward(cx.now, journey, came_by) {
+            return Some(step);
+        }
+        cx.tally.count("unpriced");
+        entry.marks = entry.marks.with_detours(1);
+        cx.custody.index.update(key, |held| held.marks = entry.marks);
+    }
+    cx.routes.route_plainly(cx.now, journey, came_by)
+}
+
+/// Nodes that disagree about faults pass a bundle back and forth until news has caught up. It is never dropped for
+/// that, but rests for longer each time. Gives that rest, if it is due one.
 fn circling<D: Disk>(
     cx: &mut Context<D>,
     key: Key,
@@ -95,16 +112,16 @@ fn circling<D: Disk>(
     let is_turned_back =
         entry.hops >= HOP_LIMIT || came_by.is_some_and(|came_by| graph.turns_back(came_by, leaves_by));
     if !is_turned_back {
-        if came_by.is_some() && graph.is_metered(leaves_by.from) && entry.marks.detours() > 0 {
-            cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detours(0));
+        if came_by.is_some() && graph.is_metered(leaves_by.from) && entry.marks.detours() > 1 {
+            cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detours(1));
         }
         return None;
     }
     let detours = entry.marks.detours() + 1;
     cx.tally.count("turned_back");
     cx.custody.index.update(key, |entry| (entry.marks, entry.hops) = (entry.marks.with_detours(detours), 0));
-    cx.routes.handle_detours(cx.now, leaves_by.from, detours);
-    let doublings = if entry.lane.is_urgent() { detours.checked_sub(4)? } else { detours + 1 };
+    cx.routes.handle_detours(cx.now, leaves_by.from, entry.lane, detours);
+    let doublings = if entry.lane.is_urgent() { detours.checked_sub(5)? } else { detours };
     Some(Duration::from_secs(1 << doublings.min(11)))
 }
 
@@ -119,7 +136,7 @@ fn due<D: Disk>(cx: &Context<D>, entry: &Entry, step: Step) -> Due {
         Lane::Bulk => entry.lifetime.duration() / 4,
     };
     // A start for each hop ahead fills the far channels early, and leaves the last work to the shortest routes.
-    let start = if entry.lane.is_urgent() { 0.5 } else { harbor_routing::knob("START", 30.0) };
+    let start = if entry.lane.is_urgent() { 0.5 } else { harbor_routing::knob!("START", 30.0) };
     let head_start = Duration::from_secs_f64(start * f64::from(step.metered_hops.saturating_sub(1)));
     sent.plus(entry.deferral.duration() + yields_for).minus(head_start)
 }

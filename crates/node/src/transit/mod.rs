@@ -8,8 +8,9 @@ mod backlog;
 mod forwarding;
 mod refusals;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_carrier::{Carrier, ContactState, Event, Ticket};
 use harbor_routing::{CarrierId, Hop, Journey};
@@ -28,6 +29,8 @@ pub struct Transit {
     /// Urgent bundles that a carrier has, and that must not be left there if their hop falls under suspicion.
     in_flight: BTreeMap<Ticket, Hop>,
     refusals: Refusals,
+    /// Messages from neighbours for the node's driver.
+    pub errands: VecDeque<Bytes>,
 }
 
 impl Transit {
@@ -95,6 +98,9 @@ impl Transit {
             | Event::Refused(ticket) => self.end_handover(cx, ticket, &event),
             Event::Changed(contact, state) => {
                 let Some(hop) = hop_of(contact) else { return };
+                if state == ContactState::Down {
+                    cx.tally.count("contacts_lost");
+                }
                 if cx.routes.handle_contact(cx.now, hop, state) {
                     apps.whereabouts.greet(cx, contact.peer);
                 }
@@ -112,6 +118,11 @@ impl Transit {
                     if !cx.routes.graph().is_metered(hop.from) =>
                 {
                     apps.whereabouts.hear_gossip(cx, from.peer, body)
+                }
+                (Some(hop), Some((&harbor_routing::ERRAND_TOPIC, _)))
+                    if !cx.routes.graph().is_metered(hop.from) =>
+                {
+                    self.errands.push_back(bytes.slice(1..))
                 }
                 (Some(hop), _) if cx.routes.handle_news(cx.now, hop, &bytes).is_ok() => {}
                 _ => cx.tally.drop("malformed_control"),

@@ -9,7 +9,7 @@ use std::time::Duration;
 use harbor_bundle::{Instant, Lane};
 use harbor_carrier::Due;
 use harbor_region::NodeId;
-use harbor_routing::Journey;
+use harbor_routing::{Journey, Loss};
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
@@ -17,15 +17,17 @@ use crate::apps::Apps;
 use crate::context::Context;
 use crate::custody::{Entry, Place, Second};
 
-/// The first waits for a receipt, of an urgent message and of any other, which double with each try. Each is a few
+/// The first waits for a receipt, of an urgent message, a text and bulk, which double with each try. Each is a few
 /// times what a message and its receipt take on an idle network.
-const BY_IP: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(10)];
-const BY_AIR: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(150)];
+const BY_IP_S: [u64; 3] = [3, 10, 10];
+const BY_AIR_S: [u64; 3] = [20, 60, 600];
+/// With no sign of a loss, a copy is only a probe, and waits this many times longer.
+const PROBE_FACTOR: u32 = 5;
 const LONGEST_BY_IP: Duration = Duration::from_secs(900);
 const LONGEST_BY_AIR: Duration = Duration::from_secs(4 * 3600);
 
-/// What each of the two may put on the air, which is 5% of a usual modem's duty, and how long that may be saved up.
-const SHARE_BYTES_PER_S: f64 = 1.5;
+/// The share of one port's duty that each of the three may use, and how long that may be saved up.
+const SHARE: f64 = 0.05;
 const SAVINGS: Duration = Duration::from_secs(1800);
 
 /// How often a repair that waits for a backlog or for its share is looked at again.
@@ -34,19 +36,19 @@ const LOOK_AGAIN: Duration = Duration::from_secs(30);
 pub struct Repair {
     /// For each node: whether an IP path reaches it, and since when that has been so.
     reach: Vec<(bool, Second)>,
-    /// Two leaky buckets, as the times at which they are empty.
-    used_until: [Instant; 2],
+    /// Three leaky buckets, as the times at which they are empty.
+    used_until: [Instant; 3],
     /// When a receipt last came that had been long on its way. Others may be behind it.
     slow_receipt_at: Second,
     /// For this round of the patrol, by target: when a node on the way was last found down.
-    losses: FxHashMap<NodeId, Option<Second>>,
+    losses: FxHashMap<NodeId, Option<Loss>>,
 }
 
 impl Repair {
     pub fn new(now: Instant) -> Self {
         Self {
             reach: Vec::new(),
-            used_until: [now; 2],
+            used_until: [now; 3],
             slow_receipt_at: Second::default(),
             losses: FxHashMap::default(),
         }
@@ -55,7 +57,7 @@ impl Repair {
     pub fn count_receipts<D: Disk>(&mut self, cx: &mut Context<D>) {
         let second = cx.custody.clock.second(cx.now);
         for entry in cx.custody.released.drain(..) {
-            if matches!(entry.place, Place::Kept(since) if second - since > 2 * BY_AIR[1])
+            if matches!(entry.place, Place::Kept(since) if second - since > backoff(BY_AIR_S[1], 0) * PROBE_FACTOR)
                 && !cx.routes.reaches(entry.course.target)
             {
                 self.slow_receipt_at = second;
@@ -88,13 +90,16 @@ impl Repair {
         let target = apps.whereabouts.far_end(cx, entry.to, entry.course.target).unwrap_or(course.target);
         let journey = Journey { target, lane: entry.lane, sealed_bytes: cx.custody.sealed_bytes(key, entry) };
         let (is_reached, changed) = self.reach.get(target.index()).copied().unwrap_or_default();
-        let class = usize::from(!entry.lane.is_urgent());
+        let class = class_of(entry);
         let due = if is_reached {
             // A path that has just returned first carries the backlog, which holds most first copies.
             let transfer = cx.routes.route(cx.now, journey).map_or(Duration::ZERO, |step| 2 * step.wait);
             let tries = if changed > since { entry.tries / 2 } else { entry.tries };
-            since.max(changed) + (backoff(BY_IP[class], tries).min(LONGEST_BY_IP) + transfer)
-        } else if entry.lane.is_urgent() && entry.hops > 0 && (since..=since + BY_IP[0]).contains(&changed) {
+            since.max(changed) + (backoff(BY_IP_S[class], tries).min(LONGEST_BY_IP) + transfer)
+        } else if entry.lane.is_urgent()
+            && entry.hops > 0
+            && (since..=since + backoff(BY_IP_S[0], 0)).contains(&changed)
+        {
             // It left by a path that was already cut further on.
             changed
         } else {
@@ -111,10 +116,13 @@ impl Repair {
             if self.used_until[class] > cx.now + SAVINGS {
                 return cx.custody.review_at(second + LOOK_AGAIN);
             }
-            // Bulk has its own lane, where it takes only air that nothing else wants.
-            let bytes = if entry.lane == Lane::Bulk { 100 } else { journey.sealed_bytes };
-            self.used_until[class] = self.used_until[class].max(cx.now)
-                + Duration::from_secs_f64(f64::from(bytes) / SHARE_BYTES_PER_S);
+            self.used_until[class] = self.used_until[class].max(cx.now) + cx.routes.toll(cx.now, journey).div_f64(SHARE);
+        }
+        if !is_reached {
+            cx.tally.count(
+                [["r_u_p", "r_u_s"], ["r_t_p", "r_t_s"], ["r_b_p", "r_b_s"]][class]
+                    [usize::from(self.losses.get(&target).copied().flatten().is_some_and(|l| l.at >= Due::at(cx.now).minus(second - since)))],
+            );
         }
         cx.tally.count(if is_reached { "repairs_by_ip" } else { "repairs_by_radio" });
         // At the top of its range, the count keeps alternating between odd and even.
@@ -134,35 +142,38 @@ impl Repair {
         since: Second,
     ) -> Second {
         let (now, clock) = (cx.now, cx.custody.clock);
-        let (second, class) = (clock.second(now), usize::from(!entry.lane.is_urgent()));
-        let patience = backoff(BY_AIR[class], entry.tries).min(LONGEST_BY_AIR);
-        let loss = *self.losses.entry(journey.target).or_insert_with(|| {
-            let ago = |loss: Due| Duration::from_secs(Due::at(now).0.abs_diff(loss.0).into());
-            cx.routes
-                .last_loss(now, journey.target)
-                .map(|loss| Second::after(second.uptime().saturating_sub(ago(loss))))
-        });
-        // The receipt waits in a lower lane than the message, and has as far to go.
-        let lane = if entry.lane.is_urgent() { entry.lane } else { entry.lane.max(Lane::Receipt) };
-        let round_trip = cx.routes.route(now, Journey { lane, ..journey }).map(|step| 2 * step.wait);
-        let is_suspect = round_trip.is_none() || loss.is_some_and(|loss| loss >= since);
-        let due = since + (patience + round_trip.unwrap_or_default());
-        if entry.lane.is_urgent() || second < due {
-            return due.min(second + (due - second).min(patience));
-        }
+        let second = clock.second(now);
+        let left_at = Due::at(now).minus(second - since);
+        let loss = *self.losses.entry(journey.target).or_insert_with(|| cx.routes.last_loss(now, journey.target));
+        let (loss, has_route) = (loss.filter(|loss| loss.at >= left_at), cx.routes.has_route(now, journey.target));
+        let (is_suspect, is_likely_lost) = (loss.is_some() || !has_route, loss.is_some_and(|loss| loss.lasts) || !has_route);
+        let patience =
+            backoff(BY_AIR_S[class_of(entry)], entry.tries) * if is_suspect { 1 } else { PROBE_FACTOR };
         let busy_until = match cx.routes.quiet_since() {
-            _ if is_suspect => since,
+            _ if is_likely_lost || entry.lane.is_urgent() => since,
             Some(quiet) => clock.second(quiet).max(self.slow_receipt_at),
             None => second,
         };
         // Receipts that a backlog held up are still coming in for a while after it. But one may never end.
-        let explained = (busy_until - since)
-            .mul_f64(harbor_routing::knob("AFTER", 1.25))
-            .min(entry.lifetime.duration() / 6);
-        (due + explained).min(second + (due + explained - second).min(LOOK_AGAIN * 10))
+        let explained = (busy_until - since).mul_f64(1.25).min(entry.lifetime.duration() / 6);
+        let mut due = since + (patience.min(LONGEST_BY_AIR) + explained);
+        if due <= second {
+            // The receipt waits in a lower lane than the message, and has as far to go.
+            let lane = if entry.lane.is_urgent() { entry.lane } else { entry.lane.max(Lane::Receipt) };
+            due = due
+                + cx.routes
+                    .route(now, Journey { lane, ..journey })
+                    .map_or(Duration::ZERO, |step| 2 * step.wait);
+        }
+        // What is known of backlogs changes with no change of routes.
+        due.min(second + LOOK_AGAIN.max((second - since) / 8))
     }
 }
 
-fn backoff(first: Duration, tries: u8) -> Duration {
-    first * (1 << tries.min(16))
+fn class_of(entry: &Entry) -> usize {
+    usize::from(!entry.lane.is_urgent()) + usize::from(entry.lane == Lane::Bulk)
+}
+
+fn backoff(first_s: u64, tries: u8) -> Duration {
+    Duration::from_secs(first_s << tries.min(16))
 }

@@ -73,10 +73,10 @@ fn an_heir_does_not_keep_sending_mail_to_an_exit_that_has_given_up_on_the_home()
     rig.run_s(10);
     rig.post(ann, bob, Kind::Receipt);
     rig.run_s(200);
-    // The heir now sees a way through node 2, which alone knows that its modem is dead.
+    // The plan has a way through node 2, which alone knows that its modem is dead.
     rig.restore(0);
     rig.run_s(1800);
-    assert!((1..=4).contains(&rig.tally(2, "sent_to_heir")), "{}", rig.tally(2, "sent_to_heir"));
+    assert!((1..=4).contains(&rig.tally(1, "sent_to_heir")) && rig.tally(2, "received") <= 4);
     assert_eq!(rig.held(1) + rig.held(2), 1);
 }
 

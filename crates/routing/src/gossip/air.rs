@@ -1,6 +1,7 @@
 //! News for a metered segment: only faults, and prices that have moved, within a fixed share of its air. As in
 //! Trickle (RFC 6206), hearing a neighbour say a thing counts as having said it.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -11,8 +12,9 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Sources;
 use crate::graph::{Graph, Hop, PortId};
+use crate::knob;
 use crate::links::State;
-use crate::loads::{Load, Report, knob};
+use crate::loads::{Load, Report};
 use crate::wire::{FactItem, HEADER_BYTES, LoadItem, Message, size};
 
 /// News of a fault is said twice, about this far apart. It also spreads out those who would say it at once.
@@ -41,7 +43,7 @@ pub(crate) struct Air {
     port: PortId,
     facts: BTreeMap<Hop, Telling>,
     /// The first of those to fall due, and whether any is prompt.
-    next_fact: Option<(Instant, bool)>,
+    next_fact: OnceCell<Option<(Instant, bool)>>,
     /// What the segment last heard of each port, or of the twins that it leads.
     told: BTreeMap<(PortId, bool), Report>,
     /// Those that may have moved since, and when they stop waiting for a ride.
@@ -59,7 +61,7 @@ impl Air {
         Self {
             port,
             facts,
-            next_fact: None,
+            next_fact: OnceCell::new(),
             told,
             moved,
             loads_due: None,
@@ -75,20 +77,20 @@ impl Air {
             if is_near { Duration::ZERO } else { HOLD_DOWN.saturating_sub(age) + ECHO.mul_f64(rng.random()) };
         let left = if age < REFRESH { 2 } else { 0 };
         let at = now + if left > 0 { wait } else { REFRESH };
-        self.facts.insert(hop, Telling { at, left, is_prompt: is_near, is_known: false });
+        self.facts_mut().insert(hop, Telling { at, left, is_prompt: is_near, is_known: false });
     }
 
     /// A hop is no longer down.
     pub fn tell_recovery(&mut self, now: Instant, hop: Hop, is_near: bool, rng: &mut ChaCha8Rng) {
-        if self.facts.remove(&hop).is_none_or(|telling| telling.is_known) {
+        if self.facts_mut().remove(&hop).is_none_or(|telling| telling.is_known) {
             let at = now + if is_near { Duration::ZERO } else { ECHO.mul_f64(rng.random()) };
-            self.facts.insert(hop, Telling { at, left: 2, is_prompt: is_near, is_known: true });
+            self.facts_mut().insert(hop, Telling { at, left: 2, is_prompt: is_near, is_known: true });
         }
     }
 
     /// A neighbour has said something older of the hop.
     pub fn correct(&mut self, now: Instant, hop: Hop, rng: &mut ChaCha8Rng) {
-        self.facts.insert(
+        self.facts_mut().insert(
             hop,
             Telling { at: now + ECHO.mul_f64(rng.random()), left: 1, is_prompt: false, is_known: true },
         );
@@ -96,29 +98,29 @@ impl Air {
 
     /// The segment has just heard what this node holds of the hop. `is_over` if it needs no echo from this node.
     pub fn count_told(&mut self, now: Instant, hop: Hop, is_down: bool, is_over: bool, jitter: f64) {
-        let Some(telling) = self.facts.remove(&hop) else { return };
+        let Some(telling) = self.facts_mut().remove(&hop) else { return };
         let left = if is_over { 0 } else { telling.left.saturating_sub(1) };
         if left > 0 || is_down {
             let at = now + if left > 0 { ECHO } else { REFRESH }.mul_f64(1.0 + jitter);
-            self.facts.insert(hop, Telling { at, left, is_prompt: false, is_known: true });
+            self.facts_mut()
+                .insert(hop, Telling { at, left, is_prompt: telling.is_prompt && left > 0, is_known: true });
         }
     }
 
     /// A bundle has been turned back, so somebody here is behind with the news. What was held down is said now,
     /// and if that has not helped, everything is.
-    pub fn retell(&mut self, now: Instant, own_ports: &[PortId], is_everything: bool) {
-        let is_saying = self.next_fact.is_some_and(|(at, _)| at <= now);
+    pub fn retell(&mut self, now: Instant, own_ports: &[PortId], is_everything: bool, is_urgent: bool) {
+        let is_saying = self.next_fact().is_some_and(|(at, _)| at <= now);
         let is_everything =
             is_everything && !is_saying && self.retold_at.is_none_or(|at| now - at >= HOLD_DOWN);
-        for telling in self.facts.values_mut().filter(|telling| is_everything || !telling.is_known) {
-            (telling.at, telling.is_prompt) = (now, telling.left > 0);
+        for telling in self.facts_mut().values_mut().filter(|telling| is_everything || !telling.is_known) {
+            (telling.at, telling.is_prompt) = (now, is_urgent || telling.left > 0);
         }
         if is_everything {
             self.retold_at = Some(now);
             own_ports.iter().for_each(|&port| _ = self.told.remove(&(port, true)));
             own_ports.iter().for_each(|&port| self.owe_load(now, port, true, 0.0));
         }
-        self.schedule();
     }
 
     pub fn owe_load(&mut self, now: Instant, port: PortId, is_exact: bool, jitter: f64) {
@@ -133,12 +135,19 @@ impl Air {
     pub fn count_heard(&mut self, now: Instant, graph: &Graph, bytes: usize) {
         let airtime_s = (bytes as f64 + FRAMING_BYTES) / graph.segment(self.port).bytes_per_s;
         self.time_used_until =
-            self.time_used_until.max(now) + Duration::from_secs_f64(airtime_s / knob("SHARE", 0.015));
+            self.time_used_until.max(now) + Duration::from_secs_f64(airtime_s / knob!("SHARE", 0.015));
     }
 
-    pub fn schedule(&mut self) {
-        let first = self.facts.values().map(|telling| telling.at).min();
-        self.next_fact = first.zip(Some(self.facts.values().any(|telling| telling.is_prompt)));
+    fn facts_mut(&mut self) -> &mut BTreeMap<Hop, Telling> {
+        self.next_fact.take();
+        &mut self.facts
+    }
+
+    fn next_fact(&self) -> Option<(Instant, bool)> {
+        *self.next_fact.get_or_init(|| {
+            let first = self.facts.values().map(|telling| telling.at).min();
+            first.zip(Some(self.facts.values().any(|telling| telling.is_prompt)))
+        })
     }
 
     /// When this port's share of its duty allows news of faults, and of prices. A window's share may go at once.
@@ -150,13 +159,13 @@ impl Air {
         let before = |ahead: Duration| {
             Instant::from_micros(self.duty_used_until.as_micros().saturating_sub(ahead.as_micros() as u64))
         };
-        [before(2 * window), before(window.mul_f64(knob("BURST", 0.5)))]
+        [before(2 * window), before(window.mul_f64(knob!("BURST", 0.5)))]
     }
 
     /// When news should go out by itself.
     pub fn next_announcement(&self, graph: &Graph, now: Instant) -> Option<(Instant, Urgency)> {
         let [facts_from, loads_from] = self.allowed_from(graph);
-        let fact = self.next_fact.map(|(at, is_prompt)| {
+        let fact = self.next_fact().map(|(at, is_prompt)| {
             (at.max(facts_from), if is_prompt { Urgency::Prompt } else { Urgency::Routine })
         });
         let loads = self.loads_due.map(|at| (at.max(loads_from).max(self.time_used_until), Urgency::Routine));
@@ -178,9 +187,9 @@ impl Air {
                 .filter(|told| now - told.at < told.load.life(graph.segment(port)));
             let told: Load = told.map(|told| told.load).unwrap_or_default();
             let surprise = report.load.surprise(&told, graph.segment(port), twins.len());
-            let is_worthy = surprise >= if is_exact { knob("EXACT", 1.3) } else { knob("FAR", 1.5) };
+            let is_worthy = surprise >= if is_exact { knob!("EXACT", 1.3) } else { knob!("FAR", 1.5) };
             // The nearer a port, the younger its news and the likelier that it decides a route.
-            let weight = surprise.ln() / (knob("AGE", 60.0) + (now - report.at).as_secs_f64())
+            let weight = surprise.ln() / (knob!("AGE", 60.0) + (now - report.at).as_secs_f64())
                 * if is_exact { 100.0 } else { 1.0 };
             worthy.extend(is_worthy.then_some((weight, port, report)));
             is_worthy
@@ -199,7 +208,7 @@ impl Air {
         let [facts_from, loads_from] = self.allowed_from(graph);
         let (mut message, mut room) = (Message::default(), most_bytes.checked_sub(HEADER_BYTES)?);
         let mut fits = |bytes: usize| room.checked_sub(bytes).inspect(|&left| room = left).is_some();
-        if self.next_fact.is_some_and(|(at, _)| at.max(facts_from) <= now) {
+        if self.next_fact().is_some_and(|(at, _)| at.max(facts_from) <= now) {
             // What would soon be due goes along, so that refreshes gather into few messages.
             let is_due = |telling: &Telling| {
                 telling.at <= now + if telling.left == 0 { REFRESH / 2 } else { Duration::ZERO }
@@ -220,12 +229,12 @@ impl Air {
                     self.count_told(now, hop, fact.state == State::Down, false, jitter);
                 }
             }
-            self.schedule();
         }
-        let has_time = self.time_used_until <= now;
-        if loads_from <= now && (has_time || self.moved.iter().any(|&(_, is_exact)| is_exact)) {
-            let worthy = self.sift_loads(from).into_iter().filter(|(_, report)| has_time || report.is_exact);
-            for (port, report) in worthy.take(knob("MOST", 12.0) as usize) {
+        // A port's own word is what its neighbours need most, so it has the same allowance as faults.
+        let may_relay = loads_from.max(self.time_used_until) <= now;
+        if may_relay || facts_from <= now && self.moved.iter().any(|&(_, is_exact)| is_exact) {
+            let worthy = self.sift_loads(from).into_iter().filter(|(_, report)| may_relay || report.is_exact);
+            for (port, report) in worthy.take(knob!("MOST", 12.0) as usize) {
                 let item = LoadItem::new(now, port, report);
                 if fits(size(&item)) {
                     message.loads.push(item);
@@ -239,13 +248,9 @@ impl Air {
             return None;
         }
         let (segment, bytes) = (graph.segment(self.port), most_bytes - room);
-        let duty = match segment.capacity {
-            Capacity::Metered { duty: Some(duty) } => duty.allowance.div_duration_f64(duty.window),
-            _ => 1.0,
-        };
-        let airtime_s = (bytes as f64 + FRAMING_BYTES) / segment.bytes_per_s;
+        let duty_s = (bytes as f64 + FRAMING_BYTES) / segment.lasting_bytes_per_s();
         self.duty_used_until =
-            self.duty_used_until.max(now) + Duration::from_secs_f64(airtime_s / duty / knob("DSHARE", 0.015));
+            self.duty_used_until.max(now) + Duration::from_secs_f64(duty_s / knob!("DSHARE", 0.015));
         self.count_heard(now, graph, bytes);
         Some(message)
     }

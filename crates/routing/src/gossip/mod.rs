@@ -136,10 +136,10 @@ impl Gossip {
         self.rng.random()
     }
 
-    pub fn retell(&mut self, from: &Sources, port: PortId, is_everything: bool) {
+    pub fn retell(&mut self, from: &Sources, port: PortId, is_everything: bool, is_urgent: bool) {
         self.airs
             .entry(port)
-            .and_modify(|air| air.retell(from.now, from.graph.ports_of(self.me), is_everything));
+            .and_modify(|air| air.retell(from.now, from.graph.ports_of(self.me), is_everything, is_urgent));
     }
 
     pub fn compose(
@@ -171,7 +171,6 @@ impl Gossip {
             .map(|(&port, _)| (port, Urgency::Prompt))
             .collect();
         for (&port, air) in &mut self.airs {
-            air.schedule();
             if air.has_loads_due(now) {
                 air.sift_loads(from);
             }

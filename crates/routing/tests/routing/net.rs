@@ -8,7 +8,7 @@ use bytes::Bytes;
 use harbor_bundle::{Instant, Lane};
 use harbor_carrier::{Capacity, Contact, ContactState, Due, Duty, Segment, SegmentId, Ticket};
 use harbor_region::{Link, Medium, NodeId, Plan, Region, Window};
-use harbor_routing::{CarrierId, Graph, Hop, Journey, Router, Step, Waiting};
+use harbor_routing::{CarrierId, Graph, Hop, Journey, Router, Step};
 
 const DELAY: Duration = Duration::from_millis(3);
 pub const IP: CarrierId = CarrierId(0);
@@ -138,11 +138,9 @@ impl Net {
     }
 
     pub fn queue(&mut self, at: usize, target: u16, lane: Lane, sealed_bytes: u32) {
-        let hop =
-            self.step(at, target, lane, sealed_bytes).expect("the test asks only for what there is").hop;
-        let waiting =
-            Waiting { due: Due::at(self.now), ticket: Ticket(0), sealed_bytes, target: NodeId(target) };
-        self.routers[at].enqueue(self.now, hop, lane, waiting);
+        let step = self.step(at, target, lane, sealed_bytes).expect("a route");
+        let journey = Journey { target: NodeId(target), lane, sealed_bytes };
+        self.routers[at].enqueue(self.now, journey, step, Ticket(0), Due::at(self.now));
     }
 
     pub fn run(&mut self, seconds: f64) {

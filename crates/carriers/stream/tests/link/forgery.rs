@@ -167,3 +167,20 @@ fn another_version_or_a_critical_extension_is_turned_down_with_the_rfcs_reason()
         assert_eq!(said, answer);
     }
 }
+
+#[test]
+fn a_neighbour_of_another_release_is_named_as_such_until_it_is_upgraded() {
+    let mut pair = Pair::new(FIBER);
+    // The dialler's SESS_INIT ends with its wire version.
+    pair.meddler = Box::new(|end, bytes| {
+        if end == End::A && bytes[0] == 7 {
+            *bytes.last_mut().unwrap() = 9;
+        }
+    });
+    pair.run(seconds(3));
+    assert_eq!((pair.b.state(), pair.b.streams.other_version(LINK)), (ContactState::Down, Some(9)));
+
+    pair.meddler = Box::new(|_, _| {});
+    pair.run(seconds(10));
+    assert_eq!((pair.b.state(), pair.b.streams.other_version(LINK)), (ContactState::Up, None));
+}

@@ -81,10 +81,12 @@ fn planted_text_is_nowhere_between_the_apps() {
     {
         spy.seen.keys().for_each(|place| assert!(!spy.has_seen(place, fragment), "{place} has {fragment:?}"));
     }
-    for place in ["app", "disk", "link", "air"] {
+    for place in ["app", "disk", "air"] {
         assert!(
             spy.sealed.iter().any(|sealed| spy.has_seen(place, sealed)),
             "the search of {place} is blind"
         );
     }
+    // A link hides even the envelopes, though it is seen to carry bundles.
+    assert!(spy.has_seen("link", b"dtn!") && !spy.sealed.iter().any(|sealed| spy.has_seen("link", sealed)));
 }

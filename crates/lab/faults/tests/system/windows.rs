@@ -111,7 +111,7 @@ fn receipts_are_not_kept_out_of_the_window_by_copies_of_the_texts_that_they_answ
 }
 
 #[test]
-fn a_photo_that_had_to_search_keeps_to_a_window_that_takes_many_calls() {
+fn a_photo_that_went_to_an_heir_keeps_to_a_window_that_takes_many_calls() {
     let mut coast = Coast::default();
     let near = || Paths { links: vec![LinkId(1)], channels: Vec::new() };
     let photo = coast.send(10, [INLAND, ISLE], Class::Bulk, 100_000, DAY_S);
@@ -119,6 +119,8 @@ fn a_photo_that_had_to_search_keeps_to_a_window_that_takes_many_calls() {
     coast.steps.push(Step { at: Duration::from_secs(3700), action: Action::Restore(near()) });
     let outcome = coast.play();
     assert!(delivered_s(&outcome, photo).is_some());
-    let counts = ["sent_to_heir", "searches"].map(|name| outcome.summary.counts[name]);
-    assert_eq!(counts, [1, 1], "it goes to an heir during the cut, searches after an hour, and then stays");
+    assert_eq!(
+        outcome.summary.counts["sent_to_heir"], 1,
+        "it goes to an heir during the cut, and then stays"
+    );
 }
