@@ -15,8 +15,10 @@ use crate::output::{complain, say};
 const EXTENSION: &str = "bundles";
 
 #[derive(clap::Args)]
-#[command(after_help = "It takes the mail of every node that this one reaches over IP. They keep their own copies, so a lost \
-    stick loses nothing. The exit code is 1 if any node's mail was left out.")]
+#[command(
+    after_help = "It takes the mail of every node that this one reaches over IP. They keep their own copies, so a lost \
+    stick loses nothing. The exit code is 1 if any node's mail was left out."
+)]
 pub struct ExportArgs {
     /// The running node's configuration file
     config: PathBuf,
@@ -68,7 +70,10 @@ pub fn export(args: ExportArgs) -> anyhow::Result<ExitCode> {
                         let number = numbers.next().context("the folder has run out of file names")?;
                         let path = args.folder.join(format!("{number:08}.{EXTENSION}"));
                         files::write_new(&path, files::ORDINARY, &contents).with_context(|| {
-                            format!("cannot write {}; the {written} bundles before it are safe", path.display())
+                            format!(
+                                "cannot write {}; the {written} bundles before it are safe",
+                                path.display()
+                            )
                         })?;
                         (written, files) = (written + bundles, files + 1);
                     }

@@ -127,13 +127,16 @@ fn signing(node: usize) -> SigningKey {
 
 impl Sky {
     fn new() -> Self {
-        let node = |n| format!("[[node]]\nname = 'n{n}'\nkind = 'gateway'\nx_km = {n}.0\ny_km = 0.0\nstorage_mib = 8\n");
+        let node = |n| {
+            format!("[[node]]\nname = 'n{n}'\nkind = 'gateway'\nx_km = {n}.0\ny_km = 0.0\nstorage_mib = 8\n")
+        };
         let region = Region::parse(&format!("name = 'sky'\n{}", [0, 1, 2].map(node).concat())).unwrap();
         let graph = Arc::new(Graph::new(Arc::new(Plan::with_seeded_keys(region, 1).0), vec![segments()]));
         let start = |me: u16| {
             let own = (0..).map(SegmentId).zip(PROVIDERS).filter(|(_, members)| members.contains(&me));
             let contacts = own.map(|(segment, [a, b])| Contact { segment, peer: NodeId(a + b - me) });
-            let node = Node::open(Instant::ZERO, graph.clone(), NodeId(me), [me as u8; 32], MemoryDisk::default());
+            let node =
+                Node::open(Instant::ZERO, graph.clone(), NodeId(me), [me as u8; 32], MemoryDisk::default());
             (node.unwrap(), Terminal { contacts: contacts.collect(), ..Terminal::default() })
         };
         let mut sky = Self { now: Instant::ZERO, nodes: (0..3).map(start).collect(), heard: Vec::new() };
@@ -148,7 +151,8 @@ impl Sky {
 
     fn post(&mut self, from: usize, to: usize, class: Class, sealed: Vec<u8>) {
         let to = ResidentKey::of(&signing(to)).mailbox(NodeId(to as u16));
-        let envelope = Envelope { to, kind: class.kind(), lifetime: Lifetime::DEFAULT, sealed: sealed.into() };
+        let envelope =
+            Envelope { to, kind: class.kind(), lifetime: Lifetime::DEFAULT, sealed: sealed.into() };
         let submit = Submit { request: None, envelope, age: Duration::ZERO, again: false, seen_at: None };
         self.say(from, ToNode::Submit(submit));
     }
@@ -169,7 +173,9 @@ impl Sky {
             node.handle_synced(self.now, ok);
         }
         while let Some((contact, payload)) = self.nodes[index].1.uplink.pop_front() {
-            self.nodes[contact.peer.index()].1.receive(Contact { peer: NodeId(index as u16), ..contact }, payload);
+            self.nodes[contact.peer.index()]
+                .1
+                .receive(Contact { peer: NodeId(index as u16), ..contact }, payload);
         }
         while let Some((_, Packet { body, .. })) = self.nodes[index].0.poll_app() {
             match &body {

@@ -26,8 +26,8 @@ mod watch;
 mod wire;
 
 pub use graph::{CarrierId, Graph, Hop, PortId};
+pub use links::Loss;
 pub use queues::Waiting;
 pub use router::Router;
 pub use search::{Journey, Step};
-pub use links::Loss;
 pub use wire::{CONTROL_TOPIC, ERRAND_TOPIC, Error};

@@ -89,7 +89,8 @@ impl Router {
         self.absorb(now);
         let tree = self.trees.get(now, &self.picture, journey.lane, journey.sealed_bytes, Terms::Plain);
         let graph = &self.picture.graph;
-        let per_byte_s = tree.way(graph, journey.target).map(|hop| 1.0 / graph.segment(hop.from).lasting_bytes_per_s());
+        let per_byte_s =
+            tree.way(graph, journey.target).map(|hop| 1.0 / graph.segment(hop.from).lasting_bytes_per_s());
         Duration::from_secs_f64(f64::from(journey.sealed_bytes) * per_byte_s.fold(0.0, f64::max))
     }
 

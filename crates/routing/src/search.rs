@@ -240,7 +240,7 @@ impl<'a> Search<'a> {
         };
         let idle = 1e6 * hop_s * scarcity.max(METERED_FACTOR);
         // Others' prices are old news, so a node keeps its own traffic unless they are clearly better.
-        let price = if is_own { 0.98 + (quote.price - 1.0) * knob!("OWN", 0.7) } else { quote.price };
+        let price = if is_own { 0.98 + (quote.price - 1.0) * knob!("OWN", 0.5) } else { quote.price };
         let cost = label.cost + (idle * price).min(DEAREST) as u64;
         if is_clean && cost >= self.entered[port.segment] {
             return;

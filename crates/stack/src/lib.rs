@@ -124,9 +124,9 @@ impl<D: Disk> Stack<D> {
         }
         self.board.get_mut().drive(now);
         loop {
-        let mut streams = Tapped { carrier: &mut self.streams, id: STREAMS, board: &self.board, now };
-        let mut radio = Tapped { carrier: &mut self.radio, id: RADIO, board: &self.board, now };
-        self.node.drive(now, &mut [&mut streams, &mut radio, &mut self.stick.files]);
+            let mut streams = Tapped { carrier: &mut self.streams, id: STREAMS, board: &self.board, now };
+            let mut radio = Tapped { carrier: &mut self.radio, id: RADIO, board: &self.board, now };
+            self.node.drive(now, &mut [&mut streams, &mut radio, &mut self.stick.files]);
             if !self.stick.drive(now, &mut self.node) {
                 return;
             }

@@ -34,7 +34,11 @@ struct Errand {
 enum Part {
     Question(Input),
     /// A piece of an encoded [`Output`].
-    Answer { total: usize, offset: usize, piece: Bytes },
+    Answer {
+        total: usize,
+        offset: usize,
+        piece: Bytes,
+    },
 }
 
 /// A question that is out.
@@ -134,7 +138,8 @@ impl Stick {
             }
             Part::Answer { total, offset, piece } => {
                 let Some(pending) = &mut self.pending else { return };
-                let is_next = (errand.from, errand.serial, offset) == (pending.node, self.serial, pending.answer.len());
+                let is_next =
+                    (errand.from, errand.serial, offset) == (pending.node, self.serial, pending.answer.len());
                 if !is_next || total > LARGEST_FILE_BYTES + PIECE_BYTES {
                     return;
                 }
@@ -142,14 +147,21 @@ impl Stick {
                 pending.give_up_at = now + PATIENCE;
                 if pending.answer.len() >= total {
                     let output = postcard::from_bytes(&pending.answer);
-                    (self.output, self.pending) = (Some(output.unwrap_or(Output::Refused(Refusal::Forged))), None);
+                    (self.output, self.pending) =
+                        (Some(output.unwrap_or(Output::Refused(Refusal::Forged))), None);
                 }
             }
         }
     }
 
     /// Others may only export. One whose export another has replaced is told so, and not that it is complete.
-    fn lend<D: Disk>(&mut self, now: Instant, node: &mut Node<D>, from: NodeId, input: Input) -> Option<Output> {
+    fn lend<D: Disk>(
+        &mut self,
+        now: Instant,
+        node: &mut Node<D>,
+        from: NodeId,
+        input: Input,
+    ) -> Option<Output> {
         match input {
             Input::Export { .. } => self.borrower = Some(from),
             Input::Next if self.borrower == Some(from) => {}

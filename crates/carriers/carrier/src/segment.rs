@@ -24,7 +24,9 @@ impl Segment {
     /// What a member can keep up for ever, within its duty.
     pub fn lasting_bytes_per_s(&self) -> f64 {
         match self.capacity {
-            Capacity::Metered { duty: Some(duty) } => self.bytes_per_s * duty.allowance.div_duration_f64(duty.window),
+            Capacity::Metered { duty: Some(duty) } => {
+                self.bytes_per_s * duty.allowance.div_duration_f64(duty.window)
+            }
             _ => self.bytes_per_s,
         }
     }

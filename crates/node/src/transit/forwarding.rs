@@ -136,7 +136,7 @@ fn due<D: Disk>(cx: &Context<D>, entry: &Entry, step: Step) -> Due {
         Lane::Bulk => entry.lifetime.duration() / 4,
     };
     // A start for each hop ahead fills the far channels early, and leaves the last work to the shortest routes.
-    let start = if entry.lane.is_urgent() { 0.5 } else { harbor_routing::knob!("START", 30.0) };
+    let start = if entry.lane.is_urgent() { 0.5 } else { harbor_routing::knob!("START", 10.0) };
     let head_start = Duration::from_secs_f64(start * f64::from(step.metered_hops.saturating_sub(1)));
     sent.plus(entry.deferral.duration() + yields_for).minus(head_start)
 }

@@ -113,15 +113,22 @@ impl Repair {
             return cx.custody.discard(key);
         }
         if !is_reached {
-            if self.used_until[class] > cx.now + SAVINGS {
+            // What has been tried least goes first.
+            if self.used_until[class] > cx.now + SAVINGS / (1 << entry.tries.min(5)) {
                 return cx.custody.review_at(second + LOOK_AGAIN);
             }
-            self.used_until[class] = self.used_until[class].max(cx.now) + cx.routes.toll(cx.now, journey).div_f64(SHARE);
+            self.used_until[class] =
+                self.used_until[class].max(cx.now) + cx.routes.toll(cx.now, journey).div_f64(SHARE);
         }
         if !is_reached {
             cx.tally.count(
-                [["r_u_p", "r_u_s"], ["r_t_p", "r_t_s"], ["r_b_p", "r_b_s"]][class]
-                    [usize::from(self.losses.get(&target).copied().flatten().is_some_and(|l| l.at >= Due::at(cx.now).minus(second - since)))],
+                [["r_u_p", "r_u_s"], ["r_t_p", "r_t_s"], ["r_b_p", "r_b_s"]][class][usize::from(
+                    self.losses
+                        .get(&target)
+                        .copied()
+                        .flatten()
+                        .is_some_and(|l| l.at >= Due::at(cx.now).minus(second - since)),
+                )],
             );
         }
         cx.tally.count(if is_reached { "repairs_by_ip" } else { "repairs_by_radio" });
@@ -144,9 +151,12 @@ impl Repair {
         let (now, clock) = (cx.now, cx.custody.clock);
         let second = clock.second(now);
         let left_at = Due::at(now).minus(second - since);
-        let loss = *self.losses.entry(journey.target).or_insert_with(|| cx.routes.last_loss(now, journey.target));
-        let (loss, has_route) = (loss.filter(|loss| loss.at >= left_at), cx.routes.has_route(now, journey.target));
-        let (is_suspect, is_likely_lost) = (loss.is_some() || !has_route, loss.is_some_and(|loss| loss.lasts) || !has_route);
+        let loss =
+            *self.losses.entry(journey.target).or_insert_with(|| cx.routes.last_loss(now, journey.target));
+        let (loss, has_route) =
+            (loss.filter(|loss| loss.at >= left_at), cx.routes.has_route(now, journey.target));
+        let (is_suspect, is_likely_lost) =
+            (loss.is_some() || !has_route, loss.is_some_and(|loss| loss.lasts) || !has_route);
         let patience =
             backoff(BY_AIR_S[class_of(entry)], entry.tries) * if is_suspect { 1 } else { PROBE_FACTOR };
         let busy_until = match cx.routes.quiet_since() {
