@@ -1,6 +1,8 @@
 //! A carrier that the product has never heard of: a satellite messenger with 340-byte packets and a meter.
 //! This file is all that it takes for nodes to route over it.
 
+#![allow(clippy::unwrap_used)]
+
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
@@ -159,7 +161,7 @@ impl Sky {
 
     fn run_s(&mut self, seconds: u64) {
         for _ in 0..10 * seconds {
-            self.now = self.now + Duration::from_millis(100);
+            self.now += Duration::from_millis(100);
             (0..self.nodes.len()).for_each(|node| self.drive(node));
         }
     }
