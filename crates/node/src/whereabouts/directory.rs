@@ -191,3 +191,25 @@ fn encode(Sender(id): Sender, Resident { home, note, since, .. }: &Resident) -> 
     let saved = Saved::Known { id, home: *home, note: note.clone(), since: *since };
     postcard::to_extend(&saved, vec![RESIDENT_V1]).expect("a resident always encodes")
 }
+
+#[cfg(test)]
+mod tests {
+    use harbor_store::{Config, MemoryDisk};
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_keys_at_one_place_displaces_nobody_at_another() {
+        let config = Config { quota_bytes: 1 << 20, seed: 1 };
+        let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
+        let (home, mut directory) = (NodeId(0), Directory::new(NodeId(0), 1 << 20));
+        let id = |number: u64| Sender(number.to_be_bytes());
+        for number in 0..2 * MAX_ABSENT as u64 {
+            let note = Note { at: NodeId(if number < 1000 { 1 } else { 2 }), stamp_ms: 1, signed: None };
+            directory.update(&mut store, id(number), home, |known| known.note = Some(note));
+            directory.set_app(Instant::from_micros(number), id(number), None);
+        }
+        assert!(directory.residents.len() <= MAX_ABSENT + 1);
+        assert!((0..1000).all(|number| directory.get(id(number)).is_some()));
+    }
+}

@@ -58,6 +58,37 @@ fn an_altered_or_replayed_note_moves_no_mail() {
 }
 
 #[test]
+fn a_second_device_displaces_the_first_and_an_older_note_is_shown_the_later() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (first, second) = (rig.resident(0), rig.resident(0));
+    rig.apps[second].signing = rig.apps[first].signing.clone();
+    rig.attach(second, 0);
+    assert_eq!(rig.apps[first].heard.last(), Some(&ToApp::Displaced));
+    rig.attach(second, 1);
+    rig.attach(first, 0);
+    assert!(matches!(rig.apps[first].heard.last(), Some(ToApp::LaterNote(note)) if note.at == NodeId(1)));
+}
+
+#[test]
+fn minted_notes_fill_no_store_and_hide_nobody() {
+    let mut rig = Rig::line(&[1; 3]);
+    let (ann, bob) = (rig.resident(0), rig.resident(0));
+    rig.attach(bob, 1);
+    let eve = rig.resident(0);
+    for number in 0..2000 {
+        rig.apps[eve].signing = key_number(10_000 + number);
+        let note = Whereabouts::sign(&rig.apps[eve].signing, NodeId(0), NodeId(2), 1);
+        attach_with(&mut rig, eve, 2, |attach| attach.note = Some(note));
+    }
+    assert!((0..3).all(|node| rig.status(node).store.live_bytes < 100_000));
+    rig.restart(0);
+    rig.attach(ann, 0);
+    let text = rig.post(ann, bob, Kind::Normal);
+    rig.run_s(8);
+    assert_eq!(rig.apps[bob].copies_of(&text), 1);
+}
+
+#[test]
 fn only_the_sender_can_release_a_message() {
     let mut rig = Rig::line(&[64]);
     let (ann, bob, eve) = (rig.resident(0), rig.resident(0), rig.resident(0));

@@ -1,7 +1,12 @@
 //! Mail that the usual ways lead astray: round loops, past a home that is alive, or after stale notes.
 
-use harbor_region::{NodeId, NodeKind};
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::app::ToNode;
+use harbor_region::{LinkId, NodeId, NodeKind};
 use harbor_scenario::{Action, ResidentId, StartDisk, What};
+use harbor_sim::Tap;
 
 use crate::story::{ANN, BOB, CAI, FIBER, HOUR_S, Story, WIFI, WINDOW};
 
@@ -149,4 +154,32 @@ fn a_crowd_that_is_too_large_for_a_small_nodes_disk_is_still_found() {
         story.send(20 + u64::from(resident.0), [ANN, resident], 20);
     }
     story.settles_by(700);
+}
+
+#[derive(Default)]
+struct Wiretap {
+    moved: Vec<[u8; 32]>,
+    written: Vec<u8>,
+}
+
+impl Tap for Wiretap {
+    fn written(&mut self, _: Duration, _: LinkId, _: NodeId, bytes: &mut Bytes) {
+        self.written.extend(&bytes[..]);
+    }
+
+    fn to_node(&mut self, _: Duration, _: NodeId, packet: &mut ToNode) {
+        if let ToNode::Attach(attach) = packet {
+            self.moved.extend(attach.note.map(|note| note.key.0));
+        }
+    }
+}
+
+#[test]
+fn no_note_crosses_a_link_in_clear() {
+    let (mut story, mut tap) = (Story::new([0, 0], &[(0, 1, WIFI)], &[]), Wiretap::default());
+    story.go(10, BOB, 1);
+    story.send(20, [ANN, BOB], 20);
+    story.play_through(&mut tap, 30, &["unshown=0"]);
+    let [key] = tap.moved[..] else { panic!("Bob moved once") };
+    assert!(tap.written.len() > 100 && !tap.written.windows(8).any(|window| window == &key[..8]));
 }
