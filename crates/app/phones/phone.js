@@ -85,13 +85,18 @@ export class Phone {
     return readFileSync(added()[0]);
   }
 
-  /** As when the system reclaims its memory. The browser leads a process group of its own. */
-  async kill() {
+  /** The browser leads a process group of its own. */
+  get pid() {
     const children = readdirSync("/proc/self/task").flatMap((task) =>
       readFileSync(`/proc/self/task/${task}/children`, "utf8").split(" "),
     );
-    const pid = children.find((pid) => pid && readFileSync(`/proc/${pid}/cmdline`, "utf8").includes(this.#profile));
-    process.kill(-Number(pid), "SIGKILL");
+    return Number(children.find((pid) => pid && readFileSync(`/proc/${pid}/cmdline`, "utf8").includes(this.#profile)));
+  }
+
+  /** As when the system reclaims its memory. */
+  async kill() {
+    const { pid } = this;
+    process.kill(-pid, "SIGKILL");
     await until(() => !readdirSync("/proc").includes(String(pid)));
     await this.close();
   }

@@ -34,7 +34,7 @@ use crate::{apps, http, links, rounds, stick};
 /// The longest that one batch keeps taking inputs. Modems wait meanwhile, and their slots are 10 ms.
 const BATCH_TIME: Duration = Duration::from_millis(1);
 /// Descriptors for the store's files, the links, the modems and pages, on top of the apps' connections.
-const OTHER_FILES: u64 = 1024 + harbor_gateway::MOST_PAGE_CONNECTIONS as u64;
+const OTHER_FILES: u64 = 1024 + harbor_gateway::MOST_DESCRIPTORS as u64;
 
 /// The runtime that a daemon is meant for: one thread, and a few more only while they block.
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {

@@ -12,7 +12,7 @@ mod pages;
 
 use std::io;
 
-pub use pages::{MOST_CONNECTIONS as MOST_PAGE_CONNECTIONS, Pages, Place, poster};
+pub use pages::{MOST_DESCRIPTORS, Pages, Place, poster};
 
 fn on_own_thread<F: Future>(name: &str, work: impl FnOnce() -> F + Send + 'static) -> io::Result<()> {
     let runtime =

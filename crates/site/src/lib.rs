@@ -15,6 +15,8 @@ pub const PLAN: &str = "region.plan";
 pub const MODEL: &str = "text-v1.bin";
 /// It must stay within the first kilobyte.
 const CHARSET: &str = r#"<meta charset="utf-8" />"#;
+/// Scripts that a phone's page loads later, or never.
+const LATE: [&str; 4] = ["laptop.js", "translations.js", "phone/built/", "phone/worker/"];
 const PHONE_FOLDER: &str = "phone/";
 
 /// As on a laptop, but WebAssembly and our two workers may run, and a gateway may be at any address.
@@ -57,13 +59,19 @@ fn text(name: &str) -> Cow<'static, str> {
 }
 
 fn on_phone(way: &str, head: &str) -> Vec<File> {
+    // Or the browser would find the modules one level of imports at a time.
+    let is_needed = |name: &&str| name.ends_with(".js") && !LATE.iter().any(|late| name.starts_with(late));
+    let modules = FILES.iter().map(|&(name, _)| name).filter(is_needed);
+    let preloads: String =
+        modules.map(|name| format!(r#"<link rel="modulepreload" href="{name}" />"#)).collect();
     let added = format!(
         r#"{CHARSET}
     <meta http-equiv="content-security-policy" content="{POLICY}" />
     <meta name="referrer" content="no-referrer" />
     <meta name="way-in" content="{way}" />
     <script type="module" src="phone/engine.js"></script>
-    <link rel="stylesheet" href="phone/phone.css" />{head}"#
+    <link rel="stylesheet" href="phone/phone.css" />{head}
+    {preloads}"#
     );
     let index = (INDEX, text(INDEX).replacen(CHARSET, &added, 1).into_bytes().into());
     let rest = FILES.iter().filter(|(name, _)| *name != INDEX).map(|&(name, bytes)| (name, bytes.into()));

@@ -23,7 +23,8 @@ use self::routes::Routes;
 const SERVED_CONNECTIONS: usize = 600;
 /// These cost only a descriptor each.
 const WAITING_CONNECTIONS: usize = 2400;
-pub const MOST_CONNECTIONS: usize = SERVED_CONNECTIONS + WAITING_CONNECTIONS;
+/// One that is being served has two.
+pub const MOST_DESCRIPTORS: usize = 2 * SERVED_CONNECTIONS + WAITING_CONNECTIONS;
 /// For a request's head, and so also for an idle connection.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The least that hyper allows.
@@ -94,9 +95,9 @@ async fn serve(mut streams: mpsc::Receiver<std::net::TcpStream>, routes: Arc<Rou
 }
 
 async fn converse(stream: std::net::TcpStream, routes: Arc<Routes>) -> io::Result<()> {
-    pacing::yield_to_mail(&stream)?;
+    let gauge = &pacing::Gauge::fit(&stream)?;
     let (local, routes) = (stream.local_addr()?, &routes);
-    let answer = |request| async move { Ok::<_, Infallible>(routes.answer(request, local).await) };
+    let answer = |request| async move { Ok::<_, Infallible>(routes.answer(request, local, gauge).await) };
     let mut builder = http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(BUFFER_BYTES);
     let stream = TokioIo::new(TcpStream::from_std(stream)?);

@@ -1,6 +1,6 @@
 //! Keeps downloads from filling the Wi-Fi's queue, where mail would wait behind them.
 //!
-//! A socket may have little in flight, and only a few sockets send at once.
+//! Files go in short pieces, and only a few pieces are unacknowledged at once, over all phones.
 
 use std::convert::Infallible;
 use std::io;
@@ -12,15 +12,16 @@ use bytes::Bytes;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use socket2::SockRef;
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 
-/// Linux doubles it. That still fills 25 Mbit/s at a round trip of 5 ms.
-const SEND_BUFFER_BYTES: usize = 8 << 10;
-/// Well over the send buffer, so that a turn ends only as the phone acknowledges its bytes.
-const TURN_BYTES: usize = 64 << 10;
+/// Ten segments, which TCP sends without waiting even on a new connection. They take 22 ms at 5 Mbit/s.
+const PIECE_BYTES: usize = 14_000;
 /// A phone that is far away, or has stopped reading, holds up the others for no longer.
-const LONGEST_TURN: Duration = Duration::from_millis(500);
+const LONGEST_TURN: Duration = Duration::from_millis(250);
+/// How often a socket is looked at, in its turn and after it.
+const LOOK_EVERY: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(50)];
 /// A phone that takes nothing for this long is given up.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// DSCP CS1, which Wi-Fi sends as background traffic.
@@ -28,47 +29,61 @@ const BACKGROUND: u32 = 0x20;
 
 pub type Body = StreamBody<BoxStream<'static, Result<Frame<Bytes>, Infallible>>>;
 
-pub fn yield_to_mail(stream: &TcpStream) -> io::Result<()> {
-    let socket = SockRef::from(stream);
-    // The mark is a courtesy, which an IPv6 socket may refuse.
-    let _ = socket.set_tos_v4(BACKGROUND);
-    socket.set_tcp_nodelay(true)?;
-    socket.set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
-    socket.set_send_buffer_size(SEND_BUFFER_BYTES)
+/// Tells when a phone has acknowledged what was written to it.
+#[derive(Clone)]
+pub struct Gauge(Arc<TcpStream>);
+
+impl Gauge {
+    pub fn fit(stream: &TcpStream) -> io::Result<Self> {
+        let socket = SockRef::from(stream);
+        // The mark is a courtesy, which an IPv6 socket may refuse.
+        let _ = socket.set_tos_v4(BACKGROUND);
+        socket.set_tcp_nodelay(true)?;
+        socket.set_tcp_user_timeout(Some(STALL_TIMEOUT))?;
+        // With the least buffer, a socket is writable only once all but a segment or two are acknowledged.
+        socket.set_send_buffer_size(1)?;
+        Ok(Self(stream.try_clone()?.into()))
+    }
+
+    fn is_drained(&self) -> bool {
+        poll(&mut [PollFd::new(&*self.0, PollFlags::OUT)], Some(&Timespec::default())) != Ok(0)
+    }
+
+    async fn drain(&self, look_every: Duration) {
+        while !self.is_drained() {
+            tokio::time::sleep(look_every).await;
+        }
+    }
 }
 
 /// Downloads that take turns with each other.
 pub struct Lane(Arc<Semaphore>);
 
 impl Lane {
-    pub fn new(at_once: usize) -> Self {
-        Self(Arc::new(Semaphore::new(at_once)))
+    pub fn new(pieces_at_once: usize) -> Self {
+        Self(Arc::new(Semaphore::new(pieces_at_once)))
     }
 
-    /// A piece's turn lasts until the next piece is asked for, which is when this one has been written.
-    pub fn send(&self, bytes: Bytes) -> Body {
-        let next = |(mut rest, turns, last): (Bytes, Arc<Semaphore>, Option<oneshot::Sender<()>>)| async move {
-            drop(last);
-            if rest.is_empty() {
-                return None;
+    pub fn send(&self, bytes: Bytes, gauge: &Gauge) -> Body {
+        let (turns, gauge) = (self.0.clone(), gauge.clone());
+        let next = move |(mut rest, last_turn): (Bytes, Option<tokio::task::JoinHandle<()>>)| {
+            let (turns, gauge) = (turns.clone(), gauge.clone());
+            async move {
+                let piece =
+                    Some(rest.split_to(rest.len().min(PIECE_BYTES))).filter(|piece| !piece.is_empty())?;
+                if let Some(last_turn) = last_turn {
+                    last_turn.await.ok()?;
+                    gauge.drain(LOOK_EVERY[1]).await;
+                }
+                let turn = turns.acquire_owned().await.ok()?;
+                // There is one thread, so this starts only once the piece has been written.
+                let turn = tokio::spawn(async move {
+                    let _ = tokio::time::timeout(LONGEST_TURN, gauge.drain(LOOK_EVERY[0])).await;
+                    drop(turn);
+                });
+                Some((Ok(Frame::data(piece)), (rest, Some(turn))))
             }
-            let (turn, (running, ended)) = (turns.clone().acquire_owned().await.ok()?, oneshot::channel());
-            tokio::spawn(async move {
-                let _ = tokio::time::timeout(LONGEST_TURN, ended).await;
-                drop(turn);
-            });
-            let piece = rest.split_to(rest.len().min(TURN_BYTES));
-            Some((Ok(Frame::data(piece)), (rest, turns, Some(running))))
         };
-        StreamBody::new(stream::unfold((bytes, self.0.clone(), None), next).boxed())
+        StreamBody::new(stream::unfold((bytes, None), next).boxed())
     }
-}
-
-/// For what fits in a send buffer. A page needs dozens of these, one after another.
-pub fn at_once(bytes: Bytes) -> Body {
-    StreamBody::new(stream::iter([Ok(Frame::data(bytes))]).boxed())
-}
-
-pub fn is_short(bytes: &Bytes) -> bool {
-    bytes.len() <= 2 * SEND_BUFFER_BYTES
 }

@@ -16,7 +16,7 @@ use hyper::http::uri::Authority;
 use hyper::{Method, Request, Response, StatusCode};
 use tokio::sync::{OnceCell, watch};
 
-use super::pacing::{self, Body, Lane};
+use super::pacing::{Body, Gauge, Lane};
 use super::{Place, notices};
 
 const HTTP_PORT: u16 = 80;
@@ -50,13 +50,19 @@ impl Routes {
         Self { place, files: OnceLock::new(), code: Lane::new(2), model: Lane::new(1) }
     }
 
-    pub async fn answer(&self, request: Request<Incoming>, local: SocketAddr) -> Response<Body> {
-        let mut response = self.route(&request, local).await;
+    pub async fn answer(
+        &self,
+        request: Request<Incoming>,
+        local: SocketAddr,
+        gauge: &Gauge,
+    ) -> Response<Body> {
+        let lane = if request.uri().path().ends_with(MODEL) { &self.model } else { &self.code };
+        let mut response = self.route(&request, local).await.map(|bytes| lane.send(bytes, gauge));
         response.headers_mut().extend(HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
         response
     }
 
-    async fn route(&self, request: &Request<Incoming>, local: SocketAddr) -> Response<Body> {
+    async fn route(&self, request: &Request<Incoming>, local: SocketAddr) -> Response<Bytes> {
         if ![Method::GET, Method::HEAD].contains(request.method()) {
             return bare(StatusCode::METHOD_NOT_ALLOWED);
         }
@@ -82,11 +88,11 @@ impl Routes {
         }
     }
 
-    fn fresh(&self, name: &str, bytes: Bytes) -> Response<Body> {
+    fn fresh(&self, name: &str, bytes: Bytes) -> Response<Bytes> {
         self.send(name, bytes, [(header::CACHE_CONTROL, "no-store")])
     }
 
-    async fn file(&self, request: &Request<Incoming>, name: &str) -> Option<Response<Body>> {
+    async fn file(&self, request: &Request<Incoming>, name: &str) -> Option<Response<Bytes>> {
         let File { plain, packed } = self.files.get_or_init(files).get(name)?;
         let Packed { gzip, tag } = packed.get_or_try_init(|| pack(plain.clone())).await.ok()?;
         if text(request, header::IF_NONE_MATCH) == tag {
@@ -105,14 +111,12 @@ impl Routes {
         name: &str,
         bytes: Bytes,
         headers: impl IntoIterator<Item = (HeaderName, &'a str)>,
-    ) -> Response<Body> {
+    ) -> Response<Bytes> {
         let head = Response::builder()
             .header(header::CONTENT_TYPE, media_type(name))
             .header(header::CONTENT_LENGTH, bytes.len());
         let head = headers.into_iter().fold(head, |head, (name, value)| head.header(name, value));
-        let lane = if name == MODEL { &self.model } else { &self.code };
-        let body = if pacing::is_short(&bytes) { pacing::at_once(bytes) } else { lane.send(bytes) };
-        head.body(body).expect("our own headers are valid")
+        head.body(bytes).expect("our own headers are valid")
     }
 }
 
@@ -148,8 +152,8 @@ fn text(request: &Request<Incoming>, name: HeaderName) -> &str {
     request.headers().get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
 }
 
-fn bare(status: StatusCode) -> Response<Body> {
-    let mut response = Response::new(pacing::at_once(Bytes::new()));
+fn bare(status: StatusCode) -> Response<Bytes> {
+    let mut response = Response::new(Bytes::new());
     *response.status_mut() = status;
     response
 }

@@ -13,13 +13,12 @@ const keyOf = (/** @type {string} */ name) => `${scope}${name}?${encodeURICompon
  * @param {string} name
  */
 async function obtain(name) {
-  const cache = await caches.open(scope);
-  const kept = await cache.match(keyOf(name));
+  const kept = await caches.match(keyOf(name), { cacheName: scope });
   if (kept) return kept;
   const fetched = await fetch(scope + name, { cache: "no-cache", integrity: HASHES[name] });
   // Some hosts redirect index.html, and a browser won't navigate to a response that was redirected.
   const response = new Response(await fetched.blob(), { headers: fetched.headers });
-  await cache.put(keyOf(name), response.clone());
+  await (await caches.open(scope)).put(keyOf(name), response.clone());
   return response;
 }
 
