@@ -25,8 +25,6 @@
  * @typedef {object} Reach
  * @property {"offline" | "unknown" | "fast" | "slow" | "no_path" | "displaced"} pace
  * @property {{template: string, minutes: number}[]} phrases
- * @property {number?} wait_s
- * @property {number?} file_bytes_per_s
  */
 
 /**
@@ -103,6 +101,7 @@
  * @property {[{contact: string, first: number}, Message[]]} messages_from
  * @property {[{contact: string?, after: number}, Message[]]} changes
  * @property {[{message: number}, string]} file
+ * @property {[{contact: string, bytes: number}, number?]} estimate
  * @property {[{bytes: string}, {width: number, rgba: string}]} decode_photo
  * @property {[{contact: string, label: number, content: Content}, Message]} send
  * @property {[{message: number}, Message]} send_again

@@ -50,6 +50,11 @@ pub enum ToNode {
     /// This delivery looks like one that the app had long ago, and can no longer check. It may be
     /// another resident's, so this is no claim to it.
     Stale(u64),
+    /// Asks how long a file of this size would take to this home.
+    AskEstimate {
+        to_home: NodeId,
+        bytes: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,6 +107,12 @@ pub enum ToApp {
     /// The node knows a note of this resident that beats the one in their `Attach`. Either another
     /// device has the identity, or this one has gone back in time. The slot stays open.
     LaterNote(Box<Whereabouts>),
+    /// There is no `wait` if no route can carry it.
+    Estimate {
+        to_home: NodeId,
+        bytes: u32,
+        wait: Option<Duration>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 // Sending photos and files. A radio carries a few dozen bytes a second, so photos are offered in sizes.
 
-import { send, status } from "../backend.js";
+import { ask, send, status } from "../backend.js";
 import { el, fill, icon, tool } from "../dom.js";
 import { encode } from "../files.js";
 import { t } from "../language.js";
@@ -10,7 +10,7 @@ import { hideToast, toast } from "../views/toast.js";
 import { about, nameOf, size } from "../words.js";
 import { choice, form, showDialog } from "./dialog.js";
 
-/** @import {Conversation, Reach} from "../types.js" */
+/** @import {Conversation} from "../types.js" */
 /** @typedef {{file: File, versions: {name: string, blob: Blob}[]}} Item Its versions are in the order of SIZES */
 
 const SIZES = [
@@ -20,6 +20,7 @@ const SIZES = [
 const ORIGINAL = SIZES.length;
 /** Their shrunken versions are all in memory at once. */
 const MOST_FILES = 32;
+const ESTIMATE_PAUSES_MS = [100, 400, 1500];
 /** What a camera makes, and so may say where it was. */
 const FROM_CAMERA = /^(image|video)\/|\.(hei[cf]|hif|avif|dng|tiff?|jpe?g|mov|mp4)$/i;
 
@@ -41,7 +42,9 @@ export async function showAttach(to, files) {
     versions[index] ?? { name: file.name, blob: file };
   const cost = (/** @type {number} */ index) => {
     const bytes = items.reduce((sum, item) => sum + version(item, index).blob.size, 0);
-    return [size(bytes), travelTime(bytes, reach)].filter(Boolean).join(" · ");
+    const note = el("span", {}, size(bytes));
+    if (reach.pace === "slow") travelTime(to, bytes).then((time) => time && note.append(` · ${time}`));
+    return note;
   };
   const drop = (/** @type {Item} */ item) => {
     items = items.filter((other) => other !== item);
@@ -114,11 +117,18 @@ function preview({ file, versions }, remove) {
 }
 
 /**
+ * The gateway's own estimate, which knows the route and what waits on it.
+ * @param {Conversation} to
  * @param {number} bytes
- * @param {Reach} reach
  */
-function travelTime(bytes, { wait_s, file_bytes_per_s }) {
-  return file_bytes_per_s && t("{span} by radio", { span: about(((wait_s ?? 0) + bytes / file_bytes_per_s) / 60) });
+async function travelTime({ key: contact }, bytes) {
+  // The first answer is from before the gateway was asked.
+  await ask("estimate", { contact, bytes });
+  for (const pauseMs of ESTIMATE_PAUSES_MS) {
+    await new Promise((resolve) => setTimeout(resolve, pauseMs));
+    const seconds = await ask("estimate", { contact, bytes });
+    if (typeof seconds === "number") return t("{span} by radio", { span: about(seconds / 60) });
+  }
 }
 
 /**

@@ -39,7 +39,7 @@ export function field(label, control, hint) {
 /**
  * @param {HTMLInputElement} input A checkbox or a radio button
  * @param {string} label
- * @param {string} [note]
+ * @param {string | HTMLElement} [note]
  */
 export function choice(input, label, note) {
   return el("label", { className: "choice" }, input, el("bdi", {}, label), note && el("small", {}, note));

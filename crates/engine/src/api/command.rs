@@ -117,6 +117,12 @@ pub enum Command {
     File {
         message: i64,
     },
+    /// The gateway's estimate, in seconds, for a file of this size. It is null until the gateway has
+    /// answered, so ask again.
+    Estimate {
+        contact: String,
+        bytes: u32,
+    },
     /// The [`super::Pixels`] of a HEIC photo, reduced if it is large.
     DecodePhoto {
         bytes: Base64,

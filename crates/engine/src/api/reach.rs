@@ -7,9 +7,6 @@ pub struct Reach {
     pub pace: Pace,
     pub text: String,
     pub phrases: Vec<Phrase>,
-    /// On a slow path, how long a text should take, and how fast a file would go after that.
-    pub wait_s: Option<u32>,
-    pub file_bytes_per_s: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,7 +34,7 @@ pub struct Phrase {
 impl Reach {
     pub(crate) fn new(pace: Pace, phrases: Vec<Phrase>) -> Self {
         let text = phrases.iter().map(Phrase::in_english).collect::<Vec<_>>().join(". ");
-        Self { pace, text, phrases, ..Self::default() }
+        Self { pace, text, phrases }
     }
 }
 

@@ -1,9 +1,10 @@
 //! Carries out each command of the interface.
 
+use harbor_bundle::app::ToNode;
 use serde::Serialize;
 use serde_json::Value;
 
-use super::Engine;
+use super::{Engine, Order};
 use crate::api::{Base64, Command, PAGE_ROWS, Problem};
 use crate::card;
 use crate::words::Query;
@@ -67,6 +68,13 @@ impl Engine {
             Command::DecodePhoto { bytes } => answer(crate::heic::decode(&bytes.0)?),
             #[cfg(not(feature = "heic"))]
             Command::DecodePhoto { .. } => Err(Problem::invalid("this app has no decoder for HEIC photos")),
+            Command::Estimate { contact, bytes } => {
+                let to_home = self.find(&contact)?.home;
+                if self.network.gateway().is_some() {
+                    self.orders.push_back(Order::Send(ToNode::AskEstimate { to_home, bytes }));
+                }
+                answer(self.network.estimate(to_home, bytes).map(|wait| wait.as_secs()))
+            }
             Command::File { message } => answer(self.file(message)?),
 
             Command::Send { contact, label, content } => answer(self.send(&contact, label, &content)?),

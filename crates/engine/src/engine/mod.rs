@@ -213,6 +213,9 @@ impl Engine {
             Traffic::Packet(ToApp::Challenge(challenge)) if !region.vouches_for(challenge.node) => {
                 self.close_link()
             }
+            Traffic::Packet(ToApp::Estimate { to_home, bytes, wait }) => {
+                self.network.hear_estimate(to_home, bytes, wait)
+            }
             Traffic::Packet(ToApp::Deliver(delivery)) if !self.room.lets_in(delivery.envelope.kind) => {
                 self.left_file_at.get_or_insert(self.now);
             }

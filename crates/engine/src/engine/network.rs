@@ -18,6 +18,8 @@ const MOST_WATCHED: usize = 8;
 const PROOF_LIFE: Duration = Duration::from_secs(600);
 /// A receipt has to come back too, so a text is late only after twice its estimate and this much.
 const GRACE_S: u64 = 30;
+/// More sizes than a dialog offers.
+const MOST_ESTIMATES: usize = 8;
 
 #[derive(Default)]
 pub struct Network {
@@ -25,6 +27,8 @@ pub struct Network {
     /// The conversations that were opened last.
     watched: VecDeque<Watched>,
     outlooks: BTreeMap<NodeId, Outlook>,
+    /// For files, by home and size. The latest is first.
+    estimates: VecDeque<((NodeId, u32), Option<Duration>)>,
 }
 
 struct Watched {
@@ -54,9 +58,19 @@ impl Network {
         }
     }
 
+    pub fn hear_estimate(&mut self, to_home: NodeId, bytes: u32, wait: Option<Duration>) {
+        self.estimates.push_front(((to_home, bytes), wait));
+        self.estimates.truncate(MOST_ESTIMATES);
+    }
+
+    pub fn estimate(&self, to_home: NodeId, bytes: u32) -> Option<Duration> {
+        self.estimates.iter().find(|(asked, _)| *asked == (to_home, bytes))?.1
+    }
+
     pub fn detach(&mut self) {
         self.gateway = None;
         self.outlooks.clear();
+        self.estimates.clear();
         self.watched.iter_mut().for_each(|watched| watched.answered_at = None);
     }
 
@@ -93,14 +107,14 @@ impl Network {
             let offline = plain(Pace::Offline, "No gateway in reach: messages wait on this device");
             return (offline, BTreeMap::new());
         };
-        let means = Means { has_windows: region.has_windows(), bytes_per_s: region.radio_bytes_per_s(here) };
+        let has_windows = region.has_windows();
         // A gateway always reaches itself, which says nothing unless it is the only one.
         let mut homes = self.homes_of_interest(region);
         if homes.len() > 1 {
             homes.remove(&here);
         }
         let outlooks: Vec<_> = homes.iter().filter_map(|home| self.outlooks.get(home).copied()).collect();
-        let whole = summarise(&outlooks, means, || waited_s(None));
+        let whole = summarise(&outlooks, has_windows, || waited_s(None));
         let is_cut_off = whole.phrases[0].template == CUT_OFF;
 
         let line = |&Watched { card, answered_at }: &Watched| match self.outlooks.get(&card.home) {
@@ -112,7 +126,7 @@ impl Network {
             }
             _ if is_cut_off => whole.clone(),
             Some(Outlook::NoPath) => plain(Pace::NoPath, "Their area is cut off: messages to it wait"),
-            outlook => summarise(outlook.copied().as_slice(), means, || waited_s(Some(card.key))),
+            outlook => summarise(outlook.copied().as_slice(), has_windows, || waited_s(Some(card.key))),
         };
         let each =
             self.watched.iter().map(|watched| (hex::encode(watched.card.key.0), line(watched))).collect();
@@ -126,18 +140,12 @@ pub fn displaced() -> Reach {
 
 const CUT_OFF: &str = "This gateway is cut off: messages reach only people who use it, and the rest wait";
 
-/// What the plan says of slow paths. A node doesn't say whether one is a radio or a planned window.
-#[derive(Clone, Copy, Default)]
-struct Means {
-    has_windows: bool,
-    bytes_per_s: Option<u32>,
-}
-
 fn plain(pace: Pace, text: &str) -> Reach {
     Reach::new(pace, vec![Phrase::new(text, 0)])
 }
 
-fn summarise(outlooks: &[Outlook], means: Means, waited_s: impl Fn() -> u64) -> Reach {
+/// A node doesn't say whether a slow path is a radio or a planned window, so with windows it may be either.
+fn summarise(outlooks: &[Outlook], has_windows: bool, waited_s: impl Fn() -> u64) -> Reach {
     let wait_s = |outlook: &Outlook| {
         if let Outlook::Slow { wait, .. } = *outlook { Some(wait.as_secs()) } else { None }
     };
@@ -150,7 +158,7 @@ fn summarise(outlooks: &[Outlook], means: Means, waited_s: impl Fn() -> u64) -> 
             (false, false) => plain(Pace::Unknown, "At a gateway: checking the network"),
         };
     };
-    let estimate = match (means.has_windows, is_any_fast) {
+    let estimate = match (has_windows, is_any_fast) {
         (false, false) => "Radio only: texts take {span}",
         (false, true) => "Radio only to some places: texts take {span}",
         (true, false) => "Radio or scheduled link only: texts take {span}",
@@ -162,8 +170,7 @@ fn summarise(outlooks: &[Outlook], means: Means, waited_s: impl Fn() -> u64) -> 
         phrases = vec![Phrase::new("Slow network: a text of yours has waited {span} so far", waited_s)];
     }
     phrases.extend(is_any_cut.then(|| Phrase::new("Some places are cut off: messages to them wait", 0)));
-    let wait_s = u32::try_from(wait_s).ok();
-    Reach { wait_s, file_bytes_per_s: means.bytes_per_s, ..Reach::new(Pace::Slow, phrases) }
+    Reach::new(Pace::Slow, phrases)
 }
 
 #[cfg(test)]
@@ -187,13 +194,13 @@ mod tests {
             (&[Outlook::Fast, Outlook::NoPath], "Some places are cut off: messages to them wait"),
             (&[Outlook::NoPath], CUT_OFF),
         ] {
-            assert_eq!(summarise(outlooks, Means::default(), || 0).text, text);
+            assert_eq!(summarise(outlooks, false, || 0).text, text);
         }
     }
 
     #[test]
     fn an_estimate_is_withdrawn_once_a_text_has_outlived_it() {
-        let line = |waited_s| summarise(&[slow(10)], Means::default(), || waited_s).text;
+        let line = |waited_s| summarise(&[slow(10)], false, || waited_s).text;
         assert_eq!(line(40), "Radio only: texts take under a minute");
         assert_eq!(line(200), "Slow network: a text of yours has waited about 3 minutes so far");
     }

@@ -85,20 +85,6 @@ impl Region {
         others.iter().take(NEAR_LANDMARKS).chain(others.last()).copied().collect()
     }
 
-    /// What one modem can keep up within its duty cycle, on the slowest channel that mail from `here`
-    /// is likely to leave by.
-    pub fn radio_bytes_per_s(&self, here: NodeId) -> Option<u32> {
-        let (channels, island) = (&self.plan.region.channels, self.plan.island_of(here));
-        let near =
-            channels.iter().filter(|it| it.members.iter().any(|&node| self.plan.island_of(node) == island));
-        near.map(|channel| {
-            let frames_per_s =
-                channel.duty * (1.0 - channel.loss) / channel.airtime(channel.frame_bytes).as_secs_f64();
-            ((frames_per_s * channel.frame_bytes as f64) as u32).max(1)
-        })
-        .min()
-    }
-
     fn distance_m(&self, a: NodeId, b: NodeId) -> u64 {
         (self.plan.region.distance_km(a, b) * 1000.0) as u64
     }

@@ -14,7 +14,7 @@ mod submission;
 use std::collections::VecDeque;
 
 use harbor_bundle::app::{Packet, ToApp, ToNode};
-use harbor_bundle::{Instant, Mailbox};
+use harbor_bundle::{Instant, Lane, Mailbox};
 use harbor_region::Plan;
 use harbor_store::Disk;
 use rand::SeedableRng;
@@ -92,6 +92,10 @@ impl Apps {
                 self.hear_answer(cx, app, number, true)
             }
             (ToNode::NotMine(number), Some(_)) => self.hear_answer(cx, app, number, false),
+            (ToNode::AskEstimate { to_home, bytes }, Some(_)) => {
+                let wait = cx.routes.estimate(cx.now, to_home, Lane::Bulk, bytes);
+                self.tell(app, ToApp::Estimate { to_home, bytes, wait });
+            }
             (ToNode::AskOutlook(to_home), Some(_)) => {
                 let outlook = cx.routes.outlook(cx.now, to_home);
                 self.tell(app, ToApp::Outlook { to_home, outlook });
