@@ -25,17 +25,6 @@ use self::station::{Shared, Station};
 pub use self::stats::Stats;
 pub use self::wire::VERSION as WIRE_VERSION;
 
-// TUNING
-macro_rules! t {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("T_", $name)).ok().and_then(|value| value.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}
-pub(crate) use t;
-
 /// All of one node's modems.
 pub struct Radio {
     stations: Vec<Station>,
@@ -59,6 +48,7 @@ impl Radio {
             rng: ChaCha8Rng::seed_from_u64(seed),
             events: VecDeque::new(),
             arrivals: 0,
+            is_exhausted: false,
             air_bytes: Default::default(),
             drops: Default::default(),
             other_versions: Default::default(),
@@ -97,6 +87,7 @@ impl Radio {
 
 impl Carrier for Radio {
     fn drive(&mut self, now: Instant, backlog: &mut dyn Backlog) {
+        self.shared.is_exhausted = self.stations.iter().any(|station| station.duty().is_exhausted(now));
         self.stations.iter_mut().for_each(|station| station.drive(now, backlog, &mut self.shared));
     }
 

@@ -7,7 +7,11 @@ use harbor_modem::{Ledger, Statement};
 use harbor_region::Channel;
 
 use super::{Priority, Timing};
-use crate::t;
+
+/// Texts leave enough for so many emergencies, and for most of what urgent traffic took in the last window.
+const RESERVED_EXCHANGES: u32 = 45;
+/// That is at most one part in so many of the allowance.
+const RESERVE_SHARE: u32 = 5;
 
 pub struct Duty {
     all: Ledger,
@@ -68,9 +72,9 @@ impl Duty {
         airtime.div_f64(share.max(1e-4))
     }
 
-    /// Whether little is left but the reserve for answers.
+    /// Whether little is left but what only emergencies and answers may use.
     pub fn is_exhausted(&self, now: Instant) -> bool {
-        self.available(now, Priority::Emergency) < 2 * self.exchange
+        self.available(now, Priority::Control) < self.control
     }
 
     pub fn available(&self, now: Instant, priority: Priority) -> Duration {
@@ -92,21 +96,18 @@ impl Duty {
         let Some(allowance) = self.all.allowance() else { return Duration::ZERO };
         // A modem that can't answer would be taken for dead.
         let answers = (allowance / 100).max(3 * self.control).min(allowance / 8);
-        let urgent = (self.exchange.mul_f64(t!("RES", 45.0))
-            + self.urgent.spent(now).mul_f64(t!("RESK", 0.7)))
-        .min(allowance.mul_f64(t!("RESMAX", 0.2)));
+        let forecast = self.urgent.spent(now);
+        let urgent = (RESERVED_EXCHANGES * self.exchange + forecast * 7 / 10).min(allowance / RESERVE_SHARE);
         match priority {
             Priority::Answer => Duration::ZERO,
             Priority::Emergency => answers,
             Priority::Control => answers + urgent / 4,
-            Priority::Expedited | Priority::Routine => answers + urgent * 3 / 4,
+            // A flood of emergencies will want all that there is.
+            Priority::Expedited => answers + (urgent * 3 / 4).max(2 * forecast.saturating_sub(urgent)),
+            Priority::Routine => answers + urgent * 3 / 4,
             Priority::Ordinary => answers + urgent,
-            Priority::Background => {
-                answers
-                    + urgent
-                    + allowance.mul_f64(t!("BG", 0.25))
-                    + self.texts.spent(now).mul_f64(t!("BGK", 4.0))
-            }
+            // Texts come in bursts, so a few are a sign of many more.
+            Priority::Background => answers + urgent + allowance / 4 + 4 * self.texts.spent(now),
         }
     }
 }

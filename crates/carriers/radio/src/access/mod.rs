@@ -1,9 +1,11 @@
-//! When a frame may go: `contention` shares the channel, `duty` shares the modem's allowance, and
-//! `transmitter` keeps the frame in the modem until its slot.
+//! When a frame may go: `contention` shares the channel, by what `nav` and `wave` have overheard.
+//! `duty` shares the modem's allowance, and `transmitter` keeps the frame in the modem until its slot.
 
 pub mod contention;
 pub mod duty;
+mod nav;
 pub mod transmitter;
+pub mod wave;
 
 use std::time::Duration;
 
@@ -38,7 +40,7 @@ pub struct Timing {
     /// The modem contends by itself or never says when a frame has left. So the host times every
     /// wait, and hands over a whole turn at once.
     pub is_coarse: bool,
-    /// The modem counts waits in units of its own.
+    /// The modem counts waits itself, in rounded units, and can't give a frame back.
     pub is_rounded: bool,
     pub slot: Duration,
     /// The airtime of a control frame.
@@ -63,18 +65,16 @@ impl Timing {
         // A coarse modem's host learns of another's frame only when that has ended.
         let slot = if is_coarse { control } else { spec.slot };
         let own_wait = spec.window.map_or(Duration::ZERO, |window| window.longest(0));
+        // With a coarse modem both the poll and its answer contend, and their worst is too rare to wait for.
+        let turnaround =
+            if is_coarse { (own_wait + 8 * spec.slot) * 5 / 2 } else { spec.turnaround() + 3 * slot };
         Self {
             is_coarse,
             is_rounded: !spec.can_withdraw() && !is_coarse,
             slot,
             control,
             frame: spec.airtime(spec.most_bytes) + spec.slot,
-            answer: if is_coarse {
-                (own_wait + spec.slot * 8).mul_f64(crate::t!("CANS", 5.0))
-            } else {
-                spec.turnaround() + 3 * slot
-            } + control
-                + spec.report_lag(CONTROL_BYTES),
+            answer: turnaround + control + spec.report_lag(CONTROL_BYTES),
             exchange: spec.airtime(SHORT_BYTES.min(spec.most_bytes)) + control + 2 * spec.slot + own_wait,
         }
     }

@@ -2,6 +2,7 @@
 
 pub mod inbound;
 pub mod neighbour;
+pub mod news;
 pub mod outbound;
 
 /// An acknowledgement has a bit for each bundle that is refused, and must fit one frame.

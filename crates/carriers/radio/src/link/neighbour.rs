@@ -7,7 +7,7 @@ use harbor_bundle::Instant;
 use harbor_carrier::ContactState;
 use harbor_region::Channel;
 
-use crate::t;
+use crate::access::Timing;
 use crate::wire::keys::{LinkKeys, Nonce};
 
 /// Chance alone takes a contact down in fewer than one exchange of so many.
@@ -24,7 +24,8 @@ pub struct Neighbour {
     pub state: ContactState,
     /// It hears members who can't sense this one, so a miss is likely a collision.
     pub has_hidden_terminals: bool,
-    /// So many misses in a row are too many for the planned loss.
+    /// So many misses in a row are worth a doubt, and so many are too many for the planned loss.
+    suspicion: u32,
     patience: u32,
     /// The nonces of the last batch in each lane, and of the request that is still unanswered.
     pub nonces: [Nonce; 5],
@@ -35,7 +36,7 @@ pub struct Neighbour {
     missed_at: Instant,
     /// From 0 to 1, drawn at each miss.
     luck: f64,
-    heard_at: Option<Instant>,
+    pub heard_at: Instant,
     /// Until then its silence may be for want of duty.
     exhausted_until: Instant,
     /// Ordinary turns wait until then, as it has declined one.
@@ -51,7 +52,12 @@ pub struct Neighbour {
 }
 
 impl Neighbour {
-    pub fn new(channel: &Channel, keys: LinkKeys, has_hidden_terminals: bool, nonces: [Nonce; 6]) -> Self {
+    pub fn new(
+        (channel, timing): (&Channel, &Timing),
+        keys: LinkKeys,
+        has_hidden_terminals: bool,
+        nonces: [Nonce; 6],
+    ) -> Self {
         // The chance that a miss follows a miss: both frames must come, and a run of losses must end.
         let heard = 1.0 - channel.loss;
         let again = 1.0 - heard * heard / channel.burst.max(1.0);
@@ -61,6 +67,7 @@ impl Neighbour {
             keys,
             state: ContactState::Up,
             has_hidden_terminals,
+            suspicion: if has_hidden_terminals || timing.is_coarse { 5 } else { 3 },
             patience: odds.take(100).take_while(|&odds| odds > 1.0).count().max(8) as u32,
             nonces,
             request,
@@ -69,7 +76,7 @@ impl Neighbour {
             first_missed_at: Instant::ZERO,
             missed_at: Instant::ZERO,
             luck: 0.0,
-            heard_at: None,
+            heard_at: Instant::ZERO,
             exhausted_until: Instant::ZERO,
             busy_until: Instant::ZERO,
             served_at: Instant::ZERO,
@@ -81,7 +88,7 @@ impl Neighbour {
 
     /// Any frame of its own. That proves only one way, so a contact that is down is probed sooner.
     pub fn hear(&mut self, now: Instant, exhausted_for: Duration) {
-        (self.heard_at, self.exhausted_until) = (Some(now), now + exhausted_for);
+        (self.heard_at, self.exhausted_until) = (now, now + exhausted_for);
     }
 
     /// It has just started.
@@ -90,11 +97,15 @@ impl Neighbour {
         (self.misses, self.silence) = (0, Duration::ZERO);
     }
 
-    /// An authentic answer. Gives any state to report.
-    pub fn answer(&mut self) -> Option<ContactState> {
+    pub fn is_exhausted(&self, now: Instant) -> bool {
+        now < self.exhausted_until
+    }
+
+    /// An authentic answer. Gives any state to report. If it may be the last, urgent bundles should go another way.
+    pub fn answer(&mut self, now: Instant) -> Option<ContactState> {
         self.misses = 0;
 
-        self.enter(ContactState::Up)
+        self.enter(if self.is_exhausted(now) { ContactState::Suspect } else { ContactState::Up })
     }
 
     /// A poll has gone unanswered. Gives any state to report.
@@ -102,15 +113,15 @@ impl Neighbour {
         self.first_missed_at = if self.misses == 0 { now } else { self.first_missed_at };
         (self.misses, self.missed_at, self.luck) = (self.misses + 1, now, luck);
         self.silence = (now - self.first_missed_at).max(LEAST_SILENCE);
-        let is_heard = self.heard_at.is_some_and(|at| at > self.first_missed_at);
+        let is_heard = self.heard_at > self.first_missed_at;
         let doubt = if is_heard { 4 } else { 1 };
         let is_excused =
-            now < self.exhausted_until || self.has_hidden_terminals && self.silence < JAMMED_FOR * doubt;
+            self.is_exhausted(now) || self.has_hidden_terminals && self.silence < JAMMED_FOR * doubt;
         if self.state == ContactState::Down || self.misses >= self.patience * doubt && !is_excused {
             return self.enter(ContactState::Down);
         }
-        let suspicion = if self.has_hidden_terminals { t!("SUSH", 5.0) } else { t!("SUS", 3.0) } as u32;
-        if self.misses >= suspicion * if is_heard { 2 } else { 1 } && self.state == ContactState::Up {
+
+        if self.misses >= self.suspicion * if is_heard { 2 } else { 1 } && self.state == ContactState::Up {
             self.state = ContactState::Suspect;
             return Some(self.state);
         }
@@ -133,19 +144,21 @@ impl Neighbour {
     pub fn retry_at(&self, now: Instant, unit: Duration, is_emergency: bool, window: Duration) -> Instant {
         // The first misses are likely lost frames, unless someone is hidden.
         let collisions = self.misses.saturating_sub(if self.has_hidden_terminals { 0 } else { 2 });
-        let most = match (is_emergency, self.has_hidden_terminals) {
-            _ if now < self.exhausted_until => 16,
-            (true, false) => 1,
-            (true, true) => t!("BOE", 4.0) as u32,
-            (false, _) => 5,
+        let (unit, most_doublings) = match (is_emergency, self.has_hidden_terminals) {
+            _ if self.is_exhausted(now) => (8 * unit, 16),
+            (true, false) => (unit, 1),
+            (true, true) => (unit, 3),
+            (false, false) => (unit, 5),
+            // An ordinary turn that jams the neighbour lasts for many frames.
+            (false, true) => (8 * unit, 5),
         };
-        let longest = (unit * ((1 << collisions.min(most)) - 1)).min(window / 8);
+        let longest = (unit * ((1 << collisions.min(most_doublings)) - 1)).min(window / 4);
         self.missed_at + longest.mul_f64(self.luck)
     }
 
     /// When a contact that is down is next tried. `least_gap` is what the duty can afford.
     pub fn probe_at(&self, least_gap: Duration) -> Instant {
-        let is_heard = self.heard_at.is_some_and(|at| at > self.missed_at);
+        let is_heard = self.heard_at > self.missed_at;
         let backoff = (self.silence / 6).min(LONGEST_PROBE_GAP);
         let gap = match backoff {
             Duration::ZERO => Duration::ZERO,

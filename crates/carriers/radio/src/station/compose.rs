@@ -3,14 +3,13 @@
 use bytes::Bytes;
 use harbor_bundle::{Instant, Lane};
 use harbor_carrier::{Backlog, Due, Urgency};
-use rand::RngExt;
 
 use super::schedule::Bid;
 use super::{Given, Poll, Shared, Station, Task, Turn};
 use crate::access::Priority;
 use crate::link::most_bundles;
 use crate::link::outbound::{Outbound, fragment_bytes};
-use crate::t;
+
 use crate::wire::Member;
 use crate::wire::batch::{BATCH_BYTES, HEADER_BYTES};
 use crate::wire::frame::{Body, Frame, NEWS_BYTES, News, Reservation};
@@ -82,7 +81,7 @@ impl Station {
             Body::Empty if task == Task::Announce => "news",
             Body::Empty => "poll",
         };
-        let mut frame = Frame { is_exhausted: self.duty.is_exhausted(now), ..Frame::new(self.me, to, body) };
+        let mut frame = Frame { is_exhausted: shared.is_exhausted, ..Frame::new(self.me, to, body) };
         let (plain_bytes, data_bytes) = (frame.encoded_bytes(), given.bytes());
         // News would delay an emergency or an answer, and a frame that is parked must stay short.
         let is_parked = frame.body == Body::Empty && task != Task::Announce;
@@ -90,7 +89,7 @@ impl Station {
             frame.news = self.news_within(now, bid, self.spec.most_bytes - plain_bytes, backlog, shared);
         }
         if task == Task::Announce && frame.news.is_none() {
-            (self.news, self.no_news_in) = (None, Some(backlog.revision()));
+            (self.news.unsent, self.news.empty_in) = (None, Some(backlog.revision()));
             return None;
         }
         let bytes = frame.encode(&self.frame_key);
@@ -127,18 +126,18 @@ impl Station {
     /// a turn that is little longer, nor for an urgent one unless hidden terminals are about.
     fn needs_request(&self, now: Instant, bid: Bid, to: Member, lane: Lane) -> bool {
         let is_exposed = self.neighbours[&to].has_hidden_terminals;
+
         let is_contested = is_exposed && (self.neighbours[&to].misses > 0 || now < self.contested_until);
         let worth = match lane.is_urgent() {
-            _ if is_contested => t!("RW", 3.0),
-            true if is_exposed => 10.0,
-            true => return false,
-            false if bid.claim.misses > 1 => 10.0,
-            false => 16.0,
+            _ if is_contested => 3,
+            true if !is_exposed => return false,
+            _ if is_exposed || bid.claim.misses > 1 => 10,
+            _ => 16,
         };
         let has_begun = bid.claim.follows.is_some() && self.turn.is_some_and(|turn| turn.has_begun);
         !has_begun
             && bid.airtime.min(self.timing.frame * bid.frames + self.timing.control)
-                > self.timing.control.mul_f64(worth)
+                > worth * self.timing.control
     }
 
     fn request(&self, to: Member, asked: Reservation, overdue_s: i16) -> Body {
@@ -228,15 +227,11 @@ impl Station {
         shared: &mut Shared,
     ) -> Option<News> {
         let room = spare_bytes.checked_sub(NEWS_BYTES).filter(|&room| room > 0)?;
-        if self.news.is_none() {
-            let bytes = backlog.news(now, self.contact(self.me).segment, room)?;
-            let is_spent = self.news_serial as u16 == u16::MAX;
-            self.news_serial =
-                if is_spent { u32::from(shared.rng.random::<u16>()) << 16 } else { self.news_serial + 1 };
+        if self.news.unsent.is_none() {
             let urgency =
                 if bid.claim.priority == Priority::Control { Urgency::Prompt } else { Urgency::Routine };
-            self.news = Some((News { serial: self.news_serial, bytes }, urgency));
+            self.news.put(backlog.news(now, self.contact(self.me).segment, room)?, urgency, &mut shared.rng);
         }
-        self.news.as_ref().map(|(news, _)| news.clone()).filter(|news| news.bytes.len() <= room)
+        self.news.unsent.as_ref().map(|(news, _)| news.clone()).filter(|news| news.bytes.len() <= room)
     }
 }

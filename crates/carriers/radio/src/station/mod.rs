@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Lane};
-use harbor_carrier::{Arrival, Contact, ContactState, Event, SegmentId, Urgency, Verdict};
+use harbor_carrier::{Arrival, Contact, ContactState, Event, SegmentId, Verdict};
 use harbor_modem::{ModemCommand, ModemEvent, Spec};
 use harbor_region::{Channel, ChannelId, NodeId, NodeKeys, Plan};
 use rand::RngExt;
@@ -26,9 +26,10 @@ use crate::access::{Priority, Timing};
 use crate::atlas::Atlas;
 use crate::link::inbound::{BatchId, Inbound};
 use crate::link::neighbour::Neighbour;
+use crate::link::news::Outbox;
 use crate::link::outbound::Outbound;
 use crate::stats::{Account, Tally};
-use crate::wire::frame::{Body, Frame, News, Reservation};
+use crate::wire::frame::{Body, Frame, Reservation};
 use crate::wire::keys::{Key, LinkKeys, Nonce};
 use crate::wire::{Member, VERSION};
 
@@ -47,6 +48,8 @@ pub struct Shared {
     pub rng: ChaCha8Rng,
     pub events: VecDeque<Event>,
     pub arrivals: u64,
+    /// One of its modems is, so it may soon be unable to answer or to pass anything on.
+    pub is_exhausted: bool,
     pub air_bytes: Tally,
     pub drops: Tally,
     pub other_versions: BTreeMap<NodeId, u8>,
@@ -92,12 +95,7 @@ pub struct Station {
     contested_until: Instant,
     /// When to say that it has started, last first. Once might be lost.
     hellos: Vec<Instant>,
-    /// Taken from the node, and not yet on the air.
-    news: Option<(News, Urgency)>,
-    news_serial: u32,
-    news_luck: u32,
-    /// The backlog's revision when it announced news and had none that fitted.
-    no_news_in: Option<u64>,
+    news: Outbox,
 
     /// The backlog's revision at the last drive, unless something has happened since.
     seen: Option<u64>,
@@ -202,10 +200,7 @@ impl Station {
             burst_until: now,
             contested_until: now,
             hellos: Vec::new(),
-            news: None,
-            news_serial: u32::from(shared.rng.random::<u16>()) << 16,
-            no_news_in: None,
-            news_luck: 0,
+            news: Outbox::new(),
             seen: None,
             deadline: Some(now),
             channel,
@@ -213,7 +208,9 @@ impl Station {
     }
 
     pub fn handle(&mut self, now: Instant, event: ModemEvent, shared: &mut Shared) {
-        (self.seen, self.busy_since) = (None, None);
+        // Another network's frame shows only that the modem works.
+        self.seen.take_if(|_| !matches!(event, ModemEvent::Heard(_)));
+        self.busy_since = None;
         match event {
             ModemEvent::Attached | ModemEvent::Detached => {
                 self.is_attached = event == ModemEvent::Attached;
@@ -291,8 +288,10 @@ impl Station {
             let peer = *self.channel.members.get(usize::from(member)).filter(|_| member != self.me)?;
             let keys = LinkKeys::between(shared.me, &shared.keys, peer, shared.plan.key(peer)?);
             let is_exposed = shared.atlas.has_hidden_terminals(self.id, self.me, member);
-            self.neighbours
-                .insert(member, Neighbour::new(&self.channel, keys, is_exposed, shared.rng.random()));
+            self.neighbours.insert(
+                member,
+                Neighbour::new((&self.channel, &self.timing), keys, is_exposed, shared.rng.random()),
+            );
         }
         self.neighbours.get_mut(&member)
     }
@@ -330,10 +329,10 @@ impl Station {
     fn observe(&mut self, now: Instant, frame: &Frame, shared: &mut Shared) {
         self.contention.observe(now, frame, shared.atlas.hears(self.id, self.me, frame.to));
         if frame.body == Body::Empty && frame.news.is_some() {
-            self.contention.note_news(now, self.spec.airtime(frame.encoded_bytes()));
-            self.news_luck = shared.rng.random();
+            self.news.note_alone(now, self.spec.airtime(frame.encoded_bytes()), &mut shared.rng);
         }
         self.modem.restart();
+        self.seen = None;
         self.luck = shared.rng.random();
     }
 

@@ -87,6 +87,7 @@ impl Station {
             return shared.drops.add("other version", 1);
         }
         shared.other_versions.remove(&node);
+        self.seen = None;
         self.neighbours.get_mut(&from).into_iter().for_each(|neighbour| neighbour.greet(now));
     }
 
@@ -160,7 +161,7 @@ impl Station {
         } else if lane.is_urgent() || !self.contention.is_quiet(now) {
             self.turn = Some(Turn { to: from, lane, frames_left, rounds: 0, has_begun: true });
         }
-        self.count_answer(from, shared);
+        self.count_answer(now, from, shared);
     }
 
     fn receive_ack(
@@ -184,7 +185,7 @@ impl Station {
             self.turn = turn;
             return shared.drops.add("stale answer", 1);
         };
-        self.count_answer(from, shared);
+        self.count_answer(now, from, shared);
         let batch = &mut self.outbound[place];
         (batch.is_polled, batch.misses) = (false, 0);
         match progress {
@@ -217,13 +218,13 @@ impl Station {
         }
     }
 
-    fn count_answer(&mut self, from: Member, shared: &mut Shared) {
+    fn count_answer(&mut self, now: Instant, from: Member, shared: &mut Shared) {
         self.awaited.retain(|awaited| awaited.from != from);
 
         for given in self.modem.frames_mut().filter(|given| given.task.peer() == Some(from)) {
             given.is_answered = true;
         }
-        let state = self.neighbours.get_mut(&from).and_then(|neighbour| neighbour.answer());
+        let state = self.neighbours.get_mut(&from).and_then(|neighbour| neighbour.answer(now));
         self.report(from, state, shared);
     }
 }

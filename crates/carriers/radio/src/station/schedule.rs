@@ -9,9 +9,10 @@ use super::{Poll, Shared, Station, Task, Turn};
 use crate::access::Priority;
 use crate::access::contention::Claim;
 use crate::link::outbound::Outbound;
-use crate::t;
+
 use crate::wire::Member;
 use crate::wire::batch::{BATCH_BYTES, HEADER_BYTES};
+use crate::wire::frame::WINDOW;
 
 /// No new batch starts for a neighbour whose disk is so many behind.
 const MOST_UNSTORED: usize = 32;
@@ -19,6 +20,11 @@ const MOST_UNSTORED: usize = 32;
 const DISK_PATIENCE: Duration = Duration::from_secs(600);
 /// Probes of contacts that are down take at most one part in so many of the duty.
 const PROBE_SHARE: u32 = 16;
+
+/// The longest that a few texts wait for company, when the duty is all spent.
+const LINGER: Duration = Duration::from_secs(100);
+/// A longer turn spreads its overhead over more frames, and keeps others waiting.
+const TURN: Duration = Duration::from_secs(14);
 
 /// A task that wants the channel.
 #[derive(Clone, Copy)]
@@ -41,6 +47,12 @@ impl Station {
         shared: &mut Shared,
     ) -> Option<Bid> {
         self.give_back(|batch| batch.whole.is_some_and(|(since, _)| now - since >= DISK_PATIENCE), shared);
+        // Another modem may have the duty for it.
+        if self.duty.available(now, Priority::Emergency) < self.timing.frame
+            && self.modem.frames().next().is_none()
+        {
+            self.give_back(|batch| batch.is_untried(), shared);
+        }
         let mut bids = self.bid_for_upkeep(now, backlog);
         bids.extend(self.outbound.iter().map(|batch| self.bid_for_batch(now, batch)));
         let segment = self.contact(self.me).segment;
@@ -95,11 +107,10 @@ impl Station {
         let urgency = announced
             .map(|&(_, urgency)| urgency)
             .min()
-            .filter(|_| self.no_news_in != Some(backlog.revision()));
-        if let Some(urgency) = urgency.into_iter().chain(self.news.as_ref().map(|news| news.1)).min() {
+            .filter(|_| self.news.empty_in != Some(backlog.revision()));
+        if let Some(urgency) = urgency.into_iter().chain(self.news.unsent.as_ref().map(|news| news.1)).min() {
             let priority = if urgency == Urgency::Prompt { Priority::Control } else { Priority::Routine };
-            let mut bid =
-                self.bid(Task::Announce, priority, self.contention.news_at(priority, self.news_luck));
+            let mut bid = self.bid(Task::Announce, priority, self.news.alone_at(urgency));
             (bid.airtime, bid.claim.preempts) = (self.timing.exchange, urgency == Urgency::Prompt);
             bids.push(bid);
         }
@@ -109,6 +120,9 @@ impl Station {
             let neighbour = &self.neighbours[&member];
             let at = match neighbour.state {
                 ContactState::Down => neighbour.probe_at(least_gap),
+                _ if neighbour.misses == 0 && neighbour.is_exhausted(now) && !neighbour.is_queried => {
+                    neighbour.heard_at + least_gap.max(self.duty.window() / 8)
+                }
                 _ => self.retry_at(now, member, Priority::Control),
             };
             bids.push(self.bid(Task::Probe(member), Priority::Control, at));
@@ -141,7 +155,8 @@ impl Station {
         }
         // Nothing of a batch counts until all of it has come, so its last repeats draw on the reserve.
         if batch.is_sent() {
-            bid.spends_as = bid.spends_as.min(Priority::Routine);
+            bid.spends_as =
+                if lane == Lane::Emergency { Priority::Answer } else { bid.spends_as.min(Priority::Routine) };
         }
         bid
     }
@@ -163,17 +178,16 @@ impl Station {
         if bid.claim.follows.is_none() {
             // A small pile waits for company, the longer as duty runs out.
             let spent = self.duty.spent(now);
-            let linger_s = match bid.claim.priority {
-                Priority::Emergency => 0.0,
-                Priority::Expedited if self.contention.is_quiet(now) => t!("LX", 15.0),
-                Priority::Expedited => 0.0,
-                Priority::Ordinary => t!("LO", 60.0) * spent,
-                _ => 2.0 + t!("LB", 200.0) * spent,
+            let linger = match bid.claim.priority {
+                Priority::Expedited if self.contention.is_quiet(now) => LINGER / 8,
+                Priority::Ordinary => LINGER.mul_f64(spent),
+                Priority::Background => LINGER.mul_f64(0.02 + 2.0 * spent),
+                _ => Duration::ZERO,
             };
             let full = self.turn_frames(to, pile.lane) as usize * self.spec.most_bytes;
             let since = if pile.lane.is_urgent() { pile.since } else { pile.since.max(neighbour.served_at) };
             let empty = 1.0 - (bytes as f64 / full as f64).min(1.0);
-            bid.ready_at = bid.ready_at.max(since + Duration::from_secs_f64(linger_s * empty));
+            bid.ready_at = bid.ready_at.max(since + linger.mul_f64(empty));
         }
         Some(bid)
     }
@@ -187,6 +201,7 @@ impl Station {
         };
         let mut bid = self.bid(Task::Send(to, lane), priority, self.retry_at(now, to, priority));
         bid.claim.preempts = lane.is_urgent();
+
         let frames = (bytes.div_ceil(self.spec.most_bytes * 15 / 16) as u32).min(self.turn_frames(to, lane));
         (bid.claim.due, bid.frames) = (due, frames.min(self.affordable_frames(now, priority)));
         if let Some(full) = frames.checked_sub(1) {
@@ -211,19 +226,17 @@ impl Station {
         (self.duty.available(now, priority).div_duration_f64(self.timing.frame) as u32).max(1)
     }
 
-    /// A longer turn spreads its overhead over more frames, and keeps others waiting.
     pub(super) fn turn_frames(&self, to: Member, lane: Lane) -> u32 {
         // Neither a hidden sender nor a coarse modem can cut in.
-        let is_unbreakable = self.timing.is_coarse || self.neighbours[&to].has_hidden_terminals;
-        let longest = match lane {
-            Lane::Emergency if is_unbreakable => t!("TEH", 1.8),
-            Lane::Emergency => t!("TE", 4.0),
-            Lane::UrgentReceipt => 0.6,
-            Lane::Text | Lane::Receipt if !is_unbreakable => t!("TO", 19.0),
-            _ => t!("TS", 7.0),
+        let is_exposed = self.neighbours[&to].has_hidden_terminals;
+        let (longest, least) = match lane {
+            Lane::Emergency => (TURN / if is_exposed { 7 } else { 4 }, 1),
+            Lane::UrgentReceipt => (TURN / 20, 1),
+            Lane::Text | Lane::Receipt if !is_exposed && !self.timing.is_coarse => (TURN, 3),
+            _ => (TURN / 2, 3),
         };
-        let least = if lane.is_urgent() { 1 } else { 3 };
-        ((longest / self.timing.frame.as_secs_f64()) as u32)
-            .clamp(least, if self.timing.is_coarse { 6.max(self.spec.frames_held() as u32 - 2) } else { 32 })
+        // A coarse modem takes the whole turn at once, and needs room for its poll and an answer.
+        let most = if self.timing.is_coarse { self.spec.frames_held() as u32 - 2 } else { WINDOW / 2 };
+        (longest.div_duration_f64(self.timing.frame) as u32).clamp(least, most)
     }
 }

@@ -9,9 +9,10 @@ use rand::RngExt;
 use super::schedule::Bid;
 use super::{Awaited, Given, MOST_ROUNDS, Poll, STALL, Shared, Station, Task};
 use crate::access::contention::{Claim, Slot};
+use crate::access::wave::WAVE_GAP;
 use crate::access::{Priority, Timing};
 use crate::link::outbound::Outbound;
-use crate::t;
+
 use crate::wire::Member;
 use crate::wire::frame::{Body, batch_number};
 
@@ -43,9 +44,12 @@ impl Station {
 
     fn count_miss(&mut self, now: Instant, Awaited { task, from, .. }: Awaited, shared: &mut Shared) {
         self.contention.restart(now);
-        self.contested_until = now + Duration::from_secs_f64(t!("CON", 10.0));
+        self.contested_until = now + WAVE_GAP;
         if let Task::Send(to, lane) = task {
-            self.turn.take_if(|turn| lane.is_urgent() || turn.rounds >= MOST_ROUNDS);
+            // One more poll is worth a try, as the channel is still reserved.
+            self.turn.take_if(|turn| {
+                lane.is_urgent() || turn.rounds >= MOST_ROUNDS || self.neighbours[&to].misses > 0
+            });
             // Asking is slower than repeating, and for a short frame no cheaper.
             if let Some(batch) = self.sending(to, lane).map(|place| &mut self.outbound[place]) {
                 batch.misses += 1;
@@ -73,13 +77,15 @@ impl Station {
             self.make_room(now, ready, backlog)
         };
         let Some((bid, mut slot)) = ready.filter(|_| has_room) else { return false };
+        let revision = backlog.revision();
         let Some((bytes, given)) = self.compose(now, bid, backlog, shared) else {
-            return self.seen.replace(backlog.revision()) != self.seen || bid.task == Task::Announce;
+            // Another task may be next, if this one has gone.
+            return backlog.revision() != revision || bid.task == Task::Announce;
         };
         // The frame ahead of it is flushed at once, and takes the slot that this one was given.
         let is_behind = self.modem.newest().is_some() && !self.timing.is_coarse;
         if is_behind {
-            slot.at = slot.at.min(now.max(self.contention.cleared_at()));
+            slot.at = now;
             let polls = self.modem.newest().is_some_and(|ahead| ahead.polls().is_some());
             self.owed.iter_mut().for_each(|owed| owed.is_next &= !polls);
         }
@@ -149,6 +155,7 @@ impl Station {
             _ => {}
         }
         self.news
+            .unsent
             .take_if(|(news, _)| given.frame.as_ref().is_some_and(|frame| frame.news.as_ref() == Some(news)));
         if let Some((batch, index)) = self.batch_of(given) {
             batch.mark_sent(index);
@@ -174,14 +181,9 @@ impl Station {
             Duration::ZERO
         };
         // The answer may be behind a parked frame, and a repeat that was made too soon could not be taken back.
-        let parked = if is_rounded && self.contention.is_quiet(now) {
-            exchange.mul_f64(t!("RISK", 1.0))
-        } else {
-            Duration::ZERO
-        };
+        let parked = if is_rounded && self.contention.is_quiet(now) { exchange } else { Duration::ZERO };
         // A modem that collides never senses the other frame, so a repeat must outwait it.
-        let may_be_jammed = self.contention.has_long_frames(now) && t!("JAM", 2.0) > 0.0
-            || self.neighbours[&from].misses > t!("JAMM", 0.0) as u32;
+        let may_be_jammed = self.contention.is_turn_near(now) || self.neighbours[&from].misses > 0;
         let jam = if may_be_jammed { frame + 2 * slot } else { Duration::ZERO };
         (answer + disk + parked).max(jam.saturating_sub(self.spec.airtime(poll.bytes())))
     }

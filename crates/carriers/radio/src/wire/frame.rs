@@ -22,7 +22,7 @@ const ADDRESS_BITS: [u32; 3] = [3, 6, 12];
 pub struct Frame {
     pub from: Member,
     pub to: Member,
-    /// The sender has so little duty left that it may soon be unable to answer.
+    /// The sender has so little duty left that it may soon be unable to answer, or to pass anything on.
     pub is_exhausted: bool,
     pub news: Option<News>,
     pub body: Body,

@@ -97,14 +97,7 @@ pub struct Rig {
 
 impl Rig {
     /// Every node has started, and has said so.
-    pub fn new(mut region: Region, seed: u64) -> Self {
-        if let Ok(k) = std::env::var("MODEM") {
-            region.equip(match &k[..] {
-                "sx" => harbor_region::ModemKind::Sx1262,
-                "mc" => harbor_region::ModemKind::MeshCore,
-                _ => harbor_region::ModemKind::RNode,
-            });
-        } // TUNING
+    pub fn new(region: Region, seed: u64) -> Self {
         let airs = (0..)
             .zip(&region.channels)
             .map(|(id, on)| Ether::new(&region, ChannelId(id), Profile::of(on), seed))

@@ -1,0 +1,87 @@
+//! The reservations that overheard frames make, as in the network allocation vector of 802.11.
+
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Lane};
+
+use super::Timing;
+use crate::wire::Member;
+use crate::wire::frame::{Body, Frame, Progress};
+
+/// The exchange that a frame is part of.
+#[derive(Clone, Copy)]
+pub struct Exchange {
+    pub lane: Lane,
+    /// Of the batch.
+    pub sender: Member,
+    /// For how much longer it needs the channel. Zero if it is over.
+    pub lasts: Duration,
+}
+
+#[derive(Default)]
+pub struct Nav {
+    /// Another member has an exchange under way, on which urgent frames can cut in.
+    sensed: (Member, Instant),
+    /// A neighbour awaits frames that this modem can't sense, and so would spoil.
+    hidden: (Member, Instant),
+}
+
+impl Exchange {
+    /// `None` for a frame that asks and grants nothing.
+    pub fn of(frame: &Frame, timing: &Timing) -> Option<Self> {
+        let Timing { frame: full, answer, control, .. } = *timing;
+        let (lane, sender, lasts) = match frame.body {
+            Body::Empty => return None,
+            Body::Rts { asked, .. } => (asked.lane, frame.from, answer + control),
+            Body::Cts { granted, .. } if granted.eighths == 0 => (granted.lane, frame.to, Duration::ZERO),
+            Body::Cts { granted, .. } => {
+                (granted.lane, frame.to, full * u32::from(granted.eighths) / 8 + answer)
+            }
+            Body::Data { lane, poll: None, .. } => (lane, frame.from, 2 * full + answer),
+            Body::Data { lane, .. } => (lane, frame.from, answer + timing.disk_wait(lane) + control),
+            Body::Ack { lane, progress: Progress::Partial(received), .. }
+                if received.gaps() > 0 || lane.is_urgent() =>
+            {
+                (lane, frame.to, full * received.gaps().max(1) + control + answer)
+            }
+            Body::Ack { lane, .. } => (lane, frame.to, Duration::ZERO),
+        };
+        Some(Self { lane, sender, lasts })
+    }
+}
+
+impl Nav {
+    /// Each frame of a turn that can be heard renews its reservation, so a turn that stops soon loses it.
+    pub fn reserve(
+        &mut self,
+        now: Instant,
+        me: Member,
+        Exchange { sender, lasts, .. }: Exchange,
+        timing: &Timing,
+    ) {
+        // A coarse modem may send a request between another's frames, and it comes to nothing.
+        if !(timing.is_coarse && self.is_taken(now, sender)) {
+            self.sensed =
+                (sender, if sender == me { now } else { now + lasts.min(2 * timing.frame + timing.answer) });
+        }
+    }
+
+    /// A neighbour's own latest word stands, even if it ends its reservation early.
+    pub fn reserve_hidden(&mut self, neighbour: Member, until: Instant) {
+        if neighbour == self.hidden.0 || until > self.hidden.1 {
+            self.hidden = (neighbour, until);
+        }
+    }
+
+    pub fn is_taken(&self, now: Instant, except_by: Member) -> bool {
+        now < self.sensed.1 && self.sensed.0 != except_by
+    }
+
+    pub fn sensed_until(&self) -> Instant {
+        self.sensed.1
+    }
+
+    pub fn hidden_until(&self) -> Instant {
+        self.hidden.1
+    }
+}

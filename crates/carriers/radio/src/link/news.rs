@@ -1,0 +1,44 @@
+//! The router's news, on its way out of one modem.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::Instant;
+use harbor_carrier::Urgency;
+use rand::{Rng, RngExt};
+
+use crate::wire::frame::News;
+
+pub struct Outbox {
+    /// Taken from the node, and not yet on the air.
+    pub unsent: Option<(News, Urgency)>,
+    /// The backlog's revision when it announced news and had none that fitted.
+    pub empty_in: Option<u64>,
+    serial: u32,
+    /// The end of the last frame of only news, and about its airtime.
+    last_alone: (Instant, Duration),
+}
+
+impl Outbox {
+    pub fn new() -> Self {
+        Self { unsent: None, empty_in: None, serial: u32::MAX, last_alone: Default::default() }
+    }
+
+    pub fn put(&mut self, bytes: Bytes, urgency: Urgency, rng: &mut impl Rng) {
+        let is_spent = self.serial as u16 == u16::MAX;
+        self.serial = if is_spent { u32::from(rng.random::<u16>()) << 16 } else { self.serial + 1 };
+        self.unsent = Some((News { serial: self.serial, bytes }, urgency));
+    }
+
+    /// Any member's news has gone alone.
+    pub fn note_alone(&mut self, now: Instant, airtime: Duration, rng: &mut impl Rng) {
+        self.last_alone = (now, airtime.mul_f64(rng.random_range(0.5..4.5)));
+    }
+
+    /// News is never acknowledged, so nobody would back off. All members therefore keep what goes alone to a
+    /// share of the channel, and spread it over a time in which collisions are few.
+    pub fn alone_at(&self, urgency: Urgency) -> Instant {
+        let (ended_at, airtime) = self.last_alone;
+        ended_at + airtime * if urgency == Urgency::Prompt { 2 } else { 16 }
+    }
+}
