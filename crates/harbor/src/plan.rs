@@ -48,11 +48,14 @@ pub struct Args {
     /// Another seed tells the same storm with other people and messages
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Compare additions in a storm this many times shorter; 1 plays each whole [default: by the region's size]
+    #[arg(long, value_name = "TIMES", value_parser = clap::value_parser!(u32).range(1..=12))]
+    shorten: Option<u32>,
     /// How many simulations run at once, each with up to 1 GB for 40,000 residents [default: one a core]
     #[arg(long)]
     jobs: Option<NonZero<usize>>,
     /// Plan nothing, but write the storm into this folder with a short cut, for `harbor run`
-    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["to", "hours", "steps", "wifi_km", "radio_km", "jobs"])]
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["to", "hours", "steps", "wifi_km", "radio_km", "shorten", "jobs"])]
     drill: Option<PathBuf>,
 }
 
@@ -91,6 +94,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         steps: args.steps.into(),
         wifi_km: args.wifi_km,
         radio_km: args.radio_km,
+        shortening: args.shorten.and_then(NonZero::new),
         jobs: args.jobs.or(std::thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN),
     };
     let bar = ProgressBar::new(BAR_STEPS)

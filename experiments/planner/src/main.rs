@@ -1,4 +1,4 @@
-//! Simulates every candidate on a small shore, and shows what each cheaper way of choosing six finds.
+//! Simulates every candidate on a small shore, and shows what each cheaper way of choosing five finds.
 //!
 //!     cargo run --release -- SEED
 
@@ -10,7 +10,8 @@ use harbor_planner::{Addition, Bench, Options, Storm, Variant, candidates};
 use harbor_region::Region;
 
 const NODES: usize = 250;
-const SIMULATED: usize = 6;
+const SHORTENING: u32 = 8;
+const SIMULATED: usize = 5;
 
 /// A rival score: queues along a route drain side by side, so a text waits for the longest only.
 fn longest_queue_s(region: &Region, demand: &Demand) -> f64 {
@@ -36,16 +37,16 @@ fn main() -> anyhow::Result<()> {
     let (region, mut residents) = (&shore.region, vec![0; NODES]);
     shore.residents.iter().for_each(|who| residents[who.home.index()] += 1);
     let (cut, jobs) = (Duration::from_hours(4), std::thread::available_parallelism()?);
-    let options = Options { seed: 1, cut, steps: 1, wifi_km: 15.0, radio_km: 20.0, jobs };
+    let options = Options { seed: 1, cut, steps: 1, wifi_km: 15.0, radio_km: 20.0, shortening: None, jobs };
     let storm = Storm::on(region, &residents, &options)?;
-    let (demand, bench) =
-        (storm.demand(), Bench { region, storm: &storm, options: &options, watcher: &|_| {} });
+    let (demand, storm) = (storm.demand(), storm.shortened(SHORTENING));
+    let bench = Bench { region, storm: &storm, options: &options, watcher: &|_| {} };
 
     let ranked = candidates::ranked(region, &demand, &options);
     let grown = ranked.iter().filter_map(|entry| entry.0.added_to(region));
     let variants: Vec<_> =
         grown.chain([region.clone()]).map(|region| Variant { region, outage: None }).collect();
-    let mut trials = bench.play_all(&variants)?;
+    let mut trials = bench.play_all(&variants, jobs.get())?;
     let today = trials.pop().expect("the region as it is");
     let gain = |index: usize| (100.0 * (1.0 - trials[index].waits.score_s / today.waits.score_s)).round();
     let show = |name, order: Vec<usize>| {

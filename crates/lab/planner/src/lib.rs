@@ -45,6 +45,8 @@ pub struct Options {
     /// The longest new Wi-Fi link and the longest new radio hop. Zero allows none.
     pub wifi_km: f64,
     pub radio_km: f64,
+    /// How many times shorter than the real storm the variants' storms are. `None` suits the region's size.
+    pub shortening: Option<NonZero<u32>>,
     /// How many simulations run at once.
     pub jobs: NonZero<usize>,
 }

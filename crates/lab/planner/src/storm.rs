@@ -15,12 +15,30 @@ use crate::losses::Outage;
 pub struct Storm {
     whole: Scenario,
     steps: Vec<Step>,
+    /// How many times shorter than the real storm this one is.
+    pub shortening: u32,
 }
 
 impl Storm {
     pub fn on(region: &Region, residents: &[u32], options: &Options) -> anyhow::Result<Self> {
         let whole = storm_on(region.clone(), residents, options.cut, Duration::ZERO, options.seed)?;
-        Ok(Self { steps: whole.timeline()?.collect::<Result<_, _>>()?, whole })
+        Ok(Self { steps: whole.timeline()?.collect::<Result<_, _>>()?, whole, shortening: 1 })
+    }
+
+    /// The storm at the same rates for a fraction of the time: one conversation in `times`, on a clock
+    /// that runs so many times faster from the cut on. Duty windows shrink alike, so every queue
+    /// drains much as before, and the texts' waits shrink by about the same factor. The nodes' fixed
+    /// reserves and timers don't shrink, so this serves only to compare variants.
+    pub fn shortened(&self, times: u32) -> Self {
+        // Whole conversations are kept, as their messages share receipts.
+        let is_kept = |message: &Message| (message.from.0 + message.to.0).is_multiple_of(times);
+        let steps =
+            self.steps.iter().filter_map(|step| match (&step.action, step.at.checked_sub(BURST.start)) {
+                (Action::Send(message), Some(_)) if !is_kept(message) => None,
+                (_, Some(since_cut)) => Some(Step { at: BURST.start + since_cut / times, ..step.clone() }),
+                (_, None) => Some(step.clone()),
+            });
+        Self { whole: self.whole.clone(), steps: steps.collect(), shortening: self.shortening * times }
     }
 
     fn homes(&self, message: &Message) -> [NodeId; 2] {
@@ -65,7 +83,8 @@ impl Storm {
             let at = steps.partition_point(|step| step.at < BURST.start);
             steps.splice(at..at, actions.map(|action| Step { at: BURST.start, action }));
         }
-        let region = Region { desks: self.whole.region.desks.clone(), ..region.clone() };
+        let mut region = Region { desks: self.whole.region.desks.clone(), ..region.clone() };
+        region.channels.iter_mut().for_each(|channel| channel.duty_window /= self.shortening);
         Scenario::new(region, self.whole.residents.clone(), contacts, steps)
     }
 }

@@ -16,7 +16,7 @@ use crate::{News, Options, Watcher};
 
 /// In the score, an emergency's wait counts as that of this many texts.
 const EMERGENCY_WEIGHT: f64 = 20.0;
-const PROGRESS_STEPS: f64 = 1000.0;
+pub const PROGRESS_STEPS: f64 = 1000.0;
 
 pub struct Variant {
     pub region: Region,
@@ -51,7 +51,7 @@ pub struct Bench<'a> {
 impl Bench<'_> {
     /// The simulator has a pool of its own, which a trial waits for. So these are plain threads, as
     /// a pool's worker would start another trial meanwhile.
-    pub fn play_all(&self, variants: &[Variant]) -> anyhow::Result<Vec<Trial>> {
+    pub fn play_all(&self, variants: &[Variant], jobs: usize) -> anyhow::Result<Vec<Trial>> {
         let (queue, done) = (Mutex::new(variants.iter().enumerate()), AtomicU64::new(0));
         let report = |steps| {
             let done = done.fetch_add(steps, Ordering::Relaxed) + steps;
@@ -64,20 +64,18 @@ impl Bench<'_> {
             )
         };
         let mut trials: Vec<_> = std::thread::scope(|scope| {
-            let workers =
-                Vec::from_iter((0..self.options.jobs.get().min(variants.len())).map(|_| scope.spawn(work)));
-            workers
-                .into_iter()
-                .flat_map(|worker| worker.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-                .collect()
+            let workers = Vec::from_iter((0..jobs.max(1).min(variants.len())).map(|_| scope.spawn(work)));
+            workers.into_iter().flat_map(join).collect()
         });
         trials.sort_by_key(|trial| trial.0);
         trials.into_iter().map(|trial| trial.1).collect()
     }
 
-    fn play(&self, variant: &Variant, report: &dyn Fn(u64)) -> anyhow::Result<Trial> {
+    /// `report` is told of progress, in steps of a thousandth.
+    pub(crate) fn play(&self, variant: &Variant, report: &dyn Fn(u64)) -> anyhow::Result<Trial> {
         let scenario = self.storm.scenario(&variant.region, variant.outage);
-        let mut meter = Meter { end_s: self.options.cut.as_secs_f64(), steps: 0, report };
+        let (cut_s, times) = (self.options.cut.as_secs_f64(), f64::from(self.storm.shortening));
+        let mut meter = Meter { end_s: cut_s / times, steps: 0, report };
         let options = harbor_sim::Options { seed: self.options.seed, ..Default::default() };
         let played = harbor_sim::play(&scenario, &options, &mut meter).context("the simulation failed")?;
         meter.reach(1.0);
@@ -87,8 +85,10 @@ impl Bench<'_> {
         let (steps, crosses) =
             (scenario.timeline()?.collect::<Result<Vec<_>, _>>()?, self.storm.crosses(self.region));
         let [emergencies, texts] = [Class::Emergency, Class::Normal].map(|class| {
+            // An emergency passes the queues, so a shorter storm leaves its wait as it is.
+            let stretch = if class == Class::Emergency { 1.0 } else { times };
             let trips = figures.trips.iter().filter(|trip| trip.class == class);
-            let mut waits_s: Vec<_> = trips.map(|trip| f64::from(trip.wait_s)).collect();
+            let mut waits_s: Vec<_> = trips.map(|trip| stretch * f64::from(trip.wait_s)).collect();
             // The checker has no wait for what was refused.
             waits_s.resize(sends(&steps).filter(|message| message.class == class).count(), f64::INFINITY);
             let count =
@@ -97,9 +97,15 @@ impl Bench<'_> {
             waits_s.sort_by(f64::total_cmp);
             waits_s
         });
-        let waits = Waits::of(&emergencies, &texts, meter.end_s);
+        let mut waits = Waits::of(&emergencies, &texts, cut_s);
+        waits.never_shown *= self.storm.shortening as usize;
         Ok(Trial { summary: played.summary, figures, waits })
     }
+}
+
+/// A panic on the thread becomes the caller's.
+pub fn join<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 impl Waits {
@@ -134,8 +140,7 @@ impl Meter<'_> {
 }
 
 impl Tap for Meter<'_> {
-    /// A storm's first minutes take the longest to play.
     fn progress(&mut self, progress: Progress) {
-        self.reach((progress.at.as_secs_f64() / self.end_s).sqrt());
+        self.reach(progress.at.as_secs_f64() / self.end_s);
     }
 }

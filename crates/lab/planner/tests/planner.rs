@@ -30,7 +30,15 @@ fn wifi(a: usize, b: usize) -> String {
 
 fn findings(region: Region, residents: &[u32], wifi_km: f64, radio_km: f64, jobs: usize) -> Findings {
     let jobs = NonZero::new(jobs).expect("some jobs");
-    let options = Options { seed: 1, cut: Duration::from_secs(2 * 3600), steps: 1, wifi_km, radio_km, jobs };
+    let options = Options {
+        seed: 1,
+        cut: Duration::from_secs(2 * 3600),
+        steps: 1,
+        wifi_km,
+        radio_km,
+        shortening: None,
+        jobs,
+    };
     plan(region, residents.to_vec(), options, &|_| {}).expect("a plan")
 }
 
@@ -94,4 +102,17 @@ fn those_who_are_stranded_are_reached_first_on_any_number_of_cores() {
     assert!(one.stranded == [NodeId(2)] && one.today.waits.never_shown > 0);
     assert!(one.steps[0].addition.ends().contains(&NodeId(2)) && one.steps[0].waits.never_shown == 0);
     assert!(page(&one).contains("A fiber cut strands 30 residents") && page(&one) == page(&three));
+}
+
+#[test]
+fn a_shortened_storm_leaves_the_headline_alone_and_finds_the_same_addition() {
+    let towns = region(&[0.0, 4.0, 8.0], &[(1.0, &[0, 1]), (1.0, &[1, 2])], "");
+    let [whole, short] = [1, 4].map(|times| {
+        let (cut, shortening, jobs) = (Duration::from_hours(2), NonZero::new(times), NonZero::<usize>::MIN);
+        let options = Options { seed: 1, cut, steps: 1, wifi_km: 5.0, radio_km: 0.0, shortening, jobs };
+        plan(towns.clone(), vec![900, 900, 200], options, &|_| {}).unwrap()
+    });
+    assert_eq!((short.today.waits, short.steps[0].addition), (whole.before, whole.steps[0].addition));
+    assert!((0.75..1.33).contains(&(short.before.score_s / whole.before.score_s)), "{:?}", short.before);
+    assert!(page(&short).contains("4 times shorter") && !page(&whole).contains("times shorter"));
 }

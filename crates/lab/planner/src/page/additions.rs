@@ -3,7 +3,7 @@
 use harbor_draw::{parts, words};
 use maud::{Markup, html};
 
-use super::table;
+use super::{caveat, table};
 use crate::{Addition, Findings, Waits};
 
 const NOTE: &str = "Each was simulated on top of those above it, and is the best that was tried there. The gain is in \
@@ -11,8 +11,8 @@ const NOTE: &str = "Each was simulated on top of those above it, and is the best
 const HEADINGS: [&str; 5] = ["Addition", "Emergency p99", "Text median", "Text p99", "Gain"];
 
 pub fn card(findings: &Findings) -> Markup {
-    let Findings { region, today, steps, fruitless, .. } = findings;
-    let befores: Vec<_> = [today.waits].into_iter().chain(steps.iter().map(|step| step.waits)).collect();
+    let Findings { region, before, steps, fruitless, .. } = findings;
+    let befores: Vec<_> = [*before].into_iter().chain(steps.iter().map(|step| step.waits)).collect();
     let chosen = (1..).zip(steps).zip(&befores).map(|((number, step), before)| {
         row(&format!("{number}. {}", step.addition.describe(&step.grown)), step.waits, Some(*before))
     });
@@ -24,7 +24,8 @@ pub fn card(findings: &Findings) -> Markup {
         )
     };
     let body = html! {
-        (table(&HEADINGS, [row("The region as it is", today.waits, None)].into_iter().chain(chosen)))
+        (table(&HEADINGS, [row("The region as it is", *before, None)].into_iter().chain(chosen)))
+        @if let Some(caveat) = caveat(findings) { p.note { (caveat) } }
         @for ((number, step), before) in (1..).zip(steps).zip(&befores) {
             details {
                 summary { "Step " (number) ": what to write in the region file, and what else was tried" }

@@ -3,6 +3,7 @@
 use harbor_draw::{Row, Scene, node_table, parts, words};
 use maud::{Markup, html};
 
+use super::caveat;
 use crate::search::NOTABLE_SLOWDOWN;
 use crate::{Findings, Loss};
 
@@ -25,7 +26,7 @@ pub fn card(findings: &Findings, scene: &Scene) -> Markup {
             change(loss.slowdown),
         ];
         if let Some(waits) = loss.simulated {
-            cells.push(change(waits.score_s.max(1.0) / findings.today.waits.score_s.max(1.0)));
+            cells.push(change(waits.score_s.max(1.0) / findings.before.score_s.max(1.0)));
             cells.extend(
                 [waits.emergency_p99_s, waits.text_p99_s].map(|wait_s| html! { (words::span(wait_s)) }),
             );
@@ -37,6 +38,7 @@ pub fn card(findings: &Findings, scene: &Scene) -> Markup {
     let body = html! {
         @if !stranded.is_empty() { p.bad { "With every site standing, the cut already strands " (stranded.join(", ")) "." } }
         (node_table(scene, &HEADINGS, findings.losses.iter().map(row)))
+        @if let Some(caveat) = caveat(findings) { p.note { (caveat) } }
     };
     parts::card("The loss of one site", NOTE, body)
 }

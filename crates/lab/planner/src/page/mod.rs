@@ -58,10 +58,24 @@ pub fn verdict(findings: &Findings) -> Vec<String> {
     let mut lines =
         vec![format!("{}. Between islands: {}.", standing(findings).1, waits(findings.today.waits))];
     lines.extend(findings.limits.first().map(|limit| format!("The limit is {limit}.")));
+    if let Some(caveat) = caveat(findings).filter(|_| !findings.steps.is_empty()) {
+        lines
+            .push(format!("Additions follow. {caveat}\n0. The region as it is: {}.", waits(findings.before)));
+    }
     for (number, step) in (1..).zip(&findings.steps) {
         lines.push(format!("{number}. {}: {}.", step.addition.describe(&step.grown), waits(step.waits)));
     }
     lines
+}
+
+fn caveat(findings: &Findings) -> Option<String> {
+    let times = findings.shortening;
+    (times > 1).then(|| {
+        format!(
+            "To save time, these were compared in a storm {times} times shorter, and its waits scaled back. Those run \
+            long, so read them only against each other. With --shorten 1, each plays the whole storm."
+        )
+    })
 }
 
 /// Its mood for the style sheet, and its words.
