@@ -167,6 +167,24 @@ test("a resident's day", { timeout: 900_000 }, async (context) => {
     await me.press("Back to conversations");
   });
 
+  await step("with no gateway, an upload waits and can be cancelled", async () => {
+    await village.stopNodes();
+    await me.openChat("Mamá");
+    await me.isTold(/No gateway in reach/);
+    await me.pick("Attach a photo or file", {
+      name: "list.txt",
+      mimeType: "text/plain",
+      buffer: Buffer.from("candles"),
+    });
+    await me.dialog.waitFor();
+    await me.press("Send");
+    await me.sees("list.txt", "Waiting to send");
+    await me.inspect("waiting");
+    await me.press("Cancel");
+    await me.sees("list.txt", "Cancelled");
+    await me.press("Back to conversations");
+  });
+
   await step("the page speaks each language, and says who translated it", async () => {
     await me.press("Settings");
     await me.inspect("settings");
@@ -175,7 +193,7 @@ test("a resident's day", { timeout: 900_000 }, async (context) => {
     await me.dialog.getByLabel("Language").selectOption("es");
     await me.isTold(/modelo de lenguaje/);
     await me.page.reload();
-    await me.isTold(/Conectado: los mensajes llegan en segundos/);
+    await me.isTold(/No hay punto de acceso al alcance/);
     await me.inspect("spanish");
     await me.press("Emergencia");
     await me.isTold(/Letras restantes/);

@@ -42,6 +42,10 @@ export class Village {
     await this.#demo.said(/fiber/);
   }
 
+  stopNodes() {
+    return stop(this.#demo.child);
+  }
+
   /** @param {string} name Its folder */
   async startApp(name) {
     const { child, said } = this.#start("app", "--folder", join(this.folder, name));

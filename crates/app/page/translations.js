@@ -782,4 +782,9 @@ export default {
     "kat sa a soti nan yon lòt rejyon, kidonk okenn mesaj pa t ap rive jwenn mèt li",
     "这张名片来自其他地区，消息无法送达其主人",
   ],
+  "Too many emergency texts have been sent. This one travels as an ordinary text, and may be slow.": [
+    "Se han enviado demasiados textos de emergencia. Este viaja como un texto normal, y puede tardar.",
+    "Twòp mesaj ijans voye deja. Sa a ap ale tankou yon mesaj òdinè, epi li ka pran tan.",
+    "已发送的紧急消息过多。这一条将按普通消息传送，可能较慢。",
+  ],
 };

@@ -62,6 +62,7 @@
  * @property {number} at_ms
  * @property {number} written_at_ms
  * @property {boolean} is_emergency
+ * @property {boolean} is_demoted
  * @property {boolean} is_open
  * @property {number?} handled_at_ms
  * @property {boolean} is_resent

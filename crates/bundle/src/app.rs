@@ -113,6 +113,8 @@ pub enum ToApp {
         bytes: u32,
         wait: Option<Duration>,
     },
+    /// This emergency is past an allowance, and travels as an ordinary text. It comes before `Saved`.
+    Demoted(BundleId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

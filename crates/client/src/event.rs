@@ -64,6 +64,10 @@ pub enum Event {
         id: MessageId,
         pos: u64,
     },
+    /// This emergency is past an allowance, so the node sends it as an ordinary text.
+    Demoted {
+        id: MessageId,
+    },
     /// The message took no position, and will not be sent.
     Refused {
         id: MessageId,

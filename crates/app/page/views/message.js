@@ -67,6 +67,13 @@ export function bubble(message, setting) {
     file && state === "waiting" && el("progress", { max: 100, value: 0, ariaLabel: t("Sent to the gateway") }),
     facts(message, setting),
     file && state === "waiting" && button(t("Cancel"), () => ask("cancel", { message: id }), "inside"),
+    message.is_demoted &&
+      state === "saved" &&
+      el(
+        "p",
+        { className: "failure" },
+        t("Too many emergency texts have been sent. This one travels as an ordinary text, and may be slow."),
+      ),
     hasFailed(message) && failure(message),
   );
   item.dataset.id = String(id);

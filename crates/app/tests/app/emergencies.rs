@@ -92,3 +92,15 @@ fn calling_a_blocked_desk_unblocks_it() -> Result<()> {
     ana.deliver("Dispatch", emergency("fire"))?;
     desk.deliver(&ana.card()?, text("on our way"))
 }
+
+#[test]
+fn a_caller_is_told_when_an_emergency_is_demoted() -> Result<()> {
+    let mut town = Town::new()?;
+    let (_desk, mut ana) = (town.staff("Dispatch")?, town.settle("Ana", "west")?);
+    for _ in 0..40 {
+        ana.deliver("Dispatch", emergency("help"))?;
+    }
+    let demoted: Vec<_> = ana.messages("Dispatch")?.iter().map(|message| message.is_demoted).collect();
+    assert!(!demoted[..4].contains(&true) && demoted.contains(&true), "{demoted:?}");
+    Ok(())
+}

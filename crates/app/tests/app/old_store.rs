@@ -10,7 +10,7 @@ use harbor_app::api::{Base64, Cause, Command, Conversation, Trust};
 use crate::town::{App, Town, cause, file, text};
 
 /// The version that this app writes.
-const LATEST: u32 = 3;
+const LATEST: u32 = 4;
 
 fn sample(version: u32, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/stores/v{version}-{}.db", name.to_lowercase()))

@@ -87,6 +87,10 @@ impl<S: Storage> Client<S> {
                 self.handle_refused(request, refusal)
             }
             (Phase::Attached(_), ToApp::Saved(bundle)) => self.handle_saved(bundle),
+            (Phase::Attached(_), ToApp::Demoted(bundle)) => {
+                let message = self.outbox.unaccepted(&bundle).and_then(|serial| self.outbox.get(serial));
+                self.events.staged.extend(message.map(|message| Event::Demoted { id: message.id }));
+            }
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
             (Phase::Attached(_), ToApp::Deliver(delivery)) => self.handle_delivery(now, &delivery)?,
             (Phase::Attached(_), ToApp::Outlook { to_home, outlook }) => {

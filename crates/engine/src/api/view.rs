@@ -149,6 +149,8 @@ pub struct Message {
     /// From its writing until it came here. It errs low.
     pub travelled_s: u32,
     pub is_emergency: bool,
+    /// An emergency of ours that is past an allowance, and travels as an ordinary text.
+    pub is_demoted: bool,
     /// An emergency of theirs that is not yet dealt with. Dealing with it is no change of revision.
     pub is_open: bool,
     pub handled_at_ms: Option<i64>,

@@ -28,6 +28,10 @@ impl Store {
             Event::Accepted { id, .. } => self.advance(*id, State::Saved, None, revisions),
             Event::Delivered { id } => self.advance(*id, State::Delivered, None, revisions),
             Event::Expired { id, .. } => self.advance(*id, State::Expired, None, revisions),
+            Event::Demoted { id } => {
+                let sql = "UPDATE message SET is_demoted = 1, revision = ? WHERE label = ?";
+                self.run(sql, (revisions.take(), id.0.cast_signed()))
+            }
             Event::Cancelled { id } => self.advance(*id, State::Cancelled, None, revisions),
             Event::Withheld { id } => self.advance(*id, State::Withheld, None, revisions),
             Event::Refused { id, refusal } => {

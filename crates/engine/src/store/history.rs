@@ -67,7 +67,7 @@ impl Store {
         let sql = format!(
             "SELECT id, revision, contact, coalesce((SELECT name FROM contact WHERE key = message.contact), ''),
                 state, at_ms, travelled_s, is_emergency, text, file, refusal, written_at_ms, is_open,
-                handled_at_ms, is_resent, count FROM message WHERE {clause}"
+                handled_at_ms, is_resent, count, is_demoted FROM message WHERE {clause}"
         );
         self.rows(&sql, params, read_message)
     }
@@ -123,5 +123,6 @@ fn read_message(row: &Row<'_>) -> rusqlite::Result<Message> {
         handled_at_ms: row.get(13)?,
         is_resent: row.get(14)?,
         count: row.get(15)?,
+        is_demoted: row.get(16)?,
     })
 }

@@ -76,6 +76,11 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
             }
         }
     }
+    if messages.iter().any(|message| message.is_demoted) {
+        complain(
+            "Too many emergencies have been sent. This one travels as an ordinary text, and may be slow.",
+        );
+    }
     print(&messages)?;
     Ok(messages.iter().map(|message| outcome(message, args.until)).max().unwrap_or(Exit::Done))
 }

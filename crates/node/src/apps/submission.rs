@@ -121,6 +121,9 @@ impl Apps {
             cx.tally.drop("submission_postponed");
             return self.postponed.add(cx.now, app, need);
         };
+        if kind == Kind::Emergency && matches!(standing, Standing::Demoted | Standing::Excess) {
+            self.tell(app, ToApp::Demoted(id));
+        }
         cx.custody.acknowledge(Ack::ToApp(app, id));
         self.shares.commit(&ledger);
         cx.tally.count(match standing {
