@@ -49,3 +49,14 @@ That is a synced write, made after a pause in typing, and the tab's `sessionStor
 
 Only Safari decodes it. Of the Rust decoders, `heic` is AGPL and `heic-rs` is MIT or Apache. With `heic-rs`, a 12-megapixel photo reaches the dialog in 1.9 s. It is left out of the
 phones' engine, whose first load is tight. A file with no colour box is taken for limited range: libheif's (200, 30, 30) came out as (228, 37, 14).
+
+## A photo's time by radio
+
+In the demo's village with its fiber cut, from one end to the other, until the receipt. The nodes changed between the two pairs of runs.
+
+| estimate from | 5,000 bytes: said, took | 24,000 bytes: said, took |
+| --- | --- | --- |
+| The plan: one modem's rate within its duty cycle | 152 s, 65 s | 727 s, 303 s |
+| The gateway's router, asked for that size. Chosen | 56 s, 75 s | 267 s, 317 s |
+
+The plan knows neither the hops nor how much duty is in hand. The router's estimate was not tried under a storm's backlog.
