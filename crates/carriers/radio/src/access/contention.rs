@@ -77,7 +77,7 @@ impl Contention {
     /// A frame has just ended, this modem's own or another's. `hears_addressee` is from the plan.
     pub fn observe(&mut self, now: Instant, frame: &Frame, hears_addressee: bool) {
         self.cleared_at = now;
-        let Some(exchange @ Exchange { lane, sender, lasts }) = Exchange::of(frame, &self.timing) else {
+        let Some(exchange @ Exchange { lane, sender, lasts, .. }) = Exchange::of(frame, &self.timing) else {
             return;
         };
         self.last = Some(exchange);
@@ -93,7 +93,7 @@ impl Contention {
         {
             self.turn_due = Due(Due::at(now).0.saturating_sub(overdue_s.into()));
         }
-        if self.is_turn_on() && sender != self.me {
+        if !lane.is_urgent() && !lasts.is_zero() && sender != self.me {
             self.turn_heard_at = now;
         }
         self.wave.expire(now);
@@ -111,13 +111,14 @@ impl Contention {
         self.cleared_at = now;
     }
 
+    /// Whether the next frame is likely a fragment of an ordinary turn.
     fn is_turn_on(&self) -> bool {
-        self.last.is_some_and(|last| !last.lane.is_urgent() && !last.lasts.is_zero())
+        self.last.is_some_and(|last| !last.lane.is_urgent() && !last.lasts.is_zero() && !last.polls)
     }
 
     /// Whether others' full frames are likely.
     pub fn is_turn_near(&self, now: Instant) -> bool {
-        now - self.turn_heard_at < 3 * self.timing.frame
+        now - self.turn_heard_at < 3 * self.timing.frame.max(self.timing.answer)
     }
 
     /// Whether nobody else seems to want the channel.

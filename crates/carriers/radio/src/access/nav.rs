@@ -16,6 +16,8 @@ pub struct Exchange {
     pub sender: Member,
     /// For how much longer it needs the channel. Zero if it is over.
     pub lasts: Duration,
+    /// The next frame is an answer, and so short.
+    pub polls: bool,
 }
 
 #[derive(Default)]
@@ -46,7 +48,7 @@ impl Exchange {
             }
             Body::Ack { lane, .. } => (lane, frame.to, Duration::ZERO),
         };
-        Some(Self { lane, sender, lasts })
+        Some(Self { lane, sender, lasts, polls: frame.body.polls() })
     }
 }
 

@@ -67,7 +67,7 @@ impl Neighbour {
             keys,
             state: ContactState::Up,
             has_hidden_terminals,
-            suspicion: if has_hidden_terminals || timing.is_coarse { 5 } else { 3 },
+            suspicion: if has_hidden_terminals || timing.is_coarse { 6 } else { 3 },
             patience: odds.take(100).take_while(|&odds| odds > 1.0).count().max(8) as u32,
             nonces,
             request,

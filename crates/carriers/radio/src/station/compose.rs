@@ -7,11 +7,9 @@ use harbor_carrier::{Backlog, Due, Urgency};
 use super::schedule::Bid;
 use super::{Given, Poll, Shared, Station, Task, Turn};
 use crate::access::Priority;
-use crate::link::most_bundles;
-use crate::link::outbound::{Outbound, fragment_bytes};
+use crate::link::outbound::Outbound;
 
 use crate::wire::Member;
-use crate::wire::batch::{BATCH_BYTES, HEADER_BYTES};
 use crate::wire::frame::{Body, Frame, NEWS_BYTES, News, Reservation};
 use crate::wire::hello::Hello;
 
@@ -161,61 +159,6 @@ impl Station {
             ..turn
         });
         Some(if polls { polling.body } else { Body::Data { lane, fragment, poll: None } })
-    }
-
-    /// The bytes of bundles that fit so many frames.
-    fn room(&self, to: Member, frames: u32) -> usize {
-        fragment_bytes(self.me, to, self.spec.most_bytes, frames.max(1)) * frames.max(1) as usize
-            - BATCH_BYTES
-    }
-
-    /// Whether more has come that could join a batch that has yet to be tried.
-    pub(super) fn can_top_up(&self, to: Member, lane: Lane, backlog: &dyn Backlog) -> bool {
-        let Some(batch) = self.sending(to, lane).map(|place| &self.outbound[place]) else { return false };
-        let pile = backlog.piles().iter().find(|pile| (pile.contact, pile.lane) == (self.contact(to), lane));
-        batch.is_untried()
-            && pile.is_some_and(|pile| pile.next_sealed_bytes as usize + HEADER_BYTES <= batch.room)
-    }
-
-    /// Makes a batch for this turn, from any that has yet to be tried and what waits behind it.
-    fn fill_batch(
-        &mut self,
-        now: Instant,
-        bid: Bid,
-        Turn { to, lane, frames_left, .. }: Turn,
-        backlog: &mut dyn Backlog,
-    ) {
-        let untried = self.sending(to, lane).map(|place| self.outbound.remove(place));
-        let mut tickets = untried.map(|batch| batch.tickets).unwrap_or_default().into_iter();
-        let (mut room, mut bundles) =
-            (self.room(to, frames_left.min(self.affordable_frames(now, bid.claim.priority))), Vec::new());
-        while room > 0 || bundles.is_empty() || tickets.len() > 0 {
-            let most = if bundles.is_empty() { u32::MAX } else { room.saturating_sub(HEADER_BYTES) as u32 };
-            let take = || backlog.take(now, self.contact(to), lane, most).map(|parcel| parcel.ticket);
-            let Some(ticket) = tickets.next().or_else(take) else { break };
-            if let Some(bundle) = backlog.load(now, ticket) {
-                let is_full = bundles.len() + 1 >= most_bundles(self.spec.most_bytes);
-                room = if is_full {
-                    0
-                } else {
-                    room.saturating_sub(HEADER_BYTES + bundle.envelope.sealed.len())
-                };
-                bundles.push((ticket, bundle));
-            }
-        }
-        let Some(neighbour) = self.neighbours.get_mut(&to).filter(|_| !bundles.is_empty()) else { return };
-        let nonce = &mut neighbour.nonces[lane as usize];
-        *nonce = nonce.wrapping_add(1);
-        neighbour.served_at = if lane.is_urgent() { neighbour.served_at } else { now };
-        let fragment_bytes = |fragments| fragment_bytes(self.me, to, self.spec.most_bytes, fragments);
-        let mut batch = Outbound::new(
-            (to, lane, bid.claim.due),
-            bundles,
-            (&neighbour.keys.outbound, *nonce),
-            fragment_bytes,
-        );
-        batch.room = room;
-        self.outbound.push(batch);
     }
 
     fn news_within(

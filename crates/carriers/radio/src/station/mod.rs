@@ -1,8 +1,10 @@
 //! One modem on one channel.
 //!
-//! `receive` takes frames in, `schedule` chooses the next task, `compose` makes its frame and `transmit` hands it over. The modem
-//! is given one frame at a time, which is taken back if something more urgent comes up.
+//! `receive` takes frames in, and `schedule` chooses the next task. `compose` makes its frame, from what
+//! `batching` takes of the backlog, and `transmit` hands that over. The modem is given one frame at a time,
+//! which is taken back if something more urgent comes up.
 
+mod batching;
 mod compose;
 mod receive;
 mod schedule;
@@ -354,6 +356,6 @@ impl Given {
     /// Whom it polls.
     fn polls(&self) -> Option<Member> {
         let frame = self.frame.as_ref()?;
-        matches!(frame.body, Body::Data { poll: Some(_), .. } | Body::Rts { .. }).then_some(frame.to)
+        frame.body.polls().then_some(frame.to)
     }
 }

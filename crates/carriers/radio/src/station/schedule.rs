@@ -180,6 +180,10 @@ impl Station {
             let spent = self.duty.spent(now);
             let linger = match bid.claim.priority {
                 Priority::Expedited if self.contention.is_quiet(now) => LINGER / 8,
+                // A coarse modem's turn costs a busy channel seconds, however short it is.
+                Priority::Ordinary if self.timing.is_coarse && self.contention.is_turn_near(now) => {
+                    3 * LINGER
+                }
                 Priority::Ordinary => LINGER.mul_f64(spent),
                 Priority::Background => LINGER.mul_f64(0.02 + 2.0 * spent),
                 _ => Duration::ZERO,
@@ -227,12 +231,12 @@ impl Station {
     }
 
     pub(super) fn turn_frames(&self, to: Member, lane: Lane) -> u32 {
-        // Neither a hidden sender nor a coarse modem can cut in.
+        // A hidden sender can't cut in.
         let is_exposed = self.neighbours[&to].has_hidden_terminals;
         let (longest, least) = match lane {
             Lane::Emergency => (TURN / if is_exposed { 7 } else { 4 }, 1),
             Lane::UrgentReceipt => (TURN / 20, 1),
-            Lane::Text | Lane::Receipt if !is_exposed && !self.timing.is_coarse => (TURN, 3),
+            Lane::Text | Lane::Receipt if !is_exposed => (TURN, 3),
             _ => (TURN / 2, 3),
         };
         // A coarse modem takes the whole turn at once, and needs room for its poll and an answer.

@@ -54,7 +54,9 @@ impl Station {
             if let Some(batch) = self.sending(to, lane).map(|place| &mut self.outbound[place]) {
                 batch.misses += 1;
                 if batch.fragments() == 1
-                    && (lane.is_urgent() || self.spec.airtime(batch.bytes()) < 3 * self.timing.control)
+                    && (lane.is_urgent()
+                        || self.timing.is_coarse
+                        || self.spec.airtime(batch.bytes()) < 3 * self.timing.control)
                 {
                     batch.rewind(0);
                 }

@@ -179,6 +179,10 @@ impl Reservation {
 }
 
 impl Body {
+    pub fn polls(&self) -> bool {
+        matches!(self, Self::Data { poll: Some(_), .. } | Self::Rts { .. })
+    }
+
     fn put(&self, bits: &mut Writer) {
         match self {
             Self::Data { lane, fragment: Some(fragment), poll } => {

@@ -1,0 +1,88 @@
+//! Takes bundles from the node's backlog, as many as a turn has room for.
+
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Lane};
+use harbor_carrier::{Backlog, Due, Pile};
+
+use super::schedule::Bid;
+use super::{Station, Turn};
+use crate::link::most_bundles;
+use crate::link::outbound::{Outbound, fragment_bytes};
+use crate::wire::Member;
+use crate::wire::batch::{BATCH_BYTES, HEADER_BYTES};
+
+/// Texts that fell due this close together share a batch, and any others do until it has so many.
+const HORIZON: Duration = Duration::from_secs(60);
+const LEAST_BUNDLES: usize = 12;
+
+impl Station {
+    /// The bytes of bundles that fit so many frames.
+    fn room(&self, to: Member, frames: u32) -> usize {
+        fragment_bytes(self.me, to, self.spec.most_bytes, frames.max(1)) * frames.max(1) as usize
+            - BATCH_BYTES
+    }
+
+    fn pile(&self, to: Member, lane: Lane, backlog: &dyn Backlog) -> Option<Pile> {
+        backlog.piles().iter().find(|pile| (pile.contact, pile.lane) == (self.contact(to), lane)).copied()
+    }
+
+    /// Whether more has come that could join a batch that has yet to be tried.
+    pub(super) fn can_top_up(&self, to: Member, lane: Lane, backlog: &dyn Backlog) -> bool {
+        let Some(batch) = self.sending(to, lane).map(|place| &self.outbound[place]) else { return false };
+        let pile = self.pile(to, lane, backlog);
+        batch.is_untried()
+            && pile.is_some_and(|pile| pile.next_sealed_bytes as usize + HEADER_BYTES <= batch.room)
+    }
+
+    /// Makes a batch for this turn, from any that has yet to be tried and what waits behind it.
+    pub(super) fn fill_batch(
+        &mut self,
+        now: Instant,
+        bid: Bid,
+        Turn { to, lane, frames_left, .. }: Turn,
+        backlog: &mut dyn Backlog,
+    ) {
+        let untried = self.sending(to, lane).map(|place| self.outbound.remove(place));
+        let mut tickets = untried.map(|batch| batch.tickets).unwrap_or_default().into_iter();
+        let (mut room, mut bundles) =
+            (self.room(to, frames_left.min(self.affordable_frames(now, bid.claim.priority))), Vec::new());
+        // On a busy channel, a few old texts don't bring many new ones ahead of others' old ones.
+        let overdue = Duration::from_secs(Due::at(now).0.abs_diff(bid.claim.due.0).into());
+        let is_busy = lane == Lane::Text && self.contention.is_turn_near(now);
+        let horizon = bid.claim.due.plus(if is_busy { HORIZON + overdue / 8 } else { Duration::MAX });
+        while room > 0 || bundles.is_empty() || tickets.len() > 0 {
+            let most = if bundles.is_empty() { u32::MAX } else { room.saturating_sub(HEADER_BYTES) as u32 };
+            let is_ahead = bundles.len() >= LEAST_BUNDLES
+                && self.pile(to, lane, backlog).is_some_and(|pile| pile.due > horizon);
+            let take = || {
+                (!is_ahead)
+                    .then(|| backlog.take(now, self.contact(to), lane, most))?
+                    .map(|parcel| parcel.ticket)
+            };
+            let Some(ticket) = tickets.next().or_else(take) else { break };
+            if let Some(bundle) = backlog.load(now, ticket) {
+                let is_full = bundles.len() + 1 >= most_bundles(self.spec.most_bytes);
+                room = if is_full {
+                    0
+                } else {
+                    room.saturating_sub(HEADER_BYTES + bundle.envelope.sealed.len())
+                };
+                bundles.push((ticket, bundle));
+            }
+        }
+        let Some(neighbour) = self.neighbours.get_mut(&to).filter(|_| !bundles.is_empty()) else { return };
+        let nonce = &mut neighbour.nonces[lane as usize];
+        *nonce = nonce.wrapping_add(1);
+        neighbour.served_at = if lane.is_urgent() { neighbour.served_at } else { now };
+        let fragment_bytes = |fragments| fragment_bytes(self.me, to, self.spec.most_bytes, fragments);
+        let mut batch = Outbound::new(
+            (to, lane, bid.claim.due),
+            bundles,
+            (&neighbour.keys.outbound, *nonce),
+            fragment_bytes,
+        );
+        batch.room = room;
+        self.outbound.push(batch);
+    }
+}
