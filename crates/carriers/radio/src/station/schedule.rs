@@ -231,12 +231,12 @@ impl Station {
     }
 
     pub(super) fn turn_frames(&self, to: Member, lane: Lane) -> u32 {
-        // A hidden sender can't cut in.
+        // Neither a hidden sender nor a coarse modem can cut in.
         let is_exposed = self.neighbours[&to].has_hidden_terminals;
         let (longest, least) = match lane {
             Lane::Emergency => (TURN / if is_exposed { 7 } else { 4 }, 1),
             Lane::UrgentReceipt => (TURN / 20, 1),
-            Lane::Text | Lane::Receipt if !is_exposed => (TURN, 3),
+            Lane::Text | Lane::Receipt if !is_exposed && !self.timing.is_coarse => (TURN, 3),
             _ => (TURN / 2, 3),
         };
         // A coarse modem takes the whole turn at once, and needs room for its poll and an answer.
