@@ -80,3 +80,25 @@ async fn an_rnode_is_tuned_again_after_it_restarts() -> anyhow::Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_reload_takes_a_new_dialect_and_refuses_one_that_cannot_work() -> anyhow::Result<()> {
+    let site = Site::new()?;
+    let device = site.folder.path().join("ttyUSB0");
+    let _cable = plug_in(&device)?;
+    let node = site.start("east", &modem(&device, "'kiss-ackmode'"))?;
+    let tuning =
+        "frequency_hz = 868100000, bandwidth_hz = 0, power_dbm = 14, spreading_factor = 8, coding_rate = 5";
+    for (settings, cause) in [
+        (modem(&device, &format!("{{ rnode = {{ {tuning} }} }}")), "bandwidth_hz must be from"),
+        ("[modem.air]\nport.tcp = '127.0.0.1:1'".to_owned(), "needs a `dialect`"),
+        ("[modem.air]\nport.hat = 'bonnet'\ndialect = 'kiss'".to_owned(), "unknown hat"),
+    ] {
+        site.configure("east", &settings)?;
+        let refusal = format!("{:#}", node.reload().await.unwrap_err());
+        assert!(refusal.contains(cause), "{refusal}");
+    }
+    site.configure("east", &modem(&device, "'kiss'"))?;
+    node.reload().await?;
+    wait_until(&node, is_attached).await
+}
