@@ -229,6 +229,7 @@ impl Graph {
     /// sent it, or back to the sender.
     pub fn turns_back(&self, came_by: Hop, leaves_by: Hop) -> bool {
         self.port(came_by.to).node == self.port(leaves_by.to).node
-            || came_by.from == leaves_by.from && self.neighbours(came_by.to).any(|to| to == leaves_by.to)
+            || self.port(came_by.from).segment == self.port(leaves_by.from).segment
+                && self.neighbours(came_by.to).any(|to| to == leaves_by.to)
     }
 }

@@ -12,16 +12,12 @@ use rustc_hash::FxHashMap;
 
 use crate::graph::{Graph, PortId};
 
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("K_", $name)).ok().and_then(|it| it.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}
-
+/// What a budget that is full adds to a port's price, in idle hops: for texts, and for receipts and bulk.
+const TEXTS_PRICE: f64 = 5.0;
+const REST_PRICE: f64 = 2.0;
+const STEEPNESS: i32 = 4;
+/// A segment's time counts as full with this much work waiting.
+const FULL_S: f64 = 1000.0;
 /// The share of its duty that a carrier lets texts use. The rest is kept for emergencies.
 const TEXTS_SHARE: f64 = 0.9;
 /// And about the share that receipts and bulk may, which leave the rest to texts.
@@ -94,22 +90,16 @@ impl Load {
 
     /// `shared_s` is what waits at all the ports that share its time.
     pub fn quote(&self, segment: &Segment, tier: Tier, shared_s: f64) -> Quote {
-        let (dearest, power) =
-            (if tier == Tier::Rest { knob!("KR", 2.0) } else { knob!("K", 15.0) }, knob!("P", 4.0) as i32);
+        let dearest = if tier == Tier::Rest { REST_PRICE } else { TEXTS_PRICE };
+        let price = |used: f64| 1.0 + dearest * (used.powi(STEEPNESS) + (shared_s / FULL_S).powi(STEEPNESS));
         let Capacity::Metered { duty: Some(duty) } = segment.capacity else {
-            return Quote {
-                price: 1.0 + dearest * (shared_s / knob!("T", 1000.0)).powi(power),
-                wait_s: shared_s,
-            };
+            return Quote { price: price(0.0), wait_s: shared_s };
         };
         let used = match tier {
             Tier::Urgent => {
                 // A modem that is running low loses ties with its twins. Only one that has run out is worth a detour.
                 let low = ((self.spent - URGENT_SHARE) / (SPENT - URGENT_SHARE)).max(0.0);
-                return Quote {
-                    price: 1.0 + if low < 1.0 { knob!("LOW", 0.4) * low } else { knob!("OUT", 8.0) },
-                    wait_s: 0.0,
-                };
+                return Quote { price: 1.0 + if low < 1.0 { 0.4 * low } else { 8.0 }, wait_s: 0.0 };
             }
             Tier::Texts => (self.spent + self.texts_s / duty.allowance.as_secs_f64()) / TEXTS_SHARE,
             Tier::Rest => (self.spent + self.all_s / duty.allowance.as_secs_f64()) / REST_SHARE,
@@ -120,8 +110,7 @@ impl Load {
         } else {
             0.0
         };
-        let price = 1.0 + dearest * (used.powi(power) + (shared_s / knob!("T", 1000.0)).powi(power));
-        Quote { price, wait_s: starved_s.max(shared_s) }
+        Quote { price: price(used), wait_s: starved_s.max(shared_s) }
     }
 
     fn alone(&self, segment: &Segment, tier: Tier) -> Quote {
@@ -137,7 +126,7 @@ impl Load {
             }
             let prices =
                 [self, old].map(|load| load.quote(segment, tier, load.waiting_s(tier) * twins as f64));
-            let waits = prices.map(|quote| (quote.wait_s + knob!("WAITBASE", 120.0)).sqrt());
+            let waits = prices.map(|quote| (quote.wait_s + 2.0 * BUSY_S).sqrt());
             ratio(prices[0].price, prices[1].price).max(ratio(waits[0], waits[1]))
         };
         [Tier::Urgent, Tier::Texts, Tier::Rest].map(factor).into_iter().fold(1.0, f64::max)

@@ -32,7 +32,7 @@ impl Router {
     /// False once every way has been down for a grace.
     pub fn has_route(&mut self, now: Instant, node: NodeId) -> bool {
         let journey = Journey { target: node, lane: Lane::Text, sealed_bytes: TYPICAL_TEXT_BYTES };
-        self.reaches(node) || self.route_plainly(now, journey, None).is_some()
+        self.reaches(node) || self.route_plainly(now, journey).is_some()
     }
 
     /// The home, or else its first heir that has a route.

@@ -325,14 +325,6 @@ impl Picture {
         self.changes.news = true;
     }
 
-    /// A bundle has been turned back, perhaps by a neighbour whose word on its fiber was missed.
-    pub fn renew_doubt(&mut self, now: Instant) {
-        if self.doubt_since.is_some_and(|since| now >= since + RUMOUR) {
-            self.doubt_since = None;
-            self.review_doubt(now);
-        }
-    }
-
     pub fn queue_news(&mut self, port: PortId, message: Bytes) -> bool {
         self.changes.news = true;
         self.gossip.queue(port, message)

@@ -10,7 +10,6 @@ use harbor_carrier::{Contact, ContactState, Due, Pile, SegmentId, Ticket, Urgenc
 use harbor_region::NodeId;
 
 use crate::graph::{CarrierId, Graph, Hop, PortId};
-use crate::knob;
 use crate::links::State;
 use crate::loads::Load;
 use crate::picture::{Changes, Picture};
@@ -24,6 +23,12 @@ const REPRICE_EVERY: Duration = Duration::from_secs(2);
 const DISTANT_REPRICE_EVERY: Duration = Duration::from_secs(10);
 /// Duty comes back, and others' reports lapse, with no traffic at all.
 const IDLE_READING: Duration = Duration::from_secs(60);
+/// This often, this share of a pile may move to a hop that has become cheaper.
+const BALANCE_EVERY: Duration = Duration::from_secs(15);
+const SLICE: f64 = 0.125;
+const LEAST_SLICE_BYTES: f64 = 2000.0;
+/// A way onward is taken if it costs at most this many times as much as turning back.
+const ONWARD_FACTOR: u64 = 3;
 
 pub struct Router {
     pub(crate) picture: Picture,
@@ -144,29 +149,22 @@ impl Router {
     /// it turns back only for a large gain, and that is `None`.
     pub fn route_onward(&mut self, now: Instant, journey: Journey, came_by: Hop) -> Option<Step> {
         let best = self.route(now, journey)?;
-        if !self.picture.graph.turns_back(came_by, best.hop) {
+        if !self.picture.graph.turns_back(came_by, best.exit) {
             return Some(best);
         }
         let tree =
             self.trees.get(now, &self.picture, journey.lane, journey.sealed_bytes, Terms::Onward(came_by));
-        tree.step(journey.target).filter(|step| step.cost as f64 <= knob!("ONWARD", 3.0) * best.cost as f64)
+        // A sibling wouldn't know where the bundle came from.
+        tree.step(journey.target)
+            .filter(|step| step.hop == step.exit && step.cost <= ONWARD_FACTOR * best.cost)
     }
 
-    /// The shortest way, whatever the prices, for a bundle that they have led back the way that it came. If that
-    /// way leads back too, and for the sake of some fiber, word that the fiber is cut must have been missed.
-    pub fn route_plainly(&mut self, now: Instant, journey: Journey, came_by: Option<Hop>) -> Option<Step> {
+    /// The shortest way, whatever the prices, for a bundle that they have led back the way that it came.
+    pub fn route_plainly(&mut self, now: Instant, journey: Journey) -> Option<Step> {
         self.absorb(now);
-        let (tree, graph) = (
-            self.trees.get(now, &self.picture, journey.lane, journey.sealed_bytes, Terms::Plain),
-            &self.picture.graph,
-        );
-        let step = tree.step(journey.target)?;
-        let is_turning = came_by.is_some_and(|came_by| graph.turns_back(came_by, step.hop));
-        if is_turning && tree.way(graph, journey.target).any(|hop| graph.layout(hop.from).is_fragile()) {
-            self.picture.renew_doubt(now);
-            return self.route_plainly(now, journey, None);
-        }
-        Some(step)
+        self.trees
+            .get(now, &self.picture, journey.lane, journey.sealed_bytes, Terms::Plain)
+            .step(journey.target)
     }
 
     pub fn enqueue(&mut self, now: Instant, journey: Journey, step: Step, ticket: Ticket, due: Due) {
@@ -336,7 +334,7 @@ impl Router {
             self.trees.0.retain(|class, _| class.terms == Terms::Plain);
             self.quiet_since = (!loads.is_busy()).then(|| self.quiet_since.unwrap_or(now));
             if self.queues.iter().next().is_some() {
-                self.next_balancing.get_or_insert(now + Duration::from_secs_f64(knob!("EVERY", 15.0)));
+                self.next_balancing.get_or_insert(now + BALANCE_EVERY);
             }
         }
         self.read_at = now;
@@ -357,11 +355,7 @@ impl Router {
                 .iter()
                 .any(|&it| picture.links.state(it) == Some(State::Down));
             let is_sticky = graph.layout(hop.from).has_budget() && !lane.is_urgent() && !is_gone;
-            let share = if is_for_faults {
-                0.0
-            } else {
-                knob!("SLICE", 0.125).max(knob!("SLICEB", 2000.0) / pile_bytes as f64)
-            };
+            let share = if is_for_faults { 0.0 } else { SLICE.max(LEAST_SLICE_BYTES / pile_bytes as f64) };
             let mut credit = 0.0;
             queues.extract(&graph, hop, lane, |&waiting| {
                 let step = trees
@@ -398,7 +392,7 @@ impl Router {
             self.next_reading = Some(self.read_at + REPRICE_EVERY);
         }
         if is_unfinished {
-            self.next_balancing.get_or_insert(now + Duration::from_secs_f64(knob!("EVERY", 15.0)));
+            self.next_balancing.get_or_insert(now + BALANCE_EVERY);
         }
     }
 }

@@ -13,12 +13,15 @@ use harbor_region::NodeId;
 
 use crate::calendar::{Call, micros};
 use crate::graph::{Graph, Hop, Layout, PortId};
-use crate::knob;
 use crate::links::{Links, Record, Since, State, second};
 use crate::loads::{Load, Loads, Quote, Tier};
 
 /// A metered hop costs at least this many times its delay, so that any IP path beats it.
 const METERED_FACTOR: f64 = 10.0;
+/// The part of its own ports' prices that a node counts.
+const OWN_DISCOUNT: f64 = 0.4;
+/// The part of a bundle's airtime that the receiver spends on answering.
+const ANSWER_SHARE: f64 = 0.04;
 /// Any steady path beats a shaky link, which still serves when it is the only way.
 const SHAKY: u64 = 2_000_000;
 /// A hop that has just gone down. Mail for a node that is restarting gathers next to it.
@@ -43,6 +46,8 @@ pub struct Journey {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Step {
     pub hop: Hop,
+    /// The first metered hop of the way, if it has one, and otherwise its first.
+    pub exit: Hop,
     /// That hop has just gone down, and no way is better than waiting for it.
     pub is_blocked: bool,
     /// How long the bundle should take to arrive, behind all that waits on its way.
@@ -104,6 +109,7 @@ pub(crate) struct View<'a> {
 struct Label {
     cost: u64,
     first: Hop,
+    exit: Hop,
     last: Hop,
     /// Backlogs on the way drain side by side, so only the longest counts toward the wait.
     travel_s: f32,
@@ -148,6 +154,7 @@ impl Tree {
         let start = Label {
             cost: 0,
             first: nowhere,
+            exit: nowhere,
             last: nowhere,
             travel_s: 0.0,
             backlog_s: 0.0,
@@ -168,10 +175,11 @@ impl Tree {
     }
 
     pub fn step(&self, target: NodeId) -> Option<Step> {
-        let Label { cost, first, is_blocked, travel_s, backlog_s, is_free, metered_hops, .. } =
+        let Label { cost, first, exit, is_blocked, travel_s, backlog_s, is_free, metered_hops, .. } =
             (*self.labels.get(target.index())?)?;
         Some(Step {
             hop: first,
+            exit,
             is_blocked,
             wait: Duration::from_millis((1000.0 * (travel_s + backlog_s)) as u64),
             is_free,
@@ -240,7 +248,9 @@ impl<'a> Search<'a> {
         };
         let idle = 1e6 * hop_s * scarcity.max(METERED_FACTOR);
         // Others' prices are old news, so a node keeps its own traffic unless they are clearly better.
-        let price = if is_own { 0.98 + (quote.price - 1.0) * knob!("OWN", 0.5) } else { quote.price };
+        let price = if is_own { 0.98 + (quote.price - 1.0) * OWN_DISCOUNT } else { quote.price };
+        // An island's emergencies leave by one modem, and so never collide with each other.
+        let price = price + if is_urgent { 0.03 * f64::from(port.rank.min(8)) } else { 0.0 };
         let cost = label.cost + (idle * price).min(DEAREST) as u64;
         if is_clean && cost >= self.entered[port.segment] {
             return;
@@ -270,8 +280,7 @@ impl<'a> Search<'a> {
             } else {
                 graph.twins[twin.twins].len() - 1 - usize::from(twin.rank)
             };
-            let answer =
-                self.quotes[to.index()].map_or(0.0, |quote| knob!("ANS", 0.04) * (quote.price - 1.0));
+            let answer = self.quotes[to.index()].map_or(0.0, |quote| ANSWER_SHARE * (quote.price - 1.0));
             let extra = answer
                 + 0.015 * rank.min(8) as f64
                 + 0.2 * f64::from(complaints).powi(2)
@@ -370,13 +379,17 @@ impl<'a> Search<'a> {
             return;
         }
         let is_first = graph.port(hop.from).node == self.view.me;
+        let is_exit = is_first || label.metered_hops == 1 && graph.is_metered(hop.from);
         if let Terms::Onward(came_by) = self.class.terms
-            && (node == graph.port(came_by.to).node || is_first && graph.turns_back(came_by, hop))
+            && (node == graph.port(came_by.to).node || is_exit && graph.turns_back(came_by, hop))
         {
             return;
         }
         if is_first {
             (label.first, label.is_blocked) = (hop, is_blocked);
+        }
+        if is_exit {
+            label.exit = hop;
         }
         label.last = hop;
         self.labels[node.index()] = Some(label);

@@ -33,7 +33,7 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
                 break (hop, waiting, held);
             }
         };
-        if lane.is_urgent() {
+        if lane.is_urgent() || routes.graph().is_metered(hop.from) {
             self.in_flight.insert(waiting.ticket, hop);
         }
         routes.handle_detours(now, hop.from, lane, entry.marks.detours());

@@ -24,6 +24,10 @@ const NO_ROUTE_REST: Duration = Duration::from_secs(600);
 /// Longer than any true path of links. A bundle that has made this many hops in a row is circling.
 const HOP_LIMIT: u8 = 96;
 
+/// For each metered hop ahead.
+const HEAD_START: Duration = Duration::from_secs(30);
+const URGENT_HEAD_START: Duration = Duration::from_millis(500);
+
 impl Transit {
     pub fn forward<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps) {
         for _ in 0..SLICE {
@@ -68,7 +72,7 @@ impl Transit {
             return cx.custody.rest(now, key, NO_ROUTE_REST);
         };
         if let Some(rest) =
-            self.refusals.hold(now, key, &entry).or_else(|| circling(cx, key, &entry, came_by, step.hop))
+            self.refusals.hold(now, key, &entry).or_else(|| circling(cx, key, &entry, came_by, step.exit))
         {
             return cx.custody.rest(now, key, rest);
         }
@@ -96,7 +100,7 @@ fn choose<D: Disk>(
         entry.marks = entry.marks.with_detours(1);
         cx.custody.index.update(key, |held| held.marks = entry.marks);
     }
-    cx.routes.route_plainly(cx.now, journey, came_by)
+    cx.routes.route_plainly(cx.now, journey)
 }
 
 /// Nodes that disagree about faults pass a bundle back and forth until news has caught up. It is never dropped for
@@ -120,7 +124,7 @@ fn circling<D: Disk>(
     let detours = entry.marks.detours() + 1;
     cx.tally.count("turned_back");
     cx.custody.index.update(key, |entry| (entry.marks, entry.hops) = (entry.marks.with_detours(detours), 0));
-    cx.routes.handle_detours(cx.now, leaves_by.from, entry.lane, detours);
+    cx.routes.handle_detours(cx.now, came_by.unwrap_or(leaves_by).from, entry.lane, detours);
     let doublings = if entry.lane.is_urgent() { detours.checked_sub(5)? } else { detours };
     Some(Duration::from_secs(1 << doublings.min(11)))
 }
@@ -136,7 +140,7 @@ fn due<D: Disk>(cx: &Context<D>, entry: &Entry, step: Step) -> Due {
         Lane::Bulk => entry.lifetime.duration() / 4,
     };
     // A start for each hop ahead fills the far channels early, and leaves the last work to the shortest routes.
-    let start = if entry.lane.is_urgent() { 0.5 } else { harbor_routing::knob!("START", 10.0) };
-    let head_start = Duration::from_secs_f64(start * f64::from(step.metered_hops.saturating_sub(1)));
+    let start = if entry.lane.is_urgent() { URGENT_HEAD_START } else { HEAD_START };
+    let head_start = start * step.metered_hops.saturating_sub(1).into();
     sent.plus(entry.deferral.duration() + yields_for).minus(head_start)
 }

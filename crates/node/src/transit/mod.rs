@@ -26,8 +26,10 @@ use refusals::Refusals;
 pub struct Transit {
     /// The hop to the neighbour that handed over each bundle which has yet to be routed, where that was metered.
     came_by: FxHashMap<Key, Hop>,
-    /// Urgent bundles that a carrier has, and that must not be left there if their hop falls under suspicion.
+    /// Bundles that a carrier has, and that may have to be taken back: the urgent, and any on a metered hop.
     in_flight: BTreeMap<Ticket, Hop>,
+    /// The router's epoch when those were last reviewed.
+    reviewed_epoch: u64,
     refusals: Refusals,
     /// Messages from neighbours for the node's driver.
     pub errands: VecDeque<Bytes>,
@@ -42,6 +44,9 @@ impl Transit {
             let (carrier, segment) = graph.owner(port);
             carriers[carrier.index()].spent(now, segment)
         });
+        if std::mem::replace(&mut self.reviewed_epoch, cx.routes.epoch()) != cx.routes.epoch() {
+            self.recall(cx);
+        }
         while let Some(hop) = cx.routes.poll_probe() {
             carriers[graph.owner(hop.from).0.index()].probe(now, graph.contact(hop));
         }
@@ -104,9 +109,6 @@ impl Transit {
                 if cx.routes.handle_contact(cx.now, hop, state) {
                     apps.whereabouts.greet(cx, contact.peer);
                 }
-                if state == ContactState::Suspect {
-                    self.hedge(cx);
-                }
             }
             Event::Attached(segment, works) => {
                 let Some(port) = cx.routes.graph().port_on(cx.me, id, segment) else { return };
@@ -130,20 +132,21 @@ impl Transit {
         }
     }
 
-    /// Sends urgent bundles round a suspect hop. What it was given is on its way, and may yet arrive.
-    fn hedge<D: Disk>(&mut self, cx: &mut Context<D>) {
-        self.in_flight.retain(|&ticket, hop| {
+    /// Sends urgent bundles round a suspect hop, and takes any off the air that IP can carry again. What the
+    /// carrier was given is on its way, and may yet arrive.
+    fn recall<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.in_flight.retain(|&ticket, &mut hop| {
             let Some((key, entry)) = cx.custody.redeem(ticket) else { return false };
-            let sealed_bytes = cx.custody.sealed_bytes(key, &entry);
-            let step = cx
-                .routes
-                .route(cx.now, Journey { target: entry.course.target, lane: entry.lane, sealed_bytes });
-            let stays = !cx.routes.is_suspect(*hop) || step.is_none_or(|step| step.hop == *hop);
-            if !stays {
+            let (target, lane) = (entry.course.target, entry.lane);
+            let has_cause = lane.is_urgent() && cx.routes.is_suspect(hop)
+                || cx.routes.graph().is_metered(hop.from) && cx.routes.reaches(target);
+            let journey = Journey { target, lane, sealed_bytes: cx.custody.sealed_bytes(key, &entry) };
+            let leaves = has_cause && cx.routes.route(cx.now, journey).is_some_and(|step| step.hop != hop);
+            if leaves {
                 cx.tally.count("hedged");
                 cx.custody.requeue(key);
             }
-            stays
+            !leaves
         });
     }
 }

@@ -120,17 +120,6 @@ impl Repair {
             self.used_until[class] =
                 self.used_until[class].max(cx.now) + cx.routes.toll(cx.now, journey).div_f64(SHARE);
         }
-        if !is_reached {
-            cx.tally.count(
-                [["r_u_p", "r_u_s"], ["r_t_p", "r_t_s"], ["r_b_p", "r_b_s"]][class][usize::from(
-                    self.losses
-                        .get(&target)
-                        .copied()
-                        .flatten()
-                        .is_some_and(|l| l.at >= Due::at(cx.now).minus(second - since)),
-                )],
-            );
-        }
         cx.tally.count(if is_reached { "repairs_by_ip" } else { "repairs_by_radio" });
         // At the top of its range, the count keeps alternating between odd and even.
         cx.custody.index.update(key, |entry| {

@@ -12,17 +12,24 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Sources;
 use crate::graph::{Graph, Hop, PortId};
-use crate::knob;
-use crate::links::State;
 use crate::loads::{Load, Report};
 use crate::wire::{FactItem, HEADER_BYTES, LoadItem, Message, size};
 
-/// News of a fault is said twice, about this far apart. It also spreads out those who would say it at once.
+/// News of a fault is said two or three times, about this far apart. It also spreads out those who would say it at once.
 const ECHO: Duration = Duration::from_secs(2);
 /// Most faults are restarts, which are over before distant nodes need to know.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
-/// A fault that lasts is said again this often, for those who missed it or its end.
+/// A fault is said again each time that its age has doubled, for those who missed it or its end. But it waits this
+/// long for each fault that there is, and at most the second time.
+const REFRESH_EACH: Duration = Duration::from_secs(10);
 const REFRESH: Duration = Duration::from_secs(1800);
+/// What a port may spend on loads, of its duty and of its segment's time.
+const SHARE: f64 = 0.015;
+/// The factor by which a price must have moved to be news: a port's own, and that of distant twins.
+const NEAR_SURPRISE: f64 = 1.3;
+const FAR_SURPRISE: f64 = 1.5;
+/// The most in one message, which keeps it within a frame.
+const MOST_LOADS: usize = 12;
 /// Prices wait about this long for other traffic to ride on.
 const LINGER: Duration = Duration::from_secs(60);
 /// What a carrier adds to a message, about.
@@ -35,6 +42,8 @@ struct Telling {
     /// How often it has yet to be said as news. At zero it is only refreshed.
     left: u8,
     is_prompt: bool,
+    /// It is of this node's island, so nobody else may have told the segment.
+    is_near: bool,
     /// The segment has heard that the hop is down, and must hear when that ends.
     is_known: bool,
 }
@@ -75,16 +84,23 @@ impl Air {
     pub fn tell_fault(&mut self, now: Instant, hop: Hop, age: Duration, is_near: bool, rng: &mut ChaCha8Rng) {
         let wait =
             if is_near { Duration::ZERO } else { HOLD_DOWN.saturating_sub(age) + ECHO.mul_f64(rng.random()) };
-        let left = if age < REFRESH { 2 } else { 0 };
+        let left = if is_near {
+            3
+        } else if age < REFRESH {
+            2
+        } else {
+            0
+        };
         let at = now + if left > 0 { wait } else { REFRESH };
-        self.facts_mut().insert(hop, Telling { at, left, is_prompt: is_near, is_known: false });
+        self.facts_mut().insert(hop, Telling { at, left, is_prompt: is_near, is_near, is_known: false });
     }
 
     /// A hop is no longer down.
     pub fn tell_recovery(&mut self, now: Instant, hop: Hop, is_near: bool, rng: &mut ChaCha8Rng) {
         if self.facts_mut().remove(&hop).is_none_or(|telling| telling.is_known) {
             let at = now + if is_near { Duration::ZERO } else { ECHO.mul_f64(rng.random()) };
-            self.facts_mut().insert(hop, Telling { at, left: 2, is_prompt: is_near, is_known: true });
+            self.facts_mut()
+                .insert(hop, Telling { at, left: 2, is_prompt: is_near, is_near, is_known: true });
         }
     }
 
@@ -92,28 +108,46 @@ impl Air {
     pub fn correct(&mut self, now: Instant, hop: Hop, rng: &mut ChaCha8Rng) {
         self.facts_mut().insert(
             hop,
-            Telling { at: now + ECHO.mul_f64(rng.random()), left: 1, is_prompt: false, is_known: true },
+            Telling {
+                at: now + ECHO.mul_f64(rng.random()),
+                left: 1,
+                is_prompt: false,
+                is_near: false,
+                is_known: true,
+            },
         );
     }
 
     /// The segment has just heard what this node holds of the hop. `is_over` if it needs no echo from this node.
-    pub fn count_told(&mut self, now: Instant, hop: Hop, is_down: bool, is_over: bool, jitter: f64) {
+    pub fn count_told(
+        &mut self,
+        now: Instant,
+        hop: Hop,
+        down_for: Option<Duration>,
+        is_over: bool,
+        jitter: f64,
+    ) {
         let Some(telling) = self.facts_mut().remove(&hop) else { return };
         let left = if is_over { 0 } else { telling.left.saturating_sub(1) };
-        if left > 0 || is_down {
-            let at = now + if left > 0 { ECHO } else { REFRESH }.mul_f64(1.0 + jitter);
-            self.facts_mut()
-                .insert(hop, Telling { at, left, is_prompt: telling.is_prompt && left > 0, is_known: true });
+        let refresh = down_for.map(|age| age.max(REFRESH_EACH * (1 + self.facts.len() as u32)).min(REFRESH));
+        if let Some(gap) = (left > 0).then_some(ECHO).or(refresh) {
+            let at = now + gap.mul_f64(1.0 + jitter);
+            self.facts_mut().insert(
+                hop,
+                Telling { at, left, is_prompt: telling.is_prompt && left > 0, is_known: true, ..telling },
+            );
         }
     }
 
-    /// A bundle has been turned back, so somebody here is behind with the news. What was held down is said now,
+    /// A bundle has been turned back, so somebody here is behind with the news. What was held down or is local is said now,
     /// and if that has not helped, everything is.
     pub fn retell(&mut self, now: Instant, own_ports: &[PortId], is_everything: bool, is_urgent: bool) {
         let is_saying = self.next_fact().is_some_and(|(at, _)| at <= now);
         let is_everything =
             is_everything && !is_saying && self.retold_at.is_none_or(|at| now - at >= HOLD_DOWN);
-        for telling in self.facts_mut().values_mut().filter(|telling| is_everything || !telling.is_known) {
+        for telling in self.facts_mut().values_mut().filter(|telling| {
+            is_everything || !telling.is_known || telling.is_near && is_urgent && !is_saying
+        }) {
             (telling.at, telling.is_prompt) = (now, is_urgent || telling.left > 0);
         }
         if is_everything {
@@ -134,8 +168,7 @@ impl Air {
 
     pub fn count_heard(&mut self, now: Instant, graph: &Graph, bytes: usize) {
         let airtime_s = (bytes as f64 + FRAMING_BYTES) / graph.segment(self.port).bytes_per_s;
-        self.time_used_until =
-            self.time_used_until.max(now) + Duration::from_secs_f64(airtime_s / knob!("SHARE", 0.015));
+        self.time_used_until = self.time_used_until.max(now) + Duration::from_secs_f64(airtime_s / SHARE);
     }
 
     fn facts_mut(&mut self) -> &mut BTreeMap<Hop, Telling> {
@@ -159,7 +192,7 @@ impl Air {
         let before = |ahead: Duration| {
             Instant::from_micros(self.duty_used_until.as_micros().saturating_sub(ahead.as_micros() as u64))
         };
-        [before(2 * window), before(window.mul_f64(knob!("BURST", 0.5)))]
+        [before(2 * window), before(window / 2)]
     }
 
     /// When news should go out by itself.
@@ -187,9 +220,9 @@ impl Air {
                 .filter(|told| now - told.at < told.load.life(graph.segment(port)));
             let told: Load = told.map(|told| told.load).unwrap_or_default();
             let surprise = report.load.surprise(&told, graph.segment(port), twins.len());
-            let is_worthy = surprise >= if is_exact { knob!("EXACT", 1.3) } else { knob!("FAR", 1.5) };
+            let is_worthy = surprise >= if is_exact { NEAR_SURPRISE } else { FAR_SURPRISE };
             // The nearer a port, the younger its news and the likelier that it decides a route.
-            let weight = surprise.ln() / (knob!("AGE", 60.0) + (now - report.at).as_secs_f64())
+            let weight = surprise.ln() / (LINGER + (now - report.at)).as_secs_f64()
                 * if is_exact { 100.0 } else { 1.0 };
             worthy.extend(is_worthy.then_some((weight, port, report)));
             is_worthy
@@ -226,7 +259,7 @@ impl Air {
                 let item = FactItem::new(now, graph, hop, fact);
                 if fits(size(&item)) {
                     message.facts.push(item);
-                    self.count_told(now, hop, fact.state == State::Down, false, jitter);
+                    self.count_told(now, hop, fact.down_for(now), false, jitter);
                 }
             }
         }
@@ -234,7 +267,7 @@ impl Air {
         let may_relay = loads_from.max(self.time_used_until) <= now;
         if may_relay || facts_from <= now && self.moved.iter().any(|&(_, is_exact)| is_exact) {
             let worthy = self.sift_loads(from).into_iter().filter(|(_, report)| may_relay || report.is_exact);
-            for (port, report) in worthy.take(knob!("MOST", 12.0) as usize) {
+            for (port, report) in worthy.take(MOST_LOADS) {
                 let item = LoadItem::new(now, port, report);
                 if fits(size(&item)) {
                     message.loads.push(item);
@@ -249,8 +282,7 @@ impl Air {
         }
         let (segment, bytes) = (graph.segment(self.port), most_bytes - room);
         let duty_s = (bytes as f64 + FRAMING_BYTES) / segment.lasting_bytes_per_s();
-        self.duty_used_until =
-            self.duty_used_until.max(now) + Duration::from_secs_f64(duty_s / knob!("DSHARE", 0.015));
+        self.duty_used_until = self.duty_used_until.max(now) + Duration::from_secs_f64(duty_s / SHARE);
         self.count_heard(now, graph, bytes);
         Some(message)
     }
