@@ -2,23 +2,90 @@
 
 ## The problem
 
-Up to 40 modems share a channel on which a full frame takes 573 ms. An emergency may cross twelve such channels, each
-saturated with ordinary texts, and should take under 10 s in all. A node can't sense the carrier itself, and can't take a
-frame back from its modem. All that it controls is P and SLOTTIME, which also apply to a frame that is waiting.
+Up to 40 modems share a channel on which a full frame takes 0.57 s. An emergency may cross twelve such channels, each
+saturated with ordinary texts, and should take about 4 s in all. A node can't sense the carrier itself. It gives its
+modem a frame and a wait, and learns of others' frames when they end.
+
+The first design (84784fc) suited one modem and one map. It had 10 ms slots, and gave each member a job from the plan: one
+bridge took emergencies and another sent them. On a real modem's timings its p99 was 27 to 98 s. Once a router chose the
+neighbours, the radio could no longer know from the plan who would send.
 
 ## What we chose
 
-Ordered slots with full persistence, a rotation among senders, and a hush after emergencies.
-[docs/radio.md](../docs/radio.md) has the rules. Three ideas came from the modem's limits:
+Ordered slots with full persistence, a rotation among the senders that a modem has overheard, and quiet after emergencies.
+[docs/radio.md](../docs/radio.md) has the rules, and [hidden-terminals.md](hidden-terminals.md) the case where members
+can't all hear each other.
 
-- **The knock.** Whoever contends has a frame stuck in its modem. If that is one byte, an emergency gets past it in 53 ms
-  and not 583.
-- **Twins with one job each.** A node that must answer while it has its own frame waiting answers late, and its sender resends.
-  So the bridge that takes emergencies on a channel never sends them there.
-- **Slot 0, then the real slot.** A frame is loaded with no wait and given its slot at once after. On an idle channel it has
-  already left. That saves up to 100 ms a hop.
+## Options on an SX1262
 
-## Rivals on one channel
+These runs use `storm` seeds 1 to 4 with all of its emergencies and a twelfth of its other messages, which still fills every
+channel. The router was still changing, so compare only within a table. A p99 is the eighth worst of 730, and moves by about
+0.7 s with any change at all. The variables `T_*` of commit 6f2036e set most of these values.
+
+| who gets which slot | emergency p99, s, seeds 1 and 3 |
+| --- | --- |
+| Random among 8 slots | 6.8, 11.0 |
+| The 6 latest senders, least recently served first (9499343) | 5.1, 6.6 |
+
+That list differs between members after each collision, which causes the next. A set in the order of member numbers is steadier:
+
+| the latest senders, by number | seeds 1 to 4 |
+| --- | --- |
+| Those already served go in a second round of slots, so that no two views can collide | 5.2, 6.5, 5.3, 9.1 |
+| Rotation, with retries in the second round. They starve when the channel is full | 4.1, 5.0, 4.6, 13.2 |
+
+| rotation for retries too, and | seeds 1 to 4 | median urgent receipt, s |
+| --- | --- | --- |
+| Nothing more | 5.3, 4.9, 4.5, 9.1 | 9 |
+| One slot less after an answer | 4.6, 4.9, 4.7, 11.0 | 9 |
+| That, and turns of 4 s in place of 1.8 | 4.6, 4.9, 4.7, 6.0 | 9 |
+| One slot less, and receipts wait 15 s for company | 4.7, 4.9, 4.9, 7.1 | 20 |
+| One slot less, and receipts wait 30 s and for a gap | 4.6, 4.4, 3.8, 6.6 | 32 |
+
+We took the shorter gap, the longer turns, and receipts that wait 12.5 s and for a gap. So a caller's "delivered" takes
+about 20 s in a wave, for the sake of the calls behind it.
+
+**What bounds it.** The tail is a queue at the desks' channels, which are 60 to 70% busy. A first contact's frame is 117 B, or
+0.35 s. With its answer and slots it takes 0.5 s, and one exchange in ten is repeated. Of the 25 slowest, most wait 2 to 5 s there,
+or cross ten hops. Only fewer bytes, or routes that keep other traffic off those channels, would do much better.
+
+## Ordinary texts
+
+The burst's p99 depends on its texts going before those that were sent later. The first design kept a table of what each member
+had waiting. Now a request says how overdue its first text is, and the others take later slots the newer theirs are.
+`storm-third`, one run each:
+
+| variant | ordinary p99, s |
+| --- | --- |
+| Slots ignore due times | 2,566 |
+| Three slots for each doubling of the difference | 2,252 to 2,418 |
+| Eight slots | 2,413 |
+
+| on a later router | ordinary p99, s |
+| --- | --- |
+| Three slots | 2,101 |
+| And the reference moves only a quarter of the way toward a newer turn | 2,163 |
+| Three slots, and a batch stops at much newer texts (chosen) | 2,000 |
+
+The fullest channels then carry fragments of texts for 77 to 83% of the time, and are idle for 11 to 14%.
+
+## An RNode
+
+It ignores our slots, and never says when a frame has left. We first timed answers from the driver's guess at that. The guess ran
+whole turns late, so the answer's time now counts from when the modem was given the poll. Emergency p99, seeds 1 to 3:
+
+| variant | p99, s |
+| --- | --- |
+| The host holds emergencies until another's answer is due, and waits 2.5 s for its own | 28, 54, 31 |
+| It also spreads them over five slots | 46, 42, 43 |
+| It holds nothing | 31, 42, 47 |
+| That, and a contact is suspect after six misses in place of three | 29, 29, 33 |
+| That, and it waits 1.3 s for an answer (chosen) | 27, 17, 24 |
+
+Turns of 14 s in place of 7, with small piles waiting longer, took `storm-long`'s ordinary p99 from 4,486 to 4,306 s. They took its
+emergencies from 21 to 26 s and its second wave from 35 to 57 s, so we kept only the waiting.
+
+## Rivals on one channel, with the ideal modem
 
 [experiments/radio](../experiments/radio) has the code and all tables. With 16 busy senders, as goodput in B/s and
 emergency p99 in seconds:
@@ -35,7 +102,7 @@ On one saturated hop, letting emergencies cut in is nearly all that matters, and
 uses over half of an idle channel, where our limit is 2%. A plan carries 29 B/s when 4 of 40 members are busy, which is the usual case.
 That leaves adaptive CSMA, so we built it into the real carrier.
 
-## Variants on the whole region
+## Variants on the whole region, with the ideal modem
 
 The reference `storm-long`, seeds 1 to 4, in the simulator at 4dadb0e, one run each.
 [experiments/radio-variants](../experiments/radio-variants) has the patch. Two runs of one design with different simulator
@@ -57,6 +124,13 @@ ranks were unfair. Taking ordinary turns in rotation too (5855b93) gave 2,426, 2
 
 ## What failed, and wrong guesses
 
+- **News needs no pacing in the radio, as the router keeps it to a share.** Each member kept its own share, and 40 spoke at once. News was
+  a quarter of all bytes, a third of all frames collided, and the p99 was 7 to 11 s. Nobody acknowledges news, so nobody backed off.
+- **A request can be parked in a modem that can't give it back.** Its addressee had parked one too, and had to flush it to answer. That
+  made the next one answer, and so on round the channel. An empty frame asks nothing.
+- **A repeat should go as soon as the answer is late.** A LoRa modem that collides misses the other frame's preamble, and so senses a
+  clear channel. One emergency ran into the same turn three times.
+- **Holding urgent receipts back altogether would show what they cost.** It gained nothing, as the senders then sent second copies.
 - **Strict priority among emergency senders.** The first version gave 163 s on seed 4, where one desk's channel is nearly full.
   Early slots sent one text a frame and starved the rest. Rotation, batches of three frames, and second copies behind first ones
   together gave 8 s.
@@ -67,10 +141,3 @@ ranks were unfair. Taking ordinary turns in rotation too (5855b93) gave 2,426, 2
 - **We blamed chance for p99s that jumped between 4 and 25 s.** A trace showed one batch sent 17 times running. Its three-bit number had
   been reused, and the receiver kept answering about the newer batch. Asking in place of resending on a packed channel, which we had
   added meanwhile, then made no difference and was removed.
-- **The simulator's exact timing hid collisions.** On real processes there were nine times as many. A frame loaded a millisecond
-  after the channel clears starts under 10 ms before the next slot's. Knocks are now loaded during the turn before, and early ranks are
-  two slots apart.
-- **A yield can be to a ghost.** After one missed status, a whole channel waited 0.7 s before every turn. A node that wins from the
-  late slots now forgets the sender that it yielded to.
-- **Wider gaps within a turn** cut the jittered p99 on one channel to 1.8 to 2.7 s, for 7% of goodput. The patch is in
-  experiments/radio. We did not try it on a region.

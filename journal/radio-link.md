@@ -12,7 +12,7 @@ designed it in full, and built batches instead. The stream's figures are worked 
 
 | | stream | batch |
 | --- | --- | --- |
-| Header of a full frame | 8 B, with its tag | 4 B, and 6 B for each batch |
+| Header of a full frame, as first built | 8 B, with its tag | 4 B, and 6 B for each batch |
 | After a restart | Epochs, a "lost" answer and a resynchronisation | Nothing. The poll is answered with "none of it" |
 | An acknowledgement is bound to | An epoch and a counter | The batch's own bytes and nonce |
 | Acknowledgements | Can wait and ride on data | One for each batch, at once: 70 ms |
@@ -24,13 +24,30 @@ channel. A stream that is clean after every turn is a batch, so the stream's sta
 The price is that one forged piece spoils a whole batch, which is then sent again. That is no worse than jamming. An old batch can also be
 replayed once the receiver has forgotten it. It is then carried as a duplicate, and the app drops it.
 
-"Heard" and "stored" are two answers because an emergency's answer has one slot in which to start, and a sync may take longer.
+"Whole" and "stored" are two answers because an emergency's answer has one slot in which to start, and a sync may take longer.
 
 ## Bytes
 
-Bundles in a batch share their kind, lifetime and nearly their age, so those are settings that change only when they must. A gateway's
-name is one byte. We expected 4.3 B for each bundle, and measure about 5: small batches pay for an age of their own.
-[docs/performance.md](../docs/performance.md) accounts for every byte on the air.
+What limits texts on a coast is the duty at its narrowest trunks. The first format gave each bundle an order, a hint and a length, which
+came to about 5 B, and its mean frame held 110 of 200 bytes. The present one sorts a batch by home and codes each field as a column.
+
+These are the six busiest modems of `storm-third --map shore` seed 4 on an SX1262, in the first hour: 12,839 texts in 153 batches.
+
+| for each text | bytes |
+| --- | --- |
+| Sealed | 39.5 |
+| Its share of the table: 2 for the hint, and the rest for length, home, age and deferral | 3.67 |
+| Frame headers and checks | 1.19 |
+| Requests, polls and the batch's tag | 0.35 |
+| The neighbour's answers | 0.33 |
+| Fragments sent again, at 5% loss | 2.15 |
+
+So the link adds 5.5 B, and the mean frame holds 196. Texts and their polls took 93% of what those modems spent. Preambles cost as much
+as another 4.8 B, which only larger frames would save. Two of a frame's five bytes are its check. They cost 0.5 B a text, and keep
+another network's frames from being read as ours.
+
+Ages were to be coded to 10%. Each hop rounds down again, so ten hops could make a text of the burst look 20 minutes newer than it is,
+and put it behind later ones. They are coded to a 64th, as steps from the batch's least.
 
 ## Found by tests
 

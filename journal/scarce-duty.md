@@ -23,7 +23,7 @@ and a poll often cost nine tenths of one.
 ## The choice
 
 On a scarce channel every exchange should carry a piece of a bundle. Then a finite backlog must drain. Nobody asks or tells
-about room, since a modem can count what it hears its neighbours send. [radio.md](../docs/radio.md) has the rules.
+about room, since a modem can count what it hears its neighbours send. Commit 84784fc had eight such rules.
 
 The figures are for the 3,045 of seeds 1 to 10,000 that have a channel of at most 150 full frames an hour for each modem.
 A trial's time is when its last message settled.
@@ -44,6 +44,17 @@ together, got it back together, and lost a whole turn to each other in most wind
 With no knock, an emergency may wait for one full frame in its own modem. A backlog moves on from gateways to radio nodes.
 The reference workloads have no scarce channel. Answering a crossed poll first does change their histories: on `storm`
 seeds 1 to 3 the emergency p99 moved by under 0.01 s.
+
+## One set of rules for every channel
+
+Those rules applied below a threshold of 256 frames, and went when the radio became a one-hop link. What they were for now follows
+from airtimes, on any channel. A turn opens with a request only if it is several times as long as one. It waits for the duty to finish, or
+for two thirds of its share. A bit in every frame says that its sender is nearly out of duty, in place of the neighbours' accounts.
+[radio.md](../docs/radio.md) has the rules.
+
+The reserve for emergencies was a fixed 32 s. It now grows with what urgent traffic took in the last window, since a second wave takes the
+same trunks as the first. On `storm-third --map shore` seeds 1, 2 and 4 the second wave's p99 was 6.7, 2.2 and 10.4 s, and the first's 5.5,
+2.4 and 6.6 s. A modem that carries no emergencies keeps 16 s.
 
 ## Wrong guesses
 
