@@ -12,6 +12,8 @@ use super::{Priority, Timing};
 const RESERVED_EXCHANGES: u32 = 45;
 /// That is at most one part in so many of the allowance.
 const RESERVE_SHARE: u32 = 5;
+/// Texts are forecast from the last of so many parts of the window.
+const WINDOW_PARTS: u32 = 12;
 
 pub struct Duty {
     all: Ledger,
@@ -27,7 +29,10 @@ impl Duty {
         let all = Ledger::new(channel);
         Self {
             urgent: all.clone(),
-            texts: all.clone(),
+            texts: Ledger::new(&Channel {
+                duty_window: channel.duty_window / WINDOW_PARTS,
+                ..channel.clone()
+            }),
             all,
             control: timing.control,
             exchange: timing.exchange,
@@ -106,8 +111,8 @@ impl Duty {
             Priority::Expedited => answers + (urgent * 3 / 4).max(2 * forecast.saturating_sub(urgent)),
             Priority::Routine => answers + urgent * 3 / 4,
             Priority::Ordinary => answers + urgent,
-            // Texts come in bursts, so a few are a sign of many more.
-            Priority::Background => answers + urgent + allowance / 4 + 4 * self.texts.spent(now),
+
+            Priority::Background => answers + urgent + allowance / 4 + WINDOW_PARTS * self.texts.spent(now),
         }
     }
 }

@@ -182,10 +182,13 @@ impl Station {
         } else {
             Duration::ZERO
         };
+        // After a few misses the neighbour is likely dead, and that should be known soon.
+        let misses = self.neighbours[&from].misses;
         // The answer may be behind a parked frame, and a repeat that was made too soon could not be taken back.
-        let parked = if is_rounded && self.contention.is_quiet(now) { exchange } else { Duration::ZERO };
+        let parked =
+            if is_rounded && self.contention.is_quiet(now) && misses < 2 { exchange } else { Duration::ZERO };
         // A modem that collides never senses the other frame, so a repeat must outwait it.
-        let may_be_jammed = self.contention.is_turn_near(now) || self.neighbours[&from].misses > 0;
+        let may_be_jammed = self.contention.is_turn_near(now) || (1..3).contains(&misses);
         let jam = if may_be_jammed { frame + 2 * slot } else { Duration::ZERO };
         (answer + disk + parked).max(jam.saturating_sub(self.spec.airtime(poll.bytes())))
     }

@@ -136,3 +136,29 @@ fn a_neighbour_of_another_version_is_named() {
     let now = rig.now;
     assert_eq!(rig.radio(0).stats(now).other_versions.len(), 1);
 }
+
+#[test]
+fn hidden_terminals_share_a_neighbour_and_reach_each_other() {
+    for seed in 0..30 {
+        let mut region = region(&[&[0, 1, 2, 3]]);
+        (region.channels[0].range_km, region.channels[0].loss) = (Some(1.5), 0.05);
+        let mut rig = Rig::new(region, seed);
+        for (from, to) in [(0, 1), (2, 1), (0, 3), (3, 0)] {
+            rig.send_mixture(from, to);
+        }
+        rig.finish(secs(1200));
+    }
+}
+
+#[test]
+fn neighbours_that_gave_up_on_each_other_together_do_not_probe_in_step_for_ever() {
+    for seed in 0..300 {
+        let mut rig = Rig::new(region(&[&[0, 1, 2]]), seed);
+        rig.airs[0].air.set_cut(rig.now, seed % 2 == 0);
+        rig.send_mixture(0, 1);
+        rig.send_mixture(1, 0);
+        rig.run(secs(10));
+        rig.airs[0].air.set_cut(rig.now, false);
+        rig.finish(secs(300));
+    }
+}

@@ -185,3 +185,19 @@ fn another_networks_frames_change_nothing() {
     };
     assert_eq!(play(true), play(false));
 }
+
+#[test]
+fn an_answer_with_a_guessed_tag_is_read_and_releases_nothing() {
+    let mut rig = Rig::pair(1, |_| {});
+    rig.kill(1);
+    rig.send(0, 1, Kind::Normal, 40);
+    rig.run(Duration::from_millis(300));
+    for guess in 0..1000u32 {
+        // The head of a text's "stored" from member 1 to member 0, its tag, and room for the check.
+        let answer = [&[0x04, 0x05, 0x80][..], &guess.to_be_bytes(), &[0; 2]].concat();
+        rig.inject(0, rig.as_insider(&answer));
+    }
+    let now = rig.now;
+    assert_eq!(rig.radio(0).stats(now).drops, [("stale answer".into(), 1000)].into());
+    assert!(rig.hosts[0].handed.is_empty());
+}

@@ -4,6 +4,7 @@ mod astray;
 mod fairness;
 mod forgery;
 mod plaintext;
+mod radios;
 mod seeds;
 mod stories;
 mod story;

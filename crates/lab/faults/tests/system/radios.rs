@@ -1,0 +1,76 @@
+//! The router on real radios: round dead bridges and spent modems, and within a small duty.
+
+use std::time::Duration;
+
+use harbor_bundle::Class;
+use harbor_region::{LinkId, NodeId};
+use harbor_scenario::{Action, Paths, What};
+use harbor_sim::Outcome;
+
+use crate::story::{ANN, BOB, CAI, FIBER, HOUR_S, Story};
+
+/// When Bob was last shown anything.
+fn last_shown_s(outcome: &Outcome) -> f64 {
+    let is_for_bob = |what: &What| matches!(what, What::Shown { place, .. } if place.to == BOB);
+    outcome.history.iter().rfind(|event| is_for_bob(&event.what)).expect("a message for Bob").at.as_secs_f64()
+}
+
+/// 15 frames in 10 minutes.
+fn starve(story: &mut Story) {
+    let channel = &mut story.region.channels[0];
+    (channel.duty, channel.duty_window) = (0.01, Duration::from_secs(600));
+    (channel.frame_bytes, channel.overhead) = (32, Duration::from_millis(300));
+}
+
+#[test]
+fn a_node_whose_modem_has_spent_its_duty_sends_by_its_other_one() {
+    let mut story = Story::new([0, 1], &[], &[&[0, 1], &[0, 1]]);
+    // About 450 s of airtime, of which one modem may spend 360 in an hour.
+    (0..36).for_each(|turn| _ = story.send(10 + 20 * turn, [ANN, BOB], 4000));
+    assert!(last_shown_s(&story.play(HOUR_S, &["unshown=0"])) < 800.0);
+}
+
+#[test]
+fn an_emergency_passes_two_dead_twins_within_ten_seconds() {
+    for dead in [[1, 2], [1, 3], [2, 3]] {
+        let mut story = Story::new([0, 4], &[], &[&[0, 1, 2, 3], &[1, 2, 3, 4]]);
+        story.at(10, Action::Kill(dead.map(NodeId).into()));
+        story.send_as(Class::Emergency, 60, [ANN, BOB], 80);
+        let shown_s = last_shown_s(&story.play(600, &["unshown=0", "unsettled=0"]));
+        assert!(shown_s < 70.0, "at {shown_s} s with {dead:?} dead");
+    }
+}
+
+#[test]
+fn a_dead_bridge_two_hops_off_is_passed_by_a_longer_way() {
+    let mut story = Story::new([0, 3], &[], &[&[0, 1, 4], &[1, 2], &[2, 3], &[4, 5], &[5, 6], &[6, 3]]);
+    story.at(10, Action::Kill(vec![NodeId(2)]));
+    story.send_as(Class::Emergency, 60, [ANN, BOB], 90);
+    (0..20).for_each(|_| _ = story.send(60, [ANN, BOB], 40));
+    story.send_as(Class::Bulk, 60, [ANN, BOB], 4000);
+    story.settles_by(960);
+}
+
+#[test]
+fn fiber_that_comes_and_goes_takes_little_duty() {
+    let mut story = Story::new([0, 1], &[(0, 2, FIBER)], &[&[0, 1]]);
+    starve(&mut story);
+    let paths = || Paths { links: vec![LinkId(0)], channels: Vec::new() };
+    for at_s in (0..HOUR_S).step_by(120) {
+        story.at(at_s + 30, Action::Cut { paths: paths(), from: None });
+        story.at(at_s + 90, Action::Restore(paths()));
+    }
+    // Two hellos, and news in a sixteenth of the 90 frames that the hour allows.
+    let spent_s = story.play(HOUR_S, &[]).summary.channels["c0"].modems["n0"].airtime_s;
+    assert!(spent_s < 9.0 * 0.385, "{spent_s} s");
+}
+
+#[test]
+fn second_copies_of_old_emergencies_do_not_hold_a_text_up() {
+    let mut story = Story::new([0, 1], &[], &[&[0, 1]]);
+    starve(&mut story);
+    story.at(5, Action::Move { resident: CAI, node: None });
+    (0..10).for_each(|turn| _ = story.send_as(Class::Emergency, 10 + 600 * turn, [ANN, CAI], 20));
+    story.send(6 * HOUR_S, [ANN, BOB], 20);
+    assert!(last_shown_s(&story.play(7 * HOUR_S, &["unshown=10"])) < (6 * HOUR_S + 600) as f64);
+}
