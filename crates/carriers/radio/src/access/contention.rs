@@ -126,6 +126,10 @@ impl Contention {
         now - self.cleared_at >= 3 * self.timing.frame
     }
 
+    pub fn quiet_until(&self) -> Instant {
+        self.wave.quiet_until
+    }
+
     pub fn is_quiet(&self, now: Instant) -> bool {
         now < self.wave.quiet_until
     }

@@ -179,7 +179,7 @@ impl Station {
             // A small pile waits for company, the longer as duty runs out.
             let spent = self.duty.spent(now);
             let linger = match bid.claim.priority {
-                Priority::Expedited if self.contention.is_quiet(now) => LINGER / 8,
+                Priority::Expedited => LINGER / 8,
                 // A coarse modem's turn costs a busy channel seconds, however short it is.
                 Priority::Ordinary if self.timing.is_coarse && self.contention.is_turn_near(now) => {
                     3 * LINGER
@@ -191,7 +191,13 @@ impl Station {
             let full = self.turn_frames(to, pile.lane) as usize * self.spec.most_bytes;
             let since = if pile.lane.is_urgent() { pile.since } else { pile.since.max(neighbour.served_at) };
             let empty = 1.0 - (bytes as f64 / full as f64).min(1.0);
-            bid.ready_at = bid.ready_at.max(since + linger.mul_f64(empty));
+            let until = since + linger.mul_f64(empty);
+            // Urgent receipts wait only in a wave.
+            bid.ready_at = bid.ready_at.max(if pile.lane.is_urgent() {
+                until.min(self.contention.quiet_until())
+            } else {
+                until
+            });
         }
         Some(bid)
     }

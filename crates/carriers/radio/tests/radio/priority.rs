@@ -140,3 +140,12 @@ fn urgent_receipts_do_not_slow_emergencies_however_many_wait() {
         rig.run(secs(1));
     }
 }
+
+#[test]
+fn a_lone_emergencys_receipt_waits_for_no_company() {
+    let mut rig = Rig::pair(1, |_| {});
+    rig.send(0, 1, Kind::Emergency, 100);
+    rig.finish(secs(1));
+    rig.send(1, 0, Kind::UrgentReceipt, 20);
+    rig.finish(secs(2));
+}
