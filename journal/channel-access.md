@@ -46,7 +46,7 @@ We took the shorter gap, the longer turns, and receipts that wait 12.5 s and for
 about 20 s in a wave, for the sake of the calls behind it.
 
 **What bounds it.** The tail is a queue at the desks' channels, which are 60 to 70% busy. A first contact's frame is 117 B, or
-0.35 s. With its answer and slots it takes 0.5 s, and one exchange in ten is repeated. Of the 25 slowest, most wait 2 to 5 s there,
+0.35 s. With its answer and slots it takes 0.5 s, and one exchange in ten is repeated. Of the slowest, most wait 2 to 5 s there,
 or cross ten hops. Only fewer bytes, or routes that keep other traffic off those channels, would do much better.
 
 ## Ordinary texts

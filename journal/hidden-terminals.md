@@ -44,8 +44,6 @@ fix for the loops that are described below. The variables `T_*` of commit 6f2036
 We chose contention with RTS and CTS, asked for only while polls are being missed. A request costs 0.17 s a hop, which a
 calm town should not pay. It needs no clock, and gives the air to whoever has traffic.
 
-MESHNOW
-
 ## What failed, and wrong guesses
 
 - **Hidden senders all start when an answer ends, so their slots should be as long as a request.** With four such slots, `shore` seed 14

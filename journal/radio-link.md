@@ -46,7 +46,7 @@ So the link adds 5.5 B, and the mean frame holds 196. Texts and their polls took
 as another 4.8 B, which only larger frames would save. Two of a frame's five bytes are its check. They cost 0.5 B a text, and keep
 another network's frames from being read as ours.
 
-Ages were to be coded to 10%. Each hop rounds down again, so ten hops could make a text of the burst look 20 minutes newer than it is,
+Ages were to be coded to 10%. Each hop rounds down again, so by our reckoning ten hops could make a text of the burst look 20 minutes newer than it is,
 and put it behind later ones. They are coded to a 64th, as steps from the batch's least.
 
 ## Found by tests
