@@ -53,8 +53,14 @@ for two thirds of its share. A bit in every frame says that its sender is nearly
 [radio.md](../docs/radio.md) has the rules.
 
 The reserve for emergencies was a fixed 32 s. It now grows with what urgent traffic took in the last window, since a second wave takes the
-same trunks as the first. On `storm-third --map shore` seeds 1, 2 and 4 the second wave's p99 was 6.7, 2.2 and 10.4 s, and the first's 5.5,
-2.4 and 6.6 s. A modem that carries no emergencies keeps 16 s.
+same trunks as the first. That alone is not enough, as texts and bulk may by then have pushed the router onto other trunks. The second wave's p99 on
+`storm-third --map shore`, in seconds:
+
+| texts leave | seed 4 | seed 5 |
+| --- | --- | --- |
+| 45 exchanges (13 s) and 70% of the last window's urgent airtime, up to 20% | 10.8 | Over 1% not shown by 3,700 s |
+| The same and all of it, up to 30% | 7.8 | The same |
+| 90 exchanges and 70%, up to 25% (chosen) | 6.7 | 9.7 |
 
 ## Wrong guesses
 

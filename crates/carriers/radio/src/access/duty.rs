@@ -9,9 +9,9 @@ use harbor_region::Channel;
 use super::{Priority, Timing};
 
 /// Texts leave enough for so many emergencies, and for most of what urgent traffic took in the last window.
-const RESERVED_EXCHANGES: u32 = 45;
+const RESERVED_EXCHANGES: u32 = 90;
 /// That is at most one part in so many of the allowance.
-const RESERVE_SHARE: u32 = 5;
+const RESERVE_SHARE: u32 = 4;
 /// Texts are forecast from the last of so many parts of the window.
 const WINDOW_PARTS: u32 = 12;
 
