@@ -117,7 +117,6 @@ struct Label {
     metered_hops: u8,
     is_blocked: bool,
     is_free: bool,
-    has_crossed_fragile: bool,
 }
 
 pub(crate) struct Tree {
@@ -161,7 +160,6 @@ impl Tree {
             metered_hops: 0,
             is_blocked: false,
             is_free: true,
-            has_crossed_fragile: false,
         };
         search.labels[view.me.index()] = Some(start);
         search.leave(view.me, start);
@@ -341,7 +339,7 @@ impl<'a> Search<'a> {
             1 => Doubt::Unseen,
             _ => Doubt::Distant,
         };
-        let is_doubted = layout.is_fragile() && !label.has_crossed_fragile && doubt >= least_doubt;
+        let is_doubted = layout.is_fragile() && doubt >= least_doubt;
         if is_doubted && (is_urgent || !is_seen) || is_urgent && suspects.contains(&hop) {
             penalty += DOUBTFUL;
         }
@@ -362,7 +360,6 @@ impl<'a> Search<'a> {
             cost: label.cost + penalty + span.unsigned_abs(),
             travel_s: label.travel_s + span as f32 / 1e6,
             is_free: label.is_free && window.is_none(),
-            has_crossed_fragile: label.has_crossed_fragile || layout.is_fragile(),
             ..label
         };
         self.relax(hop, next, is_blocked);
