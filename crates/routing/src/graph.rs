@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use harbor_carrier::{Capacity, Contact, Segment, SegmentId};
 use harbor_region::{NodeId, Plan, Window};
+
+const GRACE: Duration = Duration::from_secs(30);
 
 /// A carrier's place in the list that the graph was made from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -56,6 +59,7 @@ pub struct Graph {
     /// The sizes at which some segment stops taking a bundle, in order.
     pub(crate) size_limits: Vec<u32>,
     pub(crate) has_windows: bool,
+    pub(crate) fragile_ports: usize,
 }
 
 impl CarrierId {
@@ -90,6 +94,12 @@ impl Layout {
         matches!(self.spec.capacity, Capacity::Unmetered { is_fragile: true, .. })
     }
 
+    /// How long a hop must have been down before it counts as gone. A restart takes less. A call that seems to have
+    /// been missed may only be at another time than the clock says.
+    pub fn grace(&self) -> Duration {
+        GRACE + self.window().map_or(Duration::ZERO, |window| window.every)
+    }
+
     pub fn window(&self) -> Option<Window> {
         match self.spec.capacity {
             Capacity::Unmetered { window, .. } => window,
@@ -110,6 +120,7 @@ impl Graph {
             firsts: Vec::new(),
             size_limits: Vec::new(),
             has_windows: false,
+            fragile_ports: 0,
         };
         for (carrier, segments) in (0..).map(CarrierId).zip(carriers) {
             graph.firsts.push(graph.segments.len());
@@ -136,6 +147,7 @@ impl Graph {
         self.size_limits.push(spec.largest_sealed_bytes);
         let layout = Layout { spec, carrier, id, ports: first..self.ports.len() as u32, overlap };
         self.has_windows |= layout.window().is_some();
+        self.fragile_ports += if layout.is_fragile() { layout.ports.len() } else { 0 };
         self.segments.push(layout);
     }
 

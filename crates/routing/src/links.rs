@@ -86,10 +86,6 @@ impl Fact {
         (self.version, self.state)
     }
 
-    pub fn down_for(&self, now: Instant) -> Option<Duration> {
-        (self.state == State::Down).then(|| self.age(now))
-    }
-
     pub fn age(&self, now: Instant) -> Duration {
         Duration::from_secs(second(now).saturating_sub(self.since).try_into().unwrap_or(0))
     }

@@ -15,7 +15,7 @@ use crate::gossip::{Gossip, Sources};
 use crate::graph::{Graph, Hop, PortId};
 use crate::links::{Fact, Links, State, second};
 use crate::loads::{Load, Loads, Report};
-use crate::search::{Doubt, GRACE, View};
+use crate::search::{Doubt, View};
 use crate::watch::Watch;
 use crate::wire::{Error, Message};
 
@@ -230,12 +230,13 @@ impl Picture {
 
     fn learn(&mut self, now: Instant, hop: Hop, fact: Fact) {
         let (old, plan, speaker) = (self.links.get(hop), &self.graph.plan, self.graph.port(hop.from).node);
+        let grace = self.graph.layout(hop.from).grace();
         self.links.set(&self.graph, hop, fact);
-        let is_near = plan.island_of(speaker) == plan.island_of(self.me) && fact.age(now) < GRACE;
+        let is_near = plan.island_of(speaker) == plan.island_of(self.me) && fact.age(now) < grace;
         self.gossip.spread_fact(sources!(self, now), hop, fact, old, is_near);
         if fact.state == State::Down {
             let whole_second = Instant::ZERO + Duration::from_secs((now - Instant::ZERO).as_secs());
-            self.reviews.extend(GRACE.checked_sub(fact.age(now)).map(|left| whole_second + left));
+            self.reviews.extend(grace.checked_sub(fact.age(now)).map(|left| whole_second + left));
         }
         if !self.graph.is_metered(hop.from) {
             self.reach.take();

@@ -31,9 +31,6 @@ const DOUBTFUL: u64 = 1 << 52;
 /// Keeps the sum of all prices on a way under those two.
 const DEAREST: f64 = (1u64 << 40) as f64;
 
-/// How long a hop must have been down before it counts as gone. A restart takes less.
-pub(crate) const GRACE: Duration = Duration::from_secs(30);
-
 /// A bundle that needs a route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Journey {
@@ -300,7 +297,7 @@ impl<'a> Search<'a> {
         let (down_since, is_vouched) = self.said_of(hop);
         let out_since = near.out_since.into_iter().chain(far.out_since).min().filter(|_| !is_vouched);
         Some((
-            self.outage(down_since.into_iter().chain(out_since).min())?,
+            self.outage(hop, down_since.into_iter().chain(out_since).min())?,
             near.accused + far.accusers.min(1),
         ))
     }
@@ -312,12 +309,12 @@ impl<'a> Search<'a> {
         (down.map(|fact| fact.since).min(), facts.iter().any(Option::is_some))
     }
 
-    fn outage(&self, since: Option<Since>) -> Option<u64> {
+    fn outage(&self, hop: Hop, since: Option<Since>) -> Option<u64> {
         match since {
             None => Some(0),
-            Some(since) => {
-                (second(self.view.now) < since.saturating_add(GRACE.as_secs() as Since)).then_some(BLOCKED)
-            }
+            Some(since) => (second(self.view.now)
+                < since.saturating_add(self.view.graph.layout(hop.from).grace().as_secs() as Since))
+            .then_some(BLOCKED),
         }
     }
 
@@ -329,7 +326,7 @@ impl<'a> Search<'a> {
         let is_urgent = self.class.tier == Tier::Urgent;
         let is_seen = reach[graph.port(hop.from).node.index()] && links.state(hop).is_some();
         let is_live = is_seen && links.is_live(hop);
-        let Some(mut penalty) = self.outage(self.said_of(hop).0.filter(|_| !is_live)) else { return };
+        let Some(mut penalty) = self.outage(hop, self.said_of(hop).0.filter(|_| !is_live)) else { return };
         if is_seen && !is_live && layout.window().is_none() {
             penalty = BLOCKED;
         }

@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Sources;
 use crate::graph::{Graph, Hop, PortId};
+use crate::links::State;
 use crate::loads::{Load, Report};
 use crate::wire::{FactItem, HEADER_BYTES, LoadItem, Message, size};
 
@@ -20,7 +21,7 @@ const ECHO: Duration = Duration::from_secs(2);
 /// Most faults are restarts, which are over before distant nodes need to know.
 const HOLD_DOWN: Duration = Duration::from_secs(30);
 /// A fault is said again each time that its age has doubled, for those who missed it or its end. But it waits this
-/// long for each fault that there is, and at most the second time.
+/// long for each fault that there is or is likely to be, and at most the second time.
 const REFRESH_EACH: Duration = Duration::from_secs(10);
 const REFRESH: Duration = Duration::from_secs(1800);
 /// What a port may spend on loads, of its duty and of its segment's time.
@@ -119,17 +120,14 @@ impl Air {
     }
 
     /// The segment has just heard what this node holds of the hop. `is_over` if it needs no echo from this node.
-    pub fn count_told(
-        &mut self,
-        now: Instant,
-        hop: Hop,
-        down_for: Option<Duration>,
-        is_over: bool,
-        jitter: f64,
-    ) {
+    pub fn count_told(&mut self, from: &Sources, hop: Hop, is_over: bool, jitter: f64) {
+        let Sources { now, graph, links, .. } = *from;
         let Some(telling) = self.facts_mut().remove(&hop) else { return };
         let left = if is_over { 0 } else { telling.left.saturating_sub(1) };
-        let refresh = down_for.map(|age| age.max(REFRESH_EACH * (1 + self.facts.len() as u32)).min(REFRESH));
+        let faults =
+            self.facts.len().max(if graph.layout(hop.from).is_fragile() { graph.fragile_ports } else { 1 });
+        let down = links.get(hop).filter(|fact| fact.state == State::Down);
+        let refresh = down.map(|fact| fact.age(now).max(REFRESH_EACH * faults as u32).min(REFRESH));
         if let Some(gap) = (left > 0).then_some(ECHO).or(refresh) {
             let at = now + gap.mul_f64(1.0 + jitter);
             self.facts_mut().insert(
@@ -259,7 +257,7 @@ impl Air {
                 let item = FactItem::new(now, graph, hop, fact);
                 if fits(size(&item)) {
                     message.facts.push(item);
-                    self.count_told(now, hop, fact.down_for(now), false, jitter);
+                    self.count_told(from, hop, false, jitter);
                 }
             }
         }

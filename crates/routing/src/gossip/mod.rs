@@ -103,13 +103,7 @@ impl Gossip {
         }
         // Where all have heard the teller, the echo is the teller's to give.
         let is_over = was_new && from.graph.port(came_by.to).reaches_all;
-        air.count_told(
-            from.now,
-            hop,
-            from.links.get(hop).and_then(|fact| fact.down_for(from.now)),
-            is_over,
-            jitter,
-        );
+        air.count_told(from, hop, is_over, jitter);
     }
 
     /// Passes on a change in the loads of these ports, which are all of one set of twins.
