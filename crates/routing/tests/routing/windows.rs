@@ -46,8 +46,20 @@ fn a_bundle_waits_at_a_port_rides_the_ferry_and_leaves_at_another() {
 
 #[test]
 fn a_short_window_is_filled_but_not_overbooked() {
+    let net = &mut Net::new(vec![call(0, 1, 3000)]);
+    let book = |_| {
+        let hour = hours(net, 0, 1, 1_000_000);
+        net.queue(0, 1, Bulk, 1_000_000);
+        net.run(3.0);
+        hour
+    };
+    let booked: Vec<_> = (0..200).map(book).collect();
+    let calls: Vec<_> = booked.chunk_by(|a, b| a == b).map(|call| (call[0], call.len())).collect();
+    // A minute at 10 Mbit/s holds 75 MB, which is 71 after headers.
+    assert!(matches!(calls[..], [(0, 64..=71), (1, 64..=71), (2, ..=71), ..]), "{calls:?}");
+
+    // The node behind the port knows its load only roughly.
     let net = &mut harbor();
-    // A minute at 10 Mbit/s holds 75 MB, less headers.
     for (more, hour) in [(55, 0), (25, 1), (70, 2)] {
         (0..more).for_each(|_| net.queue(1, 3, Bulk, 1_000_000));
         net.run(3.0);
