@@ -314,7 +314,11 @@ impl Picture {
         let (held, segment) = (self.loads.get(port), self.graph.segment(port));
         let is_lapsing = held.is_some_and(|held| now - held.at > held.load.life(segment) / 2);
         let old = if is_lapsing { Load::default() } else { self.loads.load(port) };
-        if load.surprise(&old, segment, self.graph.twins[self.graph.port(port).twins].len()) >= NOTABLE {
+        // A call is booked to the byte, and news of it travels free.
+        let is_booking = load != old && !self.graph.is_metered(port);
+        if is_booking
+            || load.surprise(&old, segment, self.graph.twins[self.graph.port(port).twins].len()) >= NOTABLE
+        {
             self.loads.set(&self.graph, port, Report { load, at: now, is_exact: true });
             self.gossip.spread_load(sources!(self, now), port, None);
             (self.changes.own_prices, self.changes.news) = (true, true);

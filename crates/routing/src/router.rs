@@ -356,7 +356,8 @@ impl Router {
                 .any(|&it| picture.links.state(it) == Some(State::Down));
             let is_sticky = graph.layout(hop.from).has_budget() && !lane.is_urgent() && !is_gone;
             let share = if is_for_faults { 0.0 } else { SLICE.max(LEAST_SLICE_BYTES / pile_bytes as f64) };
-            let mut credit = 0.0;
+            // Even a pile of a few large bundles gives up one.
+            let mut credit = if is_for_faults { 0.0 } else { 1.0 - share.min(1.0) };
             queues.extract(&graph, hop, lane, |&waiting| {
                 let step = trees
                     .get(

@@ -29,6 +29,8 @@ const LONGEST_BY_AIR: Duration = Duration::from_secs(4 * 3600);
 /// The share of one port's duty that each of the three may use, and how long that may be saved up.
 const SHARE: f64 = 0.05;
 const SAVINGS: Duration = Duration::from_secs(1800);
+/// Anything larger draws on the share of bulk.
+const LONG_BYTES: u32 = 512;
 
 /// How often a repair that waits for a backlog or for its share is looked at again.
 const LOOK_AGAIN: Duration = Duration::from_secs(30);
@@ -113,12 +115,12 @@ impl Repair {
             return cx.custody.discard(key);
         }
         if !is_reached {
-            // What has been tried least goes first.
-            if self.used_until[class] > cx.now + SAVINGS / (1 << entry.tries.min(5)) {
+            // What has been tried least goes first, and a long text's debt holds up no short one.
+            let used_until = &mut self.used_until[if journey.sealed_bytes > LONG_BYTES { 2 } else { class }];
+            if *used_until > cx.now + SAVINGS / (1 << entry.tries.min(5)) {
                 return cx.custody.review_at(second + LOOK_AGAIN);
             }
-            self.used_until[class] =
-                self.used_until[class].max(cx.now) + cx.routes.toll(cx.now, journey).div_f64(SHARE);
+            *used_until = cx.now.max(*used_until) + cx.routes.toll(cx.now, journey).div_f64(SHARE);
         }
         cx.tally.count(if is_reached { "repairs_by_ip" } else { "repairs_by_radio" });
         // At the top of its range, the count keeps alternating between odd and even.

@@ -108,10 +108,15 @@ fn a_missed_call_is_routed_around_until_the_link_is_seen_again() {
     net.run_until(120.0);
     assert_eq!([0, 1].map(|at| step(net, at, 2)), [Some((0, 900)), Some((2, 900))]);
     net.run_until(1000.0);
-    assert_eq!(step(net, 0, 2), None);
+    assert!(net.step(0, 2, Bulk, 4096).is_some_and(|step| step.is_blocked));
     turn(net, 3701.0, 1, true);
     turn(net, 3762.0, 1, false);
     assert_eq!(step(net, 0, 2), Some((1, 7300)));
+    // The call at 7,300 s is missed too, and that link is waited for until a period and 30 s have passed.
+    net.run_until(10_900.0);
+    assert!(net.step(0, 2, Bulk, 4096).is_some_and(|step| step.is_blocked));
+    net.run_until(11_000.0);
+    assert_eq!(step(net, 0, 2), None);
 }
 
 #[test]
