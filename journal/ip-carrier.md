@@ -10,7 +10,8 @@ the standards lack four things that the promises need:
 3. Notice of a silent cut, soon enough for a radio route that has 10 s in all.
 4. Speed: 100,000 bundles a second through a relay leaves 10 µs for each, store included.
 
-The measurements are in `experiments/ip-carrier`. `cargo run --release -- cost` gives the CPU times, and
+The measurements are in `experiments/ip-carrier`, which builds against the carrier of commit 84784fc
+(`git worktree add ../rivals 84784fc`). There, `cargo run --release -- cost` gives the CPU times, and
 `./variants.sh` builds and runs the other designs. Link figures are in virtual time, on the lab's model of TCP:
 fiber at 100 Mbit/s and 3 ms, Wi-Fi at 10 Mbit/s and 5 ms, and satellite at 256 kbit/s and 300 ms. CPU times
 are from a 32-core AMD EPYC virtual machine that other builds kept busy, and so are given as ranges.
