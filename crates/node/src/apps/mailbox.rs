@@ -12,24 +12,26 @@ use harbor_store::{Disk, Key};
 
 use super::Apps;
 use crate::context::Context;
-use crate::custody::{Course, Entry, Place, Role, Stage};
+use crate::custody::{Course, Entry, Place, Role, Second, Stage};
 use crate::whereabouts::Claimant;
 
-/// A term is the bundle's age, within these limits. So nodes that disagree pass it ever less often.
+/// A term is up to the bundle's age, within these limits. So nodes that disagree pass it ever less often.
 const TERMS: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(4 * 3600)];
 
-/// The least term where a claimant is staying. A phone is seldom off for longer.
-const VISITORS_TERM: Duration = Duration::from_secs(3600);
+/// How old mail gets where a claimant is staying: if the keeper sent it there, and if only the sender did.
+/// A phone is seldom off for longer than the first, and word of a move may have been lost.
+const PATIENCE: [Duration; 2] = [Duration::from_secs(3600), Duration::from_secs(120)];
 
 impl Apps {
     /// Deals with a bundle that is bound for this node.
     pub fn receive<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
         if entry.role == Role::Note {
             let Some(bundle) = cx.custody.bundle(cx.now, key) else { return };
-            self.whereabouts.open_note(cx, &bundle.envelope);
-            return cx.custody.discard(key);
+            if !self.whereabouts.open_note(cx, &bundle.envelope) {
+                return cx.custody.discard(key);
+            }
         }
-        let claimants: Vec<_> = self.whereabouts.directory.claimants(entry.to).collect();
+        let claimants: Vec<_> = self.claimants(entry).collect();
         let (keeper, stage) = (keeper(cx, entry), entry.course.stage);
         let is_for_keeper = matches!(stage, Stage::Open | Stage::Hinted);
         let is_staying = claimants.iter().any(|claimant| claimant.at == cx.me);
@@ -54,9 +56,7 @@ impl Apps {
         {
             return cx.custody.send_on(key, Course::to(at, Stage::Forwarded));
         }
-        let second = cx.custody.clock.second(cx.now);
-        let least = if is_staying && stage != Stage::Open { VISITORS_TERM } else { TERMS[0] };
-        let until = second + entry.age(second).clamp(least, TERMS[1]);
+        let until = term_end(cx.custody.clock.second(cx.now), entry, is_staying);
         cx.custody.set_place(key, Place::Lodged(until));
         cx.custody.review_at(until);
         claimants.iter().filter_map(|claimant| claimant.app).for_each(|app| self.offer(app, key, entry.lane));
@@ -71,7 +71,7 @@ impl Apps {
         has_news: bool,
         has_new_routes: bool,
     ) {
-        let claimants = || self.whereabouts.directory.claimants(entry.to);
+        let claimants = || self.claimants(entry);
         let leaves = match entry.place {
             Place::Lodged(until) => {
                 cx.custody.review_at(until);
@@ -97,6 +97,11 @@ impl Apps {
         } else if has_news || claimants.iter().any(|claimant| claimant.at != cx.me) {
             self.forward(cx, key, entry, &claimants);
         }
+    }
+
+    /// A batch of notes that waits for its home is no resident's mail.
+    fn claimants(&self, entry: &Entry) -> impl Iterator<Item = Claimant> {
+        self.whereabouts.directory.claimants(entry.to).filter(|_| entry.role != Role::Note)
     }
 
     /// The keeper gives each claimant their turn, or holds it for them until they have a route.
@@ -161,4 +166,16 @@ impl Apps {
 
 fn keeper<D>(cx: &mut Context<D>, entry: &Entry) -> NodeId {
     cx.routes.keeper(cx.now, entry.to.home).unwrap_or(cx.me)
+}
+
+/// Terms end at round times on the clock, so that a duplicate, which is lodged afresh, does not put them off.
+fn term_end(now: Second, entry: &Entry, is_staying: bool) -> Second {
+    let patience = match entry.course.stage {
+        Stage::Forwarded | Stage::Copy if is_staying => PATIENCE[0],
+        Stage::Hinted => PATIENCE[1],
+        _ => Duration::ZERO,
+    };
+    let (age, from) = (entry.age(now), now + patience.saturating_sub(entry.age(now)));
+    let term_s = (1_u64 << age.max(patience).max(TERMS[0]).as_secs().ilog2()).min(TERMS[1].as_secs());
+    from + Duration::from_secs(term_s - from.uptime().as_secs() % term_s)
 }

@@ -152,9 +152,13 @@ impl Apps {
     }
 
     /// A message for someone who is attached here is receipted at once, and gives its room back. But it must
-    /// leave the reserve, which that receipt may need.
+    /// leave the reserve, which that receipt may need: it leaves at once too, and may be all that can empty the store.
     fn has_room_for<D: Disk>(&self, cx: &mut Context<D>, Need { sender, claim, bytes, to }: Need) -> bool {
-        let room = if self.is_attended(to) { claim.max(Claim::Text) } else { claim };
+        let room = match claim {
+            Claim::Bulk if self.is_attended(to) => Claim::Text,
+            Claim::Relief if self.is_attended(to) => Claim::Emergency,
+            _ => claim,
+        };
         cx.custody.can_store(claim)
             && cx.custody.has_room(room, bytes)
             && cx.custody.may_submit(sender, claim, to, bytes)

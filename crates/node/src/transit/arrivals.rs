@@ -62,7 +62,9 @@ impl Transit {
         }
         if bundle.envelope.kind == Kind::Note && target == cx.me && cx.custody.can_acknowledge() {
             // It takes no room, as it may be all that can empty a store that is full of its resident's mail.
-            apps.whereabouts.open_note(cx, &bundle.envelope);
+            if apps.whereabouts.open_note(cx, &bundle.envelope) {
+                cx.custody.take_in(now, bundle, || true);
+            }
         } else {
             let journey = Journey { target, lane, sealed_bytes: bundle.envelope.sealed.len() as u32 };
             let can_leave =

@@ -36,7 +36,8 @@ const REFRESHES: [Duration; 2] = [Duration::from_secs(1800), Duration::from_secs
 /// Any more wait for a refresh.
 const MAX_UNSENT: usize = 1 << 16;
 
-/// A home, and the node that was visited last unless the batch is for that home's keeper.
+/// A home, and the node that was visited last unless the batch is for that home's keeper. The hint on the
+/// envelope is 1 in the first case, and 0 in the second.
 type Audience = (NodeId, Option<NodeId>);
 
 /// The shelter, and each resident with their stamp, less the one before. About 11 bytes a resident.
@@ -149,7 +150,8 @@ impl Announcements {
         if let Some((target, sealed)) = target.zip(sealed) {
             self.next_batch =
                 cx.now + Duration::from_secs_f64((sealed.len() + OVERHEAD_BYTES) as f64 / BYTES_PER_S);
-            let (to, lifetime) = (Mailbox { home, hint: 0 }, Lifetime::at_least(WORD_LIFE));
+            let (to, lifetime) =
+                (Mailbox { home, hint: u16::from(visited.is_some()) }, Lifetime::at_least(WORD_LIFE));
             let envelope = Envelope { to, kind: Kind::Note, lifetime, sealed: sealed.into() };
             let bundle =
                 Bundle { envelope, route: Course::to(target, Stage::Open).route(), age: Duration::ZERO };
@@ -174,8 +176,9 @@ fn encode(me: NodeId, directory: &Directory, ids: &[Sender]) -> Option<Vec<u8>> 
 }
 
 impl Whereabouts {
-    /// Reads notes that have reached the node that they were bound for.
-    pub fn open_note<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) {
+    /// Reads notes that have reached the node that they were bound for. True if they are then kept for their
+    /// home: it may have been out so briefly that the shelter never knew.
+    pub fn open_note<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) -> bool {
         match envelope.sealed.split_first() {
             Some((&BATCH_V2, batch)) => self.open_batch(cx, envelope.to.home, batch),
             Some((&SIGNED_V1, note)) if let Ok(note) = postcard::from_bytes(note) => {
@@ -183,6 +186,7 @@ impl Whereabouts {
             }
             _ => cx.tally.drop("malformed_note"),
         }
+        envelope.to.hint == 0 && envelope.to.home != cx.me
     }
 
     pub(super) fn open_batch<D: Disk>(&mut self, cx: &mut Context<D>, home: NodeId, batch: &[u8]) {

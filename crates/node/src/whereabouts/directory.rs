@@ -36,6 +36,8 @@ pub struct Resident {
     pub note: Option<Note>,
     pub app: Option<AppId>,
     pub heard_of: Instant,
+    /// Since this node started.
+    pub has_attached: bool,
     /// The store's uptime when they first attached here.
     pub since: Option<Duration>,
     record: Option<Key>,
@@ -59,7 +61,15 @@ enum Saved {
 
 impl Resident {
     fn new(home: NodeId) -> Self {
-        Self { home, note: None, app: None, heard_of: Instant::ZERO, since: None, record: None }
+        Self {
+            home,
+            note: None,
+            app: None,
+            heard_of: Instant::ZERO,
+            has_attached: false,
+            since: None,
+            record: None,
+        }
     }
 
     pub fn signed(&self) -> Option<&Signed> {
@@ -131,6 +141,7 @@ impl Directory {
     pub fn set_app(&mut self, now: Instant, id: Sender, app: Option<AppId>) {
         if let Some(resident) = self.residents.get_mut(&id) {
             self.attached = self.attached + usize::from(app.is_some()) - usize::from(resident.app.is_some());
+            resident.has_attached |= app.is_some();
             (resident.app, resident.heard_of) = (app, now);
         }
     }

@@ -77,6 +77,8 @@ impl Whereabouts {
     /// Takes note of a resident who has just proved their key here. True if they bring news of a move.
     pub fn welcome<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, attach: &Attach) -> bool {
         let (id, home, uptime) = (Sender::of(&attach.key), attach.home, cx.custody.clock.uptime(cx.now));
+        // A restart may have swallowed their note before it left.
+        let is_first_visit = self.directory.get(id).is_none_or(|known| !known.has_attached);
         self.directory.update(&mut cx.custody.store, id, home, |known| _ = known.since.get_or_insert(uptime));
         let note = attach.note.filter(|note| (note.key, note.home, note.at) == (attach.key, home, cx.me));
         let is_news = note.is_some_and(|note| self.learn_signed(cx, note, None));
@@ -84,7 +86,7 @@ impl Whereabouts {
         if note.is_some() {
             self.announcements.expect(cx, home);
         }
-        if is_news {
+        if is_news || note.is_some() && is_first_visit {
             self.announcements.add(cx, id, home, attach.previous);
         }
         cx.custody.news.insert(attach.key.mailbox(home));

@@ -45,7 +45,7 @@ fn texts_go_round_a_node_for_as_long_as_its_disk_fails() {
 }
 
 #[test]
-fn bulk_is_refused_only_where_it_could_not_arrive() {
+fn a_cut_with_no_air_to_fill_refuses_only_what_is_over_its_limit() {
     let mut rig = Rig::new(region(&[64; 3], &[(0, 1, WIFI), (0, 2, FIBER)]));
     let (ann, near, far) = (rig.resident(0), rig.resident(1), rig.resident(2));
     assert!(rig.send(ann, far, Class::Bulk, 1 << 20).is_ok());

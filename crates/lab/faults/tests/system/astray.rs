@@ -126,6 +126,17 @@ fn a_shelter_tells_the_heir_as_soon_as_a_home_that_had_its_notes_is_lost() {
 }
 
 #[test]
+fn a_home_soon_hears_of_a_move_whichever_end_is_out_just_then() {
+    for (node, outage) in [(3, [22, 30]), (0, [15, 100]), (0, [23, 200])] {
+        let mut story = Story::new([0, 0], &[], &[&[0, 1, 2], &[2, 3]]);
+        story.go(20, BOB, 3);
+        story.outage(node, outage);
+        story.send(10 + outage[1], [ANN, BOB], 20);
+        story.settles_by(900);
+    }
+}
+
+#[test]
 fn a_refresh_tells_a_home_that_has_lost_its_disk() {
     let mut story = evacuation();
     story.at(600, Action::Kill(vec![NodeId(0)]));

@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbor_bundle::Class;
 use harbor_bundle::app::ToNode;
 use harbor_region::NodeId;
-use harbor_scenario::{MessageId, Reason, ResidentId, What};
+use harbor_scenario::{Action, MessageId, Reason, ResidentId, StartDisk, What};
 use harbor_sim::{Outcome, Tap};
 
 use crate::story::{ANN, BOB, CAI, HOUR_S, Story, WIFI};
@@ -101,6 +101,18 @@ fn photos_go_while_the_air_has_room_and_again_at_the_retry_time() {
     assert_eq!(refusals[..5], [None; 5]);
     let Some((Reason::Overload, Some(retry_after))) = refusals[39] else { panic!("{refusals:?}") };
     assert_eq!(photos(Some(50 + retry_after.as_secs()))[40], None);
+}
+
+#[test]
+fn the_repairs_of_a_photo_hold_up_no_texts_repair() {
+    let mut story = one_hop(0);
+    [BOB, CAI].into_iter().for_each(|resident| story.at(5, Action::Move { resident, node: None }));
+    story.send_as(Class::Bulk, 10, [ANN, CAI], 30_000);
+    let text = story.send(HOUR_S, [ANN, BOB], 20);
+    story.at(HOUR_S + 60, Action::Kill(vec![NodeId(1)]));
+    story.at(HOUR_S + 61, Action::Start { nodes: vec![NodeId(1)], disk: StartDisk::Empty });
+    story.go(HOUR_S + 62, BOB, 1);
+    assert!(delivered_s(&story.play(2 * HOUR_S, &[]), text) < HOUR_S + 900);
 }
 
 #[test]
