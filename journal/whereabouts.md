@@ -6,7 +6,7 @@ A card names only a home. In an evacuation the home is destroyed, the fiber is c
 learn where the recipient went. A signed note is about 107 bytes, several times a text, so it can't go everywhere
 by radio.
 
-## Options
+## The first design
 
 `harbor sim` on the project's 200-node `evacuation`, seed 1, with 19,078 messages. The losers are in
 [experiments/node](../experiments/node/README.md).
@@ -86,6 +86,43 @@ Only the home's note is refreshed. Any other node's may be stale for good, and t
 Terms away from home end at round times on the node's clock, and not at round ages. The radio rounds ages down, so a bundle that
 came straight back could otherwise fall short of the same age for ever.
 
-## Still open
+## Only the keeper redirects
 
-In a shelter of a thousand, one round of refreshes takes over eight hours.
+That design held on the grid. On `shore`, `evacuation` left 8,198 messages unshown after 12 hours, with notes and headers on over half of
+the air. Any node redirected on a note, so a key with another's hint took 20 of their 20 receipts. And a 1 MiB gateway, which remembered
+256 absent residents, showed 1 of 500 texts to a crowd that had moved.
+
+Now mail goes to its keeper, and a shelter tells that keeper of its visitors in batches, with 8 bytes of each key and no signature, within
+6 B/s. The router says who the keeper is, so a shelter tells a new one at once, and refreshes are only for a lost disk. The directory is
+bounded by memory, and only its copy on disk by the quota. The 500 texts are all shown.
+
+`harbor sim --modem sx1262`, seed 1. The losers are in [experiments/mail](../experiments/mail/README.md). The `grid` and `shore` rows are
+the reference `evacuation` at 97d0801. On `mesh` it had not ended after 19 minutes, so those rows are the project's own at 200 nodes, at b953071.
+
+| design | map | never shown | p99 of later texts | notes' share of the air | airtime |
+| --- | --- | --- | --- | --- | --- |
+| Batches (chosen) | `grid` | 0 | 1,601 s | 2.3% | 99,086 s |
+| | `shore` | 0 | 6,030 s | 5.1% | 99,679 s |
+| | `mesh` | 0 | 1,444 s | 3.0% | 12,462 s |
+| One signed note a bundle, in the same share | `grid` | 19 | 15,125 s | 11% | 119,613 s |
+| | `shore` | 178 | 15,674 s | 22% | 127,053 s |
+| | `mesh` | 0 | 6,512 s | 16% | 15,763 s |
+| Batches, and no word from the sender's app | `grid` | 0 | 1,577 s | 2.1% | 104,505 s |
+| | `shore` | 0 | 6,217 s | 4.9% | 103,460 s |
+| | `mesh` | 0 | 1,371 s | 3.1% | 12,859 s |
+
+The p99 includes the 10 to 30 minutes for which evacuees are offline. The app's word saves 3 to 5% of the air. It comes from the true
+recipient, end to end, so we did not build a notice from the keeper to the sender's node: a bundle does not say which node that is.
+
+The price is trust. A captured node can now forge a note, where before it could only drop what passed through it. Its word lapses in a day.
+
+We hoped to lose a third of the code, and did not: these files and the mailbox went from 778 lines to over 900, and from 20 constants to 15.
+Diversion on the way and the refresh queue went, and batches, fair eviction and copies by shortcut came.
+
+| what went wrong | fix |
+| --- | --- |
+| Repair took "the home is not where it went" for evidence of loss. It was 25% of the air on `shore`, and 32% on `grid` | It judges the way that the bundle took |
+| A home that an IP path reached forwarded every timed repair over the air: 1,703 for 128 texts | Batches flood once over IP, so the origin knows the far end |
+| A receipt that no app could open went between keeper and shelter for its lifetime | It is dropped, and repair replaces it |
+| A shelter restarted just after a move, or a home was out for 20 s and its heir got the note. Mail waited for the refresh | The shelter tells again after a restart, and the heir keeps the batch for the home |
+| Each duplicate began a new term, and one receipt took 30,858 s. We had deleted the round times above as needless | They are back |
