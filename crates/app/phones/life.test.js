@@ -128,10 +128,10 @@ if (isWalkUp) {
     await website.setUp(true);
     ana = await phone.open(link);
     await ana.page.getByLabel("Your name").fill("Ana");
+    await ana.page.getByText(/Storing the app|not stored/).waitFor({ state: "hidden" });
     await ana.page.getByLabel("Home").selectOption("quay");
     await ana.press("Create my identity");
     await ana.isTold(/No gateway in reach/);
-    await ana.page.getByText(/Storing the app|not stored/).waitFor({ state: "hidden" });
     await phone.close();
     await website.setUp(false);
 

@@ -158,11 +158,11 @@ function __wbg_get_imports() {
             const ret = arg0.call(arg1, arg2);
             return ret;
         }, arguments); },
-        __wbg_close_4bdccf972d88bca8: function(arg0, arg1) {
-            arg0.close(arg1 >>> 0);
-        },
         __wbg_close_ec7140b87940b74f: function(arg0) {
             arg0.close();
+        },
+        __wbg_close_f13ff6b6aeeac7d9: function(arg0, arg1) {
+            arg0.close(arg1 >>> 0);
         },
         __wbg_construct_1cd8c248a65f2f3c: function() { return handleError(function (arg0, arg1) {
             const ret = Reflect.construct(arg0, arg1);
@@ -172,7 +172,7 @@ function __wbg_get_imports() {
             const ret = arg0.createSyncAccessHandle();
             return ret;
         },
-        __wbg_dial_1c1b2ef8bde322ee: function(arg0, arg1, arg2, arg3) {
+        __wbg_dial_cba02c415d369873: function(arg0, arg1, arg2, arg3) {
             arg0.dial(arg1 >>> 0, getStringFromWasm0(arg2, arg3));
         },
         __wbg_done_21a969b4bf5772fb: function(arg0) {
@@ -183,7 +183,7 @@ function __wbg_get_imports() {
             const ret = arg0.entries();
             return ret;
         },
-        __wbg_error_9c0ee66d371e47b8: function(arg0, arg1) {
+        __wbg_error_c1bdd9f079266a10: function(arg0, arg1) {
             console.error(getStringFromWasm0(arg0, arg1));
         },
         __wbg_flush_e2ecc2f464543952: function() { return handleError(function (arg0) {
@@ -313,7 +313,7 @@ function __wbg_get_imports() {
             const ret = Promise.resolve(arg0);
             return ret;
         },
-        __wbg_say_e2b0f43f9298e9cf: function(arg0, arg1, arg2) {
+        __wbg_say_6074e194df5a6d4e: function(arg0, arg1, arg2) {
             arg0.say(getStringFromWasm0(arg1, arg2));
         },
         __wbg_set_at_9f6cfce8aa3db218: function(arg0, arg1) {
@@ -325,7 +325,7 @@ function __wbg_get_imports() {
         __wbg_set_create_c72ee42623c15e52: function(arg0, arg1) {
             arg0.create = arg1 !== 0;
         },
-        __wbg_spend_33a35db83d93298a: function(arg0) {
+        __wbg_spend_102a72d3dc5c4236: function(arg0) {
             const ret = arg0.spend();
             return isLikeNone(ret) ? Number.MAX_SAFE_INTEGER : Math.fround(ret);
         },
@@ -345,7 +345,7 @@ function __wbg_get_imports() {
             const ret = typeof window === 'undefined' ? undefined : window;
             return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
-        __wbg_steadyMs_9e75dd686666c6f8: function(arg0) {
+        __wbg_steadyMs_22cb09a3fa28c060: function(arg0) {
             const ret = arg0.steadyMs();
             return ret;
         },
@@ -361,7 +361,7 @@ function __wbg_get_imports() {
             const ret = arg0.then(arg1);
             return ret;
         },
-        __wbg_topUp_96e6e661c9fc4d29: function(arg0) {
+        __wbg_topUp_e141da138f4d4330: function(arg0) {
             const ret = arg0.topUp();
             return ret;
         },
@@ -379,7 +379,7 @@ function __wbg_get_imports() {
             const ret = Atomics.wait(arg0, arg1 >>> 0, arg2, arg3);
             return ret;
         }, arguments); },
-        __wbg_wallMs_a7c58b8b71f8602c: function(arg0) {
+        __wbg_wallMs_87f640f22ab6b9a9: function(arg0) {
             const ret = arg0.wallMs();
             return ret;
         },
@@ -387,7 +387,7 @@ function __wbg_get_imports() {
             const ret = arg0.write(getArrayU8FromWasm0(arg1, arg2), arg3);
             return ret;
         }, arguments); },
-        __wbg_write_573f355b8b8e694a: function(arg0, arg1, arg2, arg3) {
+        __wbg_write_a4a2ee40e4829f52: function(arg0, arg1, arg2, arg3) {
             var v0 = getArrayU8FromWasm0(arg2, arg3).slice();
             wasm.__wbindgen_free(arg2, arg3 * 1, 1);
             arg0.write(arg1 >>> 0, v0);
@@ -408,7 +408,7 @@ function __wbg_get_imports() {
             return ret;
         },
         __wbindgen_generic_0000000000000004: function(arg0) {
-            // Cast intrinsic for `RustStruct { name: "Phone", unique_crate_identifier: "harbor-phone-b88c822741b1609b" } -> Externref`.
+            // Cast intrinsic for `RustStruct { name: "Phone", unique_crate_identifier: "harbor-phone-e942dc7c2696cfa8" } -> Externref`.
             const ret = Phone.__wrap(arg0);
             return ret;
         },

@@ -5,13 +5,12 @@
 
 import { BLOCK_BYTES, Volume } from "./files.js";
 import { Halt } from "./halt.js";
-import { AMPLE_BYTES, PROBE_EVERY_MS, RESERVE_BYTES, STEP_BYTES, ballast } from "./reserve.js";
+import { AMPLE_BYTES, FREEING_MS, PROBE_EVERY_MS, RESERVE_BYTES, STEP_BYTES, ballast } from "./reserve.js";
 
 const VERSION = 1;
 const STORES = ["notes", "sizes", "blocks"];
 /** Half of the reserve, as the browser's own records cost room too. */
 const USABLE_BYTES = RESERVE_BYTES / 2;
-const FREEING_MS = 6000;
 
 /**
  * @template T

@@ -1,7 +1,7 @@
 // A prepared phone's store: SQLite writes and flushes the browser's private files itself.
 
 import { Halt } from "./halt.js";
-import { AMPLE_BYTES, PROBE_EVERY_MS, RESERVE_BYTES, STEP_BYTES, ballast } from "./reserve.js";
+import { AMPLE_BYTES, FREEING_MS, PROBE_EVERY_MS, RESERVE_BYTES, STEP_BYTES, ballast } from "./reserve.js";
 
 /** A tab that is running gives way at once. One that the phone has frozen must be closed by hand. */
 const TAKEOVER_MS = 10_000;
@@ -16,37 +16,46 @@ export async function openOpfs() {
     const hold = () => new Promise(() => resolve(undefined));
     navigator.locks.request("store", { signal }, hold).catch(() => reject(new Halt({ stop: "elsewhere" })));
   });
-  const open = async (/** @type {string} */ name) =>
-    take(await root.getFileHandle(name, { create: true }), AbortSignal.timeout(TAKEOVER_MS));
-  /** Chromium counts a file against the quota until it is removed, however short it has become. */
+  /** A full phone may refuse even an empty file. */
+  const open = async (/** @type {string} */ name) => {
+    const file = await root.getFileHandle(name, { create: true }).catch(() => undefined);
+    return file && take(file);
+  };
   const remove = (/** @type {string} */ name, /** @type {FileSystemSyncAccessHandle} */ file) => {
     file.close();
-    return root.removeEntry(name);
+    return root.removeEntry(name).catch(() => {});
   };
-  let reserve = await open("reserve");
   const hasRoom = async (/** @type {number} */ bytes) => {
-    const probe = await open("probe").catch(() => undefined);
-    const fits = Boolean(probe) && succeeds(() => probe?.truncate(bytes));
-    if (probe) await remove("probe", probe);
+    const probe = await open("probe");
+    if (!probe) return false;
+    const fits = succeeds(() => probe.truncate(bytes));
+    // Or Chromium may subtract its growth twice, and in the end count 4 GB in use.
+    succeeds(() => probe.truncate(0));
+    await remove("probe", probe);
     return fits;
   };
-  const refill = () => {
-    const at = reserve.getSize();
-    return at >= RESERVE_BYTES || succeeds(() => reserve.write(ballast(RESERVE_BYTES - at), { at }));
+  let reserve = await open("reserve");
+  const refill = async () => {
+    const file = (reserve ??= await open("reserve"));
+    const at = file?.getSize() ?? 0;
+    return at >= RESERVE_BYTES || Boolean(file && succeeds(() => file.write(ballast(RESERVE_BYTES - at), { at })));
   };
-  let isAmple = (await hasRoom(RESERVE_BYTES)) && refill();
-  if (!isAmple) {
-    // Without room for SQLite's journal, nothing at all could be written.
+  let isAmple = (await hasRoom(RESERVE_BYTES)) && (await refill());
+  if (!isAmple && reserve) {
+    // Without room for SQLite's journal, nothing at all could be written. The room comes a moment later.
+    // It must not be emptied first: Chromium gives back only what a file has as it is removed.
     await remove("reserve", reserve);
-    reserve = await open("reserve");
+    reserve = undefined;
+    const ends = performance.now() + FREEING_MS;
+    while (performance.now() < ends && !(await hasRoom(STEP_BYTES))) await pause();
   }
   let probedAt = -Infinity;
 
   return {
     // After an eviction, Firefox has closed the files. In Chromium, writes to them go on succeeding.
     async commit() {
-      const isThere = await root.getFileHandle("reserve").then(Boolean, () => false);
-      if (!isThere || !succeeds(() => reserve.getSize())) throw new Halt({ stop: "erased" });
+      const isThere = await root.getDirectoryHandle("store").then(Boolean, () => false);
+      if (!isThere || !succeeds(() => reserve?.getSize())) throw new Halt({ stop: "erased" });
     },
     // The engine asks as it starts, and then only after a write has failed. So each yes needs a new probe.
     topUp() {
@@ -54,16 +63,15 @@ export async function openOpfs() {
       isAmple = false;
       if (!answer && performance.now() - probedAt > PROBE_EVERY_MS) {
         probedAt = performance.now();
-        hasRoom(AMPLE_BYTES).then(
-          (fits) => (isAmple = fits && refill()),
-          () => {},
-        );
+        hasRoom(AMPLE_BYTES)
+          .then(async (fits) => (isAmple = fits && (await refill())))
+          .catch(() => {});
       }
       return answer;
     },
     spend() {
       let left = 0;
-      succeeds(() => reserve.truncate((left = Math.max(reserve.getSize() - STEP_BYTES, 0))));
+      succeeds(() => reserve?.truncate((left = Math.max(reserve.getSize() - STEP_BYTES, 0))));
       return left ? left / RESERVE_BYTES : undefined;
     },
   };
@@ -79,16 +87,18 @@ function succeeds(act) {
   }
 }
 
+function pause() {
+  return new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+}
+
 /**
  * A worker that has just ended may hold its files for a moment after its lock.
  * @param {FileSystemFileHandle} file
- * @param {AbortSignal} signal
  */
-async function take(file, signal) {
-  while (!signal.aborted) {
+async function take(file) {
+  for (const ends = performance.now() + TAKEOVER_MS; performance.now() < ends; await pause()) {
     const handle = await file.createSyncAccessHandle().catch(() => undefined);
     if (handle) return handle;
-    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
   }
   throw new Halt({ stop: "elsewhere" });
 }

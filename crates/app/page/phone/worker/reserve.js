@@ -6,6 +6,8 @@ export const STEP_BYTES = 128 << 10;
 export const AMPLE_BYTES = 24 << 20;
 /** How often a phone that is short of room looks for that much. */
 export const PROBE_EVERY_MS = 10_000;
+/** How long a browser may take to give back the room of what was deleted. */
+export const FREEING_MS = 6000;
 
 /**
  * Bytes that no browser can compress.

@@ -1,0 +1,59 @@
+# The app on phones
+
+A resident needed a Linux laptop. The aim was the same engine in a browser, with no second copy of any logic.
+All times here are from a 32-core EPYC that other builds kept at a load of 58 to 90, so they compare designs and no more.
+
+## One engine, two drivers
+
+The dialling rules were async code on tokio. They became a state machine that gives orders for numbered sockets, so the laptop's driver and the
+page's sockets decide nothing. The old rule went home whenever the home's address answered. Where gateways share an address, that
+is any of them, so the rule now asks for the home's key.
+
+## The walk-up store
+
+Plain http has no private file system, and SQLite's browser driver has no IndexedDB store.
+
+| option | outcome |
+| --- | --- |
+| A SQLite VFS of our own | Registering one takes `unsafe`, which the workspace forbids. Not built |
+| Serialise the database at each commit | It copies every photo for every text. Not built |
+| A stand-in for the private file system, under the library's own driver | Chosen. Both ways in run the same WebAssembly, and only changed blocks are saved |
+
+IndexedDB reports a failure after SQLite has committed in memory. Undoing that in place would have to undo the engine too, so the worker starts again from the store, and the page repeats its unanswered commands.
+
+## A full phone
+
+The first design was a ballast file or record, given back in steps. It failed in Chromium four ways, each found by the test.
+
+- A file grows only by a large step, or not at all. A 33 MiB file could not grow by 4 KiB with 13 MiB of the quota left. So a prepared phone also keeps spare pages inside the database.
+- Emptying a 2 MiB ballast gave no quota back, so it is removed at full length. But removing a probe file that had just grown left Chromium counting 4.29 GB in use, just under 2^32, so that one is emptied first.
+- A refused save of a 7 MiB file, as 16 KiB blocks, left the origin 13.7 MB over its quota, and then no write was taken at all. A large save is now tried first as one long value.
+- A write just after the reserve's deletion could still be refused, so the worker waits until one is taken.
+
+## Data channels
+
+str0m is the usual library, but even with its pure-Rust feature it builds `aws-lc-sys`, a C library, for the ARM boards too. A gateway needs no media and no
+ICE agent: it only answers STUN. So it uses the three crates under str0m directly. `dimpl` stays at 0.8, as later ones turn on a feature with which our BPv7 interop peer doesn't compile.
+
+With 2,000 apps at 1,000 messages a second, a gateway took 37 MiB and 264 µs a message over WebSockets, and 83 MiB and 654 µs over data channels.
+
+Chromium allows a page 500 peer connections, and counts closed ones until it collects them. Of 1,500 made and closed in a row, 1,000 failed. Allocating a large buffer after each failure left 18.
+
+## Downloads and mail
+
+The test was Send to Saved beside 50 downloads, through one deep queue at 5 Mbit/s.
+
+| design | median alone | beside the downloads | downloads had |
+| --- | --- | --- | --- |
+| Turns of 64 KiB, ended by the write, with an 8 KiB send buffer (the commit "Run the app on phones, from a gateway or the county's site") | 257 ms | 2,535 ms | 5.0 Mbit/s |
+| Turns of 14 kB, ended by the phone's acknowledgement | 242 ms | 366 ms | 5.0 Mbit/s |
+
+The guess behind the first was that a small send buffer makes a write wait for acknowledgements. It doesn't bound one write, so every connection could have a piece in the queue.
+With the least buffer, being writable does mean that nearly all is acknowledged, and the second design asks that.
+
+## Other things that went wrong
+
+- The Base64 library asserts that its input is under 8 MiB on 32-bit machines. The first backup with photos stopped the engine.
+- The browser's own CPU throttle is for the page's thread, and the engine is in a worker. The measurement stops and starts the whole browser instead.
+- Firefox found no gateway from a test site on loopback. It went away once the site was reached from the Wi-Fi's address, as a real one is.
+- The WebAssembly is the same, byte for byte, from a fresh clone at another path with a fresh toolchain and cargo home. So CI compares it with the committed one.
