@@ -3,7 +3,7 @@
 use harbor_draw::{Row, Scene, node_table, parts, words};
 use maud::{Markup, html};
 
-use super::caveat;
+use super::{caveat, span};
 use crate::search::NOTABLE_SLOWDOWN;
 use crate::{Findings, Loss};
 
@@ -28,7 +28,7 @@ pub fn card(findings: &Findings, scene: &Scene) -> Markup {
         if let Some(waits) = loss.simulated {
             cells.push(change(waits.score_s.max(1.0) / findings.before.score_s.max(1.0)));
             cells.extend(
-                [waits.emergency_p99_s, waits.text_p99_s].map(|wait_s| html! { (words::span(wait_s)) }),
+                [waits.emergency_p99_s, waits.text_p99_s].map(|wait_s| html! { (span(findings, wait_s)) }),
             );
         }
         cells.resize(HEADINGS.len(), html! {});

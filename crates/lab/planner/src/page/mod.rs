@@ -51,8 +51,8 @@ pub fn page(findings: &Findings) -> String {
 /// The findings in a few sentences, for a terminal.
 pub fn verdict(findings: &Findings) -> Vec<String> {
     let waits = |waits: crate::Waits| {
-        let [emergency, median, p99] =
-            [waits.emergency_p99_s, waits.text_median_s, waits.text_p99_s].map(words::span);
+        let [emergency, median, p99] = [waits.emergency_p99_s, waits.text_median_s, waits.text_p99_s]
+            .map(|wait_s| span(findings, wait_s));
         format!("emergency p99 {emergency}, text median {median}, text p99 {p99}")
     };
     let mut lines =
@@ -66,6 +66,15 @@ pub fn verdict(findings: &Findings) -> Vec<String> {
         lines.push(format!("{number}. {}: {}.", step.addition.describe(&step.grown), waits(step.waits)));
     }
     lines
+}
+
+/// The storm ends with the cut, so nothing is known of a longer wait.
+fn span(findings: &Findings, wait_s: f64) -> String {
+    if wait_s.is_finite() {
+        words::span(wait_s)
+    } else {
+        format!("over {}", words::span(findings.options.cut.as_secs_f64()))
+    }
 }
 
 fn caveat(findings: &Findings) -> Option<String> {
@@ -112,9 +121,9 @@ fn headlines(findings: &Findings) -> Markup {
     let waits = findings.today.waits;
     let worst_loss = findings.losses.first().map_or(0, |loss| loss.cut_off);
     tiles([
-        ("99 emergencies in 100 between islands arrive within", words::span(waits.emergency_p99_s)),
-        ("Half of the texts arrive within", words::span(waits.text_median_s)),
-        ("99 texts in 100 arrive within", words::span(waits.text_p99_s)),
+        ("Emergency p99, between islands", span(findings, waits.emergency_p99_s)),
+        ("Text median, between islands", span(findings, waits.text_median_s)),
+        ("Text p99: one in 100 waits longer", span(findings, waits.text_p99_s)),
         ("Still waiting when the fiber returns", words::count(waits.never_shown as u64)),
         ("Most residents cut off by one site's loss", words::count(worst_loss)),
     ])
