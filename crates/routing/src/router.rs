@@ -227,13 +227,13 @@ impl Router {
         news
     }
 
-    /// Queues another part's message for a neighbour. False if no unmetered link to it is up.
+    /// Queues another part's message for a neighbour, on each link to it, as any may be silently cut. False if
+    /// none is up.
     pub fn send_control(&mut self, neighbour: NodeId, message: &[u8]) -> bool {
         let message = Bytes::from([&[CONTROL_TOPIC], message].concat());
         let graph = self.picture.graph.clone();
-        graph
-            .hops_between(self.picture.me, neighbour)
-            .any(|hop| self.picture.queue_news(hop.from, message.clone()))
+        let hops = graph.hops_between(self.picture.me, neighbour);
+        hops.filter(|hop| self.picture.queue_news(hop.from, message.clone())).count() > 0
     }
 
     /// Queues a message on the first link towards a node. It is lost if that is no unmetered link that is up.
