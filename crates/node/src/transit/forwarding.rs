@@ -136,6 +136,8 @@ fn due<D: Disk>(cx: &Context<D>, entry: &Entry, step: Step) -> Due {
     let sent = Due::at(cx.now).minus(if entry.standing() == Standing::Repair { Duration::ZERO } else { age });
     let yields_for = match entry.lane {
         Lane::Emergency | Lane::UrgentReceipt | Lane::Text => Duration::ZERO,
+        // Any receipt that waits may make it needless.
+        Lane::Receipt if entry.standing() == Standing::Repair => entry.lifetime.duration() / 6,
         Lane::Receipt => entry.lifetime.duration() / 12,
         Lane::Bulk => entry.lifetime.duration() / 4,
     };
