@@ -21,6 +21,9 @@ in percent, of the first five that each way of choosing names.
 | Flow model, scored by the sum of the queues | 34, 37, 31, 22, 13 | The same |
 | That, with the best of each kind first (chosen) | 34, 22, 13, 37, 31 | The same |
 
+On seed 2, of 39 candidates, the best five gained 15, 13, 11, 10 and 8. The chosen way found 13, 15, 10, 11 and 6, the longest queue on each route
+13, 15, 11, -1 and -2, and building at the queues 4, 6, 4, 1 and 13.
+
 Building at the longest queue is what a person would do from a report, and it was the worst. The model found the best three, but not in the right order,
 and some additions make things worse. So the model only chooses, and every gain on the page is the simulator's.
 
