@@ -27,3 +27,5 @@ An old record looks just like a current one. So it names its own inode and time 
 
 A first start also looks just like a wiped disk. The key file's age bounds what the node can have sent, which gives a network that was set up just now nearly its whole allowance.
 A node that is installed a day after its keys were made has 5% for its first hour. That is the price that most real installations pay for a rare case.
+
+What the kept-back tenth costs on `storm-long`, where duty binds, was not measured.
