@@ -213,6 +213,7 @@ impl<S: Storage> Client<S> {
         if let Some(series) = outdated {
             self.doubt_gaps(conversation, series);
         }
+        self.end_doubt(incoming.now, conversation, index, age);
         self.events
             .staged
             .extend((!arrival.gap.is_empty()).then_some(Event::Pending { from, positions: arrival.gap }));

@@ -1,5 +1,7 @@
 //! Carrying on from a backup, with no knowledge of what the app did after it was made.
 
+use std::time::Duration;
+
 use harbor_bundle::Instant;
 
 use super::Client;
@@ -47,6 +49,24 @@ impl<S: Storage> Client<S> {
         inbox.doubtful_series = inbox.doubtful_series.max(Some(series));
         for doubtful in inbox.series.iter_mut().filter(|known| known.id <= series) {
             self.give_up(Instant::from_micros(u64::MAX), conversation.contact.card.key, doubtful);
+        }
+    }
+
+    /// No gap beyond a message that was written since the restore can have been filled before it. An age errs
+    /// low, so at worst a gap is awaited until their next series begins.
+    pub(super) fn end_doubt(
+        &self,
+        now: Instant,
+        conversation: &mut Conversation,
+        index: usize,
+        age: Duration,
+    ) {
+        let (inbox, restarted_ms) = (&mut conversation.inbox, conversation.sending.series);
+        let since_ms = self.fresh_stamp_ms(now, 0).saturating_sub(restarted_ms);
+        let id = inbox.series[index].id;
+        let is_latest = index + 1 == inbox.series.len();
+        if is_latest && inbox.doubtful_series == Some(id) && age < Duration::from_millis(since_ms) {
+            inbox.doubtful_series = id.checked_sub(1);
         }
     }
 

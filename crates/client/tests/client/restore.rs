@@ -229,3 +229,23 @@ fn after_a_restore_no_gap_is_awaited_that_the_forgotten_life_had_filled() {
     world.flush();
     assert_eq!(world.screen(B, A)[4..], ["?", "new"]);
 }
+
+#[test]
+fn a_gap_between_messages_written_since_a_restore_is_awaited() {
+    let mut world = World::friends();
+    let backup = world.backup(B);
+    world.send(A, B, "forgotten");
+    world.flush();
+    world.restore(B, backup, true);
+    world.wait(std::time::Duration::from_secs(5));
+    // The sender hasn't heard of the restore, and goes on in its old series.
+    for (text, arrives) in [("first", true), ("slow", false), ("last", true)] {
+        world.take_air();
+        world.send(A, B, text);
+        let parcel = world.take_one();
+        if arrives {
+            world.hand(B, &parcel);
+        }
+    }
+    assert_eq!(world.screen(B, A), ["-", "first", "?", "last"]);
+}

@@ -66,7 +66,7 @@ impl Conversation<'_> {
 
     fn judge_life(&mut self, screen: &[Mark], bodies: &Bodies, life: std::ops::Range<Micros>) {
         let (mut slots, mut counts) = (Vec::<Slot>::new(), FxHashMap::<Digest, usize>::default());
-        let mut last_notice = None;
+        let (mut last_notice, mut given_up) = (None, Vec::new());
         for &Mark { place, at, sight } in screen {
             match sight {
                 Sight::Notice => {
@@ -102,13 +102,28 @@ impl Conversation<'_> {
                 }
                 (Some(slot), _) => slot.sight = sight,
             }
-            // After a restore the app stops waiting for what it may have had already.
             if matches!(sight, Sight::Missing)
-                && last_notice.is_none()
                 && let Some(slot) = slots.get(index)
                 && self.sent_by(slot.first_marked).all(|send| clearly_before(at, send.expiry))
             {
-                self.fault(Fault::MissingEarly, place.pos);
+                // After a restore the app stops waiting for what it may have had already. That is nothing
+                // beyond the first message sent since the notice.
+                let is_new = |slot, notice| self.is_sent_since(slot, bodies, notice) == Some(true);
+                match last_notice {
+                    None => self.fault(Fault::MissingEarly, place.pos),
+                    Some(notice) if slots[..index].iter().any(|slot| is_new(slot, notice)) => {
+                        given_up.push((index, notice))
+                    }
+                    Some(_) => {}
+                }
+            }
+        }
+        for (index, notice) in given_up {
+            // A straggler from before the notice stands below newer messages, and so do its gaps.
+            if slots[index + 1..].iter().find_map(|slot| self.is_sent_since(slot, bodies, notice))
+                != Some(false)
+            {
+                self.fault(Fault::MissingEarly, index as u64 + 1);
             }
         }
         self.judge_order(&slots, bodies, last_notice);
@@ -138,6 +153,12 @@ impl Conversation<'_> {
                 self.fault(Fault::MissingLate, pos);
             }
         }
+    }
+
+    /// `None` unless the position shows a message.
+    fn is_sent_since(&self, slot: &Slot, bodies: &Bodies, notice: Micros) -> Option<bool> {
+        let Sight::Shown(digest) = slot.sight else { return None };
+        Some(clearly_before(notice, self.sends[bodies.get(&digest)?[0]].sent))
     }
 
     fn sent_by(&self, at: Micros) -> impl Iterator<Item = &Entry> {

@@ -91,6 +91,30 @@ fn order_and_gaps_are_still_judged() {
 }
 
 #[test]
+fn a_notice_excuses_gaps_only_up_to_the_first_message_sent_after_it() {
+    // Of three messages one is lost, and its gap at this position is given up.
+    let play = |sent_s: [f64; 3], showings: [(u64, u64); 2], (lost, gap): (u64, u64), missing_s| {
+        let mut play = restored(BEN, 150.0).with(200.0, NOTICE);
+        play.steps.retain(|step| step.0 >= 150.0);
+        play.events.retain(|event| event.0 >= 150.0);
+        for (id, at_s) in (1..).zip(sent_s) {
+            play = play.after(at_s, send(id, Class::Normal, 500)).with(at_s, accepted(id, id));
+        }
+        for (at_s, (id, pos)) in [230.0, 240.0].into_iter().zip(showings) {
+            play.events.extend((pos == gap + 1).then_some((at_s, What::Pending(place(gap)))));
+            play = play.with(at_s, shown(id, pos)).with(at_s + 1.0, delivered(id));
+        }
+        play.with(sent_s[lost as usize - 1] + 500.0, expired(lost)).with(missing_s, What::Missing(place(gap)))
+    };
+    let later = [210.0, 215.0, 220.0];
+    play(later, [(2, 2), (3, 3)], (1, 1), 250.0).holds();
+    play(later, [(1, 1), (3, 3)], (2, 2), 250.0).breaks(Fault::MissingEarly);
+    play(later, [(1, 1), (3, 3)], (2, 2), 720.0).holds();
+    // Message 2 is a straggler from before the notice, and so is the gap that it reveals.
+    play([180.0, 190.0, 220.0], [(3, 1), (2, 3)], (1, 2), 250.0).holds();
+}
+
+#[test]
 fn no_app_speaks_of_a_restore_where_there_was_none() {
     for what in [NOTICE, What::Vacant(place(2)), What::RestoreApp(BEN)] {
         honest().with(50.0, what).breaks(Fault::FalseRestore);
