@@ -36,3 +36,36 @@ channel, two cable crossings after the host's, which the emulated device plays a
 
 The drivers and the emulated devices have one author, a model, and come from the same sources. So they can share a misreading, and no test here would show it.
 Direwolf is the only independent party: two nodes pass texts through two of them in `harbor/tests/modems`.
+
+## A second reading
+
+This is a model's review, by one that wrote none of the drivers. It compared them with these sources, and used no hardware.
+
+| driver | compared with |
+| --- | --- |
+| SX1262 | Semtech's `sx126x_driver` 9636dc4, RadioLib 187ef24, RNode's `sx126x.cpp`, and the board files of Meshtastic 7754068 |
+| MeshCore | `examples/kiss_modem`, the RadioLib wrappers, the board files and the FAQ of d929643 |
+| RNode | `RNode_Firmware.ino`, `Utilities.h`, `Config.h` and the SX126x and SX127x drivers of d39339f |
+| Plain KISS | `kiss_frame.c`, `ax25_pad.c`, `tq.c` and `xmit.c` of Direwolf 390d4a8 |
+
+Every opcode, register, flag and byte order agreed, and plain KISS needed no change. These differed, and are fixed:
+
+| where | the source | the driver had |
+| --- | --- | --- |
+| SX1262, erratum 15.4 | All three set the IQ bit with every SetPacketParams. RNode's says that the command undoes it, and that the chip then hears nothing | Set it once |
+| `rak6421`, both slots | Two enable pins are held high | Neither |
+| `waveshare` | Pin 6 is low to transmit, in patches of the LoRaRF library for this HAT. Meshtastic holds it high, so this is the least sure | Always high |
+| MeshCore's power | It is the chip's, with no limit. Amplifiers add 10 to 25 dB, and one burns out above 9 dBm | Taken it for the antenna's, and allowed 22 |
+| RNode in TNC mode | It echoes a setting without using it, until its radio is turned on afresh | Believed the echo |
+| RNode with its radio off | It echoes a width before rounding it up | Believed the echo |
+| RNode's airtime | No low-rate coding at 16.4 ms a symbol, such as SF11 at 125 kHz. A frame of 508 bytes takes three packets | Semtech's rule, and two |
+| RNode at speed | One frame for each window above 14 kbit/s. Above 30, a preamble and slots of 6 ms | The slow rules |
+| RNode's queue | 6,144 bytes | 30 frames of any size |
+
+These could not be checked:
+
+- The SX1262's datasheet and the HATs' schematics were not read. So nothing shows how true the chip's own timer is, which cuts a frame off 50 ms late. RadioLib leaves it off.
+- Every delay in the profiles, and how soon the preamble flag rises. MeshCore also recalibrates its receiver every 30 s, which its profile leaves out.
+- MeshCore tunes without leaving receive mode, and drops RadioLib's errors. Its read-back can't show a frequency or power that the chip refused, such as over 20 dBm on an SX1276.
+- The amplifiers' gains are each one figure, though they fall near full power. The Station G3 is given the G2's.
+- ACKMODE, which none of these has, and RNodes with an SX1280 or an AVR.

@@ -86,8 +86,10 @@ impl ModemKind {
         match self {
             Self::MeshCore if tuning.spreading_factor <= 8 => 32,
             Self::MeshCore => 16,
-            // It aims for 24 ms.
-            Self::RNode => (24_000u128.div_ceil(tuning.symbol().as_micros().max(1)) as u16).max(18),
+            Self::RNode => {
+                let aim_us: u128 = if tuning.is_fast_for_rnode() { 6000 } else { 24_000 };
+                (aim_us.div_ceil(tuning.symbol().as_micros().max(1)) as u16).max(18)
+            }
             // The chip asks for 12 at its two fastest rates.
             _ if tuning.spreading_factor < 7 => 12,
             _ => 8,
@@ -154,24 +156,39 @@ impl Tuning {
         self.symbol() >= Duration::from_millis(16)
     }
 
+    /// An RNode then shortens its preamble and its slots.
+    pub fn is_fast_for_rnode(&self) -> bool {
+        self.rate_bps() > 30_000
+    }
+
+    /// An RNode rounds down twice, so its symbols of 16.4 ms keep all their bits.
+    fn is_low_rate_for_rnode(&self) -> bool {
+        (1 << self.spreading_factor) / (self.bandwidth_hz / 1000).max(1) > 16
+    }
+
     pub fn rate_bps(&self) -> u32 {
-        let bits = 4 * u64::from(self.bits_a_symbol()) * u64::from(self.bandwidth_hz);
+        let bits = 4 * u64::from(self.bits_a_symbol(self.is_low_rate())) * u64::from(self.bandwidth_hz);
         ((bits / u64::from(self.coding_rate)) >> self.spreading_factor).max(1) as u32
     }
 
     /// The formula of Semtech's SX126x datasheet, rounded up to a microsecond.
     pub fn airtime(&self, preamble_symbols: u16, bytes: usize) -> Duration {
+        self.airtime_at(self.is_low_rate(), preamble_symbols, bytes)
+    }
+
+    fn airtime_at(&self, is_low_rate: bool, preamble_symbols: u16, bytes: usize) -> Duration {
         let factor = u32::from(self.spreading_factor);
         let (fixed_quarters, fixed_bits) = if factor < 7 { (57, 36) } else { (49, 44) };
-        let blocks =
-            (8 * bytes as u32 + fixed_bits).saturating_sub(4 * factor).div_ceil(4 * self.bits_a_symbol());
+        let blocks = (8 * bytes as u32 + fixed_bits)
+            .saturating_sub(4 * factor)
+            .div_ceil(4 * self.bits_a_symbol(is_low_rate));
         let quarters =
             fixed_quarters + 4 * (u32::from(preamble_symbols) + blocks * u32::from(self.coding_rate));
         Duration::from_micros(((250_000 * u64::from(quarters)) << factor).div_ceil(self.bandwidth_hz.into()))
     }
 
-    fn bits_a_symbol(&self) -> u32 {
-        u32::from(self.spreading_factor) - if self.is_low_rate() { 2 } else { 0 }
+    fn bits_a_symbol(&self, is_low_rate: bool) -> u32 {
+        u32::from(self.spreading_factor) - if is_low_rate { 2 } else { 0 }
     }
 }
 
@@ -181,15 +198,16 @@ impl Airtime {
             Self::Linear { overhead, rate_bps } => {
                 overhead + Duration::from_micros(8_000_000 * bytes as u64 / u64::from(rate_bps))
             }
-            Self::Lora { tuning, kind } => {
-                let packet = |bytes| tuning.airtime(kind.preamble_symbols(&tuning), bytes);
-                // An RNode puts a byte of its own before each packet.
-                match (kind, bytes.checked_sub(RNODE_PACKET_BYTES)) {
-                    (ModemKind::RNode, Some(rest @ 1..)) => packet(RNODE_PACKET_BYTES + 1) + packet(rest + 1),
-                    (ModemKind::RNode, _) => packet(bytes + 1),
-                    _ => packet(bytes),
-                }
+            Self::Lora { tuning, kind: kind @ ModemKind::RNode } => {
+                let (is_low_rate, preamble) =
+                    (tuning.is_low_rate_for_rnode(), kind.preamble_symbols(&tuning));
+                // It puts a byte of its own before each packet. In a split frame it follows each full
+                // packet with another, even if nothing is left.
+                let packet = |bytes| tuning.airtime_at(is_low_rate, preamble, bytes + 1);
+                let full = if bytes > RNODE_PACKET_BYTES { bytes / RNODE_PACKET_BYTES } else { 0 };
+                packet(RNODE_PACKET_BYTES) * full as u32 + packet(bytes - full * RNODE_PACKET_BYTES)
             }
+            Self::Lora { tuning, kind } => tuning.airtime(kind.preamble_symbols(&tuning), bytes),
         }
     }
 }

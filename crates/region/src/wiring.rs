@@ -32,6 +32,9 @@ pub struct Wiring {
     /// What an amplifier after the chip adds.
     #[serde(default)]
     pub gain_db: u8,
+    /// Held high to power the module. Only a known HAT has any, and the plan holds that by its name.
+    #[serde(skip)]
+    pub power_pins: Vec<u8>,
 }
 
 fn default_spi() -> String {
@@ -57,6 +60,7 @@ impl Wiring {
             dio2_switch: true,
             tcxo_mv: Some(1800),
             gain_db: 0,
+            power_pins: Vec::new(),
         }
     }
 
@@ -64,7 +68,8 @@ impl Wiring {
     pub fn hats() -> Vec<(&'static str, Self)> {
         let selected = Self { chip_select: Some(21), ..Self::plain(18, 20, 16) };
         vec![
-            ("waveshare", Self { rx_enable: Some(6), tx_enable: Some(6), tcxo_mv: None, ..selected.clone() }),
+            // Meshtastic leaves pin 6 high, but it is one of the switch's two inputs, and DIO2 is the other.
+            ("waveshare", Self { rx_enable: Some(6), tcxo_mv: None, ..selected.clone() }),
             ("waveshare-pico", selected.clone()),
             (
                 "meshadv",
@@ -77,8 +82,11 @@ impl Wiring {
                 },
             ),
             ("meshadv-mini", Self { rx_enable: Some(12), ..Self::plain(24, 20, 16) }),
-            ("rak6421", Self::plain(16, 24, 22)),
-            ("rak6421-slot2", Self { spi: "/dev/spidev0.1".into(), ..Self::plain(24, 19, 18) }),
+            ("rak6421", Self { power_pins: vec![12, 13], ..Self::plain(16, 24, 22) }),
+            (
+                "rak6421-slot2",
+                Self { spi: "/dev/spidev0.1".into(), power_pins: vec![26, 23], ..Self::plain(24, 19, 18) },
+            ),
         ]
     }
 
@@ -108,6 +116,7 @@ impl Wiring {
             dio2_switch: fields.optional("dio2_switch", Value::flag)?.unwrap_or(false),
             tcxo_mv: fields.optional("tcxo_mv", |value| value.whole(1600..=3300))?.map(|mv| mv as u16),
             gain_db: fields.optional("gain_db", |value| value.whole(0..=30))?.unwrap_or(0) as u8,
+            power_pins: Vec::new(),
         })
     }
 }

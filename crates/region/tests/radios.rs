@@ -106,3 +106,11 @@ fn a_version_1_plan_opens_whole() {
     plan.region.infer_modems();
     assert_eq!(plan.region.channels[0].airtime(1), Duration::from_micros(72_192));
 }
+
+#[test]
+fn a_hat_drives_every_pin_that_its_board_needs() {
+    let hat = |name| harbor_region::Wiring::of_hat(name).unwrap();
+    assert_eq!([hat("rak6421").power_pins, hat("rak6421-slot2").power_pins], [[12, 13], [26, 23]]);
+    // Pin 6 must be low to transmit.
+    assert_eq!((hat("waveshare").rx_enable, hat("waveshare").tx_enable), (Some(6), None));
+}

@@ -7,6 +7,7 @@
 //! Standard KISS follows Chepponis and Karn, "The KISS TNC" (1987), and ACKMODE is G8BPQ's extension
 //! of it. The others follow their firmware's source.
 
+mod amplifier;
 pub mod framing;
 mod host;
 mod meshcore;

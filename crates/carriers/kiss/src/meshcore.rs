@@ -10,6 +10,7 @@ use harbor_bundle::Instant;
 use harbor_modem::{Hold, ModemCommand, ModemEvent, Reception, Spec};
 use harbor_region::Tuning;
 
+use crate::amplifier;
 use crate::framing::Frame;
 use crate::host::{KissError, Outbox, Protocol};
 use crate::pulse::{Pulse, Silent};
@@ -26,18 +27,18 @@ const SET_POWER: u8 = 0x0A;
 const GET_RADIO: u8 = 0x0B;
 const IS_BUSY: u8 = 0x0E;
 const GET_AIRTIME: u8 = 0x0F;
+const GET_NAME: u8 = 0x16;
 const REBOOT: u8 = 0x18;
 const RADIO: u8 = GET_RADIO | 0x80;
 const BUSY: u8 = IS_BUSY | 0x80;
 const AIRTIME: u8 = GET_AIRTIME | 0x80;
+const NAME: u8 = GET_NAME | 0x80;
 const ERROR: u8 = 0xF1;
 const TX_DONE: u8 = 0xF8;
 const SIGNAL: u8 = 0xF9;
 
 /// The firmware also reports this when its own output is backed up.
 const ERROR_BUSY: u8 = 0x07;
-/// It passes the power to the chip, which ignores a higher one without a word.
-const MOST_POWER_DBM: u8 = 22;
 /// An answer that takes this long was lost.
 const LOST_ANSWER: Duration = Duration::from_millis(250);
 /// How much later than the firmware's own time-outs its report of a frame may come.
@@ -48,6 +49,7 @@ const TUNING_TRUSTED: Duration = Duration::from_secs(1);
 pub(crate) struct MeshCore {
     spec: Spec,
     tuning: Tuning,
+    has_power_set: bool,
     is_attached: bool,
     pulse: Pulse,
     /// When the tuning was last asked for.
@@ -65,6 +67,7 @@ impl MeshCore {
         Self {
             spec,
             tuning,
+            has_power_set: false,
             is_attached: false,
             pulse: Pulse::new(now, Duration::ZERO),
             checked_at: now,
@@ -75,19 +78,15 @@ impl MeshCore {
         }
     }
 
-    fn set_up(&self, out: &mut Outbox) -> Result<(), KissError> {
-        let Tuning { frequency_hz, bandwidth_hz, spreading_factor, coding_rate, power_dbm } = self.tuning;
-        if power_dbm > MOST_POWER_DBM {
-            let (wanted, used) = (power_dbm.into(), MOST_POWER_DBM.into());
-            return Err(KissError::Setting { setting: "power_dbm", wanted, used });
-        }
+    fn set_up(&mut self, out: &mut Outbox) {
+        let Tuning { frequency_hz, bandwidth_hz, spreading_factor, coding_rate, .. } = self.tuning;
         for (command, value) in [(TX_DELAY, 0), (PERSISTENCE, u8::MAX), (FULL_DUPLEX, 0)] {
             out.write(command, &[&[value]]);
         }
         let (frequency, bandwidth) = (frequency_hz.to_le_bytes(), bandwidth_hz.to_le_bytes());
         out.write(HARDWARE, &[&[SET_RADIO], &frequency, &bandwidth, &[spreading_factor, coding_rate]]);
-        out.write(HARDWARE, &[&[SET_POWER, power_dbm]]);
-        Ok(())
+        out.write(HARDWARE, &[&[GET_NAME]]);
+        self.has_power_set = false;
     }
 
     fn check_radio(&self, answer: [u8; 10]) -> Result<(), KissError> {
@@ -186,7 +185,12 @@ impl Protocol for MeshCore {
                     Ok(()) => out.write(HARDWARE, &[&[GET_AIRTIME, self.spec.most_bytes as u8]]),
                 }
             }
-            (HARDWARE, &[AIRTIME, a, b, c, d]) if !self.is_attached => {
+            (HARDWARE, [NAME, name @ ..]) => {
+                let dbm = amplifier::chip_dbm(&String::from_utf8_lossy(name), self.tuning.power_dbm)?;
+                out.write(HARDWARE, &[&[SET_POWER, dbm as u8]]);
+                self.has_power_set = true;
+            }
+            (HARDWARE, &[AIRTIME, a, b, c, d]) if self.has_power_set && !self.is_attached => {
                 self.check_airtime(u32::from_le_bytes([a, b, c, d]))?;
                 self.pulse.handle_answer(now);
                 self.is_attached = true;
@@ -216,7 +220,7 @@ impl Protocol for MeshCore {
             Ok(false) => {}
             Ok(true) => {
                 if !self.is_attached {
-                    self.set_up(out)?;
+                    self.set_up(out);
                 }
                 self.ask_tuning(now, out);
             }

@@ -1,8 +1,11 @@
 //! An RNode.
 //!
-//! The firmware answers each setting with the value that it really uses. It contends for the
-//! channel by its own rules, and never says that a frame has left: its READY command only tells
-//! whether its queue has room.
+//! The firmware answers each setting with what it was told, and learns what the chip makes of it only
+//! while the radio is on. One that was left in TNC mode starts with its own tuning, and takes up another
+//! only when its radio is turned on. So the radio is turned off, tuned, turned on and then read back.
+//!
+//! It contends for the channel by its own rules, and never says that a frame has left: its READY command
+//! only tells whether its queue has room.
 
 use std::time::Duration;
 
@@ -28,6 +31,7 @@ const AIRTIME_STATISTICS: u8 = 0x25;
 const RESET: u8 = 0x55;
 const ERROR: u8 = 0x90;
 
+const RADIO_OFF: u8 = 0x00;
 const RADIO_ON: u8 = 0x01;
 const ASK: u8 = 0xFF;
 const RESET_KEY: u8 = 0xF8;
@@ -37,9 +41,19 @@ const TUNING_TOLERANCE_HZ: u32 = 100;
 /// The firmware sends nothing while it takes the channel for busy, which noise can make it do for ever.
 const MUTE: Duration = Duration::from_secs(90);
 
+/// A slow board answers each repeated question, so no stage may be upset by a second answer.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    Stopping,
+    Tuning,
+    Starting,
+    ReadingBack,
+    Attached,
+}
+
 pub(crate) struct RNode {
     tuning: Tuning,
-    is_attached: bool,
+    stage: Stage,
     pulse: Pulse,
     estimate: Estimate,
     /// Since when it has had frames, and neither heard any nor shown any airtime.
@@ -52,7 +66,7 @@ impl RNode {
         // The firmware reads nothing from its host during a burst.
         let longest_burst = spec.airtime(spec.most_bytes) * spec.frames_held() as u32;
         let (pulse, estimate) = (Pulse::new(now, longest_burst), Estimate::new(spec));
-        Self { tuning, is_attached: false, pulse, estimate, unproven_since: None, rssi_dbm: 0.0 }
+        Self { tuning, stage: Stage::Stopping, pulse, estimate, unproven_since: None, rssi_dbm: 0.0 }
     }
 
     /// Each one's command, name, value and width in bytes.
@@ -65,6 +79,49 @@ impl RNode {
             (SPREADING_FACTOR, "spreading_factor", tuning.spreading_factor.into(), 1),
             (CODING_RATE, "coding_rate", tuning.coding_rate.into(), 1),
         ]
+    }
+
+    fn tune(&self, out: &mut Outbox) {
+        for (command, _, value, bytes) in self.settings() {
+            out.write(command, &[&value.to_be_bytes()[4 - bytes..]]);
+        }
+        out.write(RADIO_STATE, &[&[RADIO_ON]]);
+    }
+
+    fn read_back(&self, out: &mut Outbox) {
+        for (command, _, _, bytes) in self.settings() {
+            out.write(command, &[if bytes == 1 { &[ASK] } else { &[0; 4] }]);
+        }
+    }
+
+    fn handle_radio_state(&mut self, is_on: bool, out: &mut Outbox) -> Result<(), KissError> {
+        match (self.stage, is_on) {
+            (Stage::Stopping, true) => out.write(RADIO_STATE, &[&[RADIO_OFF]]),
+            (Stage::Stopping, false) => {
+                self.tune(out);
+                self.stage = Stage::Tuning;
+            }
+            (Stage::Starting, true) => {
+                self.read_back(out);
+                self.stage = Stage::ReadingBack;
+            }
+            (Stage::Tuning, _) | (_, true) => {}
+            (_, false) => return Err(KissError::RadioOff),
+        }
+        Ok(())
+    }
+
+    /// The last of the settings has been answered.
+    fn handle_settings(&mut self, now: Instant, out: &mut Outbox) {
+        match self.stage {
+            Stage::Stopping | Stage::Starting => {}
+            Stage::Tuning => self.stage = Stage::Starting,
+            Stage::ReadingBack | Stage::Attached => {
+                out.events.extend((self.stage != Stage::Attached).then_some(ModemEvent::Attached));
+                self.stage = Stage::Attached;
+                self.pulse.handle_answer(now);
+            }
+        }
     }
 
     fn check_setting(&self, frame: &Frame) -> Result<(), KissError> {
@@ -95,15 +152,11 @@ impl Protocol for RNode {
 
     fn handle_frame(&mut self, now: Instant, frame: Frame, out: &mut Outbox) -> Result<(), KissError> {
         match (frame.command, &frame.data[..]) {
-            (RADIO_STATE, [RADIO_ON]) => {
-                out.events.extend((!self.is_attached).then_some(ModemEvent::Attached));
-                self.is_attached = true;
-                self.pulse.handle_answer(now);
-            }
-            (RADIO_STATE, _) => return Err(KissError::RadioOff),
+            (RADIO_STATE, state) => self.handle_radio_state(state == [RADIO_ON], out)?,
             (ERROR, &[code, ..]) => return Err(KissError::Reported(code)),
             // Opening the port again would only restart the board again.
-            (RESET | DATA, _) if !self.is_attached => {}
+            (RESET, _) if self.stage != Stage::Attached => self.stage = Stage::Stopping,
+            (DATA, _) if self.stage != Stage::Attached => {}
             (RESET, _) => return Err(KissError::Restarted),
             (DATA, [_, ..]) => {
                 self.unproven_since = self.unproven_since.map(|_| now);
@@ -122,6 +175,12 @@ impl Protocol for RNode {
             }
             (AIRTIME_STATISTICS, [0, 0, ..]) => {}
             (AIRTIME_STATISTICS, _) => self.unproven_since = None,
+            // In TNC mode it announces its own tuning.
+            _ if self.stage == Stage::Stopping => {}
+            (CODING_RATE, _) => {
+                self.check_setting(&frame)?;
+                self.handle_settings(now, out);
+            }
             _ => self.check_setting(&frame)?,
         }
         Ok(())
@@ -131,17 +190,16 @@ impl Protocol for RNode {
         while self.estimate.poll_left(now) {
             out.events.push_back(ModemEvent::Left);
         }
-        match (self.pulse.poll(now), self.is_attached) {
+        match (self.pulse.poll(now), self.stage) {
             (Ok(false), _) => {}
-            (Ok(true), true) => out.write(RADIO_STATE, &[&[ASK]]),
-            (Ok(true), false) => {
-                for (command, _, value, bytes) in self.settings() {
-                    out.write(command, &[&value.to_be_bytes()[4 - bytes..]]);
-                }
-                out.write(RADIO_STATE, &[&[RADIO_ON]]);
+            (Ok(true), Stage::Stopping) => out.write(RADIO_STATE, &[&[ASK]]),
+            (Ok(true), Stage::Tuning | Stage::Starting) => self.tune(out),
+            (Ok(true), Stage::ReadingBack | Stage::Attached) => {
+                out.write(RADIO_STATE, &[&[ASK]]);
+                self.read_back(out);
             }
-            (Err(Silent), true) => return Err(restart(out, KissError::Hung)),
-            (Err(Silent), false) => return Err(KissError::Absent("RNode firmware")),
+            (Err(Silent), Stage::Attached) => return Err(restart(out, KissError::Hung)),
+            (Err(Silent), _) => return Err(KissError::Absent("RNode firmware")),
         }
         Ok(())
     }

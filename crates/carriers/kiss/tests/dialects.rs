@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_kiss::{Host, KissError};
-use harbor_modem::{Access, Driver, ModemCommand, ModemEvent};
+use harbor_modem::{Access, Driver, ModemCommand, ModemEvent, Spec};
 use harbor_region::{Channel, ModemKind, Tuning};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -18,6 +18,10 @@ fn at(ms: u64) -> Instant {
 }
 
 fn host(kind: ModemKind) -> Host {
+    Host::new(at(0), &channel(kind, LORA), 0x12FF)
+}
+
+fn channel(kind: ModemKind, tuning: Tuning) -> Channel {
     let mut channel = Channel {
         name: "ch".into(),
         rate_bps: 8000,
@@ -31,8 +35,32 @@ fn host(kind: ModemKind) -> Host {
         radio: Default::default(),
         members: Vec::new(),
     };
-    channel.equip(kind, Some(LORA));
-    Host::new(at(0), &channel, 0x12FF)
+    channel.equip(kind, Some(tuning));
+    channel
+}
+
+const RNODE_OFF: [u8; 4] = [0xC0, 0x06, 0, 0xC0];
+const RNODE_ON: [u8; 4] = [0xC0, 0x06, 1, 0xC0];
+
+fn rnode_settings() -> Vec<u8> {
+    [
+        &[0xC0, 0x01, 0x33, 0xBC, 0xA1, 0x00, 0xC0][..],
+        &[0xC0, 0x02, 0x00, 0x01, 0xE8, 0x48, 0xC0],
+        &[0xC0, 0x03, 14, 0xC0, 0xC0, 0x04, 8, 0xC0, 0xC0, 0x05, 5, 0xC0],
+    ]
+    .concat()
+}
+
+/// Its radio was off. It has echoed the settings and turned the radio on, and is being read back.
+fn started_rnode() -> Host {
+    let mut host = host(ModemKind::RNode);
+    host.handle_bytes(at(0), &[&RNODE_OFF[..], &rnode_settings(), &RNODE_ON].concat())
+        .expect("sound answers");
+    host
+}
+
+fn hardware(parts: &[&[u8]]) -> Vec<u8> {
+    [&[0xC0, 0x06], &parts.concat()[..], &[0xC0]].concat()
 }
 
 fn events(host: &mut Host) -> Vec<ModemEvent> {
@@ -100,22 +128,26 @@ fn a_modem_that_falls_silent_with_a_frame_has_hung_unless_the_frame_is_parked() 
 
 #[test]
 fn an_rnode_is_set_up_until_it_answers_and_never_sent_kiss_parameters() {
-    let setup = [
-        &[0xC0, 0x01, 0x33, 0xBC, 0xA1, 0x00, 0xC0][..],
-        &[0xC0, 0x02, 0x00, 0x01, 0xE8, 0x48, 0xC0],
-        &[0xC0, 0x03, 14, 0xC0, 0xC0, 0x04, 8, 0xC0, 0xC0, 0x05, 5, 0xC0, 0xC0, 0x06, 1, 0xC0],
-    ]
-    .concat();
+    let (ask, setup) = ([0xC0, 0x06, 0xFF, 0xC0], [&rnode_settings()[..], &RNODE_ON].concat());
     let mut host = host(ModemKind::RNode);
     host.drive(at(0)).unwrap();
-    assert_eq!(host.take_bytes(), setup);
+    assert_eq!(host.take_bytes(), ask);
     host.handle_bytes(at(0), &[0xC0, 0x55, 0xF8, 0xC0]).unwrap();
     host.drive(host.deadline().unwrap()).unwrap();
+    assert_eq!(host.take_bytes(), ask);
+    host.handle_bytes(at(0), &[RNODE_OFF; 2].concat()).unwrap();
     assert_eq!(host.take_bytes(), setup);
-    assert_eq!(events(&mut host), []);
+    host.drive(host.deadline().unwrap()).unwrap();
+    assert_eq!(host.take_bytes(), setup);
 
-    // It echoes each setting, and sends the signal's strength before each frame that it hears.
-    host.handle_bytes(at(0), &setup).unwrap();
+    // It echoes each setting, and says twice that its radio is on.
+    host.handle_bytes(at(0), &[&setup[..], &RNODE_ON].concat()).unwrap();
+    let words = [0x01, 0x02].map(|command| [0xC0, command, 0, 0, 0, 0, 0xC0]).concat();
+    let bytes = [0x03, 0x04, 0x05].map(|command| [0xC0, command, 0xFF, 0xC0]).concat();
+    assert_eq!((host.take_bytes(), events(&mut host)), ([words, bytes].concat(), vec![]));
+    host.handle_bytes(at(0), &[setup, rnode_settings()].concat()).unwrap();
+
+    // It sends the signal's strength before each frame that it hears.
     host.handle_bytes(at(0), &[0xC0, 0x23, 90, 0xC0, 0xC0, 0x00, 7, 0xC0]).unwrap();
     assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Heard(vec![7].into())]);
     host.handle_command(at(3000), EAGER);
@@ -125,8 +157,44 @@ fn an_rnode_is_set_up_until_it_answers_and_never_sent_kiss_parameters() {
 }
 
 #[test]
-fn an_rnode_that_changes_a_setting_is_refused() {
+fn an_rnode_in_tnc_mode_is_turned_off_before_it_is_tuned() {
     let mut host = host(ModemKind::RNode);
+    let own_tuning = [0xC0, 0x04, 12, 0xC0, 0xC0, 0x05, 5, 0xC0];
+    host.handle_bytes(at(0), &[&own_tuning[..], &RNODE_ON, &RNODE_ON].concat()).unwrap();
+    assert_eq!(host.take_bytes(), [RNODE_OFF; 2].concat());
+    host.handle_bytes(at(0), &[RNODE_OFF; 2].concat()).unwrap();
+    assert_eq!(host.take_bytes(), [&rnode_settings()[..], &RNODE_ON].concat());
+    host.handle_bytes(at(0), &rnode_settings()).unwrap();
+    assert_eq!((host.handle_bytes(at(0), &RNODE_OFF), events(&mut host)), (Err(KissError::RadioOff), vec![]));
+}
+
+#[test]
+fn an_rnode_is_taken_to_send_as_its_firmware_does_at_each_tuning() {
+    let spec = |spreading_factor, bandwidth_hz| {
+        Spec::of(&channel(ModemKind::RNode, Tuning { spreading_factor, bandwidth_hz, ..LORA }))
+    };
+    // 18 + 12.25 + 5 × 37 symbols with all their bits, and 18 + 12.25 + 5 × 41 with two fewer.
+    assert_eq!(spec(11, 125_000).airtime(200).as_micros(), 3_526_656);
+    assert_eq!(spec(12, 125_000).airtime(200).as_micros(), 7_708_672);
+    // A preamble of 6 ms is 47 symbols here.
+    assert_eq!(spec(6, 500_000).airtime(1).as_micros(), (47 + 10 + 14) * 128 + 32);
+    assert_eq!(
+        spec(8, 125_000).airtime(508),
+        2 * spec(8, 125_000).airtime(254) + spec(8, 125_000).airtime(0)
+    );
+    let windows = [8, 7, 6].map(|factor| spec(factor, 500_000).window.unwrap());
+    assert_eq!(
+        windows.map(|window| (window.slot.as_millis(), window.sends_all)),
+        [(24, true), (24, false), (6, false)]
+    );
+    for (frame_bytes, held) in [(200, 30), (255, 24), (508, 12)] {
+        assert_eq!(Spec::of(&Channel { frame_bytes, ..channel(ModemKind::RNode, LORA) }).frames_held(), held);
+    }
+}
+
+#[test]
+fn an_rnode_that_changes_a_setting_is_refused() {
+    let mut host = started_rnode();
     assert_eq!(host.handle_bytes(at(0), &[0xC0, 0x01, 0x33, 0xBC, 0xA1, 0x20, 0xC0]), Ok(()));
     let clamped = KissError::Setting { setting: "power_dbm", wanted: 14, used: 13 };
     assert_eq!(host.handle_bytes(at(0), &[0xC0, 0x03, 13, 0xC0]), Err(clamped));
@@ -155,9 +223,8 @@ fn noise_never_reports_more_frames_than_were_sent() {
 
 #[test]
 fn an_rnode_that_answers_but_never_sends_is_restarted() {
-    let mut host = host(ModemKind::RNode);
-    let (on, idle) = ([0xC0, 0x06, 0x01, 0xC0], [0xC0, 0x25, 0, 0, 0, 0, 0xC0]);
-    host.handle_bytes(at(0), &on).unwrap();
+    let (mut host, idle) = (started_rnode(), [0xC0, 0x25, 0, 0, 0, 0, 0xC0]);
+    host.handle_bytes(at(0), &rnode_settings()).unwrap();
     host.handle_command(at(0), transmit(b"a"));
     host.handle_bytes(at(1000), &[0xC0, 0x25, 0, 48, 0, 0, 0xC0]).unwrap();
     host.handle_bytes(at(100_000), &idle).unwrap();
@@ -170,12 +237,13 @@ fn an_rnode_that_answers_but_never_sends_is_restarted() {
 #[test]
 fn meshcore_is_tuned_and_asked_before_each_frame() {
     const RADIO: [u8; 10] = [0x00, 0xA1, 0xBC, 0x33, 0x48, 0xE8, 0x01, 0x00, 8, 5];
-    let hardware = |parts: &[&[u8]]| [&[0xC0, 0x06], &parts.concat()[..], &[0xC0]].concat();
     let mut host = host(ModemKind::MeshCore);
     host.drive(at(0)).unwrap();
     let contention = vec![0xC0, 0x01, 0, 0xC0, 0xC0, 0x02, 255, 0xC0, 0xC0, 0x05, 0, 0xC0];
-    let setup = [contention, hardware(&[&[0x09], &RADIO]), hardware(&[&[0x0A, 14]]), hardware(&[&[0x0B]])];
+    let setup = [contention, hardware(&[&[0x09], &RADIO]), hardware(&[&[0x16]]), hardware(&[&[0x0B]])];
     assert_eq!(host.take_bytes(), setup.concat());
+    host.handle_bytes(at(1), &hardware(&[&[0x96], b"RAK 4631"])).unwrap();
+    assert_eq!(host.take_bytes(), hardware(&[&[0x0A, 14]]));
     host.handle_bytes(at(1), &hardware(&[&[0x8B], &RADIO])).unwrap();
     assert_eq!(host.take_bytes(), hardware(&[&[0x0F, 200]]));
     let shorter_preamble = host.handle_bytes(at(2), &hardware(&[&[0x8F], &580u32.to_le_bytes()]));
@@ -195,4 +263,19 @@ fn meshcore_is_tuned_and_asked_before_each_frame() {
     host.handle_bytes(at(200), &hardware(&[&[0xF8, 1]])).unwrap();
     assert_eq!(events(&mut host), [ModemEvent::Attached, ModemEvent::Left]);
     assert_eq!(host.handle_bytes(at(300), &hardware(&[&[0x8B], &[0; 10]])), Err(KissError::Restarted));
+}
+
+#[test]
+fn meshcore_allows_for_a_boards_amplifier() {
+    let set = |board: &str, power_dbm| {
+        let mut host = Host::new(at(0), &channel(ModemKind::MeshCore, Tuning { power_dbm, ..LORA }), 0);
+        host.handle_bytes(at(0), &hardware(&[&[0x96], board.as_bytes()])).map(|()| host.take_bytes())
+    };
+    let chip = |dbm: i8| Ok(hardware(&[&[0x0A, dbm as u8]]));
+    let refused = |wanted, used| Err(KissError::Setting { setting: "power_dbm", wanted, used });
+    assert_eq!(set("Heltec V3", 22), chip(22));
+    assert_eq!(set("Heltec V4.3 OLED", 22), chip(10));
+    assert_eq!(set("Ikoka Stick-E22-33dBm (Xiao_nrf52)", 22), chip(-3));
+    assert_eq!(set("Ikoka Stick-E22-33dBm (Xiao_nrf52)", 14), refused(14, 16));
+    assert_eq!(set("Ikoka Handheld E22 30dBm (Xiao_nrf52)", 31), refused(31, 30));
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
+use harbor_region::Tuning;
 
 use crate::{Access, Spec};
 
@@ -12,6 +13,8 @@ use crate::{Access, Spec};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Window {
     pub slot: Duration,
+    /// Whether it then sends all that it holds. If not, it contends for each frame.
+    pub sends_all: bool,
 }
 
 impl Window {
@@ -21,10 +24,13 @@ impl Window {
     /// Its own airtime is counted over this bin and the last.
     pub const BIN: Duration = Duration::from_millis(7500);
     const BAND_SLOTS: u32 = 15;
+    const MOST_BURSTING_BPS: u32 = 14_000;
 
-    /// A slot is twelve symbols, in whole milliseconds from 24 to 100.
-    pub(crate) fn new(symbol: Duration) -> Self {
-        Self { slot: Duration::from_millis(((12 * symbol).as_millis() as u64).clamp(24, 100)) }
+    /// A slot is twelve symbols, in whole milliseconds from 24 to 100. At the highest rates it is 6.
+    pub(crate) fn new(tuning: Tuning) -> Self {
+        let slot_ms = ((12 * tuning.symbol()).as_millis() as u64).clamp(24, 100);
+        let slot = Duration::from_millis(if tuning.is_fast_for_rnode() { 6 } else { slot_ms });
+        Self { slot, sends_all: tuning.rate_bps() <= Self::MOST_BURSTING_BPS }
     }
 
     pub fn band(recent_airtime: Duration) -> u32 {
@@ -73,7 +79,7 @@ impl Estimate {
         let loaded = now + self.spec.report_lag(bytes);
         let from = last.map_or(loaded, |last| last.max(loaded));
         let contention = match self.spec.window {
-            Some(_) if last.is_some() && loaded < self.burst_from => Duration::ZERO,
+            Some(window) if window.sends_all && last.is_some() && loaded < self.burst_from => Duration::ZERO,
             Some(window) => {
                 self.burst_from = from + window.gap();
                 while self.recent.pop_front_if(|(end, _)| *end + 2 * Window::BIN < from).is_some() {}

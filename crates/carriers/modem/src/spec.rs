@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_region::{Airtime, Channel, ModemKind};
+use harbor_region::{Airtime, Channel, ModemKind, Tuning};
 
 use crate::{Timing, Window};
 
@@ -10,6 +10,8 @@ use crate::{Timing, Window};
 const LEAST_AX25_BYTES: usize = 15;
 /// KISS's two FENDs and command byte, and an RNode's two reports of the signal.
 const MOST_CABLE_FRAMING: usize = 11;
+/// An RNode drops, without a word, what would fill this.
+const RNODE_QUEUE_BYTES: usize = 6144;
 
 /// Who decides when a frame goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,14 +42,13 @@ impl Spec {
     pub fn of(channel: &Channel) -> Self {
         let (kind, timing) = (channel.radio.kind(), Timing::of(channel));
         let least_slot_ms = timing.least_slot(channel.frame_bytes).as_micros().div_ceil(1000);
-        let symbol = channel.lora().map(|tuning| tuning.symbol());
         Self {
             kind,
             slot: channel.radio.slot.unwrap_or(Duration::from_millis(least_slot_ms as u64)),
             timing,
             least_bytes: if kind == ModemKind::Kiss { LEAST_AX25_BYTES } else { 1 },
             most_bytes: channel.frame_bytes - usize::from(kind == ModemKind::Kiss),
-            window: (kind == ModemKind::RNode).then(|| Window::new(symbol.unwrap_or_default())),
+            window: (kind == ModemKind::RNode).then(|| Window::new(channel.lora().unwrap_or(Tuning::LAB))),
             airtime: channel.airtime_rule(),
         }
     }
@@ -77,7 +78,11 @@ impl Spec {
 
     /// How many frames may have been given and not yet have left.
     pub fn frames_held(&self) -> usize {
-        if self.kind == ModemKind::RNode { 30 } else { 8 }
+        if self.kind == ModemKind::RNode {
+            ((RNODE_QUEUE_BYTES - 1) / self.most_bytes.max(1)).min(30)
+        } else {
+            8
+        }
     }
 
     /// At worst, from the end of a frame of this size until its node learns of it.

@@ -21,6 +21,8 @@ const SET_RX: u8 = 0x82;
 const SET_TX: u8 = 0x83;
 const SET_PACKET_PARAMS: u8 = 0x8C;
 
+pub(crate) const IQ_REGISTER: u16 = 0x0736;
+
 const STANDBY_WITH_OSCILLATOR: u8 = 0x01;
 const RX_CONTINUOUS: [u8; 3] = [0xFF; 3];
 /// The unit of the chip's timers.
@@ -51,6 +53,8 @@ pub(crate) struct Snapshot {
 pub(crate) struct Chip<B> {
     pub board: B,
     pub preamble_symbols: u16,
+    /// What the IQ register must hold. It is kept here to save a read before each frame.
+    pub iq_setup: u8,
 }
 
 /// The three bytes of a timer, which all ones would turn off.
@@ -125,6 +129,8 @@ impl<B: Board> Chip<B> {
 
     /// With an explicit header, a CRC and the usual IQ.
     pub fn set_length(&mut self, bytes: u8) -> io::Result<()> {
-        self.command(SET_PACKET_PARAMS, &[&self.preamble_symbols.to_be_bytes(), &[0x00, bytes, 0x01, 0x00]])
+        self.command(SET_PACKET_PARAMS, &[&self.preamble_symbols.to_be_bytes(), &[0x00, bytes, 0x01, 0x00]])?;
+        // Erratum 15.4. That command resets the register, and the chip may then hear nothing.
+        self.write_registers(IQ_REGISTER, &[self.iq_setup])
     }
 }

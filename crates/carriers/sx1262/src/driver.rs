@@ -56,7 +56,7 @@ impl<B: Board> Sx1262<B> {
         seed: u64,
     ) -> Result<Self, ChipError> {
         let (spec, tuning) = (Spec::of(channel), channel.lora().ok_or(ChipError::Unsupported("channel"))?);
-        let mut chip = Chip { board, preamble_symbols: spec.kind.preamble_symbols(&tuning) };
+        let mut chip = Chip { board, preamble_symbols: spec.kind.preamble_symbols(&tuning), iq_setup: 0 };
         chip.set_up(&tuning, wiring)?;
         Ok(Self {
             header_time: tuning.symbol() * (u32::from(chip.preamble_symbols) + HEADER_SYMBOLS),

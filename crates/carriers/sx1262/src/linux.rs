@@ -52,6 +52,7 @@ impl LinuxBoard {
         ] {
             pin.into_iter().for_each(|pin| _ = request.with_line(pin.into()).as_output(value));
         }
+        wiring.power_pins.iter().for_each(|&pin| _ = request.with_line(pin.into()).as_output(Value::Active));
         let hint = "the pins must be free, and this user in the group gpio";
         let lines = request.request().map_err(|error| fail(&wiring.gpio, &error, hint))?;
         Ok(Self { spi, lines, wiring: wiring.clone() })

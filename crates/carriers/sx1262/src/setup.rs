@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbor_region::{Tuning, Wiring};
 
-use crate::chip::{Chip, SET_STANDBY, irq, ticks};
+use crate::chip::{Chip, IQ_REGISTER, SET_STANDBY, irq, ticks};
 use crate::{Board, ChipError};
 
 const CLEAR_DEVICE_ERRORS: u8 = 0x07;
@@ -25,7 +25,6 @@ const CALIBRATE_IMAGE: u8 = 0x98;
 const SET_DIO2_AS_SWITCH: u8 = 0x9D;
 
 const VERSION_REGISTER: u16 = 0x0320;
-const IQ_REGISTER: u16 = 0x0736;
 const SYNC_WORD_REGISTER: u16 = 0x0740;
 const MODULATION_REGISTER: u16 = 0x0889;
 const RX_GAIN_REGISTER: u16 = 0x08AC;
@@ -37,6 +36,7 @@ const ALL_BLOCKS: u8 = 0x7F;
 const FALL_BACK_TO_OSCILLATOR: u8 = 0x30;
 /// The amplifier's duty, size, choice and table for 22 dBm.
 const HIGH_POWER_AMPLIFIER: [u8; 4] = [0x04, 0x07, 0x00, 0x01];
+const USUAL_IQ: u8 = 0x04;
 const RAMP_200_US: u8 = 0x04;
 const BOOSTED_GAIN: u8 = 0x96;
 /// The usual one for private networks. With another, the chip would find no header in other
@@ -109,10 +109,10 @@ impl<B: Board> Chip<B> {
         let modulation =
             [tuning.spreading_factor, bandwidth, tuning.coding_rate - 4, tuning.is_low_rate().into()];
         self.command(SET_MODULATION_PARAMS, &[&modulation])?;
+        self.iq_setup = self.read_registers(IQ_REGISTER, 1)?[0] | USUAL_IQ;
         self.set_length(u8::MAX)?;
-        // Errata 15.1 and 15.4.
+        // Erratum 15.1.
         self.change_bits(MODULATION_REGISTER, 0x04, tuning.bandwidth_hz != 500_000)?;
-        self.change_bits(IQ_REGISTER, 0x04, true)?;
         self.write_registers(SYNC_WORD_REGISTER, &SYNC_WORD)?;
         Ok(self.write_registers(RX_GAIN_REGISTER, &[BOOSTED_GAIN])?)
     }

@@ -22,9 +22,11 @@ fn plug_in(device: &Path) -> anyhow::Result<Cable> {
     Ok(Cable { modem_end, _host_end: host_end })
 }
 
-async fn read(cable: &mut Cable) -> anyhow::Result<Vec<u8>> {
+async fn read_until(cable: &mut Cable, end: &[u8]) -> anyhow::Result<Vec<u8>> {
     let mut bytes = Vec::with_capacity(4096);
-    timeout(PATIENCE, cable.modem_end.read_buf(&mut bytes)).await??;
+    while !bytes.ends_with(end) {
+        timeout(PATIENCE, cable.modem_end.read_buf(&mut bytes)).await??;
+    }
     Ok(bytes)
 }
 
@@ -66,13 +68,14 @@ async fn an_rnode_is_tuned_again_after_it_restarts() -> anyhow::Result<()> {
     let tuning = "frequency_hz = 868000000, bandwidth_hz = 125000, power_dbm = 14, spreading_factor = 8, coding_rate = 5";
     let node = site.start("east", &modem(&device, &format!("{{ rnode = {{ {tuning} }} }}")))?;
     for _ in 0..2 {
-        let mut heard = Vec::new();
-        while !heard.ends_with(RADIO_ON) {
-            heard.extend(read(&mut cable).await?);
-        }
-        assert!(heard.windows(6).any(|bytes| bytes == [0xC0, 0x01, 0x33, 0xBC, 0xA1, 0x00]));
+        read_until(&mut cable, &[0xC0, 0x06, 0xFF, 0xC0]).await?;
+        cable.modem_end.write_all(&[0xC0, 0x06, 0x00, 0xC0]).await?;
+        let heard = read_until(&mut cable, RADIO_ON).await?;
+        let frequency = heard.windows(6).position(|bytes| bytes == [0xC0, 0x01, 0x33, 0xBC, 0xA1, 0x00]);
+        let settings = &heard[frequency.expect("it is tuned")..];
         assert!(!is_attached(&node.report().await?));
-        cable.modem_end.write_all(RADIO_ON).await?;
+        // It echoes the settings, and gives them again when it is read back.
+        cable.modem_end.write_all(&settings.repeat(2)).await?;
         wait_until(&node, is_attached).await?;
 
         cable.modem_end.write_all(&[0xC0, 0x55, 0xF8, 0xC0]).await?;

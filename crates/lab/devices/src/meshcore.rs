@@ -87,6 +87,7 @@ impl MeshCore {
                 let airtime = tuning.airtime(ModemKind::MeshCore.preamble_symbols(&tuning), bytes.into());
                 return [&[0x8F][..], &(airtime.as_millis() as u32).to_le_bytes()].concat();
             }
+            [0x16, ..] => return [&[0x96][..], b"Heltec V3"].concat(),
             [0x18, ..] => around.restarts = true,
             [0x09 | 0x0A | 0x0F, ..] => return vec![0xF1, 0x01],
             _ => return vec![0xF1, 0x05],

@@ -16,6 +16,9 @@ const PREAMBLE: u16 = 0x04;
 const HEADER_VALID: u16 = 0x10;
 const CRC_ERROR: u16 = 0x40;
 const SYNC_WORD: [(u16, u8); 2] = [(0x0740, 0x14), (0x0741, 0x24)];
+/// A register and its bit that must be set to hear the usual IQ. RNode's firmware says that each
+/// SetPacketParams undoes it.
+const USUAL_IQ: (u16, u8) = (0x0736, 0x04);
 const FREQUENCY_STEP_HZ: f64 = 32e6 / (1 << 25) as f64;
 
 /// As the status byte has it.
@@ -76,6 +79,11 @@ impl Sx1262 {
             && self.is_low_rate == self.tuning.is_low_rate()
             && (preamble, header, crc, iq) == (ModemKind::Sx1262.preamble_symbols(&self.tuning), 0, 1, 0)
             && SYNC_WORD.iter().all(|(address, value)| self.registers.get(address) == Some(value))
+    }
+
+    fn can_hear(&self, around: &Surroundings) -> bool {
+        let has_usual_iq = self.registers.get(&USUAL_IQ.0).is_some_and(|value| value & USUAL_IQ.1 != 0);
+        self.mode == Mode::Rx && self.is_tuned(around) && has_usual_iq
     }
 
     fn raise(&mut self, flags: u16, around: &mut Surroundings) {
@@ -150,7 +158,8 @@ impl Sx1262 {
                 self.is_low_rate = low_rate == 1;
             }
             [0x8C, high, low, header, length, crc, iq] => {
-                self.packet = (u16::from_be_bytes([high, low]), header, length, crc, iq)
+                self.packet = (u16::from_be_bytes([high, low]), header, length, crc, iq);
+                *self.registers.entry(USUAL_IQ.0).or_default() &= !USUAL_IQ.1;
             }
             [0x8F, tx_base, rx_base] => (self.tx_base, self.received) = (tx_base, (0, rx_base)),
             _ => {}
@@ -183,7 +192,7 @@ impl Device for Sx1262 {
                 let answer = self.read(&data, around);
                 around.say(remote::TRANSFER, &[&answer]);
             }
-            Stimulus::Sensed if self.mode == Mode::Rx && self.is_tuned(around) => {
+            Stimulus::Sensed if self.can_hear(around) => {
                 if let Some((_, flags)) = self.ending.take() {
                     self.raise(flags, around);
                 }

@@ -168,6 +168,17 @@ fn a_power_that_the_modem_lacks_is_named() {
 }
 
 #[test]
+fn a_width_that_an_rnode_rounds_is_named() {
+    let mut three = Three::new(ModemKind::RNode, 0.0, 1);
+    let mut odd = three.channel.clone();
+    odd.equip(ModemKind::RNode, Some(Tuning { bandwidth_hz: 100_000, ..Tuning::LAB }));
+    three.bench.restart(0);
+    three.bench.open(0, &odd);
+    three.run(100);
+    assert!(three.events[0].is_empty() && three.faults[0].contains("bandwidth_hz"), "{:?}", three.faults);
+}
+
+#[test]
 fn a_modem_that_wedges_or_restarts_is_found_out_and_works_once_reopened() {
     let wedged = TUNED
         .into_iter()

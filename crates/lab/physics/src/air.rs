@@ -334,9 +334,10 @@ impl Air {
         if modem.committed > 0 {
             return self.medium.launch(now, member, modem.buffer[0].clone(), modem.is_tuned);
         }
-        if self.profile.spec.window.is_some() {
+        if let Some(window) = self.profile.spec.window {
+            let frames = if window.sends_all { modem.buffer.len() } else { 1 };
             (modem.committed, modem.backoff) =
-                (modem.buffer.len(), Backoff { runs_since: Some(now), ..Backoff::default() });
+                (frames, Backoff { runs_since: Some(now), ..Backoff::default() });
         } else if self.rng.random::<u8>() <= modem.access.persistence {
             modem.committed = 1;
         } else {
