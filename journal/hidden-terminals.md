@@ -44,6 +44,10 @@ fix for the loops that are described below. The variables `T_*` of commit 6f2036
 We chose contention with RTS and CTS, asked for only while polls are being missed. A request costs 0.17 s a hop, which a
 calm town should not pay. It needs no clock, and gives the air to whoever has traffic.
 
+**What bounds it.** The router of 1371b57 counts on a neighbour's fiber until it hears otherwise. With it, four simulator seeds of the mesh gave
+67, 79, 124 and 164 s. Counting on no neighbour's fiber gave 35, 40, 54 and 85 s. With all of its messages, `storm --map mesh` gave a median of 21 s
+and a p99 of 281 s, so at 720 modems a schedule with more slots for the gateways may well win.
+
 ## What failed, and wrong guesses
 
 - **Hidden senders all start when an answer ends, so their slots should be as long as a request.** With four such slots, `shore` seed 14

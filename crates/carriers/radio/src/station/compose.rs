@@ -83,7 +83,11 @@ impl Station {
         let (plain_bytes, data_bytes) = (frame.encoded_bytes(), given.bytes());
         // News would delay an emergency or an answer, and a frame that is parked must stay short.
         let is_parked = frame.body == Body::Empty && task != Task::Announce;
-        if task == Task::Announce || claim.priority >= Priority::Ordinary && !is_parked {
+        // But prompt news would never go alone while emergencies wait, and their routes depend on it.
+        let is_prompt = backlog.announcements().contains(&(self.contact(to).segment, Urgency::Prompt));
+        let may_ride = claim.priority >= Priority::Ordinary
+            || claim.priority == Priority::Emergency && is_prompt && matches!(frame.body, Body::Data { .. });
+        if task == Task::Announce || may_ride && !is_parked {
             frame.news = self.news_within(now, bid, self.spec.most_bytes - plain_bytes, backlog, shared);
         }
         if task == Task::Announce && frame.news.is_none() {
@@ -172,7 +176,7 @@ impl Station {
         let room = spare_bytes.checked_sub(NEWS_BYTES).filter(|&room| room > 0)?;
         if self.news.unsent.is_none() {
             let urgency =
-                if bid.claim.priority == Priority::Control { Urgency::Prompt } else { Urgency::Routine };
+                if bid.claim.priority <= Priority::Control { Urgency::Prompt } else { Urgency::Routine };
             self.news.put(backlog.news(now, self.contact(self.me).segment, room)?, urgency, &mut shared.rng);
         }
         self.news.unsent.as_ref().map(|(news, _)| news.clone()).filter(|news| news.bytes.len() <= room)
