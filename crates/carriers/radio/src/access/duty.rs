@@ -102,7 +102,9 @@ impl Duty {
         // A modem that can't answer would be taken for dead.
         let answers = (allowance / 100).max(3 * self.control).min(allowance / 8);
         let forecast = self.urgent.spent(now);
-        let urgent = (RESERVED_EXCHANGES * self.exchange + forecast * 7 / 10).min(allowance / RESERVE_SHARE);
+        // A small allowance can't keep much idle for emergencies that have yet to come.
+        let standing = (RESERVED_EXCHANGES * self.exchange).min(allowance / (2 * RESERVE_SHARE));
+        let urgent = (standing + forecast * 7 / 10).min(allowance / RESERVE_SHARE);
         match priority {
             Priority::Answer => Duration::ZERO,
             Priority::Emergency => answers,
