@@ -110,6 +110,8 @@ fn a_notice_excuses_gaps_only_up_to_the_first_message_sent_after_it() {
     play(later, [(2, 2), (3, 3)], (1, 1), 250.0).holds();
     play(later, [(1, 1), (3, 3)], (2, 2), 250.0).breaks(Fault::MissingEarly);
     play(later, [(1, 1), (3, 3)], (2, 2), 720.0).holds();
+    // This gap opened before the app had seen message 1.
+    play(later, [(3, 3), (1, 1)], (2, 2), 250.0).with(229.0, What::Pending(place(1))).holds();
     // Message 2 is a straggler from before the notice, and so is the gap that it reveals.
     play([180.0, 190.0, 220.0], [(3, 1), (2, 3)], (1, 2), 250.0).holds();
 }
