@@ -26,10 +26,10 @@ const PROBE_FACTOR: u32 = 5;
 const LONGEST_BY_IP: Duration = Duration::from_secs(900);
 const LONGEST_BY_AIR: Duration = Duration::from_secs(4 * 3600);
 
-/// The share of one port's duty that each of the three may use, and how long that may be saved up.
+/// The share of one port's duty that repairs may use, and how long that may be saved up.
 const SHARE: f64 = 0.05;
 const SAVINGS: Duration = Duration::from_secs(1800);
-/// Anything larger draws on the share of bulk.
+/// Urgent, short and long messages have a share each.
 const LONG_BYTES: u32 = 512;
 
 /// How often a repair that waits for a backlog or for its share is looked at again.
@@ -115,8 +115,9 @@ impl Repair {
             return cx.custody.discard(key);
         }
         if !is_reached {
-            // What has been tried least goes first, and a long text's debt holds up no short one.
-            let used_until = &mut self.used_until[if journey.sealed_bytes > LONG_BYTES { 2 } else { class }];
+            // What has been tried least goes first, and a long message's debt holds up no short one.
+            let used_until =
+                &mut self.used_until[if journey.sealed_bytes > LONG_BYTES { 2 } else { class.min(1) }];
             if *used_until > cx.now + SAVINGS / (1 << entry.tries.min(5)) {
                 return cx.custody.review_at(second + LOOK_AGAIN);
             }

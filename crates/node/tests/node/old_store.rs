@@ -1,4 +1,4 @@
-//! A store that version 1 wrote must open in every later version.
+//! A store that an earlier version wrote must open in every later one.
 
 use std::fs;
 
@@ -7,7 +7,11 @@ use harbor_store::{Disk, FileDisk, MemoryDisk};
 
 use crate::rig::Rig;
 
-const SAMPLE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stores/v1");
+/// Named for the version of their bundles' records. The last is what this version writes.
+const SAMPLES: [&str; 2] = [
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stores/v1"),
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stores/v2"),
+];
 
 /// The rig's keys and envelopes depend only on the order in which they are made, so every run has the same.
 struct Cast {
@@ -43,14 +47,19 @@ fn copy(from: &mut impl Disk, to: &mut impl Disk) {
 
 #[test]
 fn an_old_store_keeps_its_mail_its_kept_copy_and_its_note() {
+    // In version 2 the dead node's bundle has also gone to its heir, which is this node.
+    SAMPLES.into_iter().zip([(3, 1), (4, 2)]).for_each(|(sample, held)| open_and_deliver(sample, held));
+}
+
+fn open_and_deliver(sample: &str, held_and_kept: (u64, u64)) {
     let Cast { mut rig, ann, waiting, kept, queued } = Cast::new();
     let mut disk = MemoryDisk::default();
-    copy(&mut FileDisk::open(SAMPLE).unwrap(), &mut disk);
+    copy(&mut FileDisk::open(sample).unwrap(), &mut disk);
     disk.begin_sync();
     assert!(disk.finish_sync());
     rig.kill(0);
     rig.start(0, disk);
-    assert_eq!((rig.held(0), rig.status(0).kept_for_repair), (3, 1));
+    assert_eq!((rig.held(0), rig.status(0).kept_for_repair), held_and_kept);
     assert_eq!(rig.status(0).drops, [].into());
 
     // Its recipient has not attached since, so only the stored note can lead the repair to node 1.
@@ -79,6 +88,7 @@ fn write_sample() {
     }
     // The store is in no hurry to sync the mark of a kept copy.
     rig.run_s(40);
-    _ = fs::remove_dir_all(SAMPLE);
-    copy(&mut rig.kill(0), &mut FileDisk::open(SAMPLE).unwrap());
+    let [.., sample] = SAMPLES;
+    _ = fs::remove_dir_all(sample);
+    copy(&mut rig.kill(0), &mut FileDisk::open(sample).unwrap());
 }
