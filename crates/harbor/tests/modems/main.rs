@@ -4,10 +4,14 @@
 mod direwolf;
 mod radio_test;
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, TcpStream};
 
 const HARBOR: &str = env!("CARGO_BIN_EXE_harbor");
 
+/// The port is left in TIME_WAIT, so for a minute the kernel gives it only to a listener that names it.
 fn free_port() -> std::io::Result<SocketAddr> {
-    TcpListener::bind("127.0.0.1:0")?.local_addr()
+    let listener = TcpListener::bind("127.0.0.1:0")?;
+    let _closes_last = TcpStream::connect(listener.local_addr()?)?;
+    drop(listener.accept()?);
+    listener.local_addr()
 }
