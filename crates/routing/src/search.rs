@@ -266,9 +266,7 @@ impl<'a> Search<'a> {
             }
             let hop = Hop { from, to };
             let Some((penalty, complaints)) = self.judge(hop) else { continue };
-            // Only this node knows of it, and two siblings that both had doubts would defer to each other.
-            let is_suspect =
-                is_own && is_urgent && self.class.terms != Terms::Plain && suspects.contains(&hop);
+            let is_suspect = is_own && is_urgent && suspects.contains(&hop);
             // All choose alike among twins, so that mail gathers into full batches. Emergencies start from the
             // other end, where modems are idle.
             let twin = graph.port(to);
