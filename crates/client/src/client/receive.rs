@@ -181,6 +181,10 @@ impl<S: Storage> Client<S> {
         let is_superseded = index + 1 < inbox.series.len();
         let is_copy =
             replaces.or(is_superseded.then_some(print)).is_some_and(|print| inbox.prints.has(print));
+        if is_copy && replaces.is_none() && number > inbox.series[index].next() {
+            // What came before it was sealed again too. A gap for that would stay, and be called missing.
+            return Err(Discard::Duplicate.into());
+        }
         let mut outdated = None;
         let arrival = if inbox.series[index].has(number) {
             // A sender that went back in time unawares has used this number twice.

@@ -71,7 +71,7 @@ impl Series {
         self.spans.partition_point(|span| span.run.last < number)
     }
 
-    fn next(&self) -> u32 {
+    pub fn next(&self) -> u32 {
         self.spans.last().map_or(1, |span| span.run.last + 1)
     }
 
