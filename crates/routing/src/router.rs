@@ -331,7 +331,7 @@ impl Router {
         let is_distant_due = now >= self.priced_at + DISTANT_REPRICE_EVERY;
         if std::mem::take(&mut changes.own_prices) || is_distant_due && (changes.prices | loads.expire(now)) {
             (changes.prices, self.priced_at) = (false, now);
-            self.trees.0.retain(|class, _| class.terms == Terms::Plain);
+            self.trees.0.retain(|class, _| !class.is_priced());
             self.quiet_since = (!loads.is_busy()).then(|| self.quiet_since.unwrap_or(now));
             if self.queues.iter().next().is_some() {
                 self.next_balancing.get_or_insert(now + BALANCE_EVERY);

@@ -135,6 +135,11 @@ struct Search<'a> {
 }
 
 impl Class {
+    /// An emergency's prices only say which modems have run out, which it must never ignore.
+    pub fn is_priced(&self) -> bool {
+        self.terms != Terms::Plain || self.tier == Tier::Urgent
+    }
+
     pub fn of(graph: &Graph, lane: Lane, sealed_bytes: u32, terms: Terms) -> Self {
         let fits = graph.size_limits.iter().copied().find(|&limit| sealed_bytes <= limit).unwrap_or(u32::MAX);
         let step = 1 << sealed_bytes.max(1).ilog2().saturating_sub(2);
@@ -197,7 +202,7 @@ impl<'a> Search<'a> {
         let (mut records, mut quotes) = (vec![None; graph.ports.len()], vec![None; graph.ports.len()]);
         let mut shared_s = vec![0.0; graph.segments.len()];
         view.links.records().for_each(|(port, record)| records[port.index()] = Some(record));
-        for (port, report) in view.loads.iter().filter(|_| class.terms != Terms::Plain) {
+        for (port, report) in view.loads.iter().filter(|_| class.is_priced()) {
             shared_s[graph.port(port).segment] +=
                 report.load.waiting_s(class.tier) * graph.layout(port).overlap;
             quotes[port.index()] = Some(report.load.quote(graph.segment(port), class.tier, 0.0));
