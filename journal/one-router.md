@@ -14,7 +14,7 @@ one run each at 5707d91. The [losers are kept](../experiments/routing). `mesh` i
 | | `shore` 1 | `shore` 11 | `shore` 19 | `shore` 27 | `grid` | `mesh` |
 | --- | --- | --- | --- | --- | --- | --- |
 | No prices | 14,815 | 9,434 | 11,030 | 8,479 | 5,007 | 11,515 |
-| Neighbours' prices only | 7,422 | V2_11 | 4,452 | 5,155 | 2,753 | 11,322 |
+| Neighbours' prices only | 7,422 | 7,137 | 4,452 | 5,155 | 2,753 | 11,322 |
 | **Prices from the whole region** | 5,737 | 7,242 | 4,184 | 4,831 | 2,873 | 11,322 |
 
 Neighbours' prices are the part of back-pressure that we built: a queue is felt one hop upstream. They are enough on a grid, and on `mesh` they are all there is.

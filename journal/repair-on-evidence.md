@@ -29,14 +29,14 @@ Not built: asking along the way who holds the bundle. A question and its answer 
 250 nodes on `grid` with the fiber cut. Messages between districts shown each second, over two hours of texts or one of emergencies to one desk.
 The emergencies come on top of 3.4 texts a second.
 
-| texts offered | 8.6 | 17.2 | 34.4 | TX_OFF |
+| texts offered | 8.6 | 17.2 | 34.4 | 86.1 |
 | --- | --- | --- | --- | --- |
-| shown | 8.6 | TX40 | TX80 | TX200 |
+| shown | 8.6 | 15.6 | 20.1 | 21.3 |
 
 | emergencies offered | 0.9 | 1.8 | 3.5 | 8.9 |
 | --- | --- | --- | --- | --- |
-| shown | 0.87 | 1.70 | C4E | C10E |
-| texts shown | 3.03 | 1.91 | C4N | C10N |
-| texts shown, with the desk's gateway dead | 2.96 | 1.75 | C4D | 0.73 |
+| shown | 0.87 | 1.70 | 2.46 | 2.56 |
+| texts shown | 3.03 | 1.91 | 1.30 | 0.63 |
+| texts shown, with the desk's gateway dead | 2.96 | 1.75 | 1.16 | 0.73 |
 
 Emergencies crowd out texts, as they should, but they do so even when their desk is dead: they still travel to its heir.
