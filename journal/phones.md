@@ -23,12 +23,13 @@ IndexedDB reports a failure after SQLite has committed in memory. Undoing that i
 
 ## A full phone
 
-The first design was a ballast file or record, given back in steps. It failed in Chromium four ways, each found by the test.
+The first design was a ballast file or record, given back in steps. It failed in Chromium five ways, each found by the test.
 
 - A file grows only by a large step, or not at all. A 33 MiB file could not grow by 4 KiB with 13 MiB of the quota left. So a prepared phone also keeps spare pages inside the database.
 - Emptying a 2 MiB ballast gave no quota back, so it is removed at full length. But removing a probe file that had just grown left Chromium counting 4.29 GB in use, just under 2^32, so that one is emptied first.
 - A refused save of a 7 MiB file, as 16 KiB blocks, left the origin 13.7 MB over its quota, and then no write was taken at all. A large save is now tried first as one long value.
 - A write just after the reserve's deletion could still be refused, so the worker waits until one is taken.
+- A prepared phone that started full could write nothing, even after removing its ballast. A 6 MiB ballast did not help. SQLite's journal was emptied at each commit, so it had to grow at each start. Now it is filled with zeros instead, and keeps 1 MiB, at the cost of one more flush a commit. SQLite's own `PERSIST` mode would keep the room too, but would leave old keys in the journal.
 
 ## Data channels
 

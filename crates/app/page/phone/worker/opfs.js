@@ -1,6 +1,7 @@
 // A prepared phone's store: SQLite writes and flushes the browser's private files itself.
 
 import { Halt } from "./halt.js";
+import { keepJournalRoom } from "./journal.js";
 import { AMPLE_BYTES, FREEING_MS, PROBE_EVERY_MS, RESERVE_BYTES, STEP_BYTES, ballast } from "./reserve.js";
 
 /** A tab that is running gives way at once. One that the phone has frozen must be closed by hand. */
@@ -16,6 +17,7 @@ export async function openOpfs() {
     const hold = () => new Promise(() => resolve(undefined));
     navigator.locks.request("store", { signal }, hold).catch(() => reject(new Halt({ stop: "elsewhere" })));
   });
+  keepJournalRoom();
   /** A full phone may refuse even an empty file. */
   const open = async (/** @type {string} */ name) => {
     const file = await root.getFileHandle(name, { create: true }).catch(() => undefined);
