@@ -1,7 +1,7 @@
 // On a phone, the app is the engine in a worker of this page.
 
-import { listen, post } from "./engine.js";
-import { install, takeUpdate } from "./install.js";
+import { listen, post, started } from "./engine.js";
+import { install } from "./install.js";
 import { explain, showNotes } from "./notes.js";
 import { SITE, isWalkUp } from "./way.js";
 
@@ -14,12 +14,10 @@ export async function attach(listener) {
   note({});
   const origin = isWalkUp ? { here: await gatewayName() } : { site: SITE };
   if (!isWalkUp) {
-    takeUpdate()
-      .then(install)
-      .then(
-        () => note({ storing: "done" }),
-        () => note({ storing: "failed" }),
-      );
+    started.then(install).then(
+      () => note({ storing: "done" }),
+      () => note({ storing: "failed" }),
+    );
   }
   listen((news) => {
     if ("ready" in news) return listener.onOpen((line) => post({ line }));

@@ -1,5 +1,6 @@
 // Runs the engine's worker for as long as this tab is the newest. It starts on import, ahead of the page's views.
 
+import { takeUpdate } from "./install.js";
 import { dial } from "./sockets.js";
 import { SITE, isWalkUp, script } from "./way.js";
 
@@ -76,10 +77,14 @@ function obey(order) {
 
 // This only spares the older tab a wait. The store itself never lets two tabs write.
 tabs.onmessage = () => obey({ stop: "elsewhere" });
-tabs.postMessage("mine");
 addEventListener("online", () => post({ moved: true }));
 document.addEventListener("visibilitychange", () => document.hidden || post({ moved: true }));
 // A page that is kept for the back button would hold the store.
 addEventListener("pagehide", end);
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
-start();
+
+/** An update goes first, as the worker's downloads would hold it up. */
+export const started = (isWalkUp ? Promise.resolve() : takeUpdate().catch(() => {})).then(() => {
+  tabs.postMessage("mine");
+  start();
+});

@@ -2,6 +2,11 @@
 
 import { SITE, script } from "./way.js";
 
+/** For what the page fetches once it has loaded, such as its icons. */
+const SETTLING_MS = 500;
+/** After this, the old version starts, and the new one takes over when it can. */
+const TAKEOVER_MS = 3000;
+
 /** Resolves once the app would open with no network. */
 export async function install() {
   const { serviceWorker } = navigator;
@@ -16,10 +21,21 @@ export async function install() {
   });
 }
 
-/** A version that was fetched during an earlier run takes over now, before anything has been typed. */
+/**
+ * A version that was fetched during an earlier run takes over now, before anything has been typed.
+ * Fetch nothing meanwhile: Chromium puts the takeover off while the old version has requests to answer.
+ */
 export async function takeUpdate() {
   const registration = await navigator.serviceWorker?.getRegistration(SITE);
   if (!registration?.active || !registration.waiting) return;
   navigator.serviceWorker.oncontrollerchange = () => location.reload();
-  registration.waiting.postMessage("take over");
+  if (document.readyState !== "complete") await new Promise((resolve) => addEventListener("load", resolve));
+  await pause(SETTLING_MS);
+  registration.waiting?.postMessage("take over");
+  await pause(TAKEOVER_MS);
+}
+
+/** @param {number} ms */
+function pause(ms) {
+  return new Promise((resolve) => setTimeout(resolve, ms));
 }
