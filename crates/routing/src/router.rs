@@ -139,10 +139,7 @@ impl Router {
 
     /// `None` for this node itself, and for a target that is unknown or has no way.
     pub fn route(&mut self, now: Instant, journey: Journey) -> Option<Step> {
-        self.absorb(now);
-        self.trees
-            .get(now, &self.picture, journey.lane, journey.sealed_bytes, Terms::Priced)
-            .step(journey.target)
+        self.step(now, journey, Terms::Priced)
     }
 
     /// The same for a bundle that a neighbour has just handed over. The two hear of prices at different times, so
@@ -152,19 +149,19 @@ impl Router {
         if !self.picture.graph.turns_back(came_by, best.exit) {
             return Some(best);
         }
-        let tree =
-            self.trees.get(now, &self.picture, journey.lane, journey.sealed_bytes, Terms::Onward(came_by));
         // A sibling wouldn't know where the bundle came from.
-        tree.step(journey.target)
+        self.step(now, journey, Terms::Onward(came_by))
             .filter(|step| step.hop == step.exit && step.cost <= ONWARD_FACTOR * best.cost)
     }
 
     /// The shortest way, whatever the prices, for a bundle that they have led back the way that it came.
     pub fn route_plainly(&mut self, now: Instant, journey: Journey) -> Option<Step> {
+        self.step(now, journey, Terms::Plain)
+    }
+
+    fn step(&mut self, now: Instant, journey: Journey, terms: Terms) -> Option<Step> {
         self.absorb(now);
-        self.trees
-            .get(now, &self.picture, journey.lane, journey.sealed_bytes, Terms::Plain)
-            .step(journey.target)
+        self.trees.get(now, &self.picture, journey.lane, journey.sealed_bytes, terms).step(journey.target)
     }
 
     pub fn enqueue(&mut self, now: Instant, journey: Journey, step: Step, ticket: Ticket, due: Due) {

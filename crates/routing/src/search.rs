@@ -45,7 +45,7 @@ pub struct Step {
     pub hop: Hop,
     /// The first metered hop of the way, if it has one, and otherwise its first.
     pub exit: Hop,
-    /// That hop has just gone down, and no way is better than waiting for it.
+    /// The first hop has just gone down, and no way is better than waiting for it.
     pub is_blocked: bool,
     /// How long the bundle should take to arrive, behind all that waits on its way.
     pub wait: Duration,

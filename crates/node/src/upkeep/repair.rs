@@ -142,6 +142,8 @@ impl Repair {
     ) -> Second {
         let (now, clock) = (cx.now, cx.custody.clock);
         let second = clock.second(now);
+        // What is known of backlogs changes with no change of routes.
+        let next_look = second + LOOK_AGAIN.max((second - since) / 8);
         let left_at = Due::at(now).minus(second - since);
         let loss =
             *self.losses.entry(journey.target).or_insert_with(|| cx.routes.last_loss(now, journey.target));
@@ -149,7 +151,7 @@ impl Repair {
             (loss.filter(|loss| loss.at >= left_at), cx.routes.has_route(now, journey.target));
         if !has_route && cx.custody.index.with_fingerprint(entry.fingerprint).nth(1).is_some() {
             // The first copy has come back to this node, as its home's heir.
-            return second + LOOK_AGAIN.max((second - since) / 8);
+            return next_look;
         }
         let (is_suspect, is_likely_lost) =
             (loss.is_some() || !has_route, loss.is_some_and(|loss| loss.lasts) || !has_route);
@@ -171,8 +173,7 @@ impl Repair {
                     .route(now, Journey { lane, ..journey })
                     .map_or(Duration::ZERO, |step| 2 * step.wait);
         }
-        // What is known of backlogs changes with no change of routes.
-        due.min(second + LOOK_AGAIN.max((second - since) / 8))
+        due.min(next_look)
     }
 }
 
