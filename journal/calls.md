@@ -2,7 +2,7 @@
 
 ## The problem
 
-The button sent a text to three desks, which took the storm's p99 from 3 s to 22 s. A desk that had gone dark kept its calls, and a restored one could not read its callers. [docs/internals/calls.md](../docs/internals/calls.md) has what we built.
+The button sent a text to three desks, which took the storm's p99 from 3 s to 22 s. A desk that had gone dark kept its calls, and a restored one could not read its callers. [docs/internals/client.md](../docs/internals/client.md#calls) has what we built.
 
 ## The ticket
 

@@ -1,6 +1,6 @@
 # A check from outside, kept in the repository
 
-The last release was checked by a script that was thrown away. This one is in `checks/`, and [docs/internals/checks.md](../docs/internals/checks.md) describes it.
+The last release was checked by a script that was thrown away. This one is in `checks/`, and [docs/internals/testing.md](../docs/internals/testing.md#the-check-from-outside) describes it.
 A model that wrote none of the product wrote it.
 
 ## Why real apps
