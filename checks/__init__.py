@@ -1,1 +1,1 @@
-"""A black-box check of the promises, on real processes. docs/internals/checks.md describes it."""
+"""A black-box check of the promises, on real processes. docs/internals/testing.md describes it."""

@@ -13,7 +13,7 @@ aarch64) target=aarch64-unknown-linux-gnu compiler=aarch64-linux-gnu-gcc ;;
 armv7) target=armv7-unknown-linux-gnueabihf compiler=arm-linux-gnueabihf-gcc ;;
 *) echo "usage: $0 x86_64|aarch64|armv7" >&2 && exit 2 ;;
 esac
-command -v "$compiler" >/dev/null || { echo "$compiler is missing: see docs/internals/releasing.md" >&2 && exit 1; }
+command -v "$compiler" >/dev/null || { echo "$compiler is missing: see docs/internals/testing.md" >&2 && exit 1; }
 
 tools=$(scripts/toolchain.sh)
 variable=${target//-/_}

@@ -1,4 +1,4 @@
-//! A signed public warning, and the rule for which ones hold. docs/reference/alerts.md has the format.
+//! A signed public warning, and the rule for which ones hold. docs/reference/alerts.md has the rules.
 //!
 //! An [`Alert`] begins a *thread*, or updates or cancels one of its signer's own. Nodes and apps each keep the
 //! latest [`Signed`] alert of each thread in a [`Ledger`].

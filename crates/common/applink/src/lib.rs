@@ -1,7 +1,7 @@
 //! The link between an app and its node: who the node is, who goes first, and whether it is still there.
 //!
 //! It has no I/O. A driver moves its *records* over anything that is reliable and ordered, one to a
-//! WebSocket message or a data channel's message. docs/internals/app-link.md has the format.
+//! WebSocket message or a data channel's message. docs/internals/page.md has an overview.
 //!
 //! | module | job |
 //! | --- | --- |

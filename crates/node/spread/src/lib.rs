@@ -1,4 +1,4 @@
-//! Spreads *bulletins*, which are signed alerts and plans, to every node. docs/reference/alerts.md has the rules.
+//! Spreads *bulletins*, which are signed alerts and plans, to every node. docs/internals/routing.md has the rules.
 //!
 //! A [`Spread`] is a state machine with no sockets, files or clock. It rides on the carriers' news. A bulletin proves
 //! itself, so nothing here trusts the neighbour that brought it.

@@ -1,4 +1,4 @@
-//! The bytes on disk: file names, and the frames that fill a file. See docs/internals/store.md.
+//! The bytes on disk: file names, and the frames that fill a file. See docs/internals/formats.md.
 //!
 //! A file has no header that could rot: its name holds the format version, its place in the log and
 //! a secret salt. Each frame's checks are seeded with that salt and the frame's offset. So after

@@ -176,7 +176,7 @@ fn a_damaged_piece_or_list_under_a_right_tag_is_refused_or_can_be_sent_on() {
 }
 
 /// The layout follows from the fields of `Bundle`, so a change there needs a new version here
-/// and in docs/internals/stream.md.
+/// and in docs/internals/formats.md.
 #[test]
 fn a_bundle_is_laid_out_as_documented() {
     let (to, sealed) = (Mailbox { home: NodeId(300), hint: 7 }, Bytes::from_static(b"hi"));

@@ -1,5 +1,5 @@
 //! The bytes of a sealed envelope: a header in the clear, the tag, and then the ciphertext of the time
-//! of writing, some extras and a body. docs/internals/client.md has the tables.
+//! of writing, some extras and a body. docs/internals/formats.md has the tables.
 
 mod call;
 mod extras;
