@@ -7,7 +7,7 @@ should get. On the grid that is 12 channels from end to end, in 30 s, with 5% of
 
 ## What was chosen
 
-[The manual](../docs/reference/alerts.md#how-it-spreads) has the rules. Three choices carry it.
+[The manual](../docs/internals/routing.md#alerts-and-plans) has the rules. Three choices carry it.
 
 - **An election, not a fixed tree.** A tree from the plan needs the origin and the state of the fiber, and a second mechanism for a dead branch. An order
   among those who got it together needs neither, and the next in line is the repair. The fixed tree was not built.

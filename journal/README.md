@@ -1,0 +1,84 @@
+# The journal
+
+Each file records one design decision: the problem, the options that were tried with their numbers, and what failed. Its figures are of its own time, and [the manual](../README.md#manual) has today's.
+
+## Messages and the client
+
+- [envelope](envelope.md): What each byte of a sealed message is for
+- [aliases](aliases.md): An emergency to a stranger in 55 bytes
+- [time-of-writing](time-of-writing.md): Saying when a message was written, and hiding who wrote first
+- [receipts](receipts.md): Sending fewer receipts by radio
+- [dedup](dedup.md): Why apps, and not nodes, remove duplicates
+- [restores](restores.md): What a restore from a backup may excuse
+- [app-clock](app-clock.md): Keeping time when a device's clock is wrong
+- [text-compression](text-compression.md): Compressing one short text with a fixed model
+- [calls](calls.md): Tickets, the dispatchers' key, and moving on from a dark desk
+
+## The app and phones
+
+- [app](app.md): One process for the page and the scripts
+- [app-safeguards](app-safeguards.md): Acting only on what was seen, and working on a full device
+- [app-link](app-link.md): Authenticating the link to a node, and letting emergencies pass
+- [desk](desk.md): A dispatcher's queue
+- [phones](phones.md): Running the same engine in a browser
+- [shelter](shelter.md): Serving a crowd of phones from one gateway
+
+## Custody and storage
+
+- [custody](custody.md): Never letting go of the last copy
+- [custody-audit](custody-audit.md): Checking custody itself in the fault simulator
+- [store](store.md): A log of our own against an embedded database
+- [memory](memory.md): Giving memory back after a storm
+- [repair](repair.md): When to send a message again
+- [repair-on-evidence](repair-on-evidence.md): Resending by radio only on a sign of loss
+- [fairness](fairness.md): Sharing the air between residents
+- [whereabouts](whereabouts.md): Finding people who have fled
+- [degraded-start](degraded-start.md): Starting a node with what still works
+
+## Routing
+
+- [one-router](one-router.md): One search with prices for every carrier
+- [contact-routing](contact-routing.md): Link state, and routes over planned windows
+- [radio-routing](radio-routing.md): Routes across loaded radios
+- [texts-in-a-storm](texts-in-a-storm.md): What bounds the waits of ordinary texts
+- [searching](searching.md): Bundles that lost their way
+- [loops](loops.md): A budget of hops against loops
+- [border-pairs](border-pairs.md): One pair of modems for each border on a shared frequency
+- [spreading](spreading.md): Getting alerts and plans to every node
+- [health](health.md): Health reports over the radios
+
+## Links and radios
+
+- [ip-carrier](ip-carrier.md): Custody over BPv7 and TCPCLv4
+- [large-bundles](large-bundles.md): Bundles that are larger than a link's window
+- [radio-link](radio-link.md): Batches on the radio link
+- [channel-access](channel-access.md): Who speaks next on a channel
+- [hidden-terminals](hidden-terminals.md): A schedule against contention, where senders can't hear each other
+- [turns](turns.md): Whose texts go next on a crowded channel
+- [short-frames](short-frames.md): Shortening the frames around an emergency
+- [loss-repair](loss-repair.md): Resending against erasure coding
+- [scarce-duty](scarce-duty.md): Channels with 1% duty
+- [duty-record](duty-record.md): Keeping within the duty limit across a crash
+- [modem-drivers](modem-drivers.md): The drivers, and testing them without hardware
+- [modem-profiles](modem-profiles.md): How real modems differ from the ideal one
+
+## The operator's tools
+
+- [planner](planner.md): Choosing additions to a built network
+- [network-design](network-design.md): Designing a network from a list of sites
+- [signed-plan](signed-plan.md): Why nodes load a binary plan
+- [typed-files](typed-files.md): Whether serde can read the files that people type
+- [arm-builds](arm-builds.md): Static programs for ARM
+
+## Testing and measuring
+
+- [simulator](simulator.md): Playing the real code in virtual time
+- [emulator](emulator.md): Playing a scenario on real processes
+- [fault-simulator](fault-simulator.md): Random disasters, and what they found
+- [checker](checker.md): How we know that the checker is strict enough
+- [outside-check](outside-check.md): The check of the promises from outside
+- [separate-machines](separate-machines.md): Real power losses and partitions
+- [bench](bench.md): Measuring acceptance on a slow disk
+- [scale](scale.md): What breaks first at 5,000 nodes
+- [baseline](baseline.md): The first version that kept the promises
+- [releases](releases.md): Each release against the one before
