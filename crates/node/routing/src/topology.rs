@@ -237,7 +237,7 @@ impl Topology {
     }
 
     fn learn(&mut self, now: Instant, hop: Hop, fact: Fact) {
-        let (old, plan, speaker) = (self.links.get(hop), &self.graph.plan, self.graph.port(hop.from).node);
+        let (plan, speaker) = (&self.graph.plan, self.graph.port(hop.from).node);
         let grace = self.graph.layout(hop.from).grace();
         self.links.set(&self.graph, hop, fact);
         let is_near = plan.island_of(speaker) == plan.island_of(self.me) && fact.age(now) < grace;
@@ -248,13 +248,13 @@ impl Topology {
         if !self.graph.is_metered(hop.from) {
             self.reach.take();
         }
-        self.gossip.spread_fact(sources!(self, now), hop, fact, old, is_near);
+        self.gossip.spread_fact(sources!(self, now), hop, fact, is_near);
         if fact.state == State::Down && self.graph.is_metered(hop.from) {
             // What speaks for the accused port goes wherever the accusation does.
             let hops = self.graph.neighbours(hop.to).map(|from| Hop { from, ..hop });
             for hop in hops.flat_map(|hop| [hop, hop.reversed()]).filter(|&hop| self.links.is_vouched(hop)) {
                 let Some(fact) = self.links.get(hop) else { continue };
-                self.gossip.spread_fact(sources!(self, now), hop, fact, None, false);
+                self.gossip.spread_fact(sources!(self, now), hop, fact, false);
             }
         }
         if is_near && fact.state == State::Down && self.graph.layout(hop.from).is_fragile() {

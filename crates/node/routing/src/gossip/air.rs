@@ -80,24 +80,19 @@ impl Air {
         }
     }
 
-    /// A hop has gone down, or is up where others would suppose not. Those near it need to know at once.
-    pub fn tell_fault(&mut self, now: Instant, hop: Hop, age: Duration, is_near: bool, rng: &mut ChaCha8Rng) {
-        let (left, wait) = match is_near {
-            true => (3, Duration::ZERO),
-            false if age < REFRESH => (2, HOLD_DOWN.saturating_sub(age) + ECHO.mul_f64(rng.random())),
-            false => (0, REFRESH),
+    /// What is held of a hop has changed. Those near it need to know at once.
+    pub fn tell(&mut self, from: &Sources, hop: Hop, age: Duration, is_near: bool, rng: &mut ChaCha8Rng) {
+        let is_known = self.facts_mut().remove(&hop).is_some_and(|telling| telling.is_known);
+        let is_notable = from.is_notable(hop, is_near);
+        let (left, wait) = match is_notable {
+            false if !is_known => return,
+            _ if is_near => (3, Duration::ZERO),
+            false => (2, ECHO.mul_f64(rng.random())),
+            true if age < REFRESH => (2, HOLD_DOWN.saturating_sub(age) + ECHO.mul_f64(rng.random())),
+            true => (0, REFRESH),
         };
-        let at = now + wait;
-        self.facts_mut().insert(hop, Telling { at, left, is_prompt: is_near, is_near, is_known: false });
-    }
-
-    /// A hop is no longer down.
-    pub fn tell_recovery(&mut self, now: Instant, hop: Hop, is_near: bool, rng: &mut ChaCha8Rng) {
-        if self.facts_mut().remove(&hop).is_some_and(|telling| telling.is_known) {
-            let at = now + if is_near { Duration::ZERO } else { ECHO.mul_f64(rng.random()) };
-            self.facts_mut()
-                .insert(hop, Telling { at, left: 2, is_prompt: is_near, is_near, is_known: true });
-        }
+        let at = from.now + wait;
+        self.facts_mut().insert(hop, Telling { at, left, is_prompt: is_near, is_near, is_known });
     }
 
     /// A neighbour has said something older of the hop.

@@ -78,16 +78,11 @@ impl Gossip {
         self.links.get_mut(&port).is_some_and(|link| link.queue(message))
     }
 
-    /// Passes on a fact that has just taken the place of `old`. `is_near` if it is of this node's island.
-    pub fn spread_fact(&mut self, from: &Sources, hop: Hop, fact: Fact, old: Option<Fact>, is_near: bool) {
+    /// Passes on a new fact. `is_near` if it is of this node's island.
+    pub fn spread_fact(&mut self, from: &Sources, hop: Hop, fact: Fact, is_near: bool) {
         self.links.values_mut().for_each(|link| _ = link.facts.insert(hop));
-        let was_notable = old.is_some_and(|old| old.state.is_notable());
         for air in self.airs.values_mut() {
-            if from.is_notable(hop, is_near) {
-                air.tell_fault(from.now, hop, fact.age(from.now), is_near, &mut self.rng);
-            } else if was_notable {
-                air.tell_recovery(from.now, hop, is_near, &mut self.rng);
-            }
+            air.tell(from, hop, fact.age(from.now), is_near, &mut self.rng);
         }
     }
 

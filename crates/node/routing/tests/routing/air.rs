@@ -59,6 +59,16 @@ fn a_node_that_missed_the_end_of_a_fault_learns_of_it() {
 }
 
 #[test]
+fn the_end_of_a_fault_is_told_though_the_hop_fails_again_before_it_could_be() {
+    let mut net = Net::with_channels(Vec::new(), [[0, 1], [1, 2]].iter().map(|it| channel(it)).collect());
+    net.report(AIR, 1, [1, 2], Down);
+    net.run(600.0);
+    [Up, Down, Up].into_iter().for_each(|state| net.report(AIR, 1, [1, 2], state));
+    net.run(1.0);
+    assert_eq!(net.walk(0, 2, Text), [0, 1, 2]);
+}
+
+#[test]
 fn one_witness_condemns_only_its_own_hop_and_two_the_port_until_a_third_vouches() {
     let mut net = Net::with_channels(Vec::new(), vec![channel(&[0, 1, 2, 3])]);
     net.report(AIR, 0, [0, 3], Down);
