@@ -1,13 +1,10 @@
 //! Beginning conversations, and naming, trusting and blocking people.
 
-use std::ops::Range;
-use std::time::Duration;
-
-use harbor_bundle::{Instant, Lifetime, ResidentKey};
+use harbor_bundle::{Instant, ResidentKey};
 
 use super::Client;
 use crate::seal::{Secret, pair_secret};
-use crate::state::{Conversation, Table};
+use crate::state::Conversation;
 use crate::{Card, Contact, Error, Event, Storage, Trust};
 
 /// A long name in a script of three bytes a letter.
@@ -43,27 +40,9 @@ impl<S: Storage> Client<S> {
         let handle = self.book.handle_of(key).ok_or(Error::UnknownContact)?;
         let was = self.book.read(&self.records, handle, |known| known.contact.trust)?;
         if (was == Trust::Blocked) != (trust == Trust::Blocked) {
-            let mut blocks = self.records.blocks(handle)?;
-            // Version 0.2.0 kept no start of a block.
-            let unended = (was == Trust::Blocked).then(|| blocks.pop().map_or(Instant::ZERO, |it| it.start));
-            blocks.retain(|block| now - block.end < Lifetime::LONGEST.duration());
-            blocks.push(unended.unwrap_or(now)..now);
-            self.records.put(Table::Blocks, handle.into(), &blocks);
+            self.time_block(now, handle, was == Trust::Blocked)?;
         }
         self.edit_contact(key, |contact| contact.trust = trust)
-    }
-
-    /// Their app repeats what has no receipt, so what they wrote during a block comes again after it. An age
-    /// errs low, so nothing that was written after a block is taken for part of it.
-    pub(super) fn is_blocked(
-        &self,
-        now: Instant,
-        conversation: &Conversation,
-        age: Duration,
-    ) -> Result<bool, Error> {
-        let covers = |block: &Range<Instant>| now - block.end < age && age <= now - block.start;
-        Ok(conversation.contact.trust == Trust::Blocked
-            || self.records.blocks(conversation.handle)?.iter().any(covers))
     }
 
     /// Everyone with a conversation, oldest first. It reads them all from storage.

@@ -2,6 +2,7 @@
 
 mod alerts;
 mod alias;
+mod blocks;
 mod calls;
 mod contacts;
 mod devices;

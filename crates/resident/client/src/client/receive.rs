@@ -206,7 +206,7 @@ impl<S: Storage> Client<S> {
             written.unwrap_or(Written::Unknown).age(self.true_time(incoming.now), incoming.delivery.age);
         let extras_bytes = opened.plain.len() - packed.len();
         let body = Body { class, packed: Some(bytes::Bytes::from(opened.plain).slice(extras_bytes..)) };
-        if self.is_blocked(incoming.now, conversation, age)? {
+        if self.is_blocked(incoming.now, conversation, (opened.expected.series, number), age)? {
             return Err(Discard::Blocked.into());
         }
         if harbor_text::awaits_model(body.packed()) {

@@ -1,8 +1,6 @@
 //! The layout of storage, and the writes that await the next commit.
 
-use std::ops::Range;
-
-use harbor_bundle::{Instant, ResidentKey, Whereabouts};
+use harbor_bundle::{ResidentKey, Whereabouts};
 use harbor_region::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -29,8 +27,9 @@ pub enum Table {
     Outgoing,
     Body,
     Envelope,
-    /// By handle, for a contact who has ever been blocked.
+    /// These two go by the handle of a contact who has ever been blocked: when that was, and what they wrote then.
     Blocks,
+    BlockedRuns,
     /// [`super::Calls`] describes these.
     OwnCall = 8,
     Letter,
@@ -108,13 +107,6 @@ impl<S: Storage> Records<S> {
 
     fn get_optional<T: DeserializeOwned>(&self, row: u64) -> Result<Option<T>, Error> {
         self.find(Table::Profile, row)
-    }
-
-    /// The times for which a contact was blocked, oldest first.
-    pub fn blocks(&self, handle: u32) -> Result<Vec<Range<Instant>>, Error> {
-        let key = Table::Blocks.key(handle.into());
-        let is_stored = self.writes.contains_key(&key) || self.storage.get(key)?.is_some();
-        if is_stored { self.get(Table::Blocks, handle.into()) } else { Ok(Vec::new()) }
     }
 
     pub fn put_first_series(&mut self, series: u64) {

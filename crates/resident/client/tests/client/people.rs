@@ -1,7 +1,9 @@
 //! Cards, strangers, blocking, changed keys, moves, and a desk that everyone writes to.
 
 use harbor_bundle::{Class, ResidentKey};
-use harbor_client::{Card, CardError, Client, Draft, Error, Event, PrintedCard, Trust, safety_number};
+use harbor_client::{
+    Card, CardError, Client, Draft, Error, Event, PrintedCard, Storage, Trust, safety_number,
+};
 use harbor_region::{NodeId, OperatorId, Region};
 use rand::{RngExt, SeedableRng};
 
@@ -102,6 +104,36 @@ fn a_stranger_is_shown_until_blocked() {
     let screen = world.screen(B, A);
     assert!(screen.ends_with(&["wanted".into()]) && !screen.contains(&"unwanted".into()), "{screen:?}");
     assert!(world.is_delivered(A, wanted) && !world.is_delivered(A, id));
+}
+
+#[test]
+fn texts_by_radio_from_a_blocks_last_minutes_stay_unshown_however_fresh_their_copies_look() {
+    let mut world = World::friends();
+    world.outlook = BUSY;
+    let key = world.card(A).key;
+    world.apps[B].set_trust(world.now, &key, Trust::Blocked).unwrap();
+    world.wait(secs(10));
+    let unwanted = ["one", "two", "three"].map(|text| {
+        world.send(A, B, text);
+        world.take_one()
+    });
+    world.hand(B, &unwanted[0]);
+    world.hand(B, &unwanted[2]);
+    world.wait(secs(10));
+    world.apps[B].set_trust(world.now, &key, Trust::Accepted).unwrap();
+    world.pump(B);
+    // The record as version 3 stores it: one run, its block's start, its series and its two numbers.
+    let stored = [1, 128, 128, 226, 196, 242, 162, 153, 3, 0, 1, 3];
+    assert_eq!(world.backup(B).records.get(6 << 56).unwrap().unwrap(), stored);
+    world.restart(B);
+    world.wait(secs(10));
+    for parcel in unwanted {
+        world.hand(B, &Parcel { written: world.now, ..parcel });
+    }
+    world.send(A, B, "wanted");
+    world.flush();
+    let texts = world.history(B).iter().filter(|event| matches!(event, Event::Shown { .. })).count();
+    assert!(texts == 1 && world.screen(B, A).ends_with(&["wanted".into()]));
 }
 
 #[test]
