@@ -82,7 +82,7 @@ fn play_one(script: &Script, folder: &Path) -> anyhow::Result<bool> {
     let (Settings { seed, sync_ms, modem_jitter_ms, forged, lost_duty_records }, verdict) =
         (&script.settings, script.play());
     match &verdict {
-        Ok(_) => say!("seed {seed} passed")?,
+        Ok(pass) => say!("seed {seed} passed, and had settled by {} s", pass.settled.as_secs())?,
         Err(failure) => say!("seed {seed}: {failure}")?,
     };
     let place = folder.display();

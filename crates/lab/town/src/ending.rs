@@ -52,7 +52,7 @@ impl Ending {
         self.unsettled
     }
 
-    /// After the last step it only ever moves earlier.
+    /// Ask again after each note. A restore moves it later, as the app must settle again what it has forgotten.
     pub fn stops_at(&self) -> Instant {
         if self.unsettled == 0 && self.alerted.len() == self.all_alerted {
             self.end.min(self.latest + LINGER)

@@ -144,7 +144,7 @@ impl<'a> World<'a> {
                 self.touch(NodeId((actor - first_host) as u16));
             } else if actor == self.single_actor(Single::Apps) {
                 self.serve_apps(chronicle)?;
-                stops_at = stops_at.min(self.stops_at());
+                stops_at = self.stops_at().min(until);
             } else if actor == self.single_actor(Single::Sampler) {
                 self.sample();
             } else {
