@@ -16,11 +16,18 @@ pub struct Segment {
     pub delay: Duration,
     /// Of sealed bytes while a member sends, after headers, answers and losses.
     pub bytes_per_s: f64,
+    /// What a message that goes alone takes besides its bytes: its preamble, header and check.
+    pub framing: Duration,
     pub largest_sealed_bytes: u32,
     pub capacity: Capacity,
 }
 
 impl Segment {
+    /// Of a short message that goes alone.
+    pub fn airtime(&self, bytes: usize) -> Duration {
+        self.framing + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s)
+    }
+
     /// What a member can keep up for ever, within its duty or its windows.
     pub fn lasting_bytes_per_s(&self) -> f64 {
         match self.capacity {

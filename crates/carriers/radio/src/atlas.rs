@@ -63,6 +63,7 @@ pub fn segments(plan: &Plan) -> Vec<Segment> {
             hearers: hearers(&plan.region, channel),
             delay: timing.exchange.div_f64(heard),
             bytes_per_s: channel.frame_bytes as f64 * SEALED_SHARE * heard / timing.frame.as_secs_f64(),
+            framing: timing.control,
             largest_sealed_bytes: Kind::Bulk.largest_sealed_bytes() as u32,
             capacity: Capacity::Metered { duty },
         }

@@ -29,6 +29,7 @@ fn segment(link: &Link) -> Segment {
             + Duration::from_secs_f64(PACKET_BYTES / bytes_per_s)
             + STALL.mul_f64(link.loss),
         bytes_per_s,
+        framing: Duration::ZERO,
         largest_sealed_bytes: u32::MAX,
         capacity: Capacity::Unmetered { window: link.window, is_fragile: link.medium == Medium::Fiber },
     }

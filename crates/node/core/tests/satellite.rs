@@ -33,6 +33,7 @@ fn segments() -> Vec<Segment> {
         hearers: None,
         delay: TURN,
         bytes_per_s: f64::from(PACKET_BYTES - HEADER_BYTES) / TURN.as_secs_f64(),
+        framing: TURN,
         largest_sealed_bytes: PACKET_BYTES - HEADER_BYTES,
         capacity: Capacity::Metered {
             duty: Some(Duty { allowance: 200 * TURN, window: Duration::from_secs(86_400) }),

@@ -20,8 +20,6 @@ const RELAY_SHARE: f64 = 0.002;
 const HIDDEN_SPEAKERS: f64 = 3.0;
 /// The most of a modem's duty allowance that each part may take.
 const DUTY_SHARE: f64 = 0.02;
-/// A frame's header, tag and preamble, in the time of sealed bytes.
-const FRAMING_BYTES: usize = 24;
 const OWN_MESSAGE_BYTES: usize = 25;
 const SHORTEST_PERIOD: Duration = Duration::from_secs(300);
 /// A record is worth passing on if it is this much newer than the last that the channel heard of its node, or is news.
@@ -37,6 +35,7 @@ pub(crate) struct Air {
     /// Whether members that heard a record may have neighbours that didn't.
     has_hidden: bool,
     bytes_per_s: f64,
+    framing: Duration,
     relay_share: f64,
     duty_share: f64,
     period: Duration,
@@ -52,9 +51,8 @@ pub(crate) struct Air {
 /// How often a node says its own record on a port.
 pub(crate) fn period(graph: &Graph, port: PortId) -> Duration {
     let (segment, members) = (graph.segment(port), graph.neighbours(port).count() + 1);
-    let airtime_s = (OWN_MESSAGE_BYTES + FRAMING_BYTES) as f64 / segment.bytes_per_s;
     let share = (OWN_SHARE / members as f64).min(duty_share(segment));
-    Duration::from_secs_f64(airtime_s / share).max(SHORTEST_PERIOD)
+    segment.airtime(OWN_MESSAGE_BYTES).div_f64(share).max(SHORTEST_PERIOD)
 }
 
 fn duty_share(segment: &Segment) -> f64 {
@@ -77,6 +75,7 @@ impl Air {
             port,
             has_hidden: speakers > 1.0,
             bytes_per_s: segment.bytes_per_s,
+            framing: segment.framing,
             relay_share: RELAY_SHARE / speakers,
             duty_share: duty_share(segment),
             period,
@@ -121,7 +120,7 @@ impl Air {
     /// `jitter`, from 0 to 1, decides who speaks next. Whoever has just spoken is last.
     pub fn count_relay(&mut self, now: Instant, bytes: usize, is_own: bool, jitter: f64) {
         let share = if is_own { self.relay_share.min(self.duty_share) } else { self.relay_share };
-        let pause = Duration::from_secs_f64((bytes + FRAMING_BYTES) as f64 / self.bytes_per_s / share);
+        let pause = (self.framing + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s)).div_f64(share);
         // Of what is owed from before, one pause is kept: more would silence for good whoever hears the most.
         let owed = (self.relay_from - now).min(pause);
         let next = now + owed / 2 + pause.mul_f64(if is_own { 1.3 } else { 1.0 + 0.3 * jitter });

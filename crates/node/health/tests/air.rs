@@ -70,6 +70,7 @@ fn messages_in_an_hour(waiting: Option<Lane>, spent: f64) -> usize {
         hearers: None,
         delay: Duration::from_secs(1),
         bytes_per_s: 300.0,
+        framing: Duration::from_millis(70),
         largest_sealed_bytes: 1000,
         capacity: Capacity::Metered { duty: None },
     };

@@ -34,6 +34,7 @@ pub fn channel(members: &[u16]) -> Segment {
         hearers: None,
         delay: Duration::from_millis(300),
         bytes_per_s: 300.0,
+        framing: Duration::from_millis(70),
         largest_sealed_bytes: 10_000,
         capacity: Capacity::Metered { duty: Some(duty) },
     }
