@@ -32,8 +32,9 @@ const SHARE: f64 = 0.05;
 const SAVINGS: Duration = Duration::from_secs(1800);
 /// What a lone copy costs on each hop besides its own bytes: its headers, its answer, and the receipt that it earns.
 const OVERHEAD_BYTES: u32 = 96;
-/// A link has no duty to save, and there a file's repair waits behind every first copy.
-const FILE_SHARE_OF_LINKS: f64 = 0.25;
+/// The share where it takes nothing from first copies: on the air while no port has a backlog, and for a file on a
+/// link, which has no duty to save.
+const SPARE_SHARE: f64 = 0.25;
 /// The longest usual message, and the longest text. Urgent ones, usual ones, long texts and files have a share each, so
 /// that the debt of a long one holds up no shorter one.
 const SIZES_BYTES: [u32; 2] = [512, Kind::Normal.largest_sealed_bytes() as u32];
@@ -157,7 +158,8 @@ impl Repair {
         }
         let whole = Journey { sealed_bytes: journey.sealed_bytes + OVERHEAD_BYTES, ..journey };
         let toll = places.into_iter().map(|target| cx.routes.toll(cx.now, Journey { target, ..whole })).max();
-        let share = if !is_by_air && size == SIZES_BYTES.len() { FILE_SHARE_OF_LINKS } else { SHARE };
+        let is_spare = if is_by_air { cx.routes.quiet_since().is_some() } else { size == SIZES_BYTES.len() };
+        let share = if is_spare { SPARE_SHARE } else { SHARE };
         *used_until = cx.now.max(*used_until) + toll.unwrap_or_default().div_f64(share);
         true
     }

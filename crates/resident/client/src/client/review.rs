@@ -118,7 +118,9 @@ impl<S: Storage> Client<S> {
             // That is only of their home, which may be gone for good while they are reached elsewhere.
             Outlook::NoPath => SLOW_PATIENCE,
         };
-        let is_stuck = waited >= patience && sending.since_offer(now) >= offer_gap(sending, waited, outlook);
+        let oldest = self.outbox.all_of(conversation.handle).find(|(_, message, _)| !message.is_expired);
+        let age = oldest.map_or(waited, |(_, message, _)| waited.max(now - message.sent));
+        let is_stuck = waited >= patience && sending.since_offer(now) >= offer_gap(sending, age, outlook);
         let renews = wants_renewal(now, sending)
             && (outlook == Outlook::Fast
                 || sending.count - sending.offered_at_count >= SLOW_RENEWAL_MESSAGES);
@@ -132,14 +134,15 @@ impl<S: Storage> Client<S> {
     }
 }
 
-/// Offers come at doubling times, however many messages are sent meanwhile. Over radio they begin at
-/// fourfold times, or those for a slow emergency would take the air that it needs.
-fn offer_gap(sending: &Sending, waited: Duration, outlook: Outlook) -> Duration {
+/// Offers come each time that the `age` of the oldest message with no receipt has doubled, however many others are
+/// sent or settled meanwhile. Over radio they begin at fourfold ages, or those for a slow emergency would take the air
+/// that it needs.
+fn offer_gap(sending: &Sending, age: Duration, outlook: Outlook) -> Duration {
     if outlook == Outlook::Fast {
-        return waited / 2;
+        return age / 2;
     }
     let least = if sending.offer.is_some() { SLOW_ANSWER } else { Duration::ZERO };
-    (waited * 3 / 4).min(SLOW_PATIENCE).max(waited / 2).max(least)
+    (age * 3 / 4).min(SLOW_PATIENCE).max(age / 2).max(least)
 }
 
 fn wants_renewal(now: Instant, sending: &Sending) -> bool {
