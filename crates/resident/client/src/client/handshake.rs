@@ -12,7 +12,7 @@ use harbor_bundle::{BundleId, Instant, Kind, Lifetime};
 use super::open::Expected;
 use super::receive::{Incoming, Stop};
 use super::{Client, next_stamp_ms};
-use crate::seal::{Binding, Key, Print, Ratchet, fresh_public, fresh_root};
+use crate::seal::{Binding, Key, Print, Ratchet, Rehearsal, Secret, fresh_public, fresh_root};
 use crate::state::{Conversation, PendingOffer, Sending};
 use crate::wire::{Answer, Form, Handshake, Header, MOST_RUNS, Offer};
 use crate::{Discard, Error, Event, Purpose, Storage, Trust};
@@ -72,7 +72,7 @@ impl<S: Storage> Client<S> {
         let oldest = self.outbox.all_of(conversation.handle).find(|(_, message, _)| !message.is_expired);
         let offer = Offer {
             stamp_ms: sending.offered_ms,
-            public: fresh_public(&secret),
+            public: self.fresh_public(&secret),
             series: sending.series,
             next: sending.count + 1,
             ratchet: sending.ratchet.as_ref().map(|ratchet| ratchet.id),
@@ -157,7 +157,7 @@ impl<S: Storage> Client<S> {
             return Err(Discard::Duplicate);
         }
         let secret = self.random.draw();
-        let root = fresh_root(&conversation.pair, &secret, offer.public).ok_or(Discard::Malformed)?;
+        let root = self.fresh_root(&conversation.pair, &secret, offer.public).ok_or(Discard::Malformed)?;
         inbox.note_offer(offer.series, offer.stamp_ms);
         let index = match inbox.index_of(offer.series) {
             None if inbox.can_begin(offer.series) => Some(self.begin_series(conversation, offer.series)),
@@ -165,7 +165,7 @@ impl<S: Storage> Client<S> {
         };
         let mut answer = Answer {
             stamp_ms: offer.stamp_ms,
-            public: fresh_public(&secret),
+            public: self.fresh_public(&secret),
             can_open: false,
             runs: Vec::new(),
         };
@@ -182,6 +182,15 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    fn fresh_public(&mut self, secret: &Secret) -> [u8; 32] {
+        self.identity.rehearsal.as_mut().map_or_else(|| fresh_public(secret), |lab| lab.fresh_public(secret))
+    }
+
+    fn fresh_root(&mut self, pair: &Secret, mine: &Secret, theirs: [u8; 32]) -> Option<Secret> {
+        let rehearsed = self.identity.rehearsal.as_mut().and_then(|lab| lab.fresh_root(pair, mine, theirs));
+        rehearsed.or_else(|| fresh_root(pair, mine, theirs))
+    }
+
     /// False if they remember another past than we do.
     fn take_up(
         &mut self,
@@ -195,7 +204,8 @@ impl<S: Storage> Client<S> {
             .as_ref()
             .filter(|_| answer.stamp_ms == sending.offered_ms)
             .ok_or(Discard::Duplicate)?;
-        let root = fresh_root(&conversation.pair, &offer.secret, answer.public).ok_or(Discard::Malformed)?;
+        let root =
+            self.fresh_root(&conversation.pair, &offer.secret, answer.public).ok_or(Discard::Malformed)?;
         // They keep only a few ratchets, so unexpired messages must never span more than two.
         let in_use = sending.ratchet.as_ref().map(|ratchet| ratchet.id);
         let unexpired = self.outbox.all_of(conversation.handle).filter(|(_, message, _)| !message.is_expired);
@@ -213,28 +223,34 @@ impl<S: Storage> Client<S> {
 /// fresh ratchet. Only the handshakes are played, so the next message each way is at `pos` 1.
 /// It is for setting up the lab: neither app may have a link open, and their events are dropped.
 pub fn acquaint<S: Storage>(a: &mut Client<S>, b: &mut Client<S>, now: Instant) -> Result<(), Error> {
-    let handle = a.handle_for(b.card())?;
-    // Both would work out the same secret, and the lab has 400,000 pairs.
-    let secret = a.book.read(&a.records, handle, |conversation| conversation.pair.clone())?;
-    if b.book.handle_of(&a.card().key).is_none() {
-        b.book.add(b.meet(a.card(), Trust::Accepted, secret)?);
+    let (secret, pair) = (Rehearsal::pair_secret(&a.identity, &b.identity), [a, b]);
+    let mut rehearsal = Some(Box::default());
+    for side in [0, 1] {
+        let card = pair[1 - side].card();
+        if pair[side].recognize(card)?.is_none() {
+            let conversation = pair[side].meet(card, Trust::Accepted, secret.clone())?;
+            pair[side].book.add(conversation);
+        }
     }
-    let pair = [a, b];
     for side in [0, 1] {
         let handle = pair[side].handle_for(pair[1 - side].card())?;
         let theirs = pair[1 - side].handle_for(pair[side].card())?;
         pair[side].with(handle, |client, conversation| {
             conversation.their_handle = Some(theirs);
+            client.identity.rehearsal = rehearsal.take();
             client.offer(now, conversation, false);
+            rehearsal = client.identity.rehearsal.take();
             Ok(())
         })?;
     }
     for side in [0, 1, 0] {
         for (_, envelope, _) in std::mem::take(&mut pair[side].link.unsaved) {
-            pair[1 - side].handle_delivery(
-                now,
-                &Delivery { number: 0, envelope, age: Duration::ZERO, urgent: false },
-            )?;
+            let (client, delivery) =
+                (&mut *pair[1 - side], Delivery { number: 0, envelope, age: Duration::ZERO, urgent: false });
+            client.identity.rehearsal = rehearsal.take();
+            let received = client.handle_delivery(now, &delivery);
+            rehearsal = client.identity.rehearsal.take();
+            received?;
         }
     }
     for client in pair {

@@ -25,11 +25,14 @@ pub fn is_usable(key: &ResidentKey) -> bool {
 /// The secret that two residents share without having spoken. `None` if the key is unusable.
 pub fn pair_secret(me: &Identity, peer: &ResidentKey) -> Option<Secret> {
     let shared = agree(&Secret(me.signing.to_scalar_bytes()), peer.0)?;
-    // Several public keys give the same shared secret, so both are hashed in.
-    let mine = me.card().key;
+    Some(pair_from(&shared, me.card().key, *peer))
+}
+
+/// Several public keys give the same shared secret, so both are hashed in.
+pub(super) fn pair_from(shared: &Secret, mine: ResidentKey, peer: ResidentKey) -> Secret {
     let mut hasher = blake3::Hasher::new_derive_key("harbor pair secret 1");
-    hasher.update(&shared.0).update(&mine.min(*peer).0).update(&mine.max(*peer).0);
-    Some(Secret(hasher.finalize().into()))
+    hasher.update(&shared.0).update(&mine.min(peer).0).update(&mine.max(peer).0);
+    Secret(hasher.finalize().into())
 }
 
 pub fn fresh_public(fresh: &Secret) -> [u8; 32] {
@@ -38,9 +41,13 @@ pub fn fresh_public(fresh: &Secret) -> [u8; 32] {
 
 /// The root of a new ratchet. Both public keys travelled sealed under `pair`, which vouches for them.
 pub fn fresh_root(pair: &Secret, mine: &Secret, theirs: [u8; 32]) -> Option<Secret> {
+    Some(root_from(pair, &agree(mine, theirs)?))
+}
+
+pub(super) fn root_from(pair: &Secret, shared: &Secret) -> Secret {
     let mut hasher = blake3::Hasher::new_derive_key("harbor ratchet root 1");
-    hasher.update(&pair.0).update(&agree(mine, theirs)?.0);
-    Some(Secret(hasher.finalize().into()))
+    hasher.update(&pair.0).update(&shared.0);
+    Secret(hasher.finalize().into())
 }
 
 #[cfg(test)]

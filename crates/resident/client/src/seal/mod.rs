@@ -4,6 +4,7 @@ mod agreement;
 mod alias;
 mod cipher;
 mod ratchet;
+mod rehearsal;
 mod ticket;
 mod veil;
 
@@ -15,6 +16,7 @@ pub use agreement::{fresh_public, fresh_root, is_usable, pair_secret};
 pub use alias::Alias;
 pub use cipher::{Binding, Key, Print, TAG_BYTES};
 pub use ratchet::{Ratchet, Step};
+pub use rehearsal::Rehearsal;
 pub use ticket::{Grant, Role, Ticket};
 pub use veil::Veil;
 
