@@ -19,7 +19,7 @@ use hyper::body::Frame;
 use socket2::SockRef;
 use tokio::sync::{Notify, oneshot};
 
-use super::window::{Ack, Window};
+use super::window::{Ack, LEAST_PIECE_BYTES, Window};
 use crate::Seat;
 
 /// How often the sockets that have bytes in flight are looked at, and how often the stalled ones.
@@ -29,8 +29,6 @@ const IDLE_TICK: Duration = Duration::from_millis(100);
 const QUIET: Duration = Duration::from_millis(250);
 /// A phone that takes nothing for this long is given up.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// Four segments, so that a slow link is not filled with scraps.
-const LEAST_PIECE_BYTES: usize = 4 * 1448;
 /// What a stalled reader can tie up in the kernel. At one piece a tick, it is still 250 Mbit/s.
 const MOST_UNSENT_BYTES: usize = 32 << 10;
 /// More than a whole page. An address that has had this much goes to the back of the line.

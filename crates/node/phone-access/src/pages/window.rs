@@ -5,21 +5,26 @@
 
 use std::time::{Duration, Instant};
 
-/// What downloads may add to a round trip. A text makes two before it is saved.
-const TARGET_DELAY: Duration = Duration::from_millis(25);
-/// Ten segments, which take 23 ms at 5 Mbit/s.
-const LEAST_BYTES: f64 = 14_480.0;
-const FIRST_BYTES: f64 = 4.0 * LEAST_BYTES;
+/// Downloads may add a round trip's own length to it, within these bounds. A text makes two before it is saved.
+const TARGET_DELAY: [Duration; 2] = [Duration::from_millis(4), Duration::from_millis(25)];
+/// Two segments, as a phone is slow to acknowledge one alone. They take 5 ms at 5 Mbit/s.
+pub const LEAST_PIECE_BYTES: usize = 2 * 1448;
+/// The least window carries 4 Mbit/s, within the next bounds, and so makes no queue on a link that is faster.
+const LEAST_BYTES_PER_S: f64 = 500e3;
+const LEAST_BYTES: [f64; 2] = [LEAST_PIECE_BYTES as f64, 5.0 * LEAST_PIECE_BYTES as f64];
+const FIRST_BYTES: f64 = 4.0 * LEAST_BYTES[1];
 /// A gigabit a second, with a round trip of 130 ms.
 const MOST_BYTES: f64 = (16 << 20) as f64;
 /// A phone that joins while the queue is full takes that for its own distance, and the queue would grow
 /// with each. So a full window pauses this often, for long enough that the queue empties.
 const PAUSE_EVERY: Duration = Duration::from_secs(1);
-const PAUSE: Duration = TARGET_DELAY.saturating_mul(2);
+const PAUSE: Duration = TARGET_DELAY[1].saturating_mul(2);
 /// After this long with nothing acknowledged, what was learnt of the link may no longer hold.
 const MEMORY: Duration = Duration::from_secs(2);
 /// How soon the estimate of others' delay follows a fall.
 const AMBIENT_ROUND_TRIPS: f64 = 4.0;
+/// The kernel smooths its round trips, so a queue of ours shows for about this long after it has gone.
+const SMOOTHING: Duration = Duration::from_millis(150);
 /// When others' traffic ends, ours takes its place in the queue unseen. So the estimate is made afresh this often.
 const AMBIENT_LIFE: Duration = Duration::from_secs(30);
 
@@ -34,6 +39,7 @@ pub struct Ack {
 
 pub struct Window {
     bytes: f64,
+    least_bytes: f64,
     /// Delay that stayed when the window was at its least, and so is not ours. On a crowded Wi-Fi, the shortest
     /// round trip is a lucky one.
     ambient: Duration,
@@ -49,6 +55,7 @@ impl Window {
     pub fn new(now: Instant) -> Self {
         Self {
             bytes: FIRST_BYTES,
+            least_bytes: LEAST_BYTES[1],
             ambient: Duration::ZERO,
             ambient_until: now,
             least_since: None,
@@ -61,12 +68,14 @@ impl Window {
     /// In one round trip, the window at most doubles or halves.
     pub fn handle_ack(&mut self, now: Instant, Ack { bytes, round_trip, least, is_last }: Ack) {
         let delay = round_trip.saturating_sub(least);
+        let unloaded = least + self.ambient;
         // A long round trip also varies more, for reasons that are not ours.
-        let target = TARGET_DELAY.max((least + self.ambient) / 2);
+        let target = unloaded.clamp(TARGET_DELAY[0], TARGET_DELAY[1]).max(unloaded / 2);
+        self.least_bytes = least_bytes(unloaded);
         self.learn_ambient(now, bytes, delay, round_trip, target);
         let slack = 1.0 - delay.saturating_sub(self.ambient).div_duration_f64(target);
         let gain = slack.clamp(if is_last { 0.0 } else { -0.5 }, if self.is_full { 1.0 } else { 0.0 });
-        self.bytes = (self.bytes + gain * bytes as f64).clamp(LEAST_BYTES, MOST_BYTES);
+        self.bytes = (self.bytes + gain * bytes as f64).clamp(self.least_bytes, MOST_BYTES);
         self.heard_at = now;
     }
 
@@ -83,11 +92,11 @@ impl Window {
         }
         let round_trips = (bytes as f64 / self.bytes).min(1.0);
         self.ambient -= self.ambient.saturating_sub(delay).mul_f64(round_trips / AMBIENT_ROUND_TRIPS);
-        if self.bytes > LEAST_BYTES || delay <= self.ambient + 2 * target {
+        if self.bytes >= self.least_bytes + LEAST_BYTES[0] || delay <= self.ambient + target {
             self.least_since = None;
-        } else if now >= *self.least_since.get_or_insert(now) + 2 * round_trip {
+        } else if now >= *self.least_since.get_or_insert(now) + SMOOTHING.max(2 * round_trip) {
             // A queue of ours would have emptied in the first round trip, and shown that in the second.
-            (self.ambient, self.bytes, self.least_since) = (delay, FIRST_BYTES, None);
+            (self.ambient, self.bytes, self.least_since) = (delay, 4.0 * least_bytes(round_trip), None);
             self.ambient_until = now + AMBIENT_LIFE;
         }
     }
@@ -109,6 +118,10 @@ impl Window {
         }
         if now < self.paused_at + PAUSE { 0 } else { self.bytes as usize }
     }
+}
+
+fn least_bytes(round_trip: Duration) -> f64 {
+    (LEAST_BYTES_PER_S * round_trip.as_secs_f64()).clamp(LEAST_BYTES[0], LEAST_BYTES[1])
 }
 
 #[cfg(test)]
@@ -148,11 +161,13 @@ mod tests {
     fn it_fills_any_link_and_keeps_its_queue_short() {
         let steady =
             [(5e6, 2), (5e6, 30), (100e6, 2), (100e6, 30), (20e6, 200)].map(|(rate, ms)| (rate, ms, ms));
-        for (bits_per_s, usual_ms, least_ms) in steady.into_iter().chain([(20e6, 200, 5), (5e6, 100, 2)]) {
+        let crowded = [(20e6, 200, 5), (5e6, 100, 2), (50e6, 8, 2), (50e6, 12, 2), (50e6, 50, 30)];
+        for (bits_per_s, usual_ms, least_ms) in steady.into_iter().chain(crowded) {
             let [usual, least] = [usual_ms, least_ms].map(Duration::from_millis);
             let (used, longest) = fill(bits_per_s, usual, least);
             assert!(used > 0.85, "{used} of {bits_per_s} at {usual:?}");
-            assert!(longest < 3 * TARGET_DELAY + usual, "{longest:?} on {bits_per_s} at {usual:?}");
+            let most = 3 * usual.clamp(TARGET_DELAY[0], TARGET_DELAY[1]) + usual;
+            assert!(longest < most, "{longest:?} on {bits_per_s} at {usual:?}");
         }
     }
 }
