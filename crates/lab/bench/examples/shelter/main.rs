@@ -62,12 +62,15 @@ enum Case {
     },
     /// An app attaches and has an emergency saved, beside connections from its own address that say nothing
     Silent { connections: u16 },
-    /// Apps attach together, each with two files of 60 kB waiting
+    /// Apps attach together, each with files of 60 kB waiting
     Files {
         apps: u16,
         /// They come by data channels
         #[arg(long)]
         channels: bool,
+        /// How many files wait for each. With none, it shows what the connections alone cost
+        #[arg(long, default_value_t = 2)]
+        each: usize,
     },
     /// Only the Wi-Fi, for a real browser
     Wifi,
@@ -88,13 +91,13 @@ async fn main() -> Result<()> {
     let start =
         || rig.start(GATEWAY, |config| config.listen.apps = (Ipv4Addr::UNSPECIFIED, wifi::PORT).into());
     let mut gateway = start()?;
-    if let Case::Files { apps, channels } = args.case {
-        let identities = leave_files(&gateway, apps).await.context("in leaving the files")?;
+    if let Case::Files { apps, channels, each } = args.case {
+        let identities = leave_files(&gateway, apps, each).await.context("in leaving the files")?;
         // Or the peak would be that of taking the files in.
         drop(gateway);
         gateway = start()?;
         gateway.listen.apps.set_ip(Ipv4Addr::LOCALHOST.into());
-        return fetch_files(&gateway, identities, channels).await;
+        return fetch_files(&gateway, identities, channels, each).await;
     }
     // A gateway packs each file when it is first asked for it.
     let local = SocketAddr::from((Ipv4Addr::LOCALHOST, wifi::PORT));
@@ -173,7 +176,7 @@ async fn newcomer() -> Result<()> {
     Ok(())
 }
 
-async fn leave_files(gateway: &NodeProcess, apps: u16) -> Result<Vec<Identity>> {
+async fn leave_files(gateway: &NodeProcess, apps: u16, each: usize) -> Result<Vec<Identity>> {
     // Of two residents who share a mailbox, one may decline the other's file, and only its sender could repair that.
     let mut mailboxes = BTreeSet::new();
     let mut identity = || loop {
@@ -189,8 +192,10 @@ async fn leave_files(gateway: &NodeProcess, apps: u16) -> Result<Vec<Identity>> 
         senders.spawn(async move {
             let (mut sender, mut file) = (sender.await?, vec![0; FILE_BYTES]);
             getrandom::fill(&mut file)?;
-            sender.send(to, Class::Bulk, &file).await?;
-            sender.send(to, Class::Bulk, &file).await
+            for _ in 0..each {
+                sender.send(to, Class::Bulk, &file).await?;
+            }
+            Ok(())
         });
         if senders.len() >= 16 {
             senders.join_next().await.context("a sender")???;
@@ -200,23 +205,30 @@ async fn leave_files(gateway: &NodeProcess, apps: u16) -> Result<Vec<Identity>> 
     Ok(identities)
 }
 
-async fn fetch_files(gateway: &NodeProcess, identities: Vec<Identity>, has_channels: bool) -> Result<()> {
+async fn fetch_files(
+    gateway: &NodeProcess,
+    identities: Vec<Identity>,
+    has_channels: bool,
+    each: usize,
+) -> Result<()> {
     let (start, [before, _], apps) = (Instant::now(), memory_mib(gateway)?, identities.len());
-    let (read, mut reads) = tokio::sync::mpsc::unbounded_channel();
+    let (done, mut steps) = tokio::sync::mpsc::unbounded_channel();
     let mut readers = JoinSet::<Result<()>>::new();
     for identity in identities {
-        let (resident, read) = (Resident::attach_by(has_channels, identity, gateway), read.clone());
+        let (resident, done) = (Resident::attach_by(has_channels, identity, gateway), done.clone());
         readers.spawn(async move {
             let mut resident = resident.await?;
+            done.send(())?;
             loop {
-                read.send(resident.read().await?.len())?;
+                ensure!(resident.read().await?.len() == FILE_BYTES, "a file was altered");
+                done.send(())?;
             }
         });
     }
-    for count in 0..2 * apps {
+    for count in 0..(1 + each) * apps {
         tokio::select! {
-            length = reads.recv() => ensure!(length == Some(FILE_BYTES), "a file was altered"),
-            Some(failed) = readers.join_next() => failed?.with_context(|| format!("after {count} files"))?,
+            _ = steps.recv() => {}
+            Some(failed) = readers.join_next() => failed?.with_context(|| format!("after {count} attachments and files"))?,
         }
     }
     println!("{apps} apps had their files in {:.2?}", start.elapsed());

@@ -37,7 +37,7 @@ pub async fn dial(gateway: SocketAddr) -> io::Result<Channel> {
         loop {
             let (path, datagrams) = port.receive(&mut buffer).await;
             for datagram in datagrams.filter(|datagram| datagram[0] > 3) {
-                let _ = inbox.send((path, datagram.into())).await;
+                let _ = inbox.send(Box::new((path, datagram.into()))).await;
             }
         }
     };

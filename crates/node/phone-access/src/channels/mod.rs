@@ -55,7 +55,9 @@ fn sign(key: &[u8], parts: &[&[u8]]) -> [u8; 20] {
     DefaultSha1HmacProvider.sha1_hmac(key, parts)
 }
 
-type Inbox = mpsc::Sender<(Path, Box<[u8]>)>;
+/// A queue keeps room for 64 items even when it is idle, so they are boxed.
+type Datagram = Box<(Path, Box<[u8]>)>;
+type Inbox = mpsc::Sender<Datagram>;
 
 /// Sorts datagrams into sessions.
 struct Switch {
@@ -93,7 +95,7 @@ impl Switch {
         match (datagram.first(), self.inboxes.get(&path.remote)) {
             _ if datagram.len() > tunnel::LARGEST_DATAGRAM_BYTES => {}
             (Some(0..=3), _) => _ = self.answer_stun(path, datagram),
-            (Some(20..=63), Some(inbox)) => _ = inbox.try_send((path, datagram.into())),
+            (Some(20..=63), Some(inbox)) => _ = inbox.try_send(Box::new((path, datagram.into()))),
             _ => {}
         }
     }

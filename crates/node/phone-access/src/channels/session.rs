@@ -13,6 +13,7 @@ use harbor_socket::SocketError;
 use tokio::sync::mpsc;
 use tokio_util::sync::PollSender;
 
+use super::Datagram;
 use super::port::{Path, Port};
 use super::tunnel::{Ended, Tunnel};
 
@@ -22,15 +23,16 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 pub struct Channel {
     /// Where the other end was as it opened.
     pub host: IpAddr,
-    incoming: mpsc::Receiver<Bytes>,
-    outgoing: PollSender<Bytes>,
+    /// Boxed for the same reason as a [`Datagram`].
+    incoming: mpsc::Receiver<Box<Bytes>>,
+    outgoing: PollSender<Box<Bytes>>,
 }
 
 struct Session {
     port: Arc<Port>,
     /// Where the phone last spoke from.
     path: Path,
-    datagrams: mpsc::Receiver<(Path, Box<[u8]>)>,
+    datagrams: mpsc::Receiver<Datagram>,
     tunnel: Box<Tunnel>,
 }
 
@@ -39,7 +41,7 @@ pub async fn run(
     tunnel: Box<Tunnel>,
     port: Arc<Port>,
     path: Path,
-    datagrams: mpsc::Receiver<(Path, Box<[u8]>)>,
+    datagrams: mpsc::Receiver<Datagram>,
     opened: mpsc::Sender<Channel>,
     turn: impl Send,
 ) {
@@ -70,9 +72,9 @@ impl Session {
             tokio::select! {
                 heard = self.hear() => heard?,
                 place = to_node.reserve(), if message.is_some() => {
-                    place.map_err(|_| Ended::Closed)?.send(message.take().unwrap_or_default());
+                    place.map_err(|_| Ended::Closed)?.send(message.take().unwrap_or_default().into());
                 }
-                next = from_node.recv(), if has_room => self.tunnel.send(&next.ok_or(Ended::Closed)?)?,
+                next = from_node.recv(), if has_room => self.tunnel.send(next.as_deref().ok_or(Ended::Closed)?)?,
                 () = to_node.closed(), if !has_room => return Err(Ended::Closed),
             }
         }
@@ -89,7 +91,8 @@ impl Session {
     /// Safe to cancel.
     async fn hear(&mut self) -> Result<(), Ended> {
         match tokio::time::timeout_at(self.tunnel.deadline().into(), self.datagrams.recv()).await {
-            Ok(Some((path, datagram))) => {
+            Ok(Some(heard)) => {
+                let (path, datagram) = *heard;
                 self.path = path;
                 self.tunnel.handle_datagram(Instant::now(), &datagram)
             }
@@ -110,7 +113,7 @@ impl Stream for Channel {
     type Item = Result<Bytes, SocketError>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        self.incoming.poll_recv(context).map(|message| message.map(Ok))
+        self.incoming.poll_recv(context).map(|message| message.map(|message| Ok(*message)))
     }
 }
 
@@ -122,7 +125,7 @@ impl Sink<Bytes> for Channel {
     }
 
     fn start_send(mut self: Pin<&mut Self>, message: Bytes) -> Result<(), SocketError> {
-        self.outgoing.start_send_unpin(message).map_err(gone)
+        self.outgoing.start_send_unpin(message.into()).map_err(gone)
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<Result<(), SocketError>> {
