@@ -83,12 +83,19 @@ fn the_plan_can_turn_walk_up_chat_off_but_not_emergencies() -> Result<()> {
 }
 
 #[test]
-fn a_desk_needs_no_agreement() -> Result<()> {
+fn a_desk_needs_no_agreement_once_there_is_an_emergency() -> Result<()> {
     let mut town = Town::new()?;
     let (mut desk, mut wu) = (town.staff("Dispatch")?, walk_up(&mut town, "Wu")?);
+    assert_eq!(cause(wu.say("Dispatch", "my door code is 1234")), Some(Cause::Invalid));
+    assert_eq!(cause(desk.say(&wu.card()?, "your test came back")), Some(Cause::Invalid));
+    // An offer that is still unanswered holds up no reply.
+    agree(&mut wu, "Dispatch")?;
+    await_agreement(&mut desk)?;
     wu.deliver("Dispatch", emergency("help"))?;
     desk.deliver(&wu.card()?, text("which floor?"))?;
-    wu.deliver("Dispatch", text("the second"))
+    wu.deliver("Dispatch", text("the second"))?;
+    assert_eq!(desk.open(&wu.card()?)?.consent, Consent::AwaitsUs);
+    Ok(())
 }
 
 #[test]

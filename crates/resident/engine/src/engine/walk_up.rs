@@ -12,22 +12,31 @@ use crate::store::Known;
 
 impl Engine {
     pub(super) fn consent(&self, known: &Known) -> Result<Consent, Problem> {
-        let (_, region) = self.viewer()?;
-        let is_official = region.desk(&known.card.key).is_some()
-            || self.is_desk()
-            || matches!(party::of(&known.card.key), Party::Dispatch | Party::Caller);
+        let allows_chat = self.viewer()?.1.allows_walk_up_chat();
+        // Whoever has cleared the emergency from their history must be able to get an answer to their offer.
+        let is_offered = allows_chat && known.they_agreed && !known.we_agreed;
         Ok(match (known.we_agreed, known.they_agreed) {
-            _ if is_official || !(self.is_walk_up || known.is_walk_up) => Consent::Needless,
-            _ if !region.allows_walk_up_chat() => Consent::Forbidden,
+            _ if !(self.is_walk_up || known.is_walk_up) => Consent::Needless,
+            _ if !is_offered && self.is_about_emergency(known)? => Consent::Needless,
+            _ if !allows_chat => Consent::Forbidden,
             (false, _) => Consent::AwaitsUs,
             (true, false) => Consent::AwaitsThem,
             (true, true) => Consent::Given,
         })
     }
 
+    /// A call, or a conversation with a desk that has an emergency in it. Any other with a desk is private.
+    fn is_about_emergency(&self, known: &Known) -> Result<bool, Problem> {
+        let key = &known.card.key;
+        let has_desk = self.is_desk() || self.viewer()?.1.desk(key).is_some();
+        Ok(matches!(party::of(key), Party::Dispatch | Party::Caller)
+            || has_desk && self.store.has_emergency(key)?)
+    }
+
     pub(super) fn ensure_consent(&self, known: &Known) -> Result<(), Problem> {
         Err(Problem::invalid(match self.consent(known)? {
             Consent::Needless | Consent::Given => return Ok(()),
+            _ if self.is_about_emergency(known)? => return Ok(()),
             Consent::Forbidden => FORBIDDEN,
             Consent::AwaitsUs => "one of you uses a gateway’s own page, so both must first agree to write",
             Consent::AwaitsThem => "they have not yet agreed to write",

@@ -58,6 +58,11 @@ impl Store {
         Ok(!self.messages_where(clause, [hex::encode(key.0)])?.is_empty())
     }
 
+    pub fn has_emergency(&self, key: &ResidentKey) -> rusqlite::Result<bool> {
+        let sql = "SELECT id FROM message WHERE contact = ? AND is_emergency LIMIT 1";
+        Ok(self.value::<i64>(sql, [hex::encode(key.0)])?.is_some())
+    }
+
     pub fn label_of(&self, id: i64) -> rusqlite::Result<Option<Label>> {
         Ok(self.value("SELECT label FROM message WHERE id = ?", [id])?.flatten().map(Label))
     }
