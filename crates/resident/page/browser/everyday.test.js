@@ -79,25 +79,32 @@ test("a resident's day", { timeout: 900_000 }, async (context) => {
     await me.inspect("arabic");
   });
 
-  await step("several files go at once, and one that can’t be shrunk warns of its location", async () => {
-    const picture = async (/** @type {string} */ name, /** @type {number} */ width, /** @type {number} */ height) => {
-      const buffer = await me.page.screenshot({ clip: { x: 0, y: 0, width, height } });
-      return { name, mimeType: "image/png", buffer };
-    };
-    const heic = { name: "roof.HEIC", mimeType: "application/octet-stream", buffer: HEIC.subarray(0, 100) };
-    const files = [
-      await picture("tall.png", 175, 700),
-      await picture("wide.png", 375, 120),
-      await picture("no.png", 9, 9),
-    ];
-    await me.pick("Attach a photo or file", ...files, heic);
-    await me.isTold(/may hold the location where it was taken/);
-    await me.inspect("files");
-    await me.press("Remove no.png");
-    await me.dialog.getByRole("button", { name: "Send", exact: true }).dblclick();
-    await me.sees("roof.HEIC");
-    assert.equal(await me.thread.locator(".attachment").count(), 3);
-  });
+  await step(
+    "several files go at once, and one that can’t be shrunk goes only once its location is allowed",
+    async () => {
+      const picture = async (/** @type {string} */ name, /** @type {number} */ width, /** @type {number} */ height) => {
+        const buffer = await me.page.screenshot({ clip: { x: 0, y: 0, width, height } });
+        return { name, mimeType: "image/png", buffer };
+      };
+      const heic = { name: "roof.HEIC", mimeType: "application/octet-stream", buffer: HEIC.subarray(0, 100) };
+      const files = [
+        await picture("tall.png", 175, 700),
+        await picture("wide.png", 375, 120),
+        await picture("no.png", 9, 9),
+      ];
+      await me.pick("Attach a photo or file", ...files, heic);
+      await me.isTold(/may hold the location where it was taken/);
+      await me.inspect("files");
+      await me.press("Remove no.png");
+      await me.press("Send");
+      await me.isTold(/roof.HEIC: It may hold its location/i);
+      assert.equal(await me.thread.locator(".attachment").count(), 0);
+      await me.click(me.dialog.getByLabel("Send it even if it holds its location"));
+      await me.dialog.getByRole("button", { name: "Send", exact: true }).dblclick();
+      await me.sees("roof.HEIC");
+      assert.equal(await me.thread.locator(".attachment").count(), 3);
+    },
+  );
 
   await step("a HEIC photo is shrunk like any other", async () => {
     await me.pick("Attach a photo or file", { name: "flag.heic", mimeType: "image/heic", buffer: HEIC });

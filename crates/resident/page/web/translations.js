@@ -707,6 +707,16 @@ export default {
       "Navigatè sa a pa ka fè l pi piti. L ap ale jan l ye a, epi li ka montre kote li te fèt. Yon kapti ekran pa t ap montre sa.",
       "此浏览器无法缩小它。它将按原样发送，可能含有拍摄地点。改发截图则不会。",
     ],
+  "Send it even if it holds its location": [
+    "Enviarlo aunque incluya su ubicación",
+    "Voye l menm si li montre kote li te fèt",
+    "即使含有拍摄地点也发送",
+  ],
+  "It may hold its location. Allow that, or leave it out.": [
+    "Puede incluir su ubicación. Permítalo, o no lo envíe.",
+    "Li ka montre kote li te fèt. Aksepte sa, oswa pa voye l.",
+    "它可能含有拍摄地点。请允许发送，或将它移除。",
+  ],
   "Send to {name}": ["Enviar a {name}", "Voye bay {name}", "发送给 {name}"],
   "Remove {name}": ["Quitar {name}", "Retire {name}", "移除 {name}"],
   "Choose up to {count} files at a time.": [

@@ -13,7 +13,7 @@ import { choice, form, showDialog } from "./dialog.js";
 
 /** @import {Conversation} from "../types.js" */
 /** @typedef {{name: string, blob: Blob}} Version */
-/** @typedef {{file: File, versions: Version[], bare?: Version}} Item Its versions are in the order of SIZES. Without any, `bare` has no location */
+/** @typedef {{file: File, isFromCamera: boolean, versions: Version[], bare?: Version}} Item Its versions are in the order of SIZES. Without any, `bare` has no location */
 
 const SIZES = [
   { label: () => t("Small"), longestSide: 480, quality: 0.5 },
@@ -55,6 +55,7 @@ export async function showAttach(to, files) {
   };
 
   const body = el("div", { className: "form" });
+  const allowsLocation = el("input", { type: "checkbox" });
   const draw = () => {
     const labels = [...SIZES.map(({ label }) => label()), t("Original, may hold its location")];
     const choices = labels.map((label, index) => {
@@ -75,6 +76,7 @@ export async function showAttach(to, files) {
         { className: "attachments" },
         ...items.map((item) => preview(item, items.length > 1 && (() => drop(item)))),
       ),
+      items.some(mayHoldLocation) && choice(allowsLocation, t("Send it even if it holds its location")),
       hasSizes ? el("fieldset", {}, el("legend", {}, t("Photo size")), ...choices) : el("p", {}, cost(ORIGINAL)),
       reach.pace !== "fast" && el("p", { className: "hint" }, slowness),
     );
@@ -83,6 +85,9 @@ export async function showAttach(to, files) {
     const large = items.map((item) => version(item)).find(({ blob }) => blob.size > LARGEST_FILE_BYTES);
     if (large)
       throw new Error(`${large.name}: ${t("A file may have up to {size}.", { size: size(LARGEST_FILE_BYTES) })}`);
+    const revealing = !allowsLocation.checked && items.find(mayHoldLocation);
+    if (revealing)
+      throw new Error(`${revealing.file.name}: ${t("It may hold its location. Allow that, or leave it out.")}`);
     // Each leaves the list as it goes, so that another try after a failure repeats none.
     while (dialog.open) {
       const [item] = items;
@@ -96,15 +101,20 @@ export async function showAttach(to, files) {
   const dialog = showDialog(t("Send to {name}", { name: nameOf(to) }), form([body], t("Send"), submit));
 }
 
+/** @param {Item} item */
+function mayHoldLocation({ isFromCamera, versions, bare }) {
+  return isFromCamera && versions.length === 0 && !bare;
+}
+
 /**
  * @param {Item} item
  * @param {false | (() => void)} remove
  */
-function preview({ file, versions, bare }, remove) {
+function preview(item, remove) {
+  const { file, versions, bare } = item;
   const remover = remove && tool("close", t("Remove {name}", { name: file.name }), remove);
   if (versions.length > 0)
     return el("li", { className: "picture" }, image(versions[0].blob, { alt: file.name }), remover);
-  const isFromCamera = FROM_CAMERA.test(file.type) || FROM_CAMERA.test(file.name);
   const warning = t(
     "This browser can’t make it smaller. It goes as it is, and may hold the location where it was taken. A screenshot of it would not.",
   );
@@ -114,7 +124,7 @@ function preview({ file, versions, bare }, remove) {
     el("bdi", {}, file.name),
     el("small", {}, size(file.size)),
     bare && el("small", {}, t("This browser can’t make it smaller. Its location is taken out.")),
-    isFromCamera && !bare && el("small", { className: "problem" }, warning),
+    mayHoldLocation(item) && el("small", { className: "problem" }, warning),
   );
   return el("li", {}, icon("file"), facts, remover);
 }
@@ -140,13 +150,14 @@ async function travelTime({ key: contact }, bytes) {
  * @returns {Promise<Item>}
  */
 async function prepare(file) {
-  const versions = await smallerVersions(file);
-  if (versions.length > 0 || file.size > LARGEST_FILE_BYTES || !(await isHeif(file))) return { file, versions };
+  const [versions, hasBoxes] = [await smallerVersions(file), await isHeif(file)];
+  const item = { file, versions, isFromCamera: hasBoxes || FROM_CAMERA.test(file.type) || FROM_CAMERA.test(file.name) };
+  if (versions.length > 0 || file.size > LARGEST_FILE_BYTES || !hasBoxes) return item;
   try {
     const blob = new Blob([pictureAlone(new Uint8Array(await file.arrayBuffer()))]);
-    return { file, versions, bare: { name: file.name, blob } };
+    return { ...item, bare: { name: file.name, blob } };
   } catch {
-    return { file, versions };
+    return item;
   }
 }
 
