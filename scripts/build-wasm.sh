@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Rebuilds the phones' engine in crates/resident/page/web/phone/built/. It is committed, so that `cargo install` needs
-# no second toolchain. Run this after any change to the engine or to what it depends on.
+# Rebuilds the phones' engine and page, in built/ and bundles/ of crates/resident/page/web/phone. They are committed,
+# so that `cargo install` needs no second toolchain. Run this after any change to the engine or to what it depends on.
 #
-# It needs clang-19, llvm-19 and micromamba, and installs the rest in $HARBOR_TOOLS.
+# It needs clang-19, llvm-19, npm and micromamba, and installs the rest in $HARBOR_TOOLS.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -30,3 +30,7 @@ wasm-bindgen --target web --remove-name-section --remove-producers-section --out
     target/wasm/wasm32-unknown-unknown/phone/harbor_wasm.wasm
 wasm-opt -Os "$built/engine_bg.wasm" -o "$built/engine_bg.wasm"
 rm "$built/engine_bg.wasm.d.ts"
+
+cd crates/resident/page
+npm ls esbuild >/dev/null 2>&1 || npm ci --no-audit --no-fund
+npm run --silent bundle

@@ -25,7 +25,7 @@ function all(text, pattern) {
   return Array.from(text.matchAll(pattern), ([, found]) => found.trim());
 }
 
-const scripts = source("resident/page/web", /(?<!translations)\.js$/);
+const scripts = source("resident/page/web", /^(?!phone\/bundles).*(?<!translations)\.js$/);
 const html = source("resident/page/web", /^index\.html$/).replace(/^.*<body>|<noscript>.*/gs, "");
 
 test("every text is translated", () => {

@@ -181,6 +181,34 @@ test("cards, texts and files pass both ways", async () => {
   if (make === "chromium") await ana.inspect(isWalkUp ? "walk-up" : "prepared");
 });
 
+if (!isWalkUp) {
+  test("the list shows before the engine has started, with nothing that was deleted, and no press is lost", async () => {
+    await ana.say("Soon deleted");
+    await ana.sees("Soon deleted", "Delivered");
+    const lastList = () => ana.page.evaluate(`caches.match("last-list").then((it) => it?.text() ?? "")`).then(String);
+    await until(async () => (await lastList()).includes("Soon deleted"));
+    await ana.page.evaluate(`import("./main.js").then(async ({ ask }) => {
+      const { last } = await ask("open", { contact: "Ben" });
+      await ask("erase", { message: last.id });
+    })`);
+    await until(async () => !(await lastList()).includes("Soon deleted"));
+    await ana.press("Back to conversations");
+
+    // Whoever has this lock keeps the next engine from starting.
+    const holder = await phone.open(`${link}logo.svg`);
+    await holder.page.evaluate(`void navigator.locks.request("store", () => new Promise(() => {}))`);
+    await ana.page.bringToFront();
+    await ana.page.reload();
+    await ana.list.getByText("back.bin").waitFor();
+    await ana.isTold(/Not connected/);
+    await ana.press("Emergency");
+    await holder.page.close();
+    await ana.dialog.getByLabel("Emergency text").waitFor();
+    await ana.press("Close");
+    await ana.openChat("Ben");
+  });
+}
+
 test("texts go by radio when the fiber is cut", async () => {
   county.cutFiber(true);
   await talk("by radio");
@@ -316,7 +344,7 @@ test("an update keeps the history, and half of one changes nothing", async () =>
   await ana.page.reload();
   if (!isWalkUp) await ana.page.locator("body[data-version=new]").waitFor();
   await ana.sees("Ben: are you safe?");
-  const desks = await ana.page.evaluate(`import("./backend.js").then((it) => it.status().desks.map((it) => it.name))`);
+  const desks = await ana.page.evaluate(`import("./main.js").then((it) => it.status().desks.map((it) => it.name))`);
   assert.deepEqual(desks, ["Storm Desk"]);
   await talk("after the update");
 });

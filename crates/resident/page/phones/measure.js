@@ -81,17 +81,17 @@ async function sendUntilSaved(page) {
  */
 async function befriend(screen, name) {
   await screen.page.evaluate(
-    `import("./backend.js").then(({ ask }) => ask("add_contact", ${JSON.stringify({ card: county.benCard, name: "", replace: false })}))`,
+    `import("./main.js").then(({ ask }) => ask("add_contact", ${JSON.stringify({ card: county.benCard, name: "", replace: false })}))`,
   );
   await county.script(
     "ben",
     "add",
-    await screen.page.evaluate(`import("./backend.js").then((it) => it.status().me.card)`),
+    await screen.page.evaluate(`import("./main.js").then((it) => it.status().me.card)`),
     "--name",
     name,
   );
   await county.script("ben", "agree", name);
-  await screen.page.evaluate(`import("./backend.js").then(({ ask }) => ask("agree", { contact: "Ben" }))`);
+  await screen.page.evaluate(`import("./main.js").then(({ ask }) => ask("agree", { contact: "Ben" }))`);
   await screen.openChat("Ben");
   await screen.page.getByRole("textbox", { name: "Message" }).waitFor();
 }
@@ -183,17 +183,19 @@ async function measurePrepared() {
   await phone.close();
   await website.setUp(false);
   county.walkTo("nowhere");
-  const starts = [];
+  const [shown, live] = /** @type {number[][]} */ ([[], []]);
   for (let count = 0; count < STARTS; count++) {
     const page = await (await phone.start()).newPage();
-    starts.push(
-      await slowly(phone, () =>
-        page.goto(PREPARED, { waitUntil: "commit" }).then(() => shownAt(page, "#list li", "Ben")),
-      ),
-    );
+    await slowly(phone, async () => {
+      await page.goto(PREPARED, { waitUntil: "commit" });
+      // Only the engine's own rows have their times.
+      const times = await Promise.all([shownAt(page, "#list li", "Ben"), shownAt(page, "#list .when", "\\d")]);
+      [shown, live].forEach((list, at) => list.push(times[at]));
+    });
     await phone.close();
   }
-  report(`Prepared, ms until the list shows, with ${MESSAGES} messages`, starts);
+  report(`Prepared, ms until the list shows, with ${MESSAGES} messages`, shown);
+  report("Prepared, ms until the engine has drawn it afresh", live);
 }
 
 await county.start();

@@ -84,13 +84,13 @@ test("a text that needs the model waits at the gateway until the phone has it", 
   const { phone, browser } = await newPhone();
   await browser.route("**/text-v1.bin", (route) => route.abort());
   const ana = await walkUp(phone);
-  const card = await ana.page.evaluate(`import("./backend.js").then((it) => it.status().me.card)`);
+  const card = await ana.page.evaluate(`import("./main.js").then((it) => it.status().me.card)`);
   await county.script("ben", "add", String(card), "--name", "Ana");
   await county.script("ben", "send", "--to", "Ana", "--emergency", "Leave the house now");
   await ana.isTold(/Leave the house now/);
   await county.script("ben", "agree", "Ana");
   await ana.page.evaluate(
-    `import("./backend.js").then(({ ask }) => ask("agree", { contact: ${JSON.stringify(county.benCard)} }))`,
+    `import("./main.js").then(({ ask }) => ask("agree", { contact: ${JSON.stringify(county.benCard)} }))`,
   );
   await until(async () => (await county.list("ben", "Ana")).some((it) => it.is_agreement && it.state === "received"));
   await county.script("ben", "send", "--to", "Ana", "We are at the school");
@@ -124,9 +124,9 @@ test("a site whose host adds to its page, and changes its line ends, opens with 
 });
 
 test("a site with any other change is named as the fault", async () => {
-  alterSite(/base\.css$/, (text) => text.replaceAll(": ", ":"));
+  alterSite(/style\.css$/, (text) => text.replaceAll(";", "; "));
   const { phone } = await newPhone();
-  await (await phone.open(PREPARED)).isTold(/site has a faulty file \(style\/base.css\)/);
+  await (await phone.open(PREPARED)).isTold(/site has a faulty file \(style.css\)/);
 });
 
 test("the captive portal's button leads on to the gateway's address", async () => {

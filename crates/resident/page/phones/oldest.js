@@ -149,7 +149,7 @@ function scripts(folder) {
 }
 
 const styles = readdirSync(join(PAGE, "web"), { recursive: true, encoding: "utf8" })
-  .filter((name) => name.endsWith(".css"))
+  .filter((name) => name.endsWith(".css") && !name.startsWith("phone/bundles"))
   .map((name) => join(PAGE, "web", name))
   .map((path) => ({ path, uses: usesInStyle(readFileSync(path, "utf8")) }));
 

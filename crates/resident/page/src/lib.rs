@@ -15,9 +15,18 @@ pub const PLAN: &str = "region.plan";
 pub const MODEL: &str = "text-v1.bin";
 /// It must stay within the first kilobyte.
 const CHARSET: &str = r#"<meta charset="utf-8" />"#;
-/// Scripts that a phone's page loads later, or never.
-const LATE: [&str; 4] = ["laptop.js", "translations.js", "phone/built/", "phone/worker/"];
 const PHONE_FOLDER: &str = "phone/";
+/// What a phone fetches, and the file behind each. Every request is dear there, so `npm run bundle` joins the
+/// scripts and styles.
+const ON_PHONE: [(&str, &str); 7] = [
+    ("main.js", "phone/bundles/main.js"),
+    ("style.css", "phone/bundles/style.css"),
+    ("phone/worker/main.js", "phone/bundles/worker.js"),
+    ("phone/built/engine_bg.wasm", "phone/built/engine_bg.wasm"),
+    ("translations.js", "translations.js"),
+    ("logo.svg", "logo.svg"),
+    ("phone/icon.png", "phone/icon.png"),
+];
 
 /// As on a laptop, but WebAssembly and our two workers may run, and a gateway may be at any address.
 /// It is in the page itself, as the county's web server may send no headers of ours.
@@ -54,28 +63,22 @@ fn built_in(name: &str) -> Option<&'static [u8]> {
     FILES.iter().find(|(each, _)| *each == name).map(|&(_, bytes)| bytes)
 }
 
+fn file(name: &str) -> &'static [u8] {
+    built_in(name).expect("the page has this file")
+}
+
 fn text(name: &str) -> Cow<'static, str> {
-    String::from_utf8_lossy(built_in(name).expect("the page has this file"))
+    String::from_utf8_lossy(file(name))
 }
 
 fn on_phone(way: &str, head: &str) -> Vec<File> {
-    // Or the browser would find the modules one level of imports at a time.
-    let is_needed = |name: &&str| name.ends_with(".js") && !LATE.iter().any(|late| name.starts_with(late));
-    let mut modules = Vec::from_iter(FILES.iter().map(|&(name, _)| name).filter(is_needed));
-    // These start the engine, which takes longest.
-    modules.sort_by_key(|name| !name.starts_with(PHONE_FOLDER));
-    let preloads: String =
-        modules.iter().map(|name| format!(r#"<link rel="modulepreload" href="{name}" />"#)).collect();
     let added = format!(
         r#"{CHARSET}
     <meta http-equiv="content-security-policy" content="{POLICY}" />
     <meta name="referrer" content="no-referrer" />
-    <meta name="way-in" content="{way}" />
-    <script type="module" async src="phone/engine.js"></script>
-    <link rel="stylesheet" href="phone/phone.css" />{head}
-    {preloads}"#
+    <meta name="way-in" content="{way}" />{head}"#
     );
     let index = (INDEX, text(INDEX).replacen(CHARSET, &added, 1).into_bytes().into());
-    let rest = FILES.iter().filter(|(name, _)| *name != INDEX).map(|&(name, bytes)| (name, bytes.into()));
-    rest.chain([index, (MODEL, harbor_text::MODEL_FILE.into())]).collect()
+    let rest = ON_PHONE.map(|(name, source)| (name, file(source).into()));
+    rest.into_iter().chain([index, (MODEL, harbor_text::MODEL_FILE.into())]).collect()
 }

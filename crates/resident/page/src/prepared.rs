@@ -27,7 +27,6 @@ pub fn prepared(signed_plan: &[u8], names: &BTreeMap<String, BTreeSet<SocketAddr
         "icons": [{ "src": "phone/icon.png", "sizes": "512x512", "type": "image/png" }],
     });
     let mut files = crate::on_phone("prepared", HEAD);
-    files.retain(|(name, _)| *name != SERVICE_SOURCE);
     files.extend([
         ("manifest.json", manifest.to_string().into_bytes().into()),
         ("names.json", json!(names).to_string().into_bytes().into()),

@@ -21,6 +21,11 @@ let whyLost;
 /** @type {Status | undefined} */
 let latest;
 
+/** A phone shows its list a moment before the app has started. */
+export function hasStarted() {
+  return Boolean(latest);
+}
+
 /**
  * A prepared phone adds the `site` that it came from, and a walk-up phone the gateway `here` that served it.
  * @returns {Status & {site?: string, here?: string}}

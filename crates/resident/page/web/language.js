@@ -41,9 +41,8 @@ export function isolated(text) {
 async function loadTable() {
   if (Object.keys(table).length > 0) return true;
   // A browser remembers for good that a module's address has failed.
-  const loaded = await import(`./translations.js${failedLoads ? `?${failedLoads}` : ""}`).catch(
-    () => void failedLoads++,
-  );
+  const address = `./translations.js${failedLoads ? `?${failedLoads}` : ""}`;
+  const loaded = await import(address).catch(() => void failedLoads++);
   table = loaded?.default ?? table;
   return Boolean(loaded);
 }

@@ -13,20 +13,25 @@ import { byId, coalesced, setText } from "./dom.js";
 import { loadMemos, memo } from "./memos.js";
 import { tellLost, tellNews } from "./news.js";
 import { refreshChat, showReach } from "./views/chat.js";
+import { isSending } from "./views/composer.js";
 import { refreshList } from "./views/list.js";
 import { showTips } from "./views/tips.js";
 import { complain } from "./views/toast.js";
 import { showWelcome } from "./views/welcome.js";
-import { sentence } from "./words.js";
+import { sentence, when } from "./words.js";
 
 /** Ages and "Today" go stale. */
 const REFRESH_MS = 60_000;
+/** A gateway has usually saved a text by then. Drawing it as waiting would only hold that up, and flicker. */
+const SAVING_MS = 200;
 
 /** @type {string | null | undefined} Whose memos are loaded. A restore brings others. */
 let loadedFor;
 /** @type {string?} */
 let triedLanguageAt = null;
 let isConnected = false;
+/** @type {(() => unknown) | undefined} */
+let earlyPress;
 
 const show = coalesced(async () => {
   if (!isConnected) return;
@@ -59,6 +64,8 @@ const show = coalesced(async () => {
   refreshList();
   refreshEmergency();
   tellNews();
+  earlyPress?.();
+  earlyPress = undefined;
 });
 
 function showTrouble() {
@@ -81,16 +88,28 @@ function showLost(why = LOST) {
   for (const id of ["network", "chat-network"]) showReach(byId(id), undefined);
 }
 
-byId("show-card").onclick = showMyCard;
-byId("add-contact").onclick = () => showAddContact();
-byId("use-here").onclick = () => ask("use_here", {});
-byId("settings").onclick = showSettings;
-byId("emergency").onclick = () => showEmergency();
+/**
+ * A press that comes before the app has started waits for it.
+ * @param {string} id
+ * @param {() => unknown} act
+ */
+function onPress(id, act) {
+  byId(id).onclick = () => (loadedFor === undefined ? (earlyPress = act) : act());
+}
+
+onPress("show-card", showMyCard);
+onPress("add-contact", showAddContact);
+onPress("use-here", () => ask("use_here", {}));
+onPress("settings", showSettings);
+onPress("emergency", showEmergency);
 addEventListener("unhandledrejection", ({ reason }) => isConnected && complain(sentence(reason)));
 addEventListener("hashchange", show);
 onLanguage(show);
 setInterval(show, REFRESH_MS);
 connect(() => {
   isConnected = true;
-  show();
+  if (isSending() && status().gateway) setTimeout(show, SAVING_MS);
+  else show();
 }, showLost);
+// The first date takes as long as all the rest of the list, so it is made while the app starts.
+setTimeout(when, 0, Date.now());

@@ -153,7 +153,7 @@ export function when(ms) {
  * @param {number} b
  */
 function isSameDay(a, b) {
-  return new Date(a).toDateString() === new Date(b).toDateString();
+  return Math.abs(a - b) < 2 * DAY_MS && new Date(a).getDate() === new Date(b).getDate();
 }
 
 /** @param {number} ms */

@@ -129,6 +129,8 @@ impl Phone {
         }
         let names: BTreeMap<_, _> = serde_json::from_str(names).unwrap_or_default();
         self.news.extend(names.into_iter().map(|(name, addresses)| SocketEvent::Resolved(name, addresses)));
+        // Ahead of the first dials, which keep the page busy for a while.
+        self.tell_status();
         Ok(())
     }
 

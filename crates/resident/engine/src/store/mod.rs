@@ -23,6 +23,7 @@ use harbor_client::{Event, RecordKey, Storage, StorageError, Writes};
 use harbor_region::Plan;
 pub use history::Waits;
 pub use profile::Profile;
+use rusqlite::config::DbConfig;
 use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, OptionalExtension, Params, Row, ToSql};
 use serde::Serialize;
@@ -59,6 +60,8 @@ pub struct Store {
 impl Store {
     pub fn open(db: Connection) -> Result<Self, Problem> {
         db.execute_batch(SETTINGS)?;
+        // Or a statement with a `LIMIT ?` is compiled again each time that it runs.
+        db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
         db.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
         let store = Self { db: Rc::new(db), now_ms: Rc::default(), plan: Rc::default() };
         store.migrate()?;

@@ -4,7 +4,7 @@ import { takeUpdate } from "./install.js";
 import { dial } from "./sockets.js";
 import { SITE, isWalkUp, script } from "./way.js";
 
-/** @import {Start, Stop, ToPage, ToWorker} from "./messages.js" */
+/** @import {Stop, ToPage, ToWorker} from "./messages.js" */
 /** @typedef {Extract<ToPage, {ready: true} | {line: string} | {stop: Stop}>} News */
 
 const tabs = otherTabs();
@@ -25,7 +25,7 @@ export function listen(listener) {
   early.splice(0).forEach(listener);
 }
 
-/** @param {ToWorker | Start} message */
+/** @param {ToWorker} message */
 export function post(message) {
   worker?.postMessage(message, "record" in message ? [message.record] : []);
 }
@@ -52,8 +52,8 @@ function start(isReadOnly = false) {
   worker = new Worker(script("engine"), { type: "module" });
   worker.onmessage = ({ data }) => /** @type {ToPage[]} */ (data).forEach(obey);
   worker.onerror = ({ message }) => obey(message ? { stop: "broken", detail: message } : { stop: "unreachable" });
-  post({ isWalkUp, isReadOnly });
   const receiver = worker;
+  started.then(() => receiver.postMessage({ isWalkUp, isReadOnly }));
   (compiled ??= compile()).then((module) => receiver.postMessage({ module }));
 }
 
@@ -107,8 +107,8 @@ document.addEventListener("visibilitychange", () => document.hidden || post({ mo
 addEventListener("pagehide", end);
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
-/** An update goes first, as the worker's downloads would hold it up. */
-export const started = (isWalkUp ? Promise.resolve() : takeUpdate().catch(() => {})).then(() => {
-  tabs?.postMessage("mine");
-  start();
-});
+/** The worker loads meanwhile, but an update goes before it runs, as its downloads would hold that up. */
+export const started = (isWalkUp ? Promise.resolve() : takeUpdate().catch(() => {})).then(() =>
+  tabs?.postMessage("mine"),
+);
+start();

@@ -8,7 +8,7 @@ export type ToWorker =
   // The phone may be on another network now.
   | { moved: true };
 
-// After it comes `{ module }`: the compiled engine, if the page could get it.
+// Before or after it comes `{ module }`: the compiled engine, if the page could get it.
 export type Start = {
   isWalkUp: boolean;
   // The last worker found that the browser takes no write at all.

@@ -1,7 +1,7 @@
 // Which way this phone came in, and the only two scripts that the page may start.
 
 export const isWalkUp = document.querySelector("meta[name=way-in]")?.getAttribute("content") === "walk-up";
-export const SITE = new URL("..", import.meta.url).href;
+export const SITE = new URL(".", location.href).href;
 
 const SCRIPTS = { engine: `${SITE}phone/worker/main.js`, service: `${SITE}service.js` };
 const rules = { createScriptURL: (/** @type {keyof SCRIPTS} */ name) => SCRIPTS[name] };

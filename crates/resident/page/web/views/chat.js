@@ -1,6 +1,6 @@
 // The open conversation: its header and its network line, above the thread and the composer.
 
-import { ask, status } from "../backend.js";
+import { ask, hasStarted, status } from "../backend.js";
 import { showDetails } from "../dialogs/details.js";
 import { showEmergency } from "../dialogs/emergency.js";
 import { byId, coalesced, fill, setText } from "../dom.js";
@@ -29,8 +29,10 @@ export function showReach(line, reach) {
 }
 
 export const refreshChat = coalesced(async () => {
+  if (!hasStarted()) return;
   const [key, target] = [openKey(), takeTarget()];
   if (!key || !status().me) return showNothing();
+  if (thread?.key === key) thread.readAhead();
   const conversation = await ask("open", { contact: key });
   // Their card has come, and with it their true key.
   if (conversation.key !== key && openKey() === key) return followRekey(key, conversation.key, target);

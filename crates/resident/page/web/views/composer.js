@@ -19,6 +19,12 @@ const isTouch = matchMedia("(pointer: coarse)");
 const COMPOSING = 229;
 /** @type {Conversation} */
 let to;
+let unansweredSends = 0;
+
+/** The app has yet to say that it has stored a text. */
+export function isSending() {
+  return unansweredSends > 0;
+}
 
 /**
  * @param {Conversation} conversation
@@ -58,10 +64,12 @@ form.onsubmit = async (/** @type {Event} */ event) => {
   const longest = to.party === "dispatch" || to.party === "caller" ? LONGEST_EMERGENCY_BYTES : LONGEST_TEXT_BYTES;
   problem.textContent = bytesIn(text) > longest ? t("This is too long for one message. Send it in parts.") : "";
   if (problem.textContent) return;
+  const sending = send(key, { text });
+  unansweredSends++;
   write("");
   draft.focus();
   try {
-    await send(key, { text });
+    await sending.finally(() => unansweredSends--);
   } catch (error) {
     problem.textContent = `${t("Not sent")}. ${sentence(error)}`;
     setMemo(`draft ${key}`, [text, memo(`draft ${key}`)].filter(Boolean).join("\n"));

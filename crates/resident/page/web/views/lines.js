@@ -12,6 +12,8 @@ export class Lines {
   revision = -1;
   hasEarlier = false;
   hasLater = false;
+  /** @type {{after: number, reading: Promise<{changes: Message[], revision: number}>} | undefined} */
+  #ahead;
 
   /** @param {string} contact */
   constructor(contact) {
@@ -61,19 +63,33 @@ export class Lines {
     }
   }
 
+  /** Asks now for what the next `catchUp` needs, so that it need not wait for the app. */
+  readAhead() {
+    if (this.revision < 0) return;
+    this.#ahead = { after: this.revision, reading: this.#readChanges() };
+    this.#ahead.reading.catch(() => {});
+  }
+
   /** Returns what has changed, whether or not it lies within the stretch. */
   async catchUp() {
-    const { revision } = status();
-    /** @type {Message[]} */
-    const changes = [];
-    for (let isBehind = this.revision < revision; isBehind;) {
-      const page = await ask("changes", { contact: this.contact, after: changes.at(-1)?.revision ?? this.revision });
-      changes.push(...page);
-      isBehind = page.length === PAGE_ROWS;
-    }
+    const reading = this.#ahead?.after === this.revision ? this.#ahead.reading : this.#readChanges();
+    this.#ahead = undefined;
+    const { changes, revision } = await reading;
     this.revision = Math.max(revision, changes.at(-1)?.revision ?? 0);
     changes.forEach((change) => this.#merge(change));
     return changes;
+  }
+
+  async #readChanges() {
+    const [after, { revision }] = [this.revision, status()];
+    /** @type {Message[]} */
+    const changes = [];
+    for (let isBehind = after < revision; isBehind;) {
+      const page = await ask("changes", { contact: this.contact, after: changes.at(-1)?.revision ?? after });
+      changes.push(...page);
+      isBehind = page.length === PAGE_ROWS;
+    }
+    return { changes, revision };
   }
 
   /** @param {Message} change */

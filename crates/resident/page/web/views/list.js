@@ -1,7 +1,7 @@
 // The list of conversations, with open emergencies on top, and the alarm that points to them. It also shows
 // what a search finds, and at a desk the queue and its plot.
 
-import { ask, status } from "../backend.js";
+import { ask, hasStarted, status } from "../backend.js";
 import { showMyCard } from "../dialogs/card.js";
 import { showAddContact } from "../dialogs/contact.js";
 import { arrange, button, byId, coalesced, el, fill, setText, stepFocus } from "../dom.js";
@@ -27,7 +27,21 @@ const boxes = new Map();
 let plot;
 let [filter, pages, hasMore, shownLook, shownEmpty] = ["new", 1, false, "", ""];
 
+/** @type {(rows: Row[]) => void} */
+let tellChats = () => {};
+
+/** @param {typeof tellChats} listener It hears of a resident's conversations whenever they may have changed. */
+export function onChats(listener) {
+  tellChats = listener;
+}
+
+/** @param {Row[]} rows They stand in until the app has answered. */
+export function drawChats(rows) {
+  draw([{ id: "chats", title: "", rows }]);
+}
+
 export const refreshList = coalesced(async () => {
+  if (!hasStarted()) return;
   const { revision, me, desks } = status();
   if (!me) return;
   const [words, minute] = [search.value.trim(), Math.floor(Date.now() / 60_000)];
@@ -47,6 +61,7 @@ export const refreshList = coalesced(async () => {
   byId("list-more").hidden = !hasMore;
   showEmpty(sections.some(({ rows }) => rows.length > 0) ? "" : words ? "search" : me.is_desk ? "desk" : "new");
   showAlarm(all);
+  tellChats(me.is_desk ? [] : all.map(conversationRow));
   shownLook = look;
 });
 

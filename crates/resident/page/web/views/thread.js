@@ -54,6 +54,10 @@ export class Thread {
     return this.#lines.revision;
   }
 
+  readAhead() {
+    this.#lines.readAhead();
+  }
+
   /** @param {() => Promise<unknown>} work */
   #inTurn(work) {
     const done = this.#turn.then(() => (current === this ? work() : undefined));

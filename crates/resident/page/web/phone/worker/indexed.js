@@ -94,9 +94,11 @@ class Store {
    */
   write(change) {
     return this.#transact(async (stores) => {
-      const owner = await result(stores[0].get("owner"));
-      if (owner !== this.#owner) throw new Halt({ stop: owner === undefined ? "erased" : "elsewhere" });
+      // The change needn't wait for the answer, as the transaction can be aborted until that has been handled.
+      const reading = result(stores[0].get("owner"));
       change(stores);
+      const owner = await reading;
+      if (owner !== this.#owner) throw new Halt({ stop: owner === undefined ? "erased" : "elsewhere" });
     });
   }
 

@@ -67,7 +67,7 @@ async function run({ isWalkUp, isReadOnly }) {
     download("region.plan").catch(unreachable),
     isWalkUp ? undefined : download("names.json").catch(unreachable),
     compiled
-      .then((module) => init(module && { module_or_path: module }))
+      .then((module) => init({ module_or_path: module ?? new URL("phone/built/engine_bg.wasm", SITE) }))
       .catch((error) => (error instanceof TypeError ? unreachable() : Promise.reject(error))),
   ]);
   const phone = Phone.open(
@@ -115,6 +115,7 @@ function halt(error) {
 }
 
 onmessage = ({ data }) => {
-  onmessage = ({ data }) => ("module" in data ? takeModule(data.module) : give(data));
-  run(data).catch(halt);
+  if ("module" in data) takeModule(data.module);
+  else if ("isWalkUp" in data) run(data).catch(halt);
+  else give(data);
 };

@@ -7,6 +7,8 @@ import { FOLDERS, RoomyJournal, findFiles } from "./sqlite.js";
 /** A tab that is running gives way at once. One that the phone has frozen must be closed by hand. */
 const TAKEOVER_MS = 10_000;
 const RETRY_MS = 50;
+/** How often a store that is only read is checked for eviction. The engine takes a turn every 2 s. */
+const CHECK_EVERY_MS = 1500;
 
 /** @returns {Promise<import("./main.js").Disk>} */
 export async function openOpfs() {
@@ -51,13 +53,15 @@ export async function openOpfs() {
     while (performance.now() < ends && !(await hasRoom(STEP_BYTES))) await pause();
   }
   const { database, journal } = await filesIn(root);
-  let probedAt = -Infinity;
+  let [probedAt, checkedAt] = [-Infinity, performance.now()];
 
   return {
     database,
     journal: new RoomyJournal(journal),
     // After an eviction, Firefox has closed the files. In Chromium, writes to them go on succeeding.
     async commit() {
+      if (!database.wasWritten && performance.now() - checkedAt < CHECK_EVERY_MS) return;
+      [database.wasWritten, checkedAt] = [false, performance.now()];
       const isThere = await root.getDirectoryHandle(FOLDERS[0]).then(Boolean, () => false);
       if (!isThere || !succeeds(() => reserve?.getSize())) throw new Halt({ stop: "erased" });
     },

@@ -29,6 +29,10 @@ export class SqliteFile {
   #handle;
   /** @type {number | undefined} Asking the browser is as dear as a read, and SQLite asks at every query. */
   #size;
+  /** @type {Uint8Array | undefined} At every query, SQLite also reads here whether the file has changed. */
+  #firstSector;
+  /** Its owner may clear this. */
+  wasWritten = false;
 
   /** @param {Handle} handle */
   constructor(handle) {
@@ -44,7 +48,15 @@ export class SqliteFile {
    * @param {number} at
    */
   read(bytes, at) {
-    return this.#handle.read(bytes, { at: HEADER_BYTES + at });
+    if (at + bytes.length > SECTOR_BYTES || this.size() < SECTOR_BYTES)
+      return this.#handle.read(bytes, { at: HEADER_BYTES + at });
+    if (!this.#firstSector) {
+      const sector = new Uint8Array(SECTOR_BYTES);
+      this.#handle.read(sector, { at: HEADER_BYTES });
+      this.#firstSector = sector;
+    }
+    bytes.set(this.#firstSector.subarray(at, at + bytes.length));
+    return bytes.length;
   }
 
   /**
@@ -52,13 +64,15 @@ export class SqliteFile {
    * @param {number} at
    */
   write(bytes, at) {
+    this.wasWritten = true;
+    if (at < SECTOR_BYTES) this.#firstSector = undefined;
     if (at + bytes.length > (this.#size ?? 0)) this.#size = undefined;
     if (this.#handle.write(bytes, { at: HEADER_BYTES + at }) !== bytes.length) throw new Error("the phone is full");
   }
 
   /** @param {number} size */
   truncate(size) {
-    this.#size = undefined;
+    this.#size = this.#firstSector = undefined;
     this.#handle.truncate(HEADER_BYTES + size);
   }
 
@@ -79,6 +93,8 @@ export class RoomyJournal {
   #batch = new Uint8Array(BATCH_BYTES);
   /** @type {number | undefined} */
   #batchAt;
+  /** The zeros that count are stored. Nobody need wait for the rest, which the system writes out soon. */
+  #isErased = false;
 
   /** @param {SqliteFile} file */
   constructor(file) {
@@ -101,6 +117,7 @@ export class RoomyJournal {
 
   /** @type {SqliteFile["write"]} */
   write(bytes, at) {
+    this.#isErased = false;
     const isAtEnd = at === this.#size && bytes.length <= BATCH_BYTES;
     if (!isAtEnd || at + bytes.length > (this.#batchAt ?? at) + BATCH_BYTES) this.#writeBatch();
     this.#size = Math.max(this.#size, at + bytes.length);
@@ -111,10 +128,11 @@ export class RoomyJournal {
   /** @param {number} size */
   truncate(size) {
     if (size) this.#writeBatch();
-    this.#batchAt = undefined;
+    [this.#batchAt, this.#isErased] = [undefined, false];
     try {
       if (size) this.#file.truncate(size);
       else this.#erase();
+      this.#isErased = !size;
     } catch {
       this.#file.truncate(size);
     }
@@ -123,7 +141,7 @@ export class RoomyJournal {
 
   flush() {
     this.#writeBatch();
-    this.#file.flush();
+    if (!this.#isErased) this.#file.flush();
   }
 
   /** A batch that is refused is kept, as SQLite rolls back from it, and no flush may succeed without it. */

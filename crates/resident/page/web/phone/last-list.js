@@ -1,0 +1,54 @@
+// The top of the list as it last was, which a prepared phone shows while its engine starts.
+
+import { hasStarted, status } from "../backend.js";
+import { byId, coalesced } from "../dom.js";
+import { language, setLanguage } from "../language.js";
+import { openKey } from "../route.js";
+import { showReach } from "../views/chat.js";
+import { drawChats, onChats } from "../views/list.js";
+import { SITE, isWalkUp } from "./way.js";
+
+/** @import {Row} from "../views/row.js" */
+
+/** More than a phone's screen holds. */
+const MOST_ROWS = 12;
+/** The name of both the cache and its one entry. */
+const NAME = `${SITE}last-list`;
+
+/** Empty for no copy. */
+let wanted = "";
+/** @type {string | undefined} */
+let kept;
+
+/** An older copy may hold words that have been erased since, so it goes even if there is no room for a newer. */
+const keep = coalesced(async () => {
+  if (wanted === kept) return;
+  kept = wanted;
+  const forget = () => caches.delete(NAME).catch(() => {});
+  const put = async () => (await caches.open(NAME)).put(NAME, new Response(kept));
+  await (kept ? put().catch(forget) : forget());
+});
+
+async function showLast() {
+  const isBlank = () => !hasStarted() && !byId("trouble").textContent && !openKey();
+  const text = await (await caches.match(NAME, { cacheName: NAME }))?.text();
+  if (!text) return;
+  /** @type {{language: string, rows: Row[]}} */
+  const last = JSON.parse(text);
+  if (last.language !== language && isBlank()) await setLanguage(last.language);
+  if (!isBlank()) return;
+  drawChats(last.rows);
+  showReach(byId("network"), undefined);
+  byId("app").hidden = false;
+}
+
+if (!isWalkUp && globalThis.caches) {
+  // Another version's rows may not fit. The true ones follow in any case.
+  showLast().catch(() => {});
+  onChats((rows) => {
+    // "5:30 PM" would be untrue on another day.
+    const top = rows.slice(0, MOST_ROWS).map((row) => ({ ...row, time: "" }));
+    wanted = status().room === "ample" && top.length > 0 ? JSON.stringify({ language, rows: top }) : "";
+    keep();
+  });
+}
