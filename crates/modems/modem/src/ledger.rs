@@ -35,6 +35,8 @@ pub struct Ledger {
     open_until: Instant,
     /// Of all lumps, some of which may have lapsed.
     sum: Duration,
+    /// No lump lapses before this, so most readings need not look at them.
+    whole_until: Instant,
 }
 
 impl Ledger {
@@ -46,6 +48,7 @@ impl Ledger {
             lumps: VecDeque::new(),
             open_until: Instant::ZERO,
             sum: Duration::ZERO,
+            whole_until: Instant::ZERO,
         }
     }
 
@@ -65,6 +68,7 @@ impl Ledger {
         }
         self.sum += airtime;
         let lapses = self.lumps.back().map_or(Instant::ZERO, |lump| lump.0).max(end + self.window);
+        self.whole_until = self.whole_until.min(lapses);
         match self.lumps.back_mut() {
             Some(lump) if end < self.open_until => *lump = (lapses, lump.1 + airtime),
             _ => {
@@ -76,13 +80,20 @@ impl Ledger {
 
     /// Forgets what has lapsed. No answer depends on it, but they come more quickly.
     pub fn expire(&mut self, now: Instant) {
+        if now < self.whole_until {
+            return;
+        }
         while let Some((_, airtime)) = self.lumps.pop_front_if(|lump| lump.0 <= now) {
             self.sum -= airtime;
         }
         self.lumps.shrink_to(4 * self.lumps.len());
+        self.whole_until = self.lumps.front().map_or(now + self.window, |lump| lump.0);
     }
 
     pub fn spent(&self, now: Instant) -> Duration {
+        if now < self.whole_until {
+            return self.sum;
+        }
         self.sum - self.lumps.iter().take_while(|lump| lump.0 <= now).map(|lump| lump.1).sum()
     }
 
@@ -114,6 +125,6 @@ impl Ledger {
         self.allowance = statement.allowance;
         self.lumps = statement.lumps.iter().map(|lump| (now + lump.lapses_in, lump.airtime)).collect();
         self.sum = statement.lumps.iter().map(|lump| lump.airtime).sum();
-        self.open_until = Instant::ZERO;
+        (self.open_until, self.whole_until) = (Instant::ZERO, Instant::ZERO);
     }
 }

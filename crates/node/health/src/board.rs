@@ -2,6 +2,7 @@
 //!
 //! No wall clock comes into it. A record travels with its age, and the one that was made last wins.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_carrier::{ContactState, SegmentId};
 use harbor_region::{NodeId, NodeKeys, NodeKind};
-use harbor_routing::{CarrierId, Graph, PortId};
+use harbor_routing::{CarrierId, Graph, Hop, PortId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,15 @@ impl Heard {
     }
 }
 
+/// How well this node knows the health of the others.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct HealthStatus {
+    /// Nodes whose record it holds, itself included.
+    pub heard: u64,
+    pub overdue: u64,
+    pub median_age_s: u64,
+}
+
 #[derive(Clone)]
 pub(crate) struct Entry {
     /// On this node's clock, which may have begun later.
@@ -62,6 +72,8 @@ pub(crate) struct Entry {
     /// It came over the air from a node that wants it passed on there.
     is_wanted_afar: bool,
     record: Bytes,
+    /// Set when it is kept.
+    overdue_after: Duration,
 }
 
 pub struct Board {
@@ -90,6 +102,10 @@ fn millis(at: Instant) -> i64 {
 impl Entry {
     pub fn age(&self, now: Instant) -> Duration {
         Duration::from_millis((millis(now) - self.made_ms).try_into().unwrap_or(0))
+    }
+
+    fn is_old(&self, now: Instant) -> bool {
+        self.age(now) > self.overdue_after
     }
 
     fn item(&self, now: Instant, node: NodeId, flag: bool) -> Item {
@@ -131,6 +147,9 @@ impl Board {
     pub fn handle_graph(&mut self, graph: Arc<Graph>) {
         (self.graph, self.links, self.airs, self.due) = (graph, BTreeMap::new(), Vec::new(), BTreeSet::new());
         self.next_record = self.next_record.map(|_| Instant::ZERO);
+        for (&node, entry) in &mut self.entries {
+            entry.overdue_after = overdue_after(&self.graph, node, entry);
+        }
     }
 
     /// True when the driver should [`Self::publish`] again.
@@ -149,25 +168,51 @@ impl Board {
             None => (self.rng.random(), 0),
         };
         let record = Bytes::copy_from_slice(&record.encode());
-        let entry =
-            Entry { made_ms: millis(now), edition, serial, by_radio: false, is_wanted_afar: false, record };
+        let entry = Entry {
+            made_ms: millis(now),
+            edition,
+            serial,
+            by_radio: false,
+            is_wanted_afar: false,
+            record,
+            overdue_after: Duration::ZERO,
+        };
         self.keep(self.me, entry, None);
         self.next_record = Some(now + RECORD_EVERY);
     }
 
     pub fn heard(&self, now: Instant) -> Vec<Heard> {
-        let linked = self.entries.keys().filter(|&&node| self.is_linked(now, node));
-        let ports = linked.flat_map(|&node| self.graph.ports_of(node));
-        let near = BTreeSet::from_iter(ports.flat_map(|&port| self.graph.neighbours(port)));
+        let is_far = self.farness(now);
         let heard = |(&node, entry): (&NodeId, &Entry)| Heard {
             node,
             age: entry.age(now),
-            overdue_after: self.overdue_after(node, entry),
+            overdue_after: entry.overdue_after,
             by_radio: entry.by_radio,
-            is_far: entry.by_radio && !self.graph.ports_of(node).iter().any(|port| near.contains(port)),
+            is_far: is_far(node, entry),
             record: entry.record.clone(),
         };
         self.entries.iter().map(heard).collect()
+    }
+
+    /// The sum of [`Self::heard`], for a small part of its cost.
+    pub fn status(&self, now: Instant) -> HealthStatus {
+        let is_far = LazyCell::new(|| self.farness(now));
+        let overdue = self.entries.iter().filter(|&(&node, entry)| entry.is_old(now) && !is_far(node, entry));
+        let mut ages = Vec::from_iter(self.entries.values().map(|entry| entry.age(now).as_secs()));
+        let heard = ages.len();
+        let median_age_s = if heard == 0 { 0 } else { *ages.select_nth_unstable(heard / 2).1 };
+        HealthStatus { heard: heard as u64, overdue: overdue.count() as u64, median_age_s }
+    }
+
+    /// Tells whether a record takes several radio hops to reach a node that links join to this one.
+    fn farness(&self, now: Instant) -> impl Fn(NodeId, &Entry) -> bool {
+        let mut is_near = vec![false; self.graph.plan().region.nodes.len()];
+        let linked = self.entries.iter().filter(|(_, entry)| !entry.by_radio && !entry.is_old(now));
+        for &from in linked.flat_map(|(&node, _)| self.graph.ports_of(node)) {
+            let peers = self.graph.neighbours(from).map(|to| self.graph.contact(Hop { from, to }).peer);
+            peers.for_each(|peer| is_near[peer.index()] = !self.graph.ports_of(peer).is_empty());
+        }
+        move |node, entry| entry.by_radio && !is_near[node.index()]
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -244,6 +289,7 @@ impl Board {
                 by_radio: is_air || flag,
                 is_wanted_afar: is_air && flag,
                 record,
+                overdue_after: Duration::ZERO,
             };
             // The same record comes back a little younger or older, as its time on the way is not counted.
             let is_same = |held: &Entry| held.serial == serial && held.record == entry.record;
@@ -280,7 +326,8 @@ impl Board {
         (!items.is_empty()).then(|| self.cipher.seal(self.me, self.rng.random(), &items))
     }
 
-    fn keep(&mut self, node: NodeId, entry: Entry, came_by: Option<PortId>) -> Entry {
+    fn keep(&mut self, node: NodeId, mut entry: Entry, came_by: Option<PortId>) -> Entry {
+        entry.overdue_after = overdue_after(&self.graph, node, &entry);
         for (&port, owed) in &mut self.links {
             _ = if Some(port) == came_by { owed.remove(&node) } else { owed.insert(node) };
         }
@@ -366,16 +413,15 @@ impl Board {
     }
 
     fn is_linked(&self, now: Instant, node: NodeId) -> bool {
-        self.entries.get(&node).is_some_and(|entry| !entry.by_radio) && self.is_fresh(now, node)
+        self.entries.get(&node).is_some_and(|entry| !entry.by_radio && !entry.is_old(now))
     }
 
     fn is_fresh(&self, now: Instant, node: NodeId) -> bool {
-        self.entries.get(&node).is_some_and(|entry| entry.age(now) <= self.overdue_after(node, entry))
+        self.entries.get(&node).is_some_and(|entry| !entry.is_old(now))
     }
+}
 
-    fn overdue_after(&self, node: NodeId, entry: &Entry) -> Duration {
-        let ports =
-            self.graph.ports_of(node).iter().filter(|&&port| entry.by_radio && self.graph.is_metered(port));
-        PATIENCE_TURNS * ports.map(|&port| air::period(&self.graph, port)).max().unwrap_or(RECORD_EVERY)
-    }
+fn overdue_after(graph: &Graph, node: NodeId, entry: &Entry) -> Duration {
+    let ports = graph.ports_of(node).iter().filter(|&&port| entry.by_radio && graph.is_metered(port));
+    PATIENCE_TURNS * ports.map(|&port| air::period(graph, port)).max().unwrap_or(RECORD_EVERY)
 }

@@ -17,5 +17,5 @@ mod record;
 mod rider;
 mod wire;
 
-pub use board::{Board, Heard};
+pub use board::{Board, HealthStatus, Heard};
 pub use record::{Battery, Record, Trouble};

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_health::{Battery, Heard, Record};
-use serde::{Deserialize, Serialize};
+use harbor_health::{Battery, Record};
 
 use crate::Status;
 
@@ -17,26 +16,6 @@ pub struct Machine {
     pub battery: Option<Battery>,
     /// As in [`Record::hindrance`].
     pub hindrance: u8,
-}
-
-/// How well this node knows the health of the others.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct HealthStatus {
-    /// Nodes whose record it holds, itself included.
-    pub heard: u64,
-    pub overdue: u64,
-    pub median_age_s: u64,
-}
-
-impl HealthStatus {
-    pub(crate) fn of(mut heard: Vec<Heard>) -> Self {
-        heard.sort_unstable_by_key(|heard| heard.age);
-        Self {
-            heard: heard.len() as u64,
-            overdue: heard.iter().filter(|heard| heard.is_overdue()).count() as u64,
-            median_age_s: heard.get(heard.len() / 2).map_or(0, |heard| heard.age.as_secs()),
-        }
-    }
 }
 
 pub(crate) fn record(status: &Status, machine: Machine, plan_serial: u64, uptime: Duration) -> Record {

@@ -33,9 +33,10 @@ use bulletins::Bulletins;
 use rollout::Rollout;
 use stick::Stick;
 
+pub use harbor_health::HealthStatus;
 pub use harbor_node::{AppConnection, StoreStatus};
 pub use harbor_stream::WIRE_VERSION as LINK_VERSION;
-pub use health::{HealthStatus, Machine};
+pub use health::Machine;
 pub use io::{Config, Input, Output};
 pub use rollout::Adoption;
 pub use status::{LinkStatus, Status};
@@ -210,6 +211,11 @@ impl<D: Disk> Stack<D> {
     }
 
     pub fn status(&self, now: Instant) -> Status {
+        Status { health: self.board.borrow().status(now), ..self.own_status(now) }
+    }
+
+    /// Without the health of others, which takes a walk over the whole region.
+    fn own_status(&self, now: Instant) -> Status {
         let (mut node, mut radio) = (self.node.status(), self.radio.stats(now));
         let bulletins = self.bulletins.spread.borrow().stats(now);
         bulletins::account(&bulletins, &mut radio.air_bytes);
@@ -230,7 +236,7 @@ impl<D: Disk> Stack<D> {
             node,
             links: links.collect(),
             radio,
-            health: HealthStatus::of(self.heard(now)),
+            health: HealthStatus::default(),
             bulletins,
             plan_problems: self.rollout.problems(),
         }
@@ -253,7 +259,7 @@ impl<D: Disk> Stack<D> {
 
     fn publish_health(&mut self, now: Instant) {
         let record =
-            health::record(&self.status(now), self.machine, self.config.plan.serial, now - self.opened);
+            health::record(&self.own_status(now), self.machine, self.config.plan.serial, now - self.opened);
         self.board.get_mut().publish(now, record);
     }
 

@@ -1,6 +1,7 @@
 //! What a metered hop costs, as a price in idle hops: its sender's part, and its receiver's.
 
 use harbor_carrier::Capacity;
+use harbor_region::NodeId;
 
 use super::{BLOCKED, DEAREST, Label, Search, Terms, View};
 use crate::graph::{Hop, Layout, PortId};
@@ -61,6 +62,10 @@ impl Search<'_> {
         if is_clean && port.reaches_all && port.node != me {
             self.entered[port.segment] = self.entered[port.segment].min(cost);
         }
+        let [gathered, scattered] = [1.0, SCATTER_FACTOR].map(|factor| start + cost_of(quote.price * factor));
+        if cost.min(if gathers { gathered } else { cost }) >= self.ceilings[port.segment] {
+            return;
+        }
         let next = Label {
             travel_s: label.travel_s + hop_s as f32,
             backlog_s: label.backlog_s.max(quote.wait_s as f32),
@@ -71,8 +76,8 @@ impl Search<'_> {
         for (place, to) in graph.neighbours(from).enumerate() {
             let (hop, node) = (Hop { from, to }, graph.port(to).node);
             let cost = match gathers && graph.ports_of(node).len() == 1 {
-                true if to.index() % twins == usize::from(port.rank) => start + cost_of(quote.price),
-                true => start + cost_of(quote.price * SCATTER_FACTOR),
+                true if to.index() % twins == usize::from(port.rank) => gathered,
+                true => scattered,
                 false => cost,
             };
             if self.labels[node.index()].is_some_and(|known| known.cost <= cost) {
@@ -82,6 +87,10 @@ impl Search<'_> {
             let price = self.receiver_price(hop, crowds.map(|crowds| crowds[place]))
                 + COMPLAINT_PRICE * f64::from(complaints).powi(2);
             self.relax(hop, Label { cost: cost + penalty + cost_of(price), ..next }, penalty == BLOCKED);
+        }
+        if port.reaches_all {
+            let known = |node: &NodeId| self.labels[node.index()].map_or(u64::MAX, |label| label.cost);
+            self.ceilings[port.segment] = layout.spec.members.iter().map(known).max().unwrap_or(0);
         }
     }
 

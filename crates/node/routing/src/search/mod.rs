@@ -121,6 +121,8 @@ struct Search<'a> {
     /// By segment: what waits at all its ports, and the least cost at which all have been reached.
     shared_s: Vec<f64>,
     entered: Vec<u64>,
+    /// By segment: no member's label costs more, so a dearer sender can improve none.
+    ceilings: Vec<u64>,
 }
 
 impl Class {
@@ -191,7 +193,8 @@ impl<'a> Search<'a> {
             quotes[port.index()] = Some(report.load.quote(graph.segment(port), class.tier, 0.0));
         }
         let (labels, entered) = (vec![None; view.reach.len()], vec![u64::MAX; graph.segments.len()]);
-        Self { view, class, labels, open: BinaryHeap::new(), records, quotes, shared_s, entered }
+        let (open, ceilings) = (BinaryHeap::new(), entered.clone());
+        Self { view, class, labels, open, records, quotes, shared_s, entered, ceilings }
     }
 
     fn leave(&mut self, node: NodeId, label: Label) {
