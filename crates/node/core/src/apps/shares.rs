@@ -50,8 +50,14 @@ const OVERHEAD_BYTES: f64 = 12.0;
 /// A desk that the plan lists answers a whole district. It draws on no pool.
 const DESK_FACTOR: f64 = 50.0;
 
-/// After this long a call is a first one again, and replies that were earned are stale.
+/// After this long, replies that were earned are stale.
 const CALL_MEMORY: Duration = Duration::from_secs(3600);
+
+/// A key's calls count as first ones up to this many bytes in each such time. It is about the longest call, so a
+/// flood of keys gains nothing by it, and a resident's few short calls lose nothing to one.
+const FIRST_CALL_BYTES: f64 = 320.0;
+/// A key is held to owe at most this many times as much.
+const MOST_CALLS_OWED: f64 = 8.0;
 
 /// Keeps the table under 1 MiB. While it is full, newcomers count as heavy senders.
 const MAX_ACCOUNTS: usize = 14_000;
@@ -73,6 +79,7 @@ struct Account {
     /// Texts, receipts and bulk.
     bytes: [Instant; 3],
     calls: Instant,
+    /// When its calls are forgotten, at `FIRST_CALL_BYTES` in each `CALL_MEMORY`.
     has_called_until: Instant,
     /// Each emergency that a resident is handed earns one reply and one urgent receipt.
     replies: u32,
@@ -131,9 +138,9 @@ impl Ledger {
         let mut is_further = false;
         let (standing, class) = match kind {
             Kind::Emergency => {
-                let until = std::mem::replace(&mut self.account.has_called_until, self.now + CALL_MEMORY);
-                is_further = self.is_untracked || self.now < until;
-                match self.charge_call(cost, is_further) {
+                let owed = self.count_call(cost);
+                is_further = owed > 1.0;
+                match self.charge_call(cost, owed) {
                     Some(deferral) => return (Standing::Fresh, deferral),
                     None => (Standing::Demoted, 0),
                 }
@@ -162,7 +169,15 @@ impl Ledger {
                     || FIRST_CALLS.charge(self.now, &mut self.pools.urgent_receipts, cost).is_some())
     }
 
-    fn charge_call(&mut self, cost: f64, is_further: bool) -> Option<Duration> {
+    /// What the key has lately called, with this call, in units of `FIRST_CALL_BYTES`.
+    fn count_call(&mut self, cost: f64) -> f64 {
+        let before = (self.account.has_called_until - self.now).div_duration_f64(CALL_MEMORY);
+        let owed = (before + (cost / FIRST_CALL_BYTES).min(1.0)).min(MOST_CALLS_OWED);
+        self.account.has_called_until = self.now + CALL_MEMORY.mul_f64(owed);
+        if self.is_untracked { MOST_CALLS_OWED } else { owed }
+    }
+
+    fn charge_call(&mut self, cost: f64, owed: f64) -> Option<Duration> {
         let mut account = self.account;
         let (meter, pool) = if account.replies > 0 {
             account.replies -= 1;
@@ -173,8 +188,10 @@ impl Ledger {
                 &mut account.calls,
                 if self.is_desk { 1.0 / DESK_FACTOR } else { 1.0 },
             )?;
-            match is_further {
-                true => (FURTHER_CALLS, &mut self.pools.further_calls),
+            // The more a key has called, the sooner it stops, so the pool always has room for those who have called less.
+            let limit_s = FURTHER_CALLS.limit_s * (2.0 / owed).min(1.0);
+            match owed > 1.0 {
+                true => (Meter { limit_s, ..FURTHER_CALLS }, &mut self.pools.further_calls),
                 false => (FIRST_CALLS, &mut self.pools.first_calls),
             }
         };
@@ -300,6 +317,20 @@ mod tests {
         assert!(urgent.count() * 250 < 36_000, "of 600 kB");
         assert_ne!(send(&mut shares, 2400, 0, Kind::Emergency, 250), UNSTAMPED);
         assert_eq!(send(&mut shares, 2400, 200, Kind::Emergency, 250), UNSTAMPED);
+    }
+
+    #[test]
+    fn a_flood_of_callers_demotes_no_residents_second_call_short_or_long() {
+        let mut shares = Shares::default();
+        for at_s in 0..2400 {
+            send(&mut shares, at_s.into(), at_s % 200, Kind::Emergency, 250);
+            if at_s >= 1000 && at_s % 200 == 0 {
+                for (key, bytes) in [(at_s, 40), (at_s + 1, 250)].repeat(2) {
+                    let (standing, _) = send(&mut shares, at_s.into(), key, Kind::Emergency, bytes);
+                    assert_eq!(standing, Standing::Fresh, "{bytes} B at {at_s} s");
+                }
+            }
+        }
     }
 
     #[test]
