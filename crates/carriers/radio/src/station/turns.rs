@@ -27,6 +27,9 @@ const LEAST_TURN_FRAMES: u32 = 3;
 const EMERGENCY_TURN: Duration = Duration::from_millis(1300);
 /// Urgent receipts are in the way of emergencies, so they have about one.
 const RECEIPT_TURN: Duration = Duration::from_millis(700);
+/// Where frames are small, an urgent turn may still hold as much as the longest emergency does. Each short bundle
+/// would otherwise pay for a poll and an answer of its own.
+const LEAST_URGENT_BYTES: usize = 320;
 /// A frame's header and check take no more than one part in so many.
 const HEADER_SHARE: usize = 16;
 
@@ -148,9 +151,10 @@ impl Station {
 
     pub(super) fn turn_frames(&self, to: Member, lane: Lane) -> u32 {
         let can_cut_in = self.traits.can_cut_in && !self.neighbours[&to].has_hidden_terminals;
+        let urgent = ((LEAST_URGENT_BYTES / self.spec.most_bytes) as u32).clamp(1, self.traits.most_frames);
         let (longest, least) = match lane {
-            Lane::Emergency => (EMERGENCY_TURN, 1),
-            Lane::UrgentReceipt => (RECEIPT_TURN, 1),
+            Lane::Emergency => (EMERGENCY_TURN, urgent),
+            Lane::UrgentReceipt => (RECEIPT_TURN, urgent),
             Lane::Text | Lane::Receipt if can_cut_in => (TURN, LEAST_TURN_FRAMES),
             _ => (UNBROKEN_TURN, LEAST_TURN_FRAMES),
         };

@@ -24,6 +24,8 @@ const BY_IP_S: [u64; 3] = [3, 10, 10];
 const BY_AIR_S: [u64; 3] = [20, 60, 600];
 /// With no sign of a loss, a copy is only a probe, and waits this many times longer.
 const PROBE_FACTOR: u32 = 5;
+/// And at least as long as the scarcest port takes to earn the duty for so many copies, which is 90 s at the usual duty.
+const PROBE_TOLLS: u32 = 32;
 const LONGEST_BY_IP: Duration = Duration::from_secs(900);
 const LONGEST_BY_AIR: Duration = Duration::from_secs(4 * 3600);
 
@@ -189,8 +191,12 @@ impl Repair {
         }
         let (is_suspect, is_likely_lost) =
             (loss.is_some() || !has_route, loss.is_some_and(|loss| loss.lasts) || !has_route);
-        let patience =
-            backoff(BY_AIR_S[class_of(entry)], entry.tries) * if is_suspect { 1 } else { PROBE_FACTOR };
+        let mut first_wait = Duration::from_secs(BY_AIR_S[class_of(entry)]);
+        if !is_suspect {
+            let toll = cx.routes.toll(now, Journey { sealed_bytes: OVERHEAD_BYTES, ..journey });
+            first_wait = (first_wait * PROBE_FACTOR).max(toll * PROBE_TOLLS);
+        }
+        let patience = backoff(first_wait.as_secs(), entry.tries);
         let busy_until = match cx.routes.quiet_since() {
             _ if is_likely_lost || entry.lane.is_urgent() => since,
             Some(quiet) => clock.second(quiet).max(self.slow_receipt_at),

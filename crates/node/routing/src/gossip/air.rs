@@ -265,7 +265,8 @@ impl Air {
             return None;
         }
         let (segment, bytes) = (graph.segment(self.port), most_bytes - room);
-        let duty_s = (bytes as f64 + FRAMING_BYTES) / segment.lasting_bytes_per_s();
+        let duty_s =
+            segment.airtime(bytes).as_secs_f64() * segment.bytes_per_s / segment.lasting_bytes_per_s();
         self.duty_used_until = self.duty_used_until.max(now) + Duration::from_secs_f64(duty_s / SHARE);
         self.count_heard(now, graph, bytes);
         Some(message)

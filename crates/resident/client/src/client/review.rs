@@ -121,7 +121,9 @@ impl<S: Storage> Client<S> {
         let oldest = self.outbox.all_of(conversation.handle).find(|(_, message, _)| !message.is_expired);
         let age = oldest.map_or(waited, |(_, message, _)| waited.max(now - message.sent));
         let is_stuck = waited >= patience && sending.since_offer(now) >= offer_gap(sending, age, outlook);
+        // While messages wait too, an offer that waits is no more lost than they are.
         let renews = wants_renewal(now, sending)
+            && !(is_waiting && sending.offer.is_some())
             && (outlook == Outlook::Fast
                 || sending.count - sending.offered_at_count >= SLOW_RENEWAL_MESSAGES);
         if is_waiting {
@@ -134,14 +136,12 @@ impl<S: Storage> Client<S> {
     }
 }
 
-/// Offers come each time that the `age` of the oldest message with no receipt has doubled, however many others are
-/// sent or settled meanwhile. Over radio they begin at fourfold ages, or those for a slow emergency would take the air
-/// that it needs.
+/// Offers come each time that the `age` of the oldest message with no receipt has grown fourfold, and later twofold,
+/// however many others are sent or settled meanwhile. More would take the air that the messages need. That holds with
+/// a fast outlook too, as it is only of their home, which may send all on by radio.
 fn offer_gap(sending: &Sending, age: Duration, outlook: Outlook) -> Duration {
-    if outlook == Outlook::Fast {
-        return age / 2;
-    }
-    let least = if sending.offer.is_some() { SLOW_ANSWER } else { Duration::ZERO };
+    let least =
+        if sending.offer.is_some() && outlook != Outlook::Fast { SLOW_ANSWER } else { Duration::ZERO };
     (age * 3 / 4).min(SLOW_PATIENCE).max(age / 2).max(least)
 }
 
