@@ -66,6 +66,8 @@ pub enum ToNode {
         sealed: Bytes,
         replaces: bool,
     },
+    /// The app has new keys, so it is handed again whatever it has declined.
+    Reconsider,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,8 +27,12 @@ impl Call {
     pub const TICKETED: u8 = 0xF1;
     /// And of one that a public key follows. No other emergency begins with either.
     pub const KEYED: u8 = 0xF2;
+    /// The first bytes of a desk's word to a caller.
+    pub const TO_CALLER: [u8; 2] = [0xE0, 0x02];
     /// A node sends a call on to another desk once an attached dispatcher has left it this long.
     pub const UNANSWERED: Duration = Duration::from_secs(15);
+    /// An answer stops yielding to emergencies at this age, which leaves it half a minute to arrive within one.
+    pub const ANSWER_OVERDUE: Duration = Duration::from_secs(25);
 
     pub fn of(envelope: &Envelope) -> Option<Self> {
         let (tried, sealed) = Self::split(envelope.kind, &envelope.sealed)?;
@@ -37,6 +41,11 @@ impl Call {
 
     pub fn is_call(kind: Kind, sealed: &[u8]) -> bool {
         Self::split(kind, sealed).is_some()
+    }
+
+    /// Whether it tells a caller that a desk shows their call.
+    pub fn is_answer(kind: Kind, sealed: &[u8]) -> bool {
+        kind == Kind::UrgentReceipt && sealed.starts_with(&Self::TO_CALLER)
     }
 
     fn split(kind: Kind, bytes: &[u8]) -> Option<(&[u8], &[u8])> {

@@ -16,6 +16,7 @@ const MOST_CALLS: usize = 8;
 pub(crate) struct Dispatch {
     pub desks: Vec<ResidentId>,
     pub newcomers: Vec<ResidentId>,
+    pub unattended: Vec<ResidentId>,
 }
 
 /// The checker wants each call shown. So one desk stays, though others may leave for good, and no caller leaves or
@@ -43,7 +44,8 @@ pub(crate) fn draw(
         let text = dice.pick(&["help", "The water is at the door, and my father can't walk"]).to_owned();
         Step { at: dice.time(storm), action: Action::Call(Notice { id, from, text }) }
     };
-    (Dispatch { desks, newcomers }, (0..MOST_CALLS).map(call).collect())
+    let unattended = desks.iter().copied().filter(|desk| desk.0 % 2 == 1).collect();
+    (Dispatch { desks, newcomers, unattended }, (0..MOST_CALLS).map(call).collect())
 }
 
 /// Every caller must have an answer by the end of the calm.

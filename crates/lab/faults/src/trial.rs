@@ -89,7 +89,8 @@ impl Trial {
         steps.sort_by_key(|step| step.at);
         let mut scenario =
             Scenario::new(self.region.clone(), self.residents.clone(), self.contacts.clone(), steps);
-        Dispatch { desks: scenario.desks, newcomers: scenario.newcomers } = self.dispatch.clone();
+        Dispatch { desks: scenario.desks, newcomers: scenario.newcomers, unattended: scenario.unattended } =
+            self.dispatch.clone();
         Script { scenario, settings: self.settings.clone() }
     }
 

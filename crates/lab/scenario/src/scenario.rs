@@ -20,6 +20,7 @@ pub const RESIDENTS_FILE: &str = "residents.csv";
 const CONTACTS_FILE: &str = "contacts.csv";
 const DESKS_FILE: &str = "desks.csv";
 const NEWCOMERS_FILE: &str = "newcomers.csv";
+const UNATTENDED_FILE: &str = "unattended.csv";
 const TIMELINE_FILE: &str = "timeline.jsonl";
 
 #[derive(Clone, Debug)]
@@ -32,6 +33,8 @@ pub struct Scenario {
     pub desks: Vec<ResidentId>,
     /// Their apps are made at their first move, and have only the plan.
     pub newcomers: Vec<ResidentId>,
+    /// The dispatchers whose apps run with nobody there. The others look at each call as it is shown.
+    pub unattended: Vec<ResidentId>,
     steps: Steps,
 }
 
@@ -71,6 +74,7 @@ impl Scenario {
             contacts,
             desks: Vec::new(),
             newcomers: Vec::new(),
+            unattended: Vec::new(),
             steps: Steps::Memory(steps.into()),
         }
     }
@@ -87,12 +91,14 @@ impl Scenario {
         let contacts = people::read_contacts(&folder.join(CONTACTS_FILE), &names)?;
         let desks = people::read_names(&folder.join(DESKS_FILE), &names)?;
         let newcomers = people::read_names(&folder.join(NEWCOMERS_FILE), &names)?;
+        let unattended = people::read_names(&folder.join(UNATTENDED_FILE), &names)?;
         Ok(Self {
             region,
             residents,
             contacts,
             desks,
             newcomers,
+            unattended,
             steps: Steps::File(folder.join(TIMELINE_FILE)),
         })
     }
@@ -185,7 +191,11 @@ impl Scenario {
         people::write_rows(&folder.join(RESIDENTS_FILE), ["name", "home"], homes)?;
         let pairs = self.contacts.iter().map(|&(a, b)| [a, b].map(|who| &*self.residents[who.index()].name));
         people::write_rows(&folder.join(CONTACTS_FILE), ["a", "b"], pairs)?;
-        for (file, listed) in [(DESKS_FILE, &self.desks), (NEWCOMERS_FILE, &self.newcomers)] {
+        for (file, listed) in [
+            (DESKS_FILE, &self.desks),
+            (NEWCOMERS_FILE, &self.newcomers),
+            (UNATTENDED_FILE, &self.unattended),
+        ] {
             let (path, names) =
                 (folder.join(file), listed.iter().map(|who| [&*self.residents[who.index()].name]));
             if !listed.is_empty() {

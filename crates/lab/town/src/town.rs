@@ -51,6 +51,8 @@ struct App {
     slot: Option<u32>,
     timer: Option<Instant>,
     awaits_drive: bool,
+    /// A person sees each call that it shows.
+    is_attended: bool,
 }
 
 #[derive(Clone)]
@@ -146,7 +148,16 @@ impl Town {
                 town.links[home.index()].apps.insert(app);
                 town.unattached.insert(app);
             }
-            town.apps.push(App { resident, client, at, slot: None, timer: None, awaits_drive: false });
+            let is_attended = !scenario.unattended.contains(&resident);
+            town.apps.push(App {
+                resident,
+                client,
+                at,
+                slot: None,
+                timer: None,
+                awaits_drive: false,
+                is_attended,
+            });
         }
         Ok(towns)
     }
@@ -341,6 +352,9 @@ impl Town {
 
     fn drive_app(&mut self, now: Instant, index: usize) -> Result<(), Error> {
         let app = &mut self.apps[index];
+        if app.is_attended {
+            app.client.attend()?;
+        }
         app.client.drive(now)?;
         while let Some(body) = app.client.poll_packet() {
             if let (Some(node), Some(slot)) = (app.at, app.slot) {

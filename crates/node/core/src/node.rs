@@ -154,6 +154,7 @@ impl<D: Disk> Node<D> {
         self.transit.listen(context!(self, now), &mut self.apps, &mut self.whereabouts, carriers);
         self.sweep.drive(context!(self, now), &mut self.apps, &mut self.whereabouts);
         for _ in 0..MAX_ROUNDS {
+            self.apps.answers.review(context!(self, now));
             self.transit.forward(context!(self, now), &mut self.apps, &mut self.whereabouts);
             while let Some(app) = self.whereabouts.poll_superseded() {
                 self.apps.supersede(context!(self, now), app);

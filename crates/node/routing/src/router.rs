@@ -234,6 +234,14 @@ impl Router {
         self.topology.is_suspect(hop)
     }
 
+    /// Takes tickets out of a lane's queues.
+    pub fn withdraw(&mut self, lane: Lane, leaves: impl Fn(Ticket) -> bool) {
+        let hops = self.queues.iter().filter(|(_, queue)| queue.lane == lane).map(|(hop, _)| hop);
+        for hop in Vec::from_iter(hops) {
+            self.queues.extract(&self.topology.graph, hop, lane, |waiting| leaves(waiting.ticket));
+        }
+    }
+
     /// A ticket that was queued, and whose first hop is gone with no other to take its place.
     pub fn poll_stranded(&mut self) -> Option<Ticket> {
         self.stranded.pop().or_else(|| {

@@ -107,6 +107,10 @@ pub enum CallEvent {
 
     /// This and the rest are for dispatchers. No event about a call comes before this one.
     Shown(Box<ShownCall>),
+    /// Nobody attended the desk, so it has gone on to another.
+    PassedOn {
+        call: CallId,
+    },
     Named {
         caller: u64,
         name: String,

@@ -17,10 +17,19 @@ const MOST_NOTIFIED = 5;
 /** Longer than a move to another gateway takes. */
 const OFFLINE_GRACE_MS = 20_000;
 
-let toldRevision = -1;
+let [toldRevision, attendedRevision] = [-1, -1];
 let [isDesk, ownName, isDeaf] = [false, "", false];
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let deafTimer;
+
+// A touch stops the alarm, and so is what keeps this desk's calls from going on to the next.
+for (const touch of ["click", "keydown"]) addEventListener(touch, attend, true);
+
+function attend() {
+  if (!isDesk || attendedRevision === status().revision) return;
+  attendedRevision = status().revision;
+  ask("attend", {}).catch(() => (attendedRevision = -1));
+}
 
 /** The app has stopped. */
 export function tellLost() {

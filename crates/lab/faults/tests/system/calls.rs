@@ -1,5 +1,6 @@
 //! Calls that their first desk doesn't take.
 
+use harbor_bundle::Class;
 use harbor_region::NodeId;
 use harbor_scenario::{Action, MessageId, Notice, ResidentId, StartDisk, What};
 use harbor_sim::Outcome;
@@ -105,4 +106,36 @@ fn a_colleague_on_shift_takes_it_and_the_next_shift_has_it_too() {
     story.go(900, BOB, 1);
     let outcome = story.play(HOUR_S, &[]);
     assert!(matches!(shown(&outcome)[..], [(DEE, ..65), (BOB, 900)]), "{:?}", shown(&outcome));
+}
+
+#[test]
+fn it_moves_on_from_a_desk_where_nobody_looks_and_later_calls_do_not_wait() {
+    let mut story = chain();
+    story.unattended = vec![BOB, CAI];
+    call(&mut story, 60);
+    call(&mut story, 300);
+    leave(&mut story, 301, ANN);
+    story.go(6 * HOUR_S, ANN, 0);
+    let outcome = story.play(7 * HOUR_S, &[]);
+    let shown = shown(&outcome);
+    assert!(matches!(shown[..], [(BOB, ..65), (CAI, 120..130), (BOB, ..305), (CAI, ..310)]), "{shown:?}");
+    let air_bytes = &outcome.summary.air_bytes;
+    assert!(air_bytes.get("repair").is_none_or(|&bytes| bytes < 200), "{air_bytes:?}");
+}
+
+#[test]
+fn a_caller_hears_within_a_minute_although_emergencies_leave_no_lull() {
+    let mut story = Story::new([0, 1], &[], &[&[0, 1, 2, 3, 4, 5, 6]]);
+    story.desks = vec![BOB];
+    story.crowd = (0..280).map(|number| 2 + number % 4).collect();
+    for number in 0..280 {
+        story.send_as(Class::Emergency, 50 + u64::from(number) / 4, [ResidentId(3 + number), CAI], 199);
+    }
+    story.at(60, Action::Call(Notice { id: MessageId::Text("call".into()), from: ANN, text: "help".into() }));
+    let outcome = story.play(HOUR_S, &["unshown=0"]);
+    let last = |is_it: fn(&What) -> bool| {
+        outcome.history.iter().rfind(|it| is_it(&it.what)).map(|it| it.at.as_secs())
+    };
+    assert!(last(|what| matches!(what, What::Shown { .. })) > Some(200));
+    assert!(matches!(last(|what| matches!(what, What::Answered { .. })), Some(..120)));
 }

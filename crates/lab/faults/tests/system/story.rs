@@ -27,6 +27,7 @@ pub struct Story {
     /// The homes of any further residents.
     pub crowd: Vec<u16>,
     pub desks: Vec<ResidentId>,
+    pub unattended: Vec<ResidentId>,
     pub steps: Vec<Step>,
 }
 
@@ -56,6 +57,7 @@ impl Story {
             homes,
             crowd: Vec::new(),
             desks: Vec::new(),
+            unattended: Vec::new(),
             steps: Vec::new(),
         }
     }
@@ -119,7 +121,7 @@ impl Story {
             .map(resident)
             .collect();
         let mut scenario = Scenario::new(self.region, residents, vec![(ANN, BOB)], self.steps);
-        scenario.desks = self.desks;
+        (scenario.desks, scenario.unattended) = (self.desks, self.unattended);
         play_within(&scenario, 1, tap, true, limits).0
     }
 }

@@ -99,7 +99,7 @@ impl Apps {
     }
 
     pub(super) fn review_calls<D: Disk>(&mut self, cx: &mut Context<D>) {
-        for key in cx.custody.take_new_calls() {
+        for key in std::mem::take(&mut cx.custody.watched.calls) {
             cx.custody.index.get(key).inspect(|entry| self.calls.note(cx.now, key, entry.fingerprint));
         }
         while let Some(&(_, key)) = self.calls.looks.first().filter(|(at, _)| *at <= cx.now) {

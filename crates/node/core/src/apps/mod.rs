@@ -3,8 +3,10 @@
 //! An app proves its key (`sessions`), asks leave to send (`admission`), and hands its message over
 //! (`submission`, within its `shares`). At the far end, `mailbox` works out whose a bundle may be,
 //! `search` seeks an emergency's recipient, and `delivery` hands it to their apps. `calls` finds a desk for a call, and another if that fails.
+//! `answers` hastens the word back to the caller.
 
 mod admission;
+mod answers;
 mod calls;
 mod delivery;
 mod deposits;
@@ -28,6 +30,7 @@ use crate::context::Context;
 use crate::custody::Custody;
 use crate::whereabouts::Whereabouts;
 use admission::Request;
+use answers::Answers;
 use calls::Calls;
 use delivery::Deliveries;
 use deposits::Deposits;
@@ -53,6 +56,7 @@ pub struct Apps {
     deliveries: Deliveries,
     searches: Searches,
     calls: Calls,
+    pub answers: Answers,
     deposits: Deposits,
     outputs: VecDeque<(AppConnection, Packet<ToApp>)>,
 }
@@ -69,6 +73,7 @@ impl Apps {
             deliveries: Deliveries::default(),
             searches: Searches::default(),
             calls: Calls::default(),
+            answers: Answers::default(),
             deposits: Deposits::default(),
             outputs: VecDeque::new(),
         };
@@ -115,6 +120,10 @@ impl Apps {
             (ToNode::Deposit { sealed, replaces }, Some(sender)) => {
                 self.deposits.add(sender, &sealed, replaces)
             }
+            (ToNode::Reconsider, Some(resident)) => {
+                cx.custody.offers_mut().reopen(resident);
+                cx.changes.mailboxes.extend(self.sessions.get_mut(app).map(|session| session.mailbox));
+            }
             (ToNode::AskDesk, Some(_)) => self.name_desk(cx, app),
             (ToNode::AskOutlook(to_home), Some(_)) => {
                 let outlook = cx.routes.outlook(cx.now, to_home);
@@ -138,6 +147,7 @@ impl Apps {
             self.recall_deadline(custody),
             self.deliveries.deadline(),
             self.calls.deadline(),
+            self.answers.deadline(),
         ];
         deadlines.into_iter().flatten().min()
     }

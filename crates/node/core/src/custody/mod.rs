@@ -13,11 +13,12 @@ mod offers;
 mod pages;
 mod quota;
 pub mod record;
+mod watched;
 
 use std::collections::{VecDeque, hash_map};
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, BundleId, Call, Instant, Lane};
+use harbor_bundle::{Bundle, BundleId, Instant, Lane};
 use harbor_carrier::Ticket;
 use harbor_region::NodeId;
 use harbor_store::{Disk, Error, Key, Mark, Stats, Store};
@@ -31,6 +32,7 @@ use offers::Offers;
 pub use quota::Claim;
 use quota::Destinations;
 pub use record::{Record, Sender};
+use watched::Watched;
 
 /// How long a bundle rests after the disk has failed to read it.
 const UNREADABLE_REST: Duration = Duration::from_secs(5);
@@ -39,8 +41,7 @@ pub struct Custody<D> {
     me: NodeId,
     /// Keys that wait to be routed, by lane. One is stale unless its place is [`Place::Queued`].
     unrouted: [VecDeque<Key>; Lane::ALL.len()],
-    /// Calls that have come, or come again, since they were last looked at.
-    new_calls: Vec<Key>,
+    pub watched: Watched,
     offers: Offers,
     /// In the order of their marks.
     acks: VecDeque<(Mark, Ack)>,
@@ -68,7 +69,7 @@ impl<D: Disk> Custody<D> {
         let mut entries = pages::Pages::new();
         let mut held_bytes = FxHashMap::default();
         let mut destinations = Destinations::default();
-        let mut new_calls = Vec::new();
+        let mut watched = Watched::default();
         let mut uptime_at_boot = Duration::ZERO;
         let store = Store::open(disk, config, |key, bytes| {
             let Some((record, sealed)) = Record::decode_header(bytes) else { return other(key, bytes) };
@@ -77,7 +78,7 @@ impl<D: Disk> Custody<D> {
                 *held_bytes.entry(sender).or_default() += bytes.len() as u64;
             }
             destinations.add(&record.entry(), bytes.len());
-            new_calls.extend(Call::is_call(record.bundle.envelope.kind, sealed).then_some(key));
+            watched.note(key, record.bundle.envelope.kind, sealed);
             entries.insert(key, record.entry().into());
         })?;
         let mut index = Index::new(entries, config.seed as usize);
@@ -92,7 +93,7 @@ impl<D: Disk> Custody<D> {
         Ok(Self {
             me,
             unrouted: Default::default(),
-            new_calls,
+            watched,
             offers: Offers::default(),
             acks: VecDeque::new(),
             store,
@@ -177,10 +178,6 @@ impl<D: Disk> Custody<D> {
 
     pub fn offers_mut(&mut self) -> &mut Offers {
         &mut self.offers
-    }
-
-    pub fn take_new_calls(&mut self) -> Vec<Key> {
-        std::mem::take(&mut self.new_calls)
     }
 
     pub fn holds_any_of(&self, sender: Sender) -> bool {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Call, Instant, Kind, Route, Standing};
+use harbor_bundle::{Bundle, Instant, Kind, Route, Standing};
 use harbor_store::{Disk, Key};
 
 use super::{Ack, Claim, Course, Custody, Entry, Place, Record, Role, Stage};
@@ -18,7 +18,7 @@ impl<D: Disk> Custody<D> {
         let (id, course) = (bundle.envelope.id(), Course::of(&bundle.route));
         // Copies that are bound for different nodes are both needed.
         if let Some((key, held)) = self.find(id, |held| held.course.target == course.target) {
-            self.new_calls.extend(Call::of(&bundle.envelope).map(|_| key));
+            self.watched.note(key, bundle.envelope.kind, &bundle.envelope.sealed);
             return self.merge(key, held, &bundle.route);
         }
         if !self.can_take(&bundle, can_leave) {
@@ -84,7 +84,7 @@ impl<D: Disk> Custody<D> {
     /// Stores a record, whatever the quota says, and has it routed.
     pub fn take(&mut self, record: &Record) -> Option<Key> {
         let key = self.insert(record).ok()?;
-        self.new_calls.extend(Call::of(&record.bundle.envelope).map(|_| key));
+        self.watched.note(key, record.bundle.envelope.kind, &record.bundle.envelope.sealed);
         self.unrouted[record.bundle.lane() as usize].push_back(key);
         Some(key)
     }

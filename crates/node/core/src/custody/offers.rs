@@ -32,6 +32,14 @@ impl Offers {
         round.placed |= placed;
     }
 
+    /// Gives a resident another turn at all that nobody has taken.
+    pub fn reopen(&mut self, resident: Sender) {
+        self.0
+            .values_mut()
+            .filter(|round| !round.placed)
+            .for_each(|round| round.served.retain(|&it| it != resident));
+    }
+
     /// True the first time that an emergency is handed to this resident, however often they attach.
     pub fn credit(&mut self, key: Key, resident: Sender) -> bool {
         let credited = &mut self.0.entry(key).or_default().credited;

@@ -161,3 +161,18 @@ fn a_twin_who_mistakes_a_receipt_for_an_old_one_does_not_swallow_it() {
     assert_eq!(rig.apps[bob].copies_of(&receipt), 1);
     assert!((0..3).all(|node| rig.held(node) == 0));
 }
+
+#[test]
+fn an_app_with_new_keys_is_handed_again_what_it_declined() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, bob) = (rig.resident(0), rig.resident(1));
+    let mut unreadable = rig.seal(ann, ann, Kind::Receipt, 100);
+    unreadable.to = rig.seal(ann, bob, Kind::Receipt, 100).to;
+    rig.submit(ann, &unreadable, None, false);
+    rig.run_s(600);
+    assert_eq!((rig.apps[bob].copies_of(&unreadable), rig.held(1)), (1, 1));
+    rig.apps[bob].manner = Manner::Greedy;
+    rig.say(bob, ToNode::Reconsider);
+    rig.run_s(1);
+    assert_eq!((rig.apps[bob].copies_of(&unreadable), rig.held(1)), (2, 0));
+}

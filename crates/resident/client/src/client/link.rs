@@ -184,7 +184,7 @@ impl<S: Storage> Client<S> {
 
     fn resubmit_controls(&mut self) {
         for (_, envelope, seen_at) in self.link.unsaved.clone() {
-            self.submit_control(envelope, seen_at);
+            self.submit_control(envelope, seen_at, Duration::ZERO);
         }
     }
 
@@ -206,12 +206,21 @@ impl<S: Storage> Client<S> {
 
     /// Sends a receipt or a handshake.
     pub(super) fn post(&mut self, envelope: Envelope, seen_at: Option<NodeId>) -> BundleId {
+        self.post_aged(envelope, seen_at, Duration::ZERO)
+    }
+
+    pub(super) fn post_aged(
+        &mut self,
+        envelope: Envelope,
+        seen_at: Option<NodeId>,
+        age: Duration,
+    ) -> BundleId {
         let bundle = envelope.id();
         if self.link.unsaved.len() == MOST_UNSAVED {
             self.link.unsaved.pop_front();
         }
         self.link.unsaved.push_back((bundle, envelope.clone(), seen_at));
-        self.submit_control(envelope, seen_at);
+        self.submit_control(envelope, seen_at, age);
         bundle
     }
 
@@ -228,13 +237,7 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    fn submit_control(&mut self, envelope: Envelope, seen_at: Option<NodeId>) {
-        self.tell_node(ToNode::Submit(Submit {
-            request: None,
-            envelope,
-            age: Duration::ZERO,
-            again: false,
-            seen_at,
-        }));
+    fn submit_control(&mut self, envelope: Envelope, seen_at: Option<NodeId>, age: Duration) {
+        self.tell_node(ToNode::Submit(Submit { request: None, envelope, age, again: false, seen_at }));
     }
 }

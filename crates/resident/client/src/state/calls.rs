@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use harbor_bundle::{BundleId, Envelope, Instant, Mailbox, ResidentKey};
+use harbor_bundle::{BundleId, Call, Envelope, Instant, Mailbox, ResidentKey};
 use serde::{Deserialize, Serialize};
 
 use super::{Marks, Records, Table};
@@ -23,10 +23,23 @@ pub struct Calls {
     /// Each letter's expiry and row, and those that no node has saved on this attachment.
     pub letters: BTreeSet<(Instant, u64)>,
     pub unsaved_letters: BTreeMap<BundleId, u64>,
+    /// The letters that pass on calls which no person here has seen.
+    pub unseen: BTreeSet<u64>,
+    pub watch: Watch,
     /// Only a dispatcher has any. The latest comes first.
     pub roles: Vec<Role>,
     /// Rows of [`Table::DeskCall`] and [`Table::Callers`] together.
     pub desk_rows: usize,
+}
+
+/// Whether a person is at this dispatcher's desk.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Watch {
+    #[default]
+    Attended,
+    /// A call has come, and they have until then to show it.
+    Alarmed(Instant),
+    Unattended,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,7 +123,9 @@ impl Calls {
             calls.own.insert(row, records.get(Table::OwnCall, row)?);
         }
         for row in Table::Letter.rows(keys) {
-            calls.letters.insert((records.get::<Letter>(Table::Letter, row)?.expiry(), row));
+            let letter: Letter = records.get(Table::Letter, row)?;
+            calls.letters.insert((letter.expiry(), row));
+            calls.unseen.extend(Call::of(&letter.envelope).map(|_| row));
         }
         calls.desk_rows = Table::DeskCall.rows(keys).chain(Table::Callers.rows(keys)).count();
         Ok(calls)

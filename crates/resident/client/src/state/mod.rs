@@ -13,7 +13,7 @@ mod version_2;
 
 pub use book::Book;
 pub use calls::{
-    Caller, Calls, DeskCall, Letter, OwnCall, REGISTRATION_ROW, ROLES_ROW, Registration, SealedCall,
+    Caller, Calls, DeskCall, Letter, OwnCall, REGISTRATION_ROW, ROLES_ROW, Registration, SealedCall, Watch,
 };
 pub use conversation::{AliasUse, Conversation, Hold, PendingOffer, Sending, Waiting};
 pub use inbox::{Arrival, Inbox};

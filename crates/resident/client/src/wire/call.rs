@@ -13,7 +13,7 @@ use crate::{Body, CallId, Discard, LONGEST_CALLER_NAME_BYTES, Mark, Spot};
 
 /// Comes before each form but a call.
 const PREFIX: u8 = 0xE0;
-const TO_CALLER: u8 = 0x02;
+const TO_CALLER: u8 = Call::TO_CALLER[1];
 const ACKNOWLEDGEMENT: u8 = 0x03;
 const TO_DISPATCHER: u8 = 0x04;
 const ENROLMENT: u8 = 0x05;

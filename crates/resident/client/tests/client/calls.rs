@@ -156,8 +156,12 @@ fn a_colleague_who_missed_the_enrolment_asks_for_the_name_once() {
     }
     world.flush();
     world.outlook = BUSY;
-    world.apps[NIGHT].set_plan(world.now, world.plan.clone().unwrap()).unwrap();
-    world.pump(NIGHT);
+    world.reconsidering.clear();
+    for _ in 0..2 {
+        world.apps[NIGHT].set_plan(world.now, world.plan.clone().unwrap()).unwrap();
+        world.pump(NIGHT);
+    }
+    assert_eq!(world.reconsidering, [NIGHT]);
 
     let first = press(&mut world, draft(1, "help"));
     world.hand(DAY, &first);
@@ -412,5 +416,58 @@ fn calls_by_radio_keep_their_order_to_the_second_after_hours_on_a_node_that_was_
             let age = shown(&world, DAY).pop().unwrap().age;
             assert!((secs(age_s - 1)..=secs(age_s)).contains(&age), "{age:?}");
         }
+    }
+}
+
+/// The calls that a dispatcher has put on the air for another desk.
+fn passed_on(world: &mut World) -> Vec<Parcel> {
+    world.take_air().into_iter().filter(|parcel| Call::of(&parcel.envelope).is_some()).collect()
+}
+
+#[test]
+fn a_call_that_nobody_sees_goes_on_after_a_minute_even_through_a_restart() {
+    let mut world = county(Outlook::Fast);
+    let call = press(&mut world, draft(1, "help"));
+    world.hand(DAY, &call);
+    world.flush();
+    world.restart(DAY);
+    world.wait(secs(59));
+    assert!(passed_on(&mut world).is_empty());
+    world.wait(secs(1));
+    let [onward] = &passed_on(&mut world)[..] else { panic!("only the dispatcher who got it passes it on") };
+    let id = shown(&world, DAY)[0].call;
+    assert_eq!(events(&world, DAY).next_back(), Some(&CallEvent::PassedOn { call: id }));
+    assert!(world.recipient(onward) == FAR && world.hand(FAR, onward));
+    world.flush();
+    let there = &shown(&world, FAR)[0];
+    assert!(there.call == id && there.may_be_elsewhere && there.age >= secs(59));
+    world.wait(secs(600));
+    assert!(world.kept.is_empty() && passed_on(&mut world).is_empty(), "no desk is left to try");
+}
+
+#[test]
+fn any_sign_of_a_person_at_the_desk_keeps_all_its_calls_there() {
+    type Sign = fn(&mut World, CallId);
+    let signs: [Sign; 4] = [
+        |world, _| world.apps[DAY].attend().unwrap(),
+        |world, call| mark(world, DAY, call, Mark::Taken),
+        |world, call| mark(world, NIGHT, call, Mark::Taken),
+        |world, call| world.apps[NIGHT].reply(world.now, call, MessageId(9), draft(9, "stay").words).unwrap(),
+    ];
+    for sign in signs {
+        let mut world = county(Outlook::Fast);
+        for id in 1..=2 {
+            let call = press(&mut world, draft(id, "help"));
+            world.hand(DAY, &call);
+            world.flush();
+        }
+        world.wait(secs(50));
+        let first = shown(&world, DAY)[0].call;
+        sign(&mut world, first);
+        [DAY, NIGHT].into_iter().for_each(|who| world.pump(who));
+        world.flush();
+        world.restart(DAY);
+        world.wait(secs(600));
+        assert!(passed_on(&mut world).is_empty());
     }
 }

@@ -72,6 +72,8 @@ pub struct World {
     pub air: Vec<Parcel>,
     /// The origin's copies of messages, until they are released.
     pub kept: BTreeMap<BundleId, Parcel>,
+    /// The apps that have asked for what they declined.
+    pub reconsidering: Vec<usize>,
     pub attaches: Vec<Attach>,
     pub outlook: Outlook,
     pub refuses_bulk: bool,
@@ -133,6 +135,7 @@ impl World {
             air: Vec::new(),
             kept: BTreeMap::new(),
             attaches: Vec::new(),
+            reconsidering: Vec::new(),
             outlook: Outlook::Fast,
             refuses_bulk: false,
             saves: true,
@@ -264,6 +267,7 @@ impl World {
                 return Some(ToApp::Desk { to, outlook: self.outlook });
             }
             ToNode::Bulletin(_) => {}
+            ToNode::Reconsider => self.reconsidering.push(who),
             ToNode::Release(id) => drop(self.kept.remove(&id)),
             ToNode::Taken(_) => self.last_answer = Some(true),
             ToNode::NotMine(_) | ToNode::Stale(_) => self.last_answer = Some(false),

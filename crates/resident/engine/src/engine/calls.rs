@@ -100,6 +100,12 @@ impl Engine {
         Ok(client.drive(now)?)
     }
 
+    pub(super) fn attend(&mut self) -> Result<(), Problem> {
+        let (now, (client, _)) = (self.now, self.resident()?);
+        client.attend()?;
+        Ok(client.drive(now)?)
+    }
+
     pub(super) fn queue(&self, section: Section, skip: u32) -> Result<Vec<Conversation>, Problem> {
         self.store.queue(section, skip)?.into_iter().map(|known| self.describe(known)).collect()
     }

@@ -28,6 +28,11 @@ impl Store {
                 revisions.take();
                 self.name_caller(&party::caller(*caller), name)
             }
+            CallEvent::PassedOn { call } => {
+                let Some((id, _)) = self.line_of(*call)? else { return Ok(()) };
+                revisions.take();
+                self.edit_call(id, |call| call.may_be_elsewhere = true)
+            }
             CallEvent::Elsewhere { call, desk } => {
                 let Some((id, _)) = self.line_of(*call)? else { return Ok(()) };
                 revisions.take();

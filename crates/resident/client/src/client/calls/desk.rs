@@ -62,6 +62,7 @@ impl<S: Storage> Client<S> {
                 now,
                 &ToDispatcher::Call { sealed, age_s, is_spread, may_be_elsewhere: way.may_be_elsewhere },
             );
+            self.await_person(now, (opened.id, call.clone()), &delivery.envelope, way.age)?;
         }
         if is_spread {
             self.spread(now, opened.id, is_new)?;
@@ -87,7 +88,8 @@ impl<S: Storage> Client<S> {
     fn answer_call(&mut self, delivery: &Delivery, opened: &Opened, answer: &ToCaller) {
         let kind = if delivery.urgent { Kind::UrgentReceipt } else { Kind::Receipt };
         let envelope = self.seal_to_caller(opened.id, (opened.mailbox, &opened.secret), kind, answer);
-        self.post(envelope, opened.text.gateway);
+        // The caller has been waiting since the call, so the answer is overdue by that time.
+        self.post_aged(envelope, opened.text.gateway, delivery.age.min(Call::ANSWER_OVERDUE));
     }
 
     fn open_call(&self, now: Instant, delivery: &Delivery, whole: &[u8]) -> Result<Opened, Discard> {

@@ -23,6 +23,7 @@ fn key_between(pair: &Secret, from: &ResidentKey) -> Key {
 impl<S: Storage> Client<S> {
     /// Takes a call, closes it, or with [`Mark::New`] puts it back. It replaces every mark that has been reported.
     pub fn mark(&mut self, now: Instant, call: CallId, mark: Mark) -> Result<(), Error> {
+        self.attend()?;
         let mut record = self.shown_call(call)?;
         let unix_s = (self.fresh_stamp_ms(now, 0) / 1000).try_into().unwrap_or(u32::MAX);
         record.marks.set(initials(&self.card().key), mark, unix_s);
@@ -42,6 +43,7 @@ impl<S: Storage> Client<S> {
         let packed =
             words.packed.clone().filter(|_| words.class == Class::Emergency).ok_or(Error::WordsTooLong)?;
         let Some((to, secret)) = self.shown_call(call)?.caller else { return Err(Error::UnknownCall) };
+        self.attend()?;
         let nonce = u32::from_be_bytes(self.random.draw().tag(b"nonce", &[]));
         let written = self.true_time(now).map_or(Written::Unknown, Written::second).encode().into();
         let word = ToCaller::Reply { home: self.card().home, nonce, written, words: packed.clone() };
@@ -143,6 +145,7 @@ impl<S: Storage> Client<S> {
                     self.records.put(Table::DeskCall, call.0, &record);
                     let (by, words) = (ResidentKey(desk.key), wire::words_of(words));
                     self.tell(CallEvent::Replied { call, by, words, label: None });
+                    self.attend()?;
                 }
             }
         }
@@ -161,6 +164,11 @@ impl<S: Storage> Client<S> {
             }
         }
         record.marks.merge(marks);
+        match is_far {
+            true => self.stop_passing_on(call, &record, from)?,
+            false if record.marks != before => self.attend()?,
+            false => {}
+        }
         if is_shown && record.marks != before {
             self.tell_marks(call, &record);
             // Each side has told the caller only its own half.

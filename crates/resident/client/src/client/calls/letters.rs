@@ -9,7 +9,7 @@ use harbor_bundle::{BundleId, Envelope, Instant, Kind, Mailbox};
 
 use super::{Arrived, Client, Stop};
 use crate::seal::Secret;
-use crate::state::{Letter, Table};
+use crate::state::{Letter, Table, Watch};
 use crate::wire::CallHeader;
 use crate::{CallEvent, Discard, Error, MessageId, Purpose, Storage};
 
@@ -17,7 +17,7 @@ fn proof_of(secret: &Secret, envelope: &Envelope) -> [u8; 16] {
     secret.tag(b"acknowledgement", &envelope.sealed)
 }
 
-fn row_of([a, b, c, d, e, f, g, ..]: [u8; 16]) -> u64 {
+pub(super) fn row_of([a, b, c, d, e, f, g, ..]: [u8; 16]) -> u64 {
     u64::from_be_bytes([0, a, b, c, d, e, f, g])
 }
 
@@ -29,8 +29,11 @@ impl<S: Storage> Client<S> {
         secret: &Secret,
         label: Option<MessageId>,
     ) {
-        let letter =
-            Letter { proof: proof_of(secret, &envelope), envelope, sent: now, label, is_saved: false };
+        let proof = proof_of(secret, &envelope);
+        self.keep_letter(now, Letter { proof, envelope, sent: now, label, is_saved: false });
+    }
+
+    pub(super) fn keep_letter(&mut self, now: Instant, letter: Letter) {
         let row = row_of(letter.proof);
         if matches!(self.records.find::<Letter>(Table::Letter, row), Ok(None)) {
             self.records.put(Table::Letter, row, &letter);
@@ -40,6 +43,9 @@ impl<S: Storage> Client<S> {
     }
 
     fn submit_letter(&mut self, now: Instant, row: u64, Letter { envelope, sent, is_saved, .. }: Letter) {
+        if self.calls.unseen.contains(&row) && self.calls.watch != Watch::Unattended {
+            return;
+        }
         self.calls.unsaved_letters.insert(envelope.id(), row);
         self.tell_node(ToNode::Submit(Submit {
             request: None,
@@ -84,6 +90,7 @@ impl<S: Storage> Client<S> {
     pub(super) fn expire_letters(&mut self, now: Instant) -> Result<(), Error> {
         while let Some(&(_, row)) = self.calls.letters.first().filter(|(expiry, _)| *expiry <= now) {
             self.calls.letters.pop_first();
+            self.calls.unseen.remove(&row);
             let letter: Letter = self.records.get(Table::Letter, row)?;
             letter.label.into_iter().for_each(|label| self.tell(CallEvent::ReplyExpired { label }));
             self.records.remove(Table::Letter, row);
@@ -113,13 +120,19 @@ impl<S: Storage> Client<S> {
         if blake3::hash(&letter.proof) != blake3::hash(&proof) {
             return Err(Discard::Unopened.into());
         }
+        if let Some(label) = letter.label {
+            self.tell(CallEvent::ReplyDelivered { label });
+        }
+        Ok(self.drop_letter(row)?)
+    }
+
+    pub(super) fn drop_letter(&mut self, row: u64) -> Result<(), Error> {
+        self.calls.unseen.remove(&row);
+        let letter: Letter = self.records.get(Table::Letter, row)?;
         self.records.remove(Table::Letter, row);
         self.calls.letters.remove(&(letter.expiry(), row));
         self.calls.unsaved_letters.remove(&letter.envelope.id());
         self.tell_node(ToNode::Release(letter.envelope.id()));
-        if let Some(label) = letter.label {
-            self.tell(CallEvent::ReplyDelivered { label });
-        }
         Ok(())
     }
 }

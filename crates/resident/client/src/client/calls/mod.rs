@@ -1,7 +1,7 @@
 //! Calls: emergencies that any dispatcher can open, with no conversation and no state about the caller.
 //!
 //! A resident's side is in `caller` and `sealing`, and what goes ahead of a call in `enrolment`. A dispatcher opens a call in
-//! `desk`, and works it in `dispatchers`. `letters` carries whatever must arrive.
+//! `desk`, and works it in `dispatchers`. `unseen` passes it on if nobody is there. `letters` carries whatever must arrive.
 
 mod caller;
 mod desk;
@@ -9,17 +9,18 @@ mod dispatchers;
 mod enrolment;
 mod letters;
 mod sealing;
+mod unseen;
 
 use std::sync::Arc;
 
-use harbor_bundle::app::{Delivery, Outlook};
+use harbor_bundle::app::{Delivery, Outlook, ToNode};
 use harbor_bundle::{BundleId, Call, Instant, Mailbox};
 use harbor_region::{Desk, Node, NodeId, Plan};
 
 use super::Client;
 use super::receive::Stop;
 use crate::seal::{Role, TAG_BYTES};
-use crate::state::{ROLES_ROW, Table};
+use crate::state::{ROLES_ROW, Table, Watch};
 use crate::wire::CallHeader;
 use crate::{CallEvent, Discard, Error, Event, Storage};
 pub use enrolment::enrol;
@@ -69,6 +70,8 @@ impl<S: Storage> Client<S> {
             secrets.truncate(MOST_ROLES);
             if secrets != stored {
                 self.records.put(Table::Dispatch, ROLES_ROW, &secrets);
+                // Calls and enrolments can overtake the plan that opens them.
+                self.tell_node(ToNode::Reconsider);
             }
         }
         self.calls.roles = secrets.into_iter().map(Role::new).collect();
@@ -162,11 +165,14 @@ impl<S: Storage> Client<S> {
     pub(super) fn drive_calls(&mut self, now: Instant) -> Result<(), Error> {
         self.wake_calls(now);
         self.wake_enrolment(now);
+        self.watch_desk(now)?;
         self.expire_letters(now)
     }
 
     pub(super) fn calls_deadline(&self) -> Option<Instant> {
         let letter = self.calls.letters.first().map(|&(expiry, _)| expiry);
-        self.calls.own.values().filter_map(caller::deadline).chain(letter).chain(self.calls.enrol_at).min()
+        let alarm = if let Watch::Alarmed(until) = self.calls.watch { Some(until) } else { None };
+        let others = [letter, alarm, self.calls.enrol_at].into_iter().flatten();
+        self.calls.own.values().filter_map(caller::deadline).chain(others).min()
     }
 }

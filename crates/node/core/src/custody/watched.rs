@@ -1,0 +1,17 @@
+//! The calls and answers that have come, or come again, since `apps` last looked. An entry doesn't say what it holds.
+
+use harbor_bundle::{Call, Kind};
+use harbor_store::Key;
+
+#[derive(Default)]
+pub struct Watched {
+    pub calls: Vec<Key>,
+    pub answers: Vec<Key>,
+}
+
+impl Watched {
+    pub(super) fn note(&mut self, key: Key, kind: Kind, sealed: &[u8]) {
+        self.calls.extend(Call::is_call(kind, sealed).then_some(key));
+        self.answers.extend(Call::is_answer(kind, sealed).then_some(key));
+    }
+}
