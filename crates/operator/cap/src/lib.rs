@@ -50,6 +50,11 @@ impl Message {
         input::load(path, LARGEST_FILE_MIB, Self::parse)
     }
 
+    /// From the bytes of a file.
+    pub fn read(file: &[u8]) -> Result<Self, FileError> {
+        input::read(input::decode(file), LARGEST_FILE_MIB, Self::parse)
+    }
+
     /// The alert may be inside an envelope, such as a feed's or EDXL's.
     pub fn parse(text: &str) -> Result<Self, FileError> {
         let blank_lines = text[..text.len() - text.trim_start().len()].matches('\n').count();
@@ -61,7 +66,7 @@ impl Message {
             |node: &roxmltree::Node| NAMESPACES.iter().any(|&space| node.has_tag_name((space, "alert")));
         let mut alerts = document.descendants().filter(is_alert).map(|node| Element { node, blank_lines });
         match (alerts.next(), alerts.next()) {
-            (Some(alert), None) => Self::read(alert),
+            (Some(alert), None) => Self::of(alert),
             (Some(_), Some(second)) => {
                 Err(second.error("the file has more than one <alert>; issue them one at a time"))
             }
@@ -69,7 +74,7 @@ impl Message {
         }
     }
 
-    fn read(alert: Element) -> Result<Self, FileError> {
+    fn of(alert: Element) -> Result<Self, FileError> {
         let is_test =
             alert.require("status")?.word(&[("Actual", false), ("Exercise", true), ("Test", true)])?;
         // An alert here goes to everyone, and is not secret.

@@ -1,6 +1,7 @@
 // A desk warns the village, corrects itself and calls it off, while the fiber is cut.
 
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { LAPTOP, PHONE, Screen } from "./screen.js";
@@ -8,6 +9,15 @@ import { begin } from "./story.js";
 
 const ENGLISH = "The sea wall has failed. <b>Go to the school.</b>";
 const SPANISH = "El malecón cedió. Vaya a la escuela.";
+
+const SAMPLE = new URL("../../../operator/cap/tests/flood.xml", import.meta.url);
+const FLOOD = readFileSync(SAMPLE, "utf8").replace(/<expires>.*<\/expires>/, "");
+
+/** @param {string} text As Windows tools save it */
+function cap(text) {
+  const buffer = Buffer.from(`\ufeff${text.replace("UTF-8", "UTF-16")}`, "utf16le");
+  return { name: "flood.xml", mimeType: "text/xml", buffer };
+}
 
 /** @param {Screen} screen */
 const board = (screen) => screen.page.locator("#public-alerts");
@@ -80,6 +90,32 @@ test("an alert", { timeout: 900_000 }, async (context) => {
     await ana.dialog.getByText("Not for your area").waitFor();
     assert.equal(await board(ana).getByRole("article").count(), 0);
   });
+
+  await step(
+    "a CAP file is read out before it is issued, is issued once, and can be cancelled by another",
+    async () => {
+      await desk.press("Issue an alert");
+      await desk.pick("Open a CAP file", cap("<alert>"));
+      await desk.dialog.getByText("this is not sound XML").waitFor();
+      await desk.press("Close");
+      await desk.pick("Open a CAP file", cap(FLOOD));
+      await desk.dialog.getByLabel("Warn the whole region").check();
+      await desk.dialog.getByText("This warns everyone in").waitFor();
+      await desk.dialog.getByText("Go to the school <on foot>.").waitFor();
+      await desk.inspect("alert-file");
+      await desk.press("Send the alert");
+      await board(ben).getByText("Vaya a pie a la escuela.").waitFor();
+      await desk.press("Issue an alert");
+      await desk.pick("Open a CAP file", cap(FLOOD));
+      await desk.dialog.getByText("This file has been issued already.").waitFor();
+      await desk.press("Close");
+      const references = "<references>warnings@cove.example,cove-2027-0042,2027-03-14T12:30:00-05:00</references>";
+      const over = FLOOD.replace("0042", "0043").replace("Alert</msgType>", `Cancel</msgType>${references}`);
+      await desk.pick("Open a CAP file", cap(over));
+      await desk.press("Cancel the alert");
+      await board(ana).getByRole("article", { name: "Cancelled by Village Dispatch" }).waitFor();
+    },
+  );
 
   assert.deepEqual([...desk.faults, ...ana.faults, ...ben.faults], []);
 });

@@ -67,7 +67,7 @@ export type AlertState = "current" | "unsure" | "expired" | "cancelled" | "withd
 /**
  * What each command answers. Those that are not here answer null.
  */
-export type Answers = { homes: Array<string>, backup: Base64, move_out: Base64, memos: { [key in string]: string }, card_qr: Array<string>, read_card: Offer, read_qr: string, add_contact: Conversation, conversations: Array<Conversation>, search: Array<Found>, emergencies: Array<Found>, open: Conversation, messages: Array<Message>, messages_from: Array<Message>, changes: Array<Message>, file: Base64, estimate: Estimate | null, decode_photo: Pixels, send: Message, send_again: Message, cancel: Message, call: Message, queue: Array<Conversation>, plot: Plot, issue_alert: Alert, cancel_alert: Alert, };
+export type Answers = { homes: Array<string>, backup: Base64, move_out: Base64, memos: { [key in string]: string }, card_qr: Array<string>, read_card: Offer, read_qr: string, add_contact: Conversation, conversations: Array<Conversation>, search: Array<Found>, emergencies: Array<Found>, open: Conversation, messages: Array<Message>, messages_from: Array<Message>, changes: Array<Message>, file: Base64, estimate: Estimate | null, decode_photo: Pixels, send: Message, send_again: Message, cancel: Message, call: Message, queue: Array<Conversation>, plot: Plot, issue_alert: Alert, cancel_alert: Alert, read_cap: CapOrder, issue_cap: Array<Alert>, };
 
 export type Attachment = { name: string, size_bytes: number,
 /**
@@ -125,12 +125,29 @@ elsewhere: string | null,
  */
 is_unshared: boolean, };
 
+/**
+ * What a CAP file would have this app do.
+ */
+export type CapOrder = {
+/**
+ * The file's sender and identifier.
+ */
+name: string,
+/**
+ * What has become of it, if it has been issued before. It then does nothing.
+ */
+issued: Alert | null, draft: AlertDraft | null, cancels: Array<Alert>,
+/**
+ * How the alert differs from what the file asks.
+ */
+cautions: Array<string>, };
+
 export type Cause = "invalid" | "no_identity" | "not_found" | "name_taken" | "call_held" | "storage";
 
 /**
  * Wherever a command has a `contact`, it takes a key, a card, or the name of a contact or a desk.
  */
-export type Command = { "do": "set_region", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "unblock", contact: string, } | { "do": "conversations", search: string, skip: number, without_emergencies?: boolean, } | { "do": "search", words: string, skip: number, } | { "do": "emergencies", only_handled: boolean, skip: number, } | { "do": "open", contact: string, } | { "do": "messages", contact: string, before: number | null, } | { "do": "messages_from", contact: string, first: number, } | { "do": "changes", contact: string | null, after: number, } | { "do": "file", message: number, } | { "do": "estimate", contact: string, bytes: number, } | { "do": "decode_photo", bytes: Base64, } | { "do": "send", contact: string, label: Label, content: Content, } | { "do": "call", label: Label, words: string, with_name: boolean, position: Degrees | null, } | { "do": "share_name", is_shared: boolean, } | { "do": "queue", section: Section, skip: number, } | { "do": "mark_calls", messages: Array<number>, mark: Mark, take_over: boolean, } | { "do": "plot" } | { "do": "send_again", message: number, } | { "do": "cancel", message: number, } | { "do": "use_here" } | { "do": "mark_read", contact: string, revision: number, in_sight: [number, number] | null, } | { "do": "mark_handled", contact: string, revision: number, } | { "do": "set_handled", message: number, is_handled: boolean, } | { "do": "clear", contact: string, revision: number | null, } | { "do": "erase", message: number, };
+export type Command = { "do": "set_region", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "read_cap", file: Base64, everywhere: boolean, } | { "do": "issue_cap", file: Base64, everywhere: boolean, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "unblock", contact: string, } | { "do": "conversations", search: string, skip: number, without_emergencies?: boolean, } | { "do": "search", words: string, skip: number, } | { "do": "emergencies", only_handled: boolean, skip: number, } | { "do": "open", contact: string, } | { "do": "messages", contact: string, before: number | null, } | { "do": "messages_from", contact: string, first: number, } | { "do": "changes", contact: string | null, after: number, } | { "do": "file", message: number, } | { "do": "estimate", contact: string, bytes: number, } | { "do": "decode_photo", bytes: Base64, } | { "do": "send", contact: string, label: Label, content: Content, } | { "do": "call", label: Label, words: string, with_name: boolean, position: Degrees | null, } | { "do": "share_name", is_shared: boolean, } | { "do": "queue", section: Section, skip: number, } | { "do": "mark_calls", messages: Array<number>, mark: Mark, take_over: boolean, } | { "do": "attend" } | { "do": "plot" } | { "do": "send_again", message: number, } | { "do": "cancel", message: number, } | { "do": "use_here" } | { "do": "mark_read", contact: string, revision: number, in_sight: [number, number] | null, } | { "do": "mark_handled", contact: string, revision: number, } | { "do": "set_handled", message: number, is_handled: boolean, } | { "do": "clear", contact: string, revision: number | null, } | { "do": "erase", message: number, };
 
 /**
  * Whether private texts and files may be sent, where one of the two is a walk-up identity.

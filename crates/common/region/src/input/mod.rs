@@ -12,7 +12,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use encoding_rs_io::DecodeReaderBytesBuilder;
+use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 
 pub use self::csv::{Csv, HEADER_WITHIN_ROWS};
 pub use fields::Fields;
@@ -72,8 +72,12 @@ pub fn quoted(text: &str) -> String {
 
 /// Opens a text file as a stream of UTF-8, whichever byte-order mark it has.
 pub fn open(path: &Path) -> Result<impl Read + Send + use<>, FileError> {
-    let file = File::open(path).map_err(|error| FileError::new(error).in_file(path))?;
-    Ok(DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file))
+    File::open(path).map(decode).map_err(|error| FileError::new(error).in_file(path))
+}
+
+/// The same for a file's bytes.
+pub fn decode<R: Read>(file: R) -> DecodeReaderBytes<R, Vec<u8>> {
+    DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(file)
 }
 
 /// Reads a whole text file of at most `limit_mib`, and names the file in any error from `parse`.
@@ -82,15 +86,23 @@ pub fn load<T>(
     limit_mib: u64,
     parse: impl FnOnce(&str) -> Result<T, FileError>,
 ) -> Result<T, FileError> {
+    read(open(path)?, limit_mib, parse).map_err(|error| error.in_file(path))
+}
+
+/// The same from a stream of UTF-8.
+pub fn read<T>(
+    text: impl Read,
+    limit_mib: u64,
+    parse: impl FnOnce(&str) -> Result<T, FileError>,
+) -> Result<T, FileError> {
     let mut bytes = Vec::new();
-    let result = match open(path)?.take((limit_mib << 20) + 1).read_to_end(&mut bytes) {
+    match text.take((limit_mib << 20) + 1).read_to_end(&mut bytes) {
         Ok(length) if length as u64 > limit_mib << 20 => {
             Err(FileError::new(format!("the file is over the limit of {limit_mib} MiB")))
         }
         Ok(_) => as_text(&bytes).and_then(parse),
         Err(error) => Err(FileError::new(error)),
-    };
-    result.map_err(|error| error.in_file(path))
+    }
 }
 
 pub fn as_text(bytes: &[u8]) -> Result<&str, FileError> {

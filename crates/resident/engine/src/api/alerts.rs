@@ -65,6 +65,20 @@ pub struct AlertDraft {
     pub area: Vec<Shape>,
 }
 
+/// What a CAP file would have this app do.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
+pub struct CapOrder {
+    /// The file's sender and identifier.
+    pub name: String,
+    /// What has become of it, if it has been issued before. It then does nothing.
+    pub issued: Option<Alert>,
+    pub draft: Option<AlertDraft>,
+    pub cancels: Vec<Alert>,
+    /// How the alert differs from what the file asks.
+    pub cautions: Vec<String>,
+}
+
 /// Points are a latitude and a longitude.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]

@@ -56,6 +56,16 @@ pub enum Command {
     CancelAlert {
         thread: u32,
     },
+    /// The [`super::CapOrder`] of a CAP file. Nothing is sent. With `everywhere`, its area is ignored.
+    ReadCap {
+        file: Base64,
+        everywhere: bool,
+    },
+    /// Carries that order out, and answers with the [`super::Alert`]s that it has issued or cancelled.
+    IssueCap {
+        file: Base64,
+        everywhere: bool,
+    },
     MarkAlertRead {
         id: String,
     },
@@ -182,6 +192,9 @@ pub enum Command {
         mark: Mark,
         take_over: bool,
     },
+    /// A person is at this desk. Unless one is within a minute of a call, that goes on to the next desk. A mark or a
+    /// reply says the same.
+    Attend,
     /// The [`super::Plot`] of a desk's open calls.
     Plot,
     /// The copy of a failed [`super::Message`]. It is sent once, however often this is asked.

@@ -12,7 +12,7 @@ mod reach;
 mod typescript;
 mod view;
 
-pub use alerts::{Alert, AlertDraft, AlertState, Shape, Wording};
+pub use alerts::{Alert, AlertDraft, AlertState, CapOrder, Shape, Wording};
 pub use calls::*;
 pub use command::{Base64, Command, Content, Label};
 pub use problem::{Cause, Problem};

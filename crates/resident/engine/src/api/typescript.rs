@@ -39,6 +39,8 @@ struct Answers {
     plot: Plot,
     issue_alert: Alert,
     cancel_alert: Alert,
+    read_cap: CapOrder,
+    issue_cap: Vec<Alert>,
 }
 
 const HEADING: &str =

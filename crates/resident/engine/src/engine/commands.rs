@@ -29,6 +29,14 @@ impl Engine {
             Command::PublishPlan => self.publish_plan().map(done),
             Command::IssueAlert { draft } => answer(self.issue_alert(draft)?),
             Command::CancelAlert { thread } => answer(self.sign_alert(Some(thread), None)?),
+            #[cfg(feature = "cap")]
+            Command::ReadCap { file, everywhere } => answer(self.read_cap(&file.0, everywhere)?),
+            #[cfg(feature = "cap")]
+            Command::IssueCap { file, everywhere } => answer(self.issue_cap(&file.0, everywhere)?),
+            #[cfg(not(feature = "cap"))]
+            Command::ReadCap { .. } | Command::IssueCap { .. } => {
+                Err(Problem::invalid("only the app on a laptop reads CAP files"))
+            }
             Command::MarkAlertRead { id } => self.mark_alert_read(&id).map(done),
             Command::SetMemo { key, text } => store.set_memo(&key, &text).map(done),
             Command::Memos => answer(store.memos()?),
@@ -93,6 +101,7 @@ impl Engine {
             Command::MarkCalls { messages, mark, take_over } => {
                 self.mark_calls(&messages, mark, take_over).map(done)
             }
+            Command::Attend => self.attend().map(done),
             Command::Plot => answer(self.plot()?),
             Command::SendAgain { message } => answer(self.send_again(message)?),
             Command::Cancel { message } => answer(self.cancel(message)?),

@@ -4,6 +4,8 @@
 mod alerts;
 mod area;
 mod calls;
+#[cfg(feature = "cap")]
+mod cap;
 mod commands;
 mod contacts;
 mod conversations;

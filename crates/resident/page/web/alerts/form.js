@@ -5,6 +5,7 @@ import { choice, field, form, showConfirm, showDialog } from "../dialogs/dialog.
 import { button, el, fill } from "../dom.js";
 import { LANGUAGES, language, t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
+import { pickCapFile } from "./cap.js";
 
 /** @import {Alert, Wording} from "../types.js" */
 
@@ -56,6 +57,7 @@ export async function showAlertForm(earlier) {
   };
   const tags = Object.entries(LANGUAGES).map(([value, name]) => el("option", { value }, name));
   const fields = [
+    !earlier && button(t("Open a CAP file"), () => pickCapFile(() => dialog.close())),
     texts,
     el("datalist", { id: "alert-languages" }, ...tags),
     button(t("Add a language"), addLanguage),
