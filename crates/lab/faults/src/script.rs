@@ -10,6 +10,7 @@ use harbor_sim::{Options, Tap};
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{Audit, Lapse};
+use crate::lull::Lull;
 use crate::verdict::judge;
 use crate::{Failure, Forger, Pass, Target};
 
@@ -67,13 +68,13 @@ impl Script {
         fs::write(folder.join(SETTINGS_FILE), toml::to_string(&self.settings).map_err(io::Error::other)?)
     }
 
-    /// Plays and judges it. If mail is still on its way after the calm, it is played again to the end of that mail's
-    /// lifetime, which tells a late message from a lost one.
+    /// Plays and judges it. It may pass at a lull, and fails only on the whole calm. If mail is still on its way
+    /// after that, it is played again to the end of that mail's lifetime, which tells a late message from a lost one.
     pub fn play(&self) -> Result<Pass, Failure> {
-        match self.play_with(CALM) {
+        match self.play_with(CALM, true).or_else(|_| self.play_with(CALM, false)) {
             Err(late @ (Failure::Unshown(_) | Failure::Orphaned(_) | Failure::Unreceipted(_))) => {
                 Err(Failure::Late {
-                    settled: self.play_with(LONGEST_CALM)?.settled,
+                    settled: self.play_with(LONGEST_CALM, false)?.settled,
                     at_first: Box::new(late),
                 })
             }
@@ -81,7 +82,7 @@ impl Script {
         }
     }
 
-    fn play_with(&self, calm: Duration) -> Result<Pass, Failure> {
+    fn play_with(&self, calm: Duration, stops_at_lull: bool) -> Result<Pass, Failure> {
         let mut steps = self.scenario.timeline()?.collect::<Result<Vec<_>, FileError>>()?;
         let (mut storm, mut departed) = (Duration::ZERO, Vec::new());
         for Step { at, action } in &mut steps {
@@ -97,19 +98,23 @@ impl Script {
                 _ => {}
             }
         }
-        let scenario = self.scenario.with_steps(steps);
+        let scenario = self.scenario.with_steps(steps.clone());
         let Settings { seed, forged, .. } = self.settings;
         let mut forger: Box<dyn Tap> = match forged {
             Some(target) => Box::new(Forger::new(target, FORGED_SHARE, storm, seed)),
             None => Box::new(()),
         };
-        let mut audit = Audit::new(&mut *forger);
+        let mut audit = Audit::new(&mut *forger, stops_at_lull.then(|| Lull::after(storm)));
         let play = AssertUnwindSafe(|| harbor_sim::play(&scenario, &self.settings.options(), &mut audit));
         let outcome = catch_unwind(play).map_err(|_| Failure::Panicked)??;
         if let Some(Lapse { at, node, bundle }) = audit.lapse() {
             let (node, bundle) = (scenario.region.node(node).name.clone(), u32::from_be_bytes(bundle));
             return Err(Failure::NoCustodian { at, node, bundle });
         }
-        judge(&scenario, &outcome, &departed, forged)
+        // The checker takes a run that stops before its timeline's end for unfinished.
+        if let Some(end) = steps.last_mut().filter(|_| audit.has_seen_enough()) {
+            end.at = end.at.min(Duration::from_secs(outcome.summary.ended_s as u64));
+        }
+        judge(&scenario.with_steps(steps), &outcome, &departed, forged)
     }
 }
