@@ -9,8 +9,6 @@ use crate::search::Step;
 
 /// Metered hops that a bundle may make beyond its way: enough to go round one town.
 const METERED_SLACK: u8 = 2;
-/// And beyond a way that counts on fiber, as a cut may leave it the whole region to cross.
-const FIBER_SLACK: u8 = 32;
 /// Links cost nothing, so siblings get a few tries at agreeing on whose modem should send.
 const LINK_SLACK: u8 = 6;
 
@@ -28,8 +26,7 @@ impl Step {
 
     /// What is left of a budget that this way fits, after its first hop.
     pub(crate) fn spend(&self, budget: Budget) -> Budget {
-        let slack = if self.counts_on_fiber { FIBER_SLACK } else { METERED_SLACK };
-        let metered = budget.metered.min(self.metered_hops.saturating_add(slack));
+        let metered = budget.metered.min(self.metered_hops.saturating_add(METERED_SLACK));
         match self.first_links {
             0 => Budget { metered: metered - 1, ..Budget::FULL },
             links => Budget { metered, links: budget.links.min(links.saturating_add(LINK_SLACK)) - 1 },

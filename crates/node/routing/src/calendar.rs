@@ -51,7 +51,7 @@ impl Call {
     /// The next moment after `time` at which the link's state may come to contradict the plan.
     pub fn next_check(window: &Window, time: i64) -> i64 {
         let (lingering, call) = (Self::at(window, time - LINGER_MICROS), Self::at(window, time));
-        let moments = [call.start, call.late(), call.next().start];
+        let moments = [call.start, Self::late_after(window, time), call.start + call.every];
         moments.into_iter().filter(|&moment| moment > time).fold(lingering.end + LINGER_MICROS, i64::min)
     }
 
@@ -71,11 +71,10 @@ impl Call {
             + left_over % each
     }
 
-    pub fn late(self) -> i64 {
-        self.start + LATE_MICROS.min((self.end - self.start) / 2)
-    }
-
-    pub fn next(self) -> Self {
-        Self { start: self.start + self.every, end: self.end + self.every, ..self }
+    /// The first moment after `time` at which a link that is still down has missed a call.
+    pub fn late_after(window: &Window, time: i64) -> i64 {
+        let call = Self::at(window, time);
+        let late = call.start + LATE_MICROS.min((call.end - call.start) / 2);
+        if late > time { late } else { late + call.every }
     }
 }

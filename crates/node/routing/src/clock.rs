@@ -6,61 +6,35 @@
 use std::collections::BTreeMap;
 
 use harbor_bundle::Instant;
-use harbor_region::{NodeId, Window};
+use harbor_region::NodeId;
 
-use crate::calendar::{Call, MAX_MICROS};
+use crate::calendar::{MAX_MICROS, micros};
 
 /// Readings this close agree. It covers a message's time in flight.
 const TOLERANCE_MICROS: u64 = 2_000_000;
 
+#[derive(Default)]
 pub(crate) struct PlanClock {
-    me: NodeId,
     offsets: BTreeMap<NodeId, i64>,
-    /// The last time that one of our planned links was seen to come up.
-    opening: Option<(Window, Instant)>,
     offset: i64,
 }
 
 impl PlanClock {
-    pub fn new(me: NodeId) -> Self {
-        Self { me, offsets: BTreeMap::new(), opening: None, offset: 0 }
-    }
-
     pub fn read(&self, now: Instant) -> i64 {
-        signed(now) + self.offset
+        micros(now - Instant::ZERO) + self.offset
     }
 
-    pub fn read_own(&self, now: Instant) -> Option<i64> {
-        Some(signed(now) + self.offsets.get(&self.me)?)
+    pub fn read_of(&self, now: Instant, node: NodeId) -> Option<i64> {
+        Some(micros(now - Instant::ZERO) + self.offsets.get(&node)?)
     }
 
-    /// Notes what a node's clock reads, and says whether that is news.
-    pub fn hear(&mut self, now: Instant, node: NodeId, plan_micros: i64) -> bool {
-        let offset = plan_micros.clamp(-MAX_MICROS, MAX_MICROS) - signed(now);
-        let held = self.offsets.insert(node, offset);
-        !held.is_some_and(|held| agree(held, offset))
-    }
-
-    pub fn see_opening(&mut self, now: Instant, window: Window) {
-        self.opening = Some((window, now));
-    }
-
-    /// Follows the clock that explains the last opening, then the one that most others agree with,
-    /// then our own. Says whether the time jumped.
-    pub fn elect(&mut self) -> bool {
-        let winner = self.offsets.iter().max_by_key(|&(&node, &offset)| {
-            let call = self.opening.and_then(|(window, at)| Call::explaining(&window, signed(at) + offset));
-            let votes = self.offsets.values().filter(|&&other| agree(other, offset)).count();
-            (call.is_some(), votes, node == self.me)
-        });
+    /// Notes what a node's clock reads. Then follows the clock that most others agree with, or in a tie that of `me`.
+    /// True if the time has jumped.
+    pub fn hear(&mut self, now: Instant, me: NodeId, node: NodeId, plan_micros: i64) -> bool {
+        self.offsets.insert(node, plan_micros.clamp(-MAX_MICROS, MAX_MICROS) - micros(now - Instant::ZERO));
+        let agree = |a: i64, b: i64| a.abs_diff(b) <= TOLERANCE_MICROS;
+        let votes = |offset| self.offsets.values().filter(|&&other| agree(other, offset)).count();
+        let winner = self.offsets.iter().max_by_key(|&(&node, &offset)| (votes(offset), node == me));
         winner.is_some_and(|(_, &offset)| !agree(std::mem::replace(&mut self.offset, offset), offset))
     }
-}
-
-fn agree(a: i64, b: i64) -> bool {
-    a.abs_diff(b) <= TOLERANCE_MICROS
-}
-
-fn signed(now: Instant) -> i64 {
-    now.as_micros().min(MAX_MICROS as u64) as i64
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use harbor_bundle::Instant;
 use harbor_carrier::{Capacity, Contact, Segment, SegmentId};
 use harbor_region::{NodeId, Plan, Window};
 
@@ -59,8 +60,6 @@ pub struct Graph {
     pub(crate) twins: Vec<Vec<PortId>>,
     /// By node. A revoked one has none.
     ports_of: Vec<Vec<PortId>>,
-    /// By carrier, the place of its first segment.
-    firsts: Vec<usize>,
     /// The sizes at which some segment stops taking a bundle, in order.
     pub(crate) size_limits: Vec<u32>,
     pub(crate) has_windows: bool,
@@ -105,6 +104,11 @@ impl Layout {
         GRACE + self.window().map_or(Duration::ZERO, |window| window.every)
     }
 
+    pub fn end_of_grace(&self, down_since: i32) -> Instant {
+        let end_s = i64::from(down_since) + self.grace().as_secs() as i64;
+        Instant::ZERO + Duration::from_secs(end_s.try_into().unwrap_or(0))
+    }
+
     pub fn window(&self) -> Option<Window> {
         match self.spec.capacity {
             Capacity::Unmetered { window, .. } => window,
@@ -122,13 +126,11 @@ impl Graph {
             segments: Vec::new(),
             ports: Vec::new(),
             twins: Vec::new(),
-            firsts: Vec::new(),
             size_limits: Vec::new(),
             has_windows: false,
             fragile_ports: 0,
         };
         for (carrier, segments) in (0..).map(CarrierId).zip(carriers) {
-            graph.firsts.push(graph.segments.len());
             (0..=u16::MAX).map(SegmentId).zip(segments).for_each(|(id, spec)| graph.add(carrier, id, spec));
         }
         graph.size_limits.sort_unstable();
@@ -164,8 +166,7 @@ impl Graph {
                 self.ports_of(port.node).iter().map(|&own| self.port(own).segment).collect();
             let island = self.plan.island_of(port.node);
             let leads_to = match segments.len() {
-                _ if !self.segments[port.segment].is_metered() => (None, vec![], Some(id)),
-                ..=1 => (None, vec![], Some(id)),
+                count if count <= 1 || !self.is_metered(id) => (None, vec![], Some(id)),
                 _ if self.plan.islands()[island.index()].len() > 1 => (Some(island), vec![], None),
                 _ => (None, segments, None),
             };
@@ -192,6 +193,10 @@ impl Graph {
         &self.segments[self.port(port).segment]
     }
 
+    pub(crate) fn twins_of(&self, port: PortId) -> &[PortId] {
+        &self.twins[self.port(port).twins]
+    }
+
     pub fn ports_of(&self, node: NodeId) -> &[PortId] {
         self.ports_of.get(node.index()).map_or(&[], Vec::as_slice)
     }
@@ -215,8 +220,7 @@ impl Graph {
     }
 
     pub fn port_on(&self, node: NodeId, carrier: CarrierId, segment: SegmentId) -> Option<PortId> {
-        let segment = self.firsts.get(carrier.index())? + usize::from(segment.0);
-        self.port_in(node, segment).filter(|&port| self.layout(port).carrier == carrier)
+        self.ports_of(node).iter().copied().find(|&port| self.owner(port) == (carrier, segment))
     }
 
     pub fn hop(&self, node: NodeId, carrier: CarrierId, contact: Contact) -> Option<Hop> {

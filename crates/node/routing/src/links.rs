@@ -84,9 +84,9 @@ impl State {
         self <= Self::Foreign
     }
 
-    /// Whether those who hear nothing would suppose otherwise.
-    pub fn is_notable(self) -> bool {
-        matches!(self, Self::Down | Self::Survived | Self::Restored)
+    /// Whether it is the positive word that fiber needs after a cut.
+    pub fn is_word(self) -> bool {
+        matches!(self, Self::Survived | Self::Restored)
     }
 }
 
@@ -94,6 +94,10 @@ impl Fact {
     /// Comparing states too means that a version reused after a restart can't split the region.
     pub fn rank(&self) -> (u32, State) {
         (self.version, self.state)
+    }
+
+    pub fn down_since(self) -> Option<Since> {
+        (self.state == State::Down).then_some(self.since)
     }
 
     pub fn age(&self, now: Instant) -> Duration {
@@ -126,6 +130,14 @@ impl Links {
     pub fn is_vouched(&self, hop: Hop) -> bool {
         self.state(hop).is_some_and(State::is_up)
             && [hop.from, hop.to].iter().any(|&port| self.record(port).out_since.is_some())
+    }
+
+    /// If a metered hop is down, the vouched hops of the port that it accuses.
+    pub fn defence(&self, graph: &Graph, hop: Hop) -> impl Iterator<Item = Hop> {
+        let is_accusation = graph.is_metered(hop.from) && self.state(hop) == Some(State::Down);
+        let hops =
+            graph.neighbours(hop.to).take_while(move |_| is_accusation).map(move |from| Hop { from, ..hop });
+        hops.flat_map(|hop| [hop, hop.reversed()]).filter(|&hop| self.is_vouched(hop))
     }
 
     pub fn has_fragile_down(&self) -> bool {
@@ -163,7 +175,7 @@ impl Links {
     }
 
     fn review(&mut self, graph: &Graph, port: PortId) {
-        let down_since = |hop| self.get(hop).filter(|fact| fact.state == State::Down).map(|fact| fact.since);
+        let down_since = |hop| self.get(hop)?.down_since();
         let against = || graph.neighbours(port).filter_map(|from| down_since(Hop { from, to: port }));
         let accusers = against().count() as u16;
         let accused = graph

@@ -13,7 +13,6 @@ use crate::search::Terms;
 use crate::topology::Topology;
 use crate::{Hop, Journey, Loss, Router, Step};
 
-/// A sealed text, for questions that are about no bundle in particular.
 const TYPICAL_TEXT_BYTES: u32 = 100;
 /// A queue with fewer bundles than this leaves at once.
 const FLOWING_BUNDLES: u32 = 32;
@@ -29,13 +28,24 @@ pub enum Hindrance {
     Silence = 5,
 }
 
+/// For questions that are about no bundle in particular.
+fn text_for(target: NodeId) -> Journey {
+    Journey { target, lane: Lane::Text, sealed_bytes: TYPICAL_TEXT_BYTES }
+}
+
 impl Router {
     /// The first hop of a bundle that is late, and what it is likeliest to be waiting for there.
-    pub fn hindrance(&mut self, now: Instant, journey: Journey) -> (Option<Hop>, Hindrance) {
+    pub fn hindrance(
+        &mut self,
+        now: Instant,
+        journey: Journey,
+        is_refused: bool,
+    ) -> (Option<Hop>, Hindrance) {
         let hop = self.route(now, journey).map(|step| step.hop);
         let Topology { graph, links, loads, .. } = &self.topology;
         let hindrance = match hop {
             None => Hindrance::NoWay,
+            Some(_) if is_refused => Hindrance::Refusal,
             Some(hop) if graph.layout(hop.from).window().is_some() && !links.is_live(hop) => {
                 Hindrance::Window
             }
@@ -55,10 +65,15 @@ impl Router {
         self.topology.reach()
     }
 
+    /// Whether links that are up lead off this node's island.
+    pub fn reaches_abroad(&self) -> bool {
+        let (plan, me) = (self.graph().plan(), self.topology.me);
+        plan.region.node_ids().any(|node| self.reaches(node) && plan.island_of(node) != plan.island_of(me))
+    }
+
     /// False once every way has been down for a grace.
     pub fn has_route(&mut self, now: Instant, node: NodeId) -> bool {
-        let journey = Journey { target: node, lane: Lane::Text, sealed_bytes: TYPICAL_TEXT_BYTES };
-        self.reaches(node) || self.step(now, journey, Terms::Shortest).is_some()
+        self.reaches(node) || self.step(now, text_for(node), Terms::Shortest).is_some()
     }
 
     /// The home, or else its first heir that has a route.
@@ -82,9 +97,9 @@ impl Router {
     /// The same for a file, which may itself use up the duty that bulk gets, at one hop after another.
     pub fn estimate_file(&mut self, now: Instant, target: NodeId, sealed_bytes: u32) -> Option<Duration> {
         let wait = self.estimate(now, target, Lane::Bulk, sealed_bytes)?;
-        let tree = self.trees.get(now, &self.topology, Lane::Bulk, sealed_bytes, Terms::Shortest);
+        let way = self.shortest_way(now, Journey { target, lane: Lane::Bulk, sealed_bytes });
         let (graph, loads) = (&self.topology.graph, &self.topology.loads);
-        let stalls_s = tree.way(graph, target).map(|hop| {
+        let stalls_s = way.iter().map(|hop| {
             let (segment, mut load) = (graph.segment(hop.from), loads.load(hop.from));
             let Capacity::Metered { duty: Some(duty) } = segment.capacity else { return 0.0 };
             load.all_s += f64::from(sealed_bytes) / segment.bytes_per_s;
@@ -100,11 +115,9 @@ impl Router {
             return Outlook::Fast;
         }
         self.absorb(now);
-        let tree = self.trees.get(now, &self.topology, Lane::Text, TYPICAL_TEXT_BYTES, Terms::Priced);
-        let (step, is_last_mile) = (
-            tree.step(target).filter(|step| !step.is_blocked),
-            tree.has_fiber || self.topology.reaches_abroad(),
-        );
+        let tree = self.trees.get(now, &self.topology, text_for(target), Terms::Priced);
+        let step = tree.step(target).filter(|step| !step.is_blocked);
+        let is_last_mile = tree.has_fiber || self.reaches_abroad();
         step.map_or(Outlook::NoPath, |step| Outlook::Slow { wait: step.wait, is_last_mile })
     }
 
@@ -133,19 +146,20 @@ impl Router {
 
     /// How long the scarcest port on the shortest way takes to send such a bundle and earn back the duty.
     pub fn toll(&mut self, now: Instant, journey: Journey) -> Duration {
-        self.absorb(now);
-        let tree = self.trees.get(now, &self.topology, journey.lane, journey.sealed_bytes, Terms::Shortest);
-        let graph = &self.topology.graph;
-        let per_byte_s =
-            tree.way(graph, journey.target).map(|hop| 1.0 / graph.segment(hop.from).lasting_bytes_per_s());
+        let way = self.shortest_way(now, journey);
+        let per_byte_s = way.iter().map(|hop| 1.0 / self.graph().segment(hop.from).lasting_bytes_per_s());
         Duration::from_secs_f64(f64::from(journey.sealed_bytes) * per_byte_s.fold(0.0, f64::max))
     }
 
     /// When a node on the way to the target, or a twin of one, was last found down. It may have lost what it held.
     pub fn last_loss(&mut self, now: Instant, target: NodeId) -> Option<Loss> {
+        let (way, Topology { graph, links, .. }) = (self.shortest_way(now, text_for(target)), &self.topology);
+        way.iter().filter_map(|hop| links.last_loss(graph, hop.to)).max_by_key(|loss| loss.at)
+    }
+
+    fn shortest_way(&mut self, now: Instant, journey: Journey) -> Vec<Hop> {
         self.absorb(now);
-        let tree = self.trees.get(now, &self.topology, Lane::Text, TYPICAL_TEXT_BYTES, Terms::Shortest);
-        let (graph, links) = (&self.topology.graph, &self.topology.links);
-        tree.way(graph, target).filter_map(|hop| links.last_loss(graph, hop.to)).max_by_key(|loss| loss.at)
+        let tree = self.trees.get(now, &self.topology, journey, Terms::Shortest);
+        tree.way(&self.topology.graph, journey.target).collect()
     }
 }

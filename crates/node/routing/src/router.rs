@@ -9,13 +9,14 @@ use harbor_bundle::{Budget, Instant, Lane};
 use harbor_carrier::{Contact, ContactState, Due, Queue, SegmentId, Ticket, Urgency};
 use harbor_region::NodeId;
 
+use crate::gossip::Gossip;
 use crate::graph::{CarrierId, Graph, Hop, PortId};
 use crate::links::State;
 use crate::loads::Load;
 use crate::queues::{Queues, Waiting};
 use crate::search::{Class, Journey, Step, Terms, Tree};
 use crate::topology::{Changes, Topology};
-use crate::wire::{CONTROL_TOPIC, DATAGRAM_TOPIC, Error};
+use crate::wire::{CONTROL_TOPIC, DATAGRAM_TOPIC, Error, Message};
 
 /// While traffic moves, this node's own loads are read and routes are priced afresh this often.
 const REPRICE_EVERY: Duration = Duration::from_secs(2);
@@ -30,14 +31,11 @@ const LEAST_SLICE_BYTES: f64 = 2000.0;
 
 pub struct Router {
     pub(crate) topology: Topology,
+    gossip: Gossip,
     pub(crate) trees: Trees,
     queues: Queues,
     /// Tickets that have lost their route.
     stranded: Vec<Ticket>,
-    /// By carrier.
-    announcements: Vec<Vec<(SegmentId, Urgency)>>,
-    announcements_revision: u64,
-    next_announcement: Option<Instant>,
     read_at: Instant,
     priced_at: Instant,
     next_reading: Option<Instant>,
@@ -52,35 +50,27 @@ pub struct Router {
 pub(crate) struct Trees(BTreeMap<Class, (Instant, Tree)>);
 
 impl Trees {
-    pub fn get(
-        &mut self,
-        now: Instant,
-        topology: &Topology,
-        lane: Lane,
-        sealed_bytes: u32,
-        terms: Terms,
-    ) -> &Tree {
-        let class = Class::of(&topology.graph, lane, sealed_bytes, terms);
+    pub fn get(&mut self, now: Instant, topology: &Topology, journey: Journey, terms: Terms) -> &Tree {
+        let class = Class::of(&topology.graph, journey, terms);
         // The wait for a window changes with no news at all.
         if topology.graph.has_windows && self.0.get(&class).is_some_and(|(at, _)| now - *at >= REPRICE_EVERY)
         {
             self.0.remove(&class);
         }
-        &self.0.entry(class).or_insert_with(|| (now, Tree::search(&topology.view(now), class))).1
+        &self.0.entry(class).or_insert_with(|| (now, Tree::search(now, topology, class))).1
     }
 }
 
 impl Router {
     /// Every unmetered link starts down. Until it is told otherwise, the plan's clock reads the same as `now`.
     pub fn new(now: Instant, graph: Arc<Graph>, me: NodeId, seed: [u8; 32]) -> Self {
+        let topology = Topology::new(now, graph, me);
         Self {
-            topology: Topology::new(now, graph, me, seed),
+            gossip: Gossip::new(&topology, seed),
+            topology,
             trees: Trees::default(),
             queues: Queues::default(),
             stranded: Vec::new(),
-            announcements: Vec::new(),
-            announcements_revision: 0,
-            next_announcement: None,
             read_at: now,
             priced_at: now,
             next_reading: None,
@@ -97,12 +87,21 @@ impl Router {
     /// Gives this node's reading of the clock that windows are planned on: at the start, and whenever that
     /// clock is stepped. It may be wrong, even negative.
     pub fn handle_plan_time(&mut self, now: Instant, plan_micros: i64) {
-        self.topology.handle_plan_time(now, plan_micros);
+        if self.graph().has_windows {
+            self.topology.hear_clock(now, self.topology.me, plan_micros);
+            self.gossip.tell_clock();
+        }
     }
 
     /// A hop from a port to itself stands for the port. True if a session with the neighbour has begun.
     pub fn handle_contact(&mut self, now: Instant, hop: Hop, state: ContactState) -> bool {
-        self.topology.handle_contact(now, hop, state)
+        let has_changed = self.topology.handle_contact(now, hop, state);
+        // The router of a new plan may first hear of a session while it is suspect.
+        let is_up = matches!(state, ContactState::Up | ContactState::Suspect);
+        if has_changed {
+            self.gossip.handle_session(&self.topology, hop.from, is_up);
+        }
+        has_changed && is_up
     }
 
     /// Says whether this node is unable to take custody. Others then go round it where they can.
@@ -111,31 +110,31 @@ impl Router {
     }
 
     pub fn handle_news(&mut self, now: Instant, came_by: Hop, bytes: &[u8]) -> Result<(), Error> {
-        self.topology.handle_news(now, came_by, bytes)
+        self.gossip.hear(now, &mut self.topology, came_by, Message::decode(bytes)?, bytes.len());
+        Ok(())
     }
 
     /// A bundle has come by this port, perhaps with a warning that the fiber is cut. Answers use duty too.
     pub fn handle_arrival(&mut self, now: Instant, port: PortId, is_overland: bool) {
         self.stir(port);
-        if is_overland {
-            self.topology.hear_warning(now, port);
-        }
+        self.topology.changes.routes |= is_overland && self.topology.fiber.hear_rumour(now);
     }
 
-    /// Whether a bundle that leaves by this port should carry that warning, given whether it came with one.
+    /// Whether a bundle that leaves by this port should carry that warning. Hearsay is passed on only by the bundle
+    /// that brought it, or an alarm could keep itself going.
     pub fn is_overland(&self, port: PortId, lane: Lane, came_overland: bool) -> bool {
         (lane.is_urgent() || self.graph().is_metered(port))
-            && self.topology.warns_of_fiber(port, came_overland)
+            && (came_overland || self.topology.links.has_fragile_down() || self.topology.suspects_fiber())
     }
 
     /// A bundle that came by this port has too few hops left for any way, so somebody lacks news of a fault.
     pub fn handle_shortfall(&mut self, now: Instant, port: PortId, lane: Lane) {
-        self.topology.retell(now, port, lane.is_urgent());
+        self.gossip.retell(now, &self.topology, port, lane.is_urgent());
     }
 
     /// A neighbour has refused an urgent bundle.
     pub fn handle_refusal(&mut self, now: Instant, hop: Hop) {
-        self.topology.handle_refusal(now, hop);
+        self.topology.shun(now, hop.to);
     }
 
     /// `None` for this node itself, and for a target that is unknown or has no way.
@@ -156,7 +155,7 @@ impl Router {
 
     pub(crate) fn step(&mut self, now: Instant, journey: Journey, terms: Terms) -> Option<Step> {
         self.absorb(now);
-        self.trees.get(now, &self.topology, journey.lane, journey.sealed_bytes, terms).step(journey.target)
+        self.trees.get(now, &self.topology, journey, terms).step(journey.target)
     }
 
     pub fn enqueue(
@@ -198,40 +197,34 @@ impl Router {
     }
 
     pub fn announcements(&self, carrier: CarrierId) -> &[(SegmentId, Urgency)] {
-        self.announcements.get(carrier.index()).map_or(&[], Vec::as_slice)
+        self.gossip.due.get(&carrier).map_or(&[], Vec::as_slice)
     }
 
     pub fn revision(&self, carrier: CarrierId) -> u64 {
-        self.queues.revision(carrier) + self.announcements_revision
+        self.queues.revision(carrier) + self.gossip.revision
     }
 
     pub fn news(&mut self, now: Instant, port: PortId, most_bytes: usize) -> Option<Bytes> {
-        let news = self.topology.news(now, port, most_bytes);
-        let (carrier, segment) = self.topology.graph.owner(port);
-        if news.is_some() || self.announcements(carrier).iter().any(|&(due, _)| due == segment) {
-            self.announce(now);
-        }
-        news
+        self.gossip.compose(now, &self.topology, port, most_bytes)
     }
 
     /// Queues another part's message for a neighbour, on each link to it, as any may be silently cut. False if
     /// none is up.
     pub fn send_control(&mut self, neighbour: NodeId, message: &[u8]) -> bool {
         let message = Bytes::from([&[CONTROL_TOPIC], message].concat());
-        let graph = self.topology.graph.clone();
-        let hops = graph.hops_between(self.topology.me, neighbour);
-        hops.filter(|hop| self.topology.queue_news(hop.from, message.clone())).count() > 0
+        let hops = self.topology.graph.hops_between(self.topology.me, neighbour);
+        hops.filter(|hop| self.gossip.queue(hop.from, message.clone())).count() > 0
     }
 
     /// Queues a message on the first link towards a node. It is lost if that is no unmetered link that is up.
     pub fn send_datagram(&mut self, now: Instant, target: NodeId, message: &[u8]) {
         if let Some(step) = self.route(now, Journey { target, lane: Lane::Text, sealed_bytes: 0 }) {
-            self.topology.queue_news(step.hop.from, Bytes::from([&[DATAGRAM_TOPIC], message].concat()));
+            self.gossip.queue(step.hop.from, Bytes::from([&[DATAGRAM_TOPIC], message].concat()));
         }
     }
 
     pub fn is_suspect(&self, hop: Hop) -> bool {
-        self.topology.is_suspect(hop)
+        self.topology.suspects.contains_key(&hop)
     }
 
     /// Takes tickets out of a lane's queues.
@@ -248,11 +241,6 @@ impl Router {
             self.stranded.shrink_to_fit();
             None
         })
-    }
-
-    /// True once when a cut has left this node's island with no link abroad. Ask when the epoch has moved.
-    pub fn poll_cut_off(&mut self) -> bool {
-        self.topology.poll_cut_off()
     }
 
     pub fn poll_probe(&mut self) -> Option<Hop> {
@@ -281,41 +269,25 @@ impl Router {
         if self.next_balancing.take_if(|due| *due <= now).is_some() {
             self.balance(now, false);
         }
-        if self.topology.changes.news || self.next_announcement.is_some_and(|due| due <= now) {
-            self.announce(now);
+        if self.gossip.deadline.is_some_and(|due| due <= now) {
+            self.gossip.announce(now, &self.topology);
         }
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let changes = &self.topology.changes;
-        let at_once = (changes.routes || changes.news).then_some(Instant::ZERO);
-        [at_once, self.topology.deadline(), self.next_reading, self.next_balancing, self.next_announcement]
-            .into_iter()
-            .flatten()
-            .min()
+        let timers = [self.topology.deadline(), self.gossip.deadline, self.next_reading, self.next_balancing];
+        timers.into_iter().flatten().min()
     }
 
     pub(crate) fn absorb(&mut self, now: Instant) {
         if self.topology.changes.routes {
             self.topology.review_fiber(now);
+            self.gossip.spread_facts(now, &mut self.topology);
             self.topology.changes.routes = false;
             self.epoch += 1;
             self.trees.0.clear();
             self.balance(now, true);
         }
-    }
-
-    fn announce(&mut self, now: Instant) {
-        self.topology.changes.news = false;
-        let (due, next) = self.topology.announcements(now);
-        let mut by_carrier = Vec::<Vec<_>>::new();
-        for (port, urgency) in due {
-            let (CarrierId(carrier), segment) = self.topology.graph.owner(port);
-            by_carrier.resize_with(by_carrier.len().max(usize::from(carrier) + 1), Vec::new);
-            by_carrier[usize::from(carrier)].push((segment, urgency));
-        }
-        self.announcements_revision += u64::from(by_carrier != self.announcements);
-        (self.announcements, self.next_announcement) = (by_carrier, next);
     }
 
     fn reprice(&mut self, now: Instant, spent: impl Fn(PortId) -> f64) {
@@ -329,8 +301,9 @@ impl Router {
             let (texts_s, all_s) = (waiting_s(Lane::Text), waiting_s(Lane::Bulk));
             // As on the wire, so that its siblings agree on whether it has run out.
             let spent = (255.0 * spent(port)).round() / 255.0;
-            let load = Load { spent, texts_s, all_s };
-            self.topology.handle_load(now, port, load);
+            if self.topology.handle_load(now, port, Load { spent, texts_s, all_s }) {
+                self.gossip.spread_load(now, &self.topology, port, None);
+            }
         }
         let Topology { loads, changes, .. } = &mut self.topology;
         let is_distant_due = now >= self.priced_at + DISTANT_REPRICE_EVERY;
@@ -364,8 +337,8 @@ impl Router {
             // Even a queue of a few large bundles gives up one.
             let mut credit = if is_for_faults { 0.0 } else { 1.0 - share.min(1.0) };
             queues.extract(&graph, hop, lane, |&waiting| {
-                let step =
-                    trees.get(now, topology, lane, waiting.sealed_bytes, Terms::Priced).step(waiting.target);
+                let journey = Journey { target: waiting.target, lane, sealed_bytes: waiting.sealed_bytes };
+                let step = trees.get(now, topology, journey, Terms::Priced).step(journey.target);
                 let Some(step) = step.filter(|step| !step.is_blocked) else {
                     stranded.push(waiting.ticket);
                     return true;
@@ -377,7 +350,6 @@ impl Router {
                 let mut budget = Budget::FULL;
                 if is_sticky && step.hop.from != hop.from && !is_shortcut {
                     budget.metered = waiting.budget.metered.saturating_add(graph.is_metered(hop.from).into());
-
                     if !step.fits(budget) {
                         return false;
                     }
@@ -388,11 +360,8 @@ impl Router {
                     }
                     credit -= 1.0;
                 }
-                moves.push((
-                    step.hop,
-                    lane,
-                    Waiting { metered_hops: step.metered_hops, budget: step.spend(budget), ..waiting },
-                ));
+                let (metered_hops, budget) = (step.metered_hops, step.spend(budget));
+                moves.push((step.hop, lane, Waiting { metered_hops, budget, ..waiting }));
                 true
             });
         }

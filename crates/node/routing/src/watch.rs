@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use harbor_bundle::Instant;
 use harbor_carrier::ContactState;
+use harbor_region::NodeId;
 
 use crate::calendar::Call;
 use crate::clock::PlanClock;
@@ -16,57 +17,46 @@ const FLAP_MEMORY: Duration = Duration::from_secs(30);
 /// After a start, links have this long to come up before the air is told that they are down.
 const START_UP: Duration = Duration::from_secs(10);
 
+#[derive(Default)]
 struct Link {
-    state: ContactState,
+    is_up: bool,
+    is_foreign: bool,
     /// The peer has spoken since the link came up. Until then, what we hold of the far side dates
     /// from before the cut, and would draw the whole backlog toward paths that may not be there.
     is_heard: bool,
-    has_missed_call: bool,
     last_drop: Option<Instant>,
-    unstable_until: Option<Instant>,
+    unstable_until: Instant,
 }
 
 pub(crate) struct Watch {
     links: BTreeMap<Hop, Link>,
-    starting_until: Option<Instant>,
+    started: Instant,
     /// This node can't take custody, so others should go round it where they can.
     pub is_ailing: bool,
-    /// When the planned links were last compared with the plan, and when they next will be.
-    checked: Option<Instant>,
-    next_check: Option<Instant>,
+    /// When time alone may change a state.
+    pub deadline: Option<Instant>,
 }
 
 impl Watch {
-    pub fn new(now: Instant, hops: impl Iterator<Item = Hop>) -> Self {
-        let down = || Link {
-            state: ContactState::Down,
-            is_heard: false,
-            has_missed_call: false,
-            last_drop: None,
-            unstable_until: None,
-        };
-        let links: BTreeMap<_, _> = hops.map(|hop| (hop, down())).collect();
-        let starting_until = (!links.is_empty()).then_some(now + START_UP);
-        Self {
-            links,
-            starting_until,
-            is_ailing: false,
-            checked: None,
-            next_check: starting_until.map(|_| now),
-        }
+    pub fn new(now: Instant, graph: &Graph, me: NodeId) -> Self {
+        let ports = graph.ports_of(me).iter().filter(|&&port| !graph.is_metered(port));
+        let hops = ports.flat_map(|&from| graph.neighbours(from).map(move |to| Hop { from, to }));
+        let links = hops.map(|hop| (hop, Link::default())).collect();
+        Self { links, started: now, is_ailing: false, deadline: None }
     }
 
     /// True if a session has begun or ended.
     pub fn set(&mut self, now: Instant, hop: Hop, state: ContactState) -> bool {
+        let is_up = state != ContactState::Down;
         let Some(link) = self.links.get_mut(&hop) else { return false };
-        let is_down = state == ContactState::Down;
-        if (std::mem::replace(&mut link.state, state) == ContactState::Down) == is_down {
+        link.is_foreign = state == ContactState::Foreign;
+        if std::mem::replace(&mut link.is_up, is_up) == is_up {
             return false;
         }
-        if is_down && link.last_drop.replace(now).is_some_and(|last| now - last < FLAP_MEMORY) {
-            link.unstable_until = Some(now + FLAP_MEMORY);
+        if !is_up && link.last_drop.replace(now).is_some_and(|last| now - last < FLAP_MEMORY) {
+            link.unstable_until = now + FLAP_MEMORY;
         }
-        (link.is_heard, link.has_missed_call) = (false, false);
+        link.is_heard = false;
         true
     }
 
@@ -75,51 +65,39 @@ impl Watch {
         self.links.get_mut(&hop).is_some_and(|link| !std::mem::replace(&mut link.is_heard, true))
     }
 
-    /// `word` is what to say of fiber that is up.
-    pub fn states(&self, graph: &Graph, word: Option<State>) -> Vec<(Hop, State)> {
-        let state = |hop: Hop, link: &Link| match link.state {
-            ContactState::Foreign => State::Foreign,
-            ContactState::Up | ContactState::Suspect if link.is_heard => {
-                if self.is_ailing || link.unstable_until.is_some() {
-                    State::Unstable
-                } else {
-                    word.filter(|_| graph.layout(hop.from).is_fragile()).unwrap_or(State::Up)
+    /// What to say of each link now. `word` is what to say of fiber that is up.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        graph: &Graph,
+        clock: &PlanClock,
+        word: Option<State>,
+    ) -> Vec<(Hop, State)> {
+        let (mut timers, time) = (vec![self.started + START_UP], clock.read(now));
+        let states = self.links.iter().map(|(&hop, link)| {
+            let (layout, window) = (graph.layout(hop.from), graph.layout(hop.from).window());
+            let check = window
+                .map(|window| now + Duration::from_micros(Call::next_check(&window, time).abs_diff(time)));
+            timers.extend(check.into_iter().chain([link.unstable_until]));
+            let is_expected = match window {
+                Some(window) => {
+                    !link.is_up
+                        && Call::late_after(&window, clock.read(link.last_drop.unwrap_or(self.started)))
+                            <= time
                 }
-            }
-            _ if link.has_missed_call => State::Down,
-            _ if graph.layout(hop.from).window().is_some() => State::Closed,
-            _ if self.starting_until.is_some() && link.last_drop.is_none() => State::Closed,
-            _ => State::Down,
-        };
-        self.links.iter().map(|(&hop, link)| (hop, state(hop, link))).collect()
-    }
-
-    /// The plan's clock has jumped, so the time since the last check says nothing.
-    pub fn restart_checks(&mut self, now: Instant) {
-        (self.checked, self.next_check) = (None, Some(now));
-    }
-
-    /// Runs the timers. True if any was due.
-    pub fn drive(&mut self, now: Instant, graph: &Graph, clock: &PlanClock) -> bool {
-        if self.deadline().is_none_or(|deadline| now < deadline) {
-            return false;
-        }
-        self.starting_until.take_if(|until| *until <= now);
-        let (time, since) = (clock.read(now), clock.read(self.checked.replace(now).unwrap_or(now)));
-        self.next_check = None;
-        for (hop, link) in &mut self.links {
-            link.unstable_until.take_if(|until| *until <= now);
-            let Some(window) = graph.layout(hop.from).window() else { continue };
-            let late = Call::at(&window, since).late();
-            link.has_missed_call |= link.state == ContactState::Down && since < late && late <= time;
-            let check = now + Duration::from_micros(Call::next_check(&window, time).abs_diff(time));
-            self.next_check = self.next_check.into_iter().chain([check]).min();
-        }
-        true
-    }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        let calm = self.links.values().filter_map(|link| link.unstable_until);
-        calm.chain(self.starting_until).chain(self.next_check).min()
+                None => link.last_drop.is_some() || now - self.started >= START_UP,
+            };
+            let state = match link.is_up && link.is_heard {
+                _ if link.is_foreign => State::Foreign,
+                true if self.is_ailing || now < link.unstable_until => State::Unstable,
+                true => word.filter(|_| layout.is_fragile()).unwrap_or(State::Up),
+                false if is_expected => State::Down,
+                false => State::Closed,
+            };
+            (hop, state)
+        });
+        let states = states.collect();
+        self.deadline = timers.into_iter().filter(|&at| at > now).min();
+        states
     }
 }

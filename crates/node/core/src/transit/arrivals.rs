@@ -27,20 +27,17 @@ impl Transit {
                 cx.changes.mailboxes.insert(entry.to);
             }
             Event::Returned(_) => self.refusals.allow_try(cx.now, &entry),
-            _ if self.refusals.end(&entry) => _ = cx.changes.mailboxes.insert(entry.to),
-            _ => {}
-        }
-        match event {
-            Event::Returned(_) | Event::Refused(_) => {
-                cx.tally.count("returned");
-                cx.custody.requeue(key);
-            }
-            Event::Relayed(_) if entry.role != Role::OwnMessage => cx.custody.rest(cx.now, key, RELAYED_REST),
             _ => {
+                cx.changes.mailboxes.extend(self.refusals.end(&entry).then_some(entry.to));
+                if matches!(event, Event::Relayed(_)) && entry.role != Role::OwnMessage {
+                    return cx.custody.rest(cx.now, key, RELAYED_REST);
+                }
                 cx.tally.count("forwarded");
-                cx.custody.let_go(cx.now, key, &entry);
+                return cx.custody.let_go(cx.now, key, &entry);
             }
         }
+        cx.tally.count("returned");
+        cx.custody.requeue(key);
     }
 
     /// Gives the verdict, unless that must wait for the disk.
@@ -69,23 +66,20 @@ impl Transit {
             }
         } else {
             let journey = Journey { target, lane, sealed_bytes: bundle.envelope.sealed.len() as u32 };
-            let can_leave = || {
-                if target == cx.me {
-                    cx.directory.is_attended(to)
-                } else {
-                    cx.routes.is_flowing(now, journey)
-                }
+            let can_leave = || match target == cx.me {
+                true => cx.directory.is_attended(to),
+                false => cx.routes.is_flowing(now, journey),
             };
             let (held, budget) = (cx.custody.index.len(), bundle.route.budget);
-            let Some(key) = cx.custody.take_in(now, bundle.clone(), can_leave) else {
-                apps.preview_receipt(cx, &bundle);
+            let receipt =
+                matches!(bundle.envelope.kind, Kind::Receipt | Kind::UrgentReceipt).then(|| bundle.clone());
+            let Some(key) = cx.custody.take_in(now, bundle, can_leave) else {
+                receipt.inspect(|receipt| apps.preview_receipt(cx, receipt));
                 cx.tally.drop("pushed_back");
                 return Some(Verdict::Full);
             };
             cx.tally.count(if cx.custody.index.len() > held { "received" } else { "duplicates" });
-            let fingerprint = cx.custody.index.get(key)?.fingerprint;
-            let handed = |hop: Hop| Handed { fingerprint, port: hop.from, budget, paused_until: None };
-            self.handed.extend(came_by.map(|hop| (key, handed(hop))));
+            self.handed.extend(came_by.map(|hop| (key, Handed { port: hop.from, budget, pause: None })));
         }
         cx.custody.acknowledge(Ack::ToNode(carrier, arrival));
         None

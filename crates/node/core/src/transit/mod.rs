@@ -16,12 +16,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::{Budget, Instant};
 use harbor_carrier::{Carrier, ContactState, Event, Ticket};
-use harbor_routing::{CarrierId, Hop, Journey};
+use harbor_routing::{CONTROL_TOPIC, CarrierId, DATAGRAM_TOPIC, Hop, Journey};
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
 use crate::apps::Apps;
 use crate::context::Context;
+use crate::custody::Entry;
 use crate::whereabouts::Whereabouts;
 use backlog::CarrierBacklog;
 use forwarding::Handed;
@@ -42,6 +43,7 @@ pub struct Transit {
     in_flight: InFlight,
     /// The router's epoch when those were last reviewed.
     reviewed_epoch: u64,
+    reaches_abroad: bool,
     refusals: Refusals,
     /// Messages from neighbours for the node's driver.
     pub datagrams: VecDeque<Bytes>,
@@ -58,7 +60,8 @@ impl Transit {
         });
         if std::mem::replace(&mut self.reviewed_epoch, cx.routes.epoch()) != cx.routes.epoch() {
             self.recall(cx);
-            if cx.routes.poll_cut_off() {
+            if std::mem::replace(&mut self.reaches_abroad, cx.routes.reaches_abroad()) && !self.reaches_abroad
+            {
                 carriers.iter_mut().for_each(|carrier| carrier.brace(now));
             }
         }
@@ -94,7 +97,7 @@ impl Transit {
 
     pub fn shrink(&mut self, now: Instant) {
         self.refusals.shrink(now);
-        self.handed.retain(|_, handed| handed.binds_at(now));
+        self.handed.retain(|_, handed| handed.pause.is_none_or(|(until, _)| now < until));
         self.handed.shrink_to(2 * self.handed.len());
         self.in_flight.shrink_to(2 * self.in_flight.len());
     }
@@ -135,20 +138,16 @@ impl Transit {
                 cx.routes.handle_contact(cx.now, Hop { from: port, to: port }, state);
             }
             Event::Hearsay { .. } => {}
-            Event::News { from, bytes } => match (hop_of(from), bytes.split_first()) {
-                (Some(hop), Some((&harbor_routing::CONTROL_TOPIC, body)))
-                    if !cx.routes.graph().is_metered(hop.from) =>
-                {
-                    whereabouts.hear_gossip(cx, from.peer, body)
+            Event::News { from, bytes } => {
+                let (hop, graph) = (hop_of(from), cx.routes.graph());
+                let by_link = hop.filter(|hop| !graph.is_metered(hop.from)).and(bytes.split_first());
+                match (by_link, hop) {
+                    (Some((&CONTROL_TOPIC, body)), _) => whereabouts.hear_gossip(cx, from.peer, body),
+                    (Some((&DATAGRAM_TOPIC, _)), _) => self.datagrams.push_back(bytes.slice(1..)),
+                    (_, Some(hop)) if cx.routes.handle_news(cx.now, hop, &bytes).is_ok() => {}
+                    _ => cx.tally.drop("malformed_control"),
                 }
-                (Some(hop), Some((&harbor_routing::DATAGRAM_TOPIC, _)))
-                    if !cx.routes.graph().is_metered(hop.from) =>
-                {
-                    self.datagrams.push_back(bytes.slice(1..))
-                }
-                (Some(hop), _) if cx.routes.handle_news(cx.now, hop, &bytes).is_ok() => {}
-                _ => cx.tally.drop("malformed_control"),
-            },
+            }
         }
     }
 
@@ -157,12 +156,11 @@ impl Transit {
     fn recall<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.in_flight.retain(|&ticket, &mut (hop, _)| {
             let Some((key, entry)) = cx.custody.redeem(ticket) else { return false };
-            let (target, lane) = (entry.course.target, entry.lane);
+            let journey @ Journey { target, lane, .. } = journey(cx, key, &entry);
             let is_metered = cx.routes.graph().is_metered(hop.from);
             let may_hedge = !is_metered || entry.age(cx.custody.clock.second(cx.now)) < HEDGING_AGE;
             let has_cause = lane.is_urgent() && may_hedge && cx.routes.is_suspect(hop)
                 || is_metered && cx.routes.reaches(target);
-            let journey = Journey { target, lane, sealed_bytes: cx.custody.sealed_bytes(key, &entry) };
             let leaves = has_cause && cx.routes.route(cx.now, journey).is_some_and(|step| step.hop != hop);
             if leaves {
                 cx.tally.count("hedged");
@@ -170,5 +168,13 @@ impl Transit {
             }
             !leaves
         });
+    }
+}
+
+fn journey<D: Disk>(cx: &Context<D>, key: Key, entry: &Entry) -> Journey {
+    Journey {
+        target: entry.course.target,
+        lane: entry.lane,
+        sealed_bytes: cx.custody.sealed_bytes(key, entry),
     }
 }

@@ -12,13 +12,11 @@ use rustc_hash::FxHashMap;
 
 use crate::custody::{Entry, Role};
 
-/// Tries are this part of the refusal's age apart, within these limits. Each costs a radio its airtime.
-const GAP_PART: u32 = 8;
-const SHORTEST_GAP: Duration = Duration::from_secs(1);
-/// By link, or for an emergency. It is well past the pause that a refusal gives the link's lane, or the
-/// lane would never be open.
-const LONGEST_BRIEF_GAP: Duration = Duration::from_secs(15);
-const LONGEST_GAP: Duration = Duration::from_secs(1800);
+/// Rests are counted in whole seconds.
+pub const SHORTEST_REST: Duration = Duration::from_secs(1);
+/// It is well past the pause that a refusal gives a link's lane, or the lane would never be open.
+const LONGEST_CHEAP_REST: Duration = Duration::from_secs(15);
+const LONGEST_REST: Duration = Duration::from_secs(1800);
 
 /// Mail for any more is held back only by the carriers.
 const MAX_DESTINATIONS: usize = 4096;
@@ -41,18 +39,20 @@ struct Refusal {
     next_round: Instant,
 }
 
+/// The rest before another try, which adds an eighth to the wait so far. Only a try that `is_costly` waits long.
+pub fn back_off(waited: Duration, is_costly: bool) -> Duration {
+    (waited / 8).clamp(SHORTEST_REST, if is_costly { LONGEST_REST } else { LONGEST_CHEAP_REST })
+}
+
 impl Refusals {
     pub fn note(&mut self, now: Instant, key: Key, entry: &Entry) {
         let is_noted = |it: &Destination| self.0.len() < MAX_DESTINATIONS || self.0.contains_key(it);
         let Some(destination) = destination(entry).filter(is_noted) else { return };
         let since = self.0.get(&destination).map_or(now, |refusal| refusal.since);
-        let is_brief = entry.marks.left_by_link() || entry.lane.is_urgent();
-        let patience = if is_brief { LONGEST_BRIEF_GAP } else { LONGEST_GAP };
-        // By air each refusal costs the neighbour duty, which it needs to make room. Only an emergency is worth that.
-        let is_costly = !entry.marks.left_by_link() && entry.lane != Lane::Emergency;
-        let limit = if is_costly { LONGEST_GAP } else { patience };
-        let gap = ((now - since) / GAP_PART).clamp(SHORTEST_GAP, limit);
-        let (next_try, next_round) = (now + gap, now + 2 * gap + SHORTEST_GAP);
+        // By air each refusal costs the neighbour duty, which it needs to make room.
+        let gap = back_off(now - since, !entry.marks.left_by_link());
+        let patience = back_off(Duration::MAX, !entry.marks.left_by_link() && !entry.lane.is_urgent());
+        let (next_try, next_round) = (now + gap, now + 2 * gap + SHORTEST_REST);
         self.0.insert(destination, Refusal { since, patience, next_try, last: key, next_round });
     }
 
@@ -60,19 +60,16 @@ impl Refusals {
         destination(entry).is_some_and(|it| self.0.contains_key(&it))
     }
 
-    /// How long a bundle must wait, unless it may go.
-    pub fn hold(&self, now: Instant, key: Key, entry: &Entry) -> Option<Duration> {
-        let refusal = self.0.get(&destination(entry)?)?;
+    /// Lets a bundle try for the rest, or else says how long it must wait.
+    pub fn take_turn(&mut self, now: Instant, key: Key, entry: &Entry) -> Result<(), Duration> {
+        let Some(refusal) = destination(entry).and_then(|it| self.0.get_mut(&it)) else { return Ok(()) };
         let turn =
             if key > refusal.last { refusal.next_try } else { refusal.next_try.max(refusal.next_round) };
-        (now < turn).then(|| (turn - now).max(SHORTEST_GAP))
-    }
-
-    /// A bundle is with a carrier, and tries for the rest.
-    pub fn note_try(&mut self, now: Instant, entry: &Entry) {
-        if let Some(refusal) = destination(entry).and_then(|it| self.0.get_mut(&it)) {
-            refusal.next_try = now + refusal.patience;
+        if now < turn {
+            return Err((turn - now).max(SHORTEST_REST));
         }
+        refusal.next_try = now + refusal.patience;
+        Ok(())
     }
 
     /// A bundle has come back untried.

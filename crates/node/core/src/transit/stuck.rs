@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::{Lane, Standing};
+use harbor_region::NodeId;
 use harbor_routing::{Hindrance, Journey};
 use harbor_store::{Disk, Key};
 use serde::{Deserialize, Serialize};
@@ -30,16 +31,13 @@ impl Stuck {
     /// The words that follow "because", for a [`Hindrance`]'s number.
     pub fn explain(number: u8) -> &'static str {
         let words = [
-            (Hindrance::NoWay, "no link or radio leads there"),
-            (Hindrance::Refusal, "its neighbour refuses it, and may be full or have an older plan"),
-            (Hindrance::Duty, "a modem has used up its duty"),
-            (Hindrance::Window, "a link is closed until its next window"),
-            (Hindrance::Silence, "its neighbour has not answered"),
+            "no link or radio leads there",
+            "its neighbour refuses it, and may be full or have an older plan",
+            "a modem has used up its duty",
+            "a link is closed until its next window",
+            "its neighbour has not answered",
         ];
-        words
-            .into_iter()
-            .find(|words| words.0 as u8 == number)
-            .map_or("of what its status says", |words| words.1)
+        words.get(usize::from(number).wrapping_sub(1)).unwrap_or(&"of what its status says")
     }
 }
 
@@ -57,29 +55,28 @@ impl Transit {
                 && entry.to.home != me
                 && entry.standing() != Standing::Repair
         };
-        let late = || {
-            (0..index.end() as u32).filter_map(|key| index.get(Key(key))).filter(|entry| {
-                let is_waiting =
-                    matches!(entry.place, Place::Parked(_) | Place::Leaving(_)) || is_inherited(entry);
-                entry.lane == Lane::Emergency && is_waiting && entry.age(second) >= LATE
-            })
+        let is_late = |entry: &Entry| {
+            let is_waiting =
+                matches!(entry.place, Place::Parked(_) | Place::Leaving(_)) || is_inherited(entry);
+            entry.lane == Lane::Emergency && is_waiting && entry.age(second) >= LATE
         };
-        let oldest = late().max_by_key(|entry| entry.age(second))?;
-        let (graph, target) = (
-            cx.routes.graph().clone(),
-            if is_inherited(&oldest) { oldest.to.home } else { oldest.course.target },
-        );
-        let name = |node: harbor_region::NodeId| {
-            graph.plan().region.nodes.get(node.index()).map_or("an unknown node", |node| &node.name)
-        };
+        let (late, mut count) =
+            ((0..index.end() as u32).filter_map(|key| index.get(Key(key))).filter(is_late), 0);
+        let oldest = late.inspect(|_| count += 1).max_by_key(|entry| entry.age(second))?;
+        let target = if is_inherited(&oldest) { oldest.to.home } else { oldest.course.target };
         let journey = Journey { target, lane: Lane::Emergency, sealed_bytes: 0 };
-        let (hop, hindrance) = cx.routes.hindrance(cx.now, journey);
-        let hindrance =
-            if hop.is_some() && self.refusals.is_refused(&oldest) { Hindrance::Refusal } else { hindrance };
+        let (hop, hindrance) = cx.routes.hindrance(cx.now, journey, self.refusals.is_refused(&oldest));
+        let (graph, nodes) = (cx.routes.graph(), &cx.routes.graph().plan().region.nodes);
+        let name = |node: NodeId| nodes.get(node.index()).map_or("an unknown node", |node| &node.name);
         let way = hop
             .map(|hop| format!(" ({} on {})", name(graph.contact(hop).peer), graph.segment(hop.from).name));
         let reason = [Stuck::explain(hindrance as u8), &way.unwrap_or_default()].concat();
-        let age_s = oldest.age(second).as_secs();
-        Some(Stuck { count: late().count() as u64, age_s, target: name(target).into(), reason, hindrance })
+        Some(Stuck {
+            count,
+            age_s: oldest.age(second).as_secs(),
+            target: name(target).into(),
+            reason,
+            hindrance,
+        })
     }
 }

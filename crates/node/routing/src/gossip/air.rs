@@ -5,14 +5,14 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_carrier::{Capacity, Urgency};
-use rand::RngExt;
-use rand_chacha::ChaCha8Rng;
 
-use super::Sources;
 use crate::graph::{Graph, Hop, PortId};
+use crate::links::State;
 use crate::loads::{Load, Report};
+use crate::topology::Topology;
 use crate::wire::{FactItem, HEADER_BYTES, LoadItem, Message, size};
 
 /// News of a fault is said two or three times, about this far apart. It also spreads out those who would say it at once.
@@ -32,8 +32,6 @@ const FAR_SURPRISE: f64 = 1.5;
 const MOST_LOADS: usize = 12;
 /// Prices wait about this long for other traffic to ride on.
 const LINGER: Duration = Duration::from_secs(60);
-/// What a carrier adds to a message, about.
-const FRAMING_BYTES: f64 = 8.0;
 
 /// A fact that a metered segment should hear again.
 #[derive(Clone, Copy)]
@@ -48,6 +46,7 @@ struct Telling {
     is_known: bool,
 }
 
+#[derive(Default)]
 pub(crate) struct Air {
     port: PortId,
     facts: BTreeMap<Hop, Telling>,
@@ -61,84 +60,65 @@ pub(crate) struct Air {
     /// Two leaky buckets, as the times at which they are empty: this port's duty, and the segment's time.
     duty_used_until: Instant,
     time_used_until: Instant,
-    retold_at: Option<Instant>,
+    next_retelling: Instant,
 }
 
 impl Air {
     pub fn new(port: PortId) -> Self {
-        let (facts, told, moved, duty_used_until, time_used_until) = Default::default();
-        Self {
-            port,
-            facts,
-            next_fact: OnceCell::new(),
-            told,
-            moved,
-            loads_due: None,
-            duty_used_until,
-            time_used_until,
-            retold_at: None,
-        }
+        Self { port, ..Self::default() }
     }
 
     /// What is held of a hop has changed. Those near it need to know at once.
-    pub fn tell(&mut self, from: &Sources, hop: Hop, age: Duration, is_near: bool, rng: &mut ChaCha8Rng) {
+    pub fn tell(&mut self, now: Instant, topology: &Topology, hop: Hop, jitter: f64) {
+        let age = topology.links.get(hop).map_or(REFRESH, |fact| fact.age(now));
+        let is_near = topology.is_near(now, hop);
         let is_known = self.facts_mut().remove(&hop).is_some_and(|telling| telling.is_known);
-        let is_notable = from.is_notable(hop, is_near);
-        let (left, wait) = match is_notable {
+        let (left, wait) = match is_notable(topology, hop, is_near) {
             false if !is_known => return,
             _ if is_near => (3, Duration::ZERO),
-            false => (2, ECHO.mul_f64(rng.random())),
-            true if age < REFRESH => (2, HOLD_DOWN.saturating_sub(age) + ECHO.mul_f64(rng.random())),
+            false => (2, ECHO.mul_f64(jitter)),
+            true if age < REFRESH => (2, HOLD_DOWN.saturating_sub(age) + ECHO.mul_f64(jitter)),
             true => (0, REFRESH),
         };
-        let at = from.now + wait;
-        self.facts_mut().insert(hop, Telling { at, left, is_prompt: is_near, is_near, is_known });
+        self.facts_mut().insert(hop, Telling { at: now + wait, left, is_prompt: is_near, is_near, is_known });
     }
 
     /// A neighbour has said something older of the hop.
-    pub fn correct(&mut self, now: Instant, hop: Hop, rng: &mut ChaCha8Rng) {
-        self.facts_mut().insert(
-            hop,
-            Telling {
-                at: now + ECHO.mul_f64(rng.random()),
-                left: 1,
-                is_prompt: false,
-                is_near: false,
-                is_known: true,
-            },
-        );
+    pub fn correct(&mut self, now: Instant, hop: Hop, jitter: f64) {
+        let at = now + ECHO.mul_f64(jitter);
+        self.facts_mut()
+            .insert(hop, Telling { at, left: 1, is_prompt: false, is_near: false, is_known: true });
     }
 
     /// The segment has just heard what this node holds of the hop. `is_over` if it needs no echo from this node.
-    pub fn count_told(&mut self, from: &Sources, hop: Hop, is_over: bool, jitter: f64) {
-        let Sources { now, graph, links, .. } = *from;
+    pub fn count_told(&mut self, now: Instant, topology: &Topology, hop: Hop, is_over: bool, jitter: f64) {
+        let Topology { graph, links, .. } = topology;
         let Some(telling) = self.facts_mut().remove(&hop) else { return };
         let left = if is_over { 0 } else { telling.left.saturating_sub(1) };
         let faults =
             self.facts.len().max(if graph.layout(hop.from).is_fragile() { graph.fragile_ports } else { 1 });
-        let down = links.get(hop).filter(|_| from.is_notable(hop, telling.is_near));
+        let down = links.get(hop).filter(|_| is_notable(topology, hop, telling.is_near));
         let refresh = down.map(|fact| fact.age(now).max(REFRESH_EACH * faults as u32).min(REFRESH));
         if let Some(gap) = (left > 0).then_some(ECHO).or(refresh) {
-            let at = now + gap.mul_f64(1.0 + jitter);
-            self.facts_mut().insert(
-                hop,
-                Telling { at, left, is_prompt: telling.is_prompt && left > 0, is_known: true, ..telling },
-            );
+            let (at, is_prompt) = (now + gap.mul_f64(1.0 + jitter), telling.is_prompt && left > 0);
+            self.facts_mut().insert(hop, Telling { at, left, is_prompt, is_known: true, ..telling });
         }
     }
 
     /// A neighbour has counted on a way that this node lacks, so one of them is behind with the news. All is said
     /// again, and promptly for an emergency, whose journeys to and fro would otherwise keep the air from it.
-    pub fn retell(&mut self, now: Instant, own_ports: &[PortId], is_urgent: bool) {
-        if self.retold_at.is_some_and(|at| now - at < HOLD_DOWN) {
+    pub fn retell(&mut self, now: Instant, topology: &Topology, is_urgent: bool) {
+        if now < self.next_retelling {
             return;
         }
-        self.retold_at = Some(now);
+        self.next_retelling = now + HOLD_DOWN;
         for telling in self.facts_mut().values_mut() {
             (telling.at, telling.is_prompt) = (now, is_urgent || telling.is_prompt);
         }
-        own_ports.iter().for_each(|&port| _ = self.told.remove(&(port, true)));
-        own_ports.iter().for_each(|&port| self.owe_load(now, port, true, 0.0));
+        for &port in topology.graph.ports_of(topology.me) {
+            self.told.remove(&(port, true));
+            self.owe_load(now, port, true, 0.0);
+        }
     }
 
     pub fn owe_load(&mut self, now: Instant, port: PortId, is_exact: bool, jitter: f64) {
@@ -146,13 +126,13 @@ impl Air {
         self.loads_due.get_or_insert(now + LINGER.mul_f64(1.0 + jitter));
     }
 
-    pub fn count_load_told(&mut self, port: PortId, report: &Report) {
-        self.told.insert((port, report.is_exact), *report);
+    pub fn count_load_told(&mut self, port: PortId, report: Report) {
+        self.told.insert((port, report.is_exact), report);
     }
 
     pub fn count_heard(&mut self, now: Instant, graph: &Graph, bytes: usize) {
-        let airtime_s = (bytes as f64 + FRAMING_BYTES) / graph.segment(self.port).bytes_per_s;
-        self.time_used_until = self.time_used_until.max(now) + Duration::from_secs_f64(airtime_s / SHARE);
+        let airtime = graph.segment(self.port).airtime(bytes);
+        self.time_used_until = self.time_used_until.max(now) + airtime.div_f64(SHARE);
     }
 
     fn facts_mut(&mut self) -> &mut BTreeMap<Hop, Telling> {
@@ -173,15 +153,15 @@ impl Air {
             Capacity::Metered { duty: Some(duty) } => duty.window,
             _ => LINGER,
         };
-        let before = |ahead: Duration| {
-            Instant::from_micros(self.duty_used_until.as_micros().saturating_sub(ahead.as_micros() as u64))
-        };
-        [before(2 * window), before(window / 2)]
+        [2 * window, window / 2].map(|ahead| Instant::ZERO + (self.duty_used_until - (Instant::ZERO + ahead)))
     }
 
     /// When news should go out by itself.
-    pub fn next_announcement(&self, graph: &Graph, now: Instant) -> Option<(Instant, Urgency)> {
-        let [facts_from, loads_from] = self.allowed_from(graph);
+    pub fn next_announcement(&mut self, now: Instant, topology: &Topology) -> Option<(Instant, Urgency)> {
+        if self.loads_due.is_some_and(|due| due <= now) {
+            self.sift_loads(now, topology);
+        }
+        let [facts_from, loads_from] = self.allowed_from(&topology.graph);
         let fact = self.next_fact().map(|(at, is_prompt)| {
             (at.max(facts_from), if is_prompt { Urgency::Prompt } else { Urgency::Routine })
         });
@@ -190,20 +170,21 @@ impl Air {
     }
 
     /// Drops the loads that have not moved enough to be worth their bytes, and gives the rest, the weightiest first.
-    pub fn sift_loads(&mut self, from: &Sources) -> Vec<(PortId, Report)> {
-        let Sources { now, graph, loads, .. } = *from;
+    fn sift_loads(
+        &mut self,
+        now: Instant,
+        Topology { graph, loads, .. }: &Topology,
+    ) -> Vec<(PortId, Report)> {
         let mut worthy = Vec::new();
         self.moved.retain(|&(port, is_exact)| {
-            let twins = &graph.twins[graph.port(port).twins];
+            let (twins, segment) = (graph.twins_of(port), graph.segment(port));
             let Some(report) = (if is_exact { loads.get(port).copied() } else { loads.mean(twins) }) else {
                 return false;
             };
-            let told = self
-                .told
-                .get(&(port, is_exact))
-                .filter(|told| now - told.at < told.load.life(graph.segment(port)));
-            let told: Load = told.map(|told| told.load).unwrap_or_default();
-            let surprise = report.load.surprise(&told, graph.segment(port), twins.len());
+            let told =
+                self.told.get(&(port, is_exact)).filter(|told| now - told.at < told.load.life(segment));
+            let surprise =
+                report.load.surprise(&told.map_or(Load::default(), |it| it.load), segment, twins.len());
             let is_worthy = surprise >= if is_exact { NEAR_SURPRISE } else { FAR_SURPRISE };
             // The nearer a port, the younger its news and the likelier that it decides a route.
             let weight = surprise.ln() / (LINGER + (now - report.at)).as_secs_f64()
@@ -216,46 +197,42 @@ impl Air {
         worthy.into_iter().map(|(_, port, report)| (port, report)).collect()
     }
 
-    pub fn has_loads_due(&self, now: Instant) -> bool {
-        self.loads_due.is_some_and(|due| due <= now)
-    }
-
-    pub fn compose(&mut self, from: &Sources, most_bytes: usize, rng: &mut ChaCha8Rng) -> Option<Message> {
-        let Sources { now, graph, links, .. } = *from;
+    pub fn compose(
+        &mut self,
+        now: Instant,
+        topology: &Topology,
+        most_bytes: usize,
+        jitter: f64,
+    ) -> Option<Bytes> {
+        let Topology { graph, links, .. } = topology;
         let [facts_from, loads_from] = self.allowed_from(graph);
         let (mut message, mut room) = (Message::default(), most_bytes.checked_sub(HEADER_BYTES)?);
         let mut fits = |bytes: usize| room.checked_sub(bytes).inspect(|&left| room = left).is_some();
         if self.next_fact().is_some_and(|(at, _)| at.max(facts_from) <= now) {
             // What would soon be due goes along, so that refreshes gather into few messages.
-            let is_due = |telling: &Telling| {
-                telling.at <= now + if telling.left == 0 { REFRESH / 2 } else { Duration::ZERO }
-            };
-            let mut due: Vec<_> = self
-                .facts
-                .iter()
-                .filter(|(_, it)| is_due(it))
-                .map(|(&hop, it)| (!it.is_prompt, it.left == 0, it.at, hop))
-                .collect();
-            due.sort_unstable();
-            let jitter = rng.random();
-            for (.., hop) in due {
+            let is_due = |it: &Telling| it.at <= if it.left == 0 { now + REFRESH / 2 } else { now };
+            let mut due =
+                Vec::from_iter(self.facts.iter().filter(|(_, it)| is_due(it)).map(|(&hop, &it)| (hop, it)));
+            due.sort_by_key(|(_, it)| (!it.is_prompt, it.left == 0, it.at));
+            for (hop, _) in due {
                 let Some(fact) = links.get(hop) else { continue };
                 let item = FactItem::new(now, graph, hop, fact);
                 if fits(size(&item)) {
                     message.facts.push(item);
-                    self.count_told(from, hop, false, jitter);
+                    self.count_told(now, topology, hop, false, jitter);
                 }
             }
         }
         // A port's own word is what its neighbours need most, so it has the same allowance as faults.
         let may_relay = loads_from.max(self.time_used_until) <= now;
         if may_relay || facts_from <= now && self.moved.iter().any(|&(_, is_exact)| is_exact) {
-            let worthy = self.sift_loads(from).into_iter().filter(|(_, report)| may_relay || report.is_exact);
+            let worthy =
+                self.sift_loads(now, topology).into_iter().filter(|(_, report)| may_relay || report.is_exact);
             for (port, report) in worthy.take(MOST_LOADS) {
                 let item = LoadItem::new(now, port, report);
                 if fits(size(&item)) {
                     message.loads.push(item);
-                    self.count_load_told(port, &report);
+                    self.count_load_told(port, report);
                     self.moved.remove(&(port, report.is_exact));
                     self.loads_due = (!self.moved.is_empty()).then_some(now + LINGER);
                 }
@@ -265,10 +242,15 @@ impl Air {
             return None;
         }
         let (segment, bytes) = (graph.segment(self.port), most_bytes - room);
-        let duty_s =
-            segment.airtime(bytes).as_secs_f64() * segment.bytes_per_s / segment.lasting_bytes_per_s();
-        self.duty_used_until = self.duty_used_until.max(now) + Duration::from_secs_f64(duty_s / SHARE);
+        let duty = segment.airtime(bytes).mul_f64(segment.bytes_per_s / segment.lasting_bytes_per_s());
+        self.duty_used_until = self.duty_used_until.max(now) + duty.div_f64(SHARE);
         self.count_heard(now, graph, bytes);
-        Some(message)
+        Some(message.encode())
     }
+}
+
+/// Whether a metered segment must hear what is held of a hop, and again now and then.
+fn is_notable(Topology { links, .. }: &Topology, hop: Hop, is_near: bool) -> bool {
+    links.state(hop).is_some_and(|state| state == State::Down || is_near && state.is_word())
+        || links.is_vouched(hop)
 }

@@ -14,10 +14,10 @@ use harbor_bundle::{Instant, Lane};
 use harbor_carrier::Capacity;
 use harbor_region::NodeId;
 
-use crate::fiber::Alarm;
-use crate::graph::{Graph, Hop, Layout, PortId};
-use crate::links::{Links, Record, Since, State, second};
+use crate::graph::{Graph, Hop, Layout};
+use crate::links::{Record, Since, State};
 use crate::loads::{Loads, Quote, Tier};
+use crate::topology::Topology;
 
 /// A port that has refused urgent bundles, or long kept them waiting, is worth about five hops more.
 const SHUNNED: u64 = 15_000_000;
@@ -51,7 +51,6 @@ pub struct Step {
     pub metered_hops: u8,
     /// The unmetered hops before the first of those.
     pub(crate) first_links: u8,
-    pub(crate) counts_on_fiber: bool,
 }
 
 /// Journeys that share a search.
@@ -73,17 +72,15 @@ pub(crate) enum Terms {
 }
 
 /// The region as this node sees it now.
-pub(crate) struct View<'a> {
-    pub graph: &'a Graph,
-    pub links: &'a Links,
-    pub loads: &'a Loads,
-    pub reach: &'a [bool],
-    pub suspects: &'a BTreeMap<Hop, Instant>,
-    pub shunned: &'a BTreeMap<PortId, Instant>,
-    pub alarm: Alarm,
-    pub me: NodeId,
-    pub now: Instant,
-    pub plan_micros: i64,
+struct View<'a> {
+    topology: &'a Topology,
+    graph: &'a Graph,
+    loads: &'a Loads,
+    suspects: &'a BTreeMap<Hop, Instant>,
+    me: NodeId,
+    now: Instant,
+    /// This island's fiber may be failing this instant, so urgent bundles avoid even what looks up.
+    is_fiber_failing: bool,
 }
 
 /// The best way found to one node.
@@ -131,7 +128,7 @@ impl Class {
         self.terms == Terms::Priced || self.tier == Tier::Urgent
     }
 
-    pub fn of(graph: &Graph, lane: Lane, sealed_bytes: u32, terms: Terms) -> Self {
+    pub fn of(graph: &Graph, Journey { lane, sealed_bytes, .. }: Journey, terms: Terms) -> Self {
         let fits = graph.size_limits.iter().copied().find(|&limit| sealed_bytes <= limit).unwrap_or(u32::MAX);
         let step = 1 << sealed_bytes.max(1).ilog2().saturating_sub(2);
         let timed_bytes = if lane == Lane::Bulk { sealed_bytes.next_multiple_of(step) } else { 0 };
@@ -140,7 +137,10 @@ impl Class {
 }
 
 impl Tree {
-    pub fn search(view: &View, class: Class) -> Self {
+    pub fn search(now: Instant, topology: &Topology, class: Class) -> Self {
+        let Topology { graph, loads, suspects, me, .. } = topology;
+        let is_fiber_failing = topology.suspects_fiber() || topology.fiber.failing_until.is_some();
+        let view = &View { topology, graph, loads, suspects, me: *me, now, is_fiber_failing };
         let mut search = Search::new(view, class);
         let start = Label::default();
         search.labels[view.me.index()] = Some(start);
@@ -156,18 +156,11 @@ impl Tree {
     }
 
     pub fn step(&self, target: NodeId) -> Option<Step> {
-        let Label { first, is_blocked, metered_hops, first_links, counts_on_fiber, .. } =
-            self.label(target)?;
-        let Label { travel_s, backlog_s, has_window, .. } = self.label(target)?;
-        Some(Step {
-            hop: first,
-            is_blocked,
-            wait: Duration::from_millis((1000.0 * (travel_s + backlog_s)) as u64),
-            is_free: metered_hops == 0 && !has_window,
-            metered_hops,
-            first_links,
-            counts_on_fiber,
-        })
+        let label = self.label(target)?;
+        let wait = Duration::from_millis((1000.0 * (label.travel_s + label.backlog_s)) as u64);
+        let Label { first: hop, is_blocked, metered_hops, first_links, has_window, .. } = label;
+        let is_free = metered_hops == 0 && !has_window;
+        Some(Step { hop, is_blocked, wait, is_free, metered_hops, first_links })
     }
 
     fn label(&self, node: NodeId) -> Option<Label> {
@@ -186,13 +179,14 @@ impl<'a> Search<'a> {
         let graph = view.graph;
         let (mut records, mut quotes) = (vec![None; graph.ports.len()], vec![None; graph.ports.len()]);
         let mut shared_s = vec![0.0; graph.segments.len()];
-        view.links.records().for_each(|(port, record)| records[port.index()] = Some(record));
+        view.topology.links.records().for_each(|(port, record)| records[port.index()] = Some(record));
         for (port, report) in view.loads.iter().filter(|_| class.is_priced()) {
             shared_s[graph.port(port).segment] +=
                 report.load.waiting_s(class.tier) * graph.layout(port).overlap;
             quotes[port.index()] = Some(report.load.quote(graph.segment(port), class.tier, 0.0));
         }
-        let (labels, entered) = (vec![None; view.reach.len()], vec![u64::MAX; graph.segments.len()]);
+        let (labels, entered) =
+            (vec![None; graph.plan.region.nodes.len()], vec![u64::MAX; graph.segments.len()]);
         let (open, ceilings) = (BinaryHeap::new(), entered.clone());
         Self { view, class, labels, open, records, quotes, shared_s, entered, ceilings }
     }
@@ -226,24 +220,20 @@ impl<'a> Search<'a> {
 
     /// Since when either end has said that a hop is down, and whether either has said anything.
     fn said_of(&self, hop: Hop) -> (Option<Since>, bool) {
-        let facts = [self.view.links.get(hop), self.view.links.get(hop.reversed())];
-        let down = facts.iter().flatten().filter(|fact| fact.state == State::Down);
-        (down.map(|fact| fact.since).min(), facts.iter().any(Option::is_some))
+        let facts = [hop, hop.reversed()].map(|hop| self.view.topology.links.get(hop));
+        (facts.iter().filter_map(|&fact| fact?.down_since()).min(), facts.iter().any(Option::is_some))
     }
 
+    /// What a hop adds if it has been down since then. `None` once it counts as gone.
     fn outage(&self, hop: Hop, since: Option<Since>) -> Option<u64> {
-        match since {
-            None => Some(0),
-            Some(since) => (second(self.view.now)
-                < since.saturating_add(self.view.graph.layout(hop.from).grace().as_secs() as Since))
-            .then_some(BLOCKED),
-        }
+        let (now, layout) = (self.view.now, self.view.graph.layout(hop.from));
+        since.map_or(Some(0), |since| (now < layout.end_of_grace(since)).then_some(BLOCKED))
     }
 
     fn relax(&mut self, hop: Hop, mut label: Label, is_blocked: bool) {
         let graph = self.view.graph;
         let node = graph.port(hop.to).node;
-        if self.class.tier == Tier::Urgent && self.view.shunned.contains_key(&hop.to) {
+        if self.class.tier == Tier::Urgent && self.view.topology.shunned.contains_key(&hop.to) {
             label.cost += SHUNNED;
         }
         if self.labels[node.index()].is_some_and(|known| known.cost <= label.cost) {

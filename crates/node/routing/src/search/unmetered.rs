@@ -2,7 +2,6 @@
 
 use super::{BLOCKED, DEAREST, Label, Search, View};
 use crate::calendar::{Call, micros};
-use crate::fiber::Alarm;
 use crate::graph::{Hop, Layout};
 use crate::links::State;
 use crate::loads::Tier;
@@ -16,24 +15,26 @@ const BOOKING_MARGIN: f64 = 1.15;
 
 impl Search<'_> {
     pub(super) fn follow(&mut self, hop: Hop, layout: &Layout, label: Label) {
-        let View { graph, links, loads, reach, suspects, alarm, plan_micros, .. } = *self.view;
+        let View { graph, loads, suspects, topology, now, is_fiber_failing, .. } = *self.view;
+        let (links, plan_micros) = (&topology.links, topology.clock.read(now));
         if self.labels[graph.port(hop.to).node.index()].is_some_and(|known| known.cost <= label.cost) {
             return;
         }
         let is_urgent = self.class.tier == Tier::Urgent;
-        let is_seen = reach[graph.port(hop.from).node.index()] && links.state(hop).is_some();
+        let is_seen = topology.reach()[graph.port(hop.from).node.index()] && links.state(hop).is_some();
         let is_live = is_seen && links.is_live(hop);
         // Only a neighbour's word is fresh. It tells of all the cuts that it can see beyond.
-        let is_word = |state: &State| label.metered_hops == 1 && state.is_up() && state.is_notable();
-        let word = label.word.or(links.state(hop).filter(is_word));
+        let word = label.word.or(links.state(hop).filter(|state| label.metered_hops == 1 && state.is_word()));
         let is_up = is_live || !is_seen && layout.is_fragile() && word == Some(State::Restored);
         let Some(mut penalty) = self.outage(hop, self.said_of(hop).0.filter(|_| !is_up)) else { return };
         if is_seen && !is_live && layout.window().is_none() {
             penalty = BLOCKED;
         }
         let is_blocked = penalty == BLOCKED;
+        let is_unproven = !is_seen && word.is_none();
         let is_doubted = layout.is_fragile()
-            && (alarm >= Alarm::Cut && !is_seen && word.is_none() || alarm == Alarm::Failing && is_urgent);
+            && (topology.fiber.is_in_doubt() && is_unproven
+                || is_fiber_failing && (is_unproven || is_urgent));
         if is_doubted || is_urgent && suspects.contains_key(&hop) {
             penalty += DOUBTFUL;
         }
