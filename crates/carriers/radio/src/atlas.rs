@@ -1,5 +1,7 @@
 //! The plan as the radios see it: who hears whom, and what each channel can carry.
 
+use std::collections::BTreeMap;
+
 use harbor_bundle::Kind;
 use harbor_carrier::{Capacity, Duty, Segment};
 use harbor_modem::{Ledger, Spec};
@@ -18,11 +20,31 @@ const LEAST_HEARD: f64 = 0.01;
 pub struct Atlas {
     /// For each channel, who hears each member. `None` where everyone hears everyone.
     hearers: Vec<Option<Vec<Vec<Member>>>>,
+    /// For each channel and member, the next of its twins, in a ring. Twins lead to the same places: they are on one
+    /// island, or on the same channels.
+    twins: Vec<Vec<Member>>,
 }
 
 impl Atlas {
     pub fn new(plan: &Plan) -> Self {
-        Self { hearers: plan.region.channels.iter().map(|channel| hearers(&plan.region, channel)).collect() }
+        let channels = || plan.region.channels.iter();
+        let mut channels_of = vec![Vec::new(); plan.region.nodes.len()];
+        for (place, channel) in channels().enumerate() {
+            channel.members.iter().for_each(|node| channels_of[node.index()].push(place));
+        }
+        Self {
+            hearers: channels().map(|channel| hearers(&plan.region, channel)).collect(),
+            twins: channels().map(|channel| twins(plan, channel, &channels_of)).collect(),
+        }
+    }
+
+    /// The first of the addressee's twins that hears both ends, unless the sender is one of them.
+    pub(crate) fn deputy(&self, channel: ChannelId, sender: Member, addressee: Member) -> Option<Member> {
+        let next = |member: &Member| self.twins[channel.index()].get(usize::from(*member)).copied();
+        let others = || std::iter::successors(next(&addressee), next).take_while(|&twin| twin != addressee);
+        let hears_both =
+            |&twin: &Member| self.hears(channel, twin, sender) && self.hears(channel, twin, addressee);
+        others().find(hears_both).filter(|_| others().all(|twin| twin != sender))
     }
 
     /// A member counts as hearing itself.
@@ -69,6 +91,24 @@ pub fn segments(plan: &Plan) -> Vec<Segment> {
         }
     };
     plan.region.channels.iter().map(segment).collect()
+}
+
+fn twins(plan: &Plan, channel: &Channel, channels_of: &[Vec<usize>]) -> Vec<Member> {
+    let mut sets = BTreeMap::<_, Vec<Member>>::new();
+    for (member, &node) in (0..).zip(&channel.members) {
+        let (island, channels) = (plan.island_of(node), &channels_of[node.index()][..]);
+        let is_bridge = plan.islands()[island.index()].len() == 1 && channels.len() > 1;
+        sets.entry(if is_bridge { (None, channels) } else { (Some(island), &[][..]) })
+            .or_default()
+            .push(member);
+    }
+    let mut next = vec![0; channel.members.len()];
+    for set in sets.values() {
+        set.iter()
+            .zip(set.iter().cycle().skip(1))
+            .for_each(|(&member, &twin)| next[usize::from(member)] = twin);
+    }
+    next
 }
 
 fn hearers(region: &Region, channel: &Channel) -> Option<Vec<Vec<Member>>> {

@@ -56,6 +56,8 @@ pub struct Tapped<'a, C> {
     pub now: Instant,
 }
 
+// A method that is left to its default would never reach the carrier.
+#[deny(clippy::missing_trait_methods)]
 impl<C: Carrier> Carrier for Tapped<'_, C> {
     fn drive(&mut self, now: Instant, backlog: &mut dyn Backlog) {
         let is_idle = |segment| {
@@ -106,6 +108,10 @@ impl<C: Carrier> Carrier for Tapped<'_, C> {
 
     fn spent(&self, now: Instant, segment: SegmentId) -> f64 {
         self.carrier.spent(now, segment)
+    }
+
+    fn brace(&mut self, now: Instant) {
+        self.carrier.brace(now);
     }
 
     fn probe(&mut self, now: Instant, contact: Contact) {

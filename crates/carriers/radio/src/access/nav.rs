@@ -21,6 +21,8 @@ pub struct Exchange {
     pub lasts: Duration,
     /// The next frame is an answer, and so short.
     pub polls: bool,
+    /// A deputy may give that answer.
+    pub has_deputy: bool,
 }
 
 #[derive(Default)]
@@ -49,7 +51,7 @@ impl Exchange {
             }
             Body::Ack { lane, .. } => (lane, frame.to, Duration::ZERO),
         };
-        Some(Self { lane, sender, lasts, polls: frame.body.polls() })
+        Some(Self { lane, sender, lasts, polls: frame.body.polls(), has_deputy: frame.deputy_tag.is_some() })
     }
 }
 

@@ -17,6 +17,9 @@ const MOST_UNSTORED: usize = 32;
 /// A slow disk is asked again when its delay has doubled, and not within so many frames.
 const LEAST_ASKING_GAP: u32 = 8;
 
+/// The question about a batch that is presumed whole yields to emergencies for this long, and then is one, as the guess may be wrong.
+const PRESUMED_FOR: Duration = Duration::from_secs(1);
+
 /// A longer turn spreads its overhead over more frames, and keeps others waiting.
 const TURN: Duration = Duration::from_secs(14);
 /// An emergency may have to wait for the whole of a turn that it can't cut into.
@@ -47,6 +50,17 @@ impl Station {
     pub(super) fn bid_for_batch(&self, now: Instant, batch: &Outbound) -> Bid {
         let (to, lane) = (batch.to, batch.lane);
         if let Some((since, told_at)) = batch.whole {
+            if batch.is_presumed {
+                let is_doubted = now - since >= PRESUMED_FOR || self.neighbours[&to].misses > 1;
+                let priority = if lane == Lane::Emergency && is_doubted {
+                    Priority::Emergency
+                } else {
+                    Priority::Expedited
+                };
+                let bid =
+                    self.bid(Task::Ask(to, lane, batch.nonce), priority, self.retry_at(now, to, priority));
+                return Bid { spends_as: Priority::Answer, ..bid };
+            }
             let at = told_at + (told_at - since).max(LEAST_ASKING_GAP * self.timing.frame);
             let at = at.max(self.retry_at(now, to, Priority::Routine));
             return self.bid(Task::Ask(to, lane, batch.nonce), Priority::Routine, at);

@@ -53,6 +53,12 @@ impl Key {
         [a, b, c, d]
     }
 
+    /// What vouches for a batch to a deputy, from that batch's key.
+    pub fn short_tag(&self) -> u16 {
+        let [high, low, ..] = self.tag(&[b"deputy"]);
+        u16::from_be_bytes([high, low])
+    }
+
     /// The key for answers to this nonce that release nothing.
     pub fn for_poll(&self, nonce: Nonce) -> Self {
         self.derive(&[b"poll", &nonce.to_be_bytes()])
@@ -71,7 +77,7 @@ impl Key {
         (key.tag(&[]) == *tag).then(|| (sealed.slice_ref(packed), key))
     }
 
-    fn for_batch(&self, lane: Lane, nonce: Nonce, packed: &[u8]) -> Self {
+    pub fn for_batch(&self, lane: Lane, nonce: Nonce, packed: &[u8]) -> Self {
         self.derive(&[b"batch", &[lane as u8], &nonce.to_be_bytes(), packed])
     }
 }

@@ -7,6 +7,7 @@ mod airtime;
 mod contacts;
 mod custody;
 mod delivery;
+mod deputies;
 mod forgery;
 mod host;
 mod modems;

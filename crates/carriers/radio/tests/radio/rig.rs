@@ -88,6 +88,8 @@ pub struct Rig {
     pub airs: Vec<Ether>,
     pub frames: Vec<Transmission>,
     pub meddler: Option<Meddler>,
+    /// Whether this node senses this frame, and can't read it.
+    pub garbles: fn(usize, &[u8]) -> bool,
     seed: u64,
     plan: Arc<Plan>,
     atlas: Arc<Atlas>,
@@ -112,6 +114,7 @@ impl Rig {
             airs,
             frames: Vec::new(),
             meddler: None,
+            garbles: |_, _| false,
             seed,
             atlas: Arc::new(Atlas::new(&plan)),
             plan: Arc::new(plan),
@@ -304,6 +307,9 @@ impl Rig {
     fn tell(&mut self, node: usize, channel: ChannelId, event: ModemEvent) {
         let Some(radio) = &mut self.hosts[node].radio else { return };
         match (event, &mut self.meddler) {
+            (ModemEvent::Heard(frame), _) if (self.garbles)(node, &frame) => {
+                radio.handle_modem(self.now, channel, ModemEvent::Garbled)
+            }
             (ModemEvent::Heard(frame), Some(meddler)) => {
                 for frame in meddler(node, frame, &mut self.rng) {
                     radio.handle_modem(self.now, channel, ModemEvent::Heard(frame));

@@ -37,6 +37,7 @@ impl Scheme for Bursts {
     fn traits(&self, spec: &Spec) -> Traits {
         Traits {
             can_cut_in: false,
+            has_deputies: false,
             most_frames: spec.frames_held() as u32 - SPARE_FRAMES,
             shares_turn: Some(Priority::Emergency),
             miss_allowance: 2,

@@ -37,6 +37,8 @@ pub(super) struct Slot {
 pub(super) struct Traits {
     /// An urgent frame can go between two frames of another's turn.
     pub can_cut_in: bool,
+    /// A frame can be taken back in time for a deputy to answer only if the addressee doesn't.
+    pub has_deputies: bool,
     /// Of one turn.
     pub most_frames: u32,
     /// Frames of this priority go even while the answer to another is awaited.

@@ -11,7 +11,7 @@ use harbor_carrier::Backlog;
 use harbor_modem::Spec;
 
 use super::{Scheme, Slot, Traits};
-use crate::access::contention::{Claim, WINDOW_SLOTS};
+use crate::access::contention::{Claim, DEPUTY_SLOT, WINDOW_SLOTS};
 use crate::access::{Priority, SHORT_BYTES, Timing};
 use crate::station::schedule::Bid;
 use crate::station::{Given, Poll, Shared, Station, Task};
@@ -34,8 +34,14 @@ impl Scheme for Slotted {
     }
 
     /// One bitmap covers a turn and its repeats.
-    fn traits(&self, _: &Spec) -> Traits {
-        Traits { can_cut_in: true, most_frames: WINDOW / 2, shares_turn: None, miss_allowance: 1 }
+    fn traits(&self, spec: &Spec) -> Traits {
+        Traits {
+            can_cut_in: true,
+            has_deputies: spec.can_withdraw(),
+            most_frames: WINDOW / 2,
+            shares_turn: None,
+            miss_allowance: 1,
+        }
     }
 
     fn slot(&self, station: &Station, now: Instant, claim: Claim) -> Slot {
@@ -56,7 +62,7 @@ impl Scheme for Slotted {
         }
         // Whatever cuts into an ordinary turn is urgent, even if it can't be read. So the turn then keeps
         // off until those who collided have tried again.
-        let yields = claim.priority >= Priority::Ordinary;
+        let yields = claim.priority >= Priority::Ordinary || slots == DEPUTY_SLOT;
         Slot { wait: if yields { *frame + WINDOW_SLOTS * *slot } else { wait }, at, opens_at: Instant::ZERO }
     }
 
