@@ -8,6 +8,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [aliases](aliases.md): An emergency to a stranger in 55 bytes
 - [time-of-writing](time-of-writing.md): Saying when a message was written, and hiding who wrote first
 - [receipts](receipts.md): Sending fewer receipts by radio
+- [trains](trains.md): One tag for several texts to the same person
 - [dedup](dedup.md): Why apps, and not nodes, remove duplicates
 - [restores](restores.md): What a restore from a backup may excuse
 - [app-clock](app-clock.md): Keeping time when a device's clock is wrong

@@ -124,7 +124,14 @@ fn envelope(kind: Kind, bytes: usize) -> Envelope {
 
 fn submit(kind: Kind, bytes: usize) -> ToNode {
     let envelope = envelope(kind, bytes);
-    ToNode::Submit(Submit { request: None, envelope, age: Duration::ZERO, again: false, seen_at: None })
+    ToNode::Submit(Submit {
+        request: None,
+        envelope,
+        age: Duration::ZERO,
+        again: false,
+        seen_at: None,
+        train: None,
+    })
 }
 
 fn deliver(kind: Kind, bytes: usize) -> ToApp {

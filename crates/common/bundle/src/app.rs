@@ -91,6 +91,20 @@ pub struct Submit {
     pub again: bool,
     /// Where the recipient last told the sender that they are attached, if not at home. Only a hint.
     pub seen_at: Option<NodeId>,
+    /// Present if this text may wait at the node for more to the same person.
+    pub train: Option<Train>,
+}
+
+/// One envelope that may travel in place of a text and those just before it, if they are all still at the node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Train {
+    pub earlier: Vec<BundleId>,
+    /// Empty if there are none.
+    pub sealed: Bytes,
+}
+
+impl Train {
+    pub const LARGEST_BYTES: usize = 1536;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +150,11 @@ pub enum ToApp {
     },
     /// What this key has left here, oldest first. It follows `Attached`.
     Deposit(Bytes),
+    /// The texts to this mailbox have left, up to this one, and no more can join their train.
+    Departed {
+        to: Mailbox,
+        last: BundleId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::app::{Submit, ToApp, ToNode};
-use harbor_bundle::{BundleId, Call, Lifetime, Mailbox};
+use harbor_bundle::{BundleId, Call, Envelope, Lifetime, Mailbox};
 use harbor_node::bundles_in_custody;
 use harbor_region::{ChannelId, LinkId, NodeId};
 use harbor_sim::Tap;
@@ -29,8 +29,9 @@ pub struct Audit<'a> {
     excused: BTreeSet<Name>,
     deliveries: BTreeMap<(NodeId, u64), Name>,
     mailboxes: BTreeSet<Mailbox>,
-    /// A node may readdress a call to a colleague of its dispatcher. Each such form, with the call as it was sent.
-    readdressed: BTreeMap<Name, Name>,
+    /// A node may readdress a call to a colleague of its dispatcher, or send a train for some texts. Each such form,
+    /// with each bundle that it stands for.
+    forms: BTreeSet<(Name, Name)>,
     disks: BTreeMap<NodeId, Holdings>,
     has_changed: bool,
     lapse: Option<Lapse>,
@@ -58,14 +59,14 @@ struct Holdings {
 
 impl<'a> Audit<'a> {
     pub fn new(inner: &'a mut dyn Tap, lull: Option<Lull>) -> Self {
-        let (owed, excused, deliveries, mailboxes, readdressed, disks) = Default::default();
+        let (owed, excused, deliveries, mailboxes, forms, disks) = Default::default();
         Self {
             inner,
             owed,
             excused,
             deliveries,
             mailboxes,
-            readdressed,
+            forms,
             disks,
             has_changed: false,
             lapse: None,
@@ -78,9 +79,11 @@ impl<'a> Audit<'a> {
     }
 
     fn excuse(&mut self, bundle: Name) {
-        let bundle = self.readdressed.get(&bundle).copied().unwrap_or(bundle);
-        self.owed.remove(&bundle);
-        self.excused.insert(bundle);
+        let sent = self.forms.range((bundle, [0; 4])..=(bundle, [u8::MAX; 4])).map(|&(_, sent)| sent);
+        for bundle in sent.chain([bundle]) {
+            self.owed.remove(&bundle);
+            self.excused.insert(bundle);
+        }
     }
 }
 
@@ -139,12 +142,16 @@ impl Tap for Audit<'_> {
                 self.excuse(name(submit.envelope.id()))
             }
             ToNode::Attach(attach) => _ = self.mailboxes.insert(attach.key.mailbox(attach.home)),
+            ToNode::Submit(Submit { envelope, train: Some(train), .. }) => {
+                let form = name(Envelope { sealed: train.sealed.clone(), ..*envelope }.id());
+                self.forms.extend(train.earlier.iter().chain([&envelope.id()]).map(|&id| (form, name(id))));
+            }
             ToNode::Submit(Submit { envelope, .. }) => {
                 let colleagues = self.mailboxes.iter().filter(|mailbox| mailbox.home == envelope.to.home);
                 let forms = Call::of(envelope).into_iter().flat_map(|call| {
                     Vec::from_iter(colleagues.clone().map(|&to| name(call.readdress(envelope, to).id())))
                 });
-                self.readdressed.extend(Vec::from_iter(forms.map(|form| (form, name(envelope.id())))));
+                self.forms.extend(Vec::from_iter(forms.map(|form| (form, name(envelope.id())))));
             }
             ToNode::Release(id) => self.excuse(name(*id)),
             ToNode::Taken(number) | ToNode::NotMine(number) | ToNode::Stale(number) => {
@@ -172,8 +179,7 @@ impl Tap for Audit<'_> {
         if std::mem::take(&mut self.has_changed) && self.lapse.is_none() {
             let is_held = |bundle: &Name| self.disks.values().any(|disk| disk.sure.contains(bundle));
             let is_lost = |bundle: &&Name| {
-                !is_held(bundle)
-                    && !self.readdressed.iter().any(|(form, sent)| sent == *bundle && is_held(form))
+                !is_held(bundle) && !self.forms.iter().any(|(form, sent)| sent == *bundle && is_held(form))
             };
             self.lapse = self.owed.iter().find(is_lost).map(|&bundle| Lapse { at, node, bundle });
         }

@@ -156,7 +156,8 @@ impl Sky {
         let to = ResidentKey::of(&signing(to)).mailbox(NodeId(to as u16));
         let envelope =
             Envelope { to, kind: class.kind(), lifetime: Lifetime::DEFAULT, sealed: sealed.into() };
-        let submit = Submit { request: None, envelope, age: Duration::ZERO, again: false, seen_at: None };
+        let submit =
+            Submit { request: None, envelope, age: Duration::ZERO, again: false, seen_at: None, train: None };
         self.say(from, ToNode::Submit(submit));
     }
 

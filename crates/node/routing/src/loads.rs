@@ -139,7 +139,9 @@ impl Load {
             }
             let prices =
                 [self, old].map(|load| load.quote(segment, tier, load.waiting_s(tier) * twins as f64));
-            let waits = prices.map(|quote| (quote.wait_s + 2.0 * BUSY_S).sqrt());
+            // Texts and receipts wait for any backlog that they know of, so a small one's end is news, if not its start.
+            let slight_s = if prices[0].wait_s < prices[1].wait_s { BUSY_S / 3.0 } else { 2.0 * BUSY_S };
+            let waits = prices.map(|quote| (quote.wait_s + slight_s).sqrt());
             ratio(prices[0].price, prices[1].price).max(ratio(waits[0], waits[1]))
         };
         [Tier::Urgent, Tier::Texts, Tier::Rest].map(factor).into_iter().fold(1.0, f64::max)

@@ -10,6 +10,7 @@ mod seeds;
 mod stories;
 mod story;
 mod stranded;
+mod trains;
 mod traps;
 mod valley;
 mod windows;

@@ -1,7 +1,7 @@
 //! What a node does for the apps attached to it.
 //!
 //! An app proves its key (`sessions`), asks leave to send (`admission`), and hands its message over
-//! (`submission`, within its `shares`). At the far end, `mailbox` works out whose a bundle may be,
+//! (`submission`, within its `shares`). Texts for a busy radio wait in `trains`. At the far end, `mailbox` works out whose a bundle may be,
 //! `search` seeks an emergency's recipient, and `delivery` hands it to their apps. `calls` finds a desk for a call, and another if that fails.
 //! `answers` hastens the word back to the caller.
 
@@ -15,6 +15,7 @@ mod search;
 mod sessions;
 mod shares;
 mod submission;
+mod trains;
 
 use std::collections::VecDeque;
 
@@ -38,6 +39,7 @@ use search::Searches;
 use sessions::Sessions;
 use shares::Shares;
 use submission::Postponed;
+use trains::Trains;
 
 /// One slot of one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,6 +54,7 @@ pub struct Apps {
     sessions: Sessions,
     postponed: Postponed,
     shares: Shares,
+    trains: Trains,
     next_excess: Instant,
     deliveries: Deliveries,
     searches: Searches,
@@ -69,6 +72,7 @@ impl Apps {
             sessions: Sessions::default(),
             postponed: Postponed::default(),
             shares: Shares::default(),
+            trains: Trains::default(),
             next_excess: Instant::ZERO,
             deliveries: Deliveries::default(),
             searches: Searches::default(),
@@ -136,6 +140,7 @@ impl Apps {
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.driven_at = cx.now;
         self.recall_postponed(cx);
+        self.review_trains(cx);
         self.recall_after_corruption(cx);
         self.deliver(cx);
         self.review_calls(cx);
@@ -144,6 +149,7 @@ impl Apps {
     pub fn deadline<D: Disk>(&self, custody: &Custody<D>) -> Option<Instant> {
         let deadlines = [
             self.postponed.deadline(),
+            self.trains.deadline(),
             self.recall_deadline(custody),
             self.deliveries.deadline(),
             self.calls.deadline(),

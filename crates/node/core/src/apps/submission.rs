@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::app::{Submit, ToApp};
+use harbor_bundle::app::{Submit, ToApp, Train};
 use harbor_bundle::{Bundle, BundleId, Deferral, Instant, Kind, Mailbox, Route, Standing};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
@@ -79,7 +79,7 @@ impl Apps {
         sender: Sender,
         submit: Submit,
     ) {
-        let Submit { request, envelope, age, again, seen_at } = submit;
+        let Submit { request, envelope, age, again, seen_at, train } = submit;
         if !envelope.is_within_limits() || envelope.kind == Kind::Note {
             return cx.tally.drop("bad_submission");
         }
@@ -148,6 +148,11 @@ impl Apps {
             if is_copied && !matches!(kind, Kind::Receipt | Kind::UrgentReceipt) {
                 cx.custody.rest(cx.now, key, SHORTCUT_WAIT);
             }
+        }
+        if let Some(train) =
+            train.filter(|it| kind == Kind::Normal && it.sealed.len() <= Train::LARGEST_BYTES)
+        {
+            self.couple(cx, app, key, id, train);
         }
     }
 

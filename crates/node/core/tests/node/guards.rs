@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::app::{Attach, Submit, ToApp, ToNode};
+use harbor_bundle::app::{Attach, Submit, ToApp, ToNode, Train};
 use harbor_bundle::{BundleId, Class, Envelope, Kind, Lifetime, Mailbox, ResidentKey, Whereabouts};
 use harbor_region::{Desk, NodeId};
 use rand::{RngExt, SeedableRng};
@@ -209,6 +209,9 @@ fn arbitrary_packets_stop_no_honest_message() {
                 age: Duration::from_secs(rng.random::<u64>() >> rng.random_range(0..64)),
                 again: rng.random(),
                 seen_at: rng.random::<bool>().then(|| NodeId(rng.random())),
+                train: rng
+                    .random::<bool>()
+                    .then(|| Train { earlier: Vec::new(), sealed: vec![0; 40].into() }),
             }),
         };
         rig.say(eve, packet);

@@ -143,7 +143,14 @@ fn a_twin_who_stays_where_the_recipient_was_last_seen_takes_no_receipt() {
         let (age, seen_at) = (Duration::ZERO, Some(NodeId(1)));
         rig.say(
             ann,
-            ToNode::Submit(Submit { request: None, envelope: envelope.clone(), age, again: false, seen_at }),
+            ToNode::Submit(Submit {
+                request: None,
+                envelope: envelope.clone(),
+                age,
+                again: false,
+                seen_at,
+                train: None,
+            }),
         );
         rig.run_s(if manner == Manner::Greedy { 1 } else { 3610 });
         assert_eq!(rig.apps[bob].copies_of(&envelope), 1);

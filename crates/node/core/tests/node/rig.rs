@@ -365,8 +365,14 @@ impl Rig {
     }
 
     pub fn submit(&mut self, from: usize, envelope: &Envelope, request: Option<u64>, again: bool) {
-        let submit =
-            Submit { request, envelope: envelope.clone(), age: Duration::ZERO, again, seen_at: None };
+        let submit = Submit {
+            request,
+            envelope: envelope.clone(),
+            age: Duration::ZERO,
+            again,
+            seen_at: None,
+            train: None,
+        };
         self.say(from, ToNode::Submit(submit));
     }
 

@@ -46,6 +46,8 @@ pub struct Step {
     pub is_blocked: bool,
     /// How long the bundle should take to arrive, behind all that waits on its way.
     pub wait: Duration,
+    /// The part of that which it spends in a queue.
+    pub backlog: Duration,
     /// No part of the way is metered or has a window.
     pub is_free: bool,
     pub metered_hops: u8,
@@ -157,10 +159,11 @@ impl Tree {
 
     pub fn step(&self, target: NodeId) -> Option<Step> {
         let label = self.label(target)?;
-        let wait = Duration::from_millis((1000.0 * (label.travel_s + label.backlog_s)) as u64);
+        let [wait, backlog] = [label.travel_s + label.backlog_s, label.backlog_s]
+            .map(|span_s| Duration::from_millis((1000.0 * span_s) as u64));
         let Label { first: hop, is_blocked, metered_hops, first_links, has_window, .. } = label;
         let is_free = metered_hops == 0 && !has_window;
-        Some(Step { hop, is_blocked, wait, is_free, metered_hops, first_links })
+        Some(Step { hop, is_blocked, wait, backlog, is_free, metered_hops, first_links })
     }
 
     fn label(&self, node: NodeId) -> Option<Label> {

@@ -1,12 +1,13 @@
 //! The attachment to a node: proving the key, announcing a move, and making up for a lost link.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use harbor_bundle::app::{Attach, Challenge, Delivery, Outlook, Submit, ToApp, ToNode};
-use harbor_bundle::{BundleId, Envelope, Instant, Whereabouts};
+use harbor_bundle::{BundleId, Envelope, Instant, Mailbox, Whereabouts};
 use harbor_region::NodeId;
 
+use super::trains::Waiting;
 use super::{Client, Outputs};
 use crate::{Error, Event, Storage};
 
@@ -28,6 +29,7 @@ pub struct Link {
     pub outbid_ms: Option<u64>,
     /// Mail that can't be read until a phone has the text model. The node keeps it meanwhile.
     pub unread: Vec<Delivery>,
+    pub waiting: BTreeMap<Mailbox, Waiting>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -77,6 +79,7 @@ impl<S: Storage> Client<S> {
         }
         (self.link.phase, self.link.outlook, self.link.outbid_ms) = (Phase::Closed, None, None);
         self.link.unread.clear();
+        self.link.waiting.clear();
         self.packets = Outputs::new();
     }
 
@@ -104,6 +107,7 @@ impl<S: Storage> Client<S> {
                 self.events.staged.extend(message.map(|message| Event::Demoted { id: message.id }));
             }
             (Phase::Attached(_), ToApp::Deposit(sealed)) => self.handle_deposit(&sealed)?,
+            (Phase::Attached(_), ToApp::Departed { to, last }) => self.handle_departed(to, last),
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
             (Phase::Attached(_), ToApp::Deliver(delivery)) => self.handle_delivery(now, &delivery)?,
             (Phase::Attached(_), ToApp::Outlook { to_home, outlook }) => {
@@ -238,6 +242,13 @@ impl<S: Storage> Client<S> {
     }
 
     fn submit_control(&mut self, envelope: Envelope, seen_at: Option<NodeId>, age: Duration) {
-        self.tell_node(ToNode::Submit(Submit { request: None, envelope, age, again: false, seen_at }));
+        self.tell_node(ToNode::Submit(Submit {
+            request: None,
+            envelope,
+            age,
+            again: false,
+            seen_at,
+            train: None,
+        }));
     }
 }

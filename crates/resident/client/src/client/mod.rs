@@ -16,6 +16,7 @@ mod review;
 mod roster;
 mod send;
 mod time;
+mod trains;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;

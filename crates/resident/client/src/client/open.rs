@@ -1,5 +1,7 @@
 //! Finding the key that opens a delivery, or that it has come before.
 
+use harbor_bundle::Envelope;
+
 use super::Client;
 use super::receive::Incoming;
 use crate::seal::{Binding, Key, Print, Step};
@@ -22,6 +24,13 @@ pub struct Opened {
     pub ratchet: Option<(usize, Step)>,
 }
 
+impl Incoming<'_> {
+    pub fn binding(&self, Expected { series, digest, is_dated }: Expected) -> Binding<'_> {
+        let Envelope { to, kind, lifetime, .. } = self.delivery.envelope;
+        Binding { to, kind, lifetime, header: self.header_bytes, series, digest, is_dated }
+    }
+}
+
 impl<S: Storage> Client<S> {
     pub(super) fn try_key(
         &mut self,
@@ -29,14 +38,8 @@ impl<S: Storage> Client<S> {
         incoming: &Incoming<'_>,
         expected: Expected,
     ) -> Option<Vec<u8>> {
-        let Expected { series, digest, is_dated } = expected;
-        let envelope = &incoming.delivery.envelope;
-        let (to, kind, lifetime) = (envelope.to, envelope.kind, envelope.lifetime);
         self.stats.decryptions += 1;
-        key.open(
-            &Binding { to, kind, lifetime, header: incoming.header_bytes, series, digest, is_dated },
-            incoming.sealed,
-        )
+        key.open(&incoming.binding(expected), incoming.sealed)
     }
 
     /// The keys that need no handshake.

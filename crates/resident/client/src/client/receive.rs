@@ -97,7 +97,7 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    fn receive(&mut self, now: Instant, delivery: &Delivery) -> Result<(), Stop> {
+    pub(super) fn receive(&mut self, now: Instant, delivery: &Delivery) -> Result<(), Stop> {
         if let Some(result) = self.receive_about_calls(now, delivery) {
             return result;
         }
@@ -124,7 +124,11 @@ impl<S: Storage> Client<S> {
                 }
             }
         };
-        match self.receive_from(handle, introduced, &incoming) {
+        let result = match (incoming.class(), incoming.header.form) {
+            (Some(Class::Normal), Form::Range { .. }) => self.receive_train(handle, &incoming),
+            _ => self.receive_from(handle, introduced, &incoming),
+        };
+        match result {
             Err(Stop::Discard(Discard::Unopened)) if introduced.is_none() => {
                 self.receive_unopened(handle, &incoming)
             }

@@ -7,9 +7,10 @@ use harbor_bundle::{Class, Instant, Lifetime, Mailbox};
 use harbor_region::NodeId;
 
 use super::Client;
+use super::trains::Coupling;
 use crate::seal::{Binding, Key, Print, TAG_BYTES, Veil};
 use crate::state::{Conversation, Outgoing, Sealed, Table};
-use crate::wire::{Extras, Form, GapExpiry, Header, Horizon, ReturnAddress, Sender, Written};
+use crate::wire::{Car, Extras, Form, GapExpiry, Header, Horizon, ReturnAddress, Sender, Written};
 use crate::{Body, Draft, Error, Event, MessageId, Purpose, Storage};
 
 /// An expired message is forgotten when another expires this many numbers later.
@@ -149,12 +150,22 @@ impl<S: Storage> Client<S> {
         self.stats.spend(Purpose::FirstContact, header.len() - session_bytes);
         self.stats.spend(Purpose::Tag, TAG_BYTES);
         self.stats.spend(Purpose::Text, body.packed().len());
+        let train = match form {
+            Form::Known { handle: their_handle, .. } if !conversation.wears_alias() => {
+                let conversation = conversation.handle;
+                let coupling = Coupling { conversation, ratchet, series, lifetime, their_handle, number };
+                let car = Car { extras: extras.flags(), plain };
+                self.offer_train((&key, &binding), coupling, sealed.bundle, car)
+            }
+            _ => None,
+        };
         self.tell_node(ToNode::Submit(Submit {
             request: message.sealed.is_none().then_some(serial),
             envelope,
             age: now - message.sent,
             again: false,
             seen_at: conversation.seen_at,
+            train,
         }));
         Ok(())
     }
@@ -261,7 +272,7 @@ impl<S: Storage> Client<S> {
         let seen_at = self.book.read(&self.records, message.handle, |known| known.seen_at)?;
         // The node that accepted the message may never have had the envelope that replaced it.
         let (age, again) = (now - message.sent, message.is_accepted && !sealed.is_replacement());
-        self.tell_node(ToNode::Submit(Submit { request: None, envelope, age, again, seen_at }));
+        self.tell_node(ToNode::Submit(Submit { request: None, envelope, age, again, seen_at, train: None }));
         Ok(())
     }
 

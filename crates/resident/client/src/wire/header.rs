@@ -37,7 +37,7 @@ pub enum Form {
         handle: u32,
         number: u32,
     },
-    /// A receipt for a run that follows a gap.
+    /// A receipt for a run that follows a gap, or a train of texts.
     Range {
         handle: u32,
         first: u32,

@@ -7,6 +7,7 @@ mod gap_expiry;
 mod handshake;
 mod header;
 mod return_address;
+mod train;
 mod written;
 
 use std::fmt::Debug;
@@ -22,6 +23,7 @@ pub use gap_expiry::{GapExpiry, Horizon};
 pub use handshake::{Answer, Handshake, MOST_RUNS, Offer};
 pub use header::{Form, Header, Sender};
 pub use return_address::ReturnAddress;
+pub use train::{Car, MOST_CARS};
 pub use written::Written;
 
 use crate::{Discard, Stats};
@@ -53,6 +55,9 @@ pub fn check_parsers(bytes: &[u8]) {
     check(bytes, ReturnAddress::take, ReturnAddress::encode);
     for flags in 0..16 {
         check(bytes, |bytes| Extras::take(flags, bytes), |extras| extras.encode(&mut Stats::default()));
+    }
+    for count in 1..5 {
+        check(bytes, |bytes| Car::split(count, 0, bytes), |cars| Car::join(cars));
     }
     check(bytes, take::<Handshake>, Handshake::encode);
     check(bytes, CallHeader::take_call, CallHeader::encode);

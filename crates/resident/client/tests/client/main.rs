@@ -14,5 +14,6 @@ mod receipts;
 mod restore;
 mod roster;
 mod sending;
+mod trains;
 mod version_1;
 mod world;

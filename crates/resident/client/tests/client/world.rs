@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::app::{
-    Attach, Challenge, Delivery, GatewayClock, Outlook, Refusal, Submit, ToApp, ToNode,
+    Attach, Challenge, Delivery, GatewayClock, Outlook, Refusal, Submit, ToApp, ToNode, Train,
 };
 use harbor_bundle::{BundleId, Class, Envelope, Instant, Kind, ResidentKey};
 use harbor_client::{
@@ -74,6 +74,8 @@ pub struct World {
     pub kept: BTreeMap<BundleId, Parcel>,
     /// The apps that have asked for what they declined.
     pub reconsidering: Vec<usize>,
+    /// What the apps have offered in place of their latest texts.
+    pub trains: Vec<Parcel>,
     pub attaches: Vec<Attach>,
     pub outlook: Outlook,
     pub refuses_bulk: bool,
@@ -134,6 +136,7 @@ impl World {
             at: vec![None; count],
             air: Vec::new(),
             kept: BTreeMap::new(),
+            trains: Vec::new(),
             attaches: Vec::new(),
             reconsidering: Vec::new(),
             outlook: Outlook::Fast,
@@ -246,8 +249,14 @@ impl World {
             ToNode::Submit(submit) => {
                 assert!(submit.envelope.is_within_limits());
                 let written = Instant::ZERO + ((self.now - Instant::ZERO) - submit.age);
-                let Submit { envelope, seen_at, again, .. } = submit;
+                let Submit { envelope, seen_at, again, train, .. } = submit;
                 let parcel = Parcel { envelope, written, seen_at, again };
+                self.trains.extend(train.filter(|train| !train.earlier.is_empty()).map(
+                    |Train { sealed, .. }| Parcel {
+                        envelope: Envelope { sealed, ..parcel.envelope },
+                        ..parcel
+                    },
+                ));
                 let id = parcel.envelope.id();
                 if parcel.is_message() {
                     self.kept.insert(id, parcel.clone());

@@ -119,7 +119,14 @@ impl<S: Storage> Client<S> {
             let since = if self.true_time(now).is_some() { sealed.at } else { call.pressed };
             let (envelope, age) = (sealed.envelope.clone(), (now - since).min(Draft::DEFAULT_LIFETIME / 2));
             let again = call.state.is_some();
-            self.tell_node(ToNode::Submit(Submit { request: None, envelope, age, again, seen_at: None }));
+            self.tell_node(ToNode::Submit(Submit {
+                request: None,
+                envelope,
+                age,
+                again,
+                seen_at: None,
+                train: None,
+            }));
         }
     }
 

@@ -53,6 +53,7 @@ impl<S: Storage> Client<S> {
             age: now - sent,
             again: is_saved,
             seen_at: None,
+            train: None,
         }));
     }
 

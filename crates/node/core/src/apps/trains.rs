@@ -1,0 +1,133 @@
+//! A text that would only wait in a queue for the air waits at its origin first, in case its sender writes to the same
+//! person again. Their app then offers one envelope for all of them, which takes half the air.
+//!
+//! A train is like a carrier: it has its texts' tickets, and they are kept for repair once its own record is durable. So
+//! it needs nothing on disk, and after a restart or any change to one of them they leave singly.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::app::{ToApp, Train};
+use harbor_bundle::{BundleId, Instant, Mailbox, Standing};
+use harbor_carrier::Ticket;
+use harbor_routing::Journey;
+use harbor_store::{Disk, Key};
+
+use super::{AppId, Apps};
+use crate::context::Context;
+use crate::custody::{Ack, Entry, Place};
+
+/// A run of texts is seldom longer, and routes are priced by what has left.
+const LONGEST_WAIT: Duration = Duration::from_secs(150);
+/// A text waits up to so many times the backlog on its way. That counts only what has left its origins, and in a
+/// surge the news of it is old. As it drains, trains leave to take its place.
+const BACKLOG_FACTOR: u32 = 4;
+/// A train is as old as its last text. The others then seem younger, by at most this part of their lifetime.
+const LIFETIME_PART: u32 = 200;
+/// No wait is shorter.
+const REVIEW_EVERY: Duration = Duration::from_secs(4);
+/// At most 16 MiB, and a tenth of that with usual texts.
+const MOST_TRAINS: usize = 8192;
+
+#[derive(Default)]
+pub struct Trains {
+    waiting: BTreeMap<(AppId, Mailbox), Waiting>,
+    next_review: Option<Instant>,
+}
+
+struct Waiting {
+    since: Instant,
+    ids: Vec<BundleId>,
+    tickets: Vec<Ticket>,
+    /// What stands for them all, once there are two.
+    sealed: Option<Bytes>,
+}
+
+impl Trains {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.next_review
+    }
+}
+
+impl Apps {
+    /// For a text that has just been stored, and is about to be routed.
+    pub(super) fn couple<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        app: AppId,
+        key: Key,
+        id: BundleId,
+        train: Train,
+    ) {
+        let Some(entry) = cx.custody.index.get(key) else { return };
+        let may_wait = entry.place == Place::Queued && entry.standing() == Standing::Fresh;
+        let mut waiting = match self.trains.waiting.remove(&(app, entry.to)) {
+            Some(waiting) if may_wait && waiting.ids == train.earlier => {
+                Waiting { sealed: Some(train.sealed), ..waiting }
+            }
+            other => {
+                other.into_iter().for_each(|waiting| self.depart(cx, (app, entry.to), waiting));
+                if !may_wait
+                    || self.trains.waiting.len() >= MOST_TRAINS
+                    || patience(cx, key, &entry) < REVIEW_EVERY
+                {
+                    return self.tell(app, ToApp::Departed { to: entry.to, last: id });
+                }
+                Waiting { since: cx.now, ids: Vec::new(), tickets: Vec::new(), sealed: None }
+            }
+        };
+        waiting.ids.push(id);
+        waiting.tickets.push(cx.custody.hand_out(key));
+        self.trains.waiting.insert((app, entry.to), waiting);
+        self.trains.next_review.get_or_insert(cx.now + REVIEW_EVERY);
+    }
+
+    pub(super) fn review_trains<D: Disk>(&mut self, cx: &mut Context<D>) {
+        if self.trains.next_review.take_if(|due| *due <= cx.now).is_none() {
+            return;
+        }
+        let is_due = |_: &_, waiting: &mut Waiting| {
+            let first = cx.custody.redeem(waiting.tickets[0]);
+            first.is_none_or(|(key, entry)| cx.now + REVIEW_EVERY > waiting.since + patience(cx, key, &entry))
+        };
+        let mut due: Vec<_> = self.trains.waiting.extract_if(.., is_due).collect();
+        due.sort_by_key(|(_, waiting)| waiting.since);
+        due.into_iter().for_each(|(place, waiting)| self.depart(cx, place, waiting));
+        self.trains.next_review = (!self.trains.waiting.is_empty()).then(|| cx.now + REVIEW_EVERY);
+    }
+
+    fn depart<D: Disk>(&mut self, cx: &mut Context<D>, (app, to): (AppId, Mailbox), waiting: Waiting) {
+        if let Some(&last) = waiting.ids.last().filter(|_| self.sessions.resident(app).is_some()) {
+            self.tell(app, ToApp::Departed { to, last });
+        }
+        let keys: Vec<_> =
+            waiting.tickets.iter().filter_map(|&ticket| Some(cx.custody.redeem(ticket)?.0)).collect();
+        let apart: u32 = (keys.iter())
+            .filter_map(|&key| Some(cx.custody.sealed_bytes(key, &cx.custody.index.get(key)?)))
+            .sum();
+        // Its sender's share has paid for the texts, so it may be no longer than they are.
+        let sealed =
+            waiting.sealed.filter(|sealed| keys.len() == waiting.ids.len() && sealed.len() <= apart as usize);
+        let joined = sealed.and_then(|sealed| {
+            let mut bundle = cx.custody.bundle(cx.now, *keys.last()?)?;
+            bundle.envelope.sealed = sealed;
+            cx.custody.take_in(cx.now, bundle, || false)
+        });
+        if joined.is_some() {
+            cx.tally.count("trains");
+            waiting.tickets.into_iter().for_each(|ticket| cx.custody.acknowledge(Ack::Superseded(ticket)));
+        } else {
+            keys.into_iter().for_each(|key| cx.custody.requeue(key));
+        }
+    }
+}
+
+/// How long this text may wait for company.
+fn patience<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Duration {
+    let sealed_bytes = cx.custody.sealed_bytes(key, entry);
+    let step =
+        cx.routes.route(cx.now, Journey { target: entry.course.target, lane: entry.lane, sealed_bytes });
+    let backlog = step.filter(|step| step.metered_hops > 0).map_or(Duration::ZERO, |step| step.backlog);
+    (backlog * BACKLOG_FACTOR).min(LONGEST_WAIT).min(entry.lifetime.duration() / LIFETIME_PART)
+}
