@@ -2,18 +2,28 @@
 //! in `tests/stranded`, as a seed draws another trial whenever the generator changes.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use harbor_faults::Script;
 
+fn folder() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stranded")
+}
+
 #[test]
 fn the_trials_that_once_stranded_mail_pass() {
-    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stranded");
-    let trials: Vec<_> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
+    let trials: Vec<_> = fs::read_dir(folder()).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(trials.len() >= 40);
     let failures = trials.iter().filter_map(|trial| {
         let script = Script::load(trial).unwrap();
         script.play().err().map(|failure| format!("{}: {failure}", script.settings.seed))
     });
     assert_eq!(failures.collect::<Vec<_>>(), [""; 0]);
+}
+
+/// It needs about three hours of an RNode's duty, and took 18 when it began again at each overrun.
+#[test]
+fn a_text_that_needs_many_allowances_is_sent_once() {
+    let pass = Script::load(&folder().join("12000382")).unwrap().play().unwrap();
+    assert!(pass.settled.as_secs() < 6 * 3600, "{pass:?}");
 }

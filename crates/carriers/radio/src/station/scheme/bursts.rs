@@ -63,8 +63,21 @@ impl Scheme for Bursts {
         false
     }
 
-    fn make_room(&self, station: &mut Station, _: Instant, _: Option<(Bid, Slot)>, _: &dyn Backlog) -> bool {
+    /// Duty is charged as each frame leaves, so what the modem holds must be counted here. A frame that had to wait for
+    /// duty there would look like a failed modem, and all that its batch had sent would be sent again.
+    fn make_room(
+        &self,
+        station: &mut Station,
+        now: Instant,
+        ready: Option<(Bid, Slot)>,
+        _: &dyn Backlog,
+    ) -> bool {
+        let held: Duration = station.modem.frames().map(|given| station.spec.airtime(given.bytes())).sum();
+        let has_duty = |(bid, _): (Bid, Slot)| {
+            held + bid.airtime.min(station.timing.frame) <= station.duty.available(now, bid.spends_as)
+        };
         station.modem.frames().count() < station.spec.frames_held()
+            && (held.is_zero() || ready.is_some_and(has_duty))
     }
 
     /// When such a modem is said to have sent a frame, its answer has often come already. So it counts as sent now.
