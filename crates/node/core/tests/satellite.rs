@@ -58,11 +58,16 @@ struct Terminal {
     arrivals: u64,
     events: VecDeque<Event>,
     contacts: Vec<Contact>,
+    /// It answers every bundle as a node with no room would.
+    is_full: bool,
 }
 
 impl Terminal {
     fn receive(&mut self, from: Contact, payload: Payload) {
         self.events.push_back(match payload {
+            Payload::Bundle(ticket, _) if self.is_full => {
+                return self.uplink.push_back((from, Payload::Answer(ticket, Verdict::Full)));
+            }
             Payload::Bundle(ticket, bundle) => {
                 self.arrivals += 1;
                 self.unsettled.insert(Arrival(self.arrivals), (from, ticket));
@@ -219,4 +224,18 @@ fn nodes_route_over_a_carrier_that_no_crate_knows() {
     assert!(shown.iter().take(2).any(|&first| first == 9), "{shown:?}");
     assert_eq!(shown.into_iter().filter(|&first| first != 9).collect::<Vec<_>>(), [1, 2, 3]);
     assert_eq!(sky.nodes[1].0.status().store.bundles, 0);
+}
+
+#[test]
+fn an_emergency_that_a_neighbour_keeps_refusing_is_tried_ever_less_often() {
+    let mut sky = Sky::new();
+    sky.nodes[1].1.is_full = true;
+    sky.post(0, 1, Class::Emergency, vec![9; 100]);
+    sky.run_s(1800);
+    let before = sky.nodes[0].1.sent;
+    sky.run_s(1800);
+    assert!((2..10).contains(&(sky.nodes[0].1.sent - before)), "{before} to {}", sky.nodes[0].1.sent);
+    sky.nodes[1].1.is_full = false;
+    sky.run_s(1000);
+    assert_eq!(sky.shown_at(1).first(), Some(&9));
 }

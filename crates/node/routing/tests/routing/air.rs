@@ -1,7 +1,7 @@
 //! Faults and prices on metered segments.
 
 use harbor_bundle::Lane::{Emergency, Text};
-use harbor_carrier::ContactState::{Down, Up};
+use harbor_carrier::ContactState::{Down, Suspect, Up};
 use harbor_carrier::Segment;
 use harbor_region::Medium::{Fiber, Wifi};
 use harbor_region::NodeId;
@@ -205,4 +205,101 @@ fn a_node_that_missed_a_vouching_hears_it_again_with_the_accusations() {
     assert_eq!(net.walk(4, 2, Text), [4]);
     net.run(600.0);
     assert_eq!(net.walk(4, 2, Text), [4, 3, 2]);
+}
+
+#[test]
+fn a_restarted_node_tries_the_hop_that_it_once_called_dead() {
+    let mut net = Net::with_channels(Vec::new(), vec![channel(&[0, 1]), channel(&[1, 2])]);
+    net.report(AIR, 1, [1, 2], Down);
+    net.run(100.0);
+    net.restart(NodeId(1));
+    net.run(600.0);
+    assert_eq!(net.routers[1].poll_probe(), Some(net.hop(AIR, 1, NodeId(1), NodeId(2))));
+}
+
+#[test]
+fn a_port_that_is_taken_for_dead_tries_a_neighbour_that_it_hears() {
+    let mut net = Net::with_channels(Vec::new(), vec![channel(&[0, 1, 2, 3]), channel(&[2, 4])]);
+    [[0, 3], [1, 3]].into_iter().for_each(|ends| net.report(AIR, 0, ends, Down));
+    net.run(60.0);
+    net.report(AIR, 1, [2, 4], Down);
+    net.run(1.0);
+    let probes = Vec::from_iter(std::iter::from_fn(|| net.routers[3].poll_probe()));
+    assert!(probes.contains(&net.hop(AIR, 0, NodeId(3), NodeId(2))), "{probes:?}");
+}
+
+#[test]
+fn a_bundle_that_comes_with_too_few_hops_has_its_sender_told_of_the_fault() {
+    let mut net = ring();
+    net.deaf.push(0);
+    net.report(AIR, 1, [1, 3], Down);
+    net.run(1000.0);
+    net.deaf.clear();
+    assert_eq!(net.walk(0, 3, Emergency)[..3], [0, 1, 0]);
+    let came_by = net.hop(AIR, 0, NodeId(1), NodeId(0));
+    net.routers[1].handle_shortfall(net.now, came_by.from, Emergency);
+    net.run(0.1);
+    assert_eq!(net.walk(0, 3, Emergency), [0, 2, 4, 3]);
+}
+
+#[test]
+fn emergencies_take_a_longer_way_for_a_while_past_a_neighbour_that_refuses_them() {
+    let mut net = ring();
+    let hop = net.hop(AIR, 0, NodeId(0), NodeId(1));
+    net.routers[0].handle_refusal(net.now, hop);
+    assert_eq!([Emergency, Text].map(|lane| net.walk(0, 3, lane)), [vec![0, 2, 4, 3], vec![0, 1, 3]]);
+    net.run(31.0);
+    net.routers[0].drive(net.now, |_| 0.0);
+    assert_eq!(net.walk(0, 3, Emergency), [0, 1, 3]);
+}
+
+#[test]
+fn a_late_answer_is_worth_a_longer_way_only_once_it_lasts() {
+    let mut net = ring();
+    net.run(10.0);
+    net.report(AIR, 0, [0, 1], Suspect);
+    let ways = [4.0, 5.0].map(|seconds| {
+        net.run(seconds);
+        net.routers[0].drive(net.now, |_| 0.0);
+        net.walk(0, 3, Emergency)
+    });
+    assert_eq!(ways, [vec![0, 1, 3], vec![0, 2, 4, 3]]);
+}
+
+/// Node 0 has only a modem. It reaches 3 by the fiber of 1, or by three hops of radio. Node 6 is on more fiber.
+fn hamlet() -> Net {
+    let links = [(1, 2), (2, 3), (2, 6)].map(|(a, b)| link(a, b, Fiber));
+    Net::with_channels(links.into(), [[0, 1], [0, 4], [4, 5], [5, 3]].map(|it| channel(&it)).into())
+}
+
+#[test]
+fn a_bundles_warning_puts_distant_fiber_in_doubt_until_news_should_have_come() {
+    let mut net = hamlet();
+    let came_by = net.hop(AIR, 1, NodeId(0), NodeId(4));
+    net.routers[0].handle_arrival(net.now, came_by.from, true);
+    assert_eq!(net.walk(0, 3, Emergency), [0, 4, 5, 3]);
+    net.run(31.0);
+    assert_eq!(net.walk(0, 3, Emergency), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_neighbours_word_that_its_fiber_survived_a_cut_ends_the_doubt() {
+    let mut net = hamlet();
+    net.deaf.push(4);
+    net.set(2, false);
+    net.run(100.0);
+    assert_eq!(net.walk(0, 3, Text), [0, 1, 2, 3]);
+    assert!(net.routers[0].is_overland(net.hop(AIR, 0, NodeId(0), NodeId(1)).from, Text, false));
+}
+
+#[test]
+fn emergencies_keep_off_an_islands_other_fiber_until_heartbeats_have_proved_it() {
+    let links = vec![link(0, 1, Wifi), link(0, 2, Fiber), link(1, 2, Fiber)];
+    let mut net = Net::with_channels(links, vec![channel(&[0, 2])]);
+    let is_by_air = |net: &mut Net| net.step(0, 2, Emergency, 100).map(|step| step.metered_hops > 0);
+    net.set(2, false);
+    net.run(1.0);
+    assert_eq!(is_by_air(&mut net), Some(true));
+    net.run(2.0);
+    assert_eq!(is_by_air(&mut net), Some(false));
 }
