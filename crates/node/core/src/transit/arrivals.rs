@@ -26,7 +26,7 @@ impl Transit {
                 hop.filter(|_| entry.lane.is_urgent()).inspect(|&hop| cx.routes.handle_refusal(cx.now, hop));
                 cx.changes.mailboxes.insert(entry.to);
             }
-            Event::Returned(_) => self.refusals.allow_try(cx.now, &entry),
+            Event::Returned(_) => {}
             _ => {
                 cx.changes.mailboxes.extend(self.refusals.end(&entry).then_some(entry.to));
                 if matches!(event, Event::Relayed(_)) && entry.role != Role::OwnMessage {

@@ -90,12 +90,12 @@ impl Transit {
 }
 
 /// No way fits the budget, as the neighbour on this port counted on one that this node lacks. The bundle waits while
-/// the neighbour is told why, and then gets a new budget. News by link takes moments, and nothing urgent may wait long.
+/// the neighbour is told why, and then gets a new budget.
 fn pause<D: Disk>(cx: &mut Context<D>, entry: &Entry, port: PortId) -> Duration {
     cx.tally.count("out_of_hops");
     cx.routes.handle_shortfall(cx.now, port, entry.lane);
     let age = entry.age(cx.custody.clock.second(cx.now));
-    back_off(age, cx.routes.graph().is_metered(port) && !entry.lane.is_urgent())
+    back_off(age, !cx.routes.graph().is_metered(port), entry.lane)
 }
 
 /// Each queue is served in this order. Receipts and bulk fall due after a part of their lifetime, so they yield to

@@ -15,8 +15,10 @@ use crate::custody::{Entry, Role};
 /// Rests are counted in whole seconds.
 pub const SHORTEST_REST: Duration = Duration::from_secs(1);
 /// It is well past the pause that a refusal gives a link's lane, or the lane would never be open.
-const LONGEST_CHEAP_REST: Duration = Duration::from_secs(15);
-const LONGEST_REST: Duration = Duration::from_secs(1800);
+const LONGEST_BY_LINK: Duration = Duration::from_secs(15);
+/// By air each try costs the neighbour duty. An emergency's then take at most a third of a duty of 1%.
+const LONGEST_FOR_EMERGENCIES: Duration = Duration::from_secs(120);
+const LONGEST_BY_AIR: Duration = Duration::from_secs(1800);
 
 /// Mail for any more is held back only by the carriers.
 const MAX_DESTINATIONS: usize = 4096;
@@ -37,11 +39,14 @@ struct Refusal {
     last: Key,
     /// When that order starts again, if no later bundle has tried.
     next_round: Instant,
+    /// The bundle whose turn it is. It may go again if it comes back untried.
+    trying: Option<Key>,
 }
 
-/// The rest before another try, which adds an eighth to the wait so far. Only a try that `is_costly` waits long.
-pub fn back_off(waited: Duration, is_costly: bool) -> Duration {
-    (waited / 8).clamp(SHORTEST_REST, if is_costly { LONGEST_REST } else { LONGEST_CHEAP_REST })
+/// The rest before another try, which adds an eighth to the wait so far.
+pub fn back_off(waited: Duration, is_by_link: bool, lane: Lane) -> Duration {
+    let by_air = if lane == Lane::Emergency { LONGEST_FOR_EMERGENCIES } else { LONGEST_BY_AIR };
+    (waited / 8).clamp(SHORTEST_REST, if is_by_link { LONGEST_BY_LINK } else { by_air })
 }
 
 impl Refusals {
@@ -49,11 +54,11 @@ impl Refusals {
         let is_noted = |it: &Destination| self.0.len() < MAX_DESTINATIONS || self.0.contains_key(it);
         let Some(destination) = destination(entry).filter(is_noted) else { return };
         let since = self.0.get(&destination).map_or(now, |refusal| refusal.since);
-        // By air each refusal costs the neighbour duty, which it needs to make room.
-        let gap = back_off(now - since, !entry.marks.left_by_link());
-        let patience = back_off(Duration::MAX, !entry.marks.left_by_link() && !entry.lane.is_urgent());
+        let [gap, patience] =
+            [now - since, Duration::MAX].map(|it| back_off(it, entry.marks.left_by_link(), entry.lane));
         let (next_try, next_round) = (now + gap, now + 2 * gap + SHORTEST_REST);
-        self.0.insert(destination, Refusal { since, patience, next_try, last: key, next_round });
+        self.0
+            .insert(destination, Refusal { since, patience, next_try, last: key, next_round, trying: None });
     }
 
     pub fn is_refused(&self, entry: &Entry) -> bool {
@@ -65,18 +70,11 @@ impl Refusals {
         let Some(refusal) = destination(entry).and_then(|it| self.0.get_mut(&it)) else { return Ok(()) };
         let turn =
             if key > refusal.last { refusal.next_try } else { refusal.next_try.max(refusal.next_round) };
-        if now < turn {
+        if now < turn && refusal.trying != Some(key) {
             return Err((turn - now).max(SHORTEST_REST));
         }
-        refusal.next_try = now + refusal.patience;
+        (refusal.next_try, refusal.trying) = (now + refusal.patience, Some(key));
         Ok(())
-    }
-
-    /// A bundle has come back untried.
-    pub fn allow_try(&mut self, now: Instant, entry: &Entry) {
-        if let Some(refusal) = destination(entry).and_then(|it| self.0.get_mut(&it)) {
-            (refusal.next_try, refusal.next_round) = (now, now);
-        }
     }
 
     /// A bundle has been taken. True if others may have been waiting for that.
