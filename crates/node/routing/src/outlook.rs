@@ -65,8 +65,12 @@ impl Router {
         self.topology.reach()
     }
 
-    /// Whether links that are up lead off this node's island.
-    pub fn reaches_abroad(&self) -> bool {
+    /// Whether fiber is down, and no link that is up leads off this node's island.
+    pub fn is_cut_off(&self) -> bool {
+        self.topology.links.has_fragile_down() && !self.reaches_abroad()
+    }
+
+    fn reaches_abroad(&self) -> bool {
         let (plan, me) = (self.graph().plan(), self.topology.me);
         plan.region.node_ids().any(|node| self.reaches(node) && plan.island_of(node) != plan.island_of(me))
     }

@@ -6,16 +6,15 @@ use std::collections::BinaryHeap;
 
 use harbor_bundle::{Budget, Instant, Lane};
 use harbor_carrier::{Contact, Due, Queue, Ticket};
-use harbor_region::NodeId;
 
 use crate::graph::{CarrierId, Graph, Hop, PortId};
+use crate::search::Journey;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Waiting {
     pub due: Due,
     pub ticket: Ticket,
-    pub sealed_bytes: u32,
-    pub target: NodeId,
+    pub journey: Journey,
     /// Of the route that it was queued for.
     pub metered_hops: u8,
     /// What it will have left after this hop.
@@ -48,7 +47,7 @@ impl Shelf {
         match heap.peek() {
             Some(Reverse(next)) => {
                 (queue.due, queue.next_sealed_bytes, queue.bundles) =
-                    (next.due, next.sealed_bytes, heap.len() as u32);
+                    (next.due, next.journey.sealed_bytes, heap.len() as u32);
                 queue.sealed_bytes = queue.sealed_bytes.strict_add_signed(change);
             }
             None => _ = (self.queues.remove(place), self.heaps.remove(place)),
@@ -84,19 +83,18 @@ impl Queues {
         &mut self.shelves[place]
     }
 
-    pub fn push(&mut self, now: Instant, graph: &Graph, hop: Hop, lane: Lane, waiting: Waiting) {
+    pub fn push(&mut self, now: Instant, graph: &Graph, hop: Hop, waiting: Waiting) {
+        let Waiting { due, journey: Journey { lane, sealed_bytes, .. }, .. } = waiting;
         let (shelf, contact) = (self.shelf(graph.owner(hop.from).0), graph.contact(hop));
         let place = shelf.place(contact, lane).unwrap_or_else(|place| {
-            let Waiting { due, sealed_bytes: next_sealed_bytes, .. } = waiting;
-            shelf.queues.insert(
-                place,
-                Queue { contact, lane, bundles: 0, sealed_bytes: 0, due, next_sealed_bytes, since: now },
-            );
+            let queue =
+                Queue { contact, lane, bundles: 0, sealed_bytes: 0, due, next_sealed_bytes: 0, since: now };
+            shelf.queues.insert(place, queue);
             shelf.heaps.insert(place, (hop, BinaryHeap::new()));
             place
         });
         shelf.heaps[place].1.push(Reverse(waiting));
-        shelf.settle(place, waiting.sealed_bytes.into());
+        shelf.settle(place, sealed_bytes.into());
     }
 
     pub fn pop(
@@ -111,7 +109,7 @@ impl Queues {
             shelf.place(contact, lane).ok().filter(|&it| shelf.queues[it].next_sealed_bytes <= most_bytes)?;
         let (hop, heap) = &mut shelf.heaps[place];
         let (hop, Reverse(waiting)) = (*hop, heap.pop()?);
-        shelf.settle(place, -i64::from(waiting.sealed_bytes));
+        shelf.settle(place, -i64::from(waiting.journey.sealed_bytes));
         Some((hop, waiting))
     }
 
@@ -123,7 +121,7 @@ impl Queues {
         shelf.heaps[place].1.retain(|Reverse(waiting)| {
             let is_leaving = leaves(waiting);
             if is_leaving {
-                *change.get_or_insert(0) -= i64::from(waiting.sealed_bytes);
+                *change.get_or_insert(0) -= i64::from(waiting.journey.sealed_bytes);
             }
             !is_leaving
         });

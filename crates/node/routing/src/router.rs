@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::{Budget, Instant, Lane};
-use harbor_carrier::{Contact, ContactState, Due, Queue, SegmentId, Ticket, Urgency};
+use harbor_carrier::{Contact, ContactState, Queue, SegmentId, Ticket, Urgency};
 use harbor_region::NodeId;
 
 use crate::gossip::Gossip;
@@ -158,20 +158,8 @@ impl Router {
         self.trees.get(now, &self.topology, journey, terms).step(journey.target)
     }
 
-    pub fn enqueue(
-        &mut self,
-        now: Instant,
-        journey: Journey,
-        (step, budget): (Step, Budget),
-        ticket: Ticket,
-        due: Due,
-    ) {
-        let (Journey { target, lane, sealed_bytes }, metered_hops) = (journey, step.metered_hops);
-        self.push(now, step.hop, lane, Waiting { due, ticket, sealed_bytes, target, metered_hops, budget });
-    }
-
-    fn push(&mut self, now: Instant, hop: Hop, lane: Lane, waiting: Waiting) {
-        self.queues.push(now, &self.topology.graph, hop, lane, waiting);
+    pub fn enqueue(&mut self, now: Instant, hop: Hop, waiting: Waiting) {
+        self.queues.push(now, &self.topology.graph, hop, waiting);
         self.stir(hop.from);
     }
 
@@ -235,12 +223,9 @@ impl Router {
         }
     }
 
-    /// A ticket that was queued, and whose first hop is gone with no other to take its place.
-    pub fn poll_stranded(&mut self) -> Option<Ticket> {
-        self.stranded.pop().or_else(|| {
-            self.stranded.shrink_to_fit();
-            None
-        })
+    /// The tickets that were queued, and whose first hop is gone with no other to take its place.
+    pub fn take_stranded(&mut self) -> Vec<Ticket> {
+        std::mem::take(&mut self.stranded)
     }
 
     pub fn poll_probe(&mut self) -> Option<Hop> {
@@ -337,8 +322,8 @@ impl Router {
             // Even a queue of a few large bundles gives up one.
             let mut credit = if is_for_faults { 0.0 } else { 1.0 - share.min(1.0) };
             queues.extract(&graph, hop, lane, |&waiting| {
-                let journey = Journey { target: waiting.target, lane, sealed_bytes: waiting.sealed_bytes };
-                let step = trees.get(now, topology, journey, Terms::Priced).step(journey.target);
+                let step =
+                    trees.get(now, topology, waiting.journey, Terms::Priced).step(waiting.journey.target);
                 let Some(step) = step.filter(|step| !step.is_blocked) else {
                     stranded.push(waiting.ticket);
                     return true;
@@ -361,12 +346,12 @@ impl Router {
                     credit -= 1.0;
                 }
                 let (metered_hops, budget) = (step.metered_hops, step.spend(budget));
-                moves.push((step.hop, lane, Waiting { metered_hops, budget, ..waiting }));
+                moves.push((step.hop, Waiting { metered_hops, budget, ..waiting }));
                 true
             });
         }
-        for (hop, lane, waiting) in moves {
-            self.push(now, hop, lane, waiting);
+        for (hop, waiting) in moves {
+            self.enqueue(now, hop, waiting);
             self.next_reading = Some(self.read_at + REPRICE_EVERY);
         }
         if is_unfinished {

@@ -37,7 +37,12 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
         let marks =
             entry.marks.with_overland(overland).with_left_by_link(!routes.graph().is_metered(hop.from));
         custody.index.update(key, |entry| entry.marks = marks);
-        Some(Parcel { ticket: waiting.ticket, lane, sealed_bytes: waiting.sealed_bytes, due: waiting.due })
+        Some(Parcel {
+            ticket: waiting.ticket,
+            lane,
+            sealed_bytes: waiting.journey.sealed_bytes,
+            due: waiting.due,
+        })
     }
 
     fn load(&mut self, now: Instant, ticket: Ticket) -> Option<Bundle> {

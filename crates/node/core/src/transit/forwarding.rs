@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use harbor_bundle::{Budget, Instant, Lane, Standing};
 use harbor_carrier::Due;
-use harbor_routing::{PortId, Step};
+use harbor_routing::{PortId, Step, Waiting};
 use harbor_store::{Disk, Key};
 
 use super::refusals::{SHORTEST_REST, back_off};
@@ -81,10 +81,14 @@ impl Transit {
             self.handed.insert(key, handed);
             return Err((until - now).max(SHORTEST_REST));
         }
-        let way = way.filter(|(step, _)| !step.is_blocked).ok_or(NO_ROUTE_REST)?;
+        let (step, budget) = way.filter(|(step, _)| !step.is_blocked).ok_or(NO_ROUTE_REST)?;
         self.refusals.take_turn(now, key, entry)?;
-        let (due, ticket) = (due(cx, entry, way.0), cx.custody.hand_out(key));
-        cx.routes.enqueue(now, journey, way, ticket, due);
+        let (due, ticket) = (due(cx, entry, step), cx.custody.hand_out(key));
+        cx.routes.enqueue(
+            now,
+            step.hop,
+            Waiting { due, ticket, journey, metered_hops: step.metered_hops, budget },
+        );
         Ok(())
     }
 }

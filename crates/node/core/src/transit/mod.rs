@@ -43,7 +43,7 @@ pub struct Transit {
     in_flight: InFlight,
     /// The router's epoch when those were last reviewed.
     reviewed_epoch: u64,
-    reaches_abroad: bool,
+    was_cut_off: bool,
     refusals: Refusals,
     /// Messages from neighbours for the node's driver.
     pub datagrams: VecDeque<Bytes>,
@@ -60,8 +60,7 @@ impl Transit {
         });
         if std::mem::replace(&mut self.reviewed_epoch, cx.routes.epoch()) != cx.routes.epoch() {
             self.recall(cx);
-            if std::mem::replace(&mut self.reaches_abroad, cx.routes.reaches_abroad()) && !self.reaches_abroad
-            {
+            if !std::mem::replace(&mut self.was_cut_off, cx.routes.is_cut_off()) && self.was_cut_off {
                 carriers.iter_mut().for_each(|carrier| carrier.brace(now));
             }
         }
@@ -88,7 +87,7 @@ impl Transit {
                 self.handle(cx, apps, whereabouts, id, *carrier, event);
             }
         }
-        while let Some(ticket) = cx.routes.poll_stranded() {
+        for ticket in cx.routes.take_stranded() {
             heard = true;
             cx.custody.redeem(ticket).inspect(|&(key, _)| cx.custody.requeue(key));
         }

@@ -31,7 +31,7 @@ const BLOCKED: u64 = 1 << 48;
 const DEAREST: f64 = (1u64 << 40) as f64;
 
 /// A bundle that needs a route.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Journey {
     pub target: NodeId,
     pub lane: Lane,

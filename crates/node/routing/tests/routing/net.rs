@@ -8,7 +8,7 @@ use bytes::Bytes;
 use harbor_bundle::{Budget, Instant, Lane};
 use harbor_carrier::{Capacity, Contact, ContactState, Due, Duty, Segment, SegmentId, Ticket};
 use harbor_region::{Link, Medium, NodeId, Plan, Region, Window};
-use harbor_routing::{CarrierId, Graph, Hop, Journey, Router, Step};
+use harbor_routing::{CarrierId, Graph, Hop, Journey, Router, Step, Waiting};
 
 const DELAY: Duration = Duration::from_millis(3);
 pub const IP: CarrierId = CarrierId(0);
@@ -140,8 +140,9 @@ impl Net {
 
     pub fn queue(&mut self, at: usize, target: u16, lane: Lane, sealed_bytes: u32) {
         let journey = Journey { target: NodeId(target), lane, sealed_bytes };
-        let way = self.routers[at].route_within(self.now, journey, Budget::FULL).expect("a route");
-        self.routers[at].enqueue(self.now, journey, way, Ticket(0), Due::at(self.now));
+        let (step, budget) = self.routers[at].route_within(self.now, journey, Budget::FULL).expect("a route");
+        let (due, ticket, metered_hops) = (Due::at(self.now), Ticket(0), step.metered_hops);
+        self.routers[at].enqueue(self.now, step.hop, Waiting { due, ticket, journey, metered_hops, budget });
     }
 
     pub fn run(&mut self, seconds: f64) {
