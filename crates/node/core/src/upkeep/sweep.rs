@@ -12,7 +12,7 @@ use super::repair::Repair;
 use crate::apps::Apps;
 use crate::context::Context;
 use crate::custody::{Custody, Entry, Place, Second};
-use crate::whereabouts::{Whereabouts, addressing};
+use crate::whereabouts::Whereabouts;
 
 /// Entries visited in one call of `drive`.
 const SLICE: usize = 4096;
@@ -128,10 +128,7 @@ impl Sweep {
                 true
             }
             Place::Parked(until) => return cx.custody.review_at(until),
-            Place::Leaving(_) => {
-                round.has_new_router
-                    || has_news && addressing::address(cx, entry).target != entry.course.target
-            }
+            Place::Leaving(_) => round.has_new_router,
             Place::Kept(since) => return self.repair.review(cx, apps, key, entry, since),
         };
         if wakes {
