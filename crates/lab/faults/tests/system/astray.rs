@@ -109,6 +109,18 @@ fn two_who_shelter_at_a_relay_get_their_mail_when_every_home_and_heir_is_gone() 
     story.settles_by(5 * HOUR_S);
 }
 
+#[test]
+fn mail_that_has_no_keeper_left_goes_to_a_recipient_who_turns_up_later() {
+    let mut story = Story::new([0, 2], &[(0, 1, FIBER), (1, 2, FIBER)], &[]);
+    story.region.nodes[1].kind = NodeKind::Relay;
+    story.at(10, Action::Kill(vec![NodeId(0), NodeId(2)]));
+    story.go(20, ANN, 1);
+    story.send(60, [ANN, BOB], 20);
+    story.at(100, Action::Move { resident: ANN, node: None });
+    story.go(HOUR_S, BOB, 1);
+    story.play(HOUR_S + 60, &["unshown=0"]);
+}
+
 /// Bob's home is node 0, and its first heir node 1. Sixty of his neighbours shelter with him at node 3.
 fn evacuation() -> Story {
     let mut story = Story::new([2, 0], &[], &[&[0, 1, 2, 3]]);
@@ -127,7 +139,7 @@ fn a_shelter_tells_the_heir_as_soon_as_a_home_that_had_its_notes_is_lost() {
 
 #[test]
 fn a_home_soon_hears_of_a_move_whichever_end_is_out_just_then() {
-    for (node, outage) in [(3, [22, 30]), (0, [15, 100]), (0, [23, 200])] {
+    for (node, outage) in [(3, [22, 30]), (0, [15, 100]), (0, [23, 80]), (0, [23, 200])] {
         let mut story = Story::new([0, 0], &[], &[&[0, 1, 2], &[2, 3]]);
         story.go(20, BOB, 3);
         story.outage(node, outage);

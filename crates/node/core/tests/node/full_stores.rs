@@ -162,6 +162,21 @@ fn photos_that_can_never_fit_do_not_keep_smaller_ones_from_trying() {
 }
 
 #[test]
+fn nor_do_they_while_their_recipient_is_away() {
+    let mut rig = Rig::line(&[64, 1]);
+    let (ann, bob) = (rig.resident(0), rig.resident(1));
+    rig.detach(bob);
+    (0..2).for_each(|_| _ = rig.send(ann, bob, Class::Bulk, 700_000).unwrap());
+    for count in 1..=3 {
+        rig.run_s(307);
+        rig.send(ann, bob, Class::Bulk, 20_000).unwrap();
+        rig.run_s(90);
+        assert_eq!(rig.tally(1, "received"), count);
+    }
+    assert!(rig.tally(1, "pushed_back") > 20);
+}
+
+#[test]
 fn copies_kept_for_repair_do_not_use_up_their_recipients_share() {
     let mut rig = Rig::line(&[64, 1, 64]);
     let (ann, bob) = (rig.resident(0), rig.resident(2));

@@ -303,3 +303,13 @@ fn emergencies_keep_off_an_islands_other_fiber_until_heartbeats_have_proved_it()
     net.run(2.0);
     assert_eq!(is_by_air(&mut net), Some(false));
 }
+
+#[test]
+fn a_hop_that_was_found_working_before_a_port_was_accused_speaks_for_it() {
+    let mut net = Net::with_channels(Vec::new(), vec![channel(&[0, 1, 2, 3]), channel(&[3, 4])]);
+    [Down, Up].into_iter().for_each(|state| net.report(AIR, 0, [2, 3], state));
+    net.run(10.0);
+    [[0, 3], [1, 3]].into_iter().for_each(|ends| net.report(AIR, 0, ends, Down));
+    net.run(120.0);
+    assert_eq!(net.walk(4, 2, Text), [4, 3, 2]);
+}
