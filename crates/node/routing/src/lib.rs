@@ -7,8 +7,8 @@
 //! | `links` | Which of them work, and `watch` for what this node says of its own |
 //! | `loads` | The work that waits at each port, and the price that this puts on it |
 //! | `fiber` | How far fiber is counted on after a sign of a cut |
-//! | `gossip` | Spreading link state and loads to other nodes, in the `wire` format |
 //! | `topology` | All of the above, kept in step |
+//! | `gossip` | Hearing link state and loads from other nodes and passing them on, in the `wire` format |
 //! | `search` | The cheapest way to every node, with `calendar` and `clock` for planned windows |
 //! | `budget` | The hops that a bundle may still make, which rule out loops |
 //! | `queues` | The bundles that wait for each first hop |

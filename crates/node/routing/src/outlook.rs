@@ -34,25 +34,14 @@ fn text_for(target: NodeId) -> Journey {
 }
 
 impl Router {
-    /// The first hop of a bundle that is late, and what it is likeliest to be waiting for there.
-    pub fn hindrance(
-        &mut self,
-        now: Instant,
-        journey: Journey,
-        is_refused: bool,
-    ) -> (Option<Hop>, Hindrance) {
-        let hop = self.route(now, journey).map(|step| step.hop);
+    /// What a bundle that is late at this first hop is likeliest to be waiting for.
+    pub fn hindrance(&self, hop: Hop) -> Hindrance {
         let Topology { graph, links, loads, .. } = &self.topology;
-        let hindrance = match hop {
-            None => Hindrance::NoWay,
-            Some(_) if is_refused => Hindrance::Refusal,
-            Some(hop) if graph.layout(hop.from).window().is_some() && !links.is_live(hop) => {
-                Hindrance::Window
-            }
-            Some(hop) if loads.load(hop.from).is_spent() => Hindrance::Duty,
-            Some(_) => Hindrance::Silence,
-        };
-        (hop, hindrance)
+        match graph.layout(hop.from).window() {
+            Some(_) if !links.is_live(hop) => Hindrance::Window,
+            _ if loads.load(hop.from).is_spent() => Hindrance::Duty,
+            _ => Hindrance::Silence,
+        }
     }
 
     /// Whether a path of unmetered links is up. A node reaches itself.

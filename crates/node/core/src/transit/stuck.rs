@@ -65,7 +65,12 @@ impl Transit {
         let oldest = late.inspect(|_| count += 1).max_by_key(|entry| entry.age(second))?;
         let target = if is_inherited(&oldest) { oldest.to.home } else { oldest.course.target };
         let journey = Journey { target, lane: Lane::Emergency, sealed_bytes: 0 };
-        let (hop, hindrance) = cx.routes.hindrance(cx.now, journey, self.refusals.is_refused(&oldest));
+        let hop = cx.routes.route(cx.now, journey).map(|step| step.hop);
+        let hindrance = match hop {
+            None => Hindrance::NoWay,
+            Some(_) if self.refusals.is_refused(&oldest) => Hindrance::Refusal,
+            Some(hop) => cx.routes.hindrance(hop),
+        };
         let (graph, nodes) = (cx.routes.graph(), &cx.routes.graph().plan().region.nodes);
         let name = |node: NodeId| nodes.get(node.index()).map_or("an unknown node", |node| &node.name);
         let way = hop

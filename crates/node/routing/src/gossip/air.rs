@@ -1,7 +1,6 @@
 //! News for a metered segment: only faults, and prices that have moved, within a fixed share of its air. As in
 //! Trickle (RFC 6206), hearing a neighbour say a thing counts as having said it.
 
-use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -50,8 +49,6 @@ struct Telling {
 pub(crate) struct Air {
     port: PortId,
     facts: BTreeMap<Hop, Telling>,
-    /// The first of those to fall due, and whether any is prompt.
-    next_fact: OnceCell<Option<(Instant, bool)>>,
     /// What the segment last heard of each port, or of the twins that it leads.
     told: BTreeMap<(PortId, bool), Report>,
     /// Those that may have moved since, and when they stop waiting for a ride.
@@ -72,7 +69,7 @@ impl Air {
     pub fn tell(&mut self, now: Instant, topology: &Topology, hop: Hop, jitter: f64) {
         let age = topology.links.get(hop).map_or(REFRESH, |fact| fact.age(now));
         let is_near = topology.is_near(now, hop);
-        let is_known = self.facts_mut().remove(&hop).is_some_and(|telling| telling.is_known);
+        let is_known = self.facts.remove(&hop).is_some_and(|telling| telling.is_known);
         let (left, wait) = match is_notable(topology, hop, is_near) {
             false if !is_known => return,
             _ if is_near => (3, Duration::ZERO),
@@ -80,20 +77,19 @@ impl Air {
             true if age < REFRESH => (2, HOLD_DOWN.saturating_sub(age) + ECHO.mul_f64(jitter)),
             true => (0, REFRESH),
         };
-        self.facts_mut().insert(hop, Telling { at: now + wait, left, is_prompt: is_near, is_near, is_known });
+        self.facts.insert(hop, Telling { at: now + wait, left, is_prompt: is_near, is_near, is_known });
     }
 
     /// A neighbour has said something older of the hop.
     pub fn correct(&mut self, now: Instant, hop: Hop, jitter: f64) {
-        let at = now + ECHO.mul_f64(jitter);
-        self.facts_mut()
-            .insert(hop, Telling { at, left: 1, is_prompt: false, is_near: false, is_known: true });
+        let (at, is_near) = (now + ECHO.mul_f64(jitter), self.facts.get(&hop).is_some_and(|it| it.is_near));
+        self.facts.insert(hop, Telling { at, left: 1, is_prompt: false, is_near, is_known: true });
     }
 
     /// The segment has just heard what this node holds of the hop. `is_over` if it needs no echo from this node.
     pub fn count_told(&mut self, now: Instant, topology: &Topology, hop: Hop, is_over: bool, jitter: f64) {
         let Topology { graph, links, .. } = topology;
-        let Some(telling) = self.facts_mut().remove(&hop) else { return };
+        let Some(telling) = self.facts.remove(&hop) else { return };
         let left = if is_over { 0 } else { telling.left.saturating_sub(1) };
         let faults =
             self.facts.len().max(if graph.layout(hop.from).is_fragile() { graph.fragile_ports } else { 1 });
@@ -101,7 +97,7 @@ impl Air {
         let refresh = down.map(|fact| fact.age(now).max(REFRESH_EACH * faults as u32).min(REFRESH));
         if let Some(gap) = (left > 0).then_some(ECHO).or(refresh) {
             let (at, is_prompt) = (now + gap.mul_f64(1.0 + jitter), telling.is_prompt && left > 0);
-            self.facts_mut().insert(hop, Telling { at, left, is_prompt, is_known: true, ..telling });
+            self.facts.insert(hop, Telling { at, left, is_prompt, is_known: true, ..telling });
         }
     }
 
@@ -112,7 +108,7 @@ impl Air {
             return;
         }
         self.next_retelling = now + HOLD_DOWN;
-        for telling in self.facts_mut().values_mut() {
+        for telling in self.facts.values_mut() {
             (telling.at, telling.is_prompt) = (now, is_urgent || telling.is_prompt);
         }
         for &port in topology.graph.ports_of(topology.me) {
@@ -135,18 +131,6 @@ impl Air {
         self.time_used_until = self.time_used_until.max(now) + airtime.div_f64(SHARE);
     }
 
-    fn facts_mut(&mut self) -> &mut BTreeMap<Hop, Telling> {
-        self.next_fact.take();
-        &mut self.facts
-    }
-
-    fn next_fact(&self) -> Option<(Instant, bool)> {
-        *self.next_fact.get_or_init(|| {
-            let first = self.facts.values().map(|telling| telling.at).min();
-            first.zip(Some(self.facts.values().any(|telling| telling.is_prompt)))
-        })
-    }
-
     /// When this port's share of its duty allows news of faults, and of prices. A window's share may go at once.
     fn allowed_from(&self, graph: &Graph) -> [Instant; 2] {
         let window = match graph.segment(self.port).capacity {
@@ -162,20 +146,16 @@ impl Air {
             self.sift_loads(now, topology);
         }
         let [facts_from, loads_from] = self.allowed_from(&topology.graph);
-        let fact = self.next_fact().map(|(at, is_prompt)| {
-            (at.max(facts_from), if is_prompt { Urgency::Prompt } else { Urgency::Routine })
-        });
+        let is_prompt = self.facts.values().any(|telling| telling.is_prompt);
+        let first = self.facts.values().map(|telling| telling.at.max(facts_from)).min();
+        let fact = first.zip(Some(if is_prompt { Urgency::Prompt } else { Urgency::Routine }));
         let loads = self.loads_due.map(|at| (at.max(loads_from).max(self.time_used_until), Urgency::Routine));
         fact.into_iter().chain(loads).map(|(at, urgency)| (at.max(now), urgency)).min()
     }
 
     /// Drops the loads that have not moved enough to be worth their bytes, and gives the rest, the weightiest first.
-    fn sift_loads(
-        &mut self,
-        now: Instant,
-        Topology { graph, loads, .. }: &Topology,
-    ) -> Vec<(PortId, Report)> {
-        let mut worthy = Vec::new();
+    fn sift_loads(&mut self, now: Instant, topology: &Topology) -> Vec<(PortId, Report)> {
+        let (Topology { graph, loads, .. }, mut worthy) = (topology, Vec::new());
         self.moved.retain(|&(port, is_exact)| {
             let (twins, segment) = (graph.twins_of(port), graph.segment(port));
             let Some(report) = (if is_exact { loads.get(port).copied() } else { loads.mean(twins) }) else {
@@ -208,7 +188,7 @@ impl Air {
         let [facts_from, loads_from] = self.allowed_from(graph);
         let (mut message, mut room) = (Message::default(), most_bytes.checked_sub(HEADER_BYTES)?);
         let mut fits = |bytes: usize| room.checked_sub(bytes).inspect(|&left| room = left).is_some();
-        if self.next_fact().is_some_and(|(at, _)| at.max(facts_from) <= now) {
+        if facts_from <= now && self.facts.values().any(|telling| telling.at <= now) {
             // What would soon be due goes along, so that refreshes gather into few messages.
             let is_due = |it: &Telling| it.at <= if it.left == 0 { now + REFRESH / 2 } else { now };
             let mut due =

@@ -293,6 +293,20 @@ fn a_neighbours_word_that_its_fiber_survived_a_cut_ends_the_doubt() {
 }
 
 #[test]
+fn that_word_is_still_repeated_after_it_has_corrected_a_neighbour() {
+    let mut net = hamlet();
+    net.set(0, false);
+    net.run(100.0);
+    net.deaf = vec![0];
+    [(2, false), (0, true)].into_iter().for_each(|(link, up)| net.set(link, up));
+    net.run(2000.0);
+    net.restart(NodeId(0));
+    net.deaf.clear();
+    net.run(7200.0);
+    assert_eq!(net.walk(0, 3, Text), [0, 1, 2, 3]);
+}
+
+#[test]
 fn emergencies_keep_off_an_islands_other_fiber_until_heartbeats_have_proved_it() {
     let links = vec![link(0, 1, Wifi), link(0, 2, Fiber), link(1, 2, Fiber)];
     let mut net = Net::with_channels(links, vec![channel(&[0, 2])]);
