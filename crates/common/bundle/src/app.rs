@@ -68,6 +68,8 @@ pub enum ToNode {
     },
     /// The app has new keys, so it is handed again whatever it has declined.
     Reconsider,
+    /// As `AskOutlook`, for the whole way to a resident, who may have left their home.
+    AskWay(Mailbox),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +156,10 @@ pub enum ToApp {
     Departed {
         to: Mailbox,
         last: BundleId,
+    },
+    Way {
+        to: Mailbox,
+        outlook: Outlook,
     },
 }
 

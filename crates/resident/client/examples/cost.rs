@@ -29,6 +29,7 @@ fn serve(pair: &mut [Client; 2]) -> Result<(), Error> {
                     ToNode::Hello => ToApp::Challenge(Challenge { node: HOME, nonce: [0; 16] }),
                     ToNode::Attach(_) => ToApp::Attached,
                     ToNode::Admit { request, .. } => ToApp::Admitted { request },
+                    ToNode::AskWay(to) => ToApp::Way { to, outlook: Outlook::Fast },
                     ToNode::AskOutlook(to_home) => ToApp::Outlook { to_home, outlook: Outlook::Fast },
                     ToNode::Submit(submit) => {
                         let (id, envelope) = (submit.envelope.id(), submit.envelope);

@@ -158,7 +158,7 @@ pub enum Event {
     Detached,
     /// Another device has attached with this identity. See [`crate::Client::is_displaced`].
     Displaced,
-    /// The node's answer to [`crate::Client::ask_outlook`], or to the client's own question.
+    /// The node's answer to [`crate::Client::ask_outlook`], which `send` asks too.
     Outlook {
         to_home: NodeId,
         outlook: Outlook,

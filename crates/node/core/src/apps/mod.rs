@@ -29,7 +29,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::AppConnection;
 use crate::context::Context;
 use crate::custody::Custody;
-use crate::whereabouts::Whereabouts;
+use crate::whereabouts::{Whereabouts, addressing};
 use admission::Request;
 use answers::Answers;
 use calls::Calls;
@@ -129,6 +129,10 @@ impl Apps {
                 cx.changes.mailboxes.extend(self.sessions.get_mut(app).map(|session| session.mailbox));
             }
             (ToNode::AskDesk, Some(_)) => self.name_desk(cx, app),
+            (ToNode::AskWay(to), Some(_)) => {
+                let outlook = addressing::outlook(cx, to);
+                self.tell(app, ToApp::Way { to, outlook });
+            }
             (ToNode::AskOutlook(to_home), Some(_)) => {
                 let outlook = cx.routes.outlook(cx.now, to_home);
                 self.tell(app, ToApp::Outlook { to_home, outlook });

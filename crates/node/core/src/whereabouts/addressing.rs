@@ -4,6 +4,7 @@
 //! no other node takes a bundle off its way to the keeper on the word of a note.
 
 use harbor_bundle::Mailbox;
+use harbor_bundle::app::Outlook;
 use harbor_region::NodeId;
 use harbor_store::Disk;
 
@@ -40,6 +41,14 @@ pub fn address_repair<D: Disk>(cx: &mut Context<D>, entry: &Entry) -> Course {
 pub fn far_end<D>(cx: &Context<D>, to: Mailbox, target: NodeId) -> Option<NodeId> {
     let places = cx.directory.claimants(to).map(|claimant| claimant.at);
     [target].into_iter().chain(places).find(|&node| !cx.routes.reaches(node))
+}
+
+/// What the way to a mailbox is like. A home that is near may send all on by radio, and one that is gone may have
+/// left its residents next door.
+pub fn outlook<D>(cx: &mut Context<D>, to: Mailbox) -> Outlook {
+    let place = cx.directory.claimants(to).next().map(|claimant| claimant.at);
+    let first = place.filter(|_| !cx.routes.has_route(cx.now, to.home)).unwrap_or(to.home);
+    cx.routes.outlook(cx.now, far_end(cx, to, first).unwrap_or(first))
 }
 
 /// The places of a mailbox's claimants that an IP path reaches, if none reaches the target.

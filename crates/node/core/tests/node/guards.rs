@@ -192,7 +192,7 @@ fn arbitrary_packets_stop_no_honest_message() {
         let class = [Class::Emergency, Class::Normal, Class::Bulk][rng.random_range(0..3)];
         let sealed = (0..rng.random_range(0..500)).map(|_| rng.random::<u8>()).collect();
         let (to, kind) = (Mailbox { home: node, hint: rng.random() }, Kind::ALL[rng.random_range(0..6)]);
-        let packet = match rng.random_range(0..6) {
+        let packet = match rng.random_range(0..7) {
             0 => ToNode::Admit {
                 request,
                 class,
@@ -203,6 +203,7 @@ fn arbitrary_packets_stop_no_honest_message() {
             1 => ToNode::Release(BundleId(rng.random())),
             2 => ToNode::Taken(request),
             3 => ToNode::AskOutlook(node),
+            4 => ToNode::AskWay(to),
             _ => ToNode::Submit(Submit {
                 request: Some(request),
                 envelope: Envelope { to, kind, lifetime, sealed },

@@ -1,7 +1,7 @@
 //! Mail follows a resident who has moved, even when their home is gone.
 
 use harbor_bundle::Kind;
-use harbor_bundle::app::ToApp;
+use harbor_bundle::app::{Outlook, ToApp, ToNode};
 
 use crate::rig::{Rig, WIFI, region, region_with};
 
@@ -143,4 +143,23 @@ fn mail_for_an_absent_visitor_stays_with_them_and_follows_a_move() {
     rig.attach(bob, 2);
     rig.run_s(1);
     assert_eq!(rig.apps[bob].copies_of(&receipt), 1);
+}
+
+#[test]
+fn the_way_to_a_resident_is_judged_to_where_they_are() {
+    let mut rig = Rig::line(&[64; 3]);
+    let (ann, bob) = (rig.resident(0), rig.resident(2));
+    let way = |rig: &mut Rig| {
+        rig.say(ann, ToNode::AskWay(rig.apps[bob].key().mailbox(rig.apps[bob].home)));
+        rig.run_s(1);
+        let outlook =
+            |word: &ToApp| if let ToApp::Way { outlook, .. } = word { Some(*outlook) } else { None };
+        rig.apps[ann].heard.iter().rev().find_map(outlook)
+    };
+    rig.kill(2);
+    rig.run_s(60);
+    assert_eq!(way(&mut rig), Some(Outlook::NoPath));
+    rig.attach(bob, 1);
+    rig.run_s(5);
+    assert_eq!(way(&mut rig), Some(Outlook::Fast));
 }

@@ -111,8 +111,10 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
             (Phase::Attached(_), ToApp::Deliver(delivery)) => self.handle_delivery(now, &delivery)?,
             (Phase::Attached(_), ToApp::Outlook { to_home, outlook }) => {
-                self.handle_outlook(now, to_home, outlook)?
+                self.events.push(Event::Outlook { to_home, outlook });
+                self.link.outlook = Some((to_home, outlook));
             }
+            (Phase::Attached(_), ToApp::Way { to, outlook }) => self.handle_way(now, to, outlook)?,
             (Phase::Attached(_), ToApp::Bulletin(bulletin)) => self.handle_bulletin(now, bulletin),
             (Phase::Attached(_), ToApp::Displaced) => self.step_back(),
             (Phase::Attached(since), ToApp::LaterNote(note)) => self.handle_later_note(now, since, &note),
@@ -165,9 +167,9 @@ impl<S: Storage> Client<S> {
             self.resubmit(now, serial, &message)?;
         }
         self.resubmit_controls();
-        let mut homes: Vec<_> = self.asking.iter().map(|&(home, _)| home).collect();
-        homes.dedup();
-        homes.into_iter().for_each(|home| self.ask_outlook(home));
+        for (to, _) in self.asking.clone() {
+            self.tell_node(ToNode::AskWay(to));
+        }
         self.deposit_roster()?;
         self.resume_calls(now)
     }

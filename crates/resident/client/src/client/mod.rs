@@ -21,9 +21,9 @@ mod trains;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use harbor_bundle::Instant;
 use harbor_bundle::app::ToNode;
-use harbor_region::{NodeId, Plan};
+use harbor_bundle::{Instant, Mailbox};
+use harbor_region::Plan;
 
 use alerts::Alerts;
 pub use alerts::{AlertStanding, KnownAlert};
@@ -58,7 +58,7 @@ pub struct Client<S = MemoryStorage> {
     /// The conversations whose receipts leave with the next commit.
     prompt_receipts: Vec<u32>,
     /// The conversations that await an outlook, by their contact's home.
-    asking: BTreeSet<(NodeId, u32)>,
+    asking: BTreeSet<(Mailbox, u32)>,
     events: Outputs<Event>,
     packets: Outputs<ToNode>,
     stats: Stats,
@@ -134,7 +134,7 @@ impl<S: Storage> Client<S> {
             let conversation: Conversation = client.records.get(Table::Conversation, row)?;
             client.book.index(&conversation);
             if conversation.awaits_outlook {
-                client.asking.insert((conversation.contact.card.home, conversation.handle));
+                client.asking.insert((conversation.contact.card.mailbox(), conversation.handle));
             }
         }
         for serial in Table::Outgoing.rows(&keys) {

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use harbor_bundle::app::Outlook;
-use harbor_bundle::{Class, Instant, ResidentKey};
-use harbor_region::NodeId;
+use harbor_bundle::app::{Outlook, ToNode};
+use harbor_bundle::{Class, Instant, Mailbox, ResidentKey};
 
 use super::Client;
 use crate::state::{Conversation, Sending, Series, Waiting};
@@ -22,6 +21,8 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 const URGENT_PATIENCE: Duration = Duration::from_secs(5 * 60);
 /// Over radio an answer may be long in coming, and the next offer would void it.
 const SLOW_ANSWER: Duration = HOUR;
+/// Reviews come at doubling times up to this, which is therefore the most by which an offer is late.
+const LONGEST_REVIEW_GAP: Duration = HOUR;
 /// How long a stolen ratchet stays useful while a fast path is up.
 const FAST_RENEWAL: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Over radio, a handshake waits until it adds about 1% to the conversation's bytes.
@@ -33,10 +34,9 @@ impl<S: Storage> Client<S> {
         conversation.inbox.series.iter_mut().for_each(|series| self.give_up(now, card.key, series));
         if conversation.review_at().is_some_and(|at| at <= now) {
             conversation.awaits_outlook = true;
-            if self.asking_about(card.home).next().is_none() {
-                self.ask_outlook(card.home);
+            if self.asking.insert((card.mailbox(), conversation.handle)) {
+                self.tell_node(ToNode::AskWay(card.mailbox()));
             }
-            self.asking.insert((card.home, conversation.handle));
         }
     }
 
@@ -44,20 +44,8 @@ impl<S: Storage> Client<S> {
         self.events.staged.extend(series.give_up(now).map(|positions| Event::Missing { from, positions }));
     }
 
-    fn asking_about(&self, home: NodeId) -> impl Iterator<Item = u32> {
-        self.asking.range((home, 0)..=(home, u32::MAX)).map(|&(_, handle)| handle)
-    }
-
-    pub(super) fn handle_outlook(
-        &mut self,
-        now: Instant,
-        to_home: NodeId,
-        outlook: Outlook,
-    ) -> Result<(), Error> {
-        self.events.push(Event::Outlook { to_home, outlook });
-        self.link.outlook = Some((to_home, outlook));
-        for handle in self.asking_about(to_home).collect::<Vec<_>>() {
-            self.asking.remove(&(to_home, handle));
+    pub(super) fn handle_way(&mut self, now: Instant, to: Mailbox, outlook: Outlook) -> Result<(), Error> {
+        for (_, handle) in Vec::from_iter(self.asking.extract_if((to, 0)..=(to, u32::MAX), |_| true)) {
             self.with(handle, |client, conversation| {
                 conversation.awaits_outlook = false;
                 client.review_receipts(now, conversation, outlook);
@@ -115,7 +103,7 @@ impl<S: Storage> Client<S> {
                 .saturating_mul(RECEIPT_WAITS)
                 .clamp(SLOW_PATIENCE, LONGEST_PATIENCE)
                 .max(wait.saturating_mul(4)),
-            // That is only of their home, which may be gone for good while they are reached elsewhere.
+            // Their home may be gone for good, while an heir knows where they are.
             Outlook::NoPath => SLOW_PATIENCE,
         };
         let oldest = self.outbox.all_of(conversation.handle).find(|(_, message, _)| !message.is_expired);
@@ -127,7 +115,7 @@ impl<S: Storage> Client<S> {
             && (outlook == Outlook::Fast
                 || sending.count - sending.offered_at_count >= SLOW_RENEWAL_MESSAGES);
         if is_waiting {
-            sending.review_at = Some(now + waited.clamp(FAST_PATIENCE, SLOW_PATIENCE));
+            sending.review_at = Some(now + waited.clamp(FAST_PATIENCE, LONGEST_REVIEW_GAP));
         }
         if is_stuck || renews || (sending.restored_ms.is_some() && sending.offer.is_none()) {
             let may_be_forgotten = is_stuck || sending.restored_ms.is_some() || sending.offer.is_some();
@@ -137,8 +125,7 @@ impl<S: Storage> Client<S> {
 }
 
 /// Offers come each time that the `age` of the oldest message with no receipt has grown fourfold, and later twofold,
-/// however many others are sent or settled meanwhile. More would take the air that the messages need. That holds with
-/// a fast outlook too, as it is only of their home, which may send all on by radio.
+/// however many others are sent or settled meanwhile. More would take the air that the messages need.
 fn offer_gap(sending: &Sending, age: Duration, outlook: Outlook) -> Duration {
     let least =
         if sending.offer.is_some() && outlook != Outlook::Fast { SLOW_ANSWER } else { Duration::ZERO };

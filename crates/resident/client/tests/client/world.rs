@@ -264,6 +264,7 @@ impl World {
                 self.air.push(parcel);
                 return self.saves.then_some(ToApp::Saved(id));
             }
+            ToNode::AskWay(to) => return Some(ToApp::Way { to, outlook: self.outlook }),
             ToNode::AskOutlook(to_home) => return Some(ToApp::Outlook { to_home, outlook: self.outlook }),
             ToNode::Deposit { sealed, replaces } => {
                 let held = self.deposits.entry(who).or_default();
