@@ -16,6 +16,8 @@ const ROUTINE_PAUSE: u32 = 16;
 const SPREAD: Range<f64> = 0.5..4.5;
 /// Between turns a lone frame also costs its slots, which take longer than it does, and it may soon get a ride.
 const BUSY_PAUSE: u32 = 48;
+/// In a wave prompt news rides on the emergencies, which a lone frame is likely to spoil.
+const WAVE_PAUSE: u32 = 8;
 
 pub struct Outbox {
     /// Taken from the node, and not yet on the air.
@@ -45,11 +47,11 @@ impl Outbox {
 
     /// News is never acknowledged, so nobody would back off. All members therefore keep what goes alone to a
     /// share of the channel, and spread it over a time in which collisions are few.
-    pub fn alone_at(&self, urgency: Urgency, is_busy: bool) -> Instant {
+    pub fn alone_at(&self, urgency: Urgency, is_busy: bool, is_quiet: bool) -> Instant {
         let (ended_at, airtime) = self.last_alone;
         match urgency {
             Urgency::Flash => ended_at,
-            Urgency::Prompt => ended_at + airtime * PROMPT_PAUSE,
+            Urgency::Prompt => ended_at + airtime * if is_quiet { WAVE_PAUSE } else { PROMPT_PAUSE },
             Urgency::Routine => ended_at + airtime * if is_busy { BUSY_PAUSE } else { ROUTINE_PAUSE },
         }
     }

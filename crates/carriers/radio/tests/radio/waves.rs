@@ -152,3 +152,48 @@ fn a_neighbour_that_is_short_of_duty_gets_no_more_texts_to_answer() {
     assert_eq!(rig.hosts[1].delivered.len(), 1);
     rig.finish(secs(3600));
 }
+
+#[test]
+fn after_news_of_a_cut_an_emergency_asks_first_only_where_some_are_hidden() {
+    for (range_km, asks) in [(Some(1.5), true), (None, false)] {
+        let mut rig = row(3, range_km, 1);
+        let (now, before) = (rig.now, rig.frames.len());
+        rig.radio(0).brace(now);
+        rig.send(0, 1, Kind::Emergency, 50);
+        rig.finish(secs(2));
+        assert_eq!(rig.frames[before].frame.len() == 6, asks);
+    }
+}
+
+#[test]
+fn lone_news_takes_less_of_the_air_in_a_wave() {
+    let [calm, wave] = [false, true].map(|is_wave| {
+        let mut rig = row(2, None, 1);
+        let (now, before) = (rig.now, rig.frames.len());
+        if is_wave {
+            rig.radio(0).brace(now);
+        }
+        (0..100).for_each(|_| rig.hosts[0].queues.tell(&[7; 20], Some(harbor_carrier::Urgency::Prompt)));
+        rig.drive(0);
+        rig.run(secs(19));
+        rig.frames.len() - before
+    });
+    assert!(wave > 2 && calm > 2 * wave, "{calm} and {wave}");
+}
+
+#[test]
+fn an_urgent_receipt_is_kept_out_of_an_rnode_until_emergencies_pause() {
+    let mut region = region(&[&[0, 1, 2]]);
+    region.equip(ModemKind::RNode);
+    let mut rig = Rig::new(region, 1);
+    let mut receipt = None;
+    for tick in 0..25 {
+        rig.send(0, 1, Kind::Emergency, 50);
+        rig.run(secs(1));
+        if tick == 2 {
+            receipt = Some(rig.send(2, 1, Kind::UrgentReceipt, 18));
+        }
+    }
+    assert_eq!(receipt.map(|id| rig.wait_of(id)), Some(None));
+    rig.finish(secs(30));
+}

@@ -23,6 +23,8 @@ const WINDOW_SLOTS: u32 = 8;
 const PERSISTENCE_SLOTS: u32 = 8;
 /// Both a poll and its answer contend, so the answer may take this many of the modem's waits. Their worst is too rare to wait for.
 const WAITS_FOR_ANSWER: f64 = 2.5;
+/// Once the modem has an urgent receipt, that contends as an emergency does. So it waits for a lull of this length.
+const LULL_EXCHANGES: u32 = 2;
 /// The modem needs room for a turn's poll, and for an answer.
 const SPARE_FRAMES: u32 = 2;
 
@@ -55,7 +57,10 @@ impl Scheme for Bursts {
             _ => contention.lateness(claim) + claim.draw(WINDOW_SLOTS, station.luck),
         };
         let wait = station.timing.slot * slots;
-        let at = contention.opens_at(claim.priority).max(contention.cleared_at()) + wait;
+        let lull = if claim.priority == Priority::Expedited { LULL_EXCHANGES } else { 0 };
+        let at =
+            contention.opens_at(claim.priority).max(contention.cleared_at()).max(contention.lull_at(lull))
+                + wait;
         Slot { wait, at, opens_at: at }
     }
 
