@@ -10,10 +10,14 @@ COUNTIES = {
     "european": (50.2, 6.6, 42, 34, 11, 14, 4, 22_000),
     "sparse": (43.0, -107.5, 130, 95, 7, 26, 6, 5_000),
     "split": (44.4, -68.4, 36, 30, 7, 8, 2, 9_000),
+    "valley": (46.3, 7.1, 95, 4, 9, 22, 3, 14_000),
+    "islands": (48.5, -123.1, 55, 45, 9, 18, 3, 11_000),
     "large": (38.3, -122.6, 110, 90, 55, 130, 14, 100_000),
 }
 # In "split", every third place lies this far east of the rest.
 STRAIT_KM = 80
+# In "islands", every place is within 2.5 km of one of these, given as shares of the width and height.
+ISLANDS = [(0.1, 0.15), (0.35, 0.3), (0.3, 0.7), (0.6, 0.5), (0.62, 0.92), (0.9, 0.3), (0.95, 0.7)]
 
 
 def write(path, name, seed=1):
@@ -21,6 +25,9 @@ def write(path, name, seed=1):
     rng, rows = random.Random(f"{name} {seed}"), []
 
     def spot(number):
+        if name == "islands":
+            x, y = ISLANDS[number % len(ISLANDS)]
+            return x * width + rng.uniform(-2.5, 2.5), y * height + rng.uniform(-2.5, 2.5)
         return rng.uniform(0, width) + STRAIT_KM * (name == "split" and number % 3 == 2), rng.uniform(0, height)
 
     weights = [1 / rank for rank in range(1, towns + 1)]

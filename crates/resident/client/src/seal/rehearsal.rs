@@ -22,7 +22,9 @@ static MULTIPLES: LazyLock<Vec<Vec<EdwardsPoint>>> = LazyLock::new(|| {
 });
 
 fn times_base(scalar: Scalar) -> EdwardsPoint {
-    MULTIPLES.iter().zip(scalar.as_bytes()).map(|(row, &byte)| &row[usize::from(byte)]).sum()
+    // All are fetched before any is added, so that the waits for memory overlap.
+    let terms: [_; 32] = std::array::from_fn(|place| MULTIPLES[place][usize::from(scalar[place])]);
+    terms.iter().sum()
 }
 
 fn scalar(secret: [u8; 32]) -> Scalar {
