@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use harbor_generate::Story;
-use harbor_region::{Medium, NodeId, NodeKind};
+use harbor_region::{Medium, NodeId, NodeKind, Region};
 use harbor_scenario::{Action, Paths, Scenario, Step, Summary};
 use harbor_sim::{Options, Tap, play};
 use harbor_stack::{HealthStatus, Status};
@@ -64,4 +64,34 @@ fn a_dead_node_of_either_kind_becomes_overdue() {
         |kind| region.node_ids().filter(|&id| region.node(id).kind == kind).last().expect("there is one");
     let (_, gateways) = calm(false, &[last(NodeKind::Radio), last(NodeKind::Gateway)], true);
     assert!(gateways.iter().all(|known| known.overdue == 2), "{gateways:?}");
+}
+
+#[test]
+fn on_a_fast_channel_a_dead_radio_node_is_overdue_within_eight_minutes() {
+    let region = "node = [{ name = 'hall', kind = 'gateway', storage_mib = 8 }, { name = 'farm', kind = 'radio', storage_mib = 8 }]
+        [[channel]]
+        name = 'air'
+        rate_bps = 20000
+        overhead_ms = 10
+        frame_bytes = 200
+        loss = 0.0
+        burst = 1.0
+        duty = 1.0
+        duty_window_s = 3600
+        members = ['hall', 'farm']";
+    let overdue = |killed: &[NodeId]| {
+        let (dies, ends) = (Duration::from_mins(30), Duration::from_mins(38));
+        let steps = [
+            (dies, Action::Kill(killed.into())),
+            (ends, Action::Restore(Paths::default())),
+            (ends, Action::End),
+        ];
+        let steps = steps.map(|(at, action)| Step { at, action }).into();
+        let scenario =
+            Scenario::new(Region::parse(region).expect("a sound region"), Vec::new(), Vec::new(), steps);
+        let mut latest = Latest::default();
+        play(&scenario, &Options::default(), &mut latest).expect("it plays");
+        (latest.0[&NodeId(0)].heard, latest.0[&NodeId(0)].overdue)
+    };
+    assert_eq!([overdue(&[]), overdue(&[NodeId(1)])], [(2, 0), (2, 1)]);
 }

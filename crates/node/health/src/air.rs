@@ -9,7 +9,7 @@ use std::time::Duration;
 use harbor_bundle::Instant;
 use harbor_carrier::{Capacity, Segment};
 use harbor_region::NodeId;
-use harbor_routing::{Graph, PortId};
+use harbor_routing::{Graph, Hop, PortId};
 
 use crate::board::Entry;
 
@@ -22,6 +22,8 @@ const HIDDEN_SPEAKERS: f64 = 3.0;
 const DUTY_SHARE: f64 = 0.02;
 const OWN_MESSAGE_BYTES: usize = 25;
 const SHORTEST_PERIOD: Duration = Duration::from_secs(300);
+/// Only its silence on the air shows that a node with no link has died, so it speaks oftener where its slice allows.
+const SHORTEST_UNLINKED_PERIOD: Duration = Duration::from_secs(120);
 /// A record is worth passing on if it is this much newer than the last that the channel heard of its node, or is news.
 const LEAST_GAIN: Duration = Duration::from_secs(900);
 /// One that the channel has never heard of counts as this much newer. An older one is not passed on.
@@ -52,7 +54,12 @@ pub(crate) struct Air {
 pub(crate) fn period(graph: &Graph, port: PortId) -> Duration {
     let (segment, members) = (graph.segment(port), graph.neighbours(port).count() + 1);
     let share = (OWN_SHARE / members as f64).min(duty_share(segment));
-    segment.airtime(OWN_MESSAGE_BYTES).div_f64(share).max(SHORTEST_PERIOD)
+    let is_linked = graph
+        .ports_of(graph.contact(Hop { from: port, to: port }).peer)
+        .iter()
+        .any(|&own| !graph.is_metered(own));
+    let shortest = if is_linked { SHORTEST_PERIOD } else { SHORTEST_UNLINKED_PERIOD };
+    segment.airtime(OWN_MESSAGE_BYTES).div_f64(share).max(shortest)
 }
 
 fn duty_share(segment: &Segment) -> f64 {

@@ -24,6 +24,8 @@ use crate::wire::{self, Cipher, Item};
 const RECORD_EVERY: Duration = Duration::from_secs(60);
 /// Whoever has missed this many turns is overdue.
 const PATIENCE_TURNS: u32 = 3;
+/// A record may be a minute old when it is said, which counts where turns are short.
+const LEAST_AIR_PATIENCE: Duration = Duration::from_secs(420);
 /// What follows a message on a link within this time goes as one batch.
 const LINK_PACE: Duration = Duration::from_secs(1);
 /// How often a node looks whether it has something for the air.
@@ -423,5 +425,6 @@ impl Board {
 
 fn overdue_after(graph: &Graph, node: NodeId, entry: &Entry) -> Duration {
     let ports = graph.ports_of(node).iter().filter(|&&port| entry.by_radio && graph.is_metered(port));
-    PATIENCE_TURNS * ports.map(|&port| air::period(graph, port)).max().unwrap_or(RECORD_EVERY)
+    let by_air = ports.map(|&port| (PATIENCE_TURNS * air::period(graph, port)).max(LEAST_AIR_PATIENCE));
+    by_air.max().unwrap_or(PATIENCE_TURNS * RECORD_EVERY)
 }
