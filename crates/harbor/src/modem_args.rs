@@ -1,18 +1,27 @@
 //! The choice of modem, for the commands that play a scenario.
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use harbor_region::{ModemKind, Region};
+use harbor_region::{Channel, ModemKind, Region};
+
+use crate::output::warn;
 
 #[derive(clap::Args)]
 pub struct ModemArgs {
-    /// Give every channel this kind of modem [default: the channel's own, or else ideal]
+    /// Give every channel this kind of modem, with the lab's tuning [default: the channel's own, or else ideal]
     #[arg(long, value_name = "KIND", value_parser = one_of(&ModemKind::WORDS))]
     modem: Option<ModemKind>,
 }
 
 impl ModemArgs {
     pub fn apply(&self, region: &mut Region) {
-        self.modem.into_iter().for_each(|kind| region.equip(kind));
+        let Some(kind) = self.modem else { return };
+        let own = Vec::from_iter(region.channels.iter().map(Channel::lora));
+        region.equip(kind);
+        if own.iter().zip(&region.channels).any(|(own, channel)| own.is_some() && *own != channel.lora()) {
+            warn(
+                "--modem replaces the channels' own tunings with the lab's; leave it out to play the region as planned",
+            );
+        }
     }
 }
 

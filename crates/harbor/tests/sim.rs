@@ -43,3 +43,26 @@ fn a_record_of_another_scenario_is_refused_and_a_short_one_is_unfinished() {
         assert_eq!(succeeded, command == "report");
     }
 }
+
+#[test]
+fn a_modem_profile_says_when_it_replaces_a_planned_tuning() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("sites.csv"), "name,lat,lon,residents\na,40,-80,5\nb,40.02,-80,5\n")
+        .unwrap();
+    let warns = |args: &str| {
+        let output = harbor(folder.path(), "1", &Vec::from_iter(args.split(' ')));
+        assert!(output.status.success(), "{output:?}");
+        String::from_utf8_lossy(&output.stderr).contains("replaces the channels' own tunings")
+    };
+    let setup = [
+        "region import sites.csv r.toml --band us915",
+        "plan r.toml --drill drill",
+        "scenario village village",
+    ];
+    assert!(!setup.into_iter().any(warns));
+    assert!(warns("sim drill --out out --until-s 1 --modem sx1262"));
+    assert!(
+        !warns("sim drill --out out --until-s 1")
+            && !warns("sim village --out out --until-s 1 --modem sx1262")
+    );
+}
