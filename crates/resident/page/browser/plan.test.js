@@ -21,6 +21,12 @@ Hill;radio;53,94;-4,30;10
 Dale;gateway;53,98;-4,30;${200 * scale}
 `;
 
+const BUILT = `Name;Kind;Latitude;Longitude;Residents;Channels
+Quay <b>;gateway;53,90;-4,30;900;south
+Hill;radio;53,94;-4,30;10;"south;north"
+Dale;gateway;53,98;-4,30;600;north
+`;
+
 test("the plan says what to add, where, and what a lost site does", async (context) => {
   const [cwd, browser] = [mkdtempSync(join(tmpdir(), "harbor-")), await launch()];
   context.after(() => browser.close().then(() => rmSync(cwd, { recursive: true })));
@@ -48,6 +54,14 @@ test("the plan says what to add, where, and what a lost site does", async (conte
   await card("Where it all goes").getByText("Dale to Quay <b>").first().waitFor();
   assert.match(await card("The plan").innerText(), /takes 1 new Wi-Fi link/);
   assert.match(harbor("region validate planned-10.toml").toString(), /links: 1/);
+
+  // A network with a second channel is no draft, so it keeps what it has and gets ranked additions.
+  writeFileSync(join(cwd, "built.csv"), BUILT);
+  harbor("region import built.csv built.toml --band eu868");
+  harbor("plan built.toml --steps 1 --hours 2");
+  await page.goto(link);
+  const first = card("The plan").getByRole("row", { name: /1\. A Wi-Fi link from .*Quay <b>.* \d+%/ });
+  assert(parseInt(await first.getByRole("cell").last().innerText()) >= 90, "the link takes nearly all mail off the air");
 
   for (const device of [LAPTOP, PHONE]) await (await Screen.open(browser, link, device)).inspect("plan");
 });
