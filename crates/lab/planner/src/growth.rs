@@ -57,36 +57,40 @@ pub fn grow(
 ) -> anyhow::Result<(Growth, Region, Option<Trial>)> {
     let (ground, options) = (bench.ground, &bench.ground.options);
     let mut grown = connect(ground);
-    let mut waits = match today.filter(|_| grown.steps.is_empty()) {
-        Some(waits) => waits,
-        None => {
-            (bench.watcher)(Progress::Stage("Simulating the connected region".into()));
-            grown.trial = bench.play_all(&[Variant::of(grown.region.clone())])?.pop();
-            grown.trial.as_ref().expect("one was played").waits
-        }
-    };
+    let mut waits = today.filter(|_| grown.steps.is_empty());
     let most_steps = options.steps.unwrap_or(MOST_STEPS[usize::from(bench.storm.shortening > 1)]);
-    let (mut runners_up, mut rounds) = (Vec::new(), 1..=most_steps);
+    let (mut runners_up, mut rejected, mut rounds) = (Vec::new(), Vec::new(), 1..);
     let end = loop {
-        if waits.passes() {
+        if waits.is_some_and(|waits| waits.passes()) {
             break End::Passes;
+        } else if grown.steps.iter().filter(|step| step.gain.is_some()).count() == most_steps {
+            break End::Steps;
         }
-        let Some(round) = rounds.next() else { break End::Steps };
+        let round = rounds.next().expect("the numbers don't end");
         (bench.watcher)(Progress::Stage(format!("Round {round}: trying additions")));
         let spent: f64 = grown.steps.iter().map(|step| step.addition.price(ground)).sum();
         let is_affordable =
             |addition: &Addition| options.budget.is_none_or(|all| spent + addition.price(ground) <= all);
         let mut wanted = Vec::from_iter(runners_up.drain(..).take(TRIED_AGAIN));
         let fresh = candidates::shortlist(&candidates::ranked(&grown.region, demand, ground));
-        wanted.extend(Vec::from_iter(fresh.filter(|addition| !wanted.contains(addition))));
+        wanted.extend(Vec::from_iter(fresh.filter(|one| !wanted.contains(one) && !rejected.contains(one))));
         let variant =
             |addition: Addition| Some((addition, Variant::of(addition.added_to(&grown.region, ground)?)));
-        let (additions, variants): (Vec<_>, Vec<_>) =
+        let (additions, mut variants): (Vec<_>, Vec<_>) =
             wanted.iter().copied().filter(is_affordable).filter_map(variant).take(TRIALS_A_ROUND).unzip();
 
-        let gain_s = |trial: &Trial| waits.score_s - trial.waits.score_s;
-        let least_gain_s = (LEAST_GAIN_SHARE * waits.score_s).max(LEAST_GAIN_S);
-        let tried = bench.play_all(&variants)?.into_iter().zip(additions).zip(variants);
+        // The network that they are compared with is played beside the first of them, which saves a round's time.
+        variants.extend(waits.is_none().then(|| Variant::of(grown.region.clone())));
+        let mut trials = bench.play_all(&variants)?;
+        let before =
+            *waits.get_or_insert_with(|| grown.trial.insert(trials.pop().expect("it was played")).waits);
+        if before.passes() {
+            break End::Passes;
+        }
+
+        let gain_s = |trial: &Trial| before.score_s - trial.waits.score_s;
+        let least_gain_s = (LEAST_GAIN_SHARE * before.score_s).max(LEAST_GAIN_S);
+        let tried = trials.into_iter().zip(additions.iter().copied()).zip(variants);
         let mut tried = Vec::from_iter(
             tried.filter(|((trial, _), _)| gain_s(trial) >= least_gain_s || trial.waits.passes()),
         );
@@ -96,13 +100,18 @@ pub fn grow(
         tried.sort_by(|a, b| value(&b.0).total_cmp(&value(&a.0)));
         let mut tried = tried.into_iter();
         let Some(((trial, addition), best)) = tried.next() else {
+            // Chance can hide a round's gains, so the search gives up only at the second such round.
+            if rejected.is_empty() && additions.len() == TRIALS_A_ROUND {
+                rejected = additions;
+                continue;
+            }
             break if wanted.iter().all(is_affordable) { End::NoGain } else { End::Budget };
         };
         runners_up.extend(tried.map(|((_, addition), _)| addition));
         grown
             .steps
-            .push(Step { addition, gain: Some(gain_s(&trial) / waits.score_s.max(f64::MIN_POSITIVE)) });
-        (waits, grown.region, grown.trial) = (trial.waits, best.region, Some(trial));
+            .push(Step { addition, gain: Some(gain_s(&trial) / before.score_s.max(f64::MIN_POSITIVE)) });
+        (waits, grown.region, grown.trial) = (Some(trial.waits), best.region, Some(trial));
     };
     if end == End::Passes {
         while prune(bench, &mut grown)? {}

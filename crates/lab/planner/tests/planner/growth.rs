@@ -123,11 +123,12 @@ fn a_shortened_storm_finds_the_same_addition_and_promises_the_same_waits() {
     let [whole, short] = [1, 4].map(|times| {
         findings(
             towns.clone(),
-            &[1500, 1500, 100],
+            &[2500, 2500, 100],
             Options { shortening: NonZero::new(times), ..options(5.0, 0.0) },
         )
     });
     assert_eq!((short.today.waits(), short.best().waits()), (whole.today.waits(), whole.best().waits()));
-    assert!(additions(&short) == additions(&whole) && additions(&whole).len() == 1);
+    assert_eq!(additions(&short), additions(&whole));
+    assert_eq!(additions(&whole).len(), 1, "{:?}", whole.today.waits());
     assert!(page(&short).contains("4 times shorter") && !page(&whole).contains("times shorter"));
 }
