@@ -122,6 +122,11 @@ pub fn loopback(args: LoopbackArgs) -> anyhow::Result<()> {
 
 /// A region file that exists may hold hours of typing, and the order of nodes that are running.
 pub fn write_new(path: &Path, text: &str, survey: &Survey) -> anyhow::Result<()> {
+    ensure!(
+        !path.exists(),
+        "{} exists, and is never overwritten; remove it or choose another name",
+        path.display()
+    );
     let written = File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes()));
     written.with_context(|| format!("cannot write a new {}", path.display()))?;
     say!("Wrote {}. {}", path.display(), counts(&survey.region))?;
