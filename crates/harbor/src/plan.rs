@@ -43,6 +43,9 @@ pub struct Args {
     /// The most additions to a built network; 0 only judges the region [default: 12, or 3 in a large region]
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=20))]
     steps: Option<u8>,
+    /// Add up to this many spare Wi-Fi links, which keep people connected when a site is lost
+    #[arg(long, value_name = "LINKS", default_value_t = 0, conflicts_with = "budget")]
+    spares: u8,
     /// Lay out the radio channels anew, as is done for a draft that has one channel for all
     #[arg(long, conflicts_with = "steps")]
     afresh: bool,
@@ -72,7 +75,7 @@ pub struct Args {
     jobs: Option<NonZero<usize>>,
     /// Plan nothing, but write the storm into this folder with a short cut, for `harbor run`
     #[arg(long, value_name = "FOLDER", conflicts_with_all = [
-        "write", "to", "hours", "steps", "afresh", "wifi_km", "radio_km", "frequencies", "fill_band", "budget", "shorten", "jobs"
+        "write", "to", "hours", "steps", "spares", "afresh", "wifi_km", "radio_km", "frequencies", "fill_band", "budget", "shorten", "jobs"
     ])]
     drill: Option<PathBuf>,
     #[command(flatten)]
@@ -132,6 +135,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
 
+    ensure!(
+        args.spares == 0 || args.steps != Some(0),
+        "--steps 0 only judges the region, so it can't add --spares"
+    );
     // A mistake in the path should not come to light after ten minutes.
     let path = args.to.unwrap_or_else(|| args.region.with_file_name("plan.html"));
     ensure!(
@@ -160,6 +167,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         seed: args.seed,
         cut: Duration::from_hours(args.hours),
         steps: args.steps.map(usize::from),
+        spares: args.spares.into(),
         afresh: args.afresh,
         wifi_km: args.wifi_km,
         radio_km: args.radio_km,

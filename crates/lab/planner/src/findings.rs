@@ -13,6 +13,7 @@ use crate::growth::{Growth, grow};
 use crate::limits::{self, Limit};
 use crate::losses::{self, Loss};
 use crate::model::Demand;
+use crate::spares::{self, Spare};
 use crate::storm::Storm;
 use crate::trial::{Bench, PROGRESS_STEPS, Trial, Variant, Waits, join};
 use crate::{Ground, Progress, Watcher};
@@ -23,6 +24,7 @@ const RESIDENTS_A_TRIAL: f64 = 30_000.0;
 /// Beyond these, the nodes' fixed timers and the size of a frame would decide the result.
 const MOST_SHORTENING: f64 = 12.0;
 const FEWEST_FRAMES_A_WINDOW: f64 = 10.0;
+const SPARES_SHOWN: usize = 5;
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
 pub struct Findings {
@@ -34,6 +36,8 @@ pub struct Findings {
     pub gaps: Vec<Bridge>,
     /// In the last of those.
     pub losses: Vec<Loss>,
+    /// What more could be added to it.
+    pub spares: Vec<Spare>,
     /// How many times shorter the storm was in which variants were compared.
     pub shortening: u32,
 }
@@ -50,6 +54,8 @@ pub struct Assessment {
 pub struct Planned {
     pub network: Assessment,
     pub method: Method,
+    /// How many of its links, at the end of their list, are spare.
+    pub spares: usize,
 }
 
 pub enum Method {
@@ -61,6 +67,7 @@ pub enum Method {
 struct Outcome {
     method: Option<Method>,
     region: Region,
+    spares: usize,
     /// In the whole storm. `None` if the region is as it was.
     trial: Option<Trial>,
     losses: Vec<Loss>,
@@ -99,14 +106,16 @@ pub fn plan(ground: Ground, watcher: &Watcher) -> anyhow::Result<Findings> {
     let whole = Bench { ground: &ground, storm: &storm, watcher, jobs: &|| jobs };
     let (short, demand) = (Bench { storm: &storm.shortened(shortening), ..whole }, storm.demand());
 
-    let (today, Outcome { method, region, trial, losses }) = judge_and_propose(&whole, &short, &demand)?;
+    let (today, Outcome { method, region, spares, trial, losses }) =
+        judge_and_propose(&whole, &short, &demand)?;
     let gaps = ground.bridges(&groups_without_fiber(&region));
+    let more_spares = spares::best(&region, &ground, SPARES_SHOWN).0;
     let today = Assessment::of(&ground, ground.region().clone(), today);
     let planned = method.map(|method| {
         let network = Assessment::of(&ground, region, trial.unwrap_or_else(|| today.trial.clone()));
-        Planned { network, method }
+        Planned { network, method, spares }
     });
-    Ok(Findings { ground, today, planned, gaps, losses, shortening })
+    Ok(Findings { ground, today, planned, gaps, losses, spares: more_spares, shortening })
 }
 
 /// Plays the region as it is, and proposes another unless there is no need.
@@ -115,8 +124,10 @@ fn judge_and_propose(whole: &Bench, short: &Bench, demand: &Demand) -> anyhow::R
     let ground = whole.ground;
     let (region, options) = (ground.region(), &ground.options);
     let is_joined = !ground.bridges(&groups_without_fiber(region)).iter().any(|bridge| bridge.is_in_reach);
-    let is_wanted =
-        |today: &Trial| options.steps != Some(0) && (options.afresh || !is_joined || !today.waits.passes());
+    let is_wanted = |today: &Trial| {
+        options.steps != Some(0)
+            && (options.afresh || options.spares > 0 || !is_joined || !today.waits.passes())
+    };
     let spectrum = ground.spectrum.as_ref().filter(|_| options.afresh || is_draft(ground));
     let propose = |bench: &Bench, today: Option<Waits>| {
         let (method, region, trial) = match spectrum {
@@ -128,9 +139,11 @@ fn judge_and_propose(whole: &Bench, short: &Bench, demand: &Demand) -> anyhow::R
             None => grow(bench, demand, today)
                 .map(|(growth, region, trial)| (Method::Grown(growth), region, trial))?,
         };
-        let (trial, losses) = (trial.filter(|_| bench.storm.shortening == 1), |bench: &Bench| {
-            losses_in(bench, &region, demand)
-        });
+        let (spares, region) = spares::best(&region, ground, options.spares);
+        let (trial, losses) =
+            (trial.filter(|_| bench.storm.shortening == 1 && spares.is_empty()), |bench: &Bench| {
+                losses_in(bench, &region, demand)
+            });
         let (trial, losses) = if trial.is_some() || region == *ground.region() {
             (trial, losses(bench)?)
         } else {
@@ -138,7 +151,7 @@ fn judge_and_propose(whole: &Bench, short: &Bench, demand: &Demand) -> anyhow::R
             beside(&whole, &region, bench, "the planned network", losses)
                 .map(|(trial, losses)| (Some(trial), losses))?
         };
-        anyhow::Ok(Outcome { method: Some(method), region, trial, losses })
+        anyhow::Ok(Outcome { method: Some(method), region, spares: spares.len(), trial, losses })
     };
 
     let mut played = None;
@@ -160,6 +173,7 @@ fn judge_and_propose(whole: &Bench, short: &Bench, demand: &Demand) -> anyhow::R
         Outcome {
             method: None,
             region: region.clone(),
+            spares: 0,
             trial: None,
             losses: losses_in(short, region, demand)?,
         }

@@ -13,7 +13,7 @@
 //! | `growth` | Additions to a built network, one at a time |
 //! | `addition`, `candidates`, [`model`] | What could be added, and the flow model that ranks it |
 //! | `limits` | The channels and modems that were full |
-//! | `losses` | What the loss of each site does |
+//! | `losses`, `spares` | What the loss of each site does, and the links that would make up for it |
 //! | `page` | The page |
 
 mod addition;
@@ -28,6 +28,7 @@ mod losses;
 pub mod model;
 mod page;
 mod prices;
+mod spares;
 mod storm;
 mod trial;
 
@@ -41,6 +42,7 @@ pub use limits::Limit;
 pub use losses::{Loss, Outage};
 pub use page::{page, verdict};
 pub use prices::Prices;
+pub use spares::{Risk, Spare};
 pub use trial::Waits;
 
 #[derive(Clone, Debug)]
@@ -50,6 +52,8 @@ pub struct Options {
     pub cut: Duration,
     /// The most additions to a built network. `None` suits the region's size, and zero changes nothing.
     pub steps: Option<usize>,
+    /// How many links to add against the loss of a site, beyond what the test needs.
+    pub spares: usize,
     /// Lay out the channels anew, even if the region has several.
     pub afresh: bool,
     /// The longest new Wi-Fi link and the longest new radio hop. Zero allows none.

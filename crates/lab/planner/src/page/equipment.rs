@@ -49,8 +49,11 @@ pub fn new_equipment(findings: &Findings) -> String {
     let over = budget.map(|budget| {
         format!(" That is over the budget of {}, as connecting everyone comes first.", money(budget))
     });
+    let spares =
+        Some(findings.planned.as_ref().map_or(0, |planned| planned.spares)).filter(|&count| count > 0);
+    let spares = spares.map(|count| format!(" ({count} of them spare)")).unwrap_or_default();
     format!(
-        "The plan takes {links} and {modems}, priced at {}. The network then has {all_links}, and {all_modems} on {channels}.{}",
+        "The plan takes {links}{spares} and {modems}, priced at {}. The network then has {all_links}, and {all_modems} on {channels}.{}",
         money(price),
         over.unwrap_or_default()
     )

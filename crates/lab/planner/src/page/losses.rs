@@ -40,6 +40,6 @@ pub fn card(findings: &Findings, scene: &Scene) -> Markup {
 
 fn change(ratio: f64) -> Markup {
     html! {
-        @if ratio >= NOTABLE_SLOWDOWN { (words::percent(ratio - 1.0)) " longer" } @else { span.note { "no longer" } }
+        @if ratio >= NOTABLE_SLOWDOWN { (words::percent(ratio - 1.0)) " longer" } @else { span.note { "about the same" } }
     }
 }

@@ -30,12 +30,17 @@ pub fn verdict(findings: &Findings) -> Vec<String> {
         lines.push(line("With the plan", &planned.network));
         lines.push(new_equipment(findings));
         if let Method::Grown(growth) = &planned.method {
-            let steps = growth.steps.iter().map(|step| step.addition.describe(&planned.network.region));
+            let steps = growth.steps.iter().map(|step| {
+                let gain =
+                    step.gain.map(|gain| format!(" cuts the mean wait by {}", words::percent(gain.max(0.0))));
+                step.addition.describe(&planned.network.region) + &gain.unwrap_or_default()
+            });
             lines.extend((1..).zip(steps).map(|(number, words)| format!("  {number}. {words}")));
         }
     }
     lines.extend(findings.gaps.iter().map(|bridge| gap(findings, bridge)));
     lines.extend(why_not(findings));
+    lines.extend(super::spares::summary(findings));
     lines
 }
 

@@ -1,7 +1,7 @@
 //! Whole networks, designed from bare lists of sites.
 
-use harbor_planner::{Findings, Ground, Method, Options, page, plan, verdict};
-use harbor_region::{Band, Medium, ModemKind, Region, Survey};
+use harbor_planner::{Findings, Ground, Method, Options, Risk, page, plan, verdict};
+use harbor_region::{Band, Link, Medium, ModemKind, NodeId, Region, Survey};
 use harbor_setup::{ImportOptions, Spectrum, audit, import};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -139,4 +139,30 @@ fn any_scatter_of_sites_gets_a_lawful_design_in_which_no_channel_jams_another() 
         written(&found);
         assert!(found.gaps.iter().all(|gap| !gap.is_in_reach), "seed {seed}");
     }
+}
+
+#[test]
+fn spare_links_keep_a_valley_connected_when_a_site_is_lost() {
+    let valley = [0.0, 1.0, 2.0, 3.0, 4.0].map(|km| (0.9 * km, 0.0, 20, ""));
+    let plan = |spares| findings(draft(Band::Eu868, &valley), &[], Options { spares, ..options() });
+    let worst = |found: &Findings| Risk::of(&found.best().region, &found.ground).worst;
+    let mut chain = draft(Band::Eu868, &valley);
+    let ends = |site| [NodeId(site), NodeId(site + 1)];
+    chain.region.links.extend((0..4).map(|site| Link::usual(format!("l{site}"), ends(site), Medium::Wifi)));
+    chain.region.channels.clear();
+    chain.region.nodes.iter_mut().for_each(|node| node.site.modems.clear());
+
+    let bare = findings(chain.clone(), &[], options());
+    assert_eq!((worst(&bare), bare.planned.is_some()), (60, false));
+    assert_eq!(Vec::from_iter(bare.spares.iter().map(|spare| spare.ends)), [[NodeId(0), NodeId(4)]]);
+    assert!(
+        verdict(&bare)
+            .join("\n")
+            .contains("can cut off 60 residents. With 1 spare link, priced at 330, that falls to 0")
+    );
+
+    let ring = findings(chain, &[], Options { spares: 3, ..options() });
+    assert_eq!((worst(&ring), wifi_links(&ring.region()), ring.spares.len()), (0, 5, 0));
+    assert!(page(&ring).contains("1 new Wi-Fi link (1 of them spare)"));
+    assert_eq!(worst(&plan(3)), 0);
 }

@@ -13,6 +13,7 @@ fn options() -> Options {
         seed: 1,
         cut: Duration::from_hours(2),
         steps: None,
+        spares: 0,
         afresh: false,
         wifi_km: 15.0,
         radio_km: None,
