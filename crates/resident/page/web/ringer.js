@@ -57,10 +57,14 @@ function play({ tones, toneS, volume, wave }) {
   });
 }
 
+/** The first call starts the system's sound, which can take a sixth of a second. */
+export function openAudio() {
+  return (audio ??= new AudioContext());
+}
+
 function wake() {
-  audio ??= new AudioContext();
-  audio.resume();
-  return audio;
+  openAudio().resume();
+  return openAudio();
 }
 
 for (const touch of ["click", "keydown"]) {

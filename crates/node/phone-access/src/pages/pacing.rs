@@ -64,8 +64,8 @@ struct Line {
     count: u64,
     hosts: HashMap<IpAddr, Host>,
     flows: BTreeMap<u64, Flow>,
-    /// By priority, ticket and flow.
-    wants: BTreeMap<(Priority, u64, u64), Want>,
+    /// By priority, ticket, the bytes that are left, and flow. So a phone runs its scripts while its engine comes.
+    wants: BTreeMap<(Priority, u64, usize, u64), oneshot::Sender<usize>>,
     stalled_seen_at: Instant,
 }
 
@@ -84,11 +84,6 @@ struct Flow {
     /// Given out, and not yet acknowledged.
     owed_bytes: usize,
     moved_at: Instant,
-}
-
-struct Want {
-    bytes: usize,
-    leave: oneshot::Sender<usize>,
 }
 
 impl Pacer {
@@ -152,8 +147,8 @@ impl Downloads {
         let mut line = self.pacer.line();
         let (flow, (leave, answer)) = (&line.flows[&self.id], oneshot::channel());
         flow.seat.set_needed(bytes > 0 && priority != Priority::Model);
-        let place = (priority, line.hosts[&flow.host].ticket, self.id);
-        (bytes > 0).then(|| line.wants.insert(place, Want { bytes, leave }))?;
+        let place = (priority, line.hosts[&flow.host].ticket, bytes, self.id);
+        (bytes > 0).then(|| line.wants.insert(place, leave))?;
         self.pacer.asked.notify_one();
         Some(answer)
     }
@@ -208,9 +203,9 @@ impl Line {
     /// True if the room ran out.
     fn share(&mut self, now: Instant, mut room: usize) -> bool {
         let (mut granted, mut is_unmet) = (Vec::new(), false);
-        for (&place @ (.., id), want) in &self.wants {
+        for &place @ (.., wanted, id) in self.wants.keys() {
             let Some(flow) = self.flows.get_mut(&id) else { continue };
-            let (usable, least) = (flow.room().min(want.bytes), LEAST_PIECE_BYTES.min(want.bytes));
+            let (usable, least) = (flow.room().min(wanted), LEAST_PIECE_BYTES.min(wanted));
             if usable < least {
                 continue;
             }
@@ -219,7 +214,7 @@ impl Line {
                 break;
             }
             let bytes = match usable.min(room) {
-                rest if rest == want.bytes => rest,
+                rest if rest == wanted => rest,
                 part => part - part % LEAST_PIECE_BYTES,
             };
             flow.owe(now, bytes);
@@ -227,7 +222,7 @@ impl Line {
             granted.push((place, flow.host, bytes));
         }
         for (place, _, bytes) in &granted {
-            self.wants.remove(place).map(|want| want.leave.send(*bytes));
+            self.wants.remove(place).map(|leave| leave.send(*bytes));
         }
         for ((priority, ..), host, bytes) in granted {
             self.charge(host, if priority == Priority::Model { 0 } else { bytes });
@@ -244,9 +239,12 @@ impl Line {
         self.count += 1;
         let old = std::mem::replace(&mut host.ticket, self.count);
         host.spent_bytes = 0;
-        let moved = Vec::from_iter(self.wants.extract_if(.., |&(_, ticket, _), _| ticket == old));
-        self.wants
-            .extend(moved.into_iter().map(|((priority, _, id), want)| ((priority, self.count, id), want)));
+        let moved = Vec::from_iter(self.wants.extract_if(.., |&(_, ticket, ..), _| ticket == old));
+        self.wants.extend(
+            moved
+                .into_iter()
+                .map(|((priority, _, bytes, id), leave)| ((priority, self.count, bytes, id), leave)),
+        );
     }
 }
 

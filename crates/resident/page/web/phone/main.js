@@ -4,5 +4,14 @@ import "./engine.js";
 import "../main.js";
 import "./last-list.js";
 
+import { openAudio } from "../ringer.js";
+import { isWalkUp } from "./way.js";
+
+/** The worker needs this thread until it has started. */
+const WORKER_START_MS = 500;
+
+// While the engine is on its way, rather than at the first press, which may be for help.
+if (isWalkUp) setTimeout(openAudio, WORKER_START_MS);
+
 // For scripts that drive the page.
 export { ask, status } from "../backend.js";
