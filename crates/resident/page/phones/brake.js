@@ -1,12 +1,13 @@
-// Slows a whole process group four times, by stopping it for three quarters of every few milliseconds.
+// Slows a whole process group, by stopping it for most of every few milliseconds.
 // A browser's own throttle spares its workers, where the engine runs.
 
-import { workerData as pid } from "node:worker_threads";
+import { workerData } from "node:worker_threads";
 
+const { pid, stopMs } = workerData;
 const cell = new Int32Array(new SharedArrayBuffer(4));
 for (;;) {
   process.kill(-pid, "SIGSTOP");
-  Atomics.wait(cell, 0, 0, 3.3);
+  Atomics.wait(cell, 0, 0, stopMs);
   process.kill(-pid, "SIGCONT");
   Atomics.wait(cell, 0, 0, 1);
 }

@@ -14,7 +14,10 @@ import { PREPARED, Website } from "./website.js";
 /** @import {Page} from "playwright-core" */
 
 const [STARTS, SENDS, MESSAGES, DOWNLOADS] = [5, 40, 10_000, 50];
+const SLOWDOWN = 4;
 const county = new County();
+/** For each millisecond that the browser runs. Signals take time, so it is found by trial. */
+let stopMs = SLOWDOWN - 1;
 
 /**
  * @param {string} name
@@ -34,10 +37,30 @@ function report(name, values) {
  */
 async function slowly(phone, work) {
   const { pid } = phone;
-  const brake = new Worker(new URL("brake.js", import.meta.url), { workerData: pid });
+  const brake = new Worker(new URL("brake.js", import.meta.url), { workerData: { pid, stopMs } });
   await once(brake, "online");
   await sleep(200);
   return work().finally(() => brake.terminate().then(() => process.kill(-pid, "SIGCONT")));
+}
+
+async function calibrate() {
+  const phone = new Phone("chromium", county.path("calibration"));
+  const page = await (await phone.start()).newPage();
+  const loop = `{
+    const from = performance.now();
+    let x = 1;
+    for (let i = 0; i < 2e8; i++) x = (x * 3 + i) | 0;
+    performance.now() - from + (x === 0.5)
+  }`;
+  const spin = () => page.evaluate(loop).then(Number);
+  const freeMs = Math.min(await spin(), await spin(), await spin());
+  let slowdown = (await slowly(phone, spin)) / freeMs;
+  for (let round = 0; round < 8 && (slowdown < SLOWDOWN || slowdown > 1.1 * SLOWDOWN); round++) {
+    stopMs *= (1.04 * SLOWDOWN) / slowdown;
+    slowdown = (await slowly(phone, spin)) / freeMs;
+  }
+  console.log(`With stops of ${stopMs.toFixed(1)} ms, a loop runs ${slowdown.toFixed(1)} times slower`);
+  await phone.close();
 }
 
 /**
@@ -140,13 +163,6 @@ async function measureWalkUp() {
       report(`The same beside ${DOWNLOADS} downloads`, await slowly(phone, () => sendUntilSaved(screen.page)));
       console.log(`The downloads had ${(((sentBytes() - from) * 8) / (Date.now() - since) / 1000).toFixed(1)} Mbit/s`);
       disperse();
-      const spin = () =>
-        screen.page
-          .evaluate(
-            "{const from = performance.now(); let x = 1; for (let i = 0; i < 3e8; i++) x = (x * 3 + i) | 0; performance.now() - from + (x === 0.5)}",
-          )
-          .then(Number);
-      console.log(`A loop ran ${((await slowly(phone, spin)) / (await spin())).toFixed(1)} times slower`);
     }
     await phone.close();
   }
@@ -202,6 +218,7 @@ await county.start();
 try {
   // One deep queue, as in a cheap access point.
   county.runAt("quay", "tc qdisc add dev wifi root tbf rate 5mbit burst 3000 latency 1s");
+  await calibrate();
   if (process.env.WAY !== "prepared") await measureWalkUp();
   if (process.env.WAY !== "walk-up") await measurePrepared();
 } finally {
