@@ -94,7 +94,7 @@ test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
 
   await step("the fiber is lost, and a text overtakes a file and leaves a gap", async () => {
     await village.pressEnter();
-    await ines.isTold(/Radio only.*: texts take/);
+    await ines.isTold(/Radio only.*: texts take about/);
     await ines.pick("Attach a photo or file", survey);
     await ines.isTold(/146 KB · about \d+ \w+ by radio/);
     await ines.press("Send");

@@ -1,10 +1,12 @@
 // The page where things go wrong around it: no gateway, a stopped app, a back gesture, a browser with no decoder.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 
+import { HARBOR } from "./programs.js";
 import { LAPTOP, PHONE, Screen } from "./screen.js";
 import { begin } from "./story.js";
 
@@ -155,6 +157,37 @@ test("a rough day", { timeout: 900_000 }, async (context) => {
     await desk.page.waitForFunction(() => document.title.startsWith("No calls can reach this desk"));
     await desk.isSignalled(/siren/);
     await Promise.all([desk.page.close(), spare.page.close()]);
+  });
+
+  await step("after a restore, what the old device had is not said to be on its way", async () => {
+    const cards = { kim: settle("kim", "Kim"), lee: settle("lee", "Lee") };
+    village.script("kim", "add", cards.lee);
+    village.script("lee", "add", cards.kim);
+    const [oldApp, leeApp] = [await village.startApp("kim"), await village.startApp("lee")];
+    const deliver = (/** @type {string} */ from, /** @type {string} */ to, text = "Before the backup") =>
+      village.script(from, "send", "--to", to, text, "--until", "delivered");
+    // Once they have agreed on keys, the backup can open what Lee sends later.
+    for (let round = 0; round < 3; round++) {
+      deliver("kim", "Lee");
+      deliver("lee", "Kim");
+    }
+    const path = join(village.folder, "kim.backup");
+    execFileSync(HARBOR, ["app", "--folder", join(village.folder, "kim"), "backup", path], { input: "correct horse" });
+    deliver("lee", "Kim", "To the old device");
+    await oldApp.stop();
+    village.script("lee", "send", "--to", "Kim", "To the new device");
+    await leeApp.stop();
+
+    const kim = await open("new phone", PHONE);
+    await kim.press("Restore from a backup");
+    await kim.dialog.getByLabel("Backup").setInputFiles(path);
+    await kim.dialog.getByLabel("Passphrase").fill("correct horse");
+    await kim.press("Restore");
+    await kim.openChat("Lee");
+    await kim.sees("To the new device");
+    await kim.sees("A message is not in your backup");
+    assert.equal(await kim.thread.getByText("still on its way").count(), 0);
+    await kim.page.close();
   });
 
   await step("the emergency dialog follows the network", async () => {

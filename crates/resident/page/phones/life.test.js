@@ -21,7 +21,6 @@ const phone = new Phone(make, county.path("profile"));
 let website;
 /** @type {import("../browser/screen.js").Screen} */
 let ana;
-let anaCard = "";
 
 before(async () => {
   await county.start();
@@ -144,11 +143,18 @@ if (isWalkUp) {
 test("cards, texts and files pass both ways", async () => {
   await ana.press("Back to conversations");
   await ana.press("My card");
-  anaCard = /HARBOR\d:[\w-]+/.exec(await ana.dialog.getByRole("textbox").inputValue())?.[0] ?? "";
+  const shared = await ana.dialog.getByRole("textbox").inputValue();
   await ana.page.keyboard.press("Escape");
-  await county.script("ben", "add", anaCard, "--name", "Ana");
-  await ana.press("Add a contact");
-  await ana.dialog.getByLabel("Their card").fill(county.benCard);
+  await county.script("ben", "add", shared, "--name", "Ana");
+  if (isWalkUp) {
+    await ana.press("Add a contact");
+    await ana.dialog.getByLabel("Their card").fill(county.benCard);
+  } else {
+    assert(shared.startsWith(`${link}#name=Ana&card=HARBOR`), shared);
+    await ana.dialog.waitFor({ state: "detached" });
+    await ana.page.evaluate((card) => void (location.hash = `name=Ben&card=${card}`), county.benCard.split(" ")[1]);
+    await ana.isTold(/Card found/);
+  }
   await ana.press("Add");
   if (isWalkUp) {
     await ana.say("Too soon");
@@ -337,6 +343,8 @@ test("an update keeps the history, and half of one changes nothing", async () =>
 
     writeFileSync(main, newMain);
     await ana.page.reload();
+    // Firefox calls it an error of the page if the next reload cuts a download short.
+    await ana.sees("Ben: during a broken update");
     await until(isWaiting);
     assert(!website.requests.includes("/reach/text-v1.bin"));
     await website.setUp(false);

@@ -1,11 +1,13 @@
 // Browsers and web hosts that are not as they should be, and stores from the last release. BROWSER chooses the phone.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync, readdirSync, writeFileSync } from "node:fs";
+import { get } from "node:http";
 import { after, afterEach, before, test } from "node:test";
 import { gunzipSync } from "node:zlib";
 
-import { County, WALK_UP, until } from "./county.js";
+import { County, DESK, GATEWAY_HOST, WALK_UP, until } from "./county.js";
 import { Phone } from "./phone.js";
 import { plantPrepared, plantWalkUp } from "./stores.js";
 import { PREPARED, Website } from "./website.js";
@@ -99,6 +101,29 @@ test("a text that needs the model waits at the gateway until the phone has it", 
   assert.equal((await school())?.state, "saved");
   await browser.unrouteAll();
   await until(async () => (await school())?.state === "delivered");
+});
+
+test("a text to a desk needs both to agree, unless there is an emergency", async () => {
+  const ana = await walkUp((await newPhone()).phone);
+  await ana.page.getByRole("searchbox").fill("Dispatch");
+  await ana.openChat(DESK);
+  await ana.isTold(/No text goes until you have both agreed/);
+  await ana.say("My door code is 1234");
+  await ana.isTold(/both must first agree/);
+  await ana.page.evaluate(
+    `import("./main.js").then(({ ask }) => ask("send", { contact: "${DESK}", label: 1, content: { emergency: "Help" } }))`,
+  );
+  await ana.page.getByRole("button", { name: "Agree" }).waitFor({ state: "detached" });
+  await ana.press("Send");
+  await ana.sees("My door code is 1234", "Delivered");
+});
+
+test("the poster shows the gateway's address, also after a request with a long host", async () => {
+  const { phone } = await newPhone();
+  const headers = { host: `${GATEWAY_HOST}:${"0".repeat(4000)}4557` };
+  const [answer] = await once(get(`${WALK_UP}poster`, { headers, agent: false }), "response");
+  assert.equal(answer.resume().statusCode, 200);
+  await (await phone.open(`${WALK_UP}poster`)).isTold(new RegExp(WALK_UP));
 });
 
 test("an alert is read by a phone that comes later, and has no model", async (context) => {
