@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::app::ToNode;
-use harbor_region::{LinkId, NodeId, NodeKind};
-use harbor_scenario::{Action, ResidentId, StartDisk, What};
+use harbor_region::{ChannelId, LinkId, NodeId, NodeKind};
+use harbor_scenario::{Action, Paths, ResidentId, StartDisk, What};
 use harbor_sim::Tap;
 
 use crate::story::{ANN, BOB, CAI, FIBER, HOUR_S, Story, WIFI, WINDOW};
@@ -205,4 +205,21 @@ fn no_note_crosses_a_link_in_clear() {
     story.play_through(&mut tap, 30, &["unshown=0"]);
     let [key] = tap.moved[..] else { panic!("Bob moved once") };
     assert!(tap.written.len() > 100 && !tap.written.windows(8).any(|window| window == &key[..8]));
+}
+
+#[test]
+fn texts_left_on_a_destroyed_node_go_again_from_the_shelter_though_the_air_is_busy() {
+    let mut story = Story::new([0, 2], &[], &[&[0, 1], &[1, 2]]);
+    story.crowd = vec![1; 40];
+    story.at(5, Action::Cut { paths: Paths { links: Vec::new(), channels: vec![ChannelId(0)] }, from: None });
+    let texts: Vec<_> = (0..20).map(|_| story.send(10, [ANN, BOB], 40)).collect();
+    story.at(15, Action::Kill(vec![NodeId(0)]));
+    story.go(16, ANN, 1);
+    for n in 0..480 {
+        story.send(20 + 30 * u64::from(n), [ResidentId(3 + n % 40), CAI], 600);
+    }
+    let outcome = story.play(4 * HOUR_S + 60, &[]);
+    let is_soon =
+        |what: What| outcome.history.iter().any(|event| event.what == what && event.at.as_secs() < 600);
+    assert!(texts.into_iter().all(|id| is_soon(What::Delivered { id })));
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use harbor_bundle::app::{Attach, Challenge, ToApp};
 use harbor_bundle::{Instant, Mailbox};
+use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 use rand::RngExt;
 use rustc_hash::FxHashSet;
@@ -39,7 +40,8 @@ pub struct Session {
     pub resident: Sender,
     pub mailbox: Mailbox,
     pub since: Instant,
-    pub has_just_moved: bool,
+    /// The node that they have just left.
+    pub came_from: Option<NodeId>,
     /// Bundles from before `since` that the app has submitted again.
     pub resubmitted: FxHashSet<Key>,
     pub leaves: Leaves,
@@ -96,7 +98,7 @@ impl Apps {
             resident,
             mailbox: attach.key.mailbox(attach.home),
             since: cx.now,
-            has_just_moved,
+            came_from: has_just_moved.then(|| attach.previous.unwrap_or(attach.home)),
             resubmitted: FxHashSet::default(),
             leaves: Leaves::default(),
             window: Window::default(),

@@ -99,7 +99,7 @@ impl Apps {
         }
         // A sender who has just moved left a copy with their last node, and only an emergency can't wait
         // to learn its fate. Otherwise this node has lost its own disk, and with it the first copy.
-        let is_spare = again && session.has_just_moved && matches!(kind, Kind::Normal | Kind::Bulk);
+        let left_at = session.came_from.filter(|_| again && matches!(kind, Kind::Normal | Kind::Bulk));
 
         let course = addressing::address_new(cx, to, seen_at);
         let mut ledger = self.ledger(cx, sender, to, course.target);
@@ -139,7 +139,8 @@ impl Apps {
             _ if !wait.is_zero() && ledger.needs_air => "submitted_deferred",
             _ => "submitted",
         });
-        if is_spare {
+        if let Some(node) = left_at {
+            cx.changes.first_origins.push(node);
             return cx.custody.let_go(cx.now, key, &record.entry());
         }
         // The claimant who is near may not be the owner, so only a receipt stops the bundle itself.

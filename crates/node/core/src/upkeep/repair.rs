@@ -4,9 +4,10 @@
 //! would resend most when the air is fullest. There a copy needs evidence: a node on its way has been down since it
 //! left, or no backlog anywhere can explain its wait any more. On any path, repair has only a fixed share of the scarcest hop.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Kind, Lane};
+use harbor_bundle::{Instant, Kind, Lane, Standing};
 use harbor_carrier::Due;
 use harbor_region::NodeId;
 use harbor_routing::{Journey, Loss};
@@ -34,8 +35,8 @@ const SHARE: f64 = 0.05;
 const SAVINGS: Duration = Duration::from_secs(1800);
 /// What a lone copy costs on each hop besides its own bytes: its headers, its answer, and the receipt that it earns.
 const OVERHEAD_BYTES: u32 = 96;
-/// The share where it takes nothing from first copies: on the air while no port has a backlog, and for a file on a
-/// link, which has no duty to save.
+/// The share where it takes nothing from first copies: on the air while no port has a backlog, or in
+/// place of a first copy that is stranded, and for a file on a link, which has no duty to save.
 const SPARE_SHARE: f64 = 0.25;
 /// The longest usual message, and the longest text. Urgent ones, usual ones, long texts and files have a share each, so
 /// that the debt of a long one holds up no shorter one.
@@ -53,6 +54,10 @@ pub struct Repair {
     slow_receipt_at: Second,
     /// For this round of the sweep, by target: when a node on the way was last found down.
     losses: FxHashMap<NodeId, Option<Loss>>,
+    /// The nodes that senders have left with messages unsettled, and whether one has no route. Which message was at
+    /// which is not kept, so all are then suspect.
+    first_origins: BTreeSet<NodeId>,
+    has_lost_origin: bool,
 }
 
 impl Repair {
@@ -62,10 +67,14 @@ impl Repair {
             used_until: [[now; 4]; 2],
             slow_receipt_at: Second::default(),
             losses: FxHashMap::default(),
+            first_origins: BTreeSet::new(),
+            has_lost_origin: false,
         }
     }
 
-    pub fn count_receipts<D: Disk>(&mut self, cx: &mut Context<D>) {
+    pub fn take_changes<D: Disk>(&mut self, cx: &mut Context<D>) {
+        let nodes = cx.routes.reach().len();
+        self.first_origins.extend(cx.changes.first_origins.drain(..).filter(|node| node.index() < nodes));
         let second = cx.custody.clock.second(cx.now);
         for entry in cx.changes.receipted.drain(..) {
             if matches!(entry.place, Place::Kept(since) if second - since > backoff(BY_AIR_S[1], 0) * PROBE_FACTOR)
@@ -78,6 +87,7 @@ impl Repair {
 
     pub fn start_round<D: Disk>(&mut self, cx: &mut Context<D>, has_new_routes: bool) {
         self.losses.clear();
+        self.has_lost_origin = self.first_origins.iter().any(|&node| !cx.routes.has_route(cx.now, node));
         if has_new_routes {
             let (second, reach) = (cx.custody.clock.second(cx.now), cx.routes.reach());
             self.reach.resize(reach.len(), (false, Second::default()));
@@ -154,16 +164,26 @@ impl Repair {
         let is_by_air = places.iter().any(by_air);
         let size = SIZES_BYTES.iter().filter(|&&most| journey.sealed_bytes > most).count();
         let bucket = if size == 0 { class_of(entry).min(1) } else { size + 1 };
+        let is_stranded = self.is_stranded(entry);
         let used_until = &mut self.used_until[usize::from(is_by_air)][bucket];
         if *used_until > cx.now + SAVINGS / (1 << entry.tries.min(5)) {
             return false;
         }
         let whole = Journey { sealed_bytes: journey.sealed_bytes + OVERHEAD_BYTES, ..journey };
         let toll = places.into_iter().map(|target| cx.routes.toll(cx.now, Journey { target, ..whole })).max();
-        let is_spare = if is_by_air { cx.routes.quiet_since().is_some() } else { size == SIZES_BYTES.len() };
+        let is_spare = if is_by_air {
+            cx.routes.quiet_since().is_some() || is_stranded
+        } else {
+            size == SIZES_BYTES.len()
+        };
         let share = if is_spare { SPARE_SHARE } else { SHARE };
         *used_until = cx.now.max(*used_until) + toll.unwrap_or_default().div_f64(share);
         true
+    }
+
+    /// Whether the only copy that was ever sent may be on a node that is gone.
+    fn is_stranded(&self, entry: &Entry) -> bool {
+        self.has_lost_origin && entry.tries == 0 && entry.standing() == Standing::Repair
     }
 
     fn due_by_air<D: Disk>(
@@ -189,8 +209,8 @@ impl Repair {
         if !has_route && cx.custody.index.with_fingerprint(entry.fingerprint).any(is_first_copy) {
             return next_look;
         }
-        let (is_suspect, is_likely_lost) =
-            (loss.is_some() || !has_route, loss.is_some_and(|loss| loss.lasts) || !has_route);
+        let is_likely_lost = loss.is_some_and(|loss| loss.lasts) || !has_route || self.is_stranded(entry);
+        let is_suspect = is_likely_lost || loss.is_some();
         let mut first_wait = Duration::from_secs(BY_AIR_S[class_of(entry)]);
         if !is_suspect {
             let toll = cx.routes.toll(now, Journey { sealed_bytes: OVERHEAD_BYTES, ..journey });

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use harbor_bundle::{Instant, Mailbox};
+use harbor_region::NodeId;
 use harbor_routing::{Journey, Router};
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashSet;
@@ -32,6 +33,8 @@ pub struct Changes {
     pub mailboxes: FxHashSet<Mailbox>,
     /// Messages whose receipts have come.
     pub receipted: Vec<Entry>,
+    /// Nodes that had the first copies of messages whose senders have moved here.
+    pub first_origins: Vec<NodeId>,
 }
 
 pub struct Sweep {
@@ -73,7 +76,7 @@ impl Sweep {
     }
 
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps, whereabouts: &mut Whereabouts) {
-        self.repair.count_receipts(cx);
+        self.repair.take_changes(cx);
         if self.deadline(cx.custody, cx.routes, cx.changes).is_none_or(|due| cx.now < due) {
             return;
         }
