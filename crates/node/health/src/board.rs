@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_carrier::{ContactState, SegmentId};
+use harbor_carrier::{Capacity, ContactState, SegmentId};
 use harbor_region::{NodeId, NodeKeys, NodeKind};
 use harbor_routing::{CarrierId, Graph, Hop, PortId};
 use rand::{RngExt, SeedableRng};
@@ -26,7 +26,8 @@ const RECORD_EVERY: Duration = Duration::from_secs(60);
 const PATIENCE_TURNS: u32 = 3;
 /// A record may be a minute old when it is said, which counts where turns are short.
 const LEAST_AIR_PATIENCE: Duration = Duration::from_secs(420);
-/// What follows a message on a link within this time goes as one batch.
+/// What follows a message on a link within this time goes as one batch. A planned window has little room, so there
+/// it is `RECORD_EVERY`.
 const LINK_PACE: Duration = Duration::from_secs(1);
 /// How often a node looks whether it has something for the air.
 const AIR_TICK: Duration = Duration::from_secs(20);
@@ -78,6 +79,13 @@ pub(crate) struct Entry {
     overdue_after: Duration,
 }
 
+#[derive(Default)]
+struct Link {
+    /// Whose records it has yet to be given.
+    owed: BTreeSet<NodeId>,
+    next_batch: Instant,
+}
+
 pub struct Board {
     me: NodeId,
     graph: Arc<Graph>,
@@ -87,9 +95,8 @@ pub struct Board {
     /// Until it has one, the board says nothing.
     own: Option<Record>,
     next_record: Option<Instant>,
-    /// For each link that is up, whose records it has yet to be given.
-    links: BTreeMap<PortId, BTreeSet<NodeId>>,
-    next_batch: Instant,
+    /// Those that are up.
+    links: BTreeMap<PortId, Link>,
     airs: Vec<Air>,
     next_tick: Instant,
     /// The ports on which a carrier should ask for a message now.
@@ -126,7 +133,6 @@ impl Board {
     pub fn new(now: Instant, graph: Arc<Graph>, me: NodeId, keys: &NodeKeys, seed: [u8; 32]) -> Self {
         let (entries, links, airs, due) = Default::default();
         let (cipher, rng) = (Cipher::new(keys.gossip()), ChaCha20Rng::from_seed(seed));
-        let (next_batch, next_tick) = (now, now);
         let (own, next_record) = (None, None);
         Self {
             me,
@@ -137,9 +143,8 @@ impl Board {
             own,
             next_record,
             links,
-            next_batch,
             airs,
-            next_tick,
+            next_tick: now,
             due,
             revision: 0,
         }
@@ -218,8 +223,8 @@ impl Board {
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        let is_owed = |(port, owed): (&PortId, &BTreeSet<_>)| !owed.is_empty() && !self.due.contains(port);
-        let batch = self.links.iter().any(is_owed).then_some(self.next_batch);
+        let owed = self.links.iter().filter(|(port, link)| !link.owed.is_empty() && !self.due.contains(port));
+        let batch = owed.map(|(_, link)| link.next_batch).min();
         let tick = (!self.airs.is_empty()).then_some(self.next_tick);
         [self.next_record, batch, tick].into_iter().flatten().min()
     }
@@ -227,9 +232,12 @@ impl Board {
     /// Call it before the carriers are driven.
     pub fn drive(&mut self, now: Instant) {
         let before = self.due.len();
-        if self.next_batch <= now {
-            self.due.extend(self.links.iter().filter(|(_, owed)| !owed.is_empty()).map(|(&port, _)| port));
-            self.next_batch = if self.due.len() > before { now + LINK_PACE } else { self.next_batch };
+        for (&port, link) in &mut self.links {
+            if !link.owed.is_empty() && link.next_batch <= now && self.due.insert(port) {
+                let is_window =
+                    matches!(self.graph.segment(port).capacity, Capacity::Unmetered { window: Some(_), .. });
+                link.next_batch = now + if is_window { RECORD_EVERY } else { LINK_PACE };
+            }
         }
         if self.next_tick <= now && !self.airs.is_empty() {
             self.next_tick = now + AIR_TICK.mul_f64(0.5 + self.rng.random::<f64>());
@@ -257,7 +265,8 @@ impl Board {
         match state {
             _ if self.graph.is_metered(port) => {}
             ContactState::Up | ContactState::Suspect => {
-                self.links.entry(port).or_insert_with(|| self.entries.keys().copied().collect());
+                let owed = || self.entries.keys().copied().collect();
+                self.links.entry(port).or_insert_with(|| Link { owed: owed(), ..Link::default() });
             }
             ContactState::Down | ContactState::Foreign => {
                 self.links.remove(&port);
@@ -321,7 +330,7 @@ impl Board {
             Some(air) => self.items_for_air(now, air, room)?,
             None => self.items_for_link(now, port, room),
         };
-        if self.links.get(&port).is_none_or(BTreeSet::is_empty) {
+        if self.links.get(&port).is_none_or(|link| link.owed.is_empty()) {
             self.due.remove(&port);
             self.revision += 1;
         }
@@ -330,7 +339,7 @@ impl Board {
 
     fn keep(&mut self, node: NodeId, mut entry: Entry, came_by: Option<PortId>) -> Entry {
         entry.overdue_after = overdue_after(&self.graph, node, &entry);
-        for (&port, owed) in &mut self.links {
+        for (&port, Link { owed, .. }) in &mut self.links {
             _ = if Some(port) == came_by { owed.remove(&node) } else { owed.insert(node) };
         }
         self.entries.insert(node, entry.clone());
@@ -338,7 +347,7 @@ impl Board {
     }
 
     fn items_for_link(&mut self, now: Instant, port: PortId, mut room: usize) -> Vec<Item> {
-        let (mut items, owed) = (Vec::new(), self.links.entry(port).or_default());
+        let (mut items, owed) = (Vec::new(), &mut self.links.entry(port).or_default().owed);
         while let Some(&node) = owed.first() {
             let item = self.entries[&node].item(now, node, self.entries[&node].by_radio);
             let Some(left) = room.checked_sub(item.encoded_len()) else { break };

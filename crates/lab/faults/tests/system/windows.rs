@@ -71,8 +71,8 @@ fn delivered_s(outcome: &Outcome, id: MessageId) -> Option<u64> {
 
 #[test]
 fn a_photo_crosses_two_small_windows_and_holds_up_no_text() {
-    // 12 calls on each link, and the receipt's way. Health reports ride in each call too.
-    for (health, most_calls) in [(false, 28), (true, 32)] {
+    // 12 calls on each link, and the receipt's way.
+    for health in [false, true] {
         let mut coast = Coast::default();
         let photo = coast.send(10, [INLAND, REEF], Class::Bulk, 100_000, DAY_S);
         // In the middle of a call that the photo fills. A receipt leaves the reef a call after its message came.
@@ -80,7 +80,7 @@ fn a_photo_crosses_two_small_windows_and_holds_up_no_text() {
             [Class::Emergency, Class::Normal].map(|class| coast.send(706, [PORT, REEF], class, 100, DAY_S));
         let outcome = coast.play_with(&Options { health, ..Options::default() });
         let took_s = delivered_s(&outcome, photo).unwrap();
-        assert!(took_s < most_calls * 300, "{took_s}");
+        assert!(took_s < 28 * 300, "{took_s}");
         for text in texts {
             assert!(delivered_s(&outcome, text).unwrap() < 1320);
         }
