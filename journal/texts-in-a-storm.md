@@ -69,8 +69,18 @@ On seeds that we had not tuned on, neither change shows at full size, and the ea
 | Gathering, and 5 times the fourth power | 5,048 | 6,691 | 8,224 | 3,063 | 2,907 | 2,774 |
 | Gathering, and 20 times the square | 7,024 | 6,485 | 8,116 | 3,262 | 2,999 | 2,781 |
 
+With [trains](trains.md) the two prices are level: `shore` 101, 102 and 104 took 4,440, 4,197 and 5,368 s with 20 times the square, and 4,636, 4,152 and 5,083 s with 5 times the fourth power. So the price stays.
+
+## Lent duty
+
+To see what lending could give at most, a trial let texts use all but a hundredth of the lawful allowance, and a third of the emergencies' standing reserve was kept. `shore` 101 and 104 went from 4,440 and 5,368 s to 4,153 and 4,609.
+Neither got under the hour. The tenth is what keeps a wiped node [within the law](duty-record.md), and no schedule can lend it early in a window, so it is not lent.
+
 ## What bounds the miss
 
 A coast's p99 is either well under an hour or a little over a whole number of hours. If the burst overflows the duty of any cut, the rest waits until the first duty comes back, which is
-an hour after the first texts left, and then leaves at the pace at which it was spent. That is 4,200 s at the least. The grid is bound by time: a flow solution keeps
-its middle channel busy for 2,850 s with the bytes that a text takes.
+an hour after the first texts left, and then leaves at the pace at which it was spent. That is 4,200 s at the least. With trains, a flow solution that may use 78% of the duty still leaves 1 to 7% of the burst for the second hour on five coasts.
+Those texts then pass modems whose own duty comes back only an hour after they first got the burst's, which for the last hop of a long way is 20 minutes later.
+
+The grid is bound by time. On seed 102 its middle channels are 85 to 90% busy from 280 s until the burst has gone, and a flow solution at 85% needs about 2,000 s. To that add two minutes of quiet
+for each wave of emergencies, of which the second comes at 2,400 s.

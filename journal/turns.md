@@ -42,6 +42,22 @@ So neither rule is left, and one frequency's burst takes about 15% longer than i
 
 Hidden turns of 14 s in place of 7 carried 8% more in the replay, and took about 1% off the simulator's p99. They took later emergencies' p99 from 24 to 28 s, so turns stay at 7 s.
 
+## Yielding only to a neighbour
+
+A trace of one frequency showed who was last: gateways in the middle of the map, which got one turn in 400 s while those on either side took turns that overlapped. Slots can't help a member that never finds the air clear.
+So, after [trains](trains.md), we tried age again, but only as far as a request is heard. Traffic that is far newer than the oldest that a neighbour has lately asked to send waits until the air has been clear for a while.
+
+| far newer by, s | remembered for, s | lull, frames | `storm-third` on `mesh` 84: burst p99 | later median | later p99 | `siege` on `mesh`: more unshown at 9,000 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| No yielding | | | 5,845 | 1,793 | 5,493 | |
+| 300 | 600 | 6 | 4,736 | 2,817 | 6,233 | 16,777 |
+| 300 | 180 | 6 | 4,705 | 2,622 | 4,598 | 8,160 |
+| 600 | 180 | 8 | 4,782 | 2,347 | 4,514 | 1,003 |
+| 900 | 400 | 8 | 5,033 | 2,266 | 4,750 | 1,016 |
+| **900** | **240** | **12** | 4,651 | 2,112 | 4,245 | 484 fewer |
+
+Seeds 82 and 83 went from 5,509 and 6,061 s to 4,356 and 5,126. In towns, where the gateways hear everyone, the first of those settings gained the burst nothing on two coasts, and doubled the later texts' median. So it applies only where no member hears all others.
+
 ## What bounds it
 
 On one frequency a text of 41 bytes costs 150 ms of air, where 139 would be perfect. The busiest modems spend their hour's duty by 2,600 s, and the rest waits for the next hour.

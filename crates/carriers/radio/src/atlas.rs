@@ -58,6 +58,12 @@ impl Atlas {
         self.hearers[channel.index()].as_ref().map(|all| all[usize::from(member)].len())
     }
 
+    /// Whether some member hears all others.
+    pub(crate) fn has_hub(&self, channel: ChannelId) -> bool {
+        let all = self.hearers[channel.index()].as_ref();
+        all.is_none_or(|all| all.iter().any(|hearers| hearers.len() + 1 == all.len()))
+    }
+
     /// Whether the receiver hears anyone who can't sense the sender.
     pub(crate) fn has_hidden_terminals(&self, channel: ChannelId, sender: Member, receiver: Member) -> bool {
         let all = self.hearers[channel.index()].as_ref();

@@ -8,6 +8,7 @@ use harbor_carrier::{ContactState, Due, Queue};
 use super::schedule::Bid;
 use super::{Station, Task, Turn};
 use crate::access::Priority;
+use crate::access::seniority::LULL_FRAMES;
 use crate::link::outbound::Outbound;
 use crate::wire::Member;
 use crate::wire::batch::{BATCH_BYTES, HEADER_BYTES};
@@ -144,6 +145,9 @@ impl Station {
         if let Some(full) = frames.checked_sub(1) {
             let rest = bytes.saturating_sub(full as usize * each);
             bid.airtime += self.timing.frame * full + self.spec.airtime(rest.min(self.spec.most_bytes));
+        }
+        if !lane.is_urgent() && self.seniority.as_ref().is_some_and(|it| it.yields(now, due)) {
+            bid.ready_at = bid.ready_at.max(self.contention.cleared_at() + LULL_FRAMES * self.timing.frame);
         }
         let is_mine = |turn: Turn| {
             (turn.to, turn.lane) == (to, lane)

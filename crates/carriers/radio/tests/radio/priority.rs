@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::{Bundle, Kind};
+use harbor_region::ModemKind;
 
 use crate::rig::{Rig, region, secs};
 
@@ -148,4 +149,35 @@ fn a_lone_emergencys_receipt_waits_for_no_company() {
     rig.finish(secs(1));
     rig.send(1, 0, Kind::UrgentReceipt, 20);
     rig.finish(secs(2));
+}
+
+#[test]
+fn old_texts_are_not_starved_between_two_senders_that_cannot_hear_each_other() {
+    let mean_wait_s = |age: Duration| {
+        let waits = (0..8).map(|seed| {
+            let mut region = region(&[&[0, 1, 2, 3, 4, 5]]);
+            region.channels[0].range_km = Some(1.5);
+            // The middle sender's neighbour is off the row, and hears only it.
+            (region.nodes[5].x_km, region.nodes[5].y_km) = (2.0, 1.4);
+            region.equip(ModemKind::Sx1262);
+            let mut rig = Rig::new(region, seed);
+            rig.run(secs(2 * 3600));
+            let mut old = Vec::new();
+            for _ in 0..10 {
+                for _ in 0..30 {
+                    let bundle = rig.bundle(5, Kind::Normal, 60);
+                    old.push(rig.submit(2, Bundle { age, ..bundle }));
+                }
+                rig.run(secs(1));
+                rig.send_texts(1, 0, 400);
+                rig.send_texts(3, 4, 400);
+                rig.run(secs(30));
+            }
+            rig.finish(secs(3600));
+            old.iter().filter_map(|&id| rig.wait_of(id)).max().unwrap().as_secs()
+        });
+        waits.sum::<u64>() / 8
+    };
+    let [as_new, old] = [secs(300), secs(1800)].map(mean_wait_s);
+    assert!(2 * old < as_new, "{old} s against {as_new} s");
 }
