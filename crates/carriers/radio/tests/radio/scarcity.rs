@@ -96,3 +96,20 @@ fn a_modem_that_has_lost_its_record_keeps_what_it_has_for_emergencies() {
     assert!(rig.run_until(secs(60), |rig| emergencies.iter().all(|&id| rig.wait_of(id).is_some())));
     assert_eq!(rig.hosts[1].delivered.len(), emergencies.len());
 }
+
+#[test]
+fn duty_is_kept_from_receipts_only_while_the_channel_carries_texts() {
+    for others_go_on in [false, true] {
+        let mut region = region(&[&[0, 1, 2]]);
+        region.channels[0].duty = 0.1;
+        let mut rig = Rig::new(region, 1);
+        rig.send_texts(0, 1, 200);
+        rig.finish(secs(60));
+        let receipt = rig.send(0, 1, Kind::Receipt, 18);
+        for _ in 0..6 {
+            rig.send_texts(2, 1, if others_go_on { 40 } else { 0 });
+            rig.run(secs(20));
+        }
+        assert_eq!(rig.wait_of(receipt).is_none(), others_go_on);
+    }
+}
