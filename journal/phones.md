@@ -60,3 +60,29 @@ With the least buffer, being writable does mean that nearly all is acknowledged,
 - The browser's own CPU throttle is for the page's thread, and the engine is in a worker. The measurement stops and starts the whole browser instead.
 - Firefox found no gateway from a test site on loopback. It went away once the site was reached from the Wi-Fi's address, as a real one is.
 - The WebAssembly is the same, byte for byte, from a fresh clone at another path with a fresh toolchain and cargo home. So CI compares it with the committed one.
+
+## Starting, and Send until Saved
+
+Both missed their targets. Timelines of the messages between the page and its worker, and CPU profiles of both, showed where the time went. The steps were timed on a busy machine, with no brake.
+
+| the offline start | ms until the engine's list |
+| --- | --- |
+| 80 files through the service worker, and the worker's scripts in three levels | 870 to 950 |
+| Three bundles | 570 to 870, with a profiler on |
+| The worker loads during the check for an update, and the date formats are made meanwhile | 330 to 400 |
+
+Half of what is left is the browser compiling about 1,000 functions of the engine, each at its first call. Chromium's cache of compiled code never engaged,
+even with each file stored under its own address, and keeping `wasm-opt` from inlining had no gain that we could see. So a prepared phone shows its last list meanwhile.
+The price is a second copy of twelve previews, which is rewritten whenever the list changes, and dropped when the phone is short of room.
+
+A linker of our own in `build.rs` would need no committed bundles, but it would have to get cycles, live bindings and top-level `await` right. The engine is committed already, so esbuild's output joins it.
+
+A text takes three commits and two round trips to the gateway, and we kept them all, as each commit is what lets the next packet leave. The waste was around them.
+
+- The page drew "Waiting to send" just when it had to relay the gateway's first answer, which then waited up to 40 ms under the brake. It now draws that only after 200 ms.
+- The composer was emptied before the command was posted, and the page asked for a conversation and then for its changes, one after the other.
+- SQLite compiled each statement with a `LIMIT ?` anew, and read the file's header from the browser at each query. Each turn asked the browser whether the store was still there, and each commit flushed the journal's zeros.
+
+Building the engine with `opt-level = "z"` saves 88 kB of 1,164, which is 0.14 s of a first load. It was not taken, as it would slow all the cryptography by an amount that we did not measure.
+
+The brake was weaker than we thought. Stopping the browser for three quarters of the time slowed a loop 2.5 to 2.7 times on a quiet machine, so the measurement now finds its own setting.

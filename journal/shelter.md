@@ -23,8 +23,19 @@ Delay is a treacherous signal, and the first version trusted it three ways too f
   Believing the first such sample mistook a crowd's opening burst for it, and left a median of 114 ms in the queue at 5 Mbit/s, so it must now last two round trips.
   Letting the estimate fade by 3% a second used only half of a crowded link in the window's model, so it is dropped whole after 30 s.
 
-The page now fetches the engine while the worker's scripts load, which took our distant phone from 5.6 s to 4.6 s. Bundling the scripts was not built, as a bundler is a second toolchain.
+The page now fetches the engine while the worker's scripts load, which took our distant phone from 5.6 s to 4.6 s. The scripts were bundled later ([phones.md](phones.md)).
 SQLite's full-text search, which nothing used, was 70 kB of the first load.
+
+### A queue of 25 ms is still a delay
+
+A text makes two round trips, so downloads cost it 50 ms or more.
+
+| design | result |
+| --- | --- |
+| A target of 4 ms and a least window of two segments, on every link | Fine in the window's model. With real sockets at 5 Mbit/s and 30 ms, the median queue grew from 19 to 47 ms, and a phone beside stalled readers took 2.8 s. We believe that the kernel's smoothed round trip made our own queue look like somebody else's |
+| The target and the least window follow the round trip, from 4 ms and two segments up to the old values | Chosen. Beside 50 downloads a near phone's text took no longer, and a phone 30 ms away still meets a queue of about 30 ms |
+
+The short window uncovered an old fault. One phone's requests were served in the order of its connections, so its worker's script waited 2 s behind the engine. Now the least that is left goes first.
 
 ## The text model
 
@@ -52,6 +63,9 @@ So nothing is limited until the places are full, and then a connection that has 
 
 The gateway had 20 MiB before. Another allocator would also give memory back, but would change every other figure of the program, and was not tried.
 
+Over data channels the gateway kept 106 MiB for as long as the apps stayed. A heap profile found none of the files' bytes, and 45 kB for each channel. Of that, 11 kB is the room that the SCTP library's
+two send queues grew to and keep, and 8 kB was empty slots in our own queues, whose items are now boxed. A smaller send window would shrink the first, but would slow every photo, and was not built.
+
 ## Unsafe code
 
 `TCP_INFO`, `malloc_trim` and registering a SQLite file system have no safe wrappers. The first was once reached through a macro of `nix`, which hid the unsafe call from the lint without making it safer.
@@ -61,9 +75,3 @@ The file system keeps the library's old format on disk. A walk-up phone moves be
 The test of a released store found that a walk-up phone without its reserve could not migrate. It is now lent room until its first commit.
 
 The full-phone test fails now and then for a walk-up phone in Chromium: the store stays read-only, and the call is not sent. We blamed that loan, but it has failed since the loan was limited. The cause is not known.
-
-## The offline start is still slow
-
-It takes as long with 2 messages as with 10,000, so the store is not the cause. In a timeline with the brake on, the service worker had handed over the page's 80 files at 0.9 s,
-the engine's worker had its own by 1.4 s, its first status came at about 2.1 s, and the rest went on drawing. Starting the engine without waiting for the styles took the median of seven from
-2.95 s to 2.77 s, side by side, which is within the noise. Fewer files, and a look at what the worker does for 0.7 s, are what to try next.
