@@ -110,9 +110,10 @@ impl Apps {
     }
 
     /// How long a resident's excess must wait here. It could not be refused, but like bulk it goes only while the
-    /// air has room, or it would use up duty that others' texts are about to need.
+    /// air has room, or it would use up duty that others' texts are about to need. It waits only once: one that
+    /// a closing window gave back could otherwise miss every call.
     pub fn hold_excess<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<Duration> {
-        if entry.standing() != Standing::Excess || !entry.is_own() {
+        if entry.standing() != Standing::Excess || !entry.is_own() || entry.marks.is_let_out() {
             return None;
         }
         let target = addressing::far_end(cx, entry.to, entry.course.target)?;
@@ -128,6 +129,7 @@ impl Apps {
             [bytes, 0].map(|bytes| cx.routes.estimate(cx.now, target, Lane::Bulk, bytes));
         // One at a time, so that any backlog shows before the next leaves.
         self.next_excess = cx.now + sending?.saturating_sub(waiting?).min(RETRY_AFTER);
+        cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_let_out(true));
         None
     }
 

@@ -80,6 +80,7 @@ impl Marks {
     const OVERLAND: u8 = 1;
     const STANDING: u8 = 3 << 1;
     const BY_LINK: u8 = 1 << 3;
+    const LET_OUT: u8 = 1 << 4;
     const FIRST_VERSION: u8 = 1 << 7;
 
     pub fn of(route: &Route, is_first_version: bool) -> Self {
@@ -97,6 +98,15 @@ impl Marks {
 
     pub fn with_left_by_link(self, by_link: bool) -> Self {
         Self(self.0 & !Self::BY_LINK | (u8::from(by_link) * Self::BY_LINK))
+    }
+
+    /// Excess that has had its turn to leave its origin.
+    pub fn with_let_out(self, is_let_out: bool) -> Self {
+        Self(self.0 & !Self::LET_OUT | (u8::from(is_let_out) * Self::LET_OUT))
+    }
+
+    pub fn is_let_out(self) -> bool {
+        self.0 & Self::LET_OUT != 0
     }
 
     pub fn with_overland(self, overland: bool) -> Self {

@@ -140,6 +140,7 @@ impl Repair {
         // At the top of its range, the count keeps alternating between odd and even.
         cx.custody.index.update(key, |entry| {
             entry.tries = entry.tries.checked_add(1).unwrap_or(u8::MAX - 1);
+            entry.marks = entry.marks.with_let_out(false);
         });
         let Some(lane) = cx.custody.bundle(cx.now, key).map(|bundle| bundle.lane()) else { return };
         cx.custody.index.update(key, |entry| entry.lane = lane);
