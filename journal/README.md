@@ -75,6 +75,7 @@ Each file records one design decision: the problem, the options that were tried 
 
 - [simulator](simulator.md): Playing the real code in virtual time
 - [emulator](emulator.md): Playing a scenario on real processes
+- [late-seeds](late-seeds.md): What made the slowest fault seeds take a day
 - [fault-simulator](fault-simulator.md): Random disasters, and what they found
 - [checker](checker.md): How we know that the checker is strict enough
 - [outside-check](outside-check.md): The check of the promises from outside

@@ -92,3 +92,5 @@ still queued for town channels, which drained about 1.7 texts a second each. So 
 On `grid`, seed 1, 504 texts are unshown at the end, where there were 7. We suspected the dearer repairs, but the run is the same without that charge.
 From 730 s on, 1,378 first copies stay queued. The fullest store is that of a wiped radio node which has sent 6 s in all. The simulator
 now gives such a node only the 18 s that it may lawfully use in its first hour, and those are kept for emergencies.
+
+Twelve such nodes hold 298 of the 679 texts that are unsettled, and owe the receipts for 191 more. One has 64 texts, so sharing the 18 s would leave it little for an emergency, and still not clear them. They go when the hour is over.

@@ -39,6 +39,19 @@ times as long as with no pests. The 525 s on `shore` with no pests is not traced
 
 Emergencies in the burst are still slowed. A flood's first round is 200 first calls, which nothing can tell from a real disaster at that gateway.
 
+## A second call
+
+Every call within an hour of a key's last drew on one pool, which a flood of keys keeps empty. In `pests` on `grid`, seed 82, three residents at that gateway called in the burst
+and again 40 minutes later, and travelled as texts.
+
+| option | verdict |
+| --- | --- |
+| A pool for each count of calls | Each adds to what a flood may send |
+| A key's first 320 B in an hour are a first call | Chosen. One long call took that much already |
+| The pool stops a key sooner, the more it has called | Chosen too, for long second calls. The pool's rate is unchanged |
+
+The slowest later emergency went from 528 s to 6.2 s. A second long call in the flood's first ten minutes still can't be told from the flood's own.
+
 ## Bulk
 
 A photo is refused while texts on its way wait over a minute, or bulk over half an hour. We first went by the bulk's backlog alone. That refused 49

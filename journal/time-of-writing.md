@@ -42,6 +42,12 @@ places a call within its slot, and a desk sorts its queue by that time. The limi
 The 2 B cost nothing that six seeds can show. With `harbor sim --modem sx1262` on `grid`, stopped at 200 s, the mean `radio_emergency_p99_s` of `storm` (seeds 51 to 56) went from 3.75 to 3.70,
 and the mean `radio_call_p99_s` of `calls` (seeds 71 to 76) from 2.90 to 2.61. Both changes are within the spread of the seeds.
 
+### Blocks
+
+What was written during a block is discarded by its age, and a slot can straddle the block's end. A text that had been discarded could then come again with a lower age, and be shown.
+Discarding the whole slot would lose what was written just after the block. So the app remembers the numbers that it has discarded, and all between them. A text that first arrives after the block can still
+be taken for a later one.
+
 ## Hiding a first contact's sender
 
 | option | more bytes | verdict |

@@ -1,0 +1,69 @@
+# The seeds that took a day
+
+## The problem
+
+Of 100,000 fault seeds, two settled after the 24 hours of calm, and three saved trials were near or past that. All had a channel at 1% duty, and we had put it down to that.
+Listing every submission, repair and frame showed that much of the air was wasted, for reasons that had nothing to do with each other.
+
+One history says little, as any change redraws it. So each design was played on the slow trials with several seeds for keys and losses.
+
+## Causes
+
+| trial | what the trace showed | now |
+| --- | --- | --- |
+| 9065868 | Health reckoned a frame's preamble as 24 bytes. At 50 kbit/s with a preamble of 300 ms, reports took most of the duty | A segment states its framing, and health and the router's news are charged it |
+| 3033701, 6051804 | Handshakes had 2.7 times the bytes of all messages. The outlook was to the home, which was near, so offers came as over IP, and a renewal every hour. Each receipt began their doubling again | The app asks about the way to the resident, and spaces offers by its oldest unsettled message |
+| The same | With frames of 32 B, each urgent receipt had a turn, a poll and an answer of its own | An urgent turn holds 320 B |
+| The same | Probing copies of emergencies began at 100 s, where a hop takes an hour | They wait for at least 32 copies' worth of duty |
+| 9082119, 12004737 | The sender's home was destroyed with 20 or 30 texts on it. The shelter saw no loss on its own way, waited out the backlog, and then sent one an hour | A dead node that a sender came from is evidence. Repair has 25% then, and on idle air |
+| 12000382 | A burst's frames were charged only as they left, so repeats overran the duty. The gate held one, the modem counted as failed, and a text of 7 kB began again, eight times | What the modem holds is counted |
+| 12001966 | Everyone was at one node, but the home was dead, so the offer after a restore waited 6 h. Reviews at doubling times made that 10.6 | The way is known to be fast, and reviews are at most an hour apart |
+
+9038575 was the simulator's fault. It kept the earliest time to stop that it had ever been given, so a restore could not put that off.
+
+Fresh seed 12010674 was worse than late. A sender's excess was held again whenever it was routed again. A closing window gave it back, the hold lasted as long as the window's period,
+and it was let out in the last two seconds of every call until it expired. It is now held once.
+
+Hours until all had settled, with `harbor faults --replay`, and with five more seeds in `trial.toml`:
+
+| trial | 221bba6 | now | five more seeds |
+| --- | --- | --- | --- |
+| 9065868 | 27.3 | 3.3 | 3.2 to 4.0 |
+| 9082119 | 30.7 | 9.6 | 8.3 to 9.6 |
+| 6095419 | 20.1 | 9.9 | 9.4 to 13.5 |
+| 3033701 | 31 | 15.3 | 15.1 to 21.3 |
+| 6051804 | 24.0 | 20.2 | 14.1 to 22.5 |
+
+The last two still have little to spare.
+
+## What was tried and dropped
+
+Each is the mean hours to settle, over three to six trials with four to ten seeds each, against the design of that moment. A difference under one hour is noise.
+
+| change | before | after | why not |
+| --- | --- | --- | --- |
+| No offers when receipts stop | 15.7 | 13.2 | A restored app would never recover. It shows that they still cost 6 h in 6051804 |
+| One early offer for each message, and then one every 6 h | 16.0 | 15.5 | A lost offer would cost an emergency 6 h |
+| Silence counts only after the last receipt's round trip | 13.4 | 13.0 | Noise |
+| A backlog explains an emergency's wait too | 15.7 | 13.7 | In a storm, a lost emergency would wait for the texts |
+| A backlog explains at most 6 h, not 12 | 13.0 | 13.1 at 4 h | Receipts may yield for 6 h, so such copies are needless |
+| Repair has 50% or 100% of idle air | 11.0 | 10.7, 10.5 | The air was seldom idle |
+| Receipts and bulk leave nothing for unforeseen texts | 14.3 | 14.2 | 3033701 rose to 36 h on one seed |
+| A third as many probes of dead neighbours | 14.3 | 14.1 | Noise |
+
+What is left in 3033701 is its traffic. Its relays send 100 frames an hour, and its mail goes to a keeper three hops off and back.
+
+## The cost of a seed
+
+A quarter of the seeds played the whole day, nearly all of it heartbeats, and took nine tenths of the time. The profile of such a day is flat.
+
+| option | verdict |
+| --- | --- |
+| Stop once all that must arrive has | Weaker. Mail for someone who has left is what exercises terms, repairs and heirs for a day |
+| Stop when no node holds a bundle | Saves the trials with a plan. A receipt that no app can open stays for its lifetime, so restores still ran on |
+| Stop when no node has a bundle to send or repair, and an app has answered for all that waits (chosen) | Trials with a restore take a fifth of the time. Those with a departed resident run on, and are now 60% of the cost |
+
+## Wrong guesses
+
+- We expected `mute-gateways` to have slower receipts than 0.2.0. On four seeds of `grid` the p99 is 1,420 s against 1,772, and the median is the same.
+- The 3 MiB that a node gained are pages of the program's file, which is 6 MB larger. A radio node's own memory in the village is 1.3 MiB in both releases.
