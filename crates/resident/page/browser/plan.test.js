@@ -61,7 +61,10 @@ test("the plan says what to add, where, and what a lost site does", async (conte
   harbor("plan built.toml --steps 1 --hours 2");
   await page.goto(link);
   const first = card("The plan").getByRole("row", { name: /1\. A Wi-Fi link from .*Quay <b>.* \d+%/ });
-  assert(parseInt(await first.getByRole("cell").last().innerText()) >= 90, "the link takes nearly all mail off the air");
+  assert(
+    parseInt(await first.getByRole("cell").last().innerText()) >= 90,
+    "the link takes nearly all mail off the air",
+  );
 
   for (const device of [LAPTOP, PHONE]) await (await Screen.open(browser, link, device)).inspect("plan");
 });
