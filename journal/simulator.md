@@ -75,6 +75,28 @@ the first reads of a node's fields, which points to cache misses. The VM has no 
 That cache also caused a bug. Another change, made at the same time, cleared a rival's head without updating
 the cached minimum, so nodes yielded to it for ever and `storm` failed a seed. Commit 277db73 fixed that.
 
+## A second try at the CPU time
+
+We hoped to cut it by two or three times, and got a tenth to a quarter. Each pair ran side by side on one core of a loaded machine. Each change below left the hash of the history and the summary as it was, on shortened runs.
+
+| CPU-s with `sx1262` | 221bba6 | 42e8e65 |
+| --- | --- | --- |
+| `storm` on `grid`, seed 51 | 187 | 149 |
+| `storm-long` on `shore`, seed 81, to second 3,000 | 229 | 204 |
+| `storm-third` on `mesh`, seed 81 | 113 | 102 |
+
+| change | share of the profile before |
+| --- | --- |
+| The lab holds both secrets of each pair that it acquaints, so a table of the base point's multiples gives the same keys | The curve had 25% of `storm`. Setting up 52,000 pairs and playing 100 s went from 31 to 21 CPU-s |
+| A search skips a sender that can improve no label on its segment | Searches had 15 to 20%. It helps only where all members hear each other |
+| A node no longer lists everyone's health to make its own report | 3 to 6% |
+| The ledger knows its first lapse, and an idle radio doesn't work out its reserve | About 3% |
+| mimalloc, loaded with `LD_PRELOAD` | 29.9 CPU-s against 30.8 on huge pages. Not kept |
+
+What is left is flat: no function but the route search has over 6%. A build that is incremental and has no LTO inlines almost nothing, and took a fifth to a half longer, so profile only the release build.
+
+Sealing and opening on other threads was not built. The apps are 6% of the planner's storms and at most a fifth of the loop in a burst. They can run only one hop of 0.2 ms ahead of their nodes, which is two or three packets, so a thread would have to spin for that fifth.
+
 ## Where it stands
 
 Both targets are missed on the machine that was measured, and the bottleneck is the one thread that runs the nodes and apps.
