@@ -48,3 +48,8 @@ so only the words changed: "was up" after 3 min, and "late" after a turn and a h
 The watch first moved to the gateway that knew of the most nodes. In a trial that was one with only a radio, whose news was minutes old. It now counts those known by link.
 
 A stolen node holds the secret that lets it answer a watcher, and could claim any number. It now has to prove its own key, which the newest plan must trust.
+
+## Finding a dead radio node sooner
+
+Three turns of five minutes made 15. On a small, fast channel a member's slice pays for far more turns than that floor allowed, so a node with no link may now speak every two minutes, and is overdue after seven.
+Letting it use its whole slice took an idle valley's channel from 6.2 to 7.0 s an hour, against a test's limit of 7.2, so the quicker turns may use only half. A slow or crowded channel gains nothing: 25 members at 3 kbit/s have a turn each half hour.

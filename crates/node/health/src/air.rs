@@ -22,7 +22,7 @@ const HIDDEN_SPEAKERS: f64 = 3.0;
 const DUTY_SHARE: f64 = 0.02;
 const OWN_MESSAGE_BYTES: usize = 25;
 const SHORTEST_PERIOD: Duration = Duration::from_secs(300);
-/// Only its silence on the air shows that a node with no link has died, so it speaks oftener where its slice allows.
+/// Only its silence on the air shows that a node with no link has died, so it speaks oftener where half its slice pays for that.
 const SHORTEST_UNLINKED_PERIOD: Duration = Duration::from_secs(120);
 /// A record is worth passing on if it is this much newer than the last that the channel heard of its node, or is news.
 const LEAST_GAIN: Duration = Duration::from_secs(900);
@@ -59,7 +59,8 @@ pub(crate) fn period(graph: &Graph, port: PortId) -> Duration {
         .iter()
         .any(|&own| !graph.is_metered(own));
     let shortest = if is_linked { SHORTEST_PERIOD } else { SHORTEST_UNLINKED_PERIOD };
-    segment.airtime(OWN_MESSAGE_BYTES).div_f64(share).max(shortest)
+    let affordable = segment.airtime(OWN_MESSAGE_BYTES).div_f64(share);
+    affordable.max((2 * affordable).clamp(shortest, SHORTEST_PERIOD))
 }
 
 fn duty_share(segment: &Segment) -> f64 {

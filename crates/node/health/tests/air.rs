@@ -99,8 +99,7 @@ fn messages_in_an_hour(waiting: Option<Lane>, spent: f64) -> usize {
 #[test]
 fn nothing_is_said_while_an_emergency_or_text_waits_or_duty_is_short() {
     for waiting in [None, Some(Lane::Bulk)] {
-        // Its slice of the channel's time pays for one report in 204 s.
-        assert!((16..=18).contains(&messages_in_an_hour(waiting, 0.0)), "{waiting:?}");
+        assert!((10..=13).contains(&messages_in_an_hour(waiting, 0.0)), "{waiting:?}");
     }
     for (waiting, spent) in [(Some(Lane::Emergency), 0.0), (Some(Lane::Text), 0.0), (None, 0.8)] {
         assert_eq!(messages_in_an_hour(waiting, spent), 0, "{waiting:?}");
