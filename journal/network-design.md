@@ -105,7 +105,23 @@ A region of 750 nodes takes far longer, as it needs two whole storms that each k
 
 On a later build the rural county on `us915` again got 27 links and 28 modems, with an emergency p99 of 1.3 s and a text median of 4.4 minutes.
 
+## A valley and islands
+
+As the default prices were chosen on one county, we tried them on two more shapes, `valley` (95 km by 4) and `islands` (seven, 15 to 20 km apart). Both pass with Wi-Fi of 15 km, and we left the prices alone.
+With Wi-Fi of 2 km in the valley, or 5 km between European islands, no design passes, as whole towns are behind hops of 13 to 15 km at 1% duty. The page says so, and names the reach that would do.
+
+The fault was elsewhere: the valley's design is one chain, in which a farm of 11 people carries 2,475 others. Who is cut off follows from the map, so spare links can be ranked with no simulation, by the residents protected for the price.
+
+| county | the plan's price | the worst loss of one site cuts off | and with five spare links | their price |
+| --- | --- | --- | --- | --- |
+| `valley` | 6,099 | 10,157 | 1,681 | 1,953 |
+| `islands` | 5,204 | 6,803 | 1,450 | 1,847 |
+| The sample | 7,979 | 5,040 | 15 | 1,538 |
+| Rural | 9,298 | 17,100 | 1,100 | 1,312 |
+
+They are offered and not included, as no number of them is right for every county. Only Wi-Fi is offered, though between islands a spare radio hop might be the only way.
+
 ## Left undone
 
-A design is a tree, and buys nothing against the loss of a site. The tree ignores load, so it may send a town through a hop that a longer way would spare. In one European county that failed, hops at the limit of range
+The tree ignores load, so it may send a town through a hop that a longer way would spare. In one European county that failed, hops at the limit of range
 had taken the one 10% frequency at the slowest tuning, which left a town on 1%.
