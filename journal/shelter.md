@@ -74,4 +74,4 @@ Now `harbor-system` and `harbor-wasm` deny unsafe code, and except these three c
 The file system keeps the library's old format on disk. A walk-up phone moves between gateways of two releases on one origin, and with a new layout the old page would have found no store and made a second identity.
 The test of a released store found that a walk-up phone without its reserve could not migrate. It is now lent room until its first commit.
 
-The full-phone test fails now and then for a walk-up phone in Chromium: the store stays read-only, and the call is not sent. We blamed that loan, but it has failed since the loan was limited. The cause is not known.
+The full-phone test failed now and then for a walk-up phone in Chromium. We blamed that loan, wrongly. Since the reserve grew to 6 MiB ([phones.md](phones.md)), 15 more runs in a row have passed.
