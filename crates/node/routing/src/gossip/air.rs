@@ -31,6 +31,8 @@ const FAR_SURPRISE: f64 = 1.5;
 const MOST_LOADS: usize = 12;
 /// Prices wait about this long for other traffic to ride on.
 const LINGER: Duration = Duration::from_secs(60);
+/// About what a carrier adds to a message that rides with other traffic, as most that a node hears do.
+const RIDING_BYTES: f64 = 8.0;
 
 /// A fact that a metered segment should hear again.
 #[derive(Clone, Copy)]
@@ -127,8 +129,8 @@ impl Air {
     }
 
     pub fn count_heard(&mut self, now: Instant, graph: &Graph, bytes: usize) {
-        let airtime = graph.segment(self.port).airtime(bytes);
-        self.time_used_until = self.time_used_until.max(now) + airtime.div_f64(SHARE);
+        let airtime_s = (bytes as f64 + RIDING_BYTES) / graph.segment(self.port).bytes_per_s;
+        self.time_used_until = self.time_used_until.max(now) + Duration::from_secs_f64(airtime_s / SHARE);
     }
 
     /// When this port's share of its duty allows news of faults, and of prices. A window's share may go at once.
