@@ -48,8 +48,8 @@ const LOOK_AGAIN: Duration = Duration::from_secs(30);
 pub struct Repair {
     /// For each node: whether an IP path reaches it, and since when that has been so.
     reach: Vec<(bool, Second)>,
-    /// Four leaky buckets for links and four for the air, as the times at which they are empty.
-    used_until: [[Instant; 4]; 2],
+    /// Four leaky buckets for links and four for the air, as the tolls that are owed and when that was reckoned.
+    debts: [[(Duration, Instant); 4]; 2],
     /// When a receipt last came that had been long on its way. Others may be behind it.
     slow_receipt_at: Second,
     /// For this round of the sweep, by target: when a node on the way was last found down.
@@ -64,7 +64,7 @@ impl Repair {
     pub fn new(now: Instant) -> Self {
         Self {
             reach: Vec::new(),
-            used_until: [[now; 4]; 2],
+            debts: [[(Duration::ZERO, now); 4]; 2],
             slow_receipt_at: Second::default(),
             losses: FxHashMap::default(),
             first_origins: BTreeSet::new(),
@@ -165,20 +165,20 @@ impl Repair {
         let is_by_air = places.iter().any(by_air);
         let size = SIZES_BYTES.iter().filter(|&&most| journey.sealed_bytes > most).count();
         let bucket = if size == 0 { class_of(entry).min(1) } else { size + 1 };
-        let is_stranded = self.is_stranded(entry);
-        let used_until = &mut self.used_until[usize::from(is_by_air)][bucket];
-        if *used_until > cx.now + SAVINGS / (1 << entry.tries.min(5)) {
+        let is_spare = match is_by_air {
+            true => cx.routes.quiet_since().is_some() || self.is_stranded(entry),
+            false => size == SIZES_BYTES.len(),
+        };
+        let share = if is_spare { SPARE_SHARE } else { SHARE };
+        // A debt from a busy time is paid off faster once the air is idle.
+        let (debt, reckoned_at) = &mut self.debts[usize::from(is_by_air)][bucket];
+        *debt = debt.saturating_sub((cx.now - std::mem::replace(reckoned_at, cx.now)).mul_f64(share));
+        if *debt > SAVINGS.mul_f64(share) / (1 << entry.tries.min(5)) {
             return false;
         }
         let whole = Journey { sealed_bytes: journey.sealed_bytes + OVERHEAD_BYTES, ..journey };
         let toll = places.into_iter().map(|target| cx.routes.toll(cx.now, Journey { target, ..whole })).max();
-        let is_spare = if is_by_air {
-            cx.routes.quiet_since().is_some() || is_stranded
-        } else {
-            size == SIZES_BYTES.len()
-        };
-        let share = if is_spare { SPARE_SHARE } else { SHARE };
-        *used_until = cx.now.max(*used_until) + toll.unwrap_or_default().div_f64(share);
+        *debt += toll.unwrap_or_default();
         true
     }
 
