@@ -15,6 +15,8 @@ One history says little, as any change redraws it. So each design was played on 
 | 3033701, 6051804 | Handshakes had 2.7 times the bytes of all messages. The outlook was to the home, which was near, so offers came as over IP, and a renewal every hour. Each receipt began their doubling again | The app asks about the way to the resident, and spaces offers by its oldest unsettled message |
 | The same | With frames of 32 B, each urgent receipt had a turn, a poll and an answer of its own | An urgent turn holds 320 B |
 | The same | Probing copies of emergencies began at 100 s, where a hop takes an hour | They wait for at least 32 copies' worth of duty |
+| The same | A request and its answer cost two data frames, and a quarter of the allowance stood idle after the wave. With all else mended, the mean was 18.9 h and the worst 26 | There a turn asks first only after three misses, and no forecast adds to the reserve. The mean is 14.0 h, and either alone gave 17 |
+| 12023101 | A long text was resent under a backlog, and its debt at 5% held up the next for 7 idle hours | A debt is paid at the share that holds now |
 | 9082119, 12004737 | The sender's home was destroyed with 20 or 30 texts on it. The shelter saw no loss on its own way, waited out the backlog, and then sent one an hour | A dead node that a sender came from is evidence. Repair has 25% then, and on idle air |
 | 12000382 | A burst's frames were charged only as they left, so repeats overran the duty. The gate held one, the modem counted as failed, and a text of 7 kB began again, eight times | What the modem holds is counted |
 | 12001966 | Everyone was at one node, but the home was dead, so the offer after a restore waited 6 h. Reviews at doubling times made that 10.6 | The way is known to be fast, and reviews are at most an hour apart |
@@ -24,17 +26,15 @@ One history says little, as any change redraws it. So each design was played on 
 Fresh seed 12010674 was worse than late. A sender's excess was held again whenever it was routed again. A closing window gave it back, the hold lasted as long as the window's period,
 and it was let out in the last two seconds of every call until it expired. It is now held once.
 
-Hours until all had settled, with `harbor faults --replay`, and with five more seeds in `trial.toml`:
+Hours until all had settled, with `harbor faults --replay`, and with 11 more seeds in `trial.toml`:
 
-| trial | 221bba6 | now | five more seeds |
+| trial | 221bba6 | now | 11 more seeds |
 | --- | --- | --- | --- |
-| 9065868 | 27.3 | 3.3 | 3.2 to 4.0 |
-| 9082119 | 30.7 | 9.6 | 8.3 to 9.6 |
-| 6095419 | 20.1 | 9.9 | 9.4 to 13.5 |
-| 3033701 | 31 | 15.3 | 15.1 to 21.3 |
-| 6051804 | 24.0 | 20.2 | 14.1 to 22.5 |
-
-The last two still have little to spare.
+| 9065868 | 27.3 | 3.5 | 3.1 to 4.6 |
+| 9082119 | 30.7 | 10.2 | 8.2 to 11.3 |
+| 6095419 | 20.1 | 12.0 | 9.1 to 12.2 |
+| 6051804 | 24.0 | 13.7 | 8.8 to 19.8 |
+| 3033701 | 31 | 19.1 | 11.1 to 17.2 |
 
 ## What was tried and dropped
 
@@ -66,4 +66,5 @@ A quarter of the seeds played the whole day, nearly all of it heartbeats, and to
 ## Wrong guesses
 
 - We expected `mute-gateways` to have slower receipts than 0.2.0. On four seeds of `grid` the p99 is 1,420 s against 1,772, and the median is the same.
+- In `siege` we suspected health reports, which are about 1% of the air. The slower texts come from the early price of duty (83d7ce4). With the old price, the texts that wait in the second and third hours of seed 1 fall from 1,370 to 1,036.
 - The 3 MiB that a node gained are pages of the program's file, which is 6 MB larger. A radio node's own memory in the village is 1.3 MiB in both releases.
