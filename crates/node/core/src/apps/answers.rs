@@ -1,10 +1,11 @@
 //! Desks' answers to calls, which yield to emergencies only for a while.
 //!
 //! An answer sets out as an urgent receipt. Where emergencies leave no lull, or only their own reserve of duty, that
-//! would keep a caller in doubt for minutes. So once one is overdue, all that wait at its node join the emergencies
-//! together, and share frames.
+//! would keep a caller in doubt for minutes. So once one is overdue, it joins the emergencies with others that wait at its
+//! node, and they share a frame.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use harbor_bundle::{Call, Instant, Lane};
 use harbor_store::{Disk, Key};
@@ -12,13 +13,26 @@ use harbor_store::{Disk, Key};
 use crate::context::Context;
 use crate::custody::{Entry, Fingerprint, Place};
 
-/// The answers that this node holds as urgent receipts, by when they are overdue.
+/// About as many as fill a frame.
+const MOST_AT_ONCE: usize = 6;
+/// A node hastens one answer in this time, which is about a twentieth of a channel. On a trunk that calls have filled,
+/// any more would come out of their time.
+const PACE: Duration = Duration::from_secs(2);
+/// It may run so many answers ahead of that pace.
+const MOST_AHEAD: u32 = 6;
+
 #[derive(Default)]
-pub struct Answers(BTreeMap<(Instant, Key), Fingerprint>);
+pub struct Answers {
+    /// Those that this node holds as urgent receipts, by when they are overdue.
+    held: BTreeMap<(Instant, Key), Fingerprint>,
+    /// A leaky bucket, as the time at which it is empty.
+    rested_at: Instant,
+}
 
 impl Answers {
     pub fn deadline(&self) -> Option<Instant> {
-        self.0.first_key_value().map(|(&(at, _), _)| at)
+        let allowed_at = Instant::ZERO + (self.rested_at - Instant::ZERO).saturating_sub(PACE * MOST_AHEAD);
+        self.held.first_key_value().map(|(&(at, _), _)| at.max(allowed_at))
     }
 
     /// Call it before routing, so that one which comes overdue keeps the budget that it came with.
@@ -27,21 +41,25 @@ impl Answers {
         for key in std::mem::take(&mut cx.custody.watched.answers) {
             if let Some(entry) = cx.custody.index.get(key) {
                 let overdue_at = cx.now + Call::ANSWER_OVERDUE.saturating_sub(entry.age(second));
-                self.0.insert((overdue_at, key), entry.fingerprint);
+                self.held.insert((overdue_at, key), entry.fingerprint);
             }
         }
-        while let Some(first) = self.0.first_entry().filter(|first| first.key().0 <= cx.now) {
-            if waiting(cx, first.key().1, *first.get()).is_some() {
-                return self.hasten_all(cx);
+        while self.deadline().is_some_and(|at| at <= cx.now)
+            && let Some(first) = self.held.first_entry()
+        {
+            match waiting(cx, first.key().1, *first.get()) {
+                Some(_) => self.hasten(cx),
+                None => _ = first.remove(),
             }
-            first.remove();
         }
     }
 
-    fn hasten_all<D: Disk>(&mut self, cx: &mut Context<D>) {
-        for ((_, key), fingerprint) in std::mem::take(&mut self.0) {
-            let Some(entry) = waiting(cx, key, fingerprint) else { continue };
+    fn hasten<D: Disk>(&mut self, cx: &mut Context<D>) {
+        let oldest = std::iter::from_fn(|| self.held.pop_first());
+        let found = oldest.filter_map(|((_, key), fingerprint)| Some((key, waiting(cx, key, fingerprint)?)));
+        for (key, entry) in Vec::from_iter(found.take(MOST_AT_ONCE)) {
             cx.tally.count("answers_hastened");
+            self.rested_at = self.rested_at.max(cx.now) + PACE;
             cx.custody.index.update(key, |entry| entry.lane = Lane::Emergency);
             if matches!(entry.place, Place::Leaving(_)) {
                 cx.custody.requeue(key);

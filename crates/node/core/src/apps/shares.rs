@@ -162,7 +162,8 @@ impl Ledger {
     /// Receipts have a pool, as calls by IP can earn them by the thousand.
     fn charge_receipt(&mut self, cost: f64) -> bool {
         let is_earned = self.account.receipts > 0;
-        self.account.receipts = self.account.receipts.saturating_sub(1);
+        // A call from a desk's own node earns nothing, and its answer must not use up a distant caller's.
+        self.account.receipts -= u32::from(is_earned && (self.needs_air || !self.is_desk));
         !self.needs_air
             || is_earned
                 && (self.is_desk
@@ -352,6 +353,18 @@ mod tests {
             send(&mut shares, 0, key, Kind::UrgentReceipt, 20).0 == Standing::Fresh
         });
         assert!((400..=512).contains(&urgent.count()));
+    }
+
+    #[test]
+    fn a_desks_answer_to_a_call_from_its_own_node_leaves_a_distant_callers_urgent() {
+        let (mut shares, desk) = (Shares::default(), Sender(1_u64.to_be_bytes()));
+        shares.desks.insert(desk);
+        shares.credit(START, desk);
+        let mut near = shares.ledger(START, desk, false, false);
+        near.charge(Kind::UrgentReceipt, 21);
+        shares.commit(&near);
+        let far = [(); 2].map(|()| send(&mut shares, 0, 1, Kind::UrgentReceipt, 21).0);
+        assert_eq!(far, [Standing::Fresh, Standing::Demoted]);
     }
 
     #[test]

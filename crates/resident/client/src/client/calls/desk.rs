@@ -19,6 +19,9 @@ const MOST_TICKETS: usize = 4;
 /// A bundle's age may be low by this much.
 const AGE_ERROR: Duration = Duration::from_secs(5);
 
+/// Where calls are late the air is full, so even their answers wait this long to share frames.
+const COMPANY_TIME: Duration = Duration::from_secs(12);
+
 /// An authentic call.
 struct Opened {
     id: CallId,
@@ -89,7 +92,7 @@ impl<S: Storage> Client<S> {
         let kind = if delivery.urgent { Kind::UrgentReceipt } else { Kind::Receipt };
         let envelope = self.seal_to_caller(opened.id, (opened.mailbox, &opened.secret), kind, answer);
         // The caller has been waiting since the call, so the answer is overdue by that time.
-        self.post_aged(envelope, opened.text.gateway, delivery.age.min(Call::ANSWER_OVERDUE));
+        self.post_aged(envelope, opened.text.gateway, delivery.age.min(Call::ANSWER_OVERDUE - COMPANY_TIME));
     }
 
     fn open_call(&self, now: Instant, delivery: &Delivery, whole: &[u8]) -> Result<Opened, Discard> {
