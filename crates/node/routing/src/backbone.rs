@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use harbor_carrier::Segment;
-use harbor_region::Plan;
+use harbor_region::{IslandId, Plan};
 
 type Pair = (u16, u16);
 
@@ -20,9 +20,10 @@ const TIE: f32 = 0.05;
 /// Any other pair adds one more sender to those who contend, and so counts as this many clashes.
 const STRAY: f32 = 2.0;
 
-/// For each member and each that it reaches, how much an exchange between them would be in the way.
-pub(crate) fn crowds(plan: &Plan, spec: &Segment) -> Vec<Vec<f32>> {
-    let Some(hearers) = &spec.hearers else { return Vec::new() };
+/// A tree of the chosen pairs. And for each member and each that it reaches, how much an exchange between them would be
+/// in the way.
+pub(crate) fn choose(plan: &Plan, spec: &Segment) -> (BTreeSet<Pair>, Vec<Vec<f32>>) {
+    let Some(hearers) = &spec.hearers else { return Default::default() };
     let heard = |member: u16| hearers[usize::from(member)].iter().copied();
     let hears = |a: u16, b: u16| a == b || hearers[usize::from(a)].binary_search(&b).is_ok();
     let island = |member: u16| plan.island_of(spec.members[usize::from(member)]);
@@ -78,5 +79,34 @@ pub(crate) fn crowds(plan: &Plan, spec: &Segment) -> Vec<Vec<f32>> {
         let stray = if chosen.contains(&pair) { 0.0 } else { STRAY };
         chosen.iter().map(|&other| clash(pair, other)).sum::<f32>() + stray + TIE * tie as f32 / 97.0
     };
-    members().map(|a| heard(a).map(|b| crowd(a, b)).collect()).collect()
+    let crowds = members().map(|a| heard(a).map(|b| crowd(a, b)).collect()).collect();
+    (spanning(&chosen, island), crowds)
+}
+
+/// Just enough of the pairs to join all the islands that they join, each by its shortest way to the most central.
+fn spanning(pairs: &BTreeSet<Pair>, island: impl Fn(u16) -> IslandId) -> BTreeSet<Pair> {
+    let mut borders = BTreeMap::<_, Vec<_>>::new();
+    for &(a, b) in pairs {
+        borders.entry(island(a)).or_default().push((island(b), (a, b)));
+        borders.entry(island(b)).or_default().push((island(a), (a, b)));
+    }
+    // Breadth first: each island that it reaches, with its depth and the pair that leads there.
+    let search = |root| {
+        let (mut found, mut seen, mut next) = (vec![(root, 0, None)], BTreeSet::from([root]), 0);
+        while let Some(&(from, depth, _)) = found.get(next) {
+            let new = borders[&from].iter().filter(|(to, _)| seen.insert(*to));
+            found.extend(new.map(|&(to, pair)| (to, depth + 1, Some(pair))));
+            next += 1;
+        }
+        found
+    };
+    let mut trees = Vec::from_iter(borders.keys().map(|&root| search(root)));
+    trees.sort_by_cached_key(|tree| tree.iter().map(|&(_, depth, _)| depth).sum::<usize>());
+    let mut joined = BTreeSet::new();
+    trees
+        .into_iter()
+        .flatten()
+        .filter(|&(island, ..)| joined.insert(island))
+        .filter_map(|(.., pair)| pair)
+        .collect()
 }

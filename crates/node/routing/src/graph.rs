@@ -1,6 +1,6 @@
 //! The contact graph: every carrier's segments in one list, and each node's ports on them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -47,6 +47,8 @@ pub(crate) struct Layout {
     pub ports: Range<u32>,
     /// The share of the other members that one shares its time with.
     pub overlap: f64,
+    /// Pairs of members that join the islands into a tree. Empty where all reach all.
+    pub border_pairs: BTreeSet<(u16, u16)>,
     /// For each member and each that it reaches, how much an exchange between them is in the way of others. Empty
     /// where all reach all.
     pub crowds: Vec<Vec<f32>>,
@@ -152,8 +154,16 @@ impl Graph {
         let pairs: usize = (0..spec.members.len()).map(reached).sum();
         let overlap = pairs as f64 / (others * spec.members.len()).max(1) as f64;
         self.size_limits.push(spec.largest_sealed_bytes);
-        let crowds = backbone::crowds(&self.plan, &spec);
-        let layout = Layout { spec, carrier, id, ports: first..self.ports.len() as u32, overlap, crowds };
+        let (border_pairs, crowds) = backbone::choose(&self.plan, &spec);
+        let layout = Layout {
+            spec,
+            carrier,
+            id,
+            ports: first..self.ports.len() as u32,
+            overlap,
+            border_pairs,
+            crowds,
+        };
         self.has_windows |= layout.window().is_some();
         self.fragile_ports += if layout.is_fragile() { layout.ports.len() } else { 0 };
         self.segments.push(layout);
@@ -236,6 +246,15 @@ impl Graph {
     pub(crate) fn hops_between(&self, a: NodeId, b: NodeId) -> impl Iterator<Item = Hop> {
         let hop = move |&from: &PortId| Some(Hop { from, to: self.port_in(b, self.port(from).segment)? });
         self.ports_of(a).iter().filter_map(hop)
+    }
+
+    /// The nodes to which a port hands whatever every island should get.
+    pub fn partners(&self, port: PortId) -> impl Iterator<Item = NodeId> {
+        let Layout { spec, ports, border_pairs, .. } = self.layout(port);
+        let me = (port.0 - ports.start) as u16;
+        let others =
+            border_pairs.iter().filter_map(move |&(a, b)| (a == me).then_some(b).or((b == me).then_some(a)));
+        others.map(|member| spec.members[usize::from(member)])
     }
 
     /// The ports that this one can send to.

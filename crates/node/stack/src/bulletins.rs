@@ -224,6 +224,6 @@ pub(crate) fn account(stats: &Stats, air_bytes: &mut BTreeMap<String, u64>) {
         let Some(news) = air_bytes.get_mut("news").filter(|_| bytes > 0) else { continue };
         let moved = bytes.min(*news);
         *news -= moved;
-        air_bytes.insert(purpose.to_owned(), moved);
+        *air_bytes.entry(purpose.to_owned()).or_default() += moved;
     }
 }

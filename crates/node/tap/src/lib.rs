@@ -1,15 +1,19 @@
 //! Stands between a node and a carrier, to add its [`Rider`]s' messages to the router's news and take them out again.
 
+mod express;
+
 use std::cell::RefCell;
 
 use bytes::Bytes;
-use harbor_bundle::{Bundle, Instant, Lane};
+use harbor_bundle::{Bundle, Instant, Kind, Lane};
 use harbor_carrier::{
     Arrival, Backlog, Carrier, Contact, ContactState, Event, Parcel, Queue, SegmentId, Ticket, Urgency,
     Verdict,
 };
 use harbor_region::NodeId;
 use harbor_routing::CarrierId;
+
+pub use express::Express;
 
 /// What waits for an idle segment leaves the last of the duty to mail.
 const MOST_SPENT: f64 = 0.75;
@@ -45,6 +49,14 @@ pub trait Rider {
     fn handle_hearsay(&mut self, _now: Instant, _way: Way, _from: NodeId, _message: &[u8]) {}
 
     fn handle_contact(&mut self, now: Instant, way: Way, state: ContactState);
+
+    /// Only one of a tap's riders may have any.
+    fn express(&mut self) -> Option<&mut Express> {
+        None
+    }
+
+    /// A message of its topic that was for this node alone.
+    fn handle_express(&mut self, _now: Instant, _from: NodeId, _message: &[u8]) {}
 }
 
 /// It lasts for one drive of the node.
@@ -65,9 +77,16 @@ impl<C: Carrier> Carrier for Tapped<'_, C> {
             !backlog.queues().iter().any(is_ahead) && self.carrier.spent(now, segment) < MOST_SPENT
         };
         let turns = turns(self.riders, self.id, is_idle);
-        let mut all =
-            WithRiders { backlog, riders: self.riders, id: self.id, turns, announcements: Vec::new() };
+        let mut all = WithRiders {
+            backlog,
+            riders: self.riders,
+            id: self.id,
+            turns,
+            announcements: Vec::new(),
+            queues: Vec::new(),
+        };
         all.merge();
+        all.join();
         self.carrier.drive(now, &mut all);
     }
 
@@ -82,6 +101,25 @@ impl<C: Carrier> Carrier for Tapped<'_, C> {
                         && rider.handle_message(self.now, (self.id, from.segment), from.peer, bytes)
                     {
                         continue;
+                    }
+                }
+                &Event::Arrived { arrival, from, ref bundle } if bundle.envelope.kind == Kind::Note => {
+                    let message = &bundle.envelope.sealed;
+                    if let Some(mut rider) = riders.find(|rider| message.first() == Some(&rider.topic())) {
+                        rider.handle_express(self.now, from.peer, message);
+                        self.carrier.settle(self.now, arrival, Verdict::Kept);
+                        continue;
+                    }
+                }
+                &(Event::Handed(ticket) | Event::Returned(ticket) | Event::Refused(ticket))
+                    if Express::owns(ticket) =>
+                {
+                    // The node makes nothing of this ticket, but drives the carrier again.
+                    for mut rider in riders {
+                        rider
+                            .express()
+                            .into_iter()
+                            .for_each(|it| it.end_handover(ticket, matches!(event, Event::Handed(_))));
                     }
                 }
                 Event::Hearsay { from, bytes } => {
@@ -135,6 +173,10 @@ fn turns(riders: &[&RefCell<dyn Rider>], id: CarrierId, is_idle: impl Fn(Segment
     turns
 }
 
+fn with_express<T>(riders: &[&RefCell<dyn Rider>], act: impl Fn(&mut Express) -> Option<T>) -> Option<T> {
+    riders.iter().find_map(|rider| act(rider.borrow_mut().express()?))
+}
+
 struct WithRiders<'a> {
     backlog: &'a mut dyn Backlog,
     riders: &'a [&'a RefCell<dyn Rider>],
@@ -142,6 +184,8 @@ struct WithRiders<'a> {
     turns: Vec<Turn>,
     /// Those and the node's, or none if there are none of those.
     announcements: Vec<(SegmentId, Urgency)>,
+    /// The node's and the express messages', or none if there are none of those.
+    queues: Vec<Queue>,
 }
 
 impl WithRiders<'_> {
@@ -150,6 +194,11 @@ impl WithRiders<'_> {
         if !self.announcements.is_empty() {
             self.announcements.extend(self.backlog.announcements());
         }
+    }
+
+    fn join(&mut self) {
+        self.queues =
+            with_express(self.riders, |it| Some(it.join(self.id, self.backlog.queues()))).unwrap_or_default();
     }
 
     fn ask_riders(&self, now: Instant, segment: SegmentId, most_bytes: usize) -> Option<Bytes> {
@@ -162,7 +211,7 @@ impl WithRiders<'_> {
 
 impl Backlog for WithRiders<'_> {
     fn queues(&self) -> &[Queue] {
-        self.backlog.queues()
+        if self.queues.is_empty() { self.backlog.queues() } else { &self.queues }
     }
 
     fn revision(&self) -> u64 {
@@ -170,11 +219,21 @@ impl Backlog for WithRiders<'_> {
     }
 
     fn take(&mut self, now: Instant, contact: Contact, lane: Lane, most_sealed_bytes: u32) -> Option<Parcel> {
-        self.backlog.take(now, contact, lane, most_sealed_bytes)
+        let parcel = self.backlog.take(now, contact, lane, most_sealed_bytes);
+        if self.queues.is_empty() {
+            return parcel;
+        }
+        let take = |express: &mut Express| express.take(self.id, contact, most_sealed_bytes);
+        let parcel = parcel.or_else(|| (lane == Lane::Emergency).then(|| with_express(self.riders, take))?);
+        self.join();
+        parcel
     }
 
     fn load(&mut self, now: Instant, ticket: Ticket) -> Option<Bundle> {
-        self.backlog.load(now, ticket)
+        match Express::owns(ticket) {
+            true => with_express(self.riders, |express| express.load(ticket)),
+            false => self.backlog.load(now, ticket),
+        }
     }
 
     fn announcements(&self) -> &[(SegmentId, Urgency)] {

@@ -1,5 +1,6 @@
 //! The whole system in virtual time: real apps, nodes, links and disks.
 
+mod alerts;
 mod astray;
 mod calls;
 mod fairness;

@@ -11,7 +11,7 @@ use harbor_bundle::{Instant, ResidentKey};
 use harbor_carrier::Urgency;
 use harbor_region::{NodeId, Plan};
 use harbor_routing::{Graph, PortId};
-use harbor_tap::Way;
+use harbor_tap::{Express, Way};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,7 @@ pub struct Spread {
     /// Those that are up.
     links: BTreeMap<Way, Link>,
     airs: BTreeMap<Way, (PortId, Air)>,
+    express: Express,
     due: Vec<(Way, Urgency)>,
     /// The channels on which a contact has come up since the driver last looked.
     answered: BTreeSet<Way>,
@@ -72,6 +73,7 @@ macro_rules! context {
     };
 }
 
+mod borders;
 mod rider;
 
 impl Spread {
@@ -94,6 +96,7 @@ impl Spread {
             hearsay,
             links,
             airs,
+            express: Express::default(),
             due,
             answered,
             revision: 0,
@@ -134,6 +137,8 @@ impl Spread {
                 );
             }
         }
+        // The carriers start afresh, and forget their tickets.
+        self.express.retain(|_, _| false);
         if self.shelf.plans.serial() <= Some(graph.plan().serial) {
             self.shelf.follow(graph.plan());
         }
@@ -308,6 +313,8 @@ impl Spread {
             let rivals = rivals(&self.graph, self.me, *port, heard_on);
             air.push(context!(self, now, *port), bulletin.id, rivals);
         }
+        self.send_over_borders(now, &bulletin);
+        heard_on.inspect(|&(_, sender)| self.hear_holder(sender, bulletin.id));
         Ok(())
     }
 }

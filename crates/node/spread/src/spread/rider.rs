@@ -5,7 +5,7 @@ use harbor_bundle::Instant;
 use harbor_carrier::{ContactState, SegmentId};
 use harbor_region::NodeId;
 use harbor_routing::CarrierId;
-use harbor_tap::{Precedence, Rider, Way};
+use harbor_tap::{Express, Precedence, Rider, Way};
 
 use super::Spread;
 use crate::air::Context;
@@ -20,7 +20,25 @@ impl Rider for Spread {
     }
 
     fn revision(&self) -> u64 {
-        self.revision
+        self.revision + self.express.revision()
+    }
+
+    fn express(&mut self) -> Option<&mut Express> {
+        Some(&mut self.express)
+    }
+
+    fn handle_express(&mut self, now: Instant, from: NodeId, bytes: &[u8]) {
+        let Some(Message::Symbol(symbol)) = Message::decode(bytes) else { return };
+        let id = symbol.id;
+        self.deadline = Some(now);
+        if !self.shelf.knows(id)
+            && let Progress::Whole(bulletin) = self.assemblies.add(now, symbol)
+        {
+            self.assemblies.forget(id);
+            let taken = self.shelf.take(now, bulletin);
+            _ = self.pass_on(now, taken, None);
+        }
+        self.hear_holder(from, id);
     }
 
     fn announce(&self, carrier: CarrierId, add: &mut dyn FnMut(SegmentId, Precedence)) {
@@ -48,7 +66,8 @@ impl Rider for Spread {
             (None, ..) => return false,
             (Some(Message::Symbol(symbol)), ..) => return self.hear_symbol(now, way, from, symbol),
             (Some(Message::Summary(summary)), Some((port, air)), _) => {
-                air.hear_summary(context!(self, now, *port), from, &summary)
+                air.hear_summary(context!(self, now, *port), from, &summary);
+                summary.alerts.iter().for_each(|&id| self.hear_holder(from, id));
             }
             (Some(Message::Summary(summary)), _, Some(link)) => {
                 link.hear_summary(now, &summary, &mut self.shelf)
@@ -99,6 +118,7 @@ impl Spread {
         let (id, length) = (symbol.id, symbol.length as usize);
         if let Some((port, air)) = self.airs.get_mut(&way) {
             air.hear_symbol(context!(self, now, *port), from, id);
+            self.hear_holder(from, id);
         }
         if self.shelf.knows(id) {
             return true;

@@ -1,0 +1,48 @@
+//! Alerts on one frequency, where each island hears only the next.
+
+use harbor_region::NodeId;
+use harbor_scenario::{Action, MessageId, Notice, What};
+
+use crate::story::*;
+
+/// Eight islands of two gateways in a row. Ann's desk is at one end, and Cai at the other.
+fn coast(range_km: f64, loss: f64) -> Story {
+    let links = Vec::from_iter((0..8).map(|island| (2 * island, 2 * island + 1, WIFI)));
+    let mut story = Story::new([0, 1], &links, &[&Vec::from_iter(0..16)]);
+    (story.region.channels[0].range_km, story.region.channels[0].loss) = (Some(range_km), loss);
+    story.desks = vec![ANN];
+    story
+}
+
+/// How long each of ten alerts, ten minutes apart, takes to reach Cai.
+fn waits_s(mut story: Story) -> Vec<u64> {
+    for number in 1..=10 {
+        let text =
+            format!("Warning {number}. {}", "The sea wall has failed, so go to the school. ".repeat(7));
+        story.at(600 * number, Action::Alert(Notice { id: MessageId::Number(number), from: ANN, text }));
+    }
+    let outcome = story.play(3 * HOUR_S, &["alert_unshown=0"]);
+    let waits = outcome.history.iter().filter_map(|event| match event.what {
+        What::Alerted { id: MessageId::Number(number), resident: CAI, .. } => {
+            Some(event.at.as_secs() - 600 * number)
+        }
+        _ => None,
+    });
+    waits.collect()
+}
+
+#[test]
+fn an_alert_is_handed_over_each_border_although_a_third_of_all_frames_are_lost() {
+    let waits = waits_s(coast(1.5, 0.33));
+    assert!(waits.len() == 10 && waits.iter().all(|&wait| wait < 40), "{waits:?}");
+}
+
+#[test]
+fn an_alert_goes_round_a_border_whose_pair_is_dead() {
+    for dead in [7, 8] {
+        let mut story = coast(2.5, 0.0);
+        story.at(30, Action::Kill(vec![NodeId(dead)]));
+        let waits = waits_s(story);
+        assert!(waits.len() == 10 && waits.iter().all(|&wait| wait < 40), "{waits:?}");
+    }
+}
