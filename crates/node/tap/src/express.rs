@@ -1,12 +1,13 @@
 //! A rider's messages for one neighbour each, which a carrier hands over as it does emergencies: with a request that
 //! clears the way, and repeats until there is an answer. No node takes custody of them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::app::BulletinId;
 use harbor_bundle::{Budget, Bundle, Envelope, Instant, Kind, Lane, Lifetime, Mailbox, Route};
-use harbor_carrier::{Contact, Due, Parcel, Queue, Ticket};
+use harbor_carrier::{Contact, ContactState, Due, Parcel, Queue, Ticket};
 use harbor_region::NodeId;
 use harbor_routing::CarrierId;
 
@@ -18,6 +19,8 @@ const MOST_TRIES: u32 = 3;
 #[derive(Default)]
 pub struct Express {
     letters: Vec<Letter>,
+    /// The contacts that are not up. Polling a dead one would leave broadcasts no lull in which to go round it.
+    doubted: BTreeMap<(CarrierId, Contact), ContactState>,
     serial: u32,
     revision: u64,
 }
@@ -46,6 +49,9 @@ impl Express {
         message: Bytes,
     ) {
         let contact = Contact { segment, peer };
+        if self.doubted.get(&(carrier, contact)) == Some(&ContactState::Down) {
+            return;
+        }
         self.letters.push(Letter { about, carrier, contact, message, since: now, ticket: None, tries: 0 });
         self.revision += 1;
     }
@@ -54,6 +60,31 @@ impl Express {
     pub fn retain(&mut self, is_wanted: impl Fn(NodeId, BulletinId) -> bool) {
         let needless = self.letters.extract_if(.., |letter| !is_wanted(letter.contact.peer, letter.about));
         self.revision += needless.count() as u64;
+    }
+
+    /// The carriers start afresh, with no tickets and no doubts.
+    pub fn restart(&mut self) {
+        self.retain(|_, _| false);
+        self.doubted.clear();
+    }
+
+    pub(crate) fn handle_contact(&mut self, carrier: CarrierId, contact: Contact, state: ContactState) {
+        match state {
+            ContactState::Up => _ = self.doubted.remove(&(carrier, contact)),
+            _ => _ = self.doubted.insert((carrier, contact), state),
+        }
+        if self.letters.iter().any(|letter| (letter.carrier, letter.contact) == (carrier, contact)) {
+            self.letters.retain(|letter| {
+                state != ContactState::Down || (letter.carrier, letter.contact) != (carrier, contact)
+            });
+            self.revision += 1;
+        }
+    }
+
+    fn is_ready(&self, letter: &Letter, carrier: CarrierId) -> bool {
+        letter.carrier == carrier
+            && letter.ticket.is_none()
+            && !self.doubted.contains_key(&(carrier, letter.contact))
     }
 
     pub fn revision(&self) -> u64 {
@@ -68,9 +99,7 @@ impl Express {
     /// The node's queues with these behind its own emergencies, or none if no message waits.
     pub(crate) fn join(&self, carrier: CarrierId, node: &[Queue]) -> Vec<Queue> {
         let mut queues = Vec::new();
-        for letter in
-            self.letters.iter().filter(|letter| letter.carrier == carrier && letter.ticket.is_none())
-        {
+        for letter in self.letters.iter().filter(|letter| self.is_ready(letter, carrier)) {
             if queues.is_empty() {
                 queues.extend(node);
             }
@@ -91,9 +120,8 @@ impl Express {
     }
 
     pub(crate) fn take(&mut self, carrier: CarrierId, contact: Contact, most_bytes: u32) -> Option<Parcel> {
-        let is_next = |it: &&mut Letter| (it.carrier, it.contact, it.ticket) == (carrier, contact, None);
-        let letter =
-            self.letters.iter_mut().find(is_next).filter(|it| it.message.len() as u32 <= most_bytes)?;
+        let place = self.letters.iter().position(|it| it.contact == contact && self.is_ready(it, carrier))?;
+        let letter = Some(&mut self.letters[place]).filter(|it| it.message.len() as u32 <= most_bytes)?;
         (self.serial, self.revision) = (self.serial.wrapping_add(1), self.revision + 1);
         let ticket = *letter.ticket.insert(Ticket(u64::from(self.serial) << 32 | u64::from(u32::MAX)));
         let (sealed_bytes, due) = (letter.message.len() as u32, Due::at(letter.since));

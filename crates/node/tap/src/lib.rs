@@ -128,8 +128,12 @@ impl<C: Carrier> Carrier for Tapped<'_, C> {
                         it.handle_hearsay(self.now, (self.id, from.segment), from.peer, bytes)
                     });
                 }
-                Event::Changed(contact, state) => riders
-                    .for_each(|mut rider| rider.handle_contact(self.now, (self.id, contact.segment), *state)),
+                &Event::Changed(contact, state) => {
+                    for mut rider in riders {
+                        rider.handle_contact(self.now, (self.id, contact.segment), state);
+                        rider.express().into_iter().for_each(|it| it.handle_contact(self.id, contact, state));
+                    }
+                }
                 _ => {}
             }
             return Some(event);

@@ -137,8 +137,7 @@ impl Spread {
                 );
             }
         }
-        // The carriers start afresh, and forget their tickets.
-        self.express.retain(|_, _| false);
+        self.express.restart();
         if self.shelf.plans.serial() <= Some(graph.plan().serial) {
             self.shelf.follow(graph.plan());
         }
