@@ -57,6 +57,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [hidden-terminals](hidden-terminals.md): A schedule against contention, where senders can't hear each other
 - [turns](turns.md): Whose texts go next on a crowded channel
 - [short-frames](short-frames.md): Shortening the frames around an emergency
+- [lost-frames](lost-frames.md): Where an emergency's time goes, and what a lost frame costs it
 - [loss-repair](loss-repair.md): Resending against erasure coding
 - [scarce-duty](scarce-duty.md): Channels with 1% duty
 - [duty-record](duty-record.md): Keeping within the duty limit across a crash

@@ -79,3 +79,7 @@ more. `storm-long` needs a fifth less to reach 2,300 s on the grid, and channel 
 `storm` on the grid ends 570 s after the fiber returns. Its channels are full until about 650 s with texts that were on their way, and photos and receipts follow. At 9929fcf it ended with 1 to 10 messages
 unshown and 126 to 623 unsettled. In the one run that we traced, nearly all of those were receipts for residents of radio nodes. We guessed that they were only waiting for company. Sending them at once on an
 idle channel left 297 and 263 unsettled on two seeds, against 357 and 163, so that rule was not kept.
+
+They were waiting for duty. Receipts and bulk leave twelve times what texts took in the last five minutes, so they stood still for five minutes after the last text, and for up to four more until that wait was reviewed.
+The forecast is now also held to what the whole channel carried in the last minute. Seeds 52 to 54 then settled by 815 s, where 52 had ended with 19 unsettled. With no forecast and no wait for company, it settled at 771 s.
+In `storm-third` on the grid and two coasts, the texts' p99 went from 1,813, 1,783 and 1,938 s to 1,789, 1,712 and 2,029 s.
