@@ -197,3 +197,20 @@ fn an_urgent_receipt_is_kept_out_of_an_rnode_until_emergencies_pause() {
     assert_eq!(receipt.map(|id| rig.wait_of(id)), Some(None));
     rig.finish(secs(30));
 }
+
+#[test]
+fn noise_that_never_stops_holds_an_emergency_back_only_for_a_while() {
+    let mut rig = row(3, Some(1.5), 1);
+    let emergency = rig.bundle(1, Kind::Emergency, 50);
+    let id = emergency.envelope.id();
+    for tick in 0..20 {
+        let now = rig.now;
+        rig.radio(0).handle_modem(now, ChannelId(0), ModemEvent::Garbled);
+        if tick == 0 {
+            rig.submit(0, emergency.clone());
+        }
+        rig.drive(0);
+        rig.run(millis(400));
+    }
+    assert!(rig.wait_of(id).is_some_and(|wait| wait > secs(1) && wait < secs(3)), "{:?}", rig.wait_of(id));
+}
