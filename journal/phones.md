@@ -86,3 +86,4 @@ A text takes three commits and two round trips to the gateway, and we kept them 
 Building the engine with `opt-level = "z"` saves 88 kB of 1,164, which is 0.14 s of a first load. It was not taken, as it would slow all the cryptography by an amount that we did not measure.
 
 The brake was weaker than we thought. Stopping the browser for three quarters of the time slowed a loop 2.5 to 2.7 times on a quiet machine, so the measurement now finds its own setting.
+At that weaker setting and on a quiet machine, the work above took the start from 2.32 s to 0.52 s (1.18 s for the engine's own list), and Saved from 143 to 104 ms on a walk-up phone and from 132 to 100 ms on a prepared one.

@@ -33,7 +33,7 @@ A text makes two round trips, so downloads cost it 50 ms or more.
 | design | result |
 | --- | --- |
 | A target of 4 ms and a least window of two segments, on every link | Fine in the window's model. With real sockets at 5 Mbit/s and 30 ms, the median queue grew from 19 to 47 ms, and a phone beside stalled readers took 2.8 s. We believe that the kernel's smoothed round trip made our own queue look like somebody else's |
-| The target and the least window follow the round trip, from 4 ms and two segments up to the old values | Chosen. Beside 50 downloads a near phone's text took no longer, and a phone 30 ms away still meets a queue of about 30 ms |
+| The target and the least window follow the round trip, from 4 ms and two segments up to the old values | Chosen. Beside 50 downloads a near phone's text took no longer in one quiet run and 33 ms longer in another, where it had taken 96 ms longer. A phone 30 ms away still meets a queue of about 30 ms |
 
 The short window uncovered an old fault. One phone's requests were served in the order of its connections, so its worker's script waited 2 s behind the engine. Now the least that is left goes first.
 
