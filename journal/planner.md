@@ -62,3 +62,12 @@ a gain of 44%, and whole storms 49%.
 The first rule called a modem spent at 75% of its allowance. With one modem at 1% duty and 549 bundles behind it, that blamed the channel, which was full for
 128 s of an hour's wait: the node was pacing itself below the mark. A mark of 60% blamed the modems on the other side. Now a modem also counts as held by duty when it has spent
 35% while its channel has time to spare, and limits are ranked by how long they were full times the queue behind them.
+
+## A round less, and a lucky baseline
+
+The shore took 11 minutes on 8 cores: four shortened storms in a row, and then a whole one. The baseline is now played beside the first round, as nothing needs it until that ends. The rest of the gain is the simulator's, and that of the nodes, which have less to do.
+
+On one build no candidate on the shore gained 3%, and the plan was empty. A few commits later, the five gained 8 to 14%. We did not trace it, and suspect a lucky baseline, as additions that can't do harm have scored up to 6% worse than none.
+So a first round with no gain is followed by one with the next five. The same noise is in each gain on the page, so trust the whole storm's figures above them.
+
+Ending the whole storm at its last text might save another fifth, but the page would lose its count of photos, so we did not.
