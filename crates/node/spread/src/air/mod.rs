@@ -33,6 +33,9 @@ use crate::wire::{Message, Summary, Wanted};
 
 /// For this long a leaf's requests wait for a lull, as routine news does.
 const LEAF_PATIENCE: Duration = Duration::from_secs(30);
+/// A collision makes all members lack the same symbol, and a modem can't take a request back. So they ask at a rate that
+/// lets the first be heard before many more have followed.
+const REQUESTS_EACH_FRAME: u32 = 2;
 const MOST_TRIES: u32 = 5;
 /// A neighbour whose summary stays behind can have this node repeat its own only so often.
 const PROVOKED_EVERY: Duration = Duration::from_secs(120);
@@ -50,6 +53,8 @@ pub struct Air {
     room_bytes: usize,
     /// About how long a full frame takes.
     frame: Duration,
+    /// The time over which members spread their requests.
+    scatter: Duration,
     /// See [`is_leaf`].
     is_leaf: bool,
     offers: Vec<Offer>,
@@ -101,10 +106,11 @@ impl Air {
         // The mean, as that will do.
         let pairs = segment.hearers.as_ref().map(|all| all.iter().map(Vec::len).sum::<usize>());
         let neighbours = pairs.map_or(segment.members.len() - 1, |pairs| pairs / segment.members.len());
-        let trickle = Trickle::new(now, frame, neighbours as u32, rng.random());
+        let trickle = Trickle::new(now, frame, neighbours as u32, segment.hearers.is_none(), rng.random());
         Self {
             room_bytes,
             frame,
+            scatter: frame * neighbours as u32 / REQUESTS_EACH_FRAME,
             is_leaf,
             offers,
             requests,
@@ -160,7 +166,8 @@ impl Air {
         let request = first_due.map(|at| flash_if(!self.is_leaf || now - at >= LEAF_PATIENCE));
         let summary = self.trickle.is_due(now).then(|| {
             flash_if(
-                self.trickle.is_starting || !self.is_leaf && self.trickle.is_eager() && shelf.has_news(now),
+                self.trickle.is_starting
+                    || !self.is_leaf && self.trickle.is_pressing() && shelf.has_news(now),
             )
         });
         [offer.map(|length| flash_if(!is_large(length))), request, summary].into_iter().flatten().min()

@@ -66,8 +66,7 @@ impl Air {
         let Some(mut fountain) = Fountain::new(bulletin, self.room_bytes) else { return };
         fountain.skip(cx.rng.random());
         let count = fountain.count();
-        let symbols =
-            if symbols == 1 { 1 } else { with_spare(if symbols == 0 { count } else { symbols.min(count) }) };
+        let symbols = with_spare(if symbols == 0 { count } else { symbols.min(count) });
         self.offers.push(Offer { fountain, symbols, at, is_asked: election.is_none(), election });
     }
 

@@ -39,7 +39,7 @@ impl Air {
         let is_answered = |it: &Request| matches!(it.wanted, Wanted::PlanAfter(_)) && it.holder == holder;
         self.requests.retain(|it| it.wanted != Wanted::Bulletin(id) && !is_answered(it));
         let patience = self.frame * if is_large(length) { LARGE_PATIENCE_FRAMES } else { PATIENCE_FRAMES };
-        let at = cx.now + patience.mul_f64(1.0 + cx.rng.random::<f64>());
+        let at = cx.now + patience + patience.max(self.scatter).mul_f64(cx.rng.random());
         self.ask(Request { wanted: Wanted::Bulletin(id), holder, symbols, patience, at, tries: 0 });
     }
 
@@ -77,7 +77,8 @@ impl Air {
                     && (symbols == 0 || (1..=symbols).contains(&it.symbols))
             };
             for request in self.requests.iter_mut().filter(will_do) {
-                request.at = request.at.max(cx.now + request.patience.mul_f64(1.0 + cx.rng.random::<f64>()));
+                let wait = request.patience + request.patience.max(self.scatter).mul_f64(cx.rng.random());
+                request.at = request.at.max(cx.now + wait);
             }
             return;
         }

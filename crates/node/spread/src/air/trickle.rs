@@ -6,8 +6,10 @@ use harbor_bundle::Instant;
 
 /// The first interval, in frames. A bulletin's own symbols are over by its second half.
 const SHORTEST_FRAMES: u32 = 8;
-/// Doubling would spend more on summaries than on the alert.
-const GROWTH: u32 = 4;
+/// How the intervals grow, and for how many a new bulletin's summary may interrupt a wave of emergencies. Where all hear
+/// each other one speaks for all, so that can go on for five minutes. Elsewhere it would cost more than the alert.
+const ALL_HEAR: [u32; 2] = [2, 6];
+const SOME_HIDDEN: [u32; 2] = [4, 2];
 const LONGEST: Duration = Duration::from_secs(1200);
 /// So many intervals follow every start and reset, in case one summary is lost.
 const EAGER_ROUNDS: u32 = 2;
@@ -19,6 +21,8 @@ pub const REDUNDANCY: u32 = 2;
 pub struct Trickle {
     shortest: Duration,
     neighbours: u32,
+    growth: u32,
+    pressing_rounds: u32,
     round: u32,
     /// `None` once it is silent.
     ends_at: Option<Instant>,
@@ -31,11 +35,14 @@ pub struct Trickle {
 
 impl Trickle {
     /// `luck` is from 0 to 1, here and below.
-    pub fn new(now: Instant, frame: Duration, neighbours: u32, luck: f64) -> Self {
+    pub fn new(now: Instant, frame: Duration, neighbours: u32, all_hear: bool, luck: f64) -> Self {
+        let [growth, pressing_rounds] = if all_hear { ALL_HEAR } else { SOME_HIDDEN };
         let shortest = frame * SHORTEST_FRAMES;
         let mut trickle = Self {
             shortest,
             neighbours,
+            growth,
+            pressing_rounds,
             round: 0,
             ends_at: None,
             speaks_at: None,
@@ -48,7 +55,7 @@ impl Trickle {
     }
 
     fn interval(&self) -> Duration {
-        self.shortest.saturating_mul(GROWTH.saturating_pow(self.round)).min(LONGEST.max(self.shortest))
+        self.shortest.saturating_mul(self.growth.saturating_pow(self.round)).min(LONGEST.max(self.shortest))
     }
 
     /// How long it waits for the channel before it chooses another time. About one neighbour waits at any moment.
@@ -93,8 +100,8 @@ impl Trickle {
         }
     }
 
-    pub fn is_eager(&self) -> bool {
-        self.round < EAGER_ROUNDS
+    pub fn is_pressing(&self) -> bool {
+        self.round < self.pressing_rounds
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
