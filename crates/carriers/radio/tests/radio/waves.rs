@@ -214,3 +214,16 @@ fn noise_that_never_stops_holds_an_emergency_back_only_for_a_while() {
     }
     assert!(rig.wait_of(id).is_some_and(|wait| wait > secs(1) && wait < secs(3)), "{:?}", rig.wait_of(id));
 }
+
+#[test]
+fn an_rnode_asks_after_a_long_emergency_and_repeats_a_short_one() {
+    for (sealed_bytes, repeats) in [(40, true), (150, false)] {
+        let mut rig = Rig::pair_of(ModemKind::RNode, 1, 0.0);
+        rig.meddler = Some(Box::new(|node, frame, _| Vec::from_iter((node != 0).then_some(frame))));
+        rig.send(0, 1, Kind::Emergency, sealed_bytes);
+        rig.run(secs(6));
+        rig.meddler = None;
+        rig.finish(secs(30));
+        assert_eq!(rig.frames.iter().filter(|sent| sent.frame.len() > sealed_bytes).count() > 1, repeats);
+    }
+}

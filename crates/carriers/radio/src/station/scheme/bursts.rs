@@ -25,6 +25,8 @@ const PERSISTENCE_SLOTS: u32 = 8;
 const WAITS_FOR_ANSWER: f64 = 2.5;
 /// Once the modem has an urgent receipt, that contends as an emergency does. So it waits for a lull of this length.
 const LULL_EXCHANGES: u32 = 2;
+/// In a wave an answer is often only late, and repeats of more than so many control frames would fill the channel.
+const CHEAP_TO_REPEAT: f64 = 3.5;
 /// The modem needs room for a turn's poll, and for an answer.
 const SPARE_FRAMES: u32 = 2;
 
@@ -112,8 +114,8 @@ impl Scheme for Bursts {
         Duration::ZERO
     }
 
-    /// Winning the channel costs more than any frame.
-    fn repeats_unasked(&self, _: &Timing, _: Lane, _: Duration) -> bool {
-        true
+    /// Winning the channel costs more than most frames.
+    fn repeats_unasked(&self, timing: &Timing, lane: Lane, airtime: Duration) -> bool {
+        !lane.is_urgent() || airtime < timing.control.mul_f64(CHEAP_TO_REPEAT)
     }
 }
