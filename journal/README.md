@@ -44,6 +44,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [texts-in-a-storm](texts-in-a-storm.md): What bounds the waits of ordinary texts
 - [searching](searching.md): Bundles that lost their way
 - [loops](loops.md): A budget of hops against loops
+- [rules](rules.md): Turning each rule of routing and recovery off in turn
 - [border-pairs](border-pairs.md): One pair of modems for each border on a shared frequency
 - [spreading](spreading.md): Getting alerts and plans to every node
 - [health](health.md): Health reports over the radios

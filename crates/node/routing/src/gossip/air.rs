@@ -31,7 +31,7 @@ const FAR_SURPRISE: f64 = 1.5;
 const MOST_LOADS: usize = 12;
 /// Prices wait about this long for other traffic to ride on.
 const LINGER: Duration = Duration::from_secs(60);
-/// About what a carrier adds to a message that rides with other traffic, as most that a node hears do.
+/// About what a carrier adds to a message that rides with other traffic.
 const RIDING_BYTES: f64 = 8.0;
 
 /// A fact that a metered segment should hear again.
