@@ -26,6 +26,9 @@ One history says little, as any change redraws it. So each design was played on 
 Fresh seed 12010674 was worse than late. A sender's excess was held again whenever it was routed again. A closing window gave it back, the hold lasted as long as the window's period,
 and it was let out in the last two seconds of every call until it expired. It is now held once.
 
+12045540 never arrived either, in 221bba6 too. A keeper's small store was 71% full with the mail of someone who had left, and refused a photo that it had only to pass on to the next gateway.
+A bundle that can leave at once may use the reserve, and that now includes one that a keeper forwards.
+
 Hours until all had settled, with `harbor faults --replay`, and with 11 more seeds in `trial.toml`:
 
 | trial | 221bba6 | now | 11 more seeds |

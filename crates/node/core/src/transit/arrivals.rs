@@ -67,7 +67,13 @@ impl Transit {
         } else {
             let journey = Journey { target, lane, sealed_bytes: bundle.envelope.sealed.len() as u32 };
             let can_leave = || match target == cx.me {
-                true => cx.directory.is_attended(to),
+                // A keeper passes mail on to a resident who is elsewhere.
+                true => {
+                    cx.directory.is_attended(to)
+                        || cx.directory.claimants(to).any(|claimant| {
+                            cx.routes.is_flowing(now, Journey { target: claimant.at, ..journey })
+                        })
+                }
                 false => cx.routes.is_flowing(now, journey),
             };
             let (held, budget) = (cx.custody.index.len(), bundle.route.budget);
