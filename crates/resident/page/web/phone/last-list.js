@@ -12,6 +12,8 @@ import { SITE, isWalkUp } from "./way.js";
 
 /** More than a phone's screen holds. */
 const MOST_ROWS = 12;
+/** Of the stored rows. Those of another are not shown. */
+const VERSION = 1;
 /** The name of both the cache and its one entry. */
 const NAME = `${SITE}last-list`;
 
@@ -33,8 +35,9 @@ async function showLast() {
   const isBlank = () => !hasStarted() && !byId("trouble").textContent && !openKey();
   const text = await (await caches.match(NAME, { cacheName: NAME }))?.text();
   if (!text) return;
-  /** @type {{language: string, rows: Row[]}} */
+  /** @type {{version: number, language: string, rows: Row[]}} */
   const last = JSON.parse(text);
+  if (last.version !== VERSION) return;
   if (last.language !== language && isBlank()) await setLanguage(last.language);
   if (!isBlank()) return;
   drawChats(last.rows);
@@ -43,12 +46,13 @@ async function showLast() {
 }
 
 if (!isWalkUp && globalThis.caches) {
-  // Another version's rows may not fit. The true ones follow in any case.
+  // The true rows follow in any case.
   showLast().catch(() => {});
   onChats((rows) => {
     // "5:30 PM" would be untrue on another day.
     const top = rows.slice(0, MOST_ROWS).map((row) => ({ ...row, time: "" }));
-    wanted = status().room === "ample" && top.length > 0 ? JSON.stringify({ language, rows: top }) : "";
+    const isKept = status().room === "ample" && top.length > 0;
+    wanted = isKept ? JSON.stringify({ version: VERSION, language, rows: top }) : "";
     keep();
   });
 }
