@@ -15,9 +15,8 @@ use crate::graph::{Graph, PortId};
 /// What a budget that is full adds to a port's price, in idle hops: for texts, and for receipts and bulk.
 const TEXTS_PRICE: f64 = 20.0;
 const REST_PRICE: f64 = 2.0;
-/// Duty that is spent stays so for an hour, so its price starts to rise early. A queue for time drains in minutes.
-const DUTY_POWER: i32 = 2;
-const TIME_POWER: i32 = 4;
+/// A budget that is half used is worth one hop more. With a lower power, detours take more air than they save.
+const POWER: i32 = 4;
 /// A segment's time counts as full with this much work waiting.
 const FULL_S: f64 = 1000.0;
 /// The share of its duty that a carrier lets texts use. The rest is kept for emergencies.
@@ -103,8 +102,7 @@ impl Load {
     /// `shared_s` is what waits at all the ports that share its time.
     pub fn quote(&self, segment: &Segment, tier: Tier, shared_s: f64) -> Quote {
         let dearest = if tier == Tier::Rest { REST_PRICE } else { TEXTS_PRICE };
-        let price =
-            |used: f64| 1.0 + dearest * (used.powi(DUTY_POWER) + (shared_s / FULL_S).powi(TIME_POWER));
+        let price = |used: f64| 1.0 + dearest * (used.powi(POWER) + (shared_s / FULL_S).powi(POWER));
         let Capacity::Metered { duty: Some(duty) } = segment.capacity else {
             return Quote { price: price(0.0), wait_s: shared_s };
         };

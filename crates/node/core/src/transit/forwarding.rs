@@ -24,7 +24,7 @@ const SLICE: usize = 4096;
 const NO_ROUTE_REST: Duration = Duration::from_secs(600);
 
 /// For each metered hop that lies ahead of a bundle that is not urgent.
-const HEAD_START: Duration = Duration::from_secs(30);
+const HEAD_START: Duration = Duration::from_secs(15);
 
 /// What binds a bundle that a neighbour has handed over by this port.
 #[derive(Clone, Copy)]
