@@ -54,7 +54,7 @@ A deputy that asks the sender for its tag would need no extra bytes, and two mor
 
 ## One frequency
 
-The same thinning of `storm-third` on `mesh`, 16 runs, with a standard error of 1 to 1.6 s. All of the worst runs began alike: a border's queue grew in the first seconds after the cut, when lone news and frames sent without a request spoiled each other.
+Thinned `storm-third` on `mesh`, but with a sixth of its other messages, 16 runs, with a standard error of 1 to 1.6 s. All of the worst runs began alike: a border's queue grew in the first seconds after the cut, when lone news and frames sent without a request spoiled each other.
 
 | design, seeds 101 to 108 | mean p99, s | worst |
 | --- | --- | --- |
@@ -70,6 +70,18 @@ The same thinning of `storm-third` on `mesh`, 16 runs, with a standard error of 
 
 On seeds 81 to 88, from 9.6 s: deputies among hidden terminals gave 9.4, and unread answers 9.3. The first slot for whoever has just answered gave 9.6, a shorter back-off after three misses 10.1, and another pair of modems after three misses 13.7.
 
+Whole storms then showed another cause. A gateway between three borders hears more than its neighbours do. Its slot came later than theirs, and each collision that it heard renewed its wait, so it made two tries in 21 s.
+
+| whole `storm-third`, seeds 101 to 108, 16 runs | mean p99, s | worst |
+| --- | --- | --- |
+| The design above | 12.7 | 27 |
+| The first slot for whoever has just answered | 12.4 | 25 |
+| A first slot after 1 s without a try | 11.6 | 21 |
+| No keeping off after noise, after 1.5 s without a try | 11.0 | 21 |
+| **Both, after two frames' time (chosen)** | 10.7 | 20 |
+
+The last also took thinned seeds 81 to 88 from 9.6 to 8.7 s, and eight coasts from 5.3 to 5.0 s.
+
 ## An RNode
 
 Once an RNode has a receipt, that contends as an emergency does. Receipts took 30% of the air in a wave, so they now wait for a lull. Six thinned storms on the grid:
@@ -79,6 +91,28 @@ Once an RNode has a receipt, that contends as an emergency does. Receipts took 3
 | None | 23.9 | 22 |
 | 2 (chosen) | 19.1 | 47 |
 | 5 | 16.5 | 91 |
+
+Whole seed 1 still took 43 s. A gateway's window grows with its own airtime, so its answers came late, and repeats kept its channel 95% full for most of a minute. On thinned seeds 1 to 3, six runs each:
+
+| after a missed answer | emergency p99, s |
+| --- | --- |
+| Repeat | 20.4 |
+| Wait longer for each next answer | 31.5 |
+| Repeat two slots later for each miss | 19.8 |
+| Ask, if the frame is over 0.33 s (chosen) | 17.8 |
+
+## Whole storms
+
+| | seeds | at | p99, s | at 221bba6 or just before |
+| --- | --- | --- | --- | --- |
+| `storm`, `grid` | 101 to 106 | 7b291a2 | 2.6, 3.2, 3.1, 3.7, 2.9, 2.8 | 3.76 on average |
+| The same on 750 processes, on a machine at five times its cores' load | 101 | afe8fc9 | 3.5 | 3.5 to 5.0 |
+| `calls`, `grid` | 101 to 106 | 7b291a2 | 2.7, 2.3, 1.9, 2.8, 2.4, 2.0 | 2.87 |
+| `storm`, `shore` | 101 to 106 | 4738430 | 4.4, 3.4, 5.2, 4.3, 3.1, 3.8 | 4.5 |
+| `storm-third`, `mesh` | 101 to 106 | 4738430 | 17.8, 13.4, 10.2, 5.8, 14.1, 7.3 | 15.8 |
+| `storm`, `grid`, `rnode` | 1 to 3 | afe8fc9 | 16.6, 16.3, 23.0 | 20 to 36 |
+
+The rules for one frequency and the RNode were chosen with these seeds in view. Emergencies' receipts took 21 to 25 s on five of the grids and 38 s on one, and 19 to 52 s on the coasts.
 
 ## What bounds it
 

@@ -44,3 +44,20 @@ measure first, and `harbor radio test` ends by saying whether the slots fit. Mes
 
 The same commit and seed 1 gave 5.0 s in `harbor run`, with the real driver in 750 processes on a shared 32-core VM at a load of about 100.
 Thirteen messages were still unshown when that run ended at 900 s.
+
+[Deputies](lost-frames.md) rest on sensing too, so we took the table again at 4738430. These storms have all of the emergencies and a twelfth of the other messages.
+
+| doubled | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| Nothing | 2.9 | 3.0 | 2.9 |
+| `sense` | 8.7 | 7.6 | 21.2 |
+| `key-up` | 2.9 | 3.3 | 2.9 |
+| `key-up-byte` | 2.9 | 3.1 | 3.1 |
+| `key-up-jitter` | 2.8 | 3.2 | 3.0 |
+| `clear` | 2.9 | 3.5 | 3.1 |
+| `clear-jitter` | 2.9 | 2.9 | 3.1 |
+| `cable` | 2.8 | 3.2 | 4.3 |
+| `cable-byte` | 2.9 | 3.1 | 3.3 |
+| `cable-jitter` | 3.0 | 3.2 | 2.9 |
+
+Sensing is still the one that matters. With it doubled, seeds 51 to 54 gave 5.5 s with deputies and 7.5 s without.

@@ -82,4 +82,5 @@ idle channel left 297 and 263 unsettled on two seeds, against 357 and 163, so th
 
 They were waiting for duty. Receipts and bulk leave twelve times what texts took in the last five minutes, so they stood still for five minutes after the last text, and for up to four more until that wait was reviewed.
 The forecast is now also held to what the whole channel carried in the last minute. Seeds 52 to 54 then settled by 815 s, where 52 had ended with 19 unsettled. With no forecast and no wait for company, it settled at 771 s.
+Seeds 101 to 106 ended with 2, 97, 0, 1, 0 and 1 unsettled, and one message unshown. On seed 102 one channel is busy to the end, with photos and receipts. Nearly four times as many photos are now accepted as at 221bba6. We did not trace the other three.
 In `storm-third` on the grid and two coasts, the texts' p99 went from 1,813, 1,783 and 1,938 s to 1,789, 1,712 and 2,029 s.
