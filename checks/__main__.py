@@ -26,7 +26,9 @@ SHORT = Size(
     longest_fault_s=4,
     slow_file_bytes=40_000,
     burst=100,
+    backlog_bytes=40_000,
     chats_by_radio=False,
+    plays_slow_acts=False,
 )
 LONG = Size(
     LORA,
@@ -35,7 +37,9 @@ LONG = Size(
     longest_fault_s=15,
     slow_file_bytes=6000,
     burst=1000,
+    backlog_bytes=16_000,
     chats_by_radio=True,
+    plays_slow_acts=True,
 )
 BREACHES_PRINTED = 30
 

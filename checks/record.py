@@ -30,6 +30,7 @@ class Sent:
     kind: Kind
     content: str
     with_name: bool = False
+    is_cancelled: bool = False
 
 
 @dataclass

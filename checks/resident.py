@@ -177,6 +177,9 @@ class Resident:
     def send(self, to: "Resident", kind: Kind, text: str) -> Sent:
         return self._send(to.card, to.name, kind, {kind: text}, text)
 
+    def cancel(self, sent: Sent) -> None:
+        sent.is_cancelled = self.ask({"do": "cancel", "message": sent.line_id})["state"] == "cancelled"
+
     def send_file(self, to: "Resident", data: bytes) -> Sent:
         file = {"name": "notes.bin", "bytes": base64.b64encode(data).decode()}
         return self._send(to.card, to.name, "file", {"file": file}, digest(data))

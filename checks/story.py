@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 
+from .air import Air
 from .judge import unfinished
 from .network import PLAN, REGION
 from .program import PATIENCE_S, CommandError, until
@@ -16,37 +17,39 @@ from .town import Town
 PROGRESS_S = 30
 
 
-class StuckError(Exception):
-    """What the rest of the story needs did not happen."""
-
-
 class Story:
     def __init__(self, town: Town) -> None:
         self.town, self.record, self.people, self.nodes = town, town.record, town.people, town.nodes
+        self.expect = town.expect
         self.issued: list[Json] = []
 
     def acts(self) -> list[Callable[[], None]]:
+        air = Air(self.town)
         return [
             self.town.open,
+            self.unattended_desk,
             self.radio,
+            air.trains,
+            air.deputies,
             self.custody_alone,
             self.burst,
             self.fiber_cut,
             self.two_dispatchers,
             self.dark_desk,
+            *([self.silent_desk] if self.town.size.plays_slow_acts else []),
             self.restore,
             self.revocation,
             self.faults,
             self.calm,
         ]
 
-    def expect(self, promise: str, claim: str, holds: Callable[[], object]) -> None:
-        start = time.monotonic()
-        held = until(holds)
-        self.record.observe(promise, claim, held)
-        print(f"        {claim}: {time.monotonic() - start:.0f} s", flush=True)
-        if not held:
-            raise StuckError(claim)
+    def unattended_desk(self) -> None:
+        """The call goes on only after a minute, so `two_dispatchers` looks for it."""
+        day = self.people["day"]
+        call = self.town.call(self.people["eve"])
+        self.expect("calls", "a desk shows a call to an empty room", lambda: day.shows(call))
+        day.kill()
+        day.start()
 
     def radio(self) -> None:
         """It comes first, as texts keep off the air for a while after emergencies."""
@@ -100,7 +103,8 @@ class Story:
     def is_mail_settled(self) -> bool:
         mail = [sent for sent in self.record.of(Sent) if sent.recipient not in (None, "gil")]
         current = (sent for sent in mail if sent.device == self.people[sent.sender].device)
-        return all(self.people[it.sender].state_of(it) in ("delivered", "refused") for it in current)
+        settled = ("delivered", "refused", "cancelled")
+        return all(self.people[it.sender].state_of(it) in settled for it in current)
 
     def fiber_cut(self) -> None:
         eve, fay, day = self.people["eve"], self.people["fay"], self.people["day"]
@@ -136,6 +140,8 @@ class Story:
     def two_dispatchers(self) -> None:
         """Both take one call while one of them is cut off."""
         eve, day, night = self.people["eve"], self.people["day"], self.people["night"]
+        unseen = next(it for it in self.record.of(Sent) if it.kind == "call")
+        self.expect("calls", "a call that nobody saw moves on", lambda: self.people["coast"].shows(unseen))
         call = self.town.call(eve)
         self.expect("calls", "both colleagues get a call", lambda: day.shows(call) and night.shows(call))
         night.wire.cut()
@@ -163,17 +169,36 @@ class Story:
         for name in ("day", "night", "hal"):
             self.people[name].start()
 
+    def silent_desk(self) -> None:
+        """The dispatchers still seem attached, and then their node still seems up."""
+        ana, coast, hall = self.people["ana"], self.people["coast"], self.nodes["hall"]
+
+        def moves_on(claim: str) -> None:
+            call = self.town.call(ana)
+            ana.await_answer(call)
+            ana.leave()
+            self.expect("calls", claim, lambda: coast.shows(call))
+            ana.start()
+
+        desk = [self.people[name] for name in ("day", "night")]
+        until(lambda: all(it.status["gateway"] for it in desk))
+        for dispatcher in desk:
+            dispatcher.wire.cut()
+        moves_on("a call moves on from apps that are silent")
+        for dispatcher in desk:
+            dispatcher.wire.mend()
+        hall.pause()
+        moves_on("a call moves on from a frozen node")
+        hall.resume()
+
     def restore(self) -> None:
         """The backup knows one of the two who write afterwards, and has forgotten the other."""
         ida, known, forgotten = self.people["ida"], self.people["ben"], self.people["fay"]
 
         def exchange(*others: Resident) -> None:
             mail = [a.send(b, "text", self.town.words()) for it in others for a, b in ((it, ida), (ida, it))]
-            self.expect(
-                "once",
-                f"{ida.device} exchanges texts with {len(others)}",
-                lambda: all(self.people[sent.sender].state_of(sent) == "delivered" for sent in mail),
-            )
+            claim = f"{ida.device} exchanges texts with {len(others)}"
+            self.expect("once", claim, self.town.are_delivered(mail))
 
         exchange(known)
         ida.back_up()

@@ -38,8 +38,16 @@ class Size:
     # Long enough on this radio for an emergency to pass it.
     slow_file_bytes: int
     burst: int
+    # About a quarter of a minute of this radio's air.
+    backlog_bytes: int
     # What a lost disk held for the radio is sent again only after five minutes.
     chats_by_radio: bool
+    # Those that wait for a backlog or a timeout take half a minute each.
+    plays_slow_acts: bool
+
+
+class StuckError(Exception):
+    """What the rest of the story needs did not happen."""
 
 
 class Town:
@@ -94,6 +102,17 @@ class Town:
                 time.sleep(gap_s())
 
         threading.Thread(target=repeat, daemon=True).start()
+
+    def expect(self, promise: str, claim: str, holds: Callable[[], object]) -> None:
+        start = time.monotonic()
+        held = until(holds)
+        self.record.observe(promise, claim, held)
+        print(f"        {claim}: {time.monotonic() - start:.0f} s", flush=True)
+        if not held:
+            raise StuckError(claim)
+
+    def are_delivered(self, mail: list[Sent]) -> Callable[[], bool]:
+        return lambda: all(self.people[it.sender].state_of(it) == "delivered" for it in mail)
 
     def words(self) -> str:
         number = next(self._numbers)
