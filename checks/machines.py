@@ -1,4 +1,4 @@
-"""Writes two scenarios for `harbor run` on separate machines, and checks their histories.
+"""Writes three scenarios for `harbor run` on separate machines, and checks their histories.
 
 The faults are not in the timelines: real ones are made from outside, in the first 150 s.
 """
@@ -21,9 +21,11 @@ SENDERS, RECIPIENTS, DESKS = 3000, 300, 2
 WRITING_S, END_S = 150, 600
 # Time for a node to say "saved", and too little for a sender to repair anything.
 STAY_S = 0.4
+# A third as fast as the senders write, so that trains form early.
+CHANNEL: Json = {"name": "air", "rate_bps": 4000, "frame_bytes": 400, "overhead_ms": 10, "duty": 0.9}
 
 
-def region() -> str:
+def region(by_radio: bool) -> str:
     """Each district is one machine's block of nodes, and fiber joins their relays in a ring."""
     text, links = toml({"name": "ring"}), []
     for district in range(DISTRICTS):
@@ -36,10 +38,11 @@ def region() -> str:
     for a, b, carrier in links:
         link = {"name": f"{a}-{b}", "a": a, "b": b, "carrier": carrier, "rate_bps": 50_000_000}
         text += "[[link]]\n" + toml(link)
-    return text
+    members = [f"gw-{district}-0" for district in range(DISTRICTS)]
+    return text + ("[[channel]]\n" + toml(CHANNEL | {"members": members}) if by_radio else "")
 
 
-def timeline(homes: dict[str, str], senders_leave: bool) -> Iterator[Json]:
+def timeline(homes: dict[str, str], senders_leave: bool, by_radio: bool) -> Iterator[Json]:
     dice = random.Random(1)
     recipients = [name for name in homes if name.startswith("r")]
     for name in recipients if senders_leave else []:
@@ -49,7 +52,8 @@ def timeline(homes: dict[str, str], senders_leave: bool) -> Iterator[Json]:
         sender, to, at = f"s{number}", dice.choice(recipients), dice.uniform(1, WRITING_S)
         for turn in range(3):
             send = {"do": "send", "id": f"{sender}-{turn}", "from": sender, "to": to}
-            kind = "emergency" if dice.random() < 0.03 else "normal"
+            # So many emergencies would keep all texts off the air.
+            kind = "emergency" if dice.random() < 0.03 and not by_radio else "normal"
             yield {"t": at, **send, "class": kind, "text": f"Text {turn} of {sender}"}
             at = at if senders_leave else dice.uniform(at, WRITING_S)
         if senders_leave:
@@ -59,18 +63,22 @@ def timeline(homes: dict[str, str], senders_leave: bool) -> Iterator[Json]:
     yield {"t": END_S if not senders_leave else WRITING_S + 60, "do": "end"}
 
 
-def write(folder: Path, senders_leave: bool) -> None:
+def write(folder: Path, senders_leave: bool, by_radio: bool) -> None:
     counts = {"s": SENDERS, "r": RECIPIENTS, "desk": DESKS}
     homes = {
         f"{role}{n}": f"gw-{n % DISTRICTS}-{n // DISTRICTS % GATEWAYS}"
         for role, count in counts.items()
         for n in range(count)
     }
-    steps = sorted(timeline(homes, senders_leave), key=lambda step: step["t"])
+    steps, contacts = list(timeline(homes, senders_leave, by_radio)), set()
+    if by_radio:
+        steps += [{"t": t, "do": do, "carrier": "fiber"} for t, do in ((0, "cut"), (WRITING_S, "restore"))]
+        contacts = {(step["from"], step["to"]) for step in steps if step["do"] == "send"}
+    steps.sort(key=lambda step: step["t"])
     files = {
-        "region.toml": [region()],
+        "region.toml": [region(by_radio)],
         "residents.csv": ["name,home", *map(",".join, homes.items())],
-        "contacts.csv": ["a,b"],
+        "contacts.csv": ["a,b", *map(",".join, sorted(contacts))],
         "desks.csv": ["name", *(name for name in homes if name.startswith("desk"))],
         "timeline.jsonl": [json.dumps(step | {"t": round(step["t"], 3)}) for step in steps],
     }
@@ -124,12 +132,12 @@ def count(steps: list[Json], history: list[Json]) -> tuple[dict[str, int], dict[
 
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python3 -m checks.machines", description=__doc__)
-    parser.add_argument("task", choices=["custody", "repair", "judge"])
+    parser.add_argument("task", choices=["custody", "trains", "repair", "judge"])
     parser.add_argument("scenario", type=Path)
     parser.add_argument("out", type=Path, nargs="?", default=Path("out"), help="the run to judge")
     args = parser.parse_args()
     if args.task != "judge":
-        write(args.scenario, senders_leave=args.task == "custody")
+        write(args.scenario, senders_leave=args.task != "repair", by_radio=args.task == "trains")
         return 0
     checked, breaches = count(read(args.scenario / "timeline.jsonl"), read(args.out / "history.jsonl"))
     for what, number in (checked | breaches).items():
