@@ -44,5 +44,5 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let base = Base { serial: 0, signed: &signed };
     assert_eq!(delta::apply(base, &delta::between(Some(base), input)).as_deref(), Some(input));
     assert!(harbor_alert::Signed::open(Bytes::copy_from_slice(input), [ResidentKey([1; 32])]).is_err());
-    _ = str::from_utf8(input).map(harbor_cap::Message::parse);
+    _ = harbor_cap::Message::read(input);
 });

@@ -33,9 +33,13 @@ link = [
 [[channel]]
 name = "air"
 members = ["neighbour", "me", "mast"]
-rate_bps = 3000
-frame_bytes = 200
-overhead_ms = 40
+modem = "sx1262"
+band = "other"
+frequency_hz = 915_000_000
+bandwidth_hz = 125_000
+spreading_factor = 8
+coding_rate = 5
+power_dbm = 14
 duty = 0.1
 "#;
 
@@ -89,7 +93,8 @@ impl Rig {
     /// Gives what the node says to its links and apps. Its disk and its modem answer at once.
     pub fn give(&mut self, input: Input) -> Vec<Output> {
         self.node.handle(self.now, input);
-        self.wait(Duration::from_millis(50))
+        // A deputy answers within a few slots, or not at all.
+        [0, 50].into_iter().flat_map(|ms| self.wait(Duration::from_millis(ms))).collect()
     }
 
     /// Lets the timers of a few minutes, and then of days, act on what the node has been told.
