@@ -47,6 +47,8 @@ class Air:
             self.cancellations()
             self.lost_disks()
         self.town.network.mend("ridge")
+        mail = [it for it in self.town.record.of(Sent) if it.recipient and not it.is_cancelled]
+        self.town.expect("durable", "all has its receipt", self.town.are_delivered(mail))
         self.people["ida"].move(self.people["ida"].home)
 
     def crashes_with_senders_gone(self) -> None:
