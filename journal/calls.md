@@ -78,10 +78,56 @@ The table has the p99 of the wait for an answer, in seconds, over all calls made
 
 Three seeds gained and four lost, and on `mesh` 72 some calls were still unanswered at the end, where none had been. That does not pay for a looser share, so it is not in the product.
 
+### Answers that stop yielding
+
+A second look found the larger cause. On `mesh` a desk's neighbours hear no lull for the whole burst, and an urgent receipt waits for one. These runs keep all emergencies and calls and an eighth of the other messages,
+and stop at 420 to 500 s. Each cell has the p99 of the burst's answers, and then of its emergencies, in seconds.
+
+| an answer | `mesh` 71 | 72 | 73 | `shore` 72 |
+| --- | --- | --- | --- | --- |
+| Is an urgent receipt | Over 270, 13 | Over 270, 16 | 259, 27 | 203, 14 |
+| Travels as an emergency | 34, 26 | 43, 38 | | |
+| Does so from its 25th second, with all others at its node | 59, 20 | 40, 17 | 53, 26 | |
+| From the call's 25th second | 44, 18 | 36, 16 | 70, 33 | 71, 36, with all messages |
+| That, after 12 s at least, and one in 2 s at each node (chosen) | 47, 16 | 42, 16 | | 149, 17 |
+| One in 4 s | 87, 18 | 289, 17 | | 202, 17 |
+
+I guessed that answers were too short to matter. But they all start at the desks, where the air is fullest, and each alone costs a whole exchange. Waiting lets them share frames.
+The fourth row (b1172e6) looked right until a coast whose trunk the calls had filled: there late calls made every answer overdue at once, and that made the calls later.
+No rule can fit both into a full trunk, so the pace gives it to the emergencies, and on that coast a caller still waits minutes. Putting hastened answers behind the emergencies in each queue changed nothing.
+
+Answers now leave a desk's node within half a minute, so a gateway that dies takes few with it, and repeating them is still not worth its code.
+What is left on `mesh` is the calls that set out for a dead gateway, which take 30 to 60 s themselves.
+
+On real processes two of 387 answers took 126 and 213 s although their calls had come at once. Reading the shares showed a way: a call from the desk's own node earns no urgent receipt, but its answer used one up,
+so a distant caller's was demoted. That is mended. The run kept no trace that could prove it the cause.
+
+## A desk where nobody looks
+
+A running app counted as a staffed desk, so a laptop that was left on kept its calls.
+
+| send a shown call on | verdict |
+| --- | --- |
+| If nobody has taken it in a minute | A busy desk would copy its backlog to the others, just when the air is fullest |
+| By having the app withhold its word to the node | The node's 15 s is too short for a person, and a caller's own node lets go as soon as it has an answer |
+| By giving the node a copy to hold for a minute | It would outlast the laptop, but costs each call a write and a part of the desk's allowance |
+| If no person has touched the desk's pages in a minute | Chosen, and the only one built. The copy is a letter in the app, so it outlasts a restart |
+
+A scenario's dispatchers look at each call unless `unattended.csv` lists them, as it does half of those in the fault simulator.
+
+## Bytes that we left
+
+| saving | bytes | why not |
+| --- | --- | --- |
+| A call's flags in the spare bits of its time | 1 | Stored calls must still open, and no first byte is free. So each desk would try two forms for good |
+| A newcomer's address in the same bits | 1 more | The same |
+| A desk's number in place of its mailbox, in a radio batch | About 3 | The radio would need the desks of every plan that its neighbours may run |
+| A shorter ticket or time | 1 to 3 each | Both were tried, and gave wrong answers |
+
+None was built. The replay gives about 0.06 s of p99 for each byte off the mean emergency, so the first two together are worth under 0.05 s on `calls`, and nothing on `storm`.
+
 ## What failed
 
 - **A declined answer was never offered again.** When caller and desk share a node, the desk's repeated answer is the same bundle, which the node only acknowledged. 15 of 3,900 fault seeds showed it, and those that we looked at all forged deliveries.
 - **A call was dated to when its app had last run,** if it was pressed before the app attached. The time that the gateway then bore out counted against it, as it never does for a message.
 - **A name that was taken back stayed at the desks** if the two enrolments fell in one millisecond. The stamp is now stored with the name.
-
-A desk counts as staffed while a dispatcher's app is attached. A call that it shows and nobody takes stays there, and its caller sees that.

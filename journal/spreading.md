@@ -57,13 +57,53 @@ Here an alert does slow emergencies, as a broadcast has no request to clear the 
 | Leaves push 12 frames late | 94, 68 | 87, 122 | 54,000 | 24, 24 |
 | And ask anyway after 30 s (chosen) | 116, 73 | over 130, 105 | 55,000 | 28, 27 |
 
-The last step costs emergencies a little. Without it, a few residents of `shore` still lacked an alert after 130 s. The untried idea is to send the alert between
-islands as an acknowledged bundle over the border pairs, and broadcast only within each.
+The last step costs emergencies a little. Without it, a few residents of `shore` still lacked an alert after 130 s.
+
+### Crossing borders
+
+That design took 153 s. A trace showed where: the map is twelve borders long, a border often has one or two pairs of gateways in range, and about a third of the symbols got across. An island that missed the push
+waited 15 to 30 s for a summary. These runs keep all the emergencies and an eighth of the other messages, with an alert in the burst. "Over 100" means that the run ended first.
+
+| design | seeds | alert p99, s | emergencies' p99, s | the same with no alert |
+| --- | --- | --- | --- | --- |
+| Broadcasts alone | 81 to 86 | Over 100 on five | 20.1 | 14.5 |
+| Islands pool their symbols, and texts keep quiet | 81 | 88 | 20 | 16 |
+| And border pairs repeat a short offer until it is answered | 81 | 96 | 17 | 16 |
+| Every border pair hands it over as an emergency | 81 | 37 | 31 | 16 |
+| And broadcasts wait for a lull of six exchanges | 81 to 86 | 57 | 28.3 | 17.0 |
+| Only a tree of the pairs, with no lull | 81 to 86 | 44 | 24.2 | 14.5 |
+| The tree, and a lull of six | 81 to 86 | 54 | 23.1 | 14.5 |
+| The tree, and a lull of three (chosen) | 81 to 86 | 57 | 20.9 | 14.5 |
+
+The emergencies' figures differ by 5 s or more from seed to seed, so the last three rows are close. The last four also delayed the first summary and the leaves' pushes, which we left out of the product.
+
+I expected the offers to work as a request and a grant do. They jammed each other instead, as only the radio's own exchange makes hidden neighbours keep off. Handing the alert to that exchange was the gain.
+With every border it crossed 66 times where 29 would do, which doubled the emergencies' load for 25 s. So we use a tree, although every border is about 15 s faster.
+
+**What bounds it.** Twelve handovers take 2 to 4 s each, and the lone nodes then wait for a broadcast that must yield to emergencies. Letting them overhear the handovers would cost no air, and is untried.
+
+A test with a dead partner found that polling it left the broadcasts no lull for a minute. An alert now waits while its partner is in doubt.
+
+## A stall on the grid
+
+One run on 750 real processes had a p99 of 55 s, as one desk's island got an alert 45 s after its neighbours. The simulator does the same now and then, so we put five alerts into each burst and traced one.
+
+- Two of a push's three symbols collided, so all 30 members lacked the same one. They all asked within 2 s, the requests collided, and the answer was one symbol.
+- After 25 s a summary is routine news, which waits for the end of the wave.
+
+| `grid`, seeds 51 to 53 | p99 of each seed, s | of 15 alerts, over 30 s | worst, s | emergencies' p99, s |
+| --- | --- | --- | --- | --- |
+| Before | 24, 49, 37 | 5 | 72 | 3.4 |
+| Requests spread by the number of neighbours, and a spare in each answer | 17, 20, 36 | 5 | 123 | 3.5 |
+| And summaries at doubling times, pressing for five minutes (chosen) | 20, 29, 24 | 2 | 53 | 3.5 |
+
+So an alert in the burst can still miss 30 s for one island.
 
 ## Health
 
 Health shares the tap that puts messages into the carriers' news, and nothing more. Its reports are unsigned, come from every node, are wanted only at gateways and
 may be lost. A bulletin is the opposite in each respect, and no summary could list 750 changing reports.
+Joining them would add a second mode to each of the spread's rules, and delete only health's 130 lines for the air, so they stay apart.
 
 ## Plans
 
