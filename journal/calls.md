@@ -99,8 +99,31 @@ No rule can fit both into a full trunk, so the pace gives it to the emergencies,
 Answers now leave a desk's node within half a minute, so a gateway that dies takes few with it, and repeating them is still not worth its code.
 What is left on `mesh` is the calls that set out for a dead gateway, which take 30 to 60 s themselves.
 
+With all messages, at 4bd7a4c and stopped at 1,900 s. Only `shore` 72 was tuned on, where 221bba6 gave 16, 11 and 217 s, and 13 s for emergencies.
+
+| | `radio_call_p99_s` | `later_radio_call_p99_s` | `answered_p99_s` | `desks_each_call` | emergencies |
+| --- | --- | --- | --- | --- | --- |
+| `mesh` 74 and 75 | 11, 8 | 44, 35 | 54, 48 | 1.14, 1.12 | 13, 22 |
+| `shore` 74 | 3.8 | 4.2 | 24 | 1.07 | 3.2 |
+| `shore` 72, whose trunk is full | 18 | 8.5 | 219 | 1.04 | 14 |
+
 On real processes two of 387 answers took 126 and 213 s although their calls had come at once. Reading the shares showed a way: a call from the desk's own node earns no urgent receipt, but its answer used one up,
 so a distant caller's was demoted. That is mended. The run kept no trace that could prove it the cause.
+
+## On 750 real processes
+
+`harbor run --modem sx1262` on `grid`, seed 51. Every promise held in each run that ended. The figures are p99s in seconds.
+
+| run | call | later call | answered | desks | alerts | emergencies |
+| --- | --- | --- | --- | --- | --- | --- |
+| All of `calls`, at 221bba6, on a loaded machine | 3.7 | 28 | 36 | 1.09 | | 4.7 |
+| `alerts` with the fiber back at 1,900 s, loaded, before 0782a67 | | | | | 55, 25, 18 | 5.6 |
+| Its first 600 s, loaded, at 0782a67 | | | | | 12 | |
+| The short story at 221bba6, three times | 2.7, 4.0, 3.1 | 15, 17, 15 | 21, 25, 24 | 1.01 | 10 to 31 | 4.6, 4.6, 4.4 |
+| The same at 50d124d, in turn with those | 3.0, 2.6, 2.4 | 5.5, 6.3, 6.6 | 26, 21, 28 | 1.02 | 10 to 27 | 3.8, 3.6, 3.8 |
+
+The short story ran on an idle machine of 32 cores. It is the first 230 s of `calls`, with alerts at 90 and 190 s, and ends at 280 s, so it has few later calls. Its alerts' figures leave out newcomers.
+In every run 309 residents lacked the second alert, which is about as many as use the gateway that dies at 200 s.
 
 ## A desk where nobody looks
 
@@ -122,7 +145,7 @@ A scenario's dispatchers look at each call unless `unattended.csv` lists them, a
 | A call's flags in the spare bits of its time | 1 | Stored calls must still open, and no first byte is free. So each desk would try two forms for good |
 | A newcomer's address in the same bits | 1 more | The same |
 | A desk's number in place of its mailbox, in a radio batch | About 3 | The radio would need the desks of every plan that its neighbours may run |
-| A shorter ticket or time | 1 to 3 each | Both were tried, and gave wrong answers |
+| A shorter ticket or time | 1 to 3 each | A restored desk could not answer, or the queue would be out of order |
 
 None was built. The replay gives about 0.06 s of p99 for each byte off the mean emergency, so the first two together are worth under 0.05 s on `calls`, and nothing on `storm`.
 

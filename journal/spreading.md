@@ -61,7 +61,7 @@ The last step costs emergencies a little. Without it, a few residents of `shore`
 
 ### Crossing borders
 
-That design took 153 s. A trace showed where: the map is twelve borders long, a border often has one or two pairs of gateways in range, and about a third of the symbols got across. An island that missed the push
+That design took 153 s. A trace showed where: the map is twelve borders long, a border often has one or two pairs of gateways in range, and most symbols were spoiled on their way across. An island that missed the push
 waited 15 to 30 s for a summary. These runs keep all the emergencies and an eighth of the other messages, with an alert in the burst. "Over 100" means that the run ended first.
 
 | design | seeds | alert p99, s | emergencies' p99, s | the same with no alert |
@@ -97,7 +97,7 @@ One run on 750 real processes had a p99 of 55 s, as one desk's island got an ale
 | Requests spread by the number of neighbours, and a spare in each answer | 17, 20, 36 | 5 | 123 | 3.5 |
 | And summaries at doubling times, pressing for five minutes (chosen) | 20, 29, 24 | 2 | 53 | 3.5 |
 
-So an alert in the burst can still miss 30 s for one island.
+So an alert in the burst can still miss 30 s. On three fresh seeds of the whole story the p99 was 19, 18 and 40 s, and we did not trace the last.
 
 ## Health
 
@@ -127,4 +127,4 @@ Flash news may spend only what prompt news may. On the project's own `shore` see
 lacked the third alert. We thought that alerts needed a reserve of their own. A trace showed texts spending the last second: the story publishes a plan, each node's radio then started afresh
 with the duty reading of its first minute, and so emergencies had lost their reserve too. The radio of a new plan now takes over what the old one has spent.
 
-The manual's simulated figures for alerts are from 2214eed. Those on real processes, and those for a revocation, are from dcb6613.
+The manual's figures for alerts are from 0782a67, and those for a revocation from dcb6613. At 2214eed `shore` seeds 1 and 2 had a p99 of 14 and 20 s, which we have not measured again.
