@@ -69,7 +69,21 @@ On seeds that we had not tuned on, neither change shows at full size, and the ea
 | Gathering, and 5 times the fourth power | 5,048 | 6,691 | 8,224 | 3,063 | 2,907 | 2,774 |
 | Gathering, and 20 times the square | 7,024 | 6,485 | 8,116 | 3,262 | 2,999 | 2,781 |
 
-With [trains](trains.md) the two prices are level: `shore` 101, 102 and 104 took 4,440, 4,197 and 5,368 s with 20 times the square, and 4,636, 4,152 and 5,083 s with 5 times the fourth power. So the price stays.
+With [trains](trains.md) we tried the price again, and the head start for each hop ahead. These are single runs, and two of one design can differ by 400 s on a coast.
+
+| duty's price | head start, s | `shore` 101 | 102 | 104 | `mesh` 83 | 84 | `grid` 102: shown by 1,000 s | by 2,200 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 times the square | 30 | 4,440 | 4,197 | 5,368 | 5,126 | 4,651 | 19.0% | 92.6% |
+| The same | 15 | 4,813 | | | 5,104 | 4,675 | | |
+| 5 times the square | 30 | over 4,850 | | 5,029 | 5,360 | 5,070 | 21.5% | 95.4% |
+| The same | 10 | | | | | | 32.7% | 94.9% |
+| 5 times the fourth power | 30 | 4,636 | 4,152 | 5,083 | | | 21.0% | 95.5% |
+| The same | 75 | | | | | | 12.1% | 93.5% |
+| The same, with no spare hops | 30 | | | | | | 23.4% | 92.6% |
+| **20 times the fourth power** | **15** | 4,728 | 4,157 | 5,020 | 4,482 | 4,343 | 28.4% | 94.6% |
+
+The square sent texts on detours while there was duty to spare, which the grid and `siege` paid for. A low price let the middle of `mesh` run out. The chosen one is low at half of the duty, and high at its end.
+A steeper price for time was worse on the grid (91.0% by 2,200 s), and a long head start only delays the texts that have a short way.
 
 ## Lent duty
 
