@@ -34,14 +34,15 @@ test("the plan says what to add, where, and what a lost site does", async (conte
   const link = pathToFileURL(join(cwd, "plan.html")).href;
   const page = await browser.newPage({ ...LAPTOP, javaScriptEnabled: false });
   const card = (/** @type {string} */ name) => page.locator("section", { has: page.getByRole("heading", { name }) });
-  const plan = (/** @type {number} */ scale) => {
+  const plan = (/** @type {number} */ scale, /** @type {number} */ steps) => {
     writeFileSync(join(cwd, "cove.csv"), sites(scale));
     harbor(`region import cove.csv region-${scale}.toml --band eu868`);
-    harbor(`plan region-${scale}.toml --steps 1 --hours 2 --write planned-${scale}.toml`);
+    harbor(`plan region-${scale}.toml --steps ${steps} --hours 2 --write planned-${scale}.toml`);
     return page.goto(link);
   };
 
-  await plan(1);
+  // It is only judged: whether so small a region needs a link turns on the luck of its slowest emergency.
+  await plan(1, 0);
   assert((await card("What the limit is").getByRole("rowheader").count()) > 0);
   assert.equal(await card("From where to where").getByRole("rowheader").count(), 2);
 
@@ -50,7 +51,7 @@ test("the plan says what to add, where, and what a lost site does", async (conte
   await worst.getByRole("link").click();
   await page.locator(`${await worst.getByRole("link").getAttribute("href")} .found`).waitFor();
 
-  await plan(10);
+  await plan(10, 1);
   await card("Where it all goes").getByText("Dale to Quay <b>").first().waitFor();
   assert.match(await card("The plan").innerText(), /takes 1 new Wi-Fi link/);
   assert.match(harbor("region validate planned-10.toml").toString(), /links: 1/);
