@@ -6,8 +6,14 @@ use std::time::Duration;
 use harbor_bundle::Instant;
 use harbor_region::Channel;
 
+use crate::Spec;
+
 /// Spending is remembered in about this many lumps a window, each until its last frame has lapsed.
 const LUMPS: u32 = 360;
+/// Where a modem never says when a frame has left, a crowded channel can keep it well past the host's estimate. So
+/// its frames count for this much longer, or for a twentieth of a short window.
+const UNSEEN_WAIT: Duration = Duration::from_secs(60);
+const UNSEEN_PART: u32 = 20;
 
 /// Airtime that counts against the allowance for so much longer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,9 +48,11 @@ pub struct Ledger {
 impl Ledger {
     /// Nothing is spent, and the allowance is all that the law gives.
     pub fn new(channel: &Channel) -> Self {
+        let unseen = UNSEEN_WAIT.min(channel.duty_window / UNSEEN_PART);
         Self {
             allowance: (channel.duty < 1.0).then(|| channel.duty_window.mul_f64(channel.duty)),
-            window: channel.duty_window,
+            window: channel.duty_window
+                + if Spec::of(channel).reports_end() { Duration::ZERO } else { unseen },
             lumps: VecDeque::new(),
             open_until: Instant::ZERO,
             sum: Duration::ZERO,
