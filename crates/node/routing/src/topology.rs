@@ -181,9 +181,14 @@ impl Topology {
 
     /// After each message from a neighbour.
     pub fn hear_from(&mut self, now: Instant, came_by: Hop) {
-        // Those who take this port for dead may only be out of its reach. This neighbour is not.
+        // Those who take this port for dead may only be out of its reach. This neighbour is not. A port that
+        // gets no answers itself may be mute, and leaves it to a twin. But those who don't answer may be dead.
         let own = self.links.record(came_by.from);
-        if own.out_since.is_some() && own.accused == 0 && self.links.get(came_by).is_none() {
+        let stands_in = |&twin: &PortId| {
+            self.reach()[self.graph.port(twin).node.index()] && self.links.record(twin).out_since.is_none()
+        };
+        let is_needed = || own.accused == 0 || !self.graph.twins_of(came_by.from).iter().any(stands_in);
+        if own.out_since.is_some() && self.links.get(came_by).is_none() && is_needed() {
             self.probes.push(came_by);
         } else if self.watch.hear(came_by) {
             self.advertise(now);
