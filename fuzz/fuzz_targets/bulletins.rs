@@ -29,7 +29,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         // A plan's difference under its right id, which a fuzzer can't guess.
         let entry = (BulletinId::of(body), 0u32, [&[2], body].concat());
         match form % 8 {
-            0..4 => _ = spread.handle_message(now, way, NEIGHBOUR, &message),
+            0..3 => _ = spread.handle_message(now, way, NEIGHBOUR, &message),
+            3 => spread.handle_express(now, NEIGHBOUR, &message),
             4 => spread.handle_hearsay(now, way, NEIGHBOUR, &message),
             5 => _ = spread.import(now, &[b"HARBORN1", body].concat()),
             6 => _ = spread.import(now, &postcard::to_extend(&vec![entry], b"HARBORN1".to_vec()).expect("it fits")),
