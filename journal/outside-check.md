@@ -27,6 +27,26 @@ The limit of 10 minutes for a step was set before the first run, and stands. The
 - Three rules were wrong about the interface. A mark is not among an app's changes. A name that comes late is on the conversation and not on the call. A long gap's line
   stands at the last of its places and not the first, which made one run at 3578884 report 25 breaches. The mended rule passed the same record.
 
+## Trains, deputies and calls that nobody sees
+
+A rule that never fires passes every check. So the story now waits for a node's count of `trains` to rise, and on LoRa for the bytes of a deputy's answer, which were given a name of their own for this.
+Fuzzing had the same hole: the targets' channel had no deputies, and a debugger showed that no input reached them. On an SX1262's channel, 306 frames of the corpus did.
+
+One run with the new acts never ended, and the check was at fault. A sender left the story with a receipt still on its way, and a later act waited for that. The act of trains now ends only once all its mail has receipts.
+
+At 0d3dfb5, five long storms and three short ones passed, on seeds 301 to 305 and 311 to 313. They had about 32,000 messages and 930 faults. The long ones took 8 to 12 minutes on a busy machine.
+
+| also at 0d3dfb5 | result |
+| --- | --- |
+| Upgrades from 0.1.0, 0.2.0 and 221bba6, with mail waiting | All 75 messages came once and in order, each time |
+| All 14 fuzz targets, for 90 s each | No crash |
+| 3,000 seeds of the fault simulator, from 20300001 | One failed, and does at 221bba6 too |
+| The same with no early end to the calm | The same verdicts and times, in more CPU time |
+
+In seed 20302978 a text of 2 KB is admitted at a gateway of 32 KiB that is full of mail for people who have left. Its submission is put off, and it is neither saved nor refused all day. With 64 KiB there the seed passes. It is not mended.
+
+Three of the long storms and the runs on separate machines used a build from just before the phones' engine was rebuilt, which differs in nothing else. On it a walk-up phone could not call, which `checks/` can't see.
+
 ## On separate machines
 
 At 3578884, on four virtual machines of 8 cores, `checks.machines` played both scenarios and the control at once. In 160 s all three machines of nodes lost power together
@@ -39,3 +59,15 @@ three times. One was cut off for 18 s and lost power meanwhile, one was frozen f
 | `repair` | 9,000 | 9,000 | 0 | 150 of 150 |
 
 What `custody` did not accept was written while its gateway was down, by senders who left 0.4 s later. These scenarios have no radios.
+
+At 0d3dfb5 we added `trains`, which has a radio. The nodes had three machines of 2 cores, and the apps and the emulator one of 4. All three lost power together at 34, 137 and 165 s.
+One was cut off for 20 s and lost power meanwhile, one was frozen for 10 s and later could not be heard for 12 s, and one lost power alone, with its disk emptied in `repair`.
+
+| run, made once | sent | accepted | accepted and never shown | calls answered |
+| --- | --- | --- | --- | --- |
+| `custody` | 9,000 | 7,761 | 0 | |
+| Its control | 9,000 | 7,758 | 7,164 | |
+| `trains` | 9,000 | 7,752 | 0 | |
+| `repair` | 9,000 | 9,000 | 0 | 150 of 150 |
+
+One machine's gateways had sent 166 trains when we asked, 6 s before they lost power. The other two had restarted more lately, and had sent none since.

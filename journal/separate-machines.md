@@ -161,3 +161,23 @@ No promise was broken, but these were slow:
 Two guesses of the checker's were wrong. It expected a restored app to show no trace of what it had received since the backup,
 but those messages may stand as pending gaps. And photos that it sent in a run's first 3 s were refused for overload, as
 the promises allow, so it sent them later.
+
+## The full region, with trains and deputies
+
+This is `storm`, seed 911, at 0d3dfb5: 750 nodes, 40,000 residents and 244,884 messages, ending at 900 s. The apps had a machine of 8 cores, the emulator two of 4, and the nodes four of 4.
+The emulator had no real-time priority. Each run was made once, and both checkers agreed.
+
+| | `ideal`, simulator | `ideal`, seven machines | `sx1262`, simulator | `sx1262`, seven machines |
+| --- | --- | --- | --- | --- |
+| Acceptance, p99 | 12 ms | 17 ms | 12 ms | 14 ms |
+| Within a district, p50 and p99 | 6, 28 ms | 14, 43 ms | 6, 32 ms | 12, 40 ms |
+| Emergencies by radio, p50, p99 and worst | 0.85, 5.1, 8.9 s | 0.82, 6.1, 7.8 s | 0.74, 3.3, 4.1 s | 0.84, 3.6, 5.6 s |
+| Texts that needed the radios, p99 | 466 s | 464 s | 495 s | 512 s |
+| Trains | 19,305 | 19,271 | 19,307 | 19,236 |
+| Frames, and those that collided | 57,630, 4,863 | 58,701, 5,676 | 50,744, 3,770 | 52,078, 5,452 |
+| The largest gateway and radio node | | 21.3, 18.5 MiB | | 21.3, 18.4 MiB |
+| `unshown`, `unsettled` | 0, 0 | 0, 0 | 0, **24** | 0, **1** |
+
+No promise was broken, and no modem went over its duty. **On `sx1262` the limit of `unsettled=0` was missed,** in the simulator too. On the machines, receipts were still arriving in the last four seconds.
+
+We had expected the network between an SX1262 and its driver to spoil that run, as each frame takes several round trips. It cost the emergencies 0.3 s at p99.
