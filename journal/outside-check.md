@@ -47,6 +47,8 @@ In seed 20302978 a text of 2 KB is admitted at a gateway of 32 KiB that is full 
 
 Three of the long storms and the runs on separate machines used a build from just before the phones' engine was rebuilt, which differs in nothing else. On it a walk-up phone could not call, which `checks/` can't see.
 
+Two more fixes made a2af68b. There three long storms and three short ones passed (seeds 321 to 323 and 331 to 333), as did the upgrades from 0.2.0 and 221bba6, and 1,000 fault seeds from 20400001. Fuzzing and the separate machines were not repeated.
+
 ## On separate machines
 
 At 3578884, on four virtual machines of 8 cores, `checks.machines` played both scenarios and the control at once. In 160 s all three machines of nodes lost power together
