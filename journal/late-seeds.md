@@ -56,6 +56,17 @@ Each is the mean hours to settle, over three to six trials with four to ten seed
 
 What is left in 3033701 is its traffic. Its relays send 100 frames an hour, and its mail goes to a keeper three hops off and back.
 
+## Five more, in 103,000 seeds at 2ffa290
+
+| seed | what happened | cause | now |
+| --- | --- | --- | --- |
+| 20096996 | A radio node could send, and got no mail for days | Two neighbours called it dead, and were then destroyed. It would have spoken up, but it got no answer from two other dead nodes, and so took itself for mute | It keeps quiet only if a twin stands in for it |
+| 20097579 | An RNode sent 6.4 s in a window that allows 6 | Its host can only estimate when a frame has left, and on a crowded channel that is early. We inferred this, and did not trace the frames | Such frames count for longer |
+| 20029807, 20302978 | A message was never accepted | Its node's store of 64 or 32 KiB was full of mail for residents who never came back | Open |
+| 20089600 | No desk showed a call | Not traced. Its caller's node has a store of 32 KiB, which was 71% full | Open |
+
+The open ones fail at 221bba6 too. A higher threshold would only move the first kind, since an origin must keep its own copy of what it accepts. The cure would be to leave that copy with the app when the store is full.
+
 ## The cost of a seed
 
 A quarter of the seeds played the whole day, nearly all of it heartbeats, and took nine tenths of the time. The profile of such a day is flat.

@@ -114,6 +114,13 @@ Whole seed 1 still took 43 s. A gateway's window grows with its own airtime, so 
 
 The rules for one frequency and the RNode were chosen with these seeds in view. Emergencies' receipts took 21 to 25 s on five of the grids and 38 s on one, and 19 to 52 s on the coasts.
 
+All of this leans on the chip reporting a frame that it couldn't read, and the simulator reports every one. On fresh seeds 201 to 206 at 2ffa290, that matters little:
+
+| garbled frames reported | all | half | none |
+| --- | --- | --- | --- |
+| `storm`, `grid`, mean p99, s | 2.9 | 3.1 | 3.1 |
+| `storm-third`, `mesh` | [See the releases](releases.md) | 9.2 | 9.5 |
+
 ## What bounds it
 
 **The grid.** Half of a slow journey is its own frames, of which 41 ms is preamble and 46 ms our headers and tags. A byte less would be worth about 0.04 s. A quarter is waiting for other emergencies, and no order of slots has shortened that.
