@@ -2,7 +2,45 @@
 
 ## 0.3.0 against 0.2.0
 
-The two were built and run alternately on an idle 32-core AMD EPYC virtual machine, on seeds that nothing was tuned on. 0.2.0 is 82f0390. The simulator's rows are at 821eb23, and stop at 260 s.
+0.2.0 is 82f0390, and 0.3.0 is 0d3dfb5. They were built and run alternately, three times each, on a 32-core AMD EPYC virtual machine, with seeds that nothing was tuned on. The simulations had 8 of its cores, and the real processes the rest.
+In the last run of 0.3.0 the host was busy, and `shore` 205 ran out of time, so that was played again elsewhere. Figures are in seconds.
+
+| emergency p99 | | seed 201 | 202 | 203 | 204 | 205 | 206 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `grid`, real processes | 0.2.0 | 4.0 | | 4.6 | | 5.1 | |
+| | 0.3.0 | 3.0 | | 3.6 | | 4.0 | |
+| `grid` | 0.2.0 | 3.5 | 5.4 | 4.0 | 5.1 | 4.5 | 5.4 |
+| | 0.3.0 | 2.6 | 3.0 | 2.7 | 2.7 | 3.2 | 3.2 |
+| `shore` | 0.2.0 | 6.0 | 7.4 | 9.1 | 5.5 | 6.3 | 7.0 |
+| | 0.3.0 | 5.1 | 4.8 | 4.5 | 3.4 | 3.9 | 5.7 |
+| `mesh`, 250 nodes | 0.2.0 | 76 | 95 | 102 | 55 | 111 | 100 |
+| | 0.3.0 | 7.1 | 9.7 | 7.6 | 5.6 | 9.4 | 12.9 |
+| `mesh`, 750 nodes | 0.2.0 | over 150 | over 150 | over 150 | over 150 | over 150 | over 150 |
+| | 0.3.0 | 12.2 | 12.5 | 15.6 | 13.8 | 15.1 | 12.9 |
+
+| ordinary p99 | | seed 201 | 202 | 203 | 204 | 205 | 206 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `grid` | 0.2.0 | 2,813 | 2,704 | 2,701 | 2,785 | 2,693 | 3,020 |
+| | 0.3.0 | 2,489 | 2,138 | 2,112 | 2,263 | 2,093 | 2,521 |
+| `shore` | 0.2.0 | 7,845 | 7,900 | 5,517 | 6,149 | 8,271 | 4,447 |
+| | 0.3.0 | 4,955 | 5,302 | **7,761** | **8,592** | 8,281 | 4,206 |
+| `mesh`, 250 nodes | 0.2.0 | over 6,850 | over 6,850 | over 6,850 | over 6,850 | over 6,850 | over 6,850 |
+| | 0.3.0 | 3,972 | 4,113 | 4,539 | 3,904 | 4,492 | 4,037 |
+
+The ordinary median fell by a fifth on `grid` and `shore`, and by two thirds on `mesh`. But two coasts' p99 is 40% worse. [Texts in a storm](texts-in-a-storm.md#three-coasts-that-miss) tells why.
+
+| | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| Emergencies' receipts on `grid`, p99 | 82 to 91 | 22 to 28 |
+| `relay`, thousands a second | 265, 261, 264 | 253, 289, 245 |
+| `hold`, MiB while handing over | 72.7, 74.0, 73.0 | 63.0, 64.2, 63.9 |
+| `hold`, seconds to hand all over | 3.7, 3.6, 3.4 | 4.2, 4.2, 4.1 |
+| The largest gateway and radio node in a storm, MiB | 16.3 and 14.8 | 20.4 and 17.9 |
+| Seconds to simulate `storm-long` on `grid`, first two runs | 228 to 240 | 263 to 282 |
+
+## On the way to 0.3.0
+
+These are from before trains, deputies and the present price of duty. The two were built and run alternately on an idle 32-core AMD EPYC virtual machine, on seeds that nothing was tuned on. 0.2.0 is 82f0390. The simulator's rows are at 821eb23, and stop at 260 s.
 The others are at a9820e0. Each figure is the emergency p99 of one run, in seconds.
 
 | | | seed 101 | 102 | 103 | 104 | 105 | 106 |
