@@ -65,6 +65,8 @@ What is left in 3033701 is its traffic. Its relays send 100 frames an hour, and 
 | 20029807, 20302978 | A message was never accepted | Its node's store of 64 or 32 KiB was full of mail for residents who never came back | Open |
 | 20089600 | No desk showed a call | Not traced. Its caller's node has a store of 32 KiB, which was 71% full | Open |
 
+After the two fixes, 100,000 further seeds gave one more that was never accepted (21081573), and two that were only late and that we did not trace (21051351 and 21096015).
+
 The open ones fail at 221bba6 too. A higher threshold would only move the first kind, since an origin must keep its own copy of what it accepts. The cure would be to leave that copy with the app when the store is full.
 
 ## The cost of a seed

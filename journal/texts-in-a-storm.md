@@ -90,6 +90,19 @@ A steeper price for time was worse on the grid (91.0% by 2,200 s), and a long he
 To see what lending could give at most, a trial let texts use all but a hundredth of the lawful allowance, and a third of the emergencies' standing reserve was kept. `shore` 101 and 104 went from 4,440 and 5,368 s to 4,153 and 4,609.
 Neither got under the hour. The tenth is what keeps a wiped node [within the law](duty-record.md), and no schedule can lend it early in a window, so it is not lent.
 
+## Three coasts that miss
+
+On fresh seeds, three of six coasts took about twice what a flow solution gives. On seed 204, a trunk with one modem at each end was given 235 KB of the burst, and it carries 85 KB an hour.
+The price was not the cause. The [budget of hops](loops.md) is a large part of it, as it allows only two hops more than the first way, and the way round a coast is longer. These are from a trial build just before 2ffa290.
+
+| `storm-long`, `shore` | 203 | 204 | 205 |
+| --- | --- | --- | --- |
+| As released | 7,703 | 8,348 | 8,281, at a2af68b |
+| 20 times the square, and a head start of 30 s | 7,515 | 8,781 | |
+| 10 spare hops | 4,488 | 6,017 | over 7,850 |
+
+More spare hops have not been tried on the other maps, nor against the saved trials, of which one settled late with 4. So the release has 2.
+
 ## What bounds the miss
 
 A coast's p99 is either well under an hour or a little over a whole number of hours. If the burst overflows the duty of any cut, the rest waits until the first duty comes back, which is
