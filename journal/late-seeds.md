@@ -77,7 +77,7 @@ A quarter of the seeds played the whole day, nearly all of it heartbeats, and to
 | --- | --- |
 | Stop once all that must arrive has | Weaker. Mail for someone who has left is what exercises terms, repairs and heirs for a day |
 | Stop when no node holds a bundle | Saves the trials with a plan. A receipt that no app can open stays for its lifetime, so restores still ran on |
-| Stop when no node has a bundle to send or repair, and an app has answered for all that waits (chosen) | Trials with a restore take a fifth of the time. Those with a departed resident run on, and are now 60% of the cost |
+| Stop when no node has a bundle to send or repair, and an app has answered for all that waits (06a2d37) | Trials with a restore take a fifth of the time. We took it back, as it would miss a fault that comes after the idle half hour. Both runs of 100,000 seeds had used it |
 
 ## Wrong guesses
 

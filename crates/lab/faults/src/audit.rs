@@ -13,10 +13,7 @@ use harbor_bundle::{BundleId, Call, Envelope, Lifetime, Mailbox};
 use harbor_node::bundles_in_custody;
 use harbor_region::{ChannelId, LinkId, NodeId};
 use harbor_sim::Tap;
-use harbor_stack::Status;
 use harbor_store::{Key, MemoryDisk};
-
-use crate::lull::Lull;
 
 /// The start of a bundle's id, which is enough among the few thousand of a trial.
 type Name = [u8; 4];
@@ -35,8 +32,6 @@ pub struct Audit<'a> {
     disks: BTreeMap<NodeId, Holdings>,
     has_changed: bool,
     lapse: Option<Lapse>,
-    /// It stops the run.
-    lull: Option<Lull>,
 }
 
 /// The first moment at which no disk was sure to hold a bundle.
@@ -58,20 +53,9 @@ struct Holdings {
 }
 
 impl<'a> Audit<'a> {
-    pub fn new(inner: &'a mut dyn Tap, lull: Option<Lull>) -> Self {
+    pub fn new(inner: &'a mut dyn Tap) -> Self {
         let (owed, excused, deliveries, mailboxes, forms, disks) = Default::default();
-        Self {
-            inner,
-            owed,
-            excused,
-            deliveries,
-            mailboxes,
-            forms,
-            disks,
-            has_changed: false,
-            lapse: None,
-            lull,
-        }
+        Self { inner, owed, excused, deliveries, mailboxes, forms, disks, has_changed: false, lapse: None }
     }
 
     pub fn lapse(&self) -> Option<Lapse> {
@@ -120,14 +104,6 @@ fn name(BundleId([a, b, c, d, ..]): BundleId) -> Name {
 }
 
 impl Tap for Audit<'_> {
-    fn status(&mut self, at: Duration, _: NodeId, status: &Status) {
-        self.lull.iter_mut().for_each(|lull| lull.observe(at, status, !self.owed.is_empty()));
-    }
-
-    fn has_seen_enough(&self) -> bool {
-        self.lull.as_ref().is_some_and(Lull::has_lasted)
-    }
-
     fn written(&mut self, at: Duration, link: LinkId, from: NodeId, bytes: &mut Bytes) {
         self.inner.written(at, link, from, bytes);
     }

@@ -9,7 +9,6 @@
 //! | `bulletins` | Draws and judges the alerts and plans |
 //! | `forger` | Tampers with frames, link bytes and deliveries |
 //! | `audit` | Reads the disks as the trial plays, for a bundle that has no custodian |
-//! | `lull` | Tells when the calm has nothing left to play |
 //! | `trial` | Joins those into a scenario, adds the calm, and shrinks a failure |
 //! | `script` | Plays, saves and loads such a scenario |
 //! | `verdict` | Judges the history: the checker's promises, and then liveness |
@@ -19,7 +18,6 @@ mod bulletins;
 mod calls;
 mod dice;
 mod forger;
-mod lull;
 mod mishaps;
 mod script;
 mod terrain;

@@ -10,7 +10,6 @@ use harbor_sim::{Options, Tap};
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{Audit, Lapse};
-use crate::lull::Lull;
 use crate::verdict::judge;
 use crate::{Failure, Forger, Pass, Target};
 
@@ -68,13 +67,13 @@ impl Script {
         fs::write(folder.join(SETTINGS_FILE), toml::to_string(&self.settings).map_err(io::Error::other)?)
     }
 
-    /// Plays and judges it. It may pass at a lull, and fails only on the whole calm. If mail is still on its way
-    /// after that, it is played again to the end of that mail's lifetime, which tells a late message from a lost one.
+    /// Plays and judges it. If mail is still on its way after the calm, it is played again to the end of that mail's
+    /// lifetime, which tells a late message from a lost one.
     pub fn play(&self) -> Result<Pass, Failure> {
-        match self.play_with(CALM, true).or_else(|_| self.play_with(CALM, false)) {
+        match self.play_with(CALM) {
             Err(late @ (Failure::Unshown(_) | Failure::Orphaned(_) | Failure::Unreceipted(_))) => {
                 Err(Failure::Late {
-                    settled: self.play_with(LONGEST_CALM, false)?.settled,
+                    settled: self.play_with(LONGEST_CALM)?.settled,
                     at_first: Box::new(late),
                 })
             }
@@ -82,7 +81,7 @@ impl Script {
         }
     }
 
-    fn play_with(&self, calm: Duration, stops_at_lull: bool) -> Result<Pass, Failure> {
+    fn play_with(&self, calm: Duration) -> Result<Pass, Failure> {
         let mut steps = self.scenario.timeline()?.collect::<Result<Vec<_>, FileError>>()?;
         let (mut storm, mut departed) = (Duration::ZERO, Vec::new());
         for Step { at, action } in &mut steps {
@@ -98,23 +97,19 @@ impl Script {
                 _ => {}
             }
         }
-        let scenario = self.scenario.with_steps(steps.clone());
+        let scenario = self.scenario.with_steps(steps);
         let Settings { seed, forged, .. } = self.settings;
         let mut forger: Box<dyn Tap> = match forged {
             Some(target) => Box::new(Forger::new(target, FORGED_SHARE, storm, seed)),
             None => Box::new(()),
         };
-        let mut audit = Audit::new(&mut *forger, stops_at_lull.then(|| Lull::after(storm)));
+        let mut audit = Audit::new(&mut *forger);
         let play = AssertUnwindSafe(|| harbor_sim::play(&scenario, &self.settings.options(), &mut audit));
         let outcome = catch_unwind(play).map_err(|_| Failure::Panicked)??;
         if let Some(Lapse { at, node, bundle }) = audit.lapse() {
             let (node, bundle) = (scenario.region.node(node).name.clone(), u32::from_be_bytes(bundle));
             return Err(Failure::NoCustodian { at, node, bundle });
         }
-        // The checker takes a run that stops before its timeline's end for unfinished.
-        if let Some(end) = steps.last_mut().filter(|_| audit.has_seen_enough()) {
-            end.at = end.at.min(Duration::from_secs(outcome.summary.ended_s as u64));
-        }
-        judge(&scenario.with_steps(steps), &outcome, &departed, forged)
+        judge(&scenario, &outcome, &departed, forged)
     }
 }

@@ -27,11 +27,6 @@ pub trait Tap {
     /// Comes a few hundred times in a run, each time after `status` for every running node.
     fn progress(&mut self, progress: Progress) {}
 
-    /// Asked after `progress`. True stops the run.
-    fn has_seen_enough(&self) -> bool {
-        false
-    }
-
     /// Comes for each sample of the backlog, and at the end of each of a node's lives.
     fn status(&mut self, at: Duration, node: NodeId, status: &Status) {}
 

@@ -147,9 +147,6 @@ impl<'a> World<'a> {
                 stops_at = self.stops_at().min(until);
             } else if actor == self.single_actor(Single::Sampler) {
                 self.sample();
-                if self.tap.has_seen_enough() {
-                    return Ok(());
-                }
             } else {
                 self.serve_script()?;
             }
