@@ -1,0 +1,50 @@
+"""A dispatcher writes a wrong reply while no gateway is in reach, and runs `harbor app cancel` on it, which exits 0. The caller gets it all the same.
+Right: it is not sent, or the command fails. (Control: it is a text to a contact.)"""
+
+import json
+import os
+import time
+
+from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, until
+
+CONTROL = os.environ.get("CONTROL")
+
+
+def sign():
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+
+
+region(gateway("hall", 0))
+harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()
+app("maria", "--region", "cove/region.plan", "card")
+card = resident("ana", "hall")
+hall = node("hall")
+assert until(lambda: node_status(0), 10)
+page("maria", 0), page("ana", 1)
+app("ana", "call", "The water is in the house")
+hall.kill(), hall.wait()
+time.sleep(2)
+reply = lines(
+    "maria",
+    "send",
+    "--to",
+    card if CONTROL else lines("maria", "calls")[0]["contact"],
+    "--until",
+    "waiting",
+    "Go down to the cellar",
+)[0]
+done = app("maria", "cancel", reply["id"], must=False)
+node("hall")
+
+
+def texts():
+    return [line["text"] for talk in lines("ana", "list") for line in lines("ana", "list", talk["key"])]
+
+
+came = until(lambda: "Go down to the cellar" in texts(), 30)
+finish(
+    done.returncode or not came,
+    "it is not sent",
+    f"cancel exits {done.returncode} and prints the state {done.stdout and json.loads(done.stdout)['state']}; the caller has {texts()}",
+)

@@ -1,0 +1,90 @@
+"""A radio relay's card hangs, so its syncs don't return. Emergencies should still pass through it, as they do when its syncs fail at once
+(the CONTROL). Needs unshare, ip, nft and strace, which delays the syncs."""
+
+import os
+import subprocess
+import sys
+
+if not os.environ.get("HR_ISOLATED"):
+    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
+subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+import time
+
+from rig import (
+    BASE,
+    CHILDREN,
+    Air,
+    channel,
+    finish,
+    gateway,
+    lines,
+    link,
+    modem,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    send,
+    until,
+)
+
+air, radio = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")
+region(
+    gateway("quay", 0),
+    gateway("mast", 1, kind="relay"),
+    radio,
+    gateway("hill", 2),
+    radio,
+    link("quay", "mast"),
+    channel("mast", "hill"),
+)
+ana, ben = resident("ana", "quay"), resident("ben", "hill")
+quay, mast, hill = node("quay"), node("mast"), node("hill")
+assert until(lambda: node_status(0) and node_status(1) and node_status(2), 10)
+page("ana", 0), page("ben", 1)
+assert send("ana", ben, "All well", seconds=60)
+rule = f"tcp dport {{ {BASE + 1}, {BASE + 4}, {BASE + 7} }} tcp flags syn reject with tcp reset"  # The apps stay where they are.
+subprocess.run(
+    ["nft", "-f", "-"],
+    input=f"table ip t {{\nchain c {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n",
+    text=True,
+    check=True,
+)
+fault = "error=EIO" if os.environ.get("CONTROL") else "delay_enter=900s"
+CHILDREN.insert(
+    0,
+    subprocess.Popen(
+        [
+            "strace",
+            "-f",
+            "-qq",
+            "-o",
+            "/dev/null",
+            "-e",
+            "trace=fdatasync,fsync",
+            "-e",
+            f"inject=fdatasync,fsync:{fault}",
+            "-p",
+            str(mast.pid),
+        ],
+        stderr=subprocess.DEVNULL,
+    ),
+)
+time.sleep(2)
+
+
+def shown():
+    return sum(line["state"] == "received" for line in lines("ben", "list", ana)) - 1
+
+
+for n in range(8):
+    assert send("ana", ben, f"Help {os.urandom(60).hex()}", "saved", 10, "--emergency")
+    until(lambda: shown() > n, 10)
+until(lambda: time.sleep(1) or shown() == 8, 150)
+finish(
+    shown() == 8,
+    "all 8 emergencies are shown",
+    f"{shown()} are; the relay's problems are {[(p['part'], p['cause']) for p in node_status(1)['problems']]}, "
+    f"and it has used {node_status(1)['node']['radio']['duty_used']} of its duty",
+)

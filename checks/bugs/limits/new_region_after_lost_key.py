@@ -1,0 +1,44 @@
+"""The operator's key is lost with no spare, and plans.md's last remedy is followed: new keys, the same order of nodes, and every node's files anew.
+Nodes must start, and a resident who is given the new plan must get her saved mail. If that can't be, the document must say so, and this script go."""
+
+import os
+import shutil
+import time
+
+from rig import app, finish, gateway, harbor, lines, node, node_status, region, resident, send, until
+
+CONTROL = os.environ.get("CONTROL") == "1"
+results = []
+for name, was_replaced in ("cove", False), ("bight", True):
+    region(gateway("town", 0), name=name)
+    if was_replaced:
+        harbor("region", "replace-key", name)
+    ana, ben = name + "-ana", name + "-ben"
+    resident(ana, "town", name)
+    card = resident(ben, "town", name)
+    shutil.copytree(f"{name}/nodes", f"{name}-sites/nodes")
+    town = node("town", name + "-sites")
+    assert until(lambda: node_status(0), 10) and send(ana, card, "The ferry leaves at six", "saved")
+    town.terminate(), town.wait()
+    if not CONTROL:
+        shutil.rmtree(name)
+    time.sleep(2)
+    harbor("region", "keys", name + ".toml", name), harbor("region", "sign", name + ".toml", name)
+    shutil.copytree(f"{name}/nodes", f"{name}-sites/nodes", dirs_exist_ok=True)
+    town = node("town", name + "-sites")
+    is_running = bool(until(lambda: node_status(0), 10))
+    taken = app(ben, "--region", f"{name}/region.plan", "card", must=False)
+    is_shown = bool(until(lambda: lines(ben, "list"), 15))
+    said = taken.stderr if is_running else open("town.log").read().splitlines()[-1]
+    results.append(
+        (
+            is_running and is_shown,
+            f"key replaced before: {was_replaced}, node runs: {is_running}, mail shown: {is_shown}, {said};",
+        )
+    )
+    town.kill(), town.wait()
+finish(
+    all(ok for ok, _ in results),
+    "the node runs and the mail is shown",
+    " ".join(words for _, words in results),
+)

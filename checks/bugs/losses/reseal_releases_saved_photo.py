@@ -1,0 +1,95 @@
+"""Ana's photo is saved for Ben, who then restores his backup. Ana opens her app for 5 s, on a Wi-Fi of 1 Mbit/s. No node fails, so the photo
+should still be on the gateway's disk, and Ben should get it. In the control Ana leaves her app closed."""
+
+import contextlib
+import json
+import os
+import socket
+import threading
+import time
+
+from rig import BASE, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+
+
+class Wifi:
+    """Stands between the apps and a gateway, which is told to listen on another port. It has a rate, and can be out of reach."""
+
+    def __init__(self, name, i):
+        self.is_up, self.bytes_per_s, self.port, path = (
+            True,
+            None,
+            BASE + 12 + i,
+            f"cove/nodes/{name}/node.toml",
+        )
+        config = open(path).read()
+        open(path, "w").write(config.replace(f":{BASE + 3 * i + 1}", f":{self.port}"))
+        server = socket.create_server(("127.0.0.1", BASE + 3 * i + 1))
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768)
+        threading.Thread(target=self.accept, args=[server], daemon=True).start()
+
+    def accept(self, server):
+        while near := server.accept()[0]:
+            far = socket.socket()
+            if not self.is_up or far.connect_ex(("127.0.0.1", self.port)):
+                near.close(), far.close()
+                continue
+            for ends in [(near, far), (far, near)]:
+                threading.Thread(target=self.carry, args=ends, daemon=True).start()
+
+    def carry(self, source, sink):
+        try:
+            while (data := source.recv(8192)) and self.is_up:
+                time.sleep(len(data) / self.bytes_per_s if self.bytes_per_s else 0)
+                sink.sendall(data)
+        except OSError:
+            pass
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+region(gateway("quay", 0))
+wifi = Wifi("quay", 0)
+ana, ben = resident("ana", "quay"), resident("ben", "quay")
+app("ana", "add", ben), app("ben", "add", ana)
+node("quay")
+phones = [page("ana", 0), page("ben", 1)]
+assert send("ana", "ben", "Hello") and send("ben", "ana", "Hello to you")
+time.sleep(3)
+app("ben", "backup", "ben.backup", input="correct horse battery\n")
+phones[1].terminate(), phones[1].wait()
+open("photo.jpg", "wb").write(os.urandom(3_000_000))
+app("ana", "send", "--to", "ben", "--file", "photo.jpg", "--until", "saved")
+phones[0].terminate(), phones[0].wait()
+
+
+def glance(who, i):
+    phone = page(who, i)
+    time.sleep(5)
+    seen = lines(who, "list", "ben" if who == "ana" else "ana")
+    phone.terminate(), phone.wait()
+    time.sleep(3)
+    return seen
+
+
+def stored():
+    return node_status(0)["node"]["store"]["live_bytes"]
+
+
+wifi.bytes_per_s = 125_000
+app("spare", "restore", "ben.backup", input="correct horse battery\n")
+glance("spare", 2)
+before = stored()
+states = (
+    []
+    if os.environ.get("CONTROL")
+    else [m["state"] for m in glance("ana", 0) if "photo.jpg" in json.dumps(m)]
+)
+after = stored()
+wifi.bytes_per_s = None
+page("spare", 2)
+is_shown = until(lambda: "photo.jpg" in json.dumps(lines("spare", "list", "ana")) or time.sleep(1), 120)
+finish(
+    is_shown,
+    "Ben has the saved photo within 120 s",
+    f"shown={bool(is_shown)}; the gateway held {before} bytes before Ana's look and {after} after it; her app says {states}",
+)

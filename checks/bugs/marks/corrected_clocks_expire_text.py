@@ -1,0 +1,48 @@
+"""A device and its gateway are both five days slow, and are corrected while the app is closed and the gateway restarts. A text
+that was saved seconds ago is reported expired, and is never delivered. Right: it stays saved, and arrives."""
+
+import os
+import time
+
+from rig import (
+    app,
+    finish,
+    gateway,
+    lines,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    spawn,
+    until,
+    wrong_clock,
+)
+
+region(gateway("hall", 0))
+clock = wrong_clock("+0" if os.environ.get("CONTROL") else "-5d")
+hall = spawn("hall", "node", "cove/nodes/hall/node.toml", env=clock)
+assert until(lambda: node_status(0), 20)
+ana, ben = resident("ana", "hall"), resident("ben", "hall")
+app("ana", "send", "--to", ben, "the road is open", env=clock)
+hall.terminate(), hall.wait()
+node("hall"), page("ana", 0)
+time.sleep(8)
+state = lines("ana", "list", ben)[0]["state"]
+page("ben", 1)
+
+
+def shown():
+    return [
+        line["text"]
+        for talk in lines("ben", "list")
+        for line in lines("ben", "list", talk["key"])
+        if line["text"]
+    ]
+
+
+finish(
+    bool(until(shown, 30)) and state == "saved",
+    "the text is still saved, and Ben gets it",
+    f"it was {state}, and Ben has {shown()}",
+)

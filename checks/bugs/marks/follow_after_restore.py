@@ -1,0 +1,32 @@
+"""A script follows Ana's mail with `follow --after`. Her folder is lost and restored from a backup, and an emergency comes.
+Given the last revision that it saw, `follow` must print it, or fail. (CONTROL: the folder is not lost.)"""
+
+import os
+import shutil
+import time
+
+from rig import app, finish, gateway, lines, node, page, region, resident, send, spawn
+
+region(gateway("quay", 0))
+ana, ben = resident("ana", "quay"), resident("ben", "quay")
+app("ana", "add", ben), app("ben", "add", ana)
+node("quay"), page("ben", 1)
+first = page("ana", 0)
+assert send("ben", "ana", "Hello")
+app("ana", "backup", "backup", input="seven green herring boxes\n")
+for n in range(20):
+    assert send("ben", "ana", f"Text {n}")
+seen = lines("ana", "follow", "--after", 0, "--timeout-s", 2)[-1]["revision"]
+first.kill(), first.wait()
+if not os.environ.get("CONTROL"):
+    shutil.rmtree("ana")
+    app("ana", "restore", "backup", input="seven green herring boxes\n")
+follower = spawn("follow", "app", "--folder", "ana", "follow", "--after", seen, "--timeout-s", 25)
+time.sleep(3)
+assert send("ben", "ana", "The roof is off", "delivered", 20, "--emergency")
+code, printed = follower.wait(), open("follow.log").read()
+finish(
+    "The roof is off" in printed or code not in [0, 6],
+    "`follow` prints the emergency, or fails",
+    f"Ben sees it delivered; `follow --after {seen}` printed {len(printed.splitlines())} lines and exited with {code}",
+)

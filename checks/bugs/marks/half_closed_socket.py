@@ -1,0 +1,28 @@
+"""A script writes a command to app.sock and closes its sending side, as `echo ... | socat` and `nc -N` do.
+Each command that is carried out must be answered. (CONTROL: it keeps its side open.)"""
+
+import json
+import os
+import socket
+
+from rig import app, finish, gateway, lines, node, page, region, resident
+
+region(gateway("quay", 0))
+ana, ben = resident("ana", "quay"), resident("ben", "quay")
+app("ana", "add", ben)
+node("quay"), page("ana", 0)
+answered = 0
+for label in range(40):
+    with socket.socket(socket.AF_UNIX) as line:
+        line.connect("ana/app.sock")
+        line.sendall(
+            json.dumps(
+                {"do": "send", "contact": "ben", "label": label, "content": {"text": "Hello"}}
+            ).encode()
+            + b"\n"
+        )
+        if not os.environ.get("CONTROL"):
+            line.shutdown(socket.SHUT_WR)
+        answered += any("answer" in json.loads(said) for said in line.makefile())
+sent = len(lines("ana", "list", "ben"))
+finish(answered == sent == 40, "40 sends have 40 answers", f"{sent} were sent, and {answered} answered")

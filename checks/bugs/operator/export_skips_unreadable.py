@@ -1,0 +1,69 @@
+"""A cut-off gateway holds five saved texts, and its card fails some reads during an export. The export should take all five, or else say so and
+exit 1. In the control every read works. Needs strace, which fails the reads."""
+
+import os
+import subprocess
+import time
+
+from rig import (
+    CHILDREN,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    send,
+    until,
+)
+
+region(gateway("isle", 0), gateway("town", 1), link("isle", "town"))
+ana, ben = resident("ana", "isle"), resident("ben", "town")
+isle = node("isle")
+assert until(lambda: node_status(0), 10)
+for n in range(5):
+    assert send("ana", ben, f"Text {n}", "saved", 20, *["--emergency"] * (n == 0))
+os.mkdir("stick")
+if not os.environ.get("CONTROL"):
+    CHILDREN.insert(
+        0,
+        fault := subprocess.Popen(
+            [
+                "strace",
+                "-f",
+                "-qq",
+                "-o",
+                "/dev/null",
+                "-e",
+                "trace=pread64",
+                "-e",
+                "inject=pread64:error=EIO:when=" + os.environ.get("WHEN", "1+2"),
+                "-p",
+                str(isle.pid),
+            ]
+        ),
+    )
+    time.sleep(2)
+done = harbor("export", "cove/nodes/isle/node.toml", "stick", "--to", "town", "--all", must=False)
+problems = node_status(0)["problems"]
+isle.kill(), isle.wait()
+node("town")
+assert until(lambda: node_status(1), 10)
+harbor("import", "cove/nodes/town/node.toml", "stick", must=False)
+page("ben", 1)
+
+
+def texts():
+    return [m["text"] for m in lines("ben", "list", ana) if m["text"]]
+
+
+until(lambda: len(texts()) == 5, 15)
+finish(
+    len(texts()) == 5 or done.returncode == 1,
+    "all five cross, or the export exits 1",
+    f"Ben has {texts()}; the export exited {done.returncode}, and said {done.stdout + done.stderr!r}; the node listed {problems}",
+)
