@@ -10,6 +10,7 @@ mod records;
 mod series;
 mod version_1;
 mod version_2;
+mod version_3;
 
 pub use book::Book;
 pub use calls::{

@@ -9,7 +9,7 @@ use crate::clock::Clock;
 use crate::{Error, Event, RecordKey, Storage, Writes};
 
 /// The first byte of the profile. It covers the encoding of every record.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// A key is a table's number above a row's.
 const ROW_BITS: u32 = 56;
 /// A row of the profile's table that only an app which has been restored has.
@@ -83,11 +83,15 @@ impl<S: Storage> Records<S> {
             self.put_profile(&profile);
             return Ok(profile);
         };
-        match bytes.first() {
-            Some(1) => super::version_1::upgrade(self)?,
-            Some(2) => super::version_2::upgrade(self)?,
-            Some(&VERSION) | None => {}
-            Some(&version) => return Err(Error::Version(version)),
+        let version = bytes.first().copied().unwrap_or(VERSION);
+        match version {
+            1 => super::version_1::upgrade(self)?,
+            2 => super::version_2::upgrade(self)?,
+            3 | VERSION => {}
+            _ => return Err(Error::Version(version)),
+        }
+        if version < VERSION {
+            super::version_3::upgrade(self)?;
         }
         let (_, profile): (u8, Profile) = self.get(Table::Profile, 0)?;
         if profile.owner == owner { Ok(profile) } else { Err(Error::WrongIdentity) }
@@ -137,10 +141,14 @@ impl<S: Storage> Records<S> {
         self.writes.insert(table.key(row), Some(bytes));
     }
 
-    /// Adds encoded fields to the end of a stored record.
+    /// Adds encoded fields to the end of a record.
     pub fn append(&mut self, table: Table, row: u64, fields: &[u8]) -> Result<(), Error> {
         let key = table.key(row);
-        let bytes = self.storage.get(key)?.ok_or(Error::Damaged(key))?;
+        let stored = match self.writes.remove(&key) {
+            Some(written) => written,
+            None => self.storage.get(key)?,
+        };
+        let bytes = stored.ok_or(Error::Damaged(key))?;
         self.writes.insert(key, Some([&bytes, fields].concat()));
         Ok(())
     }

@@ -178,7 +178,7 @@ fn storage_that_is_foreign_newer_or_damaged_is_an_error() {
         Client::open(identity(who), phone, [0; 32], world.now).err()
     };
     assert!(matches!(open(B, 0, None), Some(Error::WrongIdentity)));
-    assert!(matches!(open(A, 0, Some(vec![4])), Some(Error::Version(4))));
+    assert!(matches!(open(A, 0, Some(vec![5])), Some(Error::Version(5))));
     for key in world.backup(A).keys().unwrap().into_iter().take(3) {
         let value = world.backup(A).get(key).unwrap().unwrap();
         for length in 0..value.len() {
