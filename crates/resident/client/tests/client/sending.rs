@@ -197,8 +197,15 @@ fn hash_of(phone: &Phone) -> String {
 
 /// The records hold the pair secret and the ratchets' roots, so this pins their derivation too.
 #[test]
-fn the_records_of_version_3_do_not_change() {
-    assert_eq!(hash_of(&World::friends().backup(A)), "0e4709d454d5efeb");
+fn the_records_of_version_3_do_not_change_but_for_their_version_and_open() {
+    let mut world = World::friends();
+    let mut phone = world.backup(A);
+    let mut profile = phone.get(0).unwrap().unwrap();
+    assert_eq!(std::mem::replace(&mut profile[0], 3), 4);
+    phone.commit([(0, Some(profile))].into(), &[]).unwrap();
+    assert_eq!(hash_of(&phone), "0e4709d454d5efeb");
+    world.restore(A, phone, false);
+    assert_eq!(hash_of(&world.backup(A)), hash_of(&World::friends().backup(A)));
 }
 
 #[test]
