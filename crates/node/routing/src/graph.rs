@@ -191,6 +191,10 @@ impl Graph {
         }
     }
 
+    pub fn has_windows(&self) -> bool {
+        self.has_windows
+    }
+
     pub fn plan(&self) -> &Arc<Plan> {
         &self.plan
     }

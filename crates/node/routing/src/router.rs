@@ -331,7 +331,8 @@ impl Router {
                 if step.hop == hop {
                     return false;
                 }
-                let is_shortcut = step.is_free || is_for_faults && step.metered_hops < waiting.metered_hops;
+                let is_free = step.metered_hops == 0 && !step.has_window;
+                let is_shortcut = is_free || is_for_faults && step.metered_hops < waiting.metered_hops;
                 let mut budget = Budget::FULL;
                 if is_sticky && step.hop.from != hop.from && !is_shortcut {
                     budget.metered = waiting.budget.metered.saturating_add(graph.is_metered(hop.from).into());

@@ -3,6 +3,7 @@
 mod alerts;
 mod astray;
 mod calls;
+mod detours;
 mod fairness;
 mod forgery;
 mod plaintext;

@@ -5,13 +5,14 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Call, Instant, Kind, Mailbox, Route, Standing};
+use harbor_bundle::{Call, Instant, Kind, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
-use crate::custody::{Course, Entry, Fingerprint, Role, Stage};
+use crate::custody::{Entry, Fingerprint, Role, Stage};
+use crate::whereabouts::detours::send_spare;
 
 /// How long a spare waits. By then any note has come, or has been refreshed.
 pub const SEARCH_TIME: Duration = Duration::from_secs(4 * 3600);
@@ -33,7 +34,7 @@ impl Searches {
         if !entry.lane.is_urgent() || entry.to.home == cx.me || !is_young {
             return;
         }
-        let Some(mut bundle) = cx.custody.bundle(cx.now, key) else { return };
+        let Some(bundle) = cx.custody.bundle(cx.now, key) else { return };
         self.0.retain(|_, (_, until)| cx.now < *until);
         // A call moves on to another desk by itself.
         let is_sought = bundle.envelope.kind == Kind::Emergency && Call::of(&bundle.envelope).is_none();
@@ -46,15 +47,10 @@ impl Searches {
             if searched.len() < MOST_SHELTERS
                 && !searched.contains(&shelter)
                 && cx.routes.has_route(cx.now, shelter)
+                && send_spare(cx, &bundle, shelter)
             {
-                bundle.route = Route {
-                    standing: Standing::Repair,
-                    ..Course::to(shelter, Stage::Copy).onto(bundle.route)
-                };
-                if cx.custody.take_in(cx.now, bundle.clone(), || true).is_some() {
-                    cx.tally.count("searched");
-                    searched.push(shelter);
-                }
+                cx.tally.count("searched");
+                searched.push(shelter);
             }
         }
     }

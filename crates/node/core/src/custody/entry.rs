@@ -71,8 +71,8 @@ impl From<Packed> for Entry {
     }
 }
 
-/// Small facts in one byte. From the top: the record is of version 1, three spare bits, it last left by a link,
-/// standing, and overland.
+/// Small facts in one byte. From the top: the record is of version 1, a spare bit, a spare copy has gone round a
+/// window, it is excess that has been let out, it last left by a link, standing, and overland.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Marks(u8);
 
@@ -81,6 +81,7 @@ impl Marks {
     const STANDING: u8 = 3 << 1;
     const BY_LINK: u8 = 1 << 3;
     const LET_OUT: u8 = 1 << 4;
+    const DETOURED: u8 = 1 << 5;
     const FIRST_VERSION: u8 = 1 << 7;
 
     pub fn of(route: &Route, is_first_version: bool) -> Self {
@@ -107,6 +108,14 @@ impl Marks {
 
     pub fn is_let_out(self) -> bool {
         self.0 & Self::LET_OUT != 0
+    }
+
+    pub fn with_detoured(self, has_detoured: bool) -> Self {
+        Self(self.0 & !Self::DETOURED | (u8::from(has_detoured) * Self::DETOURED))
+    }
+
+    pub fn has_detoured(self) -> bool {
+        self.0 & Self::DETOURED != 0
     }
 
     pub fn with_overland(self, overland: bool) -> Self {

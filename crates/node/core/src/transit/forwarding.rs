@@ -56,6 +56,7 @@ impl Transit {
                 let rest =
                     apps.hold_excess(cx, key, &entry).or_else(|| self.enqueue(cx, key, &entry, handed).err());
                 rest.inspect(|&rest| cx.custody.rest(cx.now, key, rest));
+                whereabouts.look_past_window(cx, key, &entry);
             } else if entry.role != Role::Note || whereabouts.open_held_note(cx, key) {
                 apps.receive(cx, key, &entry);
             }

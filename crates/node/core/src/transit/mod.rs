@@ -170,7 +170,7 @@ impl Transit {
     }
 }
 
-fn journey<D: Disk>(cx: &Context<D>, key: Key, entry: &Entry) -> Journey {
+pub fn journey<D: Disk>(cx: &Context<D>, key: Key, entry: &Entry) -> Journey {
     Journey {
         target: entry.course.target,
         lane: entry.lane,

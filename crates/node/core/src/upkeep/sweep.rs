@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use harbor_bundle::{Instant, Mailbox};
 use harbor_region::NodeId;
-use harbor_routing::{Journey, Router};
+use harbor_routing::Router;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashSet;
 
@@ -13,7 +13,8 @@ use super::repair::Repair;
 use crate::apps::Apps;
 use crate::context::Context;
 use crate::custody::{Custody, Entry, Place, Second};
-use crate::whereabouts::Whereabouts;
+use crate::transit::journey;
+use crate::whereabouts::{Whereabouts, detours};
 
 /// Entries visited in one call of `drive`.
 const SLICE: usize = 4096;
@@ -31,10 +32,20 @@ const MOST_QUEUED: u32 = (1 << 16) - SLICE as u32;
 pub struct Changes {
     /// Mailboxes whose mail may have somewhere new to go.
     pub mailboxes: FxHashSet<Mailbox>,
+    /// Those of them that a resident has attached at or moved with.
+    arrivals: FxHashSet<Mailbox>,
     /// Messages whose receipts have come.
     pub receipted: Vec<Entry>,
     /// Nodes that had the first copies of messages whose senders have moved here.
     pub first_origins: Vec<NodeId>,
+}
+
+impl Changes {
+    /// A resident of this mailbox has attached here, or is known to be somewhere new.
+    pub fn note_arrival(&mut self, mailbox: Mailbox) {
+        self.mailboxes.insert(mailbox);
+        self.arrivals.insert(mailbox);
+    }
 }
 
 pub struct Sweep {
@@ -49,8 +60,8 @@ pub struct Sweep {
 struct Round {
     has_new_routes: bool,
     has_new_router: bool,
-    /// Mailboxes whose residents have attached or moved.
     mailboxes: FxHashSet<Mailbox>,
+    arrivals: FxHashSet<Mailbox>,
     next: usize,
 }
 
@@ -100,7 +111,14 @@ impl Sweep {
         let last = self.epoch.replace(cx.routes.epoch());
         self.repair.start_round(cx, last != self.epoch);
         let mailboxes = std::mem::take(&mut cx.changes.mailboxes);
-        Round { has_new_routes: last != self.epoch, has_new_router: last.is_none(), mailboxes, next: 0 }
+        let arrivals = std::mem::take(&mut cx.changes.arrivals);
+        Round {
+            has_new_routes: last != self.epoch,
+            has_new_router: last.is_none(),
+            mailboxes,
+            arrivals,
+            next: 0,
+        }
     }
 
     fn visit<D: Disk>(
@@ -119,6 +137,15 @@ impl Sweep {
         }
         cx.custody.review_at(entry.expires);
         let has_news = round.mailboxes.contains(&entry.to);
+        let is_waiting = matches!(entry.place, Place::Parked(_) | Place::Leaving(_));
+        if has_news
+            && round.arrivals.contains(&entry.to)
+            && (is_waiting || matches!(entry.place, Place::Kept(_)))
+        {
+            detours::send_spares(cx, key, entry);
+        } else if is_waiting && round.has_new_routes {
+            whereabouts.look_past_window(cx, key, entry);
+        }
         let wakes = match entry.place {
             Place::Queued => false,
             Place::Mailbox | Place::Visiting(_) => {
@@ -145,9 +172,8 @@ fn wait_for_full_queue<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) ->
     if cx.custody.index.len() <= MOST_QUEUED as usize {
         return None;
     }
-    let sealed_bytes = cx.custody.sealed_bytes(key, entry);
-    let step =
-        cx.routes.route(cx.now, Journey { target: entry.course.target, lane: entry.lane, sealed_bytes })?;
+    let journey = journey(cx, key, entry);
+    let step = cx.routes.route(cx.now, journey)?;
     (cx.routes.queued_for(step.hop, entry.lane) >= MOST_QUEUED)
         .then(|| Duration::from_secs(step.wait.as_secs() / 2))
 }

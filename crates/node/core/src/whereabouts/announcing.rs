@@ -241,7 +241,14 @@ impl Whereabouts {
         envelope.to.hint == 0 && envelope.to.home != cx.me
     }
 
-    /// The same for notes in the store, which are discarded unless they are kept.
+    /// Reads notes that are bound for another node.
+    pub(super) fn overhear<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) {
+        if let Some((&BATCH_V2, batch)) = envelope.sealed.split_first() {
+            self.open_batch(cx, envelope.to.home, batch);
+        }
+    }
+
+    /// Reads notes in the store that have reached their node, which are discarded unless they are kept.
     pub fn open_held_note<D: Disk>(&mut self, cx: &mut Context<D>, key: Key) -> bool {
         let Some(bundle) = cx.custody.bundle(cx.now, key) else { return false };
         let is_kept = self.open_note(cx, &bundle.envelope);

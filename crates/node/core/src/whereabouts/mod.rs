@@ -6,6 +6,7 @@
 
 pub mod addressing;
 mod announcing;
+pub mod detours;
 mod directory;
 mod gossip;
 
@@ -83,7 +84,7 @@ impl Whereabouts {
         if is_news || note.is_some() && is_first_visit {
             self.announcements.add(cx, id, home, attach.previous);
         }
-        cx.changes.mailboxes.insert(attach.key.mailbox(home));
+        cx.changes.note_arrival(attach.key.mailbox(home));
         is_news
     }
 
@@ -116,7 +117,7 @@ impl Whereabouts {
         cx.directory.update(cx.custody.store_mut(), id, home, |known| known.note = Some(note));
         cx.directory.set_app(cx.now, id, app.xor(superseded));
         self.superseded.extend(superseded);
-        cx.changes.mailboxes.insert(Mailbox { home, hint: u16::from_le_bytes([id.0[0], id.0[1]]) });
+        cx.changes.note_arrival(Mailbox { home, hint: u16::from_le_bytes([id.0[0], id.0[1]]) });
         true
     }
 }

@@ -48,8 +48,7 @@ pub struct Step {
     pub wait: Duration,
     /// The part of that which it spends in a queue.
     pub backlog: Duration,
-    /// No part of the way is metered or has a window.
-    pub is_free: bool,
+    pub has_window: bool,
     pub metered_hops: u8,
     /// The unmetered hops before the first of those.
     pub(crate) first_links: u8,
@@ -162,8 +161,7 @@ impl Tree {
         let [wait, backlog] = [label.travel_s + label.backlog_s, label.backlog_s]
             .map(|span_s| Duration::from_millis((1000.0 * span_s) as u64));
         let Label { first: hop, is_blocked, metered_hops, first_links, has_window, .. } = label;
-        let is_free = metered_hops == 0 && !has_window;
-        Some(Step { hop, is_blocked, wait, backlog, is_free, metered_hops, first_links })
+        Some(Step { hop, is_blocked, wait, backlog, has_window, metered_hops, first_links })
     }
 
     fn label(&self, node: NodeId) -> Option<Label> {
