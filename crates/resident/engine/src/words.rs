@@ -44,6 +44,15 @@ pub fn skeleton(name: &str) -> String {
     fold(&letters)
 }
 
+/// Whether two texts spell one name. Letter case and spacing don't matter, but accents do: Hùng is not Hưng.
+pub fn is_same_name(a: &str, b: &str) -> bool {
+    let spelling = |name: &str| {
+        let words = name.split_whitespace().collect::<Vec<_>>().join(" ").replace('’', "'");
+        words.to_lowercase().nfc().filter(|&c| !is_invisible(c)).collect::<String>()
+    };
+    spelling(a) == spelling(b)
+}
+
 /// Unicode's default ignorable code points, and the blank Braille pattern.
 fn is_invisible(c: char) -> bool {
     matches!(c, '\u{ad}' | '\u{34f}' | '\u{61c}' | '\u{115f}'..='\u{1160}' | '\u{17b4}'..='\u{17b5}'

@@ -44,3 +44,35 @@ fn a_cancelled_message_is_never_sent() -> Result<()> {
     assert_eq!(ben.messages("Ana")?.len(), 1);
     Ok(())
 }
+
+#[test]
+fn a_name_that_a_new_desk_shares_with_a_contact_means_neither() -> Result<()> {
+    let mut town = Town::dark()?;
+    let (mut ana, maria) = (town.settle("Ana", "east")?, town.settle("Maria", "west")?);
+    let contact = ana.add(&maria, "", false)?.key;
+    let mut desk = town.settle("desk", "east")?;
+    town.list_desk("maria", &mut desk)?;
+    ana.order(town.update())?;
+    for name in ["Maria", "maria"] {
+        assert_eq!(cause(ana.say(name, "The key is under the mat")), Some(Cause::Invalid));
+    }
+    assert_eq!(ana.say(&contact, "By her key")?.contact, contact);
+    ana.add(&maria, "Aunt Maria", false)?;
+    assert!(ana.open("Maria")?.is_desk);
+    Ok(())
+}
+
+#[test]
+fn a_name_with_other_accents_is_another_name() -> Result<()> {
+    let mut town = Town::dark()?;
+    town.staff("Lê")?;
+    let (mut ana, hung) = (town.settle("Ana", "east")?, town.settle("Hùng", "west")?);
+    let key = ana.add(&hung, "", false)?.key;
+    for other in ["Hưng", "Hung", "Lệ"] {
+        assert_eq!(cause(ana.say(other, "Your results are in")), Some(Cause::NotFound), "{other}");
+    }
+    for same in ["HÙNG", "Hu\u{300}ng", " hùng "] {
+        assert_eq!(ana.open(same)?.key, key, "{same}");
+    }
+    Ok(())
+}

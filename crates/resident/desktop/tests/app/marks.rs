@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use harbor_desktop::api::{Base64, Cause, Command, Conversation, Found, Message, State, Trust};
+use harbor_desktop::api::{Base64, Cause, Command, Conversation, Found, Label, Message, State, Trust};
 
 use crate::town::{Town, cause, file, text};
 
@@ -93,5 +93,32 @@ fn a_draft_outlasts_the_app() -> Result<()> {
     let mut ana = town.open("Ana")?;
     assert_eq!(cause(ana.order(memo(&"a".repeat(70_000)))), Some(Cause::Invalid));
     assert_eq!(ana.0.call::<BTreeMap<String, String>>(&Command::Memos)?["draft"], "We need insulin for");
+    Ok(())
+}
+
+#[test]
+fn a_label_is_one_message_also_after_an_erasure_and_a_restore() -> Result<()> {
+    let mut town = Town::dark()?;
+    let (mut ana, _) = town.friends()?;
+    let send = |label| Command::Send { contact: "Ben".into(), label: Label(label), content: text("once") };
+    let mut ids = Vec::new();
+    for label in [1, 2] {
+        let message = ana.0.call::<Message>(&send(label))?.id;
+        ana.0.call::<Message>(&Command::Cancel { message })?;
+        ana.order(match label {
+            1 => Command::Erase { message },
+            _ => Command::Clear { contact: "Ben".into(), revision: None },
+        })?;
+        assert_eq!(ana.0.call::<Message>(&send(label))?.state, State::Vacant);
+        ids.push((label, message));
+    }
+    let passphrase = String::from("seven wet gulls");
+    let backup: Base64 = ana.0.call(&Command::Backup { passphrase: passphrase.clone(), with_files: true })?;
+    let mut ana = town.open("new phone")?;
+    ana.order(Command::Restore { backup, passphrase })?;
+    for (label, id) in ids {
+        assert_eq!(ana.0.call::<Message>(&send(label))?.id, id);
+    }
+    assert!(ana.texts("Ben")?.is_empty());
     Ok(())
 }

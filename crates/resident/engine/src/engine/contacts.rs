@@ -7,11 +7,11 @@ use super::setup::checked_name;
 use super::{Engine, Region};
 use crate::api::{Cause, Conversation, Offer, Problem, Trust};
 use crate::store::Known;
-use crate::words::skeleton;
+use crate::words::{is_same_name, skeleton};
 use crate::{card, party};
 
 impl Engine {
-    /// By key, by card, or by name. A desk's name comes before a contact's, which a card can suggest.
+    /// By key, by card, or by name.
     pub(super) fn find(&self, who: &str) -> Result<Card, Problem> {
         let (store, (_, region)) = (&self.store, self.viewer()?);
         let mut key = ResidentKey([0; 32]);
@@ -19,14 +19,47 @@ impl Engine {
             store.contact(&key)?.map(|known| known.card).or_else(|| region.desk(&key).map(|(_, card)| card))
         } else if let Ok((_, card)) = card::parse_other(who, None) {
             Some(self.checked_card(card)?)
-        } else if skeleton(who) == skeleton(party::DISPATCH_NAME) {
-            store.contact(&party::DISPATCH)?.map(|known| known.card)
         } else {
-            region.desk_named(who).or(store.contacts_named(who)?.first().map(|known| known.card))
+            self.find_named(who)?
         };
         found.ok_or_else(|| {
             Problem::new(Cause::NotFound, format_args!("{who:?} is not a contact, a desk or a valid card"))
         })
+    }
+
+    /// It never guesses. A plan may give a desk the name that a contact already has, and a name that only looks like
+    /// this one may be another person's.
+    fn find_named(&self, name: &str) -> Result<Option<Card>, Problem> {
+        let mut alike = self.store.contacts_named(name)?;
+        if skeleton(name) == skeleton(party::DISPATCH_NAME) {
+            let calls = self.store.contact(&party::DISPATCH)?;
+            alike.extend(calls.map(|known| Known { name: party::DISPATCH_NAME.into(), ..known }));
+        }
+        let mut contacts: Vec<_> = alike.iter().filter(|known| is_same_name(&known.name, name)).collect();
+        if contacts.iter().any(|known| known.name == name) {
+            contacts.retain(|known| known.name == name || known.card.key == party::DISPATCH);
+        }
+        let mut found: Vec<_> = contacts.iter().map(|known| ("contact", known.card)).collect();
+        for (_, desk) in self.viewer()?.1.desks().filter(|(desk, _)| is_same_name(desk, name)) {
+            found.retain(|(_, card)| card.key != desk.key);
+            found.push(("desk", desk));
+        }
+        match (&found[..], alike.first()) {
+            ([], None) => Ok(None),
+            ([], Some(like)) => {
+                let text = format_args!("{name:?} is not a contact or a desk, though {:?} is", like.name);
+                Err(Problem::new(Cause::NotFound, text))
+            }
+            ([(_, card)], _) => Ok(Some(*card)),
+            (several, _) => {
+                let keys =
+                    several.iter().map(|(what, card)| format!("the {what} {}", hex::encode(card.key.0)));
+                let keys = keys.collect::<Vec<_>>().join(" or ");
+                Err(Problem::invalid(format_args!(
+                    "{name:?} may be {keys}; give the key, or rename the contact"
+                )))
+            }
+        }
     }
 
     /// A card tells of a walk-up identity even if it has never been added.

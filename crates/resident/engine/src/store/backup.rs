@@ -80,7 +80,7 @@ impl Store {
     /// Only rows are copied, so a backup can bring no schema of its own. A copy always knows that it is one.
     fn replace_with(&self, source: &Self, with_files: bool) -> Result<(), Problem> {
         let transaction = self.db.unchecked_transaction()?;
-        for table in ["profile", "record", "contact", "message", "memo"]
+        for table in ["profile", "record", "contact", "message", "memo", "erased_label"]
             .into_iter()
             .chain(with_files.then_some("attachment"))
         {

@@ -49,8 +49,15 @@ impl Store {
         Ok(self.messages_where("id = ?", [id])?.pop())
     }
 
+    /// One that has been erased is a vacant line.
     pub fn message_labelled(&self, label: Label) -> rusqlite::Result<Option<Message>> {
-        Ok(self.messages_where("label = ?", [label.0])?.pop())
+        if let Some(message) = self.messages_where("label = ?", [label.0])?.pop() {
+            return Ok(Some(message));
+        }
+        let Some(id) = self.value("SELECT message FROM erased_label WHERE label = ?", [label.0])? else {
+            return Ok(None);
+        };
+        Ok(Some(self.message(id)?.unwrap_or_else(|| cleared(id))))
     }
 
     pub fn is_agreement_under_way(&self, key: &ResidentKey) -> rusqlite::Result<bool> {
@@ -149,6 +156,32 @@ impl Store {
                 taken_callers: row.get(4)?,
             })
         })
+    }
+}
+
+/// Of a line that was cleared with its conversation, only the id is known.
+fn cleared(id: i64) -> Message {
+    Message {
+        id,
+        revision: 0,
+        contact: String::new(),
+        name: String::new(),
+        state: State::Vacant,
+        count: 1,
+        at_ms: 0,
+        written_at_ms: 0,
+        travelled_s: 0,
+        is_emergency: false,
+        is_demoted: false,
+        is_open: false,
+        handled_at_ms: None,
+        is_resent: false,
+        is_agreement: false,
+        text: None,
+        file: None,
+        refusal: None,
+        call: None,
+        author: None,
     }
 }
 

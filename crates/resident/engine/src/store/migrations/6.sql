@@ -1,0 +1,11 @@
+-- From version 5 to version 6.
+
+-- A label outlasts its message, or a repeated send would be a second one.
+CREATE TABLE erased_label (label INTEGER PRIMARY KEY, message INTEGER NOT NULL) STRICT;
+CREATE TRIGGER label_erased AFTER UPDATE OF label ON message WHEN old.label IS NOT NULL AND new.label IS NULL
+    BEGIN REPLACE INTO erased_label VALUES (old.label, old.id); END;
+CREATE TRIGGER label_cleared AFTER DELETE ON message WHEN old.label IS NOT NULL
+    BEGIN REPLACE INTO erased_label VALUES (old.label, old.id); END;
+
+-- It has a row while free pages may hold what was erased. Overwriting them then fills it for a moment.
+CREATE TABLE unwiped (zeros BLOB) STRICT;
