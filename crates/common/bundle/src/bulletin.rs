@@ -32,9 +32,9 @@ pub enum BulletinRequest {
 pub enum Bulletin {
     /// The app checks its signature.
     Alert(Bytes),
-    /// The app's own alert, or a later one, is on the node's disk.
+    /// The plan that the app published, or its own alert or a later one, is on the node's disk.
     Saved(BulletinId),
-    /// The key is over its allowance. With no `retry_after`, the node's plan doesn't name it.
+    /// The key is over its allowance. With no `retry_after`, the node's plan doesn't name it, or it won't take the plan.
     Declined { id: BulletinId, retry_after: Option<Duration> },
     /// That of the node's newest plan. It comes when that changes, and when there is no plan to answer with.
     PlanSerial(u64),

@@ -21,9 +21,17 @@ pub(super) fn run(session: &mut Session) -> anyhow::Result<Exit> {
         return Ok(Exit::TimedOut);
     }
     session.call::<()>(&Command::PublishPlan)?;
-    let is_taken = session.wait_until(Some(deadline), |status| status.gateway_plan >= Some(serial))?;
+    let gateway = session.status().gateway.clone().unwrap_or_default();
+    if !session.wait_until(Some(deadline), |status| status.is_published.is_some())? {
+        complain(format_args!(
+            "Timed out: {gateway} has not said that plan {serial} is on its disk. Publish it again."
+        ));
+        return Ok(Exit::TimedOut);
+    }
+    let newest = session.status().gateway_plan.unwrap_or(serial);
+    ensure!(newest <= serial, "{gateway} has the later plan {newest}, so plan {serial} changes nothing");
+    let is_taken = session.status().is_published == Some(true);
     ensure!(is_taken, "the gateway has not taken plan {serial}; was it signed by the region's present key?");
-    let (gateway, newest) = (session.status().gateway.clone(), session.status().gateway_plan);
-    say!("{} has plan {}, and passes it on.", gateway.unwrap_or_default(), newest.unwrap_or(serial))?;
+    say!("{gateway} has plan {serial}, and passes it on.")?;
     Ok(Exit::Done)
 }

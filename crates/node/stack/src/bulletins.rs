@@ -22,16 +22,19 @@ type App = (AppConnection, u32);
 
 pub(crate) struct Bulletins {
     pub spread: RefCell<Spread>,
-    /// Each record's place in the store, and the mark at which it is durable.
-    stored: BTreeMap<BulletinId, (Key, Mark)>,
+    stored: BTreeMap<BulletinId, Key>,
+    /// The mark at which all of those are durable.
+    stored_at: Mark,
     unwritten: BTreeMap<BulletinId, Record>,
+    /// Records that go once those which replace them are durable, as a crash could keep a removal and tear a write.
+    outdated: Vec<Key>,
     next_write: Instant,
     driven_at: Instant,
     /// Apps whose proof the node has yet to answer, and those that it has attached.
     proving: BTreeMap<App, ResidentKey>,
     attached: BTreeMap<App, ResidentKey>,
-    /// Signers who wait to hear that their alert is on disk.
-    unconfirmed: BTreeMap<BulletinId, App>,
+    /// Apps that wait to hear that their alert or plan is on disk.
+    unconfirmed: BTreeSet<(BulletinId, App)>,
     /// A plan is large, so a connection gets each only once. These are the base of the last step that it was sent, and
     /// the newest serial that this node then had.
     plans_sent: BTreeMap<AppConnection, (u64, u64)>,
@@ -46,20 +49,20 @@ impl Bulletins {
         for (key, bytes) in node.take_bulletin_records() {
             // One that can't be read may be a later version's, so it stays.
             let Ok(record) = postcard::from_bytes::<Record>(&bytes[1..]) else { continue };
-            let id = record.id();
-            if !stored.contains_key(&id) && spread.restore(now, record) {
-                stored.insert(id, (key, node.store_mut().durable()));
-            } else {
-                node.store_mut().remove(key);
+            match stored.insert(record.id(), key) {
+                Some(twin) => node.store_mut().remove(twin),
+                None => spread.restore(now, record),
             }
         }
-        let (unwritten, proving, attached, unconfirmed, plans_sent, plans_refused, outputs) =
+        let (unwritten, outdated, proving, attached, unconfirmed, plans_sent, plans_refused, outputs) =
             Default::default();
         let (spread, next_write) = (RefCell::new(spread), now);
         Self {
             spread,
             stored,
+            stored_at: node.store_mut().durable(),
             unwritten,
+            outdated,
             next_write,
             driven_at: now,
             proving,
@@ -99,6 +102,7 @@ impl Bulletins {
         for apps in [&mut self.proving, &mut self.attached] {
             apps.extract_if((connection, 0)..=(connection, u32::MAX), |_, _| true).count();
         }
+        self.unconfirmed.retain(|(_, app)| app.0 != connection);
         self.plans_sent.remove(&connection);
         self.plans_refused.remove(&connection);
     }
@@ -128,7 +132,7 @@ impl Bulletins {
             BulletinRequest::Issue { alert, age } => {
                 let id = BulletinId::of(alert);
                 match spread.issue(now, key, alert.clone(), *age) {
-                    Ok(None) | Err(Rejection::Stale) => _ = self.unconfirmed.insert(id, app),
+                    Ok(None) | Err(Rejection::Stale) => _ = self.unconfirmed.insert((id, app)),
                     Ok(retry_after) => self.outputs.push_back((app, Bulletin::Declined { id, retry_after })),
                     Err(_) => self.outputs.push_back((app, Bulletin::Declined { id, retry_after: None })),
                 }
@@ -146,10 +150,17 @@ impl Bulletins {
                     self.outputs.push_back((app, Bulletin::PlanSerial(newest)));
                 }
             }
-            BulletinRequest::Publish(_) if self.plans_refused.contains(&app.0) => {}
             BulletinRequest::Publish(signed) => {
-                if spread.publish(now, signed.clone()) == Err(Rejection::Forged) {
+                if !self.plans_refused.contains(&app.0)
+                    && spread.publish(now, signed.clone()) == Err(Rejection::Forged)
+                {
                     self.plans_refused.insert(app.0);
+                }
+                let id = BulletinId::of(signed);
+                if spread.is_newest_plan(signed) {
+                    self.unconfirmed.insert((id, app));
+                } else {
+                    self.outputs.push_back((app, Bulletin::Declined { id, retry_after: None }));
                 }
             }
         }
@@ -167,7 +178,7 @@ impl Bulletins {
                 Change::Keep(id, record) => (_, self.next_write) = (self.unwritten.insert(id, record), now),
                 Change::Forget(id) => {
                     self.unwritten.remove(&id);
-                    self.stored.remove(&id).inspect(|&(key, _)| store.remove(key));
+                    self.outdated.extend(self.stored.remove(&id));
                 }
                 Change::Alert(alert) => tell_all(Bulletin::Alert(alert.bytes().clone())),
                 Change::Plan(signed, plan) => {
@@ -182,18 +193,18 @@ impl Bulletins {
                 let bytes =
                     postcard::to_extend(record, vec![BULLETIN_RECORD]).expect("a vector always has room");
                 let written = match self.stored.get(&id) {
-                    Some(&(key, _)) => store.replace(key, &bytes).map(|()| key),
+                    Some(&key) => store.replace(key, &bytes).map(|()| key),
                     None => store.put(&bytes),
                 };
-                written.map(|key| self.stored.insert(id, (key, store.mark()))).is_err()
+                written.map(|key| (_, self.stored_at) = (self.stored.insert(id, key), store.mark())).is_err()
             });
         }
-        self.unconfirmed.retain(|&id, &mut app| {
-            let is_unsafe = self.unwritten.contains_key(&id)
-                || self.stored.get(&id).is_some_and(|&(_, mark)| store.durable() < mark);
-            self.outputs.extend((!is_unsafe).then_some((app, Bulletin::Saved(id))));
-            is_unsafe
-        });
+        // An alert is only as safe as the plan that names its key, and as any later one that stands for it.
+        if self.unwritten.is_empty() && store.durable() >= self.stored_at {
+            self.outdated.drain(..).for_each(|key| store.remove(key));
+            let confirmed = std::mem::take(&mut self.unconfirmed).into_iter();
+            self.outputs.extend(confirmed.map(|(id, app)| (app, Bulletin::Saved(id))));
+        }
         newest
     }
 

@@ -431,7 +431,11 @@ plan: number | null,
 /**
  * That of the gateway's newest. It comes after the gateway's alerts.
  */
-gateway_plan: number | null, };
+gateway_plan: number | null,
+/**
+ * Whether the gateway has on its disk the plan that this app last published, once it has said.
+ */
+is_published: boolean | null, };
 
 export type Trust = "stranger" | "accepted" | "verified" | "blocked";
 

@@ -20,7 +20,7 @@ use crate::bulletin::{Bulletin, Content};
 /// So many that it has no more use for are remembered, so as not to ask for them again.
 const MOST_DECLINED: usize = 256;
 
-/// What must outlast a restart. The newest plan itself is the driver's to keep.
+/// What must outlast a restart. A plan's record is a step, or the whole of the newest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     Alert { signed: Bytes, age_s: u32 },
@@ -54,13 +54,15 @@ pub struct Shelf {
     pub alerts: Alerts,
     pub plans: Plans,
     declined: VecDeque<BulletinId>,
+    /// Records that can't be judged until the driver has given its plan.
+    undecided: Vec<Record>,
     pub changes: VecDeque<Change>,
 }
 
 impl Shelf {
     pub fn new(plan: &Plan) -> Self {
-        let (plans, declined, changes) = Default::default();
-        Self { alerts: Alerts::new(plan), plans, declined, changes }
+        let (plans, declined, undecided, changes) = Default::default();
+        Self { alerts: Alerts::new(plan), plans, declined, undecided, changes }
     }
 
     /// Whether it is no use to hear of it.
@@ -127,14 +129,37 @@ impl Shelf {
         self.declined.clear();
     }
 
-    /// Takes up a record at the start. False if it is of no more use.
-    pub fn restore(&mut self, now: Instant, record: Record) -> bool {
+    /// Takes up a record at the start.
+    pub fn restore(&mut self, now: Instant, record: Record) {
+        if !self.take_record(now, &record) {
+            self.undecided.push(record);
+        }
+    }
+
+    fn take_record(&mut self, now: Instant, record: &Record) -> bool {
         match record {
-            Record::Alert { signed, age_s } => self.alerts.open(signed).is_ok_and(|signed| {
-                let bulletin = Bulletin::of_alert(now, &signed, Duration::from_secs(age_s.into()));
+            Record::Alert { signed, age_s } => self.alerts.open(signed.clone()).is_ok_and(|signed| {
+                let bulletin = Bulletin::of_alert(now, &signed, Duration::from_secs((*age_s).into()));
                 self.alerts.insert(now, signed, bulletin, &mut self.changes).is_ok()
             }),
-            Record::Plan { delta } => self.plans.keep(&delta, &mut self.changes),
+            Record::Plan { delta } => self.plans.keep(delta, &mut self.changes),
+        }
+    }
+
+    /// Goes from the plan that the node starts on to the newest in its records, which may name more alerters.
+    pub fn begin(&mut self, now: Instant, signed: Bytes, plan: &Plan) {
+        self.plans.begin(signed, plan);
+        while self.plans.untaken().is_some_and(|step| self.take(now, step).is_ok()) {}
+        let undecided = std::mem::take(&mut self.undecided);
+        for record in &undecided {
+            if let Record::Plan { delta } = record {
+                _ = self.take(now, Bulletin::of_plan(delta));
+            }
+        }
+        for record in undecided {
+            if !self.plans.is_recorded_as(record.id()) && !self.take_record(now, &record) {
+                self.changes.push_back(Change::Forget(record.id()));
+            }
         }
     }
 }

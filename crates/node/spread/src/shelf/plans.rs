@@ -26,6 +26,8 @@ pub struct Plans {
     newest: Option<Newest>,
     /// By the serial of their base.
     steps: BTreeMap<u64, Bulletin>,
+    /// The record that holds the newest plan whole, unless the node started on that plan.
+    recorded: Option<BulletinId>,
     fresh_until: Instant,
     /// A serial whose plan came from a branch of keys that this node does not follow.
     barred: Option<u64>,
@@ -56,6 +58,14 @@ impl Plans {
 
     pub fn serial(&self) -> Option<u64> {
         self.newest.as_ref().map(|newest| newest.serial)
+    }
+
+    pub fn is_newest(&self, signed: &[u8]) -> bool {
+        self.newest.as_ref().is_some_and(|newest| newest.signed == signed)
+    }
+
+    pub fn is_recorded_as(&self, id: BulletinId) -> bool {
+        self.recorded == Some(id)
     }
 
     pub fn is_barred(&self, serial: u64) -> bool {
@@ -118,6 +128,11 @@ impl Plans {
         if self.keep(&delta, changes) && !is_large(step.packed.len()) {
             changes.push_back(Change::Keep(step.id, Record::Plan { delta: delta.into() }));
         }
+        // The driver keeps a plan only once it runs, and the steps to this one may be too large or too many to keep.
+        let whole = Record::Plan { delta: delta::between(None, &signed).into() };
+        let replaced = self.recorded.replace(whole.id());
+        changes.push_back(Change::Keep(whole.id(), whole));
+        changes.extend(replaced.map(Change::Forget));
         self.begin(signed, &plan);
         self.fresh_until = now + FRESH_FOR;
         Ok((plan, step))

@@ -151,20 +151,16 @@ impl Spread {
         match self.newest_plan() {
             Some(_) => _ = self.publish(now, signed),
             None => {
-                self.shelf.plans.begin(signed, self.graph.plan());
-                while let Some(step) = self.shelf.plans.untaken()
-                    && self.shelf.take(now, step).is_ok()
-                {
-                    self.deadline = Some(now);
-                }
+                self.shelf.begin(now, signed, self.graph.plan());
+                self.deadline = Some(now);
             }
         }
     }
 
-    /// Takes up a record at the start. False if it is of no more use.
-    pub fn restore(&mut self, now: Instant, record: Record) -> bool {
+    /// Takes up a record at the start. One that is of no more use comes back as a [`Change::Forget`].
+    pub fn restore(&mut self, now: Instant, record: Record) {
         self.deadline = Some(now);
-        self.shelf.restore(now, record)
+        self.shelf.restore(now, record);
     }
 
     /// A signed plan from the operator or an app.
@@ -206,6 +202,10 @@ impl Spread {
 
     pub fn newest_plan(&self) -> Option<u64> {
         self.shelf.plans.serial()
+    }
+
+    pub fn is_newest_plan(&self, signed: &[u8]) -> bool {
+        self.shelf.plans.is_newest(signed)
     }
 
     /// A [`harbor_region::delta`] that takes the holder of this serial further.

@@ -13,7 +13,7 @@ use crate::net::{Net, app_key, chain, sign};
 const HOUR_S: u64 = 3600;
 
 /// It lasts for six hours. With no text, it cancels.
-fn alert(signer: usize, [issued_s, revises_s]: [u32; 2], text: Option<&str>) -> Signed {
+pub fn alert(signer: usize, [issued_s, revises_s]: [u32; 2], text: Option<&str>) -> Signed {
     let wordings = |text: &str| vec![Wording { language: "en".into(), text: text.into() }];
     let warning = |text| Warning {
         lifetime_s: 21_600,
@@ -25,12 +25,12 @@ fn alert(signer: usize, [issued_s, revises_s]: [u32; 2], text: Option<&str>) -> 
     Signed::new(&app_key(signer), alert).expect("a sound alert")
 }
 
-fn issue(net: &mut Net, node: usize, alert: &Signed) {
+pub fn issue(net: &mut Net, node: usize, alert: &Signed) {
     net.ask(node, BulletinRequest::Issue { alert: alert.bytes().clone(), age: Duration::ZERO });
 }
 
 /// What an app that attaches there now is given.
-fn assert_holds(net: &mut Net, node: usize, alerts: &[&Signed]) {
+pub fn assert_holds(net: &mut Net, node: usize, alerts: &[&Signed]) {
     net.attach(node);
     assert_eq!(
         net.sites[node].told,

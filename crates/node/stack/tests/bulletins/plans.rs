@@ -10,7 +10,7 @@ use crate::net::{DEAF_BPS, Net, chain, operator, plan, sign};
 const HOUR_S: u64 = 3600;
 
 /// With so many more nodes, which never run, the whole plan is over a hundred frames.
-fn grown(region: &Region) -> Region {
+pub fn grown(region: &Region) -> Region {
     let node = |number| Node::new(format!("far-{number}"), NodeKind::Radio, [f64::from(number), 0.0]);
     Region { nodes: region.nodes.iter().cloned().chain((0..500).map(node)).collect(), ..region.clone() }
 }

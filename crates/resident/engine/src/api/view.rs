@@ -39,6 +39,8 @@ pub struct Status {
     pub plan: Option<u64>,
     /// That of the gateway's newest. It comes after the gateway's alerts.
     pub gateway_plan: Option<u64>,
+    /// Whether the gateway has on its disk the plan that this app last published, once it has said.
+    pub is_published: Option<bool>,
 }
 
 /// What the device has room for.

@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use harbor_applink::Gateway;
 use harbor_bundle::Instant;
-use harbor_bundle::app::{Bulletin, ToApp, ToNode};
+use harbor_bundle::app::{Bulletin, BulletinId, ToApp, ToNode};
 pub use harbor_client::Now;
 use harbor_client::{Card, Client, Event};
 use serde_json::Value;
@@ -75,6 +75,8 @@ pub struct Engine {
     room: Room,
     /// When a file was first left with the node for want of room, on this attachment.
     left_file_at: Option<Instant>,
+    /// The plan that it last gave a gateway.
+    publishing: Option<BulletinId>,
     orders: VecDeque<Order>,
     network: Network,
     /// Where the app was last attached in this run.
@@ -107,6 +109,7 @@ impl Engine {
             reserve,
             room: Room::Ample,
             left_file_at: None,
+            publishing: None,
             failure: None,
             orders: VecDeque::new(),
             network: Network::default(),
@@ -240,6 +243,14 @@ impl Engine {
             Traffic::Packet(ToApp::Bulletin(Bulletin::PlanSerial(serial))) => self.hear_of_plan(serial),
             Traffic::Packet(ToApp::Bulletin(Bulletin::Plan { delta, newest })) => {
                 self.take_plan(&delta, newest)?
+            }
+            Traffic::Packet(ToApp::Bulletin(Bulletin::Saved(id))) if self.publishing == Some(id) => {
+                self.status.is_published = Some(true)
+            }
+            Traffic::Packet(ToApp::Bulletin(Bulletin::Declined { id, .. }))
+                if self.publishing == Some(id) =>
+            {
+                self.status.is_published = Some(false)
             }
             Traffic::Packet(packet) => client.handle_packet(self.now, packet)?,
             Traffic::Progress { percent } => {

@@ -1,6 +1,6 @@
 //! Takes newer plans from the app's node, and gives it one for the whole network when the operator says so.
 
-use harbor_bundle::app::{BulletinRequest, ToNode};
+use harbor_bundle::app::{BulletinId, BulletinRequest, ToNode};
 use harbor_region::delta::{self, Base, LARGEST_SPREAD_PLAN_BYTES};
 
 use super::{Engine, Order};
@@ -20,6 +20,7 @@ impl Engine {
         let signed = signed
             .ok_or_else(|| Problem::new(Cause::Invalid, "this plan is too large to spread by itself"))?;
         self.network.gateway().ok_or_else(|| Problem::new(Cause::Invalid, "no gateway is in reach"))?;
+        (self.publishing, self.status.is_published) = (Some(BulletinId::of(&signed)), None);
         self.orders.push_back(Order::Send(ToNode::Bulletin(BulletinRequest::Publish(signed.into()))));
         Ok(())
     }
