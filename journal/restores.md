@@ -51,15 +51,14 @@ warned. A message that replaces another now always brings the notice.
 
 ## What remains
 
-- A replacement is known by the last 1,024 prints. Naming the old series and number would be exact, and needs a new
-  form of header. The checker does not excuse this repeat, and no trial has so many messages.
+- A replacement was known only by the last 1,024 prints, until [that was mended](bugs/restore_repeats_from_513.md).
 - Nobody repairs a forgotten message, as its node drops a copy that the app doesn't claim. Keeping it would cost airtime
   for the whole lifetime, as the app could not check the receipt.
 - A history doesn't say when a message was sealed, so the checker lets any unaccepted one be withheld. A client test holds
   the client to drafts.
 - Trials always tell the app of its restore. Only the client's own tests play an app that is not told.
 - Series and offers are named by the millisecond. With the client's random test widened to 4,500 seeds, one failed (589):
-  it restored an app twice in one millisecond, and a message then never opened. A real restore takes longer than that.
+  it restored an app twice in one millisecond, and a message then never opened. A real restore takes longer than that, but [a slow clock did the same](bugs/same_backup_slow_clock.md).
 
 ## Slow recoveries
 

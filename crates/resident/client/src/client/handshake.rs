@@ -17,9 +17,6 @@ use crate::state::{Conversation, PendingOffer, Sending};
 use crate::wire::{Answer, Form, Handshake, Header, MOST_RUNS, Offer};
 use crate::{Discard, Error, Event, Purpose, Storage, Trust};
 
-/// A stamp this far ahead came from a wrong clock, and must not block the offers after it.
-const WRONG_CLOCK_MS: u64 = 24 * 3600 * 1000;
-
 impl<S: Storage> Client<S> {
     pub(super) fn restart_series(
         &mut self,
@@ -28,7 +25,7 @@ impl<S: Storage> Client<S> {
     ) -> Result<(), Error> {
         let old = std::mem::take(&mut conversation.sending);
         conversation.sending = Sending {
-            series: self.fresh_stamp_ms(now, old.series),
+            series: self.fresh_series(now, old.series),
             last_pos: old.last_pos,
             offered_ms: old.offered_ms,
             restored_ms: old.restored_ms,
@@ -132,6 +129,14 @@ impl<S: Storage> Client<S> {
                 offer.restored_ms.is_some_and(|at| conversation.inbox.restored_ms.replace(at) != Some(at))
             }
             Handshake::Answer(answer) => !self.take_up(incoming.now, conversation, &answer)?,
+            Handshake::Overtaken { stamp_ms, series } => {
+                let sending = &mut conversation.sending;
+                if sending.offer.is_none() || stamp_ms != sending.offered_ms || series < sending.series {
+                    return Err(Discard::Duplicate.into());
+                }
+                sending.series = series;
+                true
+            }
         };
         if Self::learn_handle(conversation, their_handle) || must_restart {
             self.restart_series(incoming.now, conversation)?;
@@ -145,24 +150,26 @@ impl<S: Storage> Client<S> {
         conversation: &mut Conversation,
         their_handle: u32,
         offer: &Offer,
-    ) -> Result<(), Discard> {
-        let inbox = &mut conversation.inbox;
+    ) -> Result<(), Stop> {
         if conversation.contact.trust == Trust::Blocked {
-            return Err(Discard::Blocked);
+            return Err(Discard::Blocked.into());
         }
-        let is_wrong =
-            |last_ms| self.true_time(now).is_some_and(|at| last_ms > next_stamp_ms(at, 0) + WRONG_CLOCK_MS);
-        let is_old = |last_ms| offer.stamp_ms == last_ms || (offer.stamp_ms < last_ms && !is_wrong(last_ms));
-        if inbox.offered_ms(offer.series).is_some_and(is_old) {
-            return Err(Discard::Duplicate);
+        let (last_ms, series) = (conversation.inbox.offered_ms(offer.series), conversation.inbox.latest_id());
+        if last_ms == Some(offer.stamp_ms) {
+            return Err(Discard::Duplicate.into());
+        }
+        // To answer it would delete the ratchets of later offers, and one of those may be in use.
+        if last_ms > Some(offer.stamp_ms) || offer.series < series {
+            let overtaken = Handshake::Overtaken { stamp_ms: offer.stamp_ms, series };
+            self.post_handshake(Kind::Receipt, conversation, Some(their_handle), &overtaken);
+            return Err(Discard::Duplicate.into());
         }
         let secret = self.random.draw();
         let root = self.fresh_root(&conversation.pair, &secret, offer.public).ok_or(Discard::Malformed)?;
-        inbox.note_offer(offer.series, offer.stamp_ms);
-        let index = match inbox.index_of(offer.series) {
-            None if inbox.can_begin(offer.series) => Some(self.begin_series(conversation, offer.series)),
-            index => index,
-        };
+        let index = self.find_or_begin_series(now, conversation, offer.series)?;
+        if index.is_some() {
+            conversation.inbox.note_offer(offer.series, offer.stamp_ms);
+        }
         let mut answer = Answer {
             stamp_ms: offer.stamp_ms,
             public: self.fresh_public(&secret),

@@ -15,6 +15,7 @@ mod restore;
 mod review;
 mod roster;
 mod send;
+mod series;
 mod time;
 mod trains;
 

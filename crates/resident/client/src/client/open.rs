@@ -21,7 +21,16 @@ pub struct Expected {
 pub struct Opened {
     pub plain: Vec<u8>,
     pub expected: Expected,
-    pub ratchet: Option<(usize, Step)>,
+    pub key: OpenedWith,
+}
+
+pub enum OpenedWith {
+    /// The ratchet at this index of its series.
+    Ratchet(usize, Step),
+    /// A key that serves every number: the lasting one of the two identities, or of an alias.
+    Lasting(Key),
+    /// The alias that the envelope begins with.
+    Header,
 }
 
 impl Incoming<'_> {
@@ -92,25 +101,27 @@ impl<S: Storage> Client<S> {
             if let Some(plain) = incoming.plain.clone() {
                 let expected = Expected { series: series.id, digest: Print::default(), is_dated: true };
                 conversation.shed_alias();
-                return Ok(Opened { plain, expected, ratchet: None });
+                return Ok(Opened { plain, expected, key: OpenedWith::Header });
             }
             for (index, ratchet) in series.ratchets.iter().enumerate().rev() {
                 if let Some(step) = ratchet.step(number)
                     && let Some((plain, expected)) = try_key(&step.key, series.id)
                 {
-                    return Ok(Opened { plain, expected, ratchet: Some((index, step)) });
+                    return Ok(Opened { plain, expected, key: OpenedWith::Ratchet(index, step) });
                 }
             }
-            if let Some((plain, expected)) = try_key(&conversation.their_lasting_key(), series.id) {
+            let mut try_lasting = |key: Key| {
+                let (plain, expected) = try_key(&key, series.id)?;
+                Some(Opened { plain, expected, key: OpenedWith::Lasting(key) })
+            };
+            if let Some(opened) = try_lasting(conversation.their_lasting_key()) {
                 conversation.shed_alias();
-                return Ok(Opened { plain, expected, ratchet: None });
+                return Ok(opened);
             }
-            if let Some((plain, expected)) = conversation
-                .their_aliased_keys(&me, was_restored)
-                .iter()
-                .find_map(|key| try_key(key, series.id))
+            if let Some(opened) =
+                conversation.their_aliased_keys(&me, was_restored).into_iter().find_map(try_lasting)
             {
-                return Ok(Opened { plain, expected, ratchet: None });
+                return Ok(opened);
             }
         }
         let index = duplicate_in.ok_or(Discard::Unopened)?;

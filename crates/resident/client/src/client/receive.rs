@@ -6,6 +6,7 @@ use harbor_bundle::app::{Delivery, ToNode};
 use harbor_bundle::{Class, Instant, Kind, Lifetime};
 
 use super::Client;
+use super::open::OpenedWith;
 use crate::seal::{Print, TAG_BYTES, pair_secret};
 use crate::state::{Arrival, Conversation, Series};
 use crate::wire::{Extras, Form, GapExpiry, Header, Sender, Written};
@@ -217,24 +218,27 @@ impl<S: Storage> Client<S> {
             return Err(Stop::NoModel);
         }
         let index = match conversation.inbox.index_of(opened.expected.series) {
-            Some(index) => index,
             None if Series::default().has_room_for(number) => {
-                self.begin_series(conversation, opened.expected.series)
+                self.find_or_begin_series(incoming.now, conversation, opened.expected.series)?
             }
-            None => return Err(Discard::OverLimit.into()),
+            index => index,
         };
+        let index = index.ok_or(Discard::OverLimit)?;
 
-        let seal = conversation.seal_of(incoming.delivery.envelope.id());
-        let (inbox, print) = (&mut conversation.inbox, Print::of(incoming.sealed));
+        let (seal, print) =
+            (conversation.seal_of(incoming.delivery.envelope.id()), Print::of(incoming.sealed));
         let from = conversation.contact.card.key;
         let replaces = match incoming.header.form {
             Form::Introduction { replaces, .. } => replaces,
             _ => None,
         };
         // Only a restore makes two envelopes of one message, and either of them may come first.
-        let is_superseded = index + 1 < inbox.series.len();
-        let is_copy =
-            replaces.or(is_superseded.then_some(print)).is_some_and(|print| inbox.prints.has(print));
+        let is_superseded = index + 1 < conversation.inbox.series.len();
+        let is_copy = match replaces.or(is_superseded.then_some(print)) {
+            Some(original) => self.has_come(conversation, original)?,
+            None => false,
+        };
+        let inbox = &mut conversation.inbox;
         if is_copy && is_superseded && number > inbox.series[index].next() {
             // What came before it was sealed again too. A gap for that would stay, and be called missing.
             return Err(Discard::Duplicate.into());
@@ -253,17 +257,21 @@ impl<S: Storage> Client<S> {
             let patience = self.patience_for_gaps(incoming, extras.gap_expiry, written.is_some(), age);
             let arrival = inbox.insert(index, number, print, incoming.now + patience, is_copy);
             let series = &mut inbox.series[index];
-            let used = opened.ratchet.map(|(used, step)| {
-                series.ratchets[used].advance(step);
-                used
-            });
+            let used = match opened.key {
+                OpenedWith::Ratchet(used, step) => {
+                    series.ratchets[used].advance(step);
+                    Some(used)
+                }
+                OpenedWith::Lasting(_) | OpenedWith::Header => None,
+            };
             series.prune_ratchets(number, used);
             arrival
         } else {
             return Err(Discard::OverLimit.into());
         };
         replaces.into_iter().for_each(|original| inbox.prints.remember(original));
-        inbox.seals.remember(seal);
+        inbox.remember_seal(seal);
+        self.file_prints(conversation)?;
 
         let may_supersede = begins_series || is_superseded && !arrival.gap.is_empty();
         self.events
@@ -293,15 +301,6 @@ impl<S: Storage> Client<S> {
             _ => GapExpiry::after_writing(code.filter(|_| is_dated), lifetime).saturating_sub(age),
         };
         patience.min(Lifetime::LONGEST.duration())
-    }
-
-    /// Returns the new series' index.
-    pub(super) fn begin_series(&mut self, conversation: &mut Conversation, id: u64) -> usize {
-        let (index, dropped) = conversation.inbox.begin(id);
-        if let Some(mut dropped) = dropped {
-            self.give_up(Instant::from_micros(u64::MAX), conversation.contact.card.key, &mut dropped);
-        }
-        index
     }
 
     /// Acts on all that a new, authentic message or receipt says besides its main business.

@@ -22,7 +22,7 @@ impl<S: Storage> Client<S> {
     pub(super) fn start_afresh(&mut self, now: Instant) -> Result<(), Error> {
         self.profile.note_is_doubtful = true;
         self.records.put_profile(&self.profile);
-        self.first_series = self.fresh_stamp_ms(now, self.first_series);
+        self.first_series = self.fresh_series(now, self.first_series);
         self.records.put_first_series(self.first_series);
         for handle in self.book.handles() {
             self.with(handle, |client, conversation| {

@@ -133,7 +133,7 @@ impl<S: Storage> Client<S> {
         if let Some(handle) = self.handle_of_entry(entry)?.or(self.recognize(entry.card)?) {
             // They have not heard our new handle, and nothing else may be about to tell them.
             self.with(handle, |client, Conversation { sending, .. }| {
-                sending.restored_ms.get_or_insert(client.fresh_stamp_ms(now, 0));
+                sending.restored_ms.get_or_insert_with(|| client.fresh_series(now, 0));
                 sending.review_at = Some(now);
                 Ok(())
             })?;
@@ -145,7 +145,7 @@ impl<S: Storage> Client<S> {
         let mut conversation =
             self.meet(entry.card, Trust::Stranger, pair).map_err(|_| Discard::OverLimit)?;
         (conversation.contact.is_walk_up, conversation.their_handle) = (entry.is_walk_up, their_handle);
-        let series = self.fresh_stamp_ms(now, self.first_series);
+        let series = self.fresh_series(now, self.first_series);
         conversation.sending =
             Sending { series, restored_ms: Some(series), review_at: Some(now), ..Sending::default() };
         self.events.push(Event::Contact(conversation.contact.clone()));

@@ -152,8 +152,8 @@ impl<S: Storage> Client<S> {
         self.stats.spend(Purpose::Text, body.packed().len());
         let train = match form {
             Form::Known { handle: their_handle, .. } if !conversation.wears_alias() => {
-                let conversation = conversation.handle;
-                let coupling = Coupling { conversation, ratchet, series, lifetime, their_handle, number };
+                let contact = conversation.contact.card.key;
+                let coupling = Coupling { contact, ratchet, series, lifetime, their_handle, number };
                 let car = Car { extras: extras.flags(), plain };
                 self.offer_train((&key, &binding), coupling, sealed.bundle, car)
             }

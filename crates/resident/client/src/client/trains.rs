@@ -5,9 +5,10 @@
 //! receives those as if they had come alone. Receipts, duplicates and repair know nothing of trains.
 
 use harbor_bundle::app::{Delivery, Outlook, Train};
-use harbor_bundle::{BundleId, Envelope, Kind, Lifetime, Mailbox};
+use harbor_bundle::{BundleId, Envelope, Kind, Lifetime, Mailbox, ResidentKey};
 
 use super::Client;
+use super::open::OpenedWith;
 use super::receive::{Incoming, Stop};
 use crate::seal::{Binding, Key};
 use crate::state::Conversation;
@@ -24,7 +25,8 @@ pub struct Waiting {
 /// What a text must share with the one before it to join its train.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Coupling {
-    pub conversation: u32,
+    /// It changes when a stand-in is identified, and the lasting key with it.
+    pub contact: ResidentKey,
     pub ratchet: Option<u64>,
     pub series: u64,
     pub lifetime: Lifetime,
@@ -113,11 +115,12 @@ impl<S: Storage> Client<S> {
         };
         let cars = Car::split((last - first) as usize + 1, incoming.header.extras, &opened.plain)?;
         let series = conversation.inbox.index_of(opened.expected.series).ok_or(Discard::Unopened)?;
-        let ratchet = opened.ratchet.map(|(index, _)| &conversation.inbox.series[series].ratchets[index]);
+        let ratchets = &conversation.inbox.series[series].ratchets;
         let envelope = |(number, car): (u32, Car)| {
-            let key = match ratchet {
-                Some(ratchet) => ratchet.step(number)?.key,
-                None => conversation.their_lasting_key(),
+            let key = match &opened.key {
+                OpenedWith::Ratchet(index, _) => &ratchets[*index].step(number)?.key,
+                OpenedWith::Lasting(key) => key,
+                OpenedWith::Header => return None,
             };
             let header = Header { extras: car.extras, form: Form::Known { handle, number } }.encode();
             Some(key.envelope(&Binding { header: &header, ..incoming.binding(opened.expected) }, &car.plain))

@@ -49,7 +49,7 @@ pub enum AliasUse {
 /// Our direction. Its messages are numbered in a *series*, which lasts until either app is restored.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Sending {
-    /// Zero until a restore, and then the Unix milliseconds at which it began.
+    /// Zero until a restore, and then an id that no other series has had.
     pub series: u64,
     /// They have receipted something in this series.
     pub is_confirmed: bool,
@@ -65,7 +65,7 @@ pub struct Sending {
     /// The stamp of our latest offer, and the count at that time.
     pub offered_ms: u64,
     pub offered_at_count: u32,
-    /// When we came from a backup, until they have answered an offer that says so.
+    /// Names our restore from a backup, until they have answered an offer that says so.
     pub restored_ms: Option<u64>,
     pub waiting: Option<Waiting>,
     /// When to think again about making an offer.

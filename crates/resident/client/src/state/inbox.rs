@@ -12,20 +12,19 @@ use serde::{Deserialize, Serialize};
 use super::series::{Place, Series};
 use crate::seal::Print;
 
-/// A message is lost if this many later series begin while it is on its way, and each restore of either
-/// app begins one or two. More would let a forgery cost more decryptions.
-const MOST_SERIES: usize = 16;
-/// After a restore, a message that is sealed anew is known for a copy if it was among this many latest.
-const MOST_PRINTS: usize = 1024;
+/// A duplicate is known to be true if it was among this many latest arrivals.
+const LATEST: usize = 1024;
+/// Older prints leave the record this many at a time.
+const FILED_AT_ONCE: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub struct Inbox {
     /// In rising order of id, and never empty.
     pub series: Vec<Series>,
     pub(super) last_pos: u64,
-    pub prints: Latest,
+    pub prints: Prints,
     /// Anyone can copy a print, so a duplicate is known to be true only by its seal.
-    pub seals: Latest,
+    pub seals: Prints,
     /// Each series in which they have made an offer, with the latest one's stamp.
     pub(super) offers: Vec<(u64, u64)>,
     /// Release 0.2 kept a series here, and its place in the record stays.
@@ -34,9 +33,9 @@ pub struct Inbox {
     pub restored_ms: Option<u64>,
 }
 
-/// Of the latest arrivals.
+/// Of arrivals, oldest first.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Latest(Bytes);
+pub struct Prints(Bytes);
 
 /// What an authentic message changes on the screen.
 pub struct Arrival {
@@ -51,8 +50,8 @@ impl Default for Inbox {
         Self {
             series: vec![Series::new(0)],
             last_pos: 0,
-            prints: Latest::default(),
-            seals: Latest::default(),
+            prints: Prints::default(),
+            seals: Prints::default(),
             offers: Vec::new(),
             unused: None,
             restored_ms: None,
@@ -70,12 +69,25 @@ impl Inbox {
         self.series[0].id < id
     }
 
-    /// Adds a series that can begin. Returns its index, and the one that had to make room.
-    pub fn begin(&mut self, id: u64) -> (usize, Option<Series>) {
-        let dropped = (self.series.len() == MOST_SERIES).then(|| self.series.remove(0));
+    /// Adds a series that can begin. Returns the oldest others, which make room so that there are no more than `most`.
+    pub fn begin(&mut self, id: u64, most: usize) -> Vec<Series> {
+        let dropped = self.series.drain(..(self.series.len() + 1).saturating_sub(most)).collect();
         let index = self.series.partition_point(|series| series.id < id);
         self.series.insert(index, Series::new(id));
-        (index, dropped)
+        dropped
+    }
+
+    pub fn latest_id(&self) -> u64 {
+        self.series.last().map_or(0, |series| series.id)
+    }
+
+    pub fn remember_seal(&mut self, seal: Print) {
+        self.seals.remember(seal);
+        self.seals.keep_latest(LATEST);
+    }
+
+    pub fn take_older_prints(&mut self) -> Option<Prints> {
+        (self.prints.len() >= LATEST + FILED_AT_ONCE).then(|| self.prints.keep_latest(LATEST))
     }
 
     /// The index of the latest series in which a message has come.
@@ -124,24 +136,36 @@ impl Inbox {
     }
 }
 
-impl From<Bytes> for Latest {
+impl From<Bytes> for Prints {
     fn from(prints: Bytes) -> Self {
         Self(prints)
     }
 }
 
-impl Latest {
+impl Prints {
     pub fn remember(&mut self, print: Print) {
-        let forgotten = if self.is_complete() { 0 } else { size_of::<Print>() };
-        self.0 = [&self.0[forgotten..], &print.0].concat().into();
+        self.0 = [&self.0[..], &print.0].concat().into();
+    }
+
+    pub fn append(&mut self, later: &Self) {
+        self.0 = [&self.0[..], &later.0].concat().into();
+    }
+
+    /// Returns the others.
+    pub fn keep_latest(&mut self, count: usize) -> Self {
+        Self(self.0.split_to(self.len().saturating_sub(count) * size_of::<Print>()))
     }
 
     pub fn has(&self, print: Print) -> bool {
         self.0.as_chunks().0.contains(&print.0)
     }
 
-    /// None has been forgotten.
+    /// None has left an inbox's record.
     pub fn is_complete(&self) -> bool {
-        self.0.len() < MOST_PRINTS * size_of::<Print>()
+        self.len() < LATEST
+    }
+
+    fn len(&self) -> usize {
+        self.0.len() / size_of::<Print>()
     }
 }

@@ -17,7 +17,7 @@ pub use calls::{
     Caller, Calls, DeskCall, Letter, OwnCall, REGISTRATION_ROW, ROLES_ROW, Registration, SealedCall, Watch,
 };
 pub use conversation::{AliasUse, Conversation, Hold, PendingOffer, Sending, Waiting};
-pub use inbox::{Arrival, Inbox};
+pub use inbox::{Arrival, Inbox, Prints};
 pub use marks::{Marks, initials};
 pub use outbox::{Outbox, Outgoing, Sealed};
 pub use records::{Profile, Records, Table};

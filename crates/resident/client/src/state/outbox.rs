@@ -82,7 +82,8 @@ impl Outbox {
         }
         if let Some(sealed) = message.sealed {
             self.by_number.insert((message.handle, sealed.number), serial);
-            if !message.is_accepted {
+            // One that was cancelled or has expired is released, so a `Saved` that crossed that means nothing.
+            if !message.is_accepted && !message.is_expired {
                 self.unaccepted.insert(sealed.bundle, serial);
             }
         }

@@ -40,6 +40,9 @@ pub enum Table {
     Forgotten,
     /// By its id. The number leaves room for the tables above to grow.
     Alert = 32,
+    /// These two go by handle: the prints that have left a conversation's record, and when its latest series began.
+    EarlierPrints = 40,
+    SeriesBegun,
 }
 
 impl Table {

@@ -15,6 +15,12 @@ pub enum Handshake {
     Answer(Answer),
     /// Follows an emergency that went under an alias. Its veil is all that it has to say.
     Identity,
+    /// In place of an answer to the offer with this stamp, as a later offer or series has come before it. Whoever
+    /// still awaits that answer has gone back in time, and must begin a series above this one.
+    Overtaken {
+        stamp_ms: u64,
+        series: u64,
+    },
 }
 
 /// From the side that will send with the new ratchet.
@@ -30,7 +36,7 @@ pub struct Offer {
     pub ratchet: Option<u64>,
     /// The number and the ratchet of the oldest message that still awaits a receipt.
     pub oldest: Option<(u32, Option<u64>)>,
-    /// When the offerer came from a backup, and so may have lost the keys of the other direction.
+    /// Names a restore from a backup, in which the offerer may have lost the keys of the other direction.
     pub restored_ms: Option<u64>,
 }
 

@@ -171,3 +171,30 @@ fn two_who_call_each_other_at_once_can_read_what_follows() {
     world.hand(B, &text);
     assert_eq!(world.screen(B, A), ["help", "on the roof"]);
 }
+
+#[test]
+fn a_train_to_a_stand_in_is_shown_once_and_receipted_whenever_the_identity_comes() {
+    for identified_after in 0..=3 {
+        let mut world = busy_strangers();
+        let (_, help, identity) = call_out(&mut world, A, "help");
+        world.hand(B, &help);
+        world.flush();
+        let (mut ids, mut singles) = (Vec::new(), Vec::new());
+        for (place, text) in ["coming", "stay upstairs", "ten minutes"].into_iter().enumerate() {
+            assert!(place != identified_after || world.hand(B, &identity[0]));
+            let to = last_sender(&world, B);
+            ids.push(write_to(&mut world, B, to, text));
+            singles.extend(world.take_air());
+        }
+        let train = world.trains.pop().unwrap();
+        assert!(world.hand(A, &train));
+
+        let (_, roof, _) = call_out(&mut world, A, "the roof");
+        assert!(world.hand(B, &roof));
+        world.air.extend(singles);
+        world.outlook = harbor_bundle::app::Outlook::Fast;
+        world.calm(3);
+        assert_eq!(world.screen(A, B), ["coming", "stay upstairs", "ten minutes"], "{identified_after}");
+        assert!(ids.iter().all(|&id| world.is_delivered(B, id)) && !world.was_warned(A));
+    }
+}

@@ -14,6 +14,7 @@ mod receipts;
 mod restore;
 mod roster;
 mod sending;
+mod series;
 mod trains;
 mod version_1;
 mod world;

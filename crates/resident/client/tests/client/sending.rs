@@ -222,3 +222,20 @@ fn the_records_of_version_2_open() {
     world.flush();
     assert!(world.is_delivered(A, id));
 }
+
+#[test]
+fn a_saved_that_crosses_a_cancel_or_an_expiry_changes_nothing() {
+    for is_cancelled in [true, false] {
+        let mut world = World::friends();
+        world.saves = false;
+        let id = world.send_as(A, B, Class::Normal, "never mind", secs(30));
+        let bundle = world.take_one().envelope.id();
+        if is_cancelled {
+            assert!(world.apps[A].cancel(world.now, id).unwrap());
+        }
+        world.wait(secs(30));
+        world.tell(A, harbor_bundle::app::ToApp::Saved(bundle));
+        world.pump(A);
+        assert_eq!(world.fate(A, id), [if is_cancelled { "cancelled" } else { "expired 1" }]);
+    }
+}

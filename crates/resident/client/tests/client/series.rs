@@ -1,0 +1,154 @@
+//! Series, offers and copies, which must not rest on any clock or on how much has come since.
+
+use harbor_bundle::app::Outlook;
+use harbor_client::Draft;
+
+use crate::world::*;
+
+#[test]
+fn two_restores_at_one_reading_of_the_clock_make_two_messages_of_the_same_words() {
+    for mut world in [World::friends(), World::strangers(3)] {
+        let backup = world.backup(A);
+        for _ in 0..8 {
+            world.restore(A, backup.clone(), true);
+            let id = world.send(A, B, "We are safe");
+            world.flush();
+            assert!(world.is_delivered(A, id));
+        }
+        assert_eq!(world.screen(B, A), ["We are safe"; 8]);
+    }
+}
+
+#[test]
+fn a_series_that_begins_on_a_slow_clock_ends_up_the_latest() {
+    let mut world = World::on_devices(0);
+    let backup = world.backup(A);
+    world.wait(secs(3600));
+    world.restore(A, backup.clone(), true);
+    world.send(A, B, "first");
+    world.flush();
+    (world.wrong_s[A], world.gateway_started) = (-30 * 86_400, world.now);
+    world.restore(A, backup, true);
+    world.flush();
+    world.send(A, B, "slow");
+    world.take_one();
+    world.send(A, B, "prompt");
+    world.flush();
+    assert_eq!(world.screen(B, A), ["first", "?", "prompt"]);
+}
+
+#[test]
+fn an_offer_that_was_overtaken_deletes_no_key() {
+    // The steady time begins at the wall clock's, and stays three days ahead once that is put right.
+    let mut world = World::strangers(2);
+    world.wrong_s = vec![3 * 86_400, 0];
+    [A, B].into_iter().for_each(|who| world.restart(who));
+    world.wrong_s[A] = 0;
+    world.send(A, B, "hello");
+    world.flush();
+    world.send(A, B, "are you there?");
+    let text = world.take_one();
+    world.wait(secs(3600));
+    let mut offers = world.take_air();
+    assert!(offers.len() >= 2);
+    offers.reverse();
+    world.air = [vec![text], offers].concat();
+    world.flush();
+    world.send(A, B, "at the school");
+    let last = world.take_one();
+    assert!(world.hand(B, &last) && !world.was_warned(A));
+    assert_eq!(world.screen(B, A), ["hello", "are you there?", "at the school"]);
+}
+
+#[test]
+fn an_app_whose_offers_have_gone_back_in_time_is_still_answered() {
+    let mut world = World::on_devices(0);
+    let copy = world.backup(A);
+    world.wait(secs(8 * 86_400));
+    world.send(A, B, "forgotten");
+    world.flush();
+    (world.wrong_s[A], world.gateway_started) = (-8 * 86_400, world.now);
+    world.deposits.clear();
+    world.restore(A, copy, false);
+    let id = world.send(A, B, "new");
+    world.calm(5);
+    assert!(world.is_delivered(A, id));
+    assert_eq!(world.screen(B, A), ["forgotten", "new"]);
+}
+
+#[test]
+fn a_backups_messages_are_shown_once_however_many_it_has_and_however_many_follow() {
+    for (in_backup, later) in [(600, 0), (1500, 0), (1, 3000)] {
+        let mut world = World::friends();
+        let ids: Vec<_> = (0..in_backup).map(|i| world.send(A, B, &i.to_string())).collect();
+        let backup = world.backup(A);
+        world.flush();
+        for i in in_backup..in_backup + later {
+            world.send(A, B, &i.to_string());
+            world.flush();
+        }
+        world.restart(B);
+        world.restore(A, backup, true);
+        world.flush();
+        assert!(ids.iter().all(|&id| world.is_delivered(A, id)));
+        assert!(world.screen(B, A).into_iter().eq((0..in_backup + later).map(|i| i.to_string())));
+    }
+}
+
+#[test]
+fn a_first_envelope_that_comes_long_after_its_replacement_is_not_shown() {
+    let mut world = World::friends();
+    world.send(A, B, "slow");
+    let first = world.take_one();
+    world.restore(A, world.backup(A), true);
+    for _ in 0..1500 {
+        world.send(A, B, "later");
+        world.flush();
+    }
+    world.hand(B, &first);
+    assert_eq!(world.screen(B, A).iter().filter(|text| *text == "slow").count(), 1);
+}
+
+/// Restores A this many times, a second apart.
+fn restore_often(world: &mut World, backup: &Phone, times: usize) {
+    for _ in 0..times {
+        world.wait(secs(1));
+        world.restore(A, backup.clone(), true);
+        world.flush();
+    }
+}
+
+#[test]
+fn a_series_is_kept_while_a_message_of_it_may_be_on_its_way() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    world.send(A, B, "slow");
+    let slow = world.take_one();
+    restore_often(&mut world, &backup, 60);
+    assert!(world.hand(B, &slow));
+    assert_eq!(world.screen(B, A), ["slow"]);
+
+    let bytes = world.backup(B).records.bytes();
+    world.wait(secs(50 * 86_400));
+    restore_often(&mut world, &backup, 1);
+    assert!(world.backup(B).records.bytes() < bytes / 2);
+}
+
+#[test]
+fn past_the_most_series_a_new_one_waits_and_its_sender_is_told() {
+    let mut world = World::friends();
+    world.outlook = Outlook::Fast;
+    let backup = world.backup(A);
+    world.send(A, B, "slow");
+    let slow = world.take_one();
+    restore_often(&mut world, &backup, 300);
+    let id = world.send(A, B, "one too many");
+    world.calm(3);
+    assert!(world.hand(B, &slow));
+    world.wait(Draft::DEFAULT_LIFETIME);
+    assert_eq!(world.fate(A, id), ["accepted 1", "expired"]);
+    world.wait(secs(48 * 86_400));
+    let id = world.send(A, B, "later");
+    world.calm(3);
+    assert!(world.is_delivered(A, id));
+}
