@@ -161,6 +161,20 @@ pub enum ToApp {
         to: Mailbox,
         outlook: Outlook,
     },
+    /// The node can't save this message for now. It may still send it on unsaved, so a receipt may come.
+    Postponed {
+        id: BundleId,
+        cause: Obstacle,
+    },
+}
+
+/// Why a node can't save a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Obstacle {
+    /// The part of its store that is open to this message is full.
+    Room,
+    /// Its disk fails, or is not keeping up.
+    Disk,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,13 +1,14 @@
 //! What the node lends to each of its parts for a turn.
 
-use harbor_bundle::Instant;
+use harbor_bundle::{Bundle, Instant, Mailbox};
 use harbor_region::NodeId;
-use harbor_routing::Router;
+use harbor_routing::{Journey, Router};
+use harbor_store::{Disk, Key};
 
 use crate::custody::Custody;
 use crate::status::Tally;
 use crate::upkeep::Changes;
-use crate::whereabouts::Directory;
+use crate::whereabouts::{Claimant, Directory};
 
 pub struct Context<'a, D> {
     pub now: Instant,
@@ -17,4 +18,49 @@ pub struct Context<'a, D> {
     pub changes: &'a mut Changes,
     pub routes: &'a mut Router,
     pub tally: &'a mut Tally,
+}
+
+impl<D: Disk> Context<'_, D> {
+    /// Takes custody of a bundle that is not kept for repair here, unless there is no room.
+    pub fn take_in(&mut self, bundle: Bundle) -> Option<Key> {
+        let sealed_bytes = bundle.envelope.sealed.len() as u32;
+        let journey = Journey { target: bundle.route.target, lane: bundle.lane(), sealed_bytes };
+        self.custody.take_in(self.now, bundle.clone(), || false).or_else(|| {
+            let can_leave = self.can_leave(bundle.envelope.to, journey);
+            can_leave.then(|| self.custody.take_in(self.now, bundle, || true))?
+        })
+    }
+
+    /// A bundle whose target has no route goes to its keeper.
+    pub fn target_in_effect(&mut self, to: Mailbox, target: NodeId) -> NodeId {
+        if self.routes.has_route(self.now, target) {
+            target
+        } else {
+            self.routes.keeper(self.now, to.home).unwrap_or(target)
+        }
+    }
+
+    /// Whether a bundle that came now would leave again at once. At its target it stays until each claimant has it.
+    pub fn can_leave(&mut self, to: Mailbox, journey: Journey) -> bool {
+        let journey = Journey { target: self.target_in_effect(to, journey.target), ..journey };
+        if journey.target != self.me {
+            return self.routes.is_flowing(self.now, journey);
+        }
+        let mut claimants = self.directory.claimants(to).peekable();
+        let is_served = |Claimant { at, app, .. }| {
+            app.is_some()
+                || self.custody.is_within_share_of(to, at, journey.sealed_bytes.into())
+                    && self.routes.is_flowing(self.now, Journey { target: at, ..journey })
+        };
+        claimants.peek().is_some() && claimants.all(is_served)
+    }
+
+    /// Whether the mailbox's share is used up by mail that this node has yet to send on to where its residents are.
+    pub fn is_backed_up(&self, to: Mailbox, sealed_bytes: u32) -> bool {
+        let mut claimants = self.directory.claimants(to).peekable();
+        let is_full = |Claimant { at, .. }| {
+            at != self.me && !self.custody.is_within_share_of(to, at, sealed_bytes.into())
+        };
+        claimants.peek().is_some() && claimants.all(is_full)
+    }
 }

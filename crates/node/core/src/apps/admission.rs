@@ -74,20 +74,26 @@ impl Apps {
     ) {
         let &Request { number: request, class, body_bytes, to, lifetime } = asked;
         let sealed_bytes = u64::from(body_bytes) + Kind::SEALING_BYTES as u64;
-        let is_urgent = || {
-            self.ledger(cx, sender, to, to.home).charge(Kind::Emergency, sealed_bytes).0 == Standing::Fresh
+        let leaves = self.sessions.get_mut(app).map_or(0, |session| session.leaves.bytes(cx.now));
+        let has_room = |claim| {
+            let bytes = sealed_bytes + leaves;
+            cx.custody.has_room(claim, bytes) && cx.custody.is_within_share(sender, claim, bytes)
         };
-        let claim = match class {
-            Class::Emergency if is_urgent() => Claim::Emergency,
-            Class::Emergency | Class::Normal => Claim::Text,
-            Class::Bulk => Claim::Bulk,
+        let has_room = match class {
+            // It passes whatever else its sender has leave for, and can wait for compaction.
+            Class::Emergency => {
+                let mut ledger = self.ledger(cx, sender, to, to.home);
+                let (standing, _) = ledger.charge(Kind::Emergency, sealed_bytes);
+                !cx.custody.is_nearly_full()
+                    || cx.custody.has_room(ledger.claim(Kind::Emergency, standing), sealed_bytes)
+            }
+            Class::Normal => has_room(Claim::Text),
+            Class::Bulk => has_room(Claim::Bulk),
         };
-        let bytes =
-            sealed_bytes + self.sessions.get_mut(app).map_or(0, |session| session.leaves.bytes(cx.now));
         // The size is that of the packed body, and packing may add a byte.
         let refusal = if body_bytes as usize > class.largest_body_bytes() + 1 {
             Some(Refusal::Invalid)
-        } else if !cx.custody.has_room(claim, bytes) || !cx.custody.is_within_share(sender, claim, bytes) {
+        } else if !has_room {
             Some(Refusal::Quota { retry_after: RETRY_AFTER })
         } else if class == Class::Bulk {
             self.refuse_bulk(cx, to, sealed_bytes as u32, lifetime)

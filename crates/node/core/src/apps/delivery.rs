@@ -11,6 +11,7 @@ use harbor_store::{Disk, Key};
 
 use super::AppId;
 use super::Apps;
+use super::sessions::Session;
 use crate::context::Context;
 use crate::custody::{Fingerprint, Place, Role};
 
@@ -27,6 +28,10 @@ const SHARED_BYTES: u32 = 8 << 20;
 /// How long an app that doesn't answer can keep other apps' files waiting.
 const SHARED_TURN: Duration = Duration::from_secs(30);
 
+/// A neighbour offers what was refused every few seconds. An app needs it again only if its receipt was lost.
+const PREVIEW_REST: Duration = Duration::from_secs(600);
+const MOST_PREVIEWS: usize = 256;
+
 /// The store never has this many records.
 const NO_KEY: Key = Key(u32::MAX);
 
@@ -39,6 +44,15 @@ pub struct Window {
     waiting: [VecDeque<Key>; Lane::ALL.len()],
     unanswered: Vec<Offer>,
     is_queued: bool,
+    /// The messages that it was shown without custody, oldest first, and when each may be shown again.
+    previewed: VecDeque<(Fingerprint, Instant)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Answer {
+    Taken,
+    Stale,
+    NotMine,
 }
 
 struct Offer {
@@ -46,6 +60,7 @@ struct Offer {
     key: Key,
     fingerprint: Fingerprint,
     bytes: u32,
+    kind: Kind,
 }
 
 #[derive(Default)]
@@ -64,7 +79,22 @@ fn is_large(bytes: u32) -> bool {
     bytes > OWN_BYTES
 }
 
+fn is_receipt(kind: Kind) -> bool {
+    matches!(kind, Kind::Receipt | Kind::UrgentReceipt)
+}
+
 impl Window {
+    /// False if the app has been shown this message lately.
+    fn note_preview(&mut self, now: Instant, fingerprint: Fingerprint) -> bool {
+        self.previewed.retain(|&(_, until)| now < until);
+        let is_new = self.previewed.iter().all(|&(shown, _)| shown != fingerprint);
+        if is_new && self.previewed.len() == MOST_PREVIEWS {
+            self.previewed.pop_front();
+        }
+        self.previewed.extend(is_new.then_some((fingerprint, now + PREVIEW_REST)));
+        is_new
+    }
+
     fn has_room(&self, lane: Lane, bytes: u32) -> bool {
         if lane.is_urgent() {
             return self.unanswered.len() < 2 * WINDOW_BUNDLES;
@@ -87,6 +117,16 @@ impl Deliveries {
     /// An app that has gone holds up no other.
     pub(super) fn release(&mut self, window: &Window) {
         window.unanswered.iter().for_each(|offer| self.end_turn(offer.number));
+    }
+
+    /// Returns the delivery's number.
+    fn begin_turn(&mut self, now: Instant, bytes: u32) -> u64 {
+        self.count += 1;
+        if is_large(bytes) {
+            self.shared.insert(self.count, (bytes, now + SHARED_TURN));
+            self.shared_bytes += bytes;
+        }
+        self.count
     }
 
     fn end_turn(&mut self, number: u64) {
@@ -160,14 +200,9 @@ impl Apps {
         if let Some(entry) = entry
             && let Some(bundle) = cx.custody.bundle(cx.now, key)
         {
-            self.deliveries.count += 1;
-            let (number, urgent) =
-                (self.deliveries.count, bundle.envelope.kind == Kind::Emergency && entry.lane.is_urgent());
-            window.unanswered.push(Offer { number, key, fingerprint: entry.fingerprint, bytes });
-            if is_large(bytes) {
-                self.deliveries.shared.insert(number, (bytes, cx.now + SHARED_TURN));
-                self.deliveries.shared_bytes += bytes;
-            }
+            let (number, kind) = (self.deliveries.begin_turn(cx.now, bytes), bundle.envelope.kind);
+            let urgent = kind == Kind::Emergency && entry.lane.is_urgent();
+            window.unanswered.push(Offer { number, key, fingerprint: entry.fingerprint, bytes, kind });
             if urgent && entry.role == Role::Transit && cx.custody.offers_mut().credit(key, resident) {
                 self.shares.credit(cx.now, resident);
             }
@@ -179,30 +214,31 @@ impl Apps {
         Some(())
     }
 
-    /// Shows the attached claimants a receipt that the store has no room for, since it may be all that can make some.
-    /// Nobody takes custody by this, so it comes again.
-    pub fn preview_receipt<D>(&mut self, cx: &Context<D>, bundle: &Bundle) {
-        if !matches!(bundle.envelope.kind, Kind::Receipt | Kind::UrgentReceipt) {
+    /// Shows the attached claimants a bundle that the store has no room for. A receipt may be all that can make some, and a
+    /// message need not wait for what is held for others. Nobody takes custody by this, so it comes again.
+    pub fn preview<D>(&mut self, cx: &Context<D>, bundle: &Bundle) {
+        let Bundle { envelope, age, .. } = bundle;
+        if envelope.kind == Kind::Note || !cx.directory.is_attended(envelope.to) {
             return;
         }
-        let (id, bytes) = (bundle.envelope.id(), bundle.envelope.sealed.len() as u32);
-        let apps = cx.directory.claimants(bundle.envelope.to).filter_map(|claimant| claimant.app);
+        let (fingerprint, bytes) = (Fingerprint::of(envelope.id()), envelope.sealed.len() as u32);
+        let urgent = envelope.kind == Kind::Emergency && bundle.lane().is_urgent();
+        let apps = cx.directory.claimants(envelope.to).filter_map(|claimant| claimant.app);
         for app in apps.collect::<Vec<_>>() {
-            let Some(session) =
-                self.sessions.get_mut(app).filter(|it| it.window.has_room(Lane::Receipt, bytes))
-            else {
+            let Some(Session { window, .. }) = self.sessions.get_mut(app) else { continue };
+            let may_share = self.deliveries.has_room() && self.deliveries.queue.is_empty();
+            if !window.has_room(if urgent { Lane::Emergency } else { Lane::Receipt }, bytes)
+                || is_large(bytes) && !may_share
+                || !is_receipt(envelope.kind) && !window.note_preview(cx.now, fingerprint)
+            {
                 continue;
-            };
-            self.deliveries.count += 1;
-            let number = self.deliveries.count;
-            session.window.unanswered.push(Offer {
-                number,
-                key: NO_KEY,
-                fingerprint: Fingerprint::of(id),
-                bytes,
-            });
-            let envelope = bundle.envelope.clone();
-            self.tell(app, ToApp::Deliver(Delivery { number, envelope, age: bundle.age, urgent: false }));
+            }
+            let number = self.deliveries.begin_turn(cx.now, bytes);
+            window.unanswered.push(Offer { number, key: NO_KEY, fingerprint, bytes, kind: envelope.kind });
+            self.tell(
+                app,
+                ToApp::Deliver(Delivery { number, envelope: envelope.clone(), age: *age, urgent }),
+            );
         }
     }
 
@@ -211,13 +247,15 @@ impl Apps {
         cx: &mut Context<D>,
         app: AppId,
         number: u64,
-        is_taken: bool,
+        answer: Answer,
     ) {
         let Some(session) = self.sessions.get_mut(app) else { return };
         let Some(offer) = session.window.unanswered.extract_if(.., |offer| offer.number == number).next()
         else {
             return cx.tally.drop("answer_to_no_delivery");
         };
+        // Nothing has opened to show that a stale one is theirs. Only a receipt is made again if that is wrong.
+        let is_taken = answer == Answer::Taken || answer == Answer::Stale && is_receipt(offer.kind);
         self.deliveries.end_turn(number);
         if session.window.waiting.iter().any(|keys| !keys.is_empty()) {
             self.deliveries.due.push_back(app);

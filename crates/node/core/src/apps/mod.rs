@@ -1,7 +1,7 @@
 //! What a node does for the apps attached to it.
 //!
 //! An app proves its key (`sessions`), asks leave to send (`admission`), and hands its message over
-//! (`submission`, within its `shares`). Texts for a busy radio wait in `trains`. At the far end, `mailbox` works out whose a bundle may be,
+//! (`submission`, within its `shares`), which is `postponed` if there is no room. Texts for a busy radio wait in `trains`. At the far end, `mailbox` works out whose a bundle may be,
 //! `search` seeks an emergency's recipient, and `delivery` hands it to their apps. `calls` finds a desk for a call, and another if that fails.
 //! `answers` hastens the word back to the caller.
 
@@ -11,6 +11,7 @@ mod calls;
 mod delivery;
 mod deposits;
 mod mailbox;
+mod postponed;
 mod search;
 mod sessions;
 mod shares;
@@ -33,12 +34,12 @@ use crate::whereabouts::{Whereabouts, addressing};
 use admission::Request;
 use answers::Answers;
 use calls::Calls;
-use delivery::Deliveries;
+use delivery::{Answer, Deliveries};
 use deposits::Deposits;
+use postponed::Postponed;
 use search::Searches;
 use sessions::Sessions;
 use shares::Shares;
-use submission::Postponed;
 use trains::Trains;
 
 /// One slot of one connection.
@@ -109,12 +110,10 @@ impl Apps {
                 self.admit(cx, app, sender, &Request { number: request, class, body_bytes, to, lifetime });
             }
             (ToNode::Submit(submit), Some(sender)) => self.submit(cx, app, sender, submit),
-            (ToNode::Release(id), Some(sender)) => self.release(cx, sender, id),
-            // A stale delivery is no claim, but nor is `Taken`: every other claimant still has their turn.
-            (ToNode::Taken(number) | ToNode::Stale(number), Some(_)) => {
-                self.hear_answer(cx, app, number, true)
-            }
-            (ToNode::NotMine(number), Some(_)) => self.hear_answer(cx, app, number, false),
+            (ToNode::Release(id), Some(sender)) => self.release(cx, app, sender, id),
+            (ToNode::Taken(number), Some(_)) => self.hear_answer(cx, app, number, Answer::Taken),
+            (ToNode::Stale(number), Some(_)) => self.hear_answer(cx, app, number, Answer::Stale),
+            (ToNode::NotMine(number), Some(_)) => self.hear_answer(cx, app, number, Answer::NotMine),
             (ToNode::AskEstimate { to_home, bytes }, Some(_)) => {
                 let wait = admission::estimate_file(cx, to_home, bytes);
                 self.tell(app, ToApp::Estimate { to_home, bytes, wait });

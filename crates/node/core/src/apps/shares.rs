@@ -10,7 +10,7 @@ use harbor_bundle::{Instant, Kind, ResidentKey, Standing};
 use harbor_region::Desk;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::custody::Sender;
+use crate::custody::{Claim, Sender};
 
 /// A virtual clock's terms. The clock reads the time at which all that it was charged is paid off.
 #[derive(Clone, Copy)]
@@ -79,6 +79,8 @@ struct Account {
     /// Texts, receipts and bulk.
     bytes: [Instant; 3],
     calls: Instant,
+    /// Of emergencies that were written long before they came here.
+    old_calls: Instant,
     /// When its calls are forgotten, at `FIRST_CALL_BYTES` in each `CALL_MEMORY`.
     has_called_until: Instant,
     /// Each emergency that a resident is handed earns one reply and one urgent receipt.
@@ -93,6 +95,7 @@ struct Pools {
     bytes: [[Instant; 2]; 3],
     first_calls: Instant,
     further_calls: Instant,
+    repeats: Instant,
     replies: Instant,
     urgent_receipts: Instant,
     demoted: Instant,
@@ -107,6 +110,10 @@ pub struct Ledger {
     is_desk: bool,
     /// The table has no room for them.
     is_untracked: bool,
+    /// They have made no call lately.
+    is_new_caller: bool,
+    /// What is being charged was written long ago, so it is not part of any present burst.
+    pub is_old: bool,
     account: Account,
     pools: Pools,
 }
@@ -159,6 +166,40 @@ impl Ledger {
         self.charge_bytes(class, cost, is_further).map_or((excess, Duration::MAX), |wait| (standing, wait))
     }
 
+    /// The same for a bundle that some node has saved before. An emergency was charged there, so here it has clocks of its
+    /// own, and takes nothing from new ones.
+    pub fn charge_again(&mut self, kind: Kind, sealed_bytes: u64) -> (Standing, Duration) {
+        let cost = sealed_bytes as f64 + OVERHEAD_BYTES;
+        if kind != Kind::Emergency {
+            let (standing, wait) = self.charge(kind, sealed_bytes);
+            return (if standing == Standing::Fresh { Standing::Repair } else { standing }, wait);
+        }
+        self.is_new_caller = false;
+        let (mut clock, count) = (self.account.old_calls, if self.is_desk { 1.0 / DESK_FACTOR } else { 1.0 });
+        let wait = CALLER.charge(self.now, &mut clock, count).and_then(|wait| {
+            match self.is_desk || !self.needs_air {
+                true => Some(wait),
+                false => FIRST_CALLS.charge(self.now, &mut self.pools.repeats, cost),
+            }
+        });
+        if let Some(wait) = wait {
+            self.account.old_calls = clock;
+            return (Standing::Repair, wait);
+        }
+        let wait = if self.needs_air { self.charge_bytes(0, cost, true) } else { Some(Duration::ZERO) };
+        wait.map_or((Standing::Excess, Duration::MAX), |wait| (Standing::Demoted, wait))
+    }
+
+    /// The claim on room of the bundle that has been charged.
+    pub fn claim(&self, kind: Kind, standing: Standing) -> Claim {
+        match kind {
+            Kind::Emergency if self.is_new_caller => Claim::FirstEmergency,
+            // A text that is demoted to the lane of bulk keeps its right to room.
+            _ if kind != Kind::Emergency && standing == Standing::Excess => Claim::Text,
+            _ => Claim::of(kind, standing),
+        }
+    }
+
     /// Receipts have a pool, as calls by IP can earn them by the thousand.
     fn charge_receipt(&mut self, cost: f64) -> bool {
         let is_earned = self.account.receipts > 0;
@@ -186,7 +227,7 @@ impl Ledger {
         } else {
             CALLER.charge(
                 self.now,
-                &mut account.calls,
+                if self.is_old { &mut account.old_calls } else { &mut account.calls },
                 if self.is_desk { 1.0 / DESK_FACTOR } else { 1.0 },
             )?;
             // The more a key has called, the sooner it stops, so the pool always has room for those who have called less.
@@ -238,6 +279,8 @@ impl Shares {
             needs_air,
             is_desk,
             is_untracked: account.is_none() && !is_desk && self.accounts.len() >= MAX_ACCOUNTS,
+            is_new_caller: account.is_none_or(|account| account.has_called_until <= now),
+            is_old: false,
             account: account.unwrap_or_default(),
             pools: self.pools[usize::from(is_long_known)][usize::from(needs_air)],
         }
@@ -251,7 +294,9 @@ impl Shares {
         }
         if self.next_pruning <= ledger.now {
             self.next_pruning = ledger.now + PRUNE_EVERY;
-            let clocks = |it: &Account| it.bytes.into_iter().chain([it.has_called_until, it.earned_until]);
+            let clocks = |it: &Account| {
+                it.bytes.into_iter().chain([it.old_calls, it.has_called_until, it.earned_until])
+            };
             self.accounts.retain(|_, account| clocks(account).any(|clock| clock > ledger.now));
             self.accounts.shrink_to(2 * self.accounts.len());
         }

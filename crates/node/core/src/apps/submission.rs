@@ -1,20 +1,19 @@
 //! Sealed envelopes from apps: `Submit` hands one over, and `Release` says that it is needed no more.
 //!
-//! A submission is never refused. One that can't be stored now is left with its app, which has it on
-//! its own disk, and the app is asked to submit again when there is room.
+//! A submission is never refused. One that can't be stored now is `postponed`.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::app::{Submit, ToApp, Train};
-use harbor_bundle::{Bundle, BundleId, Deferral, Instant, Kind, Mailbox, Route, Standing};
+use harbor_bundle::app::{Obstacle, Submit, ToApp, Train};
+use harbor_bundle::{Bundle, BundleId, Deferral, Kind, Mailbox, Route, Standing};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
+use super::postponed::Need;
 use super::shares::{Ledger, deferral_by_ip};
 use super::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::{Ack, Claim, Course, Entry, Place, Record, Role, Sender, Stage};
+use crate::custody::{Ack, Course, Entry, Place, Record, Role, Sender, Stage};
 use crate::whereabouts::addressing;
 
 /// Keys that first attached this long ago have pools of their own, which no flood of new keys can drain.
@@ -26,50 +25,11 @@ const FREE_AGE: Duration = Duration::from_secs(1);
 /// A message waits this long for the receipt of a copy that took a shortcut, and may then need no air.
 const SHORTCUT_WAIT: Duration = Duration::from_secs(2);
 
-/// An app then submits its whole outbox, so it is not asked often.
-const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(2);
-
-/// Of one app. The rest come again with these.
-const MAX_NEEDS: usize = 32;
+/// By then its sender's allowance would be whole again, so it does not count against what they write now.
+const OLD_AGE: Duration = Duration::from_secs(600);
 
 /// An app that has attached submits all that it still cares about within this time.
 const RESUBMISSION_TIME: Duration = Duration::from_secs(30);
-
-/// The apps that are waiting for room.
-#[derive(Default)]
-pub struct Postponed {
-    /// Of each app's unsaved envelopes, the smallest for each mailbox and claim.
-    needs: BTreeMap<AppId, Vec<Need>>,
-    next_look: Option<Instant>,
-}
-
-#[derive(Clone, Copy)]
-struct Need {
-    sender: Sender,
-    claim: Claim,
-    bytes: u64,
-    to: Mailbox,
-}
-
-impl Postponed {
-    pub fn deadline(&self) -> Option<Instant> {
-        self.next_look
-    }
-
-    pub(super) fn forget(&mut self, app: AppId) {
-        self.needs.remove(&app);
-    }
-
-    fn add(&mut self, now: Instant, app: AppId, need: Need) {
-        let needs = self.needs.entry(app).or_default();
-        match needs.iter().position(|other| (other.to, other.claim) == (need.to, need.claim)) {
-            Some(place) => needs[place].bytes = needs[place].bytes.min(need.bytes),
-            None if needs.len() < MAX_NEEDS => needs.push(need),
-            None => {}
-        }
-        self.next_look.get_or_insert(now + LOOK_FOR_ROOM_EVERY);
-    }
-}
 
 impl Apps {
     pub(super) fn submit<D: Disk>(
@@ -103,7 +63,9 @@ impl Apps {
 
         let course = addressing::address_new(cx, to, seen_at);
         let mut ledger = self.ledger(cx, sender, to, course.target);
-        let (mut standing, mut wait) = ledger.charge(kind, bytes);
+        ledger.is_old = age >= OLD_AGE;
+        let (standing, mut wait) =
+            if again { ledger.charge_again(kind, bytes) } else { ledger.charge(kind, bytes) };
         if kind == Kind::Bulk
             && !has_leave
             && self.refuse_bulk(cx, to, bytes as u32, envelope.lifetime).is_some()
@@ -112,23 +74,24 @@ impl Apps {
         } else if matches!(kind, Kind::Normal | Kind::Bulk) && !ledger.needs_air {
             wait = deferral_by_ip(cx.custody.held_by(sender));
         }
-        if again && standing == Standing::Fresh {
-            standing = Standing::Repair;
-        }
         // A repair takes its turn from when it is routed, whatever its age.
         let claimed_age = if standing == Standing::Repair { Duration::ZERO } else { age };
         let route = Route { standing, deferral: deferral(claimed_age, wait), ..course.route() };
         let bundle = Bundle { route, envelope, age };
-        // A text that is demoted to the lane of bulk keeps its right to room.
-        let claim = if standing == Standing::Excess { Claim::Text } else { Claim::of(bundle.lane()) };
-        let need = Need { sender, claim, bytes, to };
+        let need = Need { sender, claim: ledger.claim(kind, standing), bytes, to };
         let record = Record { sender: Some(sender), ..cx.custody.record_of(cx.now, id, bundle) };
-        let Some(key) = self.has_room_for(cx, need).then(|| cx.custody.take(&record)).flatten() else {
+        let Some(key) = need.has_room(cx).then(|| cx.custody.take(&record)).flatten() else {
             cx.tally.drop("submission_postponed");
-            self.preview_receipt(cx, &record.bundle);
-            return self.postponed.add(cx.now, app, need);
+            if self.postpone(cx, app, need, id, record.bundle, again) {
+                self.shares.commit(&ledger);
+            }
+            return;
         };
-        if kind == Kind::Emergency && matches!(standing, Standing::Demoted | Standing::Excess) {
+        self.postponed.end(app, id);
+        if cx.custody.store_stats().failing {
+            self.tell(app, ToApp::Postponed { id, cause: Obstacle::Disk });
+        }
+        if kind == Kind::Emergency && !again && matches!(standing, Standing::Demoted | Standing::Excess) {
             self.tell(app, ToApp::Demoted(id));
         }
         cx.custody.acknowledge(Ack::ToApp(app, id));
@@ -164,34 +127,9 @@ impl Apps {
         self.shares.ledger(cx.now, sender, is_long_known, addressing::far_end(cx, to, target).is_some())
     }
 
-    /// A message for someone who is attached here is receipted at once, and gives its room back. But it must
-    /// leave the reserve, which that receipt may need: it leaves at once too, and may be all that can empty the store.
-    fn has_room_for<D: Disk>(&self, cx: &mut Context<D>, Need { sender, claim, bytes, to }: Need) -> bool {
-        let room = match claim {
-            Claim::Bulk if cx.directory.is_attended(to) => Claim::Text,
-            Claim::Relief if cx.directory.is_attended(to) => Claim::Emergency,
-            _ => claim,
-        };
-        cx.custody.can_store(claim)
-            && cx.custody.has_room(room, bytes)
-            && cx.custody.may_submit(sender, claim, to, bytes)
-    }
-
-    pub fn recall_postponed<D: Disk>(&mut self, cx: &mut Context<D>) {
-        if self.postponed.next_look.take_if(|look| *look <= cx.now).is_none() {
-            return;
-        }
-        for (app, needs) in std::mem::take(&mut self.postponed.needs) {
-            if needs.iter().any(|&need| self.has_room_for(cx, need)) {
-                self.tell(app, ToApp::Resubmit);
-            } else {
-                needs.into_iter().for_each(|need| self.postponed.add(cx.now, app, need));
-            }
-        }
-    }
-
     /// Drops the sender's bundle, also if it has not yet left.
-    pub(super) fn release<D: Disk>(&mut self, cx: &mut Context<D>, sender: Sender, id: BundleId) {
+    pub(super) fn release<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, sender: Sender, id: BundleId) {
+        self.postponed.end(app, id);
         match cx.custody.find(id, Entry::is_own) {
             Some((key, record)) if record.sender == Some(sender) => {
                 cx.tally.count("released");

@@ -24,7 +24,11 @@ impl<D: Disk> Custody<D> {
         if !self.can_take(&bundle, can_leave) {
             return None;
         }
-        self.take(&self.record_of(now, id, bundle))
+        let record = self.record_of(now, id, bundle);
+        if self.passes_alone(record.bundle.envelope.sealed.len() as u64) {
+            self.destinations.passing_file = Some(record.fingerprint);
+        }
+        self.take(&record)
     }
 
     /// Makes a held copy stand for another as well, which has come by this route. Whoever had that one lets go on
@@ -45,7 +49,8 @@ impl<D: Disk> Custody<D> {
         }
         if is_spare || merged != held.bundle.route {
             held.bundle.route = merged;
-            self.can_store(Claim::of(entry.lane)).then(|| self.rewrite(key, &held).ok())??;
+            let claim = Claim::of(held.bundle.envelope.kind, standing);
+            self.can_store(claim).then(|| self.rewrite(key, &held).ok())??;
         }
         self.index.update(key, |entry| {
             entry.marks = entry.marks.after(route).with_standing(standing);
@@ -71,13 +76,16 @@ impl<D: Disk> Custody<D> {
     }
 
     fn can_take(&self, bundle: &Bundle, can_leave: impl FnOnce() -> bool) -> bool {
-        let (claim, bytes) = (Claim::of(bundle.lane()), bundle.envelope.sealed.len() as u64);
+        let claim = Claim::of(bundle.envelope.kind, bundle.route.standing);
+        let bytes = bundle.envelope.sealed.len() as u64;
         // A note is what sets its mailbox's mail moving.
-        let is_fair = claim == Claim::Emergency
+        let is_fair = claim.is_emergency()
             || bundle.envelope.kind == Kind::Note
             || self.is_within_share_of(bundle.envelope.to, bundle.route.target, bytes);
         let has_room = is_fair && self.has_room(claim, bytes)
-            || (is_fair || bundle.route.target == self.me) && self.has_room_to_pass(bytes) && can_leave();
+            || (is_fair || bundle.route.target == self.me)
+                && self.has_room_to_pass(claim, bytes)
+                && can_leave();
         has_room && self.can_store(claim)
     }
 

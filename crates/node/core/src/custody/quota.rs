@@ -1,11 +1,11 @@
 //! Who may use how much of the store. The less urgent the traffic, the sooner it is turned away.
 
-use harbor_bundle::{Lane, Mailbox};
+use harbor_bundle::{Kind, Lane, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_store::{Disk, RECORD_OVERHEAD_BYTES};
 use rustc_hash::FxHashMap;
 
-use super::{Custody, Entry, Role, Sender, record};
+use super::{Custody, Entry, Fingerprint, Role, Sender, record};
 
 /// Memory grows with the count of bundles, so a store is also full at this many: about 200 MiB.
 const MAX_BUNDLES: u64 = 4_000_000;
@@ -17,6 +17,13 @@ const SHARE_PERCENT: u64 = 10;
 /// What is sealed already may go beyond a sender's share, up to this, if its mailbox is within its own. Otherwise
 /// mail for one who never comes back would hold up the rest, and the receipts that release others' mail.
 const SEALED_SHARE_PERCENT: u64 = 60;
+
+/// Files that only pass may fill the store this far, and beyond it they pass one at a time. Any of them may stay after
+/// all, and the largest then still leaves a usual gateway some room for texts.
+const PASSING_FILES_PERCENT: u64 = 62;
+
+/// Each of the last claims leaves the next at least this much: the longest call, and the record of a new caller.
+const LEAST_RESERVE_BYTES: u64 = 768;
 
 /// What a failing disk may leave waiting in memory: some thousands of emergency texts.
 const MAX_STRANDED_BYTES: u64 = 1 << 20;
@@ -31,12 +38,28 @@ pub enum Claim {
     /// It frees room: it is a receipt, or it can leave again at once. Without this reserve, two full
     /// nodes would wait on each other for ever.
     Relief,
+    /// An emergency that is demoted or repeated. However many of these one sender makes, they leave room for the next two.
+    FurtherEmergency,
     Emergency,
+    /// Its sender has made no other lately, or it leaves again at once.
+    FirstEmergency,
 }
 
-/// How many bundles, and how many bytes, are held for each mailbox.
+/// What is held for each mailbox.
 #[derive(Default)]
-pub struct Destinations(FxHashMap<(Mailbox, Holding), (u32, u64)>);
+pub struct Destinations {
+    held: FxHashMap<(Mailbox, Holding), Held>,
+    /// The last file that was let in to pass through a store with no room for it.
+    pub(super) passing_file: Option<Fingerprint>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Held {
+    count: u32,
+    /// Of all but files, which must not use up the share of their mailbox's texts.
+    short_bytes: u32,
+    bytes: u64,
+}
 
 /// Residents' own bundles are kept after they have left, so they must not use up the share of passing mail.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -56,50 +79,88 @@ impl Destinations {
         (entry.to, holding)
     }
 
-    fn bytes(&self, mailbox: Mailbox, holding: Holding) -> u64 {
-        self.0.get(&(mailbox, holding)).map_or(0, |&(_, bytes)| bytes)
+    /// What counts against one more bundle of this size.
+    fn bytes(&self, mailbox: Mailbox, holding: Holding, more_bytes: u64) -> u64 {
+        let held = self.held.get(&(mailbox, holding)).copied().unwrap_or_default();
+        if is_file(more_bytes) { held.bytes } else { held.short_bytes.into() }
     }
 
     pub(super) fn add(&mut self, entry: &Entry, bytes: usize) {
-        let held = self.0.entry(Self::of(entry)).or_default();
-        *held = (held.0 + 1, held.1 + bytes as u64);
+        let held = self.held.entry(Self::of(entry)).or_default();
+        held.count += 1;
+        held.short_bytes = held.short_bytes.saturating_add(short_bytes(bytes));
+        held.bytes += bytes as u64;
     }
 
     /// A corrupt record's size is lost, so it is the count that ends an entry.
     pub(super) fn subtract(&mut self, entry: &Entry, bytes: usize) {
-        if let Some((count @ 2.., held_bytes)) = self.0.remove(&Self::of(entry)) {
-            self.0.insert(Self::of(entry), (count - 1, held_bytes.saturating_sub(bytes as u64)));
+        if let Some(held @ Held { count: 2.., .. }) = self.held.remove(&Self::of(entry)) {
+            let rest = Held {
+                count: held.count - 1,
+                short_bytes: held.short_bytes.saturating_sub(short_bytes(bytes)),
+                bytes: held.bytes.saturating_sub(bytes as u64),
+            };
+            self.held.insert(Self::of(entry), rest);
         }
     }
 
     pub(super) fn shrink(&mut self) {
-        self.0.shrink_to(2 * self.0.len());
+        self.held.shrink_to(2 * self.held.len());
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        self.0.capacity() * size_of::<((Mailbox, Holding), (u32, u64))>()
+        self.held.capacity() * size_of::<((Mailbox, Holding), Held)>()
     }
 }
 
+/// Whether it is longer than the record of any text.
+fn is_file(bytes: u64) -> bool {
+    bytes > Kind::Normal.largest_sealed_bytes() as u64 + OVERHEAD_BYTES
+}
+
+fn short_bytes(bytes: usize) -> u32 {
+    if is_file(bytes as u64) { 0 } else { bytes as u32 }
+}
+
 impl Claim {
-    pub fn of(lane: Lane) -> Self {
-        match lane {
-            Lane::Emergency => Self::Emergency,
-            Lane::UrgentReceipt | Lane::Receipt => Self::Relief,
-            Lane::Text => Self::Text,
-            Lane::Bulk => Self::Bulk,
+    /// An emergency's claim comes from its flag. Its lane only orders it.
+    pub fn of(kind: Kind, standing: Standing) -> Self {
+        match (kind, standing.lane(kind)) {
+            (Kind::Emergency, Lane::Emergency) => Self::Emergency,
+            (Kind::Emergency, _) => Self::FurtherEmergency,
+            (_, Lane::Emergency | Lane::UrgentReceipt | Lane::Receipt) => Self::Relief,
+            (_, Lane::Text) => Self::Text,
+            (_, Lane::Bulk) => Self::Bulk,
         }
     }
 
-    /// How full of live records the store may be, and how much of its files' quota must still be free.
-    /// The second is for when compaction lags. The largest photo fits a 16 MiB node.
-    fn limits_percent(self) -> (u64, u64) {
+    pub fn is_emergency(self) -> bool {
+        self >= Self::FurtherEmergency
+    }
+
+    /// How full of live records the store may be.
+    fn full_percent(self) -> u64 {
         match self {
-            Self::Bulk => (55, 4),
-            Self::Text => (75, 4),
-            Self::Relief => (82, 2),
-            Self::Emergency => (100, 0),
+            Self::Bulk => 55,
+            Self::Text => 75,
+            Self::Relief => 82,
+            Self::FurtherEmergency => 98,
+            Self::Emergency => 99,
+            Self::FirstEmergency => 100,
         }
+    }
+
+    /// How much of its files' quota must still be free, which also holds when compaction lags. The largest photo fits
+    /// a 16 MiB node.
+    fn reserve_bytes(self, quota_bytes: u64) -> u64 {
+        let (permille, stronger_claims) = match self {
+            Self::Bulk | Self::Text => (40, 3),
+            Self::Relief => (20, 3),
+            Self::FurtherEmergency => (10, 2),
+            Self::Emergency => (5, 1),
+            Self::FirstEmergency => (0, 0),
+        };
+        (quota_bytes / 1000 * permille).max(LEAST_RESERVE_BYTES * stronger_claims)
     }
 }
 
@@ -110,19 +171,33 @@ impl<D: Disk> Custody<D> {
 
     /// Whether this many more sealed bytes fit the part of the quota that is open to the claim.
     pub fn has_room(&self, claim: Claim, sealed_bytes: u64) -> bool {
-        let (full_percent, free_percent) = claim.limits_percent();
-        self.percent_full_with(sealed_bytes) < full_percent && self.leaves_free(sealed_bytes, free_percent)
+        self.percent_full_with(sealed_bytes) < claim.full_percent() && self.leaves_free(sealed_bytes, claim)
+    }
+
+    /// Whether the store is past all but emergencies' part of it, and not just waiting for compaction.
+    pub fn is_nearly_full(&self) -> bool {
+        self.percent_full_with(0) >= Claim::Relief.full_percent()
     }
 
     /// The same for a bundle that leaves again at once. It may be larger than the reserve, or a store that is full of
     /// waiting mail would shut it out for good.
-    pub fn has_room_to_pass(&self, sealed_bytes: u64) -> bool {
-        let (full_percent, free_percent) = Claim::Relief.limits_percent();
-        self.percent_full_with(0) < full_percent && self.leaves_free(sealed_bytes, free_percent)
+    pub fn has_room_to_pass(&self, claim: Claim, sealed_bytes: u64) -> bool {
+        if claim.is_emergency() {
+            let is_fresh = claim != Claim::FurtherEmergency;
+            return self.has_room(if is_fresh { Claim::FirstEmergency } else { claim }, sealed_bytes);
+        }
+        let is_here = |file| self.index.with_fingerprint(file).any(|(_, entry)| entry.role == Role::Transit);
+        let must_wait =
+            self.passes_alone(sealed_bytes) && self.destinations.passing_file.is_some_and(is_here);
+        !must_wait && !self.is_nearly_full() && self.leaves_free(sealed_bytes, Claim::Relief)
     }
 
-    fn leaves_free(&self, sealed_bytes: u64, percent: u64) -> bool {
-        self.store.room_bytes() >= sealed_bytes + OVERHEAD_BYTES + self.quota_bytes / 100 * percent
+    pub(super) fn passes_alone(&self, sealed_bytes: u64) -> bool {
+        is_file(sealed_bytes) && self.percent_full_with(sealed_bytes) >= PASSING_FILES_PERCENT
+    }
+
+    fn leaves_free(&self, sealed_bytes: u64, claim: Claim) -> bool {
+        self.store.room_bytes() >= sealed_bytes + OVERHEAD_BYTES + claim.reserve_bytes(self.quota_bytes)
     }
 
     /// The bytes of a sender's own bundles.
@@ -132,7 +207,7 @@ impl<D: Disk> Custody<D> {
 
     /// Whether a sender who also held this many more bytes would still leave room for others.
     pub fn is_within_share(&self, sender: Sender, claim: Claim, more_bytes: u64) -> bool {
-        claim == Claim::Emergency || self.is_fair(self.held_by(sender), more_bytes)
+        claim.is_emergency() || self.is_fair(self.held_by(sender), more_bytes)
     }
 
     /// The same for an envelope that is sealed, and so can't be refused.
@@ -141,14 +216,14 @@ impl<D: Disk> Custody<D> {
         // It may itself be larger than a share, and what little else they have here may stay for days.
         self.is_within_share(sender, claim, more_bytes)
             || self.held_by(sender) * 100 < self.quota_bytes * SHARE_PERCENT
-            || self.is_fair(self.destinations.bytes(to, holding), more_bytes)
+            || self.is_fair(self.destinations.bytes(to, holding, more_bytes), more_bytes)
                 && self.held_by(sender) * 100 <= self.quota_bytes * SEALED_SHARE_PERCENT
     }
 
     /// Whether this many more bytes for one destination would still leave room for others. Its mail may
     /// wait for days, and all that must pass through this node would wait behind it.
     pub fn is_within_share_of(&self, mailbox: Mailbox, target: NodeId, more_bytes: u64) -> bool {
-        self.is_fair(self.destinations.bytes(mailbox, Holding::BoundFor(target)), more_bytes)
+        self.is_fair(self.destinations.bytes(mailbox, Holding::BoundFor(target), more_bytes), more_bytes)
     }
 
     fn is_fair(&self, held_bytes: u64, more_bytes: u64) -> bool {
@@ -160,7 +235,8 @@ impl<D: Disk> Custody<D> {
     /// While the disk fails nothing is acknowledged, but emergencies still pass through memory.
     pub fn disk_allows(&self, claim: Claim) -> bool {
         let stats = self.store.stats();
-        !stats.failing || (claim == Claim::Emergency && stats.unsynced_bytes < MAX_STRANDED_BYTES)
+        let most_bytes = MAX_STRANDED_BYTES / if claim == Claim::FurtherEmergency { 2 } else { 1 };
+        !stats.failing || (claim.is_emergency() && stats.unsynced_bytes < most_bytes)
     }
 
     fn percent_full_with(&self, sealed_bytes: u64) -> u64 {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbor_bundle::{Bundle, Kind};
 use harbor_carrier::{Arrival, Event, Ticket, Verdict};
-use harbor_routing::{CarrierId, Hop, Journey};
+use harbor_routing::{CarrierId, Hop};
 use harbor_store::Disk;
 
 use super::{Handed, Transit};
@@ -50,7 +50,7 @@ impl Transit {
         came_by: Option<Hop>,
         bundle: Bundle,
     ) -> Option<Verdict> {
-        let (now, target, to, lane) = (cx.now, bundle.route.target, bundle.envelope.to, bundle.lane());
+        let (now, target, to) = (cx.now, bundle.route.target, bundle.envelope.to);
         let is_expired = bundle.age >= bundle.envelope.lifetime.duration();
         if is_expired || !bundle.envelope.is_within_limits() {
             cx.tally.drop(if is_expired { "expired" } else { "oversized" });
@@ -65,22 +65,13 @@ impl Transit {
                 cx.custody.take_in(now, bundle, || true);
             }
         } else {
-            let journey = Journey { target, lane, sealed_bytes: bundle.envelope.sealed.len() as u32 };
-            let can_leave = || match target == cx.me {
-                // A keeper passes mail on to a resident who is elsewhere.
-                true => {
-                    cx.directory.is_attended(to)
-                        || cx.directory.claimants(to).any(|claimant| {
-                            cx.routes.is_flowing(now, Journey { target: claimant.at, ..journey })
-                        })
-                }
-                false => cx.routes.is_flowing(now, journey),
-            };
+            let is_backed_up = target == cx.me
+                && bundle.envelope.kind != Kind::Emergency
+                && cx.is_backed_up(to, bundle.envelope.sealed.len() as u32);
             let (held, budget) = (cx.custody.index.len(), bundle.route.budget);
-            let receipt =
-                matches!(bundle.envelope.kind, Kind::Receipt | Kind::UrgentReceipt).then(|| bundle.clone());
-            let Some(key) = cx.custody.take_in(now, bundle, can_leave) else {
-                receipt.inspect(|receipt| apps.preview_receipt(cx, receipt));
+            let taken = if is_backed_up { None } else { cx.take_in(bundle.clone()) };
+            let Some(key) = taken else {
+                apps.preview(cx, &bundle);
                 cx.tally.drop("pushed_back");
                 return Some(Verdict::Full);
             };

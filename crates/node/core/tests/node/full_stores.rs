@@ -42,10 +42,8 @@ fn one_sender_cannot_use_up_a_node() {
     let (hog, ann, bob) = (rig.resident(0), rig.resident(0), rig.resident(0));
     rig.detach(bob);
     while rig.send(hog, bob, Class::Normal, 8000).is_ok() {}
-    // Nor by submitting without leave, or by flagging it all.
-    for kind in [Kind::Normal, Kind::Emergency] {
-        (0..3000).for_each(|_| _ = rig.post(hog, bob, kind));
-    }
+    // Nor by submitting without leave.
+    (0..3000).for_each(|_| _ = rig.post(hog, bob, Kind::Normal));
     rig.run_s(1);
     assert!(rig.status(0).store.live_bytes < 450_000);
     let receipts: Vec<_> = (0..5000).map(|_| rig.post(hog, bob, Kind::Receipt)).collect();
@@ -55,6 +53,15 @@ fn one_sender_cannot_use_up_a_node() {
         "its receipts free others' room, so they have a larger share"
     );
     assert!(rig.send(ann, bob, Class::Normal, 8000).is_ok());
+
+    // What it flags has an emergency's room, but for the last of it.
+    let flood: Vec<_> = (0..9000).map(|_| rig.post(hog, bob, Kind::Emergency)).collect();
+    rig.run_s(1);
+    assert!(rig.apps[hog].has_saved(&flood[1000]) && !rig.apps[hog].has_saved(&flood[8999]));
+    for _ in 0..10 {
+        let call = rig.send(ann, bob, Class::Emergency, 199).unwrap();
+        assert!(rig.apps[ann].has_saved(&call));
+    }
 }
 
 #[test]
@@ -249,7 +256,7 @@ fn a_store_that_is_full_of_emergencies_still_shows_their_receipts() {
     fill(&mut rig, 0, bob);
     while rig.tally(0, "submission_postponed") == 0 {
         let caller = rig.resident(0);
-        let call = rig.seal(caller, bob, Kind::Emergency, 200);
+        let call = rig.seal(caller, bob, Kind::Emergency, 100);
         rig.submit(caller, &call, None, false);
         rig.run_ms(10);
     }

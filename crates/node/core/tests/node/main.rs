@@ -9,3 +9,4 @@ mod moves;
 mod old_store;
 mod paths;
 mod rig;
+mod room;

@@ -1,0 +1,217 @@
+//! Submissions that the store can't take.
+//!
+//! Such an envelope is left with its app, which has it on its own disk, and is asked to submit again when there is room.
+//! That may take days, and a sealed message can't be refused. So meanwhile it *passes*: it is sent on like a
+//! neighbour's, unsaved and with no copy kept for repair, which takes no room for long. Its receipt then settles it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use harbor_bundle::app::{Obstacle, ToApp};
+use harbor_bundle::{Bundle, BundleId, Instant, Kind, Mailbox, Standing};
+use harbor_routing::Journey;
+use harbor_store::Disk;
+
+use super::{AppId, Apps};
+use crate::context::Context;
+use crate::custody::{Claim, Sender};
+
+/// An app then submits its whole outbox, so it is not asked often.
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(2);
+
+/// Of one app, besides as many for emergencies. The rest come again with these.
+const MAX_NEEDS: usize = 32;
+
+/// Of one app, and of those for one mailbox. The rest come again as these are settled.
+const MAX_PASSES: usize = 64;
+const MAX_PASSES_TO_ONE: usize = 16;
+
+/// The first wait for a receipt, by a link that flows and by any other way. It doubles up to the longest.
+const FIRST_WAITS: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(600)];
+const LONGEST_WAIT: Duration = Duration::from_secs(4 * 3600);
+
+/// The apps that are waiting for room.
+#[derive(Default)]
+pub struct Postponed {
+    apps: BTreeMap<AppId, Unsaved>,
+    next_look: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Unsaved {
+    /// The smallest envelope for each mailbox and claim.
+    needs: Vec<Need>,
+    passes: BTreeMap<BundleId, Pass>,
+    /// Some message has found no place among those.
+    has_more: bool,
+    has_new_place: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Need {
+    pub sender: Sender,
+    pub claim: Claim,
+    pub bytes: u64,
+    pub to: Mailbox,
+}
+
+/// A message's tries at passing.
+struct Pass {
+    need: Need,
+    journey: Journey,
+    next_try: Instant,
+    /// Zero until it has passed.
+    wait: Duration,
+    /// The app has been asked for it, and has yet to submit it.
+    is_called: bool,
+}
+
+impl Need {
+    /// A message for someone who is attached here is receipted at once, and gives its room back. But it must
+    /// leave the reserve, which that receipt may need: it leaves at once too, and may be all that can empty the store.
+    pub fn has_room<D: Disk>(self, cx: &Context<D>) -> bool {
+        let Self { sender, claim, bytes, to } = self;
+        let room = match claim {
+            Claim::Bulk if cx.directory.is_attended(to) => Claim::Text,
+            Claim::Relief if cx.directory.is_attended(to) => Claim::Emergency,
+            _ => claim,
+        };
+        cx.custody.can_store(claim)
+            && cx.custody.has_room(room, bytes)
+            && cx.custody.may_submit(sender, claim, to, bytes)
+    }
+}
+
+impl Pass {
+    /// Whether it has a way now, and if so whether that is a quick one. Only a sender who is within their share may leave
+    /// a bundle here to wait for a slow one.
+    fn way<D: Disk>(&self, cx: &mut Context<D>) -> Option<bool> {
+        let (Need { sender, claim, bytes, to }, journey) = (self.need, self.journey);
+        if cx.now < self.next_try {
+            return None;
+        }
+        if cx.directory.is_attended(to) {
+            return Some(true);
+        }
+        if !cx.custody.can_store(claim) || !cx.custody.has_room_to_pass(claim, bytes) {
+            return None;
+        }
+        if cx.can_leave(to, journey) {
+            return Some(true);
+        }
+        let places: Vec<_> = match cx.target_in_effect(to, journey.target) {
+            target if target == cx.me => cx.directory.claimants(to).map(|claimant| claimant.at).collect(),
+            target => vec![target],
+        };
+        let has_route = |target| cx.routes.route(cx.now, Journey { target, ..journey }).is_some();
+        (cx.custody.may_submit(sender, claim, to, bytes) && places.into_iter().any(has_route))
+            .then_some(false)
+    }
+}
+
+impl Unsaved {
+    fn add(&mut self, need: Need) {
+        let most = MAX_NEEDS * (1 + usize::from(need.claim.is_emergency()));
+        match self.needs.iter().position(|other| (other.to, other.claim) == (need.to, need.claim)) {
+            Some(place) => self.needs[place].bytes = self.needs[place].bytes.min(need.bytes),
+            None if self.needs.len() < most => self.needs.push(need),
+            None => {}
+        }
+    }
+
+    fn has_place_for(&self, id: BundleId, to: Mailbox) -> bool {
+        self.passes.contains_key(&id)
+            || self.passes.len() < MAX_PASSES
+                && self.passes.values().filter(|pass| pass.need.to == to).count() < MAX_PASSES_TO_ONE
+    }
+}
+
+impl Postponed {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.next_look
+    }
+
+    pub(super) fn forget(&mut self, app: AppId) {
+        self.apps.remove(&app);
+    }
+
+    /// The message has been saved or released.
+    pub(super) fn end(&mut self, app: AppId, id: BundleId) {
+        if let Some(unsaved) = self.apps.get_mut(&app) {
+            unsaved.has_new_place |= unsaved.passes.remove(&id).is_some();
+        }
+    }
+}
+
+impl Apps {
+    /// True if the bundle has passed for the first time.
+    pub(super) fn postpone<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        app: AppId,
+        need: Need,
+        id: BundleId,
+        mut bundle: Bundle,
+        again: bool,
+    ) -> bool {
+        self.postponed.next_look.get_or_insert(cx.now + LOOK_FOR_ROOM_EVERY);
+        self.postponed.apps.entry(app).or_default().add(need);
+        self.preview(cx, &bundle);
+        if matches!(bundle.envelope.kind, Kind::Receipt | Kind::UrgentReceipt) {
+            return false;
+        }
+        let cause = if cx.custody.can_store(need.claim) { Obstacle::Room } else { Obstacle::Disk };
+        self.tell(app, ToApp::Postponed { id, cause });
+
+        let unsaved = self.postponed.apps.entry(app).or_default();
+        if !unsaved.has_place_for(id, need.to) {
+            unsaved.has_more = true;
+            return false;
+        }
+        let journey =
+            Journey { target: bundle.route.target, lane: bundle.lane(), sealed_bytes: need.bytes as u32 };
+        // The copy that another node has saved may be enough.
+        let next_try = cx.now + FIRST_WAITS[0] * u32::from(again);
+        let first = Pass { need, journey, next_try, wait: Duration::ZERO, is_called: false };
+        let pass = unsaved.passes.entry(id).or_insert(first);
+        pass.is_called = false;
+        let Some(is_quick) = pass.way(cx) else { return false };
+        let is_first = pass.wait.is_zero();
+        if !is_first && bundle.route.standing == Standing::Fresh {
+            bundle.route.standing = Standing::Repair;
+        }
+        // One who is attached has been shown it, and a copy here would only wait for those who are not.
+        let taken = match cx.directory.is_attended(need.to) {
+            true => cx.take_in(bundle),
+            false => cx.custody.take_in(cx.now, bundle, || true),
+        };
+        if taken.is_some() {
+            cx.tally.count("passed_unsaved");
+        }
+        pass.wait = (2 * pass.wait).clamp(FIRST_WAITS[usize::from(!is_quick)], LONGEST_WAIT);
+        pass.next_try = cx.now + pass.wait;
+        is_first && taken.is_some()
+    }
+
+    pub fn recall_postponed<D: Disk>(&mut self, cx: &mut Context<D>) {
+        if self.postponed.next_look.take_if(|look| *look <= cx.now).is_none() {
+            return;
+        }
+        for (app, mut unsaved) in std::mem::take(&mut self.postponed.apps) {
+            let mut is_recalled = std::mem::take(&mut unsaved.has_new_place) && unsaved.has_more
+                || unsaved.needs.iter().any(|need| need.has_room(cx));
+            for pass in unsaved.passes.values_mut().filter(|pass| !pass.is_called) {
+                pass.is_called = pass.way(cx).is_some();
+                is_recalled |= pass.is_called;
+            }
+            if is_recalled {
+                (unsaved.needs, unsaved.has_more) = (Vec::new(), false);
+                self.tell(app, ToApp::Resubmit);
+            }
+            if !unsaved.needs.is_empty() || !unsaved.passes.is_empty() {
+                self.postponed.next_look = Some(cx.now + LOOK_FOR_ROOM_EVERY);
+                self.postponed.apps.insert(app, unsaved);
+            }
+        }
+    }
+}

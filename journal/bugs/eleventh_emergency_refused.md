@@ -1,0 +1,17 @@
+# A demoted emergency lost its room
+
+Found by the tester `core`, a model.
+
+**How it showed.** At a gateway that was 43% full, a resident with three photos waiting had her eleventh and twelfth emergencies refused.
+
+**Cause.** A bundle's claim on room came from its lane. A demoted emergency travels with texts, so it met a text's limits: its sender's share, its mailbox's share, and 75%. A repeated one had a receipt's. That held at every node on its way.
+
+**Fix.** `Claim::of` goes by the envelope's kind. Every emergency is free of the shares and may use the whole store, but for two small reserves. Demoted and repeated ones leave 1% of the quota. Fresh ones leave 0.5%, which is for a sender who has made no call lately and for a fresh emergency that leaves again at once. So no flood of one sender's can take the last room, at its origin or on the way.
+A neighbour's refusals of texts no longer hold back a demoted emergency to the same mailbox.
+
+**Test.** `room::every_emergency_finds_room_at_every_node_and_a_flood_leaves_some_for_a_first_call` in `harbor-node` plays 40 seeded mixes of photos, texts, receipts and repairs over three small nodes.
+`full_stores::one_sender_cannot_use_up_a_node` required that a flood of flagged messages stop at a text's share, which is this bug. It still requires that of all else, and now requires that the flood leaves room for another's ten calls.
+
+**Considered.** A share of the store for each sender's emergencies. It refuses them while quota remains, which the promise forbids.
+
+**Cost.** One sender who floods a gateway with emergencies for absent people can now take the room of others' texts there, though never of their calls.
