@@ -172,10 +172,12 @@ fn what_waits_for_an_absent_twin_shuts_out_neither_the_other_nor_anybody_else() 
     let mut rig = Rig::line(&[512, 16]);
     let (ann, (bob, ben), cai) = (rig.resident(0), rig.twins(1), rig.resident(1));
     rig.detach(ben);
-    for _ in 0..25 {
+    for count in 0..25 {
         let photo = rig.send(ann, bob, Class::Bulk, 750_000).unwrap();
-        rig.run_s(30);
-        assert!((1..=2).contains(&rig.apps[bob].copies_of(&photo)), "the first copy, and perhaps a repair");
+        // A neighbour that has been refused may wait two turns of 15 s before it tries.
+        rig.run_s(60);
+        let copies = rig.apps[bob].copies_of(&photo);
+        assert!(copies == 1 || copies > 1 && count < 10, "one that is refused is shown only once");
         rig.release(ann, photo.id());
     }
     assert!(percent_full(&rig, 1) < 41 && rig.send(cai, bob, Class::Normal, 100).is_ok());
