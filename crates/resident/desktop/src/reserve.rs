@@ -15,27 +15,40 @@ const AMPLE_BYTES: u64 = 12 << 20;
 pub struct ReserveFile(pub File);
 
 impl ReserveFile {
-    fn fill(&mut self) -> io::Result<bool> {
-        let missing = WHOLE_BYTES.saturating_sub(self.0.metadata()?.len());
-        let device = rustix::fs::fstatvfs(&self.0)?;
-        if device.f_bavail.saturating_mul(device.f_frsize) < missing + AMPLE_BYTES {
-            return Ok(false);
-        }
-        // Zeros would take no room on a file system that compresses.
-        io::copy(&mut File::open("/dev/urandom")?.take(missing), &mut self.0)?;
-        Ok(true)
+    fn bytes(&self) -> u64 {
+        self.0.metadata().map_or(0, |metadata| metadata.len())
+    }
+
+    fn missing_bytes(&self) -> u64 {
+        WHOLE_BYTES.saturating_sub(self.bytes())
+    }
+
+    fn free_bytes(&self) -> u64 {
+        rustix::fs::fstatvfs(&self.0).map_or(0, |device| device.f_bavail.saturating_mul(device.f_frsize))
+    }
+
+    /// Zeros would take no room on a file system that compresses.
+    fn fill(&mut self) -> io::Result<u64> {
+        io::copy(&mut File::open("/dev/urandom")?.take(self.missing_bytes()), &mut self.0)
     }
 }
 
 impl Reserve for ReserveFile {
     fn top_up(&mut self) -> bool {
-        self.fill().unwrap_or(false)
+        self.free_bytes() >= self.missing_bytes() + AMPLE_BYTES && self.fill().is_ok()
     }
 
-    fn spend(&mut self) -> Option<f32> {
-        let left = self.0.metadata().ok()?.len().checked_sub(1)? / STEP_BYTES * STEP_BYTES;
+    fn left(&self) -> f32 {
+        self.bytes() as f32 / WHOLE_BYTES as f32
+    }
+
+    fn spend(&mut self) -> bool {
+        let Some(left) = self.bytes().checked_sub(1) else { return false };
         // Some file systems hand the room out again only after a sync.
-        self.0.set_len(left).and_then(|()| self.0.sync_all()).ok()?;
-        Some(left as f32 / WHOLE_BYTES as f32)
+        self.0.set_len(left / STEP_BYTES * STEP_BYTES).and_then(|()| self.0.sync_all()).is_ok()
+    }
+
+    fn take_back(&mut self) {
+        let _ = self.fill();
     }
 }

@@ -25,8 +25,9 @@ mod store;
 mod words;
 
 pub use card::parse as parse_card;
-pub use engine::{Engine, Now, Order, Reserve, Traffic};
+pub use engine::{Engine, Now, Order, Traffic};
 pub use rusqlite::Connection as Database;
+pub use store::Reserve;
 
 fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];

@@ -32,7 +32,9 @@ extern "C" {
     #[wasm_bindgen(method, js_name = topUp)]
     fn top_up_reserve(this: &Host) -> bool;
     #[wasm_bindgen(method, js_name = spend)]
-    fn spend_reserve(this: &Host) -> Option<f32>;
+    fn spend_reserve(this: &Host) -> bool;
+    #[wasm_bindgen(method, js_name = left)]
+    fn reserve_left(this: &Host) -> f32;
     /// One line of the interface, for the page.
     #[wasm_bindgen(method)]
     fn say(this: &Host, line: &str);
@@ -72,8 +74,17 @@ impl Reserve for Host {
         self.top_up_reserve()
     }
 
-    fn spend(&mut self) -> Option<f32> {
+    fn left(&self) -> f32 {
+        self.reserve_left()
+    }
+
+    fn spend(&mut self) -> bool {
         self.spend_reserve()
+    }
+
+    /// IndexedDB counts each rewritten block anew for a while.
+    fn can_overwrite(&self) -> bool {
+        false
     }
 }
 

@@ -42,11 +42,12 @@ impl Reserve for Spare {
         self.host.top_up() && self.refill()
     }
 
-    fn spend(&mut self) -> Option<f32> {
-        let outside = self.host.spend();
-        match self.database.execute("DELETE FROM spare WHERE rowid = (SELECT max(rowid) FROM spare)", []) {
-            Ok(1) => Some(self.pieces() as f32 / PIECES as f32),
-            _ => outside.map(|_| 0.0),
-        }
+    fn left(&self) -> f32 {
+        self.pieces() as f32 / PIECES as f32
+    }
+
+    fn spend(&mut self) -> bool {
+        let sql = "DELETE FROM spare WHERE rowid = (SELECT max(rowid) FROM spare)";
+        self.host.spend() | (self.database.execute(sql, []) == Ok(1))
     }
 }

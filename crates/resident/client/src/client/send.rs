@@ -8,7 +8,7 @@ use harbor_region::NodeId;
 
 use super::Client;
 use super::trains::Coupling;
-use crate::seal::{Binding, Key, Print, TAG_BYTES, Veil};
+use crate::seal::{Binding, Key, Print, Recipe, TAG_BYTES, Veil};
 use crate::state::{Conversation, Outgoing, Sealed, Table};
 use crate::wire::{Car, Extras, Form, GapExpiry, Header, Horizon, ReturnAddress, Sender, Written};
 use crate::{Body, Draft, Error, Event, MessageId, Purpose, Storage};
@@ -141,7 +141,13 @@ impl<S: Storage> Client<S> {
         let (pos, original) = message.sealed.map_or((sending.last_pos, print), |old| (old.pos, old.original));
         let sealed = Sealed { pos, number, bundle: envelope.id(), ratchet, digests, original };
         self.link.repeated.extend(message.is_accepted.then_some(sealed.bundle));
-        self.records.put(Table::Envelope, serial, &envelope);
+        if body.packed().len() < Recipe::SMALLEST_BODY_BYTES {
+            self.records.put(Table::Envelope, serial, &envelope);
+        } else {
+            let preamble = &plain[..plain.len() - body.packed().len()];
+            self.records.put(Table::Recipe, serial, &Recipe::new(&key, &binding, preamble));
+            self.records.remove(Table::Envelope, serial);
+        }
         self.outbox.put(&mut self.records, serial, Outgoing { sealed: Some(sealed), ..message });
         Self::await_receipt(now, sending, message.class == Class::Emergency);
 
@@ -268,7 +274,10 @@ impl<S: Storage> Client<S> {
             self.ask_admission(serial, message, key.mailbox(message.to_home));
             return Ok(());
         };
-        let envelope = self.records.get(Table::Envelope, serial)?;
+        let envelope = match self.records.find::<Recipe>(Table::Recipe, serial)? {
+            Some(recipe) => recipe.envelope(self.records.get::<Body>(Table::Body, serial)?.packed()),
+            None => self.records.get(Table::Envelope, serial)?,
+        };
         let seen_at = self.book.read(&self.records, message.handle, |known| known.seen_at)?;
         // The node that accepted the message may never have had the envelope that replaced it.
         let (age, again) = (now - message.sent, message.is_accepted && !sealed.is_replacement());

@@ -8,7 +8,7 @@ use aes_siv::siv::Aes256Siv;
 use bytes::Bytes;
 use harbor_bundle::{Envelope, Kind, Lifetime, Mailbox, ResidentKey};
 use serde::{Deserialize, Serialize};
-use zeroize::Zeroizing;
+use zeroize::Zeroize;
 
 use super::Secret;
 
@@ -61,7 +61,14 @@ impl Binding<'_> {
     }
 }
 
-pub struct Key(Zeroizing<[u8; 64]>);
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Key(#[serde(with = "serde_bytes")] [u8; 64]);
+
+impl Drop for Key {
+    fn drop(&mut self) {
+        self.0.zeroize();
+    }
+}
 
 impl Key {
     /// For receipts, handshakes, and messages before a handshake. Each direction has its own, so
@@ -71,9 +78,9 @@ impl Key {
     }
 
     pub fn derive(secret: &Secret, label: &[u8]) -> Self {
-        let mut key = Zeroizing::new([0; 64]);
-        secret.expand(label, &mut *key);
-        Self(key)
+        let mut key = Self([0; 64]);
+        secret.expand(label, &mut key.0);
+        key
     }
 
     /// The header, the tag and the ciphertext.
@@ -107,6 +114,6 @@ impl Key {
     }
 
     fn cipher(&self) -> Aes256Siv {
-        Aes256Siv::new((&*self.0).into())
+        Aes256Siv::new((&self.0).into())
     }
 }

@@ -104,6 +104,7 @@ impl Outbox {
         if message.is_expired {
             records.remove(Table::Body, serial);
             records.remove(Table::Envelope, serial);
+            records.remove(Table::Recipe, serial);
         }
         self.index(serial, message);
     }
@@ -114,7 +115,7 @@ impl Outbox {
     }
 
     pub fn remove<S: Storage>(&mut self, records: &mut Records<S>, serial: u64) {
-        for table in [Table::Outgoing, Table::Body, Table::Envelope] {
+        for table in [Table::Outgoing, Table::Body, Table::Envelope, Table::Recipe] {
             records.remove(table, serial);
         }
         self.unindex(serial);

@@ -43,6 +43,8 @@ pub enum Table {
     /// These two go by handle: the prints that have left a conversation's record, and when its latest series began.
     EarlierPrints = 40,
     SeriesBegun,
+    /// By serial, in place of a large message's envelope.
+    Recipe = 48,
 }
 
 impl Table {

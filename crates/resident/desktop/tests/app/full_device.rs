@@ -1,12 +1,12 @@
 //! A device with no room left: a small file system in a mount namespace of the test's own.
 
 use std::fs::{self, File};
-use std::io;
-use std::path::Path;
+use std::io::{self, Read};
+use std::path::{Path, PathBuf};
 use std::process::Command as Program;
 
 use anyhow::{Result, ensure};
-use harbor_desktop::api::{Cause, Room, State};
+use harbor_desktop::api::{Cause, Command, Content, Room, State};
 
 use crate::town::{Town, cause, emergency, file, text};
 
@@ -19,8 +19,8 @@ fn fill(hog: &Path) -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn a_full_device_reads_and_calls_for_help_and_loses_nothing() -> Result<()> {
+/// Runs the test of this name again, with mounts of its own.
+fn with_own_mounts(test: &str, play: fn() -> Result<()>) -> Result<()> {
     if std::env::var_os(INSIDE).is_some() {
         return play();
     }
@@ -29,9 +29,128 @@ fn a_full_device_reads_and_calls_for_help_and_loses_nothing() -> Result<()> {
         return Ok(());
     }
     let mut again = Program::new("unshare");
-    again.arg("-rm").arg(std::env::current_exe()?).arg("full_device").env(INSIDE, "1");
+    again.arg("-rm").arg(std::env::current_exe()?).args(["--exact", test]).env(INSIDE, "1");
     ensure!(again.status()?.success());
     Ok(())
+}
+
+/// Ana's folder is a file system of its own while this lives.
+struct Device(PathBuf);
+
+impl Device {
+    fn mount(town: &Town, mib: u32) -> Result<Self> {
+        let (path, options) = (town.path("Ana"), format!("size={mib}m,mode=700"));
+        fs::create_dir(&path)?;
+        ensure!(
+            Program::new("mount")
+                .args(["-t", "tmpfs", "-o", &options, "none"])
+                .arg(&path)
+                .status()?
+                .success()
+        );
+        Ok(Self(path))
+    }
+
+    fn fill(&self) -> Result<()> {
+        fill(&self.0.join("videos"))
+    }
+
+    fn reserve_bytes(&self) -> Result<u64> {
+        Ok(self.0.join("app.reserve").metadata()?.len())
+    }
+}
+
+impl Drop for Device {
+    fn drop(&mut self) {
+        let _ = Program::new("umount").arg("-l").arg(&self.0).status();
+    }
+}
+
+const PHOTO_MARK: &[u8] = b"the pixels of a private photo";
+/// The part of the reserve that texts may not have.
+const EMERGENCY_BYTES: u64 = 2 << 20;
+
+/// It is larger than the reserve, and does not shrink when packed.
+fn photo() -> Content {
+    let mut bytes = vec![0; 5_000_000];
+    File::open("/dev/urandom").and_then(|mut random| random.read_exact(&mut bytes)).expect("randomness");
+    bytes.chunks_exact_mut(2000).for_each(|part| part[..PHOTO_MARK.len()].copy_from_slice(PHOTO_MARK));
+    file("photo.jpg", &bytes)
+}
+
+#[test]
+fn a_waiting_photo_is_sealed_and_receipted_on_a_full_device() -> Result<()> {
+    with_own_mounts("full_device::a_waiting_photo_is_sealed_and_receipted_on_a_full_device", || {
+        let mut town = Town::dark()?;
+        let device = Device::mount(&town, 64)?;
+        let (mut ana, mut ben) = town.friends()?;
+        let photo = ana.send("Ben", photo())?.id;
+        device.fill()?;
+        (0..2).try_for_each(|node| town.start(node))?;
+        [&mut ana, &mut ben].into_iter().try_for_each(|app| app.order(town.update()))?;
+        ana.await_change(|message| message.id == photo && message.state == State::Delivered)?;
+        assert!(device.reserve_bytes()? > EMERGENCY_BYTES);
+        device.fill()?;
+        ana.deliver("Ben", emergency("The roof is off"))
+    })
+}
+
+#[test]
+fn a_photo_is_erased_and_overwritten_on_a_full_device() -> Result<()> {
+    with_own_mounts("full_device::a_photo_is_erased_and_overwritten_on_a_full_device", || {
+        let mut town = Town::new()?;
+        let device = Device::mount(&town, 64)?;
+        let (mut ana, mut ben) = town.friends()?;
+        ben.deliver("Ana", photo())?;
+        let has_photo = || -> Result<bool> {
+            Ok(fs::read(device.0.join("app.db"))?.windows(PHOTO_MARK.len()).any(|bytes| bytes == PHOTO_MARK))
+        };
+        assert!(has_photo()?);
+        device.fill()?;
+        let message = ana.messages("Ben")?[0].id;
+        ana.order(Command::Erase { message })?;
+        assert!(!has_photo()? && device.reserve_bytes()? > EMERGENCY_BYTES);
+        device.fill()?;
+        ana.deliver("Ben", emergency("The roof is off"))
+    })
+}
+
+#[test]
+fn files_texts_drafts_and_restarts_leave_the_room_for_emergencies() -> Result<()> {
+    with_own_mounts("full_device::files_texts_drafts_and_restarts_leave_the_room_for_emergencies", || {
+        let mut town = Town::new()?;
+        let device = Device::mount(&town, 32)?;
+        let (ana, mut ben) = town.friends()?;
+        ben.deliver("Ana", text("All well"))?;
+        drop(ana);
+        device.fill()?;
+        ben.send("Ana", file("map.pdf", &[7; 9000]))?;
+        let mut ana = town.open("Ana")?;
+        assert_eq!(ana.0.status().room, Room::NoFiles);
+        for draft in 0..100 {
+            let _ = ana.order(Command::SetMemo { key: draft.to_string(), text: "a".repeat(60_000) });
+        }
+        assert_eq!(ana.0.status().room, Room::OnlyEmergencies);
+        drop(ana);
+        let chatter = "Chatter ".repeat(1000);
+        (0..100).try_for_each(|_| ben.say("Ana", &chatter).map(drop))?;
+        let last = ben.say("Ana", "That is all")?.id;
+        ben.await_change(|message| message.id == last && message.state != State::Waiting)?;
+        device.fill()?;
+        let mut ana = town.open("Ana")?;
+        ana.await_status(|status| status.room == Room::OnlyEmergencies)?;
+        ben.deliver("Ana", emergency("Are you safe?"))?;
+        ana.deliver("Ben", emergency("The roof is off"))?;
+        assert!(device.reserve_bytes()? >= EMERGENCY_BYTES - (512 << 10));
+        fs::remove_file(device.0.join("videos"))?;
+        ana.await_change(|message| message.text.as_deref() == Some("That is all"))?;
+        ana.await_change(|message| message.file.is_some()).map(drop)
+    })
+}
+
+#[test]
+fn a_full_device_reads_and_calls_for_help_and_loses_nothing() -> Result<()> {
+    with_own_mounts("full_device::a_full_device_reads_and_calls_for_help_and_loses_nothing", play)
 }
 
 fn play() -> Result<()> {
@@ -40,9 +159,7 @@ fn play() -> Result<()> {
     town.start_with_desks()?;
     desk.order(town.update())?;
     let (device, hog) = (town.path("Ana"), town.path("Ana/videos"));
-    fs::create_dir(&device)?;
-    let options = ["-t", "tmpfs", "-o", "size=32m,mode=700", "none"];
-    ensure!(Program::new("mount").args(options).arg(&device).status()?.success());
+    let _mounted = Device::mount(&town, 32)?;
     let (ana, mut ben) = town.friends()?;
     ben.deliver("Ana", text("All well"))?;
     drop(ana);
@@ -73,18 +190,18 @@ fn play() -> Result<()> {
     drop(ana);
     fs::write(device.join("app.reserve"), [])?;
     fill(&hog)?;
-    ben.say("Ana", "Unstored")?;
+    let unstored = ben.say("Ana", "Unstored")?.id;
     let mut ana = town.open("Ana")?;
     assert_eq!(cause(ana.send("Ben", emergency("Lost"))), Some(Cause::Storage));
     assert_eq!(ana.texts("Ben")?.pop().as_deref(), Some("Hurry"));
-    let unconfirmed =
-        ben.messages("Ana")?.into_iter().filter(|it| matches!(it.state, State::Waiting | State::Saved));
-    assert_eq!(unconfirmed.count(), 2);
+    for id in [map, unstored] {
+        let state = ben.await_change(|message| message.id == id)?.state;
+        assert!(matches!(state, State::Waiting | State::Saved));
+    }
 
     fs::remove_file(&hog)?;
     ben.await_change(|message| message.id == map && message.state == State::Delivered)?;
     ana.await_change(|message| message.text.as_deref() == Some("Unstored"))?;
     ana.deliver("Ben", file("roof.jpg", b"tiles"))?;
-    ensure!(Program::new("umount").arg("-l").arg(&device).status()?.success());
     Ok(())
 }

@@ -52,7 +52,7 @@ pub enum Room {
     Ample,
     /// Files are not sent, and those that come stay with the node.
     NoFiles,
-    /// Nor are ordinary texts sent.
+    /// The same goes for ordinary texts.
     OnlyEmergencies,
 }
 

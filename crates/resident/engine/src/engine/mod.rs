@@ -30,11 +30,10 @@ use serde_json::Value;
 
 use self::network::Network;
 use self::region::Region;
-pub use self::room::Reserve;
 use crate::Database;
 use crate::api::{Cause, Command, Handover, Label, Me, Problem, Room, Status};
 use crate::link::Book;
-use crate::store::Store;
+use crate::store::{Reserve, Store};
 
 /// How often the node is asked what it can do, and a failed disk is tried again.
 const TICK: Duration = Duration::from_secs(2);
@@ -71,9 +70,7 @@ pub struct Engine {
     /// `None` until there is an identity, and after a failure.
     client: Option<Client<Store>>,
     failure: Option<Problem>,
-    reserve: Box<dyn Reserve>,
-    room: Room,
-    /// When a file was first left with the node for want of room, on this attachment.
+    /// When mail was first left with the node for want of room, on this attachment.
     left_file_at: Option<Instant>,
     /// The plan that it last gave a gateway.
     publishing: Option<BulletinId>,
@@ -98,7 +95,7 @@ impl Engine {
     /// It opens even if nothing can be written, so that the history can be read.
     pub fn with_reserve(database: Database, reserve: Box<dyn Reserve>, now: Now) -> Result<Self, Problem> {
         let mut engine = Self {
-            store: Store::open(database)?,
+            store: Store::with_reserve(database, reserve)?,
             region: None,
             name: String::new(),
             me: None,
@@ -106,8 +103,6 @@ impl Engine {
             is_moved_out: false,
             shares_name: None,
             client: None,
-            reserve,
-            room: Room::Ample,
             left_file_at: None,
             publishing: None,
             failure: None,
@@ -121,7 +116,6 @@ impl Engine {
             status: Status::default(),
             book: Book::default(),
         };
-        engine.reserve.top_up();
         engine.load_book();
         match engine.step(now, Self::load) {
             Err(problem) if engine.me.is_none() => Err(problem),
@@ -129,17 +123,26 @@ impl Engine {
         }
     }
 
-    /// A command that fails for want of room is tried again while room can be made, and once more without
-    /// the client, which reading doesn't need.
+    /// A command that the store fails is tried once more, as that may have been the client's own write, and reading
+    /// doesn't need the client.
     pub fn handle_command(&mut self, now: Now, command: Command) -> Result<Value, Problem> {
-        while !command.is_bulky() {
-            match self.step(now, |engine| engine.execute(command.clone())) {
-                Err(problem) if problem.cause == Cause::Storage && self.failure.is_some() => break,
-                Err(problem) if problem.cause == Cause::Storage => {}
-                outcome => return outcome,
-            }
-        }
-        self.step(now, |engine| engine.execute(command))
+        let is_for_emergency = self.is_for_emergency(&command);
+        self.store.set_for_emergency(is_for_emergency);
+        let again = (!command.is_bulky()).then(|| command.clone());
+        let mut attempt = |command| {
+            self.step(now, |engine| {
+                if is_for_emergency && engine.failure.is_some() {
+                    engine.load()?;
+                }
+                engine.execute(command)
+            })
+        };
+        let outcome = match (attempt(command), again) {
+            (Err(problem), Some(command)) if problem.cause == Cause::Storage => attempt(command),
+            (outcome, _) => outcome,
+        };
+        self.store.set_for_emergency(false);
+        outcome
     }
 
     /// The whole batch shares a commit.
@@ -176,6 +179,7 @@ impl Engine {
         work: impl FnOnce(&mut Self) -> Result<T, Problem>,
     ) -> Result<T, Problem> {
         self.set_clock(now);
+        let room = self.store.room();
         let outcome = match work(self) {
             Err(problem) if problem.cause == Cause::Storage => Err(problem),
             outcome => self.drive().and(outcome),
@@ -184,7 +188,10 @@ impl Engine {
             // The client may be ahead of its disk, so it starts again from the last commit.
             (self.client, self.failure) = (None, Some(problem.clone()));
             self.close_link();
-            while self.room.make(&mut *self.reserve) && self.load().is_err() {}
+            // What failed is kept out now. Any other failure waits for the next tick.
+            if self.store.room() != room {
+                let _ = self.load();
+            }
             let _ = self.publish();
         }
         outcome
@@ -197,13 +204,12 @@ impl Engine {
     }
 
     fn tick(&mut self) -> Result<(), Problem> {
+        self.store.review_room();
         if self.failure.is_some() {
             self.load()?;
         }
-        if self.room != Room::Ample && self.reserve.top_up() {
-            self.room = Room::Ample;
-        }
-        if self.left_file_at.is_some_and(|at| self.room == Room::Ample || self.now - at >= LEFT_FILE_PAUSE) {
+        let is_ample = self.store.room() == Room::Ample;
+        if self.left_file_at.is_some_and(|at| is_ample || self.now - at >= LEFT_FILE_PAUSE) {
             self.close_link();
         }
         self.ask_outlooks();
@@ -237,7 +243,9 @@ impl Engine {
             Traffic::Packet(ToApp::Estimate { to_home, bytes, wait }) => {
                 self.network.hear_estimate(to_home, bytes, wait)
             }
-            Traffic::Packet(ToApp::Deliver(delivery)) if !self.room.lets_in(delivery.envelope.kind) => {
+            Traffic::Packet(ToApp::Deliver(delivery))
+                if !self.store.room().lets_in(delivery.envelope.kind) =>
+            {
                 self.left_file_at.get_or_insert(self.now);
             }
             Traffic::Packet(ToApp::Bulletin(Bulletin::PlanSerial(serial))) => self.hear_of_plan(serial),
@@ -311,7 +319,7 @@ impl Engine {
     /// The status is brought up to date even if the store can't be read.
     fn publish(&mut self) -> Result<(), Problem> {
         let mut status = Status {
-            room: self.room,
+            room: self.store.room(),
             is_moved_out: self.is_moved_out,
             handover: self.handover,
             alerts: self.alerts(),

@@ -35,7 +35,7 @@ impl Engine {
     ) -> Result<(), Problem> {
         let is_urgent = matches!(content, Content::Emergency(_)) || self.is_desk();
         let (to, body, now) = (known.card, pack(content, is_urgent && known.is_walk_up)?, self.now);
-        if !self.room.lets_out(body.class()) {
+        if !self.store.room().lets_out(body.class()) {
             return Err(Problem::invalid("this device is full; free some space to send this"));
         }
         if self.store.contact(&to.key)?.is_some_and(|known| known.trust == Trust::Blocked) {

@@ -24,7 +24,7 @@ impl Store {
     ) -> rusqlite::Result<()> {
         let sql = "UPDATE message INDEXED BY message_unread SET is_unread = 0, is_open = is_open AND NOT ?5
             WHERE contact = ?1 AND is_unread AND revision <= ?2 AND id <= ?4 AND (id >= ?3 OR NOT is_emergency)";
-        self.amend(sql, (hex::encode(key.0), revision, first, last, closes_emergencies))
+        self.amend(sql, (&hex::encode(key.0), revision, first, last, closes_emergencies))
     }
 
     /// For an emergency that no other dispatcher sees.
@@ -74,7 +74,7 @@ impl Store {
     }
 
     /// Raises the revision only if a row changed, or two open pages would wake each other for ever.
-    fn amend(&self, sql: &str, params: impl Params) -> rusqlite::Result<()> {
+    fn amend(&self, sql: &str, params: impl Params + Copy) -> rusqlite::Result<()> {
         self.revise(|revisions| {
             self.run(sql, params)?;
             if self.db.changes() > 0 {

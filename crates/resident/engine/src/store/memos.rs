@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Store;
+use super::{Need, Store};
 use crate::api::Problem;
 
 /// Eight times the longest text that can be sent.
@@ -17,13 +17,15 @@ impl Store {
     }
 
     pub fn set_memo(&self, key: &str, text: &str) -> Result<(), Problem> {
+        // The client has no part in it, so this is no failure of the app's storage.
+        let unkept = |error| Problem::invalid(format_args!("this draft can't be kept: {error}"));
         if text.is_empty() {
-            return Ok(self.run("DELETE FROM memo WHERE key = ?", [key])?);
+            return self.run("DELETE FROM memo WHERE key = ?", [key]).map_err(unkept);
         }
         let others = self.value("SELECT count(*) FROM memo WHERE key != ?", [key])?;
         if key.len() + text.len() > LARGEST_MEMO_BYTES || others >= Some(MOST_MEMOS) {
             return Err(Problem::invalid("this draft is too long to keep, or there are too many"));
         }
-        Ok(self.run("REPLACE INTO memo VALUES (?, ?)", (key, text))?)
+        self.run_for(Need::Text, "REPLACE INTO memo VALUES (?, ?)", (key, text)).map_err(unkept)
     }
 }

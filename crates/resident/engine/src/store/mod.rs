@@ -11,6 +11,7 @@ mod marks;
 mod memos;
 mod profile;
 mod queue;
+mod room;
 mod stand_ins;
 
 use std::cell::{Cell, RefCell};
@@ -23,6 +24,8 @@ use harbor_client::{Event, RecordKey, Storage, StorageError, Writes};
 use harbor_region::Plan;
 pub use history::Waits;
 pub use profile::Profile;
+pub use room::Reserve;
+use room::{Need, Space};
 use rusqlite::config::DbConfig;
 use rusqlite::types::{Assign, FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{Connection, OptionalExtension, Params, Row, ToSql};
@@ -56,15 +59,21 @@ pub struct Store {
     now_ms: Rc<Cell<i64>>,
     /// Names are stored as the plan had them then, as the log outlasts a dispatcher's place in it.
     plan: Rc<RefCell<Option<Arc<Plan>>>>,
+    space: Rc<Space>,
 }
 
 impl Store {
     pub fn open(db: Connection) -> Result<Self, Problem> {
+        Self::with_reserve(db, Box::new(()))
+    }
+
+    pub fn with_reserve(db: Connection, reserve: Box<dyn Reserve>) -> Result<Self, Problem> {
         db.execute_batch(SETTINGS)?;
         // Or a statement with a `LIMIT ?` is compiled again each time that it runs.
         db.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
         db.set_prepared_statement_cache_capacity(CACHED_STATEMENTS);
-        let store = Self { db: Rc::new(db), now_ms: Rc::default(), plan: Rc::default() };
+        let space = Rc::new(Space::new(reserve));
+        let store = Self { db: Rc::new(db), now_ms: Rc::default(), plan: Rc::default(), space };
         store.migrate()?;
         Ok(store)
     }
@@ -86,14 +95,25 @@ impl Store {
             return Err(Problem::new(Cause::Storage, text));
         };
         if !steps.is_empty() {
-            let steps = steps.concat();
-            self.db.execute_batch(&format!("BEGIN; {steps} PRAGMA user_version = {latest}; COMMIT"))?;
+            let steps = format!("{} PRAGMA user_version = {latest}", steps.concat());
+            // Without this, the app couldn't call for help either.
+            self.transact(Need::OurEmergency, &mut || self.db.execute_batch(&steps))?;
         }
         Ok(())
     }
 
     fn run(&self, sql: &str, params: impl Params) -> rusqlite::Result<()> {
-        self.db.prepare_cached(sql)?.execute(params).map(drop)
+        self.run_for(Need::Upkeep, sql, params)
+    }
+
+    /// Outside a transaction, it makes one.
+    fn run_for(&self, need: Need, sql: &str, params: impl Params) -> rusqlite::Result<()> {
+        let (mut statement, mut params) = (self.db.prepare_cached(sql)?, Some(params));
+        let mut execute = || match params.take() {
+            Some(params) => statement.execute(params).map(drop),
+            None => statement.raw_execute().map(drop),
+        };
+        if self.db.is_autocommit() { self.transact(need, &mut execute) } else { execute() }
     }
 
     fn value<T: FromSql>(&self, sql: &str, params: impl Params) -> rusqlite::Result<Option<T>> {
@@ -109,16 +129,25 @@ impl Store {
         self.db.prepare_cached(sql)?.query_map(params, read)?.collect()
     }
 
+    fn revise(&self, change: impl FnMut(&mut Revisions) -> rusqlite::Result<()>) -> rusqlite::Result<()> {
+        self.revise_for(Need::Upkeep, change)
+    }
+
     /// One transaction, in which each change takes a revision of its own from the counter.
-    fn revise(&self, change: impl FnOnce(&mut Revisions) -> rusqlite::Result<()>) -> rusqlite::Result<()> {
-        let transaction = self.db.unchecked_transaction()?;
-        let first = self.revision()?;
-        let mut revisions = Revisions(first);
-        change(&mut revisions)?;
-        if revisions.0 != first {
-            self.run("UPDATE profile SET revision = ?", [revisions.0])?;
-        }
-        transaction.commit()
+    fn revise_for(
+        &self,
+        need: Need,
+        mut change: impl FnMut(&mut Revisions) -> rusqlite::Result<()>,
+    ) -> rusqlite::Result<()> {
+        self.transact(need, &mut || {
+            let first = self.revision()?;
+            let mut revisions = Revisions(first);
+            change(&mut revisions)?;
+            if revisions.0 != first {
+                self.run("UPDATE profile SET revision = ?", [revisions.0])?;
+            }
+            Ok(())
+        })
     }
 
     pub fn revision(&self) -> rusqlite::Result<i64> {
@@ -145,8 +174,8 @@ impl Storage for Store {
     }
 
     fn commit(&mut self, writes: Writes, events: &[Event]) -> Result<(), StorageError> {
-        Ok(self.revise(|revisions| {
-            for (key, value) in writes {
+        Ok(self.revise_for(Need::of(events), |revisions| {
+            for (key, value) in &writes {
                 match value {
                     Some(value) => {
                         self.run("REPLACE INTO record VALUES (?, ?)", (key.cast_signed(), value))?

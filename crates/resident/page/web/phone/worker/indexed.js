@@ -1,7 +1,7 @@
 // A walk-up phone's store: the files are in memory, and each commit saves their changed blocks to IndexedDB.
 //
 // `sizes` has each file's size by its path, and `blocks` has its bytes by [path, number]. `notes` has the
-// owning tab's number and the reserve.
+// owning tab's number, and either the reserve or the database's size when that was given up.
 
 import { BLOCK_BYTES, Volume } from "./files.js";
 import { Halt } from "./halt.js";
@@ -81,11 +81,12 @@ class Store {
     const transaction = this.database.transaction(STORES);
     const [notes, ...stores] = STORES.map((name) => transaction.objectStore(name));
     const hasReserve = result(notes.count("reserve"));
+    const fullAt = /** @type {Promise<number | undefined>} */ (result(notes.get("full at")));
     const requests = stores.flatMap((store) => [result(store.getAllKeys()), result(store.getAll())]);
     const [paths, sizes, places, blocks] = await Promise.all(requests);
     paths.forEach((path, at) => Object.assign(volume.file(path), { size: sizes[at], savedSize: sizes[at] }));
     places.forEach(([path, number], at) => (volume.file(path).blocks[number] = blocks[at]));
-    return { volume, hasReserve: Boolean(await hasReserve) };
+    return { volume, hasReserve: Boolean(await hasReserve), fullAt: await fullAt };
   }
 
   /**
@@ -151,7 +152,7 @@ function filesIn(volume) {
  */
 async function openFleeting() {
   const files = await filesIn(new Volume());
-  return { ...files, isFleeting: true, commit: async () => {}, topUp: () => true, spend: () => undefined };
+  return { ...files, isFleeting: true, commit: async () => {}, topUp: () => true, left: () => 0, spend: () => false };
 }
 
 async function openDatabase() {
@@ -174,21 +175,28 @@ export async function openIndexed(isReadOnly, halt) {
   database.onclose = database.onversionchange = () => halt(new Halt({ stop: "erased" }));
   const store = new Store(database);
   const isOurs = (await store.claim()) || (await store.giveUpReserve().then(() => store.claim()));
-  const { volume, hasReserve } = await store.load();
+  const { volume, hasReserve, fullAt } = await store.load();
   const files = await filesIn(volume);
   volume.isReadOnly = isReadOnly || !isOurs;
 
   // A failed save gives the reserve up. So a store that has none is short of room, unless it is new.
   let isAmple = !volume.isReadOnly && (hasReserve || !files.database.size());
-  let spareBytes = volume.isReadOnly ? 0 : USABLE_BYTES;
-  const keepReserve = () => store.write(([notes]) => notes.put(ballast(RESERVE_BYTES), "reserve"));
+  // What texts have taken stays taken through a reload. The half that is for emergencies is always offered.
+  const takenSteps = isAmple || fullAt === undefined ? 0 : Math.floor((files.database.size() - fullAt) / STEP_BYTES);
+  let spareBytes = USABLE_BYTES - Math.min(Math.max(takenSteps, 0) * STEP_BYTES, USABLE_BYTES / 2);
+  if (volume.isReadOnly) spareBytes = 0;
+  const keepReserve = () =>
+    store.write(([notes]) => {
+      notes.put(ballast(RESERVE_BYTES), "reserve");
+      notes.delete("full at");
+    });
   const probe = async () => {
     try {
       // Another tab may have written since this one read.
       if (!isOurs) return (await store.claim()) ? halt(new Halt({ restart: { isReadOnly: false } })) : probeLater();
       await store.tryRoom(AMPLE_BYTES);
       await keepReserve();
-      [isAmple, volume.roomBytes, volume.isReadOnly] = [true, Infinity, false];
+      [isAmple, volume.roomBytes, volume.isReadOnly, spareBytes] = [true, Infinity, false, USABLE_BYTES];
     } catch {
       // The browser may have found room for a text, if not for a file.
       if (volume.isReadOnly) [volume.isReadOnly, volume.roomBytes] = [false, 2 * STEP_BYTES];
@@ -200,6 +208,9 @@ export async function openIndexed(isReadOnly, halt) {
   let lentBytes = 2 * STEP_BYTES;
   if (!isAmple) {
     volume.roomBytes = lentBytes;
+    if (isOurs && fullAt === undefined) {
+      await store.write(([notes]) => notes.put(files.database.size(), "full at")).catch(() => {});
+    }
     probeLater();
   } else if (!hasReserve) {
     keepReserve().catch(() => {});
@@ -216,11 +227,12 @@ export async function openIndexed(isReadOnly, halt) {
       });
     },
     topUp: () => isAmple,
+    left: () => spareBytes / USABLE_BYTES,
     spend() {
-      if (!spareBytes) return undefined;
+      if (!spareBytes) return false;
       spareBytes -= STEP_BYTES;
       volume.roomBytes += STEP_BYTES;
-      return spareBytes / USABLE_BYTES;
+      return true;
     },
   };
 }

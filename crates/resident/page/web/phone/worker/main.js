@@ -15,7 +15,8 @@ import { openOpfs } from "./opfs.js";
  * @property {boolean} [isFleeting] Nothing outlasts the page.
  * @property {() => Promise<void>} commit Resolves once all that was written is stored, and is still ours.
  * @property {() => boolean} topUp As the engine's `Reserve`.
- * @property {() => number | undefined} spend
+ * @property {() => number} left
+ * @property {() => boolean} spend
  */
 
 const SITE = new URL("../..", import.meta.url);
@@ -73,6 +74,7 @@ async function run({ isWalkUp, isReadOnly }) {
   const phone = Phone.open(
     {
       topUp: disk.topUp,
+      left: disk.left,
       spend: disk.spend,
       wallMs: Date.now,
       steadyMs: () => performance.now(),

@@ -77,10 +77,11 @@ export async function openOpfs() {
       }
       return answer;
     },
+    left: () => (reserve?.getSize() ?? 0) / RESERVE_BYTES,
     spend() {
       let left = 0;
       succeeds(() => reserve?.truncate((left = Math.max(reserve.getSize() - STEP_BYTES, 0))));
-      return left ? left / RESERVE_BYTES : undefined;
+      return left > 0;
     },
   };
 }

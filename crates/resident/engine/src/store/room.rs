@@ -1,0 +1,227 @@
+//! Writing on a full device. The driver holds some room back, and a write that fails borrows a little at a time, as
+//! far as what it is for allows. What it didn't use goes back at once, or another program would take it.
+
+use std::cell::{Cell, RefCell};
+
+use harbor_bundle::Class;
+use harbor_client::{CallEvent, Event};
+use rusqlite::ErrorCode::{CannotOpen, DiskFull, SystemIoFailure};
+
+use super::Store;
+use crate::api::Room;
+
+/// Room on the device that is taken up on purpose.
+pub trait Reserve {
+    /// Makes it whole if the device has room for that and for the largest file. False if it has not.
+    fn top_up(&mut self) -> bool;
+
+    /// The share of it that is left.
+    fn left(&self) -> f32;
+
+    /// Gives a little back to the device. False if it had nothing.
+    fn spend(&mut self) -> bool;
+
+    /// Takes whatever room there is now, where others could.
+    fn take_back(&mut self) {}
+
+    /// Whether writing over a part of the database takes no new room.
+    fn can_overwrite(&self) -> bool {
+        true
+    }
+}
+
+/// For a driver that can hold nothing back.
+impl Reserve for () {
+    fn top_up(&mut self) -> bool {
+        true
+    }
+
+    fn left(&self) -> f32 {
+        0.0
+    }
+
+    fn spend(&mut self) -> bool {
+        false
+    }
+}
+
+/// What a write is for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Need {
+    File,
+    Text,
+    /// Receipts, marks and the like, which need room for their journal, and keep next to none.
+    Upkeep,
+    TheirEmergency,
+    OurEmergency,
+}
+
+impl Need {
+    /// The least of those in the commit, so that no photo rides on a call.
+    pub(super) fn of(events: &[Event]) -> Self {
+        let of_body = |class, emergency| match class {
+            Class::Bulk => Self::File,
+            Class::Normal => Self::Text,
+            Class::Emergency => emergency,
+        };
+        let needs = events.iter().filter_map(|event| match event {
+            Event::Queued { draft, .. } => Some(of_body(draft.body.class(), Self::OurEmergency)),
+            Event::Shown { body, .. } => Some(of_body(body.class(), Self::TheirEmergency)),
+            Event::Call(CallEvent::Queued { .. }) => Some(Self::OurEmergency),
+            Event::Call(_) | Event::Alert(_) => Some(Self::TheirEmergency),
+            _ => None,
+        });
+        needs.min().unwrap_or(Self::Upkeep)
+    }
+
+    /// The share of the reserve that it must leave.
+    fn floor(self) -> f32 {
+        match self {
+            Self::File => 1.0,
+            Self::Text => 0.5,
+            Self::Upkeep => 0.375,
+            Self::TheirEmergency => 0.25,
+            Self::OurEmergency => f32::NEG_INFINITY,
+        }
+    }
+}
+
+/// Texts go again once the reserve is back at this share, which is well above where they stop.
+const RECOVERED_SHARE: f32 = 0.75;
+
+pub(super) struct Space {
+    reserve: RefCell<Box<dyn Reserve>>,
+    room: Cell<Room>,
+    is_for_emergency: Cell<bool>,
+}
+
+impl Space {
+    /// The device may have filled in an earlier run.
+    pub(super) fn new(mut reserve: Box<dyn Reserve>) -> Self {
+        let room = if reserve.top_up() {
+            Room::Ample
+        } else {
+            reserve.take_back();
+            // A reserve that could never be made says nothing of the room for a text.
+            let is_low = reserve.left() > 0.0 && reserve.left() <= Need::Text.floor();
+            if is_low { Room::OnlyEmergencies } else { Room::NoFiles }
+        };
+        Self { reserve: RefCell::new(reserve), room: Cell::new(room), is_for_emergency: Cell::new(false) }
+    }
+}
+
+fn lacks_room(outcome: &rusqlite::Result<()>) -> bool {
+    let code = outcome.as_ref().err().and_then(rusqlite::Error::sqlite_error_code);
+    matches!(code, Some(DiskFull | SystemIoFailure | CannotOpen))
+}
+
+type Change<'a> = &'a mut dyn FnMut() -> rusqlite::Result<()>;
+
+impl Store {
+    pub fn room(&self) -> Room {
+        self.space.room.get()
+    }
+
+    /// While this holds, every write may spend the whole reserve.
+    pub fn set_for_emergency(&self, is_for_emergency: bool) {
+        self.space.is_for_emergency.set(is_for_emergency);
+    }
+
+    /// Looks whether room has been freed.
+    pub fn review_room(&self) {
+        if self.room() != Room::Ample {
+            let mut reserve = self.space.reserve.borrow_mut();
+            if reserve.top_up() {
+                self.space.room.set(Room::Ample);
+            } else {
+                reserve.take_back();
+                if reserve.left() >= RECOVERED_SHARE {
+                    self.space.room.set(Room::NoFiles);
+                }
+            }
+        }
+        if self.room() == Room::Ample {
+            let _ = self.wipe();
+        }
+    }
+
+    /// One transaction, which is tried again for as long as room can be made for it.
+    pub(super) fn transact(&self, need: Need, change: Change<'_>) -> rusqlite::Result<()> {
+        let mut outcome = self.attempt(change);
+        if !lacks_room(&outcome) {
+            return outcome;
+        }
+        if self.room() == Room::Ample {
+            self.space.room.set(Room::NoFiles);
+        }
+        if self.borrow(need) {
+            outcome = self.attempt(change);
+        }
+        if lacks_room(&outcome) {
+            // Overwriting a photo as it is deleted would take a journal of its size, so that comes afterwards.
+            outcome = self.without_overwriting(need, &mut || {
+                change()?;
+                self.run("INSERT INTO unwiped SELECT NULL WHERE NOT EXISTS (SELECT 1 FROM unwiped)", [])
+            });
+            if outcome.is_ok() && self.space.reserve.borrow().can_overwrite() {
+                let _ = self.wipe();
+            }
+        }
+        if lacks_room(&outcome) && need != Need::File {
+            self.space.room.set(Room::OnlyEmergencies);
+        }
+        self.space.reserve.borrow_mut().take_back();
+        outcome
+    }
+
+    fn attempt(&self, change: Change<'_>) -> rusqlite::Result<()> {
+        let transaction = self.db.unchecked_transaction()?;
+        change()?;
+        transaction.commit()
+    }
+
+    fn without_overwriting(&self, need: Need, change: Change<'_>) -> rusqlite::Result<()> {
+        self.db.execute_batch("PRAGMA secure_delete = FAST")?;
+        let mut outcome = self.attempt(change);
+        while lacks_room(&outcome) && self.borrow(need) {
+            outcome = self.attempt(change);
+        }
+        self.db.execute_batch("PRAGMA secure_delete = ON")?;
+        outcome
+    }
+
+    fn borrow(&self, need: Need) -> bool {
+        let mut reserve = self.space.reserve.borrow_mut();
+        let may_spend = match need {
+            _ if reserve.left() > need.floor() => true,
+            Need::File => false,
+            _ if self.space.is_for_emergency.get() => true,
+            Need::Text => false,
+            _ => self.has_waiting_emergency(),
+        };
+        may_spend && reserve.spend()
+    }
+
+    /// Attaching and sealing are then a part of sending it.
+    fn has_waiting_emergency(&self) -> bool {
+        let sql = "SELECT id FROM message WHERE state = 'waiting' AND is_emergency LIMIT 1";
+        self.value::<i64>(sql, []).is_ok_and(|id| id.is_some())
+    }
+
+    /// Fills the free pages with zeros, and frees them again. SQLite journals no free page that it takes up.
+    fn wipe(&self) -> rusqlite::Result<()> {
+        if self.value::<i64>("SELECT 1 FROM unwiped", [])?.is_none() {
+            return Ok(());
+        }
+        let setting = |name| self.db.pragma_query_value(None, name, |row| row.get::<_, i64>(0));
+        // Each page of a long value begins with the number of the next.
+        let page_bytes = setting("page_size")? - 4;
+        self.without_overwriting(Need::Upkeep, &mut || {
+            while let pages @ 1.. = setting("freelist_count")? {
+                self.run("INSERT INTO unwiped VALUES (zeroblob(?))", [pages.min(4096) * page_bytes])?;
+            }
+            Ok(())
+        })?;
+        self.without_overwriting(Need::Upkeep, &mut || self.run("DELETE FROM unwiped", []))
+    }
+}
