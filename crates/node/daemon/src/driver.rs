@@ -131,7 +131,7 @@ impl Daemon {
         let uptime = Uptime::start();
         let (problems, folder_replaced, data) = (Problems::default(), Arc::default(), &setup.config.data);
         let open = |folder| Stack::open(config.clone(), folder, uptime.now());
-        let node = DataFolder::open(data, &problems, &folder_replaced, open)?;
+        let node = DataFolder::open(&setup.config, &problems, &folder_replaced, open)?;
 
         let events = mpsc::channel(QUEUED_EVENTS);
         let (wanted, remote) = (setup.config.listen, Remote(events.0.clone()));

@@ -3,6 +3,7 @@
 mod file;
 mod memory;
 
+use std::ffi::OsStr;
 use std::{fmt, io};
 
 pub use file::{FileDisk, SyncJob};
@@ -11,6 +12,14 @@ pub use memory::{Faults, MemoryDisk};
 /// A file's name. It means nothing to the disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileId(pub u128);
+
+impl FileId {
+    /// The reverse of its display.
+    pub fn parse(name: &OsStr) -> Option<Self> {
+        let file = Self(u128::from_str_radix(name.to_str()?.strip_suffix(".log")?, 16).ok()?);
+        (name == file.to_string().as_str()).then_some(file)
+    }
+}
 
 impl fmt::Display for FileId {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {

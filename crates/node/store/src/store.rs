@@ -143,23 +143,19 @@ impl<D: Disk> Store<D> {
 
     /// Adds a record under the lowest free key. It is safe once [`Self::durable`] reaches [`Self::mark`].
     pub fn put(&mut self, record: &[u8]) -> Result<Key, Error> {
-        self.admit(record)?;
-        if self.index.len() == MAX_RECORDS {
-            return Err(Error::Quota);
-        }
-        let key = self.index.lowest_free();
-        self.append_record(key, record);
-        Ok(key)
+        self.write(None, record, self.room_bytes())
     }
 
     /// Changes a record. A crash leaves the old or the new, where a put and a removal could leave neither.
     /// The new one is not flagged.
     pub fn replace(&mut self, key: Key, record: &[u8]) -> Result<(), Error> {
-        self.index.get(key).ok_or(Error::NoSuchKey)?;
-        self.admit(record)?;
-        self.index.set_flag(key, false);
-        self.append_record(key, record);
-        Ok(())
+        self.write(Some(key), record, self.room_bytes()).map(drop)
+    }
+
+    /// Puts or replaces a record of a few bytes that even a full store must take. It may use the room that is kept
+    /// for removals.
+    pub fn jot(&mut self, key: Option<Key>, record: &[u8]) -> Result<Key, Error> {
+        self.write(key, record, self.room_for_lazy_changes())
     }
 
     /// Reads a record, durable or not. A corrupt record keeps its key until it is removed.
@@ -301,11 +297,23 @@ impl<D: Disk> Store<D> {
         self.log.disk
     }
 
-    fn admit(&self, record: &[u8]) -> Result<(), Error> {
+    fn write(&mut self, replaced: Option<Key>, record: &[u8], room_bytes: u64) -> Result<Key, Error> {
+        let key = match replaced {
+            Some(key) => self.index.get(key).map(|_| key).ok_or(Error::NoSuchKey)?,
+            None if self.index.len() == MAX_RECORDS => return Err(Error::Quota),
+            None => self.index.lowest_free(),
+        };
+        self.admit(record, room_bytes)?;
+        self.index.set_flag(key, false);
+        self.append_record(key, record);
+        Ok(key)
+    }
+
+    fn admit(&self, record: &[u8], room_bytes: u64) -> Result<(), Error> {
         let frame_bytes = (RECORD_OVERHEAD_BYTES + record.len()) as u64;
         if record.len() > MAX_RECORD_BYTES {
             Err(Error::TooLarge(record.len()))
-        } else if frame_bytes > self.room_bytes() {
+        } else if frame_bytes > room_bytes {
             Err(Error::Quota)
         } else if self.log.unsynced_bytes + frame_bytes > MAX_UNSYNCED_BYTES {
             Err(Error::Backlog)

@@ -46,6 +46,10 @@ impl<D: Disk> Custody<D> {
 
     /// True if the driver must start a sync.
     pub fn commit(&mut self, now: Instant) -> bool {
+        let will_write = self.store.deadline_ms().is_some_and(|due_ms| due_ms <= store_ms(now));
+        if will_write && self.timekeeper.is_behind() || self.next_reading().is_some_and(|due| due <= now) {
+            self.timekeeper.write(now, &self.clock, &mut self.store);
+        }
         self.store.drive(store_ms(now))
     }
 
@@ -54,7 +58,13 @@ impl<D: Disk> Custody<D> {
     }
 
     pub fn commit_deadline(&self) -> Option<Instant> {
-        self.store.deadline_ms().map(|ms| Instant::from_micros(ms.saturating_mul(1000)))
+        let write = self.store.deadline_ms().map(|ms| Instant::from_micros(ms.saturating_mul(1000)));
+        write.into_iter().chain(self.next_reading()).min()
+    }
+
+    /// A store with no bundles has nothing to age.
+    fn next_reading(&self) -> Option<Instant> {
+        (self.index.len() > 0).then_some(self.timekeeper.next)
     }
 }
 

@@ -1,7 +1,7 @@
 //! The clock on which bundles age. No wall clock comes into it.
 //!
 //! It counts the time for which this store has been in use. Each record says when it was written, and
-//! a new boot carries on from the latest. Time spent switched off is not counted, so ages err low.
+//! a new boot carries on from what `timekeeping` last wrote. Time spent switched off is not counted, so ages err low.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;

@@ -13,6 +13,7 @@ mod offers;
 mod pages;
 mod quota;
 pub mod record;
+mod timekeeping;
 mod watched;
 
 use std::collections::{VecDeque, hash_map};
@@ -32,6 +33,7 @@ use offers::Offers;
 pub use quota::Claim;
 use quota::Destinations;
 pub use record::{Record, Sender};
+use timekeeping::{Readings, Timekeeper};
 use watched::Watched;
 
 /// How long a bundle rests after the disk has failed to read it.
@@ -48,6 +50,7 @@ pub struct Custody<D> {
     store: Store<D>,
     pub index: Index,
     pub clock: Clock,
+    timekeeper: Timekeeper,
     quota_bytes: u64,
     /// The size of each sender's own records.
     held_bytes: FxHashMap<Sender, u64>,
@@ -70,10 +73,13 @@ impl<D: Disk> Custody<D> {
         let mut held_bytes = FxHashMap::default();
         let mut destinations = Destinations::default();
         let mut watched = Watched::default();
-        let mut uptime_at_boot = Duration::ZERO;
-        let store = Store::open(disk, config, |key, bytes| {
+        let mut readings = Readings::default();
+        let mut store = Store::open(disk, config, |key, bytes| {
+            if readings.replay(key, bytes) {
+                return;
+            }
             let Some((record, sealed)) = Record::decode_header(bytes) else { return other(key, bytes) };
-            uptime_at_boot = uptime_at_boot.max(record.written);
+            readings.note_bundle(record.written);
             if let Some(sender) = record.sender {
                 *held_bytes.entry(sender).or_default() += bytes.len() as u64;
             }
@@ -81,14 +87,14 @@ impl<D: Disk> Custody<D> {
             watched.note(key, record.bundle.envelope.kind, sealed);
             entries.insert(key, record.entry().into());
         })?;
+        let (clock, timekeeper) = readings.resume(now, &mut store);
         let mut index = Index::new(entries, config.seed as usize);
         for key in (0..index.end() as u32).map(Key) {
             // The first sweep wakes whatever is parked, a slice at a time.
             let (kept, parked) =
-                (Place::Kept(Second::after(uptime_at_boot)), Place::Parked(Second::default()));
+                (Place::Kept(Second::after(clock.uptime_at_boot)), Place::Parked(Second::default()));
             index.update(key, |entry| entry.place = if store.is_flagged(key) { kept } else { parked });
         }
-        let clock = Clock { boot: now, uptime_at_boot };
         let quota_bytes = config.quota_bytes;
         Ok(Self {
             me,
@@ -99,6 +105,7 @@ impl<D: Disk> Custody<D> {
             store,
             index,
             clock,
+            timekeeper,
             quota_bytes,
             held_bytes,
             destinations,
@@ -111,6 +118,7 @@ impl<D: Disk> Custody<D> {
     fn insert(&mut self, record: &Record) -> Result<Key, Error> {
         let (bytes, entry) = (record.encode(), record.entry());
         let key = self.store.put(&bytes)?;
+        self.timekeeper.note_bundle();
         if let Some(sender) = record.sender {
             *self.held_bytes.entry(sender).or_default() += bytes.len() as u64;
         }

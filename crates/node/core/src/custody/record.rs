@@ -13,6 +13,7 @@ use super::{Course, Entry, Fingerprint, Marks, Place, Role, Second};
 const BUNDLE_V1: u8 = 1;
 pub const RESIDENT_V1: u8 = 2;
 const BUNDLE_V2: u8 = 3;
+const READING_V1: u8 = 4;
 /// An alert or a step between plans, which the stack reads and writes.
 pub const BULLETIN_V1: u8 = 16;
 
@@ -54,6 +55,18 @@ pub const fn header_bytes(has_sender: bool) -> usize {
 
 pub fn header_bytes_of(entry: &Entry) -> usize {
     header_bytes(entry.is_own()) + if entry.marks.is_first_version() { EXIT_BYTES } else { 0 }
+}
+
+/// The record of the store's clock.
+pub fn encode_reading(uptime: Duration) -> Vec<u8> {
+    let mut out = vec![READING_V1];
+    out.put_uint(uptime.as_millis() as u64, UPTIME_BYTES);
+    out
+}
+
+pub fn decode_reading(bytes: &[u8]) -> Option<Duration> {
+    let mut fields = bytes.strip_prefix(&[READING_V1]).filter(|fields| fields.len() == UPTIME_BYTES)?;
+    Some(Duration::from_millis(fields.get_uint(UPTIME_BYTES)))
 }
 
 impl Record {

@@ -3,6 +3,7 @@
 //! A node runs without one that it can write, or even open. Its store is then failing, so it
 //! acknowledges nothing, and emergencies pass through memory.
 
+mod mount;
 mod salvage;
 pub(crate) mod spare;
 
@@ -15,7 +16,9 @@ use anyhow::Context;
 use harbor_store::{Disk, FileDisk, FileId};
 use tokio::sync::Notify;
 
+use crate::Config;
 use crate::problems::{Concern, Problems};
+use mount::MountNote;
 
 /// How often a folder that could not be opened is tried again.
 const REOPEN_PAUSE: Duration = Duration::from_secs(2);
@@ -38,18 +41,19 @@ impl DataFolder {
     /// Runs `open` on the folder, or on no folder if that fails. `replaced` is notified when only
     /// a new start can take up what is now in the folder.
     pub fn open<T>(
-        path: &Path,
+        config: &Config,
         problems: &Problems,
         replaced: &Arc<Notify>,
         mut open: impl FnMut(Self) -> io::Result<T>,
     ) -> anyhow::Result<T> {
+        let (path, mount) = (&config.data, MountNote::of(&config.data, &config.key));
         let name = path.display().to_string();
         let watch = Arc::new(Watch { concern: problems.concern("store", &name), replaced: replaced.clone() });
         let folder = |disk| {
             let damage = problems.concern("store_files", &name);
             Self { disk, watch: watch.clone(), damage, is_opening: true }
         };
-        let (error, may_mend) = match survey(path) {
+        let (error, may_mend) = match survey(path, &mount) {
             // Two processes with one key would take each other's links.
             Err(error) if error.kind() == ErrorKind::ResourceBusy => return Err(error.into()),
             Err(error) => (error, true),
@@ -67,7 +71,7 @@ impl DataFolder {
         };
         watch.concern.raise(format_args!("cannot open it, so only emergencies pass, unsaved: {error}"));
         if may_mend {
-            tokio::spawn(await_return(path.into(), replaced.clone()));
+            tokio::spawn(await_return(path.into(), mount, replaced.clone()));
         }
         open(folder(None)).context("cannot start without a store")
     }
@@ -141,8 +145,10 @@ impl Disk for DataFolder {
 }
 
 /// Opens the folder if the store may use what is in it, and names the files that it must leave out.
-fn survey(path: &Path) -> io::Result<(FileDisk, Vec<FileId>)> {
+fn survey(path: &Path, mount: &MountNote) -> io::Result<(FileDisk, Vec<FileId>)> {
+    mount.check()?;
     let mut disk = FileDisk::open(path)?;
+    mount.update();
     let strays = harbor_store::foreign_files(disk.list()?).map_err(io::Error::other)?;
     strays.iter().for_each(|stray| disk.ignore(*stray));
     for (file, _) in disk.list()? {
@@ -156,11 +162,11 @@ fn survey(path: &Path) -> io::Result<(FileDisk, Vec<FileId>)> {
     Ok((disk, strays))
 }
 
-async fn await_return(path: PathBuf, replaced: Arc<Notify>) {
+async fn await_return(path: PathBuf, mount: MountNote, replaced: Arc<Notify>) {
     loop {
         tokio::time::sleep(REOPEN_PAUSE).await;
-        let path = path.clone();
-        if let Ok(Ok(())) = tokio::task::spawn_blocking(move || survey(&path)?.0.mend()).await {
+        let (path, mount) = (path.clone(), mount.clone());
+        if let Ok(Ok(())) = tokio::task::spawn_blocking(move || survey(&path, &mount)?.0.mend()).await {
             return replaced.notify_one();
         }
     }

@@ -7,6 +7,8 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use rustix::fs::Advice;
+
 use super::{Disk, FileId};
 
 /// A full gateway has hundreds of files, and its descriptors are needed for sockets.
@@ -17,7 +19,7 @@ const PROBE_FILE: &str = "probe";
 /// A folder of `<32 hex digits>.log` files, locked against other processes. Other files are ignored.
 ///
 /// If someone else deletes a file or replaces the folder, calls fail with [`ErrorKind::NotFound`],
-/// and only a new opening helps.
+/// and only a new opening helps. So they do once a disk that failed at the opening works again.
 #[derive(Debug)]
 pub struct FileDisk {
     folder: Arc<Folder>,
@@ -26,8 +28,8 @@ pub struct FileDisk {
     open: BTreeMap<FileId, Handle>,
     changed: BTreeMap<FileId, Arc<File>>,
     folder_changed: bool,
-    /// Whether all that an earlier process left in the page cache has been synced.
-    is_settled: bool,
+    /// Whether all that was read at the opening came from the disk itself, and so is durable.
+    is_settled: Option<bool>,
 }
 
 #[derive(Debug)]
@@ -81,12 +83,21 @@ impl Folder {
 
 impl FileDisk {
     /// Opens or creates the folder. It may be read-only or full: [`Disk::mend`] tells.
+    ///
+    /// The folder above it must exist. One that doesn't is most likely on a disk that has yet to be mounted, which
+    /// would hide whatever was written in its place.
     pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
-        let missing = path.ancestors().take_while(|folder| !folder.exists()).count();
-        fs::create_dir_all(&path)?;
-        for parent in path.ancestors().skip(1).take(missing) {
-            File::open(parent)?.sync_all()?;
+        if let Some(parent) = path.parent().filter(|_| !path.exists()) {
+            let missing = |error: io::Error| {
+                io::Error::new(
+                    error.kind(),
+                    format!("{}: {error}; mount its disk, or make it", parent.display()),
+                )
+            };
+            let parent = File::open(parent).map_err(missing)?;
+            fs::create_dir(&path)?;
+            parent.sync_all()?;
         }
         let handle = File::open(&path)?;
         handle.try_lock().map_err(|error| match error {
@@ -98,7 +109,7 @@ impl FileDisk {
         let mut lengths = BTreeMap::new();
         for entry in fs::read_dir(&path)? {
             let entry = entry?;
-            if let Some(file) = entry.file_name().to_str().and_then(parse_name)
+            if let Some(file) = FileId::parse(&entry.file_name())
                 && entry.file_type()?.is_file()
             {
                 lengths.insert(file, entry.metadata()?.len());
@@ -110,8 +121,25 @@ impl FileDisk {
             open: BTreeMap::new(),
             changed: BTreeMap::new(),
             folder_changed: false,
-            is_settled: false,
+            is_settled: None,
         })
+    }
+
+    /// Settles the folder before its first use. The first try may only report an earlier process's failure.
+    fn is_settled(&mut self) -> bool {
+        let is_settled = self.is_settled.unwrap_or_else(|| self.settle().or_else(|_| self.settle()).is_ok());
+        *self.is_settled.insert(is_settled)
+    }
+
+    /// Makes the page cache agree with the disk. What an earlier process only wrote is synced. What it failed to sync
+    /// is still cached as if it were on the disk, and no later sync would write it or complain, so the cache is dropped.
+    fn settle(&self) -> io::Result<()> {
+        let settle = |file: &FileId| {
+            let file = File::open(self.path_of(*file))?;
+            let synced = file.sync_data();
+            synced.and(Ok(rustix::fs::fadvise(&file, 0, None, Advice::DontNeed)?))
+        };
+        self.lengths.keys().map(settle).fold(self.folder.handle.sync_all(), Result::and)
     }
 
     /// Starts the sync that the store asked for.
@@ -159,11 +187,6 @@ impl FileDisk {
     }
 }
 
-fn parse_name(name: &str) -> Option<FileId> {
-    let file = FileId(u128::from_str_radix(name.strip_suffix(".log")?, 16).ok()?);
-    (file.to_string() == name).then_some(file)
-}
-
 impl Disk for FileDisk {
     fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
         Ok(self.lengths.iter().map(|(file, length)| (*file, *length)).collect())
@@ -176,6 +199,7 @@ impl Disk for FileDisk {
     }
 
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.is_settled();
         self.handle(file, false)?.read_exact_at(buffer, offset)
     }
 
@@ -203,10 +227,9 @@ impl Disk for FileDisk {
         let probe = self.folder.path.join(PROBE_FILE);
         let written = fs::write(&probe, [0]);
         written.and(fs::remove_file(probe))?;
-        if !self.is_settled {
-            self.lengths.keys().try_for_each(|file| File::open(self.path_of(*file))?.sync_data())?;
-            self.folder.handle.sync_all()?;
-            self.is_settled = true;
+        if !self.is_settled() {
+            self.settle()?;
+            return Err(io::Error::new(ErrorKind::NotFound, "the disk works again, and must be read afresh"));
         }
         Ok(())
     }

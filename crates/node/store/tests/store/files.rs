@@ -22,7 +22,7 @@ fn settle(store: &mut Store<FileDisk>) {
 #[test]
 fn records_outlive_the_process_and_files_shrink() {
     let parent = tempfile::tempdir().unwrap();
-    let folder = parent.path().join("new/store");
+    let folder = parent.path().join("store");
     let mut store = Store::open(FileDisk::open(&folder).unwrap(), CONFIG, |_, _| {}).unwrap();
     std::fs::write(folder.join("notes.log"), "not the store's").unwrap();
     let mut records: Records = (0..1_000)

@@ -102,3 +102,16 @@ fn removals_and_flags_wait_for_a_sync_and_an_idle_store_writes_nothing() {
     assert!(!rig.store.drive(u64::MAX / 2));
     assert_eq!((rig.store.disk().written_bytes(), rig.store.stats().syncs), (written_bytes, 0));
 }
+
+#[test]
+fn a_full_store_takes_jottings_for_ever() {
+    let mut rig = Rig::new(256 << 10);
+    let key = rig.store.jot(None, &record(0, 8)).unwrap();
+    fill(&mut rig, 8);
+    for number in 1..2_000 {
+        rig.store.jot(Some(key), &record(number, 8)).unwrap();
+        rig.settle();
+    }
+    assert_eq!(rig.survivors(1)[&key], record(1_999, 8));
+    assert!(rig.store.disk().peak_bytes() <= 256 << 10);
+}
