@@ -67,14 +67,18 @@ impl DutyFile {
         record.map_or(Past::Unknown { at_most: self.age }, Past::Recorded)
     }
 
-    /// Returns once the record is durable. After a failure the older record is removed, if it can be.
+    pub(crate) fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns once the record is durable.
     pub fn write(&mut self, record: &Record) -> io::Result<()> {
+        self.file.take_if(|file| file.metadata().is_ok_and(|it| it.nlink() == 0));
         let written = self.open().and_then(|file| {
             file.write_all_at(&Self::encode(record, identity(file)?)?, 0)?;
             file.sync_data()
         });
         written.map_err(|error| {
-            let _ = fs::remove_file(&self.path);
             self.file = None;
             io::Error::other(format!("cannot write {}: {error}", self.path.display()))
         })

@@ -8,11 +8,13 @@
 //! | `serial_names` | Finds a USB modem under a new number |
 //! | `device` | Joins a driver to what was opened |
 //! | `duty_file` | The record of airtime spent, on disk |
+//! | `recorder` | Writes that, and outlasts a disk that hangs |
 
 mod device;
 mod duty_file;
 mod modem;
 mod port;
+mod recorder;
 mod serial_names;
 
 pub use device::{Device, over_stream};

@@ -4,7 +4,7 @@ use std::io::{self, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::sync::mpsc::{self, Receiver, Sender};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use harbor_bundle::Instant;
@@ -15,6 +15,7 @@ use thread_priority::{RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedu
 
 use crate::DutyFile;
 use crate::port::{self, Opened};
+use crate::recorder::{Failure, Recorder};
 use crate::serial_names::SerialNames;
 
 const REOPEN_PAUSE: Duration = Duration::from_secs(1);
@@ -37,7 +38,7 @@ pub enum Notice {
 
 enum Order {
     Command(ModemCommand),
-    Recorded(io::Result<()>),
+    Recorded(Result<(), Failure>),
     Stop,
 }
 
@@ -85,7 +86,7 @@ impl Modem {
                 opened: None,
                 reopen_at: Instant::ZERO,
                 is_attached: false,
-                duty_file: Arc::new(Mutex::new(duty_file)),
+                recorder: Recorder::new(duty_file),
                 bell: own_bell,
                 tell: Box::new(tell),
             };
@@ -125,7 +126,7 @@ struct Runner {
     opened: Option<Opened>,
     reopen_at: Instant,
     is_attached: bool,
-    duty_file: Arc<Mutex<Option<DutyFile>>>,
+    recorder: Recorder,
     bell: Bell,
     tell: Box<dyn FnMut(Notice) + Send>,
 }
@@ -151,8 +152,11 @@ impl Runner {
                 match order {
                     Order::Command(command) => self.gate.handle_command(now, command),
                     Order::Recorded(outcome) => {
-                        self.gate.handle_recorded();
-                        (self.tell)(Notice::Recorded(outcome));
+                        match outcome {
+                            Err(Failure { leaves_stale: true, .. }) => self.gate.handle_unrecorded(now),
+                            _ => self.gate.handle_recorded(),
+                        }
+                        (self.tell)(Notice::Recorded(outcome.map_err(|failure| failure.error)));
                     }
                     Order::Stop => return self.stop(),
                 }
@@ -231,13 +235,10 @@ impl Runner {
 
     /// On a thread of its own, as a sync can take many slots.
     fn record(&mut self, record: Record) {
-        let (file, bell) = (Arc::clone(&self.duty_file), self.bell.clone());
-        let write = move || {
-            let mut file = file.lock().unwrap_or_else(PoisonError::into_inner);
-            bell.ring(Order::Recorded(file.as_mut().map_or(Ok(()), |file| file.write(&record))));
-        };
+        let (recorder, bell) = (self.recorder.clone(), self.bell.clone());
+        let write = move || bell.ring(Order::Recorded(recorder.write(record)));
         if let Err(error) = std::thread::Builder::new().name("duty".into()).spawn(write) {
-            self.bell.ring(Order::Recorded(Err(error)));
+            self.bell.ring(Order::Recorded(Err(Failure { error, leaves_stale: true })));
         }
     }
 
@@ -251,11 +252,9 @@ impl Runner {
         self.serve_gate(now);
     }
 
-    /// Taking the file keeps a record that is still on its way from replacing this last one.
     fn stop(self) {
         let now = self.now();
         drop(self.opened);
-        let file = self.duty_file.lock().unwrap_or_else(PoisonError::into_inner).take();
-        let _ = file.map(|mut file| file.write(&self.gate.close(now)));
+        self.recorder.close(&self.gate.close(now));
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! No wall clock is read: time without power counts as none. The record on disk always runs a
 //! little ahead of the truth, so that a frame seldom waits for a sync. A tenth of the allowance is
-//! never spent, and that is what a node that has lost its record lives on.
+//! never spent, and that is what a node that has lost its record lives on, or one that can't replace it.
 
 use std::time::Duration;
 
@@ -23,6 +23,8 @@ const EARNED_SHARE: u32 = 4;
 const HEAD_START_SHARE: u32 = 16;
 /// While anything counts, the record is written at least so many times a window.
 const REFRESHES: u32 = 12;
+/// And this often while it is stale.
+const STALE_RETRY: Duration = Duration::from_secs(10);
 
 /// What is known, at a start, of the airtime spent before it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +48,11 @@ pub struct Record {
 pub(crate) struct Budget {
     ledger: Ledger,
     usual: Option<Duration>,
+    /// What has been spent since the record on disk went stale, of the little that may be.
+    unrecorded: Ledger,
+    is_stale: bool,
+    /// Which of the two ledgers was last stated.
+    states_unrecorded: bool,
     doubted_until: Option<Instant>,
     least_credit: Duration,
     /// No record is written just to run ahead by less than this.
@@ -71,8 +78,7 @@ impl Budget {
             Past::Recorded(record) => record,
             Past::Unknown { at_most } => {
                 let doubt = lawful.map(|all| {
-                    let least = all / KEPT_BACK / 2;
-                    let airtime = (all - least).saturating_sub(at_most).max(least);
+                    let airtime = (all - least(all)).saturating_sub(at_most).max(least(all));
                     Lump { lapses_in: ledger.window(), airtime }
                 });
                 Record { lumps: Vec::new(), doubt }
@@ -80,6 +86,8 @@ impl Budget {
         };
         let doubt = doubt.filter(|doubt| usual.is_some_and(|usual| doubt.airtime < usual));
         ledger.restate(now, &Statement { allowance: doubt.map(|doubt| doubt.airtime).or(usual), lumps });
+        let mut unrecorded = Ledger::new(channel);
+        unrecorded.restate(now, &Statement { allowance: lawful.map(least), lumps: Vec::new() });
         let spec = Spec::of(channel);
         let least_credit = spec.airtime(channel.frame_bytes) * LEAST_CREDIT_FRAMES;
         let has_head_start =
@@ -87,6 +95,9 @@ impl Budget {
         Self {
             ledger,
             usual,
+            unrecorded,
+            is_stale: false,
+            states_unrecorded: false,
             doubted_until: doubt.map(|doubt| now + doubt.lapses_in),
             least_credit,
             shortest_frame: spec.airtime(1),
@@ -102,7 +113,16 @@ impl Budget {
     }
 
     pub fn statement(&self, now: Instant) -> Statement {
-        self.ledger.statement(now)
+        if self.states_unrecorded { &self.unrecorded } else { &self.ledger }.statement(now)
+    }
+
+    /// The ledgers that bind now.
+    fn ledgers(&self) -> impl Iterator<Item = &Ledger> {
+        [&self.ledger].into_iter().chain(self.is_stale.then_some(&self.unrecorded))
+    }
+
+    fn permits(&self, now: Instant, airtime: Duration) -> bool {
+        self.ledgers().all(|ledger| self.owed + airtime <= ledger.available(now))
     }
 
     pub fn is_in_doubt(&self) -> bool {
@@ -112,16 +132,21 @@ impl Budget {
     /// Says whether the allowance has changed.
     pub fn drive(&mut self, now: Instant) -> bool {
         self.ledger.expire(now);
+        self.unrecorded.expire(now);
         let is_over = self.doubted_until.take_if(|until| *until <= now).is_some();
         if is_over {
-            self.ledger.restate(now, &Statement { allowance: self.usual, ..self.statement(now) });
+            self.ledger.restate(now, &Statement { allowance: self.usual, ..self.ledger.statement(now) });
         }
-        is_over
+        let is_tighter = self.is_stale && self.unrecorded.available(now) < self.ledger.available(now);
+        is_over | (std::mem::replace(&mut self.states_unrecorded, is_tighter) != is_tighter)
     }
 
     /// `wanted` is the airtime of a frame that waits for the allowance.
     pub fn deadline(&self, now: Instant, wanted: Option<Duration>) -> Option<Instant> {
-        let permitted = wanted.and_then(|airtime| self.ledger.permits_at(now, self.owed + airtime));
+        let permitted = wanted.and_then(|airtime| {
+            self.ledgers()
+                .try_fold(now, |at, ledger| Some(at.max(ledger.permits_at(now, self.owed + airtime)?)))
+        });
         let refresh = self.refresh_at.filter(|_| self.next_credit.is_none());
         [permitted.filter(|&at| at > now), refresh, self.doubted_until].into_iter().flatten().min()
     }
@@ -129,7 +154,7 @@ impl Budget {
     /// Sets this much aside for a frame, if the allowance and the record both cover it.
     pub fn take(&mut self, now: Instant, airtime: Duration) -> bool {
         let credit = self.next_credit.map_or(self.credit, |next| next.min(self.credit));
-        if self.usual.is_some() && (airtime > credit || self.owed + airtime > self.ledger.available(now)) {
+        if self.usual.is_some() && (airtime > credit || !self.permits(now, airtime)) {
             return false;
         }
         self.owed += airtime;
@@ -146,6 +171,9 @@ impl Budget {
         self.owed -= airtime;
         self.spent_since_start += airtime;
         self.ledger.spend(end, airtime);
+        if self.is_stale {
+            self.unrecorded.spend(end, airtime);
+        }
     }
 
     /// A record to make durable, if one is due and none is being written. `wanted` is the airtime of a
@@ -155,8 +183,7 @@ impl Budget {
             return None;
         }
         let (window, earned) = (self.ledger.window(), self.earned_credit(now));
-        let uncovered = wanted
-            .filter(|&airtime| airtime > self.credit && self.owed + airtime <= self.ledger.available(now));
+        let uncovered = wanted.filter(|&airtime| airtime > self.credit && self.permits(now, airtime));
         let runs_low = self.credit < earned / 2 && earned >= self.shortest_frame;
         if !runs_low && uncovered.is_none() && self.refresh_at.is_none_or(|at| at > now) {
             return None;
@@ -171,12 +198,21 @@ impl Budget {
     }
 
     pub fn handle_recorded(&mut self) {
-        self.credit = self.next_credit.take().unwrap_or(self.credit);
+        (self.credit, self.is_stale) = (self.next_credit.take().unwrap_or(self.credit), false);
+    }
+
+    /// A start would believe the older record, so all that is spent from now on must fit in what is kept back.
+    pub fn handle_unrecorded(&mut self, now: Instant) {
+        if !self.is_stale {
+            self.unrecorded.restate(now, &Statement { lumps: Vec::new(), ..self.unrecorded.statement(now) });
+        }
+        self.handle_recorded();
+        (self.is_stale, self.refresh_at) = (true, Some(now + STALE_RETRY));
     }
 
     /// All that is spent or owed, and `credit` more.
     pub fn record(&self, now: Instant, credit: Duration) -> Record {
-        let Statement { allowance, mut lumps } = self.statement(now);
+        let Statement { allowance, mut lumps } = self.ledger.statement(now);
         let lapses_in = lumps.last().map_or(Duration::ZERO, |last| last.lapses_in).max(self.ledger.window());
         lumps.push(Lump { lapses_in, airtime: self.owed + credit });
         let doubt = self.doubted_until.zip(allowance);
@@ -195,4 +231,9 @@ impl Budget {
     fn each_credit(&mut self, change: impl Fn(Duration) -> Duration) {
         (self.credit, self.next_credit) = (change(self.credit), self.next_credit.map(&change));
     }
+}
+
+/// What a node may spend in a window that it has no record of.
+fn least(lawful: Duration) -> Duration {
+    lawful / KEPT_BACK / 2
 }

@@ -128,9 +128,14 @@ impl Gate {
         self.release(now);
     }
 
-    /// Also after a write has failed, as a broken disk is no reason to fall silent.
+    /// Also after a write has failed, if the older record is gone. A broken disk is no reason to fall silent.
     pub fn handle_recorded(&mut self) {
         self.budget.handle_recorded();
+    }
+
+    /// The write has failed, and the older record stays.
+    pub fn handle_unrecorded(&mut self, now: Instant) {
+        self.budget.handle_unrecorded(now);
     }
 
     /// Call it at the deadline and after every other call, until it gives `None`.

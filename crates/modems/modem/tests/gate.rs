@@ -31,6 +31,7 @@ struct Life {
     channel: Channel,
     gate: Gate,
     disk: Record,
+    is_read_only: bool,
     syncs: usize,
     /// The end and airtime of each frame, over all lives.
     sent: Vec<(Instant, Duration)>,
@@ -41,7 +42,7 @@ impl Life {
         let (now, channel) = (Instant::ZERO, channel(ModemKind::Sx1262));
         let mut gate = Gate::new(now, &channel, past);
         gate.handle_event(now, ModemEvent::Attached);
-        Self { now, channel, gate, disk: Record::default(), syncs: 0, sent: Vec::new() }
+        Self { now, channel, gate, disk: Record::default(), is_read_only: false, syncs: 0, sent: Vec::new() }
     }
 
     fn crash(&mut self, past: Past) {
@@ -61,6 +62,7 @@ impl Life {
         }
         while self.now < until {
             match self.gate.poll(self.now) {
+                Some(GateOutput::Record(_)) if self.is_read_only => self.gate.handle_unrecorded(self.now),
                 Some(GateOutput::Record(record)) => {
                     (self.disk, self.syncs) = (record, self.syncs + 1);
                     self.gate.handle_recorded();
@@ -141,6 +143,23 @@ fn a_lost_record_lowers_the_allowance_for_one_window_through_restarts() {
     assert_eq!(life.live(HOUR / 2 - Duration::from_secs(1), true), Duration::ZERO);
     assert!(life.live(HOUR / 3, true).as_secs() >= 300);
     assert!(!Life::new(Past::Unknown { at_most: Duration::from_secs(10) }).gate.is_in_doubt());
+}
+
+#[test]
+fn a_record_that_could_not_be_replaced_does_not_take_the_next_life_past_the_law() {
+    let mut life = Life::new(Past::Recorded(Record::default()));
+    life.live(Duration::from_secs(5), true);
+    life.is_read_only = true;
+    assert!(life.live(HOUR / 4, true).as_secs() >= 15, "it falls silent");
+    life.is_read_only = false;
+    life.restart();
+    life.live(HOUR, true);
+    assert!(life.peak() <= LAWFUL, "{:?}", life.peak());
+
+    life.is_read_only = true;
+    life.live(2 * HOUR, true);
+    life.is_read_only = false;
+    assert!(life.live(HOUR / 4, true).as_secs() >= 300, "it does not recover with its disk");
 }
 
 fn drain(gate: &mut Gate) -> Vec<GateOutput> {

@@ -1,0 +1,98 @@
+//! Writes a modem's records of duty to a disk that may fail or hang, and says in good time what is on it.
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError, TryLockError, mpsc};
+use std::time::Duration;
+use std::{fs, io};
+
+use harbor_modem::Record;
+
+use crate::DutyFile;
+
+/// Frames wait for a record, so a disk that takes longer than this counts as failing.
+const WRITE_PATIENCE: Duration = Duration::from_secs(5);
+const REMOVAL_PATIENCE: Duration = Duration::from_secs(1);
+
+pub(crate) struct Failure {
+    pub error: io::Error,
+    /// The older record may still be on the disk, where the next start would believe it.
+    pub leaves_stale: bool,
+}
+
+#[derive(Clone)]
+pub(crate) struct Recorder {
+    file: Arc<Mutex<Option<DutyFile>>>,
+    path: Arc<Mutex<Option<PathBuf>>>,
+}
+
+impl Recorder {
+    pub fn new(file: Option<DutyFile>) -> Self {
+        let path = file.as_ref().map(|file| file.path().to_owned());
+        Self { file: Arc::new(file.into()), path: Arc::new(path.into()) }
+    }
+
+    /// Blocks for some seconds at most. After a failure the older record is removed, if it can be.
+    pub fn write(&self, record: Record) -> Result<(), Failure> {
+        let Err(error) = within(WRITE_PATIENCE, &self.file, move |file| file.write(&record)) else {
+            return Ok(());
+        };
+        let removed = within(REMOVAL_PATIENCE, &self.path, |path| fs::remove_file(path));
+        Err(Failure { error, leaves_stale: removed.is_err_and(|it| it.kind() != io::ErrorKind::NotFound) })
+    }
+
+    /// Taking the file keeps a record that is still on its way from replacing this last one.
+    pub fn close(&self, record: &Record) {
+        let file = self.file.lock().unwrap_or_else(PoisonError::into_inner).take();
+        let _ = file.map(|mut file| file.write(record));
+    }
+}
+
+/// Runs a job on a thread of its own, unless an earlier one still hangs.
+fn within<T: Send + 'static>(
+    patience: Duration,
+    shared: &Arc<Mutex<Option<T>>>,
+    job: impl FnOnce(&mut T) -> io::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let hung =
+        || io::Error::new(io::ErrorKind::TimedOut, "cannot write its record, as the disk does not answer");
+    if matches!(shared.try_lock(), Err(TryLockError::WouldBlock)) {
+        return Err(hung());
+    }
+    let (shared, (reply, outcome)) = (shared.clone(), mpsc::channel());
+    std::thread::Builder::new().name("duty".into()).spawn(move || {
+        let done = shared.lock().unwrap_or_else(PoisonError::into_inner).as_mut().map_or(Ok(()), job);
+        let _ = reply.send(done);
+    })?;
+    outcome.recv_timeout(patience).map_err(|_| hung())?
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+
+    use harbor_region::Region;
+
+    use super::*;
+
+    #[test]
+    fn a_write_that_hangs_is_given_up_and_its_older_record_removed() -> Result<(), Box<dyn std::error::Error>>
+    {
+        let text = "node = [{ name = 'a', kind = 'radio', storage_mib = 1 }]\nchannel = [{ name = 'c', \
+                    members = ['a'], rate_bps = 800, frame_bytes = 100, overhead_ms = 0, duty = 0.1 }]";
+        let (folder, channel) = (tempfile::tempdir()?, Region::parse(text)?.channels.remove(0));
+        let file = DutyFile::new(folder.path(), &folder.path().join("key"), &channel);
+        let path = file.path().to_owned();
+        // The write waits for this lock, as it would for the disk.
+        let hang = File::create(&path)?;
+        hang.lock()?;
+        let recorder = Recorder::new(Some(file));
+        assert!(recorder.write(Record::default()).is_err());
+        while recorder.write(Record::default()).is_err_and(|failure| failure.leaves_stale) {}
+        assert!(!path.exists());
+
+        drop(hang);
+        while recorder.write(Record::default()).is_err() {}
+        assert!(path.exists());
+        Ok(())
+    }
+}
