@@ -44,8 +44,10 @@ pub struct StoreStatus {
     /// All that has been written since the start, which is what wears a flash disk.
     pub written_bytes: u64,
     pub quota_bytes: u64,
-    /// The last write or sync failed. The node keeps trying.
+    /// The last write or sync failed, or has hung. The node keeps trying.
     pub failing: bool,
+    #[serde(default)]
+    pub hung: bool,
 }
 
 /// Counts since the start, by name.
@@ -98,6 +100,7 @@ impl Status {
                 written_bytes: store.written_bytes,
                 quota_bytes: custody.quota_bytes(),
                 failing: store.failing,
+                hung: store.hung,
             },
             table_bytes: (custody.memory_bytes() + router.memory_bytes()) as u64,
             dedup_bytes: dedup_bytes as u64,

@@ -29,7 +29,7 @@ pub(crate) fn render(report: &Report) -> Result<String> {
         ("store_live_bytes", "Bytes of the store's live records", store.live_bytes),
         ("store_disk_bytes", "Bytes of the store's files", store.disk_bytes),
         ("store_quota_bytes", "The store's quota", store.quota_bytes),
-        ("store_failing", "1 if the last write or sync failed", store.failing.into()),
+        ("store_failing", "1 if the last write or sync failed, or has hung", store.failing.into()),
         ("dedup_bytes", "Memory of bundles that the node no longer holds", node.dedup_bytes),
     ] {
         let gauge = IntGauge::new(name, help)?;

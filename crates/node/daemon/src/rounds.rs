@@ -31,7 +31,12 @@ pub(crate) async fn make(remote: Remote, problems: Problems, data: PathBuf) -> O
         let unsent = stuck.map(|Stuck { target, reason, .. }| {
             (("emergency", format!("for {target}")), format!("it can't leave, because {reason}"))
         });
-        list(strangers(&report.node).chain(shared_keys(&report.node)).chain(unsent), &problems, &mut found);
+        let hung = report.node.store.hung.then(|| {
+            let cause = "the disk does not answer, so only emergencies pass, unsaved";
+            (("store", data.display().to_string()), cause.into())
+        });
+        let troubles = strangers(&report.node).chain(shared_keys(&report.node));
+        list(troubles.chain(unsent).chain(hung), &problems, &mut found);
         match report.node.plan_problems.join("; ") {
             causes if causes.is_empty() => rollout.clear(),
             causes => rollout.raise(causes),

@@ -52,4 +52,8 @@ pub trait Disk {
     fn mend(&mut self) -> io::Result<()> {
         Ok(())
     }
+
+    /// Sets this much room aside, if there is that much, so that neither appends nor other programs take it.
+    /// Zero gives it up.
+    fn set_reserve(&mut self, _bytes: u64) {}
 }

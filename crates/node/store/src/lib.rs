@@ -23,7 +23,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | `store` | The operations, the quota and group commit; below it, removals, compaction and recovery |
+//! | `store` | The operations, the quota and group commit; below it, removals, compaction, rescue and recovery |
 //! | `index` | Where each key's record is |
 //! | `log` | The files, and their ends that are not yet durable |
 //! | `format` | File names and frames |

@@ -2,13 +2,13 @@
 //!
 //! Every byte stays in memory until a sync has covered it. After a failed write or sync nothing
 //! unsynced can be trusted, so each file is cut back to its durable length and the same bytes are
-//! written again. Places therefore never change because of a failure.
+//! written again.
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 
 use crate::Disk;
-use crate::format::{FileName, Frame};
+use crate::format::{FileName, Frame, RECORD_OVERHEAD_BYTES};
 use crate::index::Place;
 
 #[derive(Debug)]
@@ -25,6 +25,8 @@ pub struct Segment {
     /// Everything after `durable_len`, of which the disk has been given `tail_written`.
     tail: Vec<u8>,
     tail_written: usize,
+    /// Whether the disk may have a file of this name.
+    has_file: bool,
 }
 
 impl Segment {
@@ -37,11 +39,26 @@ impl Segment {
             durable_len,
             tail: Vec::new(),
             tail_written: 0,
+            has_file: durable_len > 0,
         }
     }
 
     pub fn len(&self) -> u32 {
         self.durable_len + self.tail.len() as u32
+    }
+
+    pub fn is_durable(&self) -> bool {
+        self.tail.is_empty()
+    }
+}
+
+/// Ends that have been taken off their segments, each with the offset at which it began.
+pub struct Tails(BTreeMap<u32, (u32, Vec<u8>)>);
+
+impl Tails {
+    pub fn body(&self, place: Place) -> &[u8] {
+        let (start, tail) = &self.0[&place.segment];
+        &tail[(place.offset - start) as usize + RECORD_OVERHEAD_BYTES..(place.end() - start) as usize]
     }
 }
 
@@ -159,13 +176,19 @@ impl<D: Disk> Log<D> {
 
     /// Gives the disk all that it lacks, in one write for each segment. No sync may be running.
     pub fn write(&mut self) -> io::Result<()> {
+        self.write_from(self.first_unsynced)
+    }
+
+    /// The same for this segment and later ones alone.
+    pub fn write_from(&mut self, first: u32) -> io::Result<()> {
         // An early return leaves the flag set.
         if std::mem::replace(&mut self.must_rewind, true) {
             self.rewind()?;
         }
-        for (_, segment) in self.segments.range_mut(self.first_unsynced..) {
+        for (_, segment) in self.segments.range_mut(first..) {
             let unwritten = &segment.tail[segment.tail_written..];
             if !unwritten.is_empty() {
+                segment.has_file = true;
                 self.disk.append(segment.name.id(), unwritten)?;
                 self.written_bytes += unwritten.len() as u64;
                 segment.tail_written = segment.tail.len();
@@ -177,14 +200,63 @@ impl<D: Disk> Log<D> {
     }
 
     fn rewind(&mut self) -> io::Result<()> {
-        for (_, segment) in self.segments.range_mut(self.first_unsynced..) {
+        for (_, segment) in self.segments.range_mut(self.first_unsynced..).filter(|(_, it)| it.has_file) {
             match segment.durable_len {
                 // The file's name is in doubt too, so it is made afresh.
                 0 => self.disk.remove(segment.name.id())?,
                 len => self.disk.truncate(segment.name.id(), len.into())?,
             }
-            segment.tail_written = 0;
+            (segment.tail_written, segment.has_file) = (0, segment.durable_len > 0);
         }
+        self.forget_empty();
+        Ok(())
+    }
+
+    fn forget_empty(&mut self) {
+        self.segments.extract_if(self.first_unsynced.., |_, it| it.len() == 0 && !it.has_file).for_each(drop);
+    }
+
+    pub fn is_unsynced(&self, place: Place) -> bool {
+        self.segments.get(&place.segment).is_some_and(|segment| place.offset >= segment.durable_len)
+    }
+
+    /// Takes all that is not durable out of the log. None of it may count as live, and no sync may be running.
+    pub fn take_tails(&mut self) -> Tails {
+        let numbers = Vec::from_iter(self.segments.range(self.first_unsynced..).map(|(&number, _)| number));
+        let tails =
+            numbers.into_iter().filter_map(|number| Some((number, self.take_tail(number)?))).collect();
+        // What stood at these offsets may still be on the disk, so nothing else is ever put there.
+        self.active = None;
+        self.forget_empty();
+        // It gives a full disk its room back. If it fails, it is tried again before the next write.
+        self.must_rewind = self.rewind().is_err();
+        Tails(tails)
+    }
+
+    /// Gives up on frames that were never live, and have these segments to themselves.
+    pub fn abandon(&mut self, numbers: impl Iterator<Item = u32>) {
+        numbers.for_each(|number| drop(self.take_tail(number)));
+        self.must_rewind = self.rewind().is_err();
+    }
+
+    fn take_tail(&mut self, number: u32) -> Option<(u32, Vec<u8>)> {
+        let segment = self.segments.get_mut(&number)?;
+        let tail = std::mem::take(&mut segment.tail);
+        segment.tail_written = 0;
+        self.size_bytes -= tail.len() as u64;
+        self.unsynced_bytes -= tail.len() as u64;
+        Some((segment.durable_len, tail))
+    }
+
+    /// Cuts a durable segment down to this length, past which it has nothing live.
+    pub fn cut(&mut self, number: u32, len: u32) -> io::Result<()> {
+        let Some(segment) = self.segments.get_mut(&number).filter(|_| len > 0) else {
+            return self.delete(number);
+        };
+        self.disk.truncate(segment.name.id(), len.into())?;
+        let cut_bytes = u64::from(std::mem::replace(&mut segment.durable_len, len) - len);
+        self.size_bytes -= cut_bytes;
+        self.freed_bytes += cut_bytes;
         Ok(())
     }
 

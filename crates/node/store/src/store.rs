@@ -3,6 +3,7 @@
 mod compaction;
 mod lazy;
 mod recovery;
+mod rescue;
 
 use std::io::{self, ErrorKind};
 
@@ -16,6 +17,7 @@ use crate::{Disk, Key};
 use compaction::Compaction;
 use lazy::Lazy;
 pub use recovery::foreign_files;
+use rescue::Rescue;
 
 /// Large enough that making files costs little, and small enough to read whole at opening.
 const MAX_SEGMENT_BYTES: u64 = 4 << 20;
@@ -29,6 +31,13 @@ const MAX_UNSYNCED_BYTES: u64 = 64 << 20;
 /// The wait after a disk failure doubles between these: a glitch costs little, and so does a dead disk.
 const MIN_RETRY_MS: u64 = 50;
 const MAX_RETRY_MS: u64 = 5_000;
+
+/// A sync has hung once it has taken this long, and a millisecond for each of so many bytes, which the slowest card beats.
+const HUNG_AFTER_MS: u64 = 10_000;
+const LEAST_BYTES_PER_MS: u64 = 1_000;
+
+/// While writes fail, the waste among what waits is dropped whenever that has grown by this share of a segment.
+const TIDY_EVERY_PARTS: u64 = 8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Config {
@@ -82,8 +91,9 @@ pub struct Stats {
     pub corrupt_records: u64,
     /// Torn or corrupt bytes that were skipped at opening.
     pub damaged_bytes: u64,
-    /// Whether the last write or sync failed.
+    /// Whether the last write or sync failed, or the running sync has hung.
     pub failing: bool,
+    pub hung: bool,
 }
 
 /// Opaque records on a [`Disk`]. The crate's documentation shows how to drive it.
@@ -98,7 +108,12 @@ pub struct Store<D> {
     durable: Mark,
     /// What the running sync covers.
     syncing: Option<Mark>,
+    /// When the running sync will have hung, unless it has already.
+    hangs_at_ms: Option<u64>,
     retry: Option<Retry>,
+    rescue: Option<Rescue>,
+    /// What was unsynced when the tail was last tidied.
+    tidy_bytes: u64,
     /// Whether `drive` may have anything to do.
     changed: bool,
     counts: Stats,
@@ -131,12 +146,17 @@ impl<D: Disk> Store<D> {
             mark: Mark::default(),
             durable: Mark::default(),
             syncing: None,
+            hangs_at_ms: None,
             retry: None,
+            rescue: None,
+            tidy_bytes: 0,
             changed: true,
         };
         if store.log.disk.mend().is_err() {
             store.raise_mark();
             store.back_off(0);
+        } else {
+            store.keep_reserve();
         }
         Ok(store)
     }
@@ -225,17 +245,30 @@ impl<D: Disk> Store<D> {
         if self.deadline_ms().is_none_or(|deadline| deadline > now_ms) {
             return false;
         }
+        if self.hangs_at_ms.take().is_some() {
+            return false;
+        }
+        let wants_sync = self.write_out(now_ms);
+        self.hangs_at_ms =
+            wants_sync.then(|| now_ms + HUNG_AFTER_MS + self.log.unsynced_bytes / LEAST_BYTES_PER_MS);
+        wants_sync
+    }
+
+    fn write_out(&mut self, now_ms: u64) -> bool {
         self.changed = false;
+        if self.retry.is_some()
+            && self.log.unsynced_bytes > self.tidy_bytes + self.log.segment_bytes / TIDY_EVERY_PARTS
+        {
+            self.tidy_tail();
+        }
         self.log_lazy_changes();
         let deleted = self.compact(now_ms);
         let mended = deleted.and_then(|()| if self.retry.is_some() { self.log.disk.mend() } else { Ok(()) });
         if let Err(error) = mended.and_then(|()| self.log.write()) {
             self.counts.failed_writes += 1;
-            if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
-                self.shed_dead_segments();
-            }
             self.back_off(now_ms);
-            return false;
+            let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+            return is_full && self.make_room(now_ms);
         }
         if self.retry.is_some() || self.lazy_sync_due(now_ms) {
             self.raise_mark();
@@ -248,23 +281,29 @@ impl<D: Disk> Store<D> {
     pub fn handle_sync(&mut self, now_ms: u64, succeeded: bool) {
         let Some(covered) = self.syncing.take() else { return };
         self.log.handle_sync(succeeded);
-        self.lazy.sync_ms = None;
+        (self.lazy.sync_ms, self.hangs_at_ms) = (None, None);
         self.counts.syncs += 1;
+        self.counts.failed_syncs += u64::from(!succeeded);
         self.changed = true;
-        if succeeded {
-            self.durable = covered;
-            self.retry = None;
+        if let Some(rescue) = self.rescue.take() {
+            if self.end_rescue(now_ms, rescue, succeeded) {
+                self.retry = Some(Retry { at_ms: now_ms, wait_ms: MIN_RETRY_MS });
+            }
+        } else if succeeded {
+            (self.durable, self.tidy_bytes) = (covered, 0);
             self.compaction.handle_durable(covered);
+            if self.retry.take().is_some() {
+                self.keep_reserve();
+            }
         } else {
-            self.counts.failed_syncs += 1;
             self.back_off(now_ms);
         }
     }
 
-    /// When [`Self::drive`] is next needed: 0 for at once, and `None` while idle or syncing.
+    /// When [`Self::drive`] is next needed: 0 for at once, and `None` while idle or hung.
     pub fn deadline_ms(&self) -> Option<u64> {
         match self.retry {
-            _ if self.syncing.is_some() => None,
+            _ if self.syncing.is_some() => self.hangs_at_ms,
             Some(retry) => Some(retry.at_ms),
             None if self.changed => Some(0),
             None => self.compaction.wake_ms.into_iter().chain(self.lazy.sync_ms).min(),
@@ -272,13 +311,15 @@ impl<D: Disk> Store<D> {
     }
 
     pub fn stats(&self) -> Stats {
+        let hung = self.syncing.is_some() && self.hangs_at_ms.is_none();
         Stats {
             records: self.index.len() as u64,
             live_bytes: self.log.live_bytes,
             file_bytes: self.log.size_bytes,
             unsynced_bytes: self.log.unsynced_bytes,
             written_bytes: self.log.written_bytes,
-            failing: self.retry.is_some(),
+            failing: self.retry.is_some() || hung,
+            hung,
             ..self.counts
         }
     }
@@ -345,7 +386,7 @@ impl<D: Disk> Store<D> {
         self.changed = true;
         if let Some(previous) = self.index.insert(key, place) {
             self.log.release(previous);
-            self.compaction.pin(key, previous.segment, self.mark);
+            self.compaction.pin(key, previous, self.mark);
         }
     }
 

@@ -6,10 +6,12 @@
 mod mount;
 mod salvage;
 pub(crate) mod spare;
+mod writer;
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -19,22 +21,34 @@ use tokio::sync::Notify;
 use crate::Config;
 use crate::problems::{Concern, Problems};
 use mount::MountNote;
+use writer::Writer;
 
 /// How often a folder that could not be opened is tried again.
 const REOPEN_PAUSE: Duration = Duration::from_secs(2);
+/// A start waits this long for a disk that does not answer, and then goes on without it until it does.
+const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 
 pub(crate) struct DataFolder {
-    disk: Option<FileDisk>,
+    disk: Option<Opened>,
     watch: Arc<Watch>,
     /// Raised for as long as the node runs with files that it leaves out, or has read only in part.
     damage: Concern,
-    is_opening: bool,
+}
+
+struct Opened {
+    path: Arc<Path>,
+    reader: FileDisk,
+    writer: Writer,
+    /// Whether the folder took writes at the start. It is here until the store has read the log.
+    first_probe: Option<io::Result<()>>,
 }
 
 struct Watch {
     concern: Concern,
     /// The folder is no longer what the store took it for.
     replaced: Arc<Notify>,
+    /// A sync has found the disk full, of which the store learns only that it failed.
+    was_full: AtomicBool,
 }
 
 impl DataFolder {
@@ -48,17 +62,16 @@ impl DataFolder {
     ) -> anyhow::Result<T> {
         let (path, mount) = (&config.data, MountNote::of(&config.data, &config.key));
         let name = path.display().to_string();
-        let watch = Arc::new(Watch { concern: problems.concern("store", &name), replaced: replaced.clone() });
-        let folder = |disk| {
-            let damage = problems.concern("store_files", &name);
-            Self { disk, watch: watch.clone(), damage, is_opening: true }
-        };
-        let (error, may_mend) = match survey(path, &mount) {
+        let concern = problems.concern("store", &name);
+        let watch = Arc::new(Watch { concern, replaced: replaced.clone(), was_full: false.into() });
+        let folder =
+            |disk| Self { disk, watch: watch.clone(), damage: problems.concern("store_files", &name) };
+        let (error, may_mend) = match Opened::within_patience(path, &mount) {
             // Two processes with one key would take each other's links.
             Err(error) if error.kind() == ErrorKind::ResourceBusy => return Err(error.into()),
             Err(error) => (error, true),
-            Ok((mut disk, strays)) => {
-                let was_writable = disk.mend().is_ok();
+            Ok((disk, strays)) => {
+                let was_writable = matches!(disk.first_probe, Some(Ok(())));
                 let folder = folder(Some(disk));
                 if let Some(stray) = strays.first() {
                     folder.damage.raise(format_args!("the store did not make {stray}, and ignores it"));
@@ -78,19 +91,43 @@ impl DataFolder {
 
     /// Starts the sync that the store asked for. The job blocks, and says whether it succeeded.
     pub fn begin_sync(&mut self) -> impl FnOnce() -> bool + Send + use<> {
-        let (job, watch) = (self.disk.as_mut().map(FileDisk::begin_sync), self.watch.clone());
+        let (job, watch) = (self.disk.as_mut().map(|disk| disk.writer.begin_sync()), self.watch.clone());
         move || {
-            let is_synced = job.is_some_and(|job| watch.note("sync", job.run()).is_ok());
-            if is_synced {
-                watch.concern.clear();
+            let Some(job) = job else { return false };
+            match watch.note("sync", job()) {
+                Ok(()) => {
+                    watch.concern.clear();
+                    true
+                }
+                Err(error) => {
+                    let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+                    watch.was_full.store(is_full, Ordering::Relaxed);
+                    false
+                }
             }
-            is_synced
         }
     }
 
-    fn write(&mut self, change: impl FnOnce(&mut FileDisk) -> io::Result<()>) -> io::Result<()> {
+    fn write(
+        &mut self,
+        change: impl FnOnce(&mut FileDisk) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
         let disk = self.disk.as_mut().ok_or(ErrorKind::NotConnected)?;
-        self.watch.note("write", change(disk))
+        self.watch.note("write", disk.writer.change(change))
+    }
+}
+
+impl Opened {
+    fn within_patience(path: &Path, mount: &MountNote) -> io::Result<(Self, Vec<FileId>)> {
+        let ((reply, outcome), path, mount) = (mpsc::channel(), Arc::<Path>::from(path), mount.clone());
+        let open = move || {
+            let (mut disk, strays) = survey(&path, &mount)?;
+            let (first_probe, reader) = (Some(disk.mend()), disk.reader());
+            Ok((Self { path, reader, writer: Writer::spawn(disk)?, first_probe }, strays))
+        };
+        std::thread::Builder::new().name("opening".into()).spawn(move || _ = reply.send(open()))?;
+        let silent = || io::Error::new(ErrorKind::TimedOut, "the disk does not answer");
+        outcome.recv_timeout(OPENING_PATIENCE).map_err(|_| silent())?
     }
 }
 
@@ -111,36 +148,49 @@ impl Watch {
 
 impl Disk for DataFolder {
     fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
-        self.disk.as_mut().map_or(Ok(Vec::new()), FileDisk::list)
+        self.disk.as_mut().map_or(Ok(Vec::new()), |disk| disk.reader.list())
     }
 
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let disk = self.disk.as_mut().ok_or(ErrorKind::NotConnected)?;
-        let Err(error) = disk.read_at(file, offset, buffer) else { return Ok(()) };
+        let Opened { reader, first_probe, .. } = self.disk.as_mut().ok_or(ErrorKind::NotConnected)?;
+        let Err(error) = reader.read_at(file, offset, buffer) else { return Ok(()) };
         self.damage.raise(format_args!("cannot read all of {file}: {error}"));
-        if self.is_opening {
-            return salvage::read(disk, file, offset, buffer);
+        if first_probe.is_some() {
+            return salvage::read(reader, file, offset, buffer);
         }
         self.watch.notice_loss(&error);
         Err(error)
     }
 
     fn append(&mut self, file: FileId, bytes: &[u8]) -> io::Result<()> {
-        self.write(|disk| disk.append(file, bytes))
+        let bytes = bytes.to_vec();
+        self.write(move |disk| disk.append(file, &bytes))
     }
 
     fn truncate(&mut self, file: FileId, len: u64) -> io::Result<()> {
-        self.write(|disk| disk.truncate(file, len))
+        self.write(move |disk| disk.truncate(file, len))
     }
 
     fn remove(&mut self, file: FileId) -> io::Result<()> {
-        self.write(|disk| disk.remove(file))
+        // An open file keeps its room.
+        self.disk.iter_mut().for_each(|disk| disk.reader.ignore(file));
+        self.write(move |disk| disk.remove(file))
     }
 
     /// The store first calls it when it has read the log.
     fn mend(&mut self) -> io::Result<()> {
-        self.is_opening = false;
-        self.write(FileDisk::mend)
+        match self.disk.as_mut().and_then(|disk| disk.first_probe.take()) {
+            Some(outcome) => self.watch.note("write", outcome),
+            None if self.watch.was_full.swap(false, Ordering::Relaxed) => Err(ErrorKind::StorageFull.into()),
+            None => self.write(FileDisk::mend),
+        }
+    }
+
+    fn set_reserve(&mut self, bytes: u64) {
+        if let Some(Opened { path, writer, .. }) = &mut self.disk {
+            let path = path.clone();
+            let _ = writer.change(move |_| spare::set_reserve(&path, bytes).or(Ok(())));
+        }
     }
 }
 

@@ -29,6 +29,20 @@ pub(crate) fn addresses(data: &Path) -> PathBuf {
     data.join("spare/addresses")
 }
 
+/// Room that the store gives up when the disk is full, to make more.
+pub(crate) fn set_reserve(data: &Path, bytes: u64) -> io::Result<()> {
+    let path = data.join("spare/reserve");
+    let allocate = || {
+        let _ = fs::create_dir(data.join("spare"));
+        let file = File::options().append(true).create(true).open(&path)?;
+        io::Result::Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, bytes)?)
+    };
+    if bytes == 0 || allocate().is_err() {
+        return fs::remove_file(path);
+    }
+    Ok(())
+}
+
 /// Makes the file hold these bytes, whatever stood in its place. A crash leaves the old or the new.
 pub(crate) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     if fs::read(path).is_ok_and(|old| old == bytes) {

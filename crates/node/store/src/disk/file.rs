@@ -152,8 +152,20 @@ impl FileDisk {
         }
     }
 
-    /// Leaves a file where it is, and out of [`Disk::list`].
+    /// A second view of the folder as it is now, for reading while another thread changes it.
+    pub fn reader(&self) -> Self {
+        Self {
+            folder: self.folder.clone(),
+            lengths: self.lengths.clone(),
+            open: BTreeMap::new(),
+            changed: BTreeMap::new(),
+            ..*self
+        }
+    }
+
+    /// Closes a file, and leaves it where it is and out of [`Disk::list`].
     pub fn ignore(&mut self, file: FileId) {
+        self.open.remove(&file);
         self.lengths.remove(&file);
     }
 

@@ -26,7 +26,9 @@ pub struct MemoryDisk {
     removed: Vec<(FileId, File)>,
     /// How many of `removed` the running sync covers.
     removed_syncing: usize,
+    /// What is left for the files beside the reserve.
     capacity_bytes: Option<u64>,
+    reserve_bytes: u64,
     faults: Faults,
     size_bytes: u64,
     peak_bytes: u64,
@@ -240,5 +242,12 @@ impl Disk for MemoryDisk {
             }
         }
         Ok(())
+    }
+
+    fn set_reserve(&mut self, bytes: u64) {
+        let whole = self.capacity_bytes.map(|capacity| capacity + self.reserve_bytes);
+        self.reserve_bytes =
+            if whole.is_none_or(|whole| self.size_bytes + bytes <= whole) { bytes } else { 0 };
+        self.capacity_bytes = whole.map(|whole| whole - self.reserve_bytes);
     }
 }

@@ -5,7 +5,7 @@
 //! when all that is durable is the segment deleted. A copy keeps its key, so a crash at any point
 //! leaves each record once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 
 use super::{Mark, Store};
@@ -29,8 +29,8 @@ const UNREADABLE_REST_MS: u64 = 60_000;
 #[derive(Debug, Default)]
 pub(super) struct Compaction {
     phase: Phase,
-    /// Segments that hold a key's last durable version, until its newer one reaches the mark.
-    pins: BTreeMap<(Key, u32), Mark>,
+    /// What may be a key's last durable version, until its newer one reaches the mark.
+    pins: BTreeMap<(Key, Place), Mark>,
     /// The active segment, and when it will have been worth compacting for long enough.
     settling: Option<(u32, u64)>,
     /// When a segment that is waiting becomes due.
@@ -48,12 +48,25 @@ enum Phase {
 }
 
 impl Compaction {
-    pub fn pin(&mut self, key: Key, segment: u32, until: Mark) {
-        self.pins.insert((key, segment), until);
+    pub fn pin(&mut self, key: Key, place: Place, until: Mark) {
+        self.pins.insert((key, place), until);
     }
 
     pub fn unpin(&mut self, key: Key) {
-        self.pins.extract_if((key, 0)..=(key, u32::MAX), |_, _| true).for_each(drop);
+        self.pins.extract_if((key, Place::LOST)..(Key(key.0 + 1), Place::LOST), |_, _| true).for_each(drop);
+    }
+
+    pub fn unpin_where(&mut self, is_gone: impl Fn(Place) -> bool) {
+        self.pins.retain(|&(_, place), _| !is_gone(place));
+    }
+
+    pub fn pins_in(&self, segment: u32) -> impl Iterator<Item = (Key, Place)> {
+        self.pins.keys().copied().filter(move |(_, place)| place.segment == segment)
+    }
+
+    /// For when places, or the census that the round counts on, are no longer what it saw.
+    pub fn abandon_round(&mut self) {
+        self.phase = Phase::Idle;
     }
 
     pub fn handle_durable(&mut self, durable: Mark) {
@@ -90,19 +103,7 @@ impl<D: Disk> Store<D> {
         Ok(())
     }
 
-    /// On a disk that is really full, no census can be written before space is freed. So dead
-    /// segments go without one, at the risk that a crash brings back some removed records.
-    pub(super) fn shed_dead_segments(&mut self) {
-        let pinned: BTreeSet<u32> = self.compaction.pins.keys().map(|(_, segment)| *segment).collect();
-        for number in self.dead_segments().into_iter().filter(|number| !pinned.contains(number)) {
-            if self.log.delete(number).is_ok() {
-                self.lazy.census_owed = true;
-                self.compaction.phase = Phase::Idle;
-            }
-        }
-    }
-
-    fn dead_segments(&self) -> Vec<u32> {
+    pub(super) fn dead_segments(&self) -> Vec<u32> {
         self.log
             .segments
             .iter()

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod failing;
 mod files;
 mod space;
 

@@ -1,0 +1,106 @@
+//! A disk that is really full, read-only or hung.
+
+use harbor_store::{Faults, Key};
+
+use crate::{Records, Rig, record};
+
+const QUOTA: u64 = 16 << 20;
+
+/// Fills a disk that is smaller than the quota. One record in `one_in` is then left.
+fn full_of_waste(len: usize, one_in: u64) -> (Rig, Records) {
+    let (mut rig, mut records) = (Rig::new(QUOTA), Records::new());
+    rig.store.disk_mut().set_capacity(Some(2 << 20));
+    let (mut passing, mut jotting) = (Vec::new(), None);
+    for number in 0.. {
+        if number % one_in == 0 {
+            records.insert(rig.store.put(&record(number, 100)).unwrap(), record(number, 100));
+        } else {
+            passing.push(rig.store.put(&record(number, len)).unwrap());
+        }
+        let key = *jotting.insert(rig.store.jot(jotting, &record(number, 8)).unwrap());
+        records.insert(key, record(number, 8));
+        if !rig.run(30) {
+            break;
+        }
+    }
+    assert!(rig.store.stats().failing);
+    passing.into_iter().for_each(|key| rig.store.remove(key));
+    (rig, records)
+}
+
+#[test]
+fn a_full_disk_recovers_though_every_file_has_something_live() {
+    for (len, one_in) in [(50_000, 2), (100, 20), (100, 3)] {
+        let (mut rig, mut records) = full_of_waste(len, one_in);
+        let photo = record(u64::MAX, 600_000);
+        records.insert(rig.store.put(&photo).unwrap(), photo);
+        rig.settle();
+        assert!(rig.survivors(1) == records, "with one in {one_in} left");
+    }
+}
+
+#[test]
+fn a_crash_at_any_step_of_that_loses_nothing() {
+    let (mut rig, mut records) = full_of_waste(100, 3);
+    let saved = rig.survivors(0);
+    // The rest were never durable, or have a later version that isn't.
+    let jotting = *records.iter().find(|(_, bytes)| bytes.len() == 8).unwrap().0;
+    records.retain(|key, bytes| saved.get(key) == Some(bytes));
+    rig.store.put(&record(u64::MAX, 600_000)).unwrap();
+    for seed in 0.. {
+        let Some(deadline_ms) = rig.store.deadline_ms() else { break };
+        rig.now_ms = rig.now_ms.max(deadline_ms);
+        let is_syncing = rig.store.drive(rig.now_ms);
+        let found = rig.survivors(seed);
+        assert!(
+            found.contains_key(&jotting) && records.iter().all(|(key, bytes)| found.get(key) == Some(bytes))
+        );
+        if is_syncing {
+            rig.store.disk_mut().begin_sync();
+            rig.finish_sync();
+        }
+        assert!(seed < 1_000);
+    }
+}
+
+#[test]
+fn a_record_that_does_not_fit_holds_up_nothing_once_it_is_removed() {
+    let mut rig = Rig::new(QUOTA);
+    rig.store.disk_mut().set_capacity(Some(100_000));
+    let [before, photo, after] = [100, 300_000, 100].map(|len| rig.store.put(&record(1, len)).unwrap());
+    assert!(!rig.run(20));
+    rig.store.remove(photo);
+    rig.settle();
+    assert!(rig.survivors(1).keys().eq(&[before, after]));
+}
+
+#[test]
+fn what_passes_through_a_read_only_store_does_not_pile_up() {
+    let mut rig = Rig::new(1 << 20);
+    let old = rig.store.put(b"removed while it fails").unwrap();
+    rig.settle();
+    rig.store.disk_mut().set_faults(Faults { writes: true, ..Faults::default() });
+    let waiting = rig.store.put(b"waits").unwrap();
+    rig.store.remove(old);
+    for number in 0..20_000 {
+        let key: Key = rig.store.put(&record(number, 200)).unwrap();
+        rig.run(1);
+        rig.store.remove(key);
+    }
+    assert!(rig.store.stats().unsynced_bytes < 16 << 10);
+    rig.store.disk_mut().set_faults(Faults::default());
+    rig.settle();
+    assert_eq!(rig.survivors(1), Records::from([(waiting, b"waits".to_vec())]));
+}
+
+#[test]
+fn a_sync_that_hangs_counts_as_failing_until_it_ends() {
+    let mut rig = Rig::new(QUOTA);
+    rig.store.put(b"waits").unwrap();
+    assert!(rig.store.drive(0));
+    rig.store.disk_mut().begin_sync();
+    assert!(!rig.store.drive(5_000) && !rig.store.stats().failing);
+    assert!(rig.run(2) && rig.store.stats().failing && rig.store.stats().hung);
+    rig.finish_sync();
+    assert!(!rig.store.stats().failing && rig.store.durable() == rig.store.mark());
+}
