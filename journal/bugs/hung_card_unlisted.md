@@ -7,7 +7,7 @@
 **Cause.** Both waits had no way to fail. The store counted as failing only once a sync had returned an error, and the modem's frames waited for a record of duty.
 A card that hangs also blocks plain writes, which ran on the node's loop, and blocks a start.
 
-**Fix.** A sync that has taken 10 s, and 1 s more for each megabyte, makes the store failing until it ends, with all that follows from that. The folder is changed on a thread of its own
+**Fix.** A sync that has taken 20 s, and 1 s more for each megabyte, makes the store failing until it ends, with all that follows from that. The folder is changed on a thread of its own
 (`daemon/data/writer.rs`): a change that takes over 100 ms is taken on trust, and the next sync answers for it. A start waits 10 s for the folder, and then runs without it until it answers.
 A record of duty that takes over 5 s counts as failed (`modems/driver/src/recorder.rs`).
 

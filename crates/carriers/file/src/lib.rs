@@ -184,6 +184,12 @@ impl Carrier for Files {
         }
     }
 
+    /// An operator is waiting, and must hear that it is not on disk.
+    fn pass(&mut self, arrival: Arrival) -> bool {
+        self.settle(Instant::ZERO, arrival, Verdict::Full);
+        true
+    }
+
     fn drive(&mut self, _now: Instant, _backlog: &mut dyn Backlog) {}
 
     fn poll_event(&mut self) -> Option<Event> {

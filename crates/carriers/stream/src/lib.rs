@@ -222,8 +222,14 @@ impl Streams {
 impl Carrier for Streams {
     fn settle(&mut self, _now: Instant, arrival: Arrival, verdict: Verdict) {
         for link in &mut self.links {
-            link.settle(arrival, verdict);
+            link.settle(arrival, Some(verdict));
         }
+    }
+
+    /// Answers go in order, so one that waited would stop the whole link.
+    fn pass(&mut self, arrival: Arrival) -> bool {
+        self.links.iter_mut().for_each(|link| link.settle(arrival, None));
+        true
     }
 
     fn drive(&mut self, now: Instant, backlog: &mut dyn Backlog) {

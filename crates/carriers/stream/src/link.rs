@@ -97,7 +97,7 @@ impl Link {
         self.due = self.session.as_ref().and(AT_ONCE);
     }
 
-    pub fn settle(&mut self, arrival: Arrival, verdict: Verdict) {
+    pub fn settle(&mut self, arrival: Arrival, verdict: Option<Verdict>) {
         if self.session.as_mut().is_some_and(|session| session.receiver.settle(arrival, verdict)) {
             self.due = AT_ONCE;
         }

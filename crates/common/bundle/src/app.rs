@@ -166,6 +166,8 @@ pub enum ToApp {
         id: BundleId,
         cause: Obstacle,
     },
+    /// The answer to `AskOutlook` about the node itself, while its disk fails and it passes only emergencies.
+    Failing,
 }
 
 /// Why a node can't save a message.

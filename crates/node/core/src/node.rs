@@ -174,6 +174,7 @@ impl<D: Disk> Node<D> {
                     }
                 }
             }
+            self.custody.pass_acks(now, |carrier, arrival| carriers[carrier.index()].pass(arrival));
             self.transit.send(context!(self, now), carriers);
             self.unfinished =
                 self.transit.listen(context!(self, now), &mut self.apps, &mut self.whereabouts, carriers);

@@ -3,6 +3,7 @@
 //! Only the node at a hop's near end speaks for it, and numbers what it says. A hop that nobody has spoken of
 //! is as the plan has it, so a calm region needs no words on the air.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
@@ -22,7 +23,7 @@ pub(crate) enum State {
     Survived,
     /// Up, and it is fiber, of which none is down any more. This one word goes ahead of the news of each link.
     Restored,
-    /// Up, but it has dropped repeatedly of late, or this end's disk is failing.
+    /// Up, but it has dropped repeatedly of late.
     Unstable,
     /// Up, to a bundle node that speaks no link state.
     Foreign,
@@ -30,6 +31,8 @@ pub(crate) enum State {
     Closed,
     /// Said of a hop from a port to itself, it means the whole port.
     Down,
+    /// Up, but this end's disk is failing, so it passes only emergencies.
+    Ailing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,17 +74,26 @@ pub(crate) struct Links {
     /// Every metered port that some fact names.
     records: FxHashMap<PortId, Record>,
     fragile_down: usize,
+    ailing: BTreeSet<(NodeId, Hop)>,
     /// By set of twins: the last time that one of their nodes went down or came back.
     losses: FxHashMap<usize, Loss>,
 }
 
 impl State {
     /// In the order of their numbers on the wire.
-    pub const ALL: [Self; 7] =
-        [Self::Up, Self::Survived, Self::Restored, Self::Unstable, Self::Foreign, Self::Closed, Self::Down];
+    pub const ALL: [Self; 8] = [
+        Self::Up,
+        Self::Survived,
+        Self::Restored,
+        Self::Unstable,
+        Self::Foreign,
+        Self::Closed,
+        Self::Down,
+        Self::Ailing,
+    ];
 
     pub fn is_up(self) -> bool {
-        self <= Self::Foreign
+        !matches!(self, Self::Closed | Self::Down)
     }
 
     /// Whether it is the positive word that fiber needs after a cut.
@@ -151,6 +163,8 @@ impl Links {
     pub fn set(&mut self, graph: &Graph, hop: Hop, fact: Fact) {
         let was_down = self.facts.insert(hop, fact).is_some_and(|old| old.state == State::Down);
         let is_down = fact.state == State::Down;
+        let end = (graph.port(hop.from).node, hop);
+        _ = if fact.state == State::Ailing { self.ailing.insert(end) } else { self.ailing.remove(&end) };
         if graph.layout(hop.from).is_fragile() {
             self.fragile_down = self.fragile_down + usize::from(is_down) - usize::from(was_down);
         }
@@ -194,6 +208,17 @@ impl Links {
             (Some(near), Some(far)) => near.is_up() && far.is_up(),
             _ => false,
         }
+    }
+
+    pub fn has_ailing(&self) -> bool {
+        !self.ailing.is_empty()
+    }
+
+    /// Whether a node says, on a link that is up, that its disk is failing.
+    pub fn is_ailing(&self, node: NodeId) -> bool {
+        let first = Hop { from: PortId(0), to: PortId(0) };
+        let mut said = self.ailing.range((node, first)..).take_while(|&&(speaker, _)| speaker == node);
+        said.any(|&(_, hop)| self.is_live(hop))
     }
 
     /// By node: whether unmetered links that are up join it to this one. News of those is always fresh.

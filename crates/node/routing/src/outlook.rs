@@ -69,10 +69,35 @@ impl Router {
         self.reaches(node) || self.step(now, text_for(node), Terms::Shortest).is_some()
     }
 
+    /// Whether another node's disk is failing, so that it takes nothing but emergencies and their receipts.
+    pub fn is_ailing(&self, node: NodeId) -> bool {
+        self.topology.is_ailing(node)
+    }
+
+    /// Whether a failing disk, the node's own or one on every way there, keeps texts from it.
+    pub fn is_barred(&mut self, now: Instant, node: NodeId) -> bool {
+        if !self.topology.links.has_ailing() {
+            return false;
+        }
+        self.absorb(now);
+        self.is_ailing(node)
+            || self.trees.get(now, &self.topology, text_for(node), Terms::Shortest).is_ailed(node)
+    }
+
+    /// Whether a node has a route, and would take a bundle. Only one that `needs_disk` must go round a failing one.
+    pub fn takes(&mut self, now: Instant, node: NodeId, needs_disk: bool) -> bool {
+        self.has_route(now, node) && !(needs_disk && self.is_ailing(node))
+    }
+
     /// The home, or else its first heir that has a route.
     pub fn keeper(&mut self, now: Instant, home: NodeId) -> Option<NodeId> {
+        self.keeper_for(now, home, false)
+    }
+
+    /// The home, or else its first heir that would take such a bundle.
+    pub fn keeper_for(&mut self, now: Instant, home: NodeId, needs_disk: bool) -> Option<NodeId> {
         let graph = self.topology.graph.clone();
-        graph.plan.heirs(home).iter().copied().find(|&node| self.has_route(now, node))
+        graph.plan.heirs(home).iter().copied().find(|&node| self.takes(now, node, needs_disk))
     }
 
     /// The expected wait, with backlogs and duty. `None` if no route can carry a bundle of that size.

@@ -82,6 +82,11 @@ impl Topology {
         self.reach.get_or_init(|| self.links.reach(&self.graph, self.me))
     }
 
+    /// Whether another node's disk is failing. Only over links that are up is that news fresh.
+    pub fn is_ailing(&self, node: NodeId) -> bool {
+        node != self.me && self.links.is_ailing(node) && self.reach()[node.index()]
+    }
+
     /// Whether what is held of a hop is fresh news of this node's island.
     pub fn is_near(&self, now: Instant, hop: Hop) -> bool {
         let [theirs, own] =

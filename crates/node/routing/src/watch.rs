@@ -89,7 +89,8 @@ impl Watch {
             };
             let state = match link.is_up && link.is_heard {
                 _ if link.is_foreign => State::Foreign,
-                true if self.is_ailing || now < link.unstable_until => State::Unstable,
+                true if self.is_ailing => State::Ailing,
+                true if now < link.unstable_until => State::Unstable,
                 true => word.filter(|_| layout.is_fragile()).unwrap_or(State::Up),
                 false if is_expected => State::Down,
                 false => State::Closed,

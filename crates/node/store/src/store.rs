@@ -33,7 +33,7 @@ const MIN_RETRY_MS: u64 = 50;
 const MAX_RETRY_MS: u64 = 5_000;
 
 /// A sync has hung once it has taken this long, and a millisecond for each of so many bytes, which the slowest card beats.
-const HUNG_AFTER_MS: u64 = 10_000;
+const HUNG_AFTER_MS: u64 = 20_000;
 const LEAST_BYTES_PER_MS: u64 = 1_000;
 
 /// While writes fail, the waste among what waits is dropped whenever that has grown by this share of a segment.

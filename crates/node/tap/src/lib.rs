@@ -111,7 +111,10 @@ impl<C: Carrier> Carrier for Tapped<'_, C> {
                         continue;
                     }
                 }
-                &(Event::Handed(ticket) | Event::Returned(ticket) | Event::Refused(ticket))
+                &(Event::Handed(ticket)
+                | Event::Passed(ticket)
+                | Event::Returned(ticket)
+                | Event::Refused(ticket))
                     if Express::owns(ticket) =>
                 {
                     // The node makes nothing of this ticket, but drives the carrier again.
@@ -142,6 +145,10 @@ impl<C: Carrier> Carrier for Tapped<'_, C> {
 
     fn settle(&mut self, now: Instant, arrival: Arrival, verdict: Verdict) {
         self.carrier.settle(now, arrival, verdict);
+    }
+
+    fn pass(&mut self, arrival: Arrival) -> bool {
+        self.carrier.pass(arrival)
     }
 
     fn deadline(&self) -> Option<Instant> {

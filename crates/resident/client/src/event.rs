@@ -163,4 +163,6 @@ pub enum Event {
         to_home: NodeId,
         outlook: Outlook,
     },
+    /// Its answer about itself, while it can save nothing.
+    GatewayFailing,
 }

@@ -486,6 +486,11 @@ export default {
     "Pwen aksè sa a koupe: mesaj yo rive sèlman jwenn moun ki sèvi avè l, lòt yo ap tann",
     "此接入点与外界中断：消息只能送达使用它的人，其余消息正在等待",
   ],
+  "This gateway can't save messages: it passes only emergencies, and the rest wait": [
+    "Este punto de acceso no puede guardar mensajes: solo transmite emergencias, y los demás esperan",
+    "Pwen aksè sa a pa ka sere mesaj: se ijans sèlman li voye, lòt yo ap tann",
+    "此接入点无法保存消息：只能转发紧急消息，其余消息正在等待",
+  ],
   "Radio only: texts take {span}": [
     "Solo por radio: los textos tardan {span}",
     "Radyo sèlman: mesaj yo pran {span}",

@@ -240,7 +240,7 @@ impl Host {
                     );
                     self.handed.push(id);
                 }
-                Event::Returned(ticket) | Event::Refused(ticket) => {
+                Event::Returned(ticket) | Event::Passed(ticket) | Event::Refused(ticket) => {
                     let (since, bundle) = self.queues.held.remove(&ticket).expect("a ticket that is held");
                     self.returned.push(bundle.envelope.id());
                     let wait = if matches!(event, Event::Refused(_)) { REFUSAL_WAIT } else { Duration::ZERO };

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use harbor_bundle::{Bundle, BundleId, Instant};
-use harbor_carrier::{Arrival, Event, Verdict};
+use harbor_carrier::{Arrival, Event, Ticket, Verdict};
 
 use super::sender::MOST_TRANSFERS;
 use super::writer::Writer;
@@ -43,11 +43,15 @@ pub enum ForSender {
 pub struct Mark {
     pub answered: u64,
     refused: Vec<u64>,
+    passed: Vec<u64>,
 }
 
 impl Mark {
-    pub fn refuses(&self, transfer: u64) -> bool {
-        self.refused.binary_search(&transfer).is_ok()
+    /// What to say of the bundle in a transfer that it answers. `None` if that was refused.
+    pub fn fate(&self, transfer: u64) -> Option<fn(Ticket) -> Event> {
+        let [is_refused, is_passed] =
+            [&self.refused, &self.passed].map(|it| it.binary_search(&transfer).is_ok());
+        (!is_refused).then_some(if is_passed { Event::Passed } else { Event::Handed })
     }
 }
 
@@ -55,6 +59,8 @@ impl Mark {
 enum Answer {
     Ack,
     Refuse(u8),
+    /// TCPCL has no word for it, so it is a refusal there.
+    Pass,
 }
 
 struct Unanswered {
@@ -193,8 +199,8 @@ impl Receiver {
                     segment.answer = Some(Answer::Refuse(RETRANSMIT));
                 }
             }
-            Payload::Mark { answered, refused } if refused.is_sorted() => {
-                return Ok(Some(ForSender::Mark(Mark { answered, refused })));
+            Payload::Mark { answered, refused, passed } if refused.is_sorted() && passed.is_sorted() => {
+                return Ok(Some(ForSender::Mark(Mark { answered, refused, passed })));
             }
             Payload::Remnants(list) if list.len() <= MOST_REMNANTS => {
                 return Ok(Some(ForSender::Remnants(list)));
@@ -220,24 +226,30 @@ impl Receiver {
         Ok(())
     }
 
-    /// False if the arrival belongs to another session.
-    pub fn settle(&mut self, arrival: Arrival, verdict: Verdict) -> bool {
+    /// With no verdict, the bundle is only in memory. False if the arrival belongs to another session.
+    pub fn settle(&mut self, arrival: Arrival, verdict: Option<Verdict>) -> bool {
         let place = arrival.0.checked_sub(self.front).and_then(|place| usize::try_from(place).ok());
         let Some(segment) = place.and_then(|place| self.unanswered.get_mut(place)) else { return false };
         segment.answer.get_or_insert(match verdict {
-            Verdict::Kept => Answer::Ack,
-            Verdict::Full => Answer::Refuse(NO_RESOURCES),
+            Some(Verdict::Kept) => Answer::Ack,
+            Some(Verdict::Full) => Answer::Refuse(NO_RESOURCES),
+            None => Answer::Pass,
         });
         true
     }
 
     pub fn answer(&mut self, now: Instant, remnants: &mut Remnants, writer: &mut Writer) {
-        let (mut refused, mut completed) = (Vec::new(), Vec::new());
+        let (mut refused, mut passed, mut completed) = (Vec::new(), Vec::new(), Vec::new());
         while let Some(segment) = self.unanswered.pop_front_if(|segment| segment.answer.is_some()) {
             let Unanswered { flags, transfer, length, .. } = segment;
-            if let Some(Answer::Refuse(reason)) = segment.answer {
+            let refusal = match segment.answer {
+                Some(Answer::Refuse(reason)) => Some((reason, &mut refused)),
+                Some(Answer::Pass) => Some((NO_RESOURCES, &mut passed)),
+                Some(Answer::Ack) | None => None,
+            };
+            if let Some((reason, list)) = refusal {
                 writer.message(Message::Refuse { reason, transfer });
-                refused.push(transfer);
+                list.push(transfer);
                 self.owes_remnants |= segment.completes.is_some();
             } else {
                 writer.message(Message::Ack { flags, transfer, length });
@@ -249,7 +261,8 @@ impl Receiver {
             self.owes_mark |= segment.earns_mark;
         }
         if std::mem::take(&mut self.owes_mark) && self.peer == Peer::Own {
-            let (mark, _) = writer.transfer(&Payload::Mark { answered: self.answered_transfers, refused });
+            let (mark, _) =
+                writer.transfer(&Payload::Mark { answered: self.answered_transfers, refused, passed });
             completed.into_iter().for_each(|id| remnants.note_mark(id, mark));
         }
         if std::mem::take(&mut self.owes_remnants)

@@ -176,8 +176,8 @@ impl Sender {
 
     pub fn handle_mark(&mut self, now: Instant, mark: Mark, outbox: &mut Outbox) {
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.transfer < mark.answered) {
-            let is_kept = !mark.refuses(flight.transfer);
-            self.land(now, flight, is_kept.then_some(Event::Handed), outbox);
+            let fate = mark.fate(flight.transfer);
+            self.land(now, flight, fate, outbox);
         }
     }
 

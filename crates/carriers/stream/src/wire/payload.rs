@@ -28,10 +28,11 @@ pub enum Payload {
     },
     Control(Bytes),
     /// The custody mark: the first `answered` transfers are settled, and every bundle among them is
-    /// on disk, unless this mark or an earlier one lists it as refused.
+    /// on disk, unless this mark or an earlier one lists it as refused, or as passed on from memory alone.
     Mark {
         answered: u64,
         refused: Vec<u64>,
+        passed: Vec<u64>,
     },
     /// A bundle, less the first `offset` sealed bytes, which came as pieces.
     Rest {

@@ -142,8 +142,10 @@ fn a_sealed_payload_shows_nothing_and_never_repeats_a_key_stream() {
 
 #[test]
 fn nonsense_under_a_right_tag_is_an_error_and_no_panic() {
-    let (key, mark) =
-        (Key::new([1; 32], [9; 16]), Payload::Mark { answered: 300, refused: (280..300).collect() });
+    let (key, mark) = (
+        Key::new([1; 32], [9; 16]),
+        Payload::Mark { answered: 300, refused: (280..290).collect(), passed: (290..300).collect() },
+    );
     let plain = plain(&mark);
     let refusals = mutants(&plain).filter(|body| open_as_sealed(&key, body) == Err(Fault::BadPayload));
     assert!(refusals.count() > 10_000);
@@ -195,7 +197,7 @@ fn a_bundle_is_laid_out_as_documented() {
     // Another library seals it here.
     let mut text = plain.concat();
     let tag = ChaCha20Poly1305::new(blake3::keyed_hash(&[1; 32], &[9; 16]).as_bytes().into())
-        .encrypt_inout_detached(nonce[..].try_into().unwrap(), &[4], (&mut text[..]).into())
+        .encrypt_inout_detached(nonce[..].try_into().unwrap(), &[5], (&mut text[..]).into())
         .unwrap();
-    assert_eq!(bytes, [&[4][..], &[9; 16], &nonce[4..], &text, &tag].concat());
+    assert_eq!(bytes, [&[5][..], &[9; 16], &nonce[4..], &text, &tag].concat());
 }

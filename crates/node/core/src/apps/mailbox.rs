@@ -48,7 +48,7 @@ impl Apps {
         if let [Claimant { at, .. }] = claimants[..]
             && stage == Stage::Open
             && at != cx.me
-            && cx.routes.has_route(cx.now, at)
+            && cx.routes.takes(cx.now, at, entry.needs_disk())
         {
             return cx.custody.send_on(key, Course::to(at, Stage::Forwarded));
         }
@@ -106,7 +106,7 @@ impl Apps {
                 self.offer(app, key, entry.lane);
             } else if at == cx.me
                 || cx.custody.offers().has_served(key, id)
-                || !cx.routes.has_route(cx.now, at)
+                || !cx.routes.takes(cx.now, at, entry.needs_disk())
             {
                 continue;
             } else if claimants.len() == 1 {
@@ -186,7 +186,7 @@ fn is_elsewhere<D>(cx: &Context<D>, entry: &Entry) -> bool {
 }
 
 fn keeper<D>(cx: &mut Context<D>, entry: &Entry) -> NodeId {
-    cx.routes.keeper(cx.now, entry.to.home).unwrap_or(cx.me)
+    cx.routes.keeper_for(cx.now, entry.to.home, entry.needs_disk()).unwrap_or(cx.me)
 }
 
 /// Terms end at round times on the clock, so that a duplicate, which begins its visit afresh, does not put them off.

@@ -132,6 +132,9 @@ impl Apps {
                 let outlook = addressing::outlook(cx, to);
                 self.tell(app, ToApp::Way { to, outlook });
             }
+            (ToNode::AskOutlook(node), Some(_)) if node == cx.me && cx.custody.store_stats().failing => {
+                self.tell(app, ToApp::Failing)
+            }
             (ToNode::AskOutlook(to_home), Some(_)) => {
                 let outlook = cx.routes.outlook(cx.now, to_home);
                 self.tell(app, ToApp::Outlook { to_home, outlook });

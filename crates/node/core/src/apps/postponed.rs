@@ -73,7 +73,7 @@ impl Need {
         let Self { sender, claim, bytes, to } = self;
         let room = match claim {
             Claim::Bulk if cx.directory.is_attended(to) => Claim::Text,
-            Claim::Relief if cx.directory.is_attended(to) => Claim::Emergency,
+            Claim::Relief | Claim::UrgentRelief if cx.directory.is_attended(to) => Claim::Emergency,
             _ => claim,
         };
         cx.custody.can_store(claim)

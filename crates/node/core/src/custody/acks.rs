@@ -2,6 +2,8 @@
 //!
 //! Nothing else says `Kept` to a node or `Saved` to an app for a bundle that is still needed.
 
+use std::time::Duration;
+
 use harbor_bundle::{BundleId, Instant};
 use harbor_carrier::{Arrival, Ticket};
 use harbor_routing::CarrierId;
@@ -12,6 +14,10 @@ use crate::apps::AppId;
 
 /// Bounds the memory of what waits for a slow disk. It is over half a second of a relay's work.
 const MAX_ACKS: usize = 1 << 17;
+const MAX_ACKS_WHILE_FAILING: usize = 1 << 12;
+
+/// The store's first few tries take less, so a glitch costs no second handover.
+const GLITCH: Duration = Duration::from_secs(1);
 
 pub enum Ack {
     ToNode(CarrierId, Arrival),
@@ -42,6 +48,22 @@ impl<D: Disk> Custody<D> {
 
     pub fn retain_acks(&mut self, keeps: impl Fn(&Ack) -> bool) {
         self.acks.retain(|(_, ack)| keeps(ack));
+    }
+
+    /// While the disk fails, offers each neighbour's bundle that waits for it to `pass`, which says whether its carrier
+    /// has done with it. Of the rest only the latest are worth an answer, and they must not crowd out emergencies.
+    pub fn pass_acks(&mut self, now: Instant, mut pass: impl FnMut(CarrierId, Arrival) -> bool) {
+        self.failing_since = self.store.stats().failing.then(|| self.failing_since.unwrap_or(now));
+        if self.failing_since.is_none_or(|since| now - since < GLITCH) {
+            return;
+        }
+        let mut surplus = self.acks.len().saturating_sub(MAX_ACKS_WHILE_FAILING);
+        self.acks.retain(|(_, ack)| {
+            let &Ack::ToNode(carrier, arrival) = ack else { return true };
+            let is_surplus = surplus > 0;
+            surplus -= usize::from(is_surplus);
+            !pass(carrier, arrival) && !is_surplus
+        });
     }
 
     /// True if the driver must start a sync.

@@ -252,6 +252,11 @@ impl Entry {
         self.lifetime.duration().saturating_sub(self.expires - now)
     }
 
+    /// False for emergencies, demoted ones too, and for their receipts, which pass a node whose disk is failing.
+    pub fn needs_disk(&self) -> bool {
+        !self.lane.is_urgent() && self.standing() != Standing::Demoted && self.role != Role::Note
+    }
+
     pub fn is_own(&self) -> bool {
         matches!(self.role, Role::OwnMessage | Role::OwnReceipt)
     }

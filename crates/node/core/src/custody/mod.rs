@@ -48,6 +48,7 @@ pub struct Custody<D> {
     /// In the order of their marks.
     acks: VecDeque<(Mark, Ack)>,
     store: Store<D>,
+    failing_since: Option<Instant>,
     pub index: Index,
     pub clock: Clock,
     timekeeper: Timekeeper,
@@ -103,6 +104,7 @@ impl<D: Disk> Custody<D> {
             offers: Offers::default(),
             acks: VecDeque::new(),
             store,
+            failing_since: None,
             index,
             clock,
             timekeeper,

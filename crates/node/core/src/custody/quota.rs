@@ -25,8 +25,9 @@ const PASSING_FILES_PERCENT: u64 = 62;
 /// Each of the last claims leaves the next at least this much: the longest call, and the record of a new caller.
 const LEAST_RESERVE_BYTES: u64 = 768;
 
-/// What a failing disk may leave waiting in memory: some thousands of emergency texts.
-const MAX_STRANDED_BYTES: u64 = 1 << 20;
+/// The store lets 64 MiB wait for a slow or failing disk. Other traffic stops a largest file short of the second of
+/// these, and further emergencies at that, so that each leaves the next some thousands.
+const MOST_UNSYNCED_BYTES: [u64; 2] = [48 << 20, 60 << 20];
 
 const OVERHEAD_BYTES: u64 = (record::header_bytes(true) + RECORD_OVERHEAD_BYTES) as u64;
 
@@ -38,6 +39,8 @@ pub enum Claim {
     /// It frees room: it is a receipt, or it can leave again at once. Without this reserve, two full
     /// nodes would wait on each other for ever.
     Relief,
+    /// The same for the receipt of an emergency, which also passes a failing disk.
+    UrgentRelief,
     /// An emergency that is demoted or repeated. However many of these one sender makes, they leave room for the next two.
     FurtherEmergency,
     Emergency,
@@ -128,10 +131,15 @@ impl Claim {
         match (kind, standing.lane(kind)) {
             (Kind::Emergency, Lane::Emergency) => Self::Emergency,
             (Kind::Emergency, _) => Self::FurtherEmergency,
-            (_, Lane::Emergency | Lane::UrgentReceipt | Lane::Receipt) => Self::Relief,
+            (_, Lane::Emergency | Lane::UrgentReceipt) => Self::UrgentRelief,
+            (_, Lane::Receipt) => Self::Relief,
             (_, Lane::Text) => Self::Text,
             (_, Lane::Bulk) => Self::Bulk,
         }
+    }
+
+    pub fn is_relief(self) -> bool {
+        matches!(self, Self::Relief | Self::UrgentRelief)
     }
 
     pub fn is_emergency(self) -> bool {
@@ -143,7 +151,7 @@ impl Claim {
         match self {
             Self::Bulk => 55,
             Self::Text => 75,
-            Self::Relief => 82,
+            Self::Relief | Self::UrgentRelief => 82,
             Self::FurtherEmergency => 98,
             Self::Emergency => 99,
             Self::FirstEmergency => 100,
@@ -155,7 +163,7 @@ impl Claim {
     fn reserve_bytes(self, quota_bytes: u64) -> u64 {
         let (permille, stronger_claims) = match self {
             Self::Bulk | Self::Text => (40, 3),
-            Self::Relief => (20, 3),
+            Self::Relief | Self::UrgentRelief => (20, 3),
             Self::FurtherEmergency => (10, 2),
             Self::Emergency => (5, 1),
             Self::FirstEmergency => (0, 0),
@@ -212,7 +220,7 @@ impl<D: Disk> Custody<D> {
 
     /// The same for an envelope that is sealed, and so can't be refused.
     pub fn may_submit(&self, sender: Sender, claim: Claim, to: Mailbox, more_bytes: u64) -> bool {
-        let holding = if claim == Claim::Relief { Holding::OwnReceipts } else { Holding::OwnMessages };
+        let holding = if claim.is_relief() { Holding::OwnReceipts } else { Holding::OwnMessages };
         // It may itself be larger than a share, and what little else they have here may stay for days.
         self.is_within_share(sender, claim, more_bytes)
             || self.held_by(sender) * 100 < self.quota_bytes * SHARE_PERCENT
@@ -232,11 +240,16 @@ impl<D: Disk> Custody<D> {
             || (held_bytes + more_bytes) * 100 <= self.quota_bytes * SHARE_PERCENT
     }
 
-    /// While the disk fails nothing is acknowledged, but emergencies still pass through memory.
+    /// While the disk fails nothing is acknowledged, but emergencies and their receipts still pass through memory.
     pub fn disk_allows(&self, claim: Claim) -> bool {
         let stats = self.store.stats();
-        let most_bytes = MAX_STRANDED_BYTES / if claim == Claim::FurtherEmergency { 2 } else { 1 };
-        !stats.failing || (claim.is_emergency() && stats.unsynced_bytes < most_bytes)
+        match claim {
+            Claim::Emergency | Claim::FirstEmergency => true,
+            Claim::UrgentRelief | Claim::FurtherEmergency => stats.unsynced_bytes < MOST_UNSYNCED_BYTES[1],
+            Claim::Bulk | Claim::Text | Claim::Relief => {
+                !stats.failing && stats.unsynced_bytes < MOST_UNSYNCED_BYTES[0]
+            }
+        }
     }
 
     fn percent_full_with(&self, sealed_bytes: u64) -> u64 {

@@ -7,6 +7,7 @@ use harbor_carrier::{Arrival, Event, Ticket, Verdict};
 use harbor_routing::{CarrierId, Hop};
 use harbor_store::Disk;
 
+use super::refusals::SHORTEST_REST;
 use super::{Handed, Transit};
 use crate::apps::Apps;
 use crate::context::Context;
@@ -25,6 +26,12 @@ impl Transit {
                 self.refusals.note(cx.now, key, &entry);
                 hop.filter(|_| entry.lane.is_urgent()).inspect(|&hop| cx.routes.handle_refusal(cx.now, hop));
                 cx.changes.mailboxes.insert(entry.to);
+            }
+            Event::Passed(_) => {
+                cx.tally.count("held_for_failing_neighbour");
+                cx.changes.mailboxes.extend(self.refusals.end(&entry).then_some(entry.to));
+                hop.inspect(|&hop| self.passed.note(cx, key, &entry, hop));
+                return cx.custody.rest(cx.now, key, SHORTEST_REST);
             }
             Event::Returned(_) => {}
             _ => {

@@ -42,9 +42,9 @@ impl Transit {
             let (handed, entry) = (self.handed.remove(&key), cx.custody.index.get(key));
             let Some(mut entry) = entry.filter(|entry| entry.place == Place::Queued) else { continue };
             let mut course = addressing::address(cx, &entry);
-            // The one rule for a target that has no route: the home, or else its first heir that has one.
-            if !cx.routes.has_route(cx.now, course.target)
-                && let Some(keeper) = cx.routes.keeper(cx.now, entry.to.home)
+            // The one rule for a target that can't take it: the home, or else its first heir that can.
+            if !cx.routes.takes(cx.now, course.target, entry.needs_disk())
+                && let Some(keeper) = cx.routes.keeper_for(cx.now, entry.to.home, entry.needs_disk())
             {
                 cx.tally.count("sent_to_heir");
                 course = Course { target: keeper, ..course };
@@ -83,6 +83,7 @@ impl Transit {
             return Err((until - now).max(SHORTEST_REST));
         }
         let (step, budget) = way.filter(|(step, _)| !step.is_blocked).ok_or(NO_ROUTE_REST)?;
+        self.passed.take_turn(cx, key, entry, step.hop)?;
         self.refusals.take_turn(now, key, entry)?;
         let (due, ticket) = (due(cx, entry, step), cx.custody.hand_out(key));
         cx.routes.enqueue(

@@ -2,11 +2,12 @@
 //!
 //! `forwarding` puts it in the router's queue for its next hop, and a carrier draws it from there through the
 //! `backlog`. At the next node it comes in through `arrivals`. `refusals` holds back what a neighbour has no room for,
-//! and `stuck` tells the operator of an emergency that can't leave.
+//! `passed` what a neighbour has only in memory, and `stuck` tells the operator of an emergency that can't leave.
 
 mod arrivals;
 mod backlog;
 mod forwarding;
+mod passed;
 mod refusals;
 mod stuck;
 
@@ -26,6 +27,7 @@ use crate::custody::Entry;
 use crate::whereabouts::Whereabouts;
 use backlog::CarrierBacklog;
 use forwarding::Handed;
+use passed::Passed;
 use refusals::Refusals;
 pub use stuck::Stuck;
 
@@ -45,6 +47,7 @@ pub struct Transit {
     reviewed_epoch: u64,
     was_cut_off: bool,
     refusals: Refusals,
+    passed: Passed,
     /// Messages from neighbours for the node's driver.
     pub datagrams: VecDeque<Bytes>,
 }
@@ -96,6 +99,7 @@ impl Transit {
 
     pub fn shrink(&mut self, now: Instant) {
         self.refusals.shrink(now);
+        self.passed.shrink(now);
         self.handed.retain(|_, handed| handed.pause.is_none_or(|(until, _)| now < until));
         self.handed.shrink_to(2 * self.handed.len());
         self.in_flight.shrink_to(2 * self.in_flight.len());
@@ -120,12 +124,14 @@ impl Transit {
             }
             Event::Handed(ticket)
             | Event::Relayed(ticket)
+            | Event::Passed(ticket)
             | Event::Returned(ticket)
             | Event::Refused(ticket) => self.end_handover(cx, ticket, &event),
             Event::Changed(contact, state) => {
                 let Some(hop) = hop_of(contact) else { return };
                 if state == ContactState::Down {
                     cx.tally.count("contacts_lost");
+                    self.passed.forget(hop);
                 }
                 if cx.routes.handle_contact(cx.now, hop, state) {
                     whereabouts.greet(cx, contact.peer);

@@ -10,7 +10,7 @@ use harbor_region::NodeId;
 use harbor_store::Key;
 use rustc_hash::FxHashMap;
 
-use crate::custody::{Entry, Role};
+use crate::custody::{Entry, Fingerprint, Role};
 
 /// Rests are counted in whole seconds.
 pub const SHORTEST_REST: Duration = Duration::from_secs(1);
@@ -36,7 +36,7 @@ struct Refusal {
     patience: Duration,
     next_try: Instant,
     /// The bundle that was refused last. They try in the order of their keys, as one may never fit.
-    last: Key,
+    last: (Key, Fingerprint),
     /// When that order starts again, if no later bundle has tried.
     next_round: Instant,
     /// The bundle whose turn it is. It may go again if it comes back untried.
@@ -57,8 +57,10 @@ impl Refusals {
         let [gap, patience] =
             [now - since, Duration::MAX].map(|it| back_off(it, entry.marks.left_by_link(), entry.lane));
         let (next_try, next_round) = (now + gap, now + 2 * gap + SHORTEST_REST);
-        self.0
-            .insert(destination, Refusal { since, patience, next_try, last: key, next_round, trying: None });
+        self.0.insert(
+            destination,
+            Refusal { since, patience, next_try, last: (key, entry.fingerprint), next_round, trying: None },
+        );
     }
 
     pub fn is_refused(&self, entry: &Entry) -> bool {
@@ -68,8 +70,9 @@ impl Refusals {
     /// Lets a bundle try for the rest, or else says how long it must wait.
     pub fn take_turn(&mut self, now: Instant, key: Key, entry: &Entry) -> Result<(), Duration> {
         let Some(refusal) = destination(entry).and_then(|it| self.0.get_mut(&it)) else { return Ok(()) };
-        let turn =
-            if key > refusal.last { refusal.next_try } else { refusal.next_try.max(refusal.next_round) };
+        // A newcomer that has the last one's key has not had its turn.
+        let is_later = key >= refusal.last.0 && (key, entry.fingerprint) != refusal.last;
+        let turn = if is_later { refusal.next_try } else { refusal.next_try.max(refusal.next_round) };
         if now < turn && refusal.trying != Some(key) {
             return Err((turn - now).max(SHORTEST_REST));
         }

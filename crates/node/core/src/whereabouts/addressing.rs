@@ -25,7 +25,7 @@ pub fn address<D: Disk>(cx: &mut Context<D>, entry: &Entry) -> Course {
     let stands_in = !cx.routes.reaches(entry.course.target)
         && cx.directory.claimants(entry.to).any(|claimant| cx.routes.reaches(claimant.at))
         && !cx.routes.has_route(cx.now, entry.course.target)
-        && cx.routes.keeper(cx.now, entry.to.home).is_none();
+        && cx.routes.keeper_for(cx.now, entry.to.home, entry.needs_disk()).is_none();
     if stands_in { Course::to(cx.me, entry.course.stage) } else { entry.course }
 }
 

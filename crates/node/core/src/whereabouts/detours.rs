@@ -1,7 +1,7 @@
 //! Spare copies for a recipient who is nearer than the node that their mail is bound for.
 //!
-//! Only a keeper may take mail off its way, and it may lie behind a link that opens once a day. So the node where the
-//! mail waits sends a spare to each resident who may own it, and reads the notes that wait there too.
+//! Only a keeper may take mail off its way, and it may lie behind a link that opens once a day, or a failing disk. So the node
+//! where the mail waits sends a spare to each resident who may own it, and reads the notes that wait there too.
 
 use harbor_bundle::{Bundle, Call, Lane, Route, Standing};
 use harbor_region::NodeId;
@@ -14,14 +14,11 @@ use crate::custody::{Course, Entry, Role, Stage};
 use crate::transit::journey;
 
 impl Whereabouts {
-    /// Looks for a detour, once, if this bundle's next hop is a window that is closed.
+    /// Looks for a detour, once, if this bundle's next hop is a window that is closed, or a failing disk bars its way.
     pub fn look_past_window<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) {
-        if !cx.routes.graph().has_windows() || entry.marks.has_detoured() {
-            return;
-        }
-        let journey = journey(cx, key, entry);
-        let step = cx.routes.route(cx.now, journey);
-        if step.is_none_or(|step| cx.routes.hindrance(step.hop) != Hindrance::Window) {
+        if entry.marks.has_detoured()
+            || !is_barred(cx, entry, entry.course.target) && !awaits_window(cx, key, entry)
+        {
             return;
         }
         let is_done = if entry.role == Role::Note {
@@ -33,11 +30,28 @@ impl Whereabouts {
     }
 }
 
+fn awaits_window<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
+    cx.routes.graph().has_windows() && {
+        let journey = journey(cx, key, entry);
+        cx.routes
+            .route(cx.now, journey)
+            .is_some_and(|step| cx.routes.hindrance(step.hop) == Hindrance::Window)
+    }
+}
+
+fn is_barred<D>(cx: &mut Context<D>, entry: &Entry, node: NodeId) -> bool {
+    entry.needs_disk() && cx.routes.is_barred(cx.now, node)
+}
+
+fn is_near<D>(cx: &mut Context<D>, entry: &Entry, node: NodeId) -> bool {
+    cx.routes.reaches(node) && !is_barred(cx, entry, node)
+}
+
 /// Sends a spare to each claimant whom IP reaches, if it doesn't reach the target, and to each whom the air reaches, if
 /// the target is behind a window. True if any went.
 pub fn send_spares<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
     let target = entry.course.target;
-    if entry.role == Role::Note || entry.course.stage == Stage::Copy || cx.routes.reaches(target) {
+    if entry.role == Role::Note || entry.course.stage == Stage::Copy || is_near(cx, entry, target) {
         return false;
     }
     let mut places: Vec<_> = cx.directory.claimants(entry.to).map(|claimant| claimant.at).collect();
@@ -47,7 +61,7 @@ pub fn send_spares<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> boo
             |target| cx.routes.route(cx.now, Journey { target, ..journey }).map(|step| step.has_window);
         let is_worth_air =
             entry.lane != Lane::Bulk && has_window(target) == Some(true) && has_window(at) == Some(false);
-        is_worth_air || cx.routes.reaches(at)
+        is_worth_air || is_near(cx, entry, at)
     });
     let bundle = (!places.is_empty()).then(|| cx.custody.bundle(cx.now, key)).flatten();
     // A call moves on to another desk by itself.

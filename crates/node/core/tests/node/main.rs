@@ -3,6 +3,7 @@
 
 mod clock;
 mod custody;
+mod failing_disks;
 mod full_stores;
 mod guards;
 mod mailboxes;

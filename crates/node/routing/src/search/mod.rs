@@ -27,6 +27,8 @@ const URGENT_TOLLS: [u64; 2] = [600_000_000, 20_000_000];
 const TOLLS: [u64; 2] = [1 << 40, 1 << 32];
 /// A hop that has just gone down. Mail for a node that is restarting gathers next to it.
 const BLOCKED: u64 = 1 << 48;
+/// Only urgent bundles get through a node whose disk is failing. For the rest, any way that works is better.
+const AILING: u64 = 1 << 47;
 /// Keeps the sum of all prices on a way under that, and under what doubtful fiber adds.
 const DEAREST: f64 = (1u64 << 40) as f64;
 
@@ -98,6 +100,7 @@ struct Label {
     is_blocked: bool,
     has_window: bool,
     counts_on_fiber: bool,
+    is_ailed: bool,
     /// What a neighbour says of the fiber that it has taken since its last metered hop.
     word: Option<State>,
 }
@@ -164,6 +167,11 @@ impl Tree {
         Some(Step { hop, is_blocked, wait, backlog, has_window, metered_hops, first_links })
     }
 
+    /// Whether even the best way there leads through a node whose disk is failing.
+    pub fn is_ailed(&self, target: NodeId) -> bool {
+        self.label(target).is_some_and(|label| label.is_ailed)
+    }
+
     fn label(&self, node: NodeId) -> Option<Label> {
         *self.labels.get(node.index())?
     }
@@ -192,7 +200,10 @@ impl<'a> Search<'a> {
         Self { view, class, labels, open, records, quotes, shared_s, entered, ceilings }
     }
 
-    fn leave(&mut self, node: NodeId, label: Label) {
+    fn leave(&mut self, node: NodeId, mut label: Label) {
+        if self.class.tier != Tier::Urgent && self.view.topology.is_ailing(node) {
+            (label.cost, label.is_ailed) = (label.cost + AILING, true);
+        }
         for &port in self.view.graph.ports_of(node) {
             let layout = self.view.graph.layout(port);
             match layout.spec.capacity {

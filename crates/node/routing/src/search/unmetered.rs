@@ -38,7 +38,10 @@ impl Search<'_> {
         if is_doubted || is_urgent && suspects.contains_key(&hop) {
             penalty += DOUBTFUL;
         }
-        if [hop, hop.reversed()].iter().any(|&hop| links.state(hop) == Some(State::Unstable)) {
+        if [hop, hop.reversed()]
+            .iter()
+            .any(|&hop| matches!(links.state(hop), Some(State::Unstable | State::Ailing)))
+        {
             penalty += UNSTABLE;
         }
         let mut span = (1e6 * self.sending_s(layout)) as i64;

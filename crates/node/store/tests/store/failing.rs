@@ -13,11 +13,12 @@ fn full_of_waste(len: usize, one_in: u64) -> (Rig, Records) {
     let (mut passing, mut jotting) = (Vec::new(), None);
     for number in 0.. {
         if number % one_in == 0 {
-            records.insert(rig.store.put(&record(number, 100)).unwrap(), record(number, 100));
+            records
+                .insert(rig.store.put(&record(number, 100)).expect("room in the quota"), record(number, 100));
         } else {
-            passing.push(rig.store.put(&record(number, len)).unwrap());
+            passing.push(rig.store.put(&record(number, len)).expect("room in the quota"));
         }
-        let key = *jotting.insert(rig.store.jot(jotting, &record(number, 8)).unwrap());
+        let key = *jotting.insert(rig.store.jot(jotting, &record(number, 8)).expect("room in the quota"));
         records.insert(key, record(number, 8));
         if !rig.run(30) {
             break;

@@ -110,6 +110,7 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Departed { to, last }) => self.handle_departed(to, last),
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
             (Phase::Attached(_), ToApp::Deliver(delivery)) => self.handle_delivery(now, &delivery)?,
+            (Phase::Attached(_), ToApp::Failing) => self.events.push(Event::GatewayFailing),
             (Phase::Attached(_), ToApp::Outlook { to_home, outlook }) => {
                 self.events.push(Event::Outlook { to_home, outlook });
                 self.link.outlook = Some((to_home, outlook));

@@ -31,6 +31,8 @@ const MOST_ESTIMATES: usize = 8;
 #[derive(Default)]
 pub struct Network {
     gateway: Option<NodeId>,
+    /// The gateway can save nothing.
+    is_failing: bool,
     /// The conversations that were opened last.
     watched: VecDeque<Watched>,
     outlooks: BTreeMap<NodeId, Outlook>,
@@ -53,7 +55,14 @@ impl Network {
         match *event {
             Event::Attached { node } => self.gateway = Some(node),
             Event::Detached => self.detach(),
-            Event::Outlook { to_home, outlook } => _ = self.outlooks.insert(to_home, outlook),
+            Event::Outlook { to_home, outlook } => {
+                self.is_failing &= self.gateway != Some(to_home);
+                self.outlooks.insert(to_home, outlook);
+            }
+            Event::GatewayFailing => {
+                self.is_failing = true;
+                self.outlooks.extend(self.gateway.map(|here| (here, Outlook::Fast)));
+            }
             _ => {}
         }
     }
@@ -76,7 +85,7 @@ impl Network {
     }
 
     pub fn detach(&mut self) {
-        self.gateway = None;
+        (self.gateway, self.is_failing) = (None, false);
         self.outlooks.clear();
         self.estimates.clear();
         self.watched.iter_mut().for_each(|watched| watched.answered_at = None);
@@ -108,6 +117,16 @@ impl Network {
     }
 
     pub fn connectivity(&self, region: &Region, home: NodeId) -> Connectivity {
+        match self.reach(region, home) {
+            Connectivity::CutOff { reached_percent } if self.is_failing => {
+                Connectivity::Failing { cut_off_percent: Some(reached_percent) }
+            }
+            _ if self.is_failing => Connectivity::Failing { cut_off_percent: None },
+            reach => reach,
+        }
+    }
+
+    fn reach(&self, region: &Region, home: NodeId) -> Connectivity {
         let (Some(here), Some(reaches_home)) = (self.gateway, self.reaches(&home)) else {
             return Connectivity::Unknown;
         };
@@ -157,8 +176,10 @@ impl Network {
         let outlooks: Vec<_> = homes.iter().filter_map(|home| self.outlooks.get(home).copied()).collect();
         let whole = summarise(&outlooks, has_windows);
         let is_cut_off = whole.phrases[0].template == CUT_OFF;
+        let whole = if self.is_failing { plain(Pace::NoPath, FAILING) } else { whole };
 
         let line = |&Watched { card, answered_at }: &Watched| match self.outlooks.get(&card.home) {
+            _ if self.is_failing => whole.clone(),
             Some(Outlook::NoPath)
                 if answered_at.is_some_and(|at| now - at < PROOF_LIFE)
                     && waits(Some(card.key)).text_s < GRACE_S =>
@@ -188,6 +209,8 @@ pub fn displaced() -> Reach {
 }
 
 const CUT_OFF: &str = "This gateway is cut off: messages reach only people who use it, and the rest wait";
+
+const FAILING: &str = "This gateway can't save messages: it passes only emergencies, and the rest wait";
 
 fn plain(pace: Pace, text: &str) -> Reach {
     Reach::new(pace, vec![Phrase::new(text, 0)])

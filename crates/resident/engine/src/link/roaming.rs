@@ -8,7 +8,7 @@ use harbor_bundle::Instant;
 
 /// A node that has just started, or whose link has blinked, reaches the others again within this.
 const SETTLING: Duration = Duration::from_secs(10);
-/// A gateway that was cut off is worth another look after this long.
+/// A gateway that was cut off or failing is worth another look after this long.
 const MEMORY: Duration = Duration::from_secs(600);
 
 /// What the gateway in use says of the region.
@@ -23,48 +23,70 @@ pub enum Connectivity {
     Connected {
         reaches_home: bool,
     },
+    /// It can save nothing, and passes only emergencies. The share is there if it is cut off too.
+    Failing {
+        cut_off_percent: Option<usize>,
+    },
+}
+
+/// How good a gateway is that is not all it should be. Emergencies come first, so reach counts before the disk.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Worth {
+    reached_percent: usize,
+    saves: bool,
+}
+
+impl Connectivity {
+    fn shortfall(self) -> Option<Worth> {
+        match self {
+            Self::CutOff { reached_percent } => Some(Worth { reached_percent, saves: true }),
+            Self::Failing { cut_off_percent } => {
+                Some(Worth { reached_percent: cut_off_percent.unwrap_or(100), saves: false })
+            }
+            Self::Unknown | Self::Connected { .. } => None,
+        }
+    }
 }
 
 #[derive(Default)]
 pub struct Roaming {
     connectivity: Connectivity,
-    /// When it became cut off.
+    /// When it became cut off, or failing.
     since: Instant,
-    /// By address: when it was last seen cut off, and what it reached then.
-    found: BTreeMap<String, (Instant, usize)>,
+    /// By address: when it was last seen so, and what it was worth then.
+    found: BTreeMap<String, (Instant, Worth)>,
 }
 
 impl Roaming {
     /// `address` is that of the gateway in use.
     pub fn observe(&mut self, now: Instant, address: Option<&str>, connectivity: Connectivity) {
-        if !matches!(self.connectivity, Connectivity::CutOff { .. }) {
+        if self.connectivity.shortfall().is_none() {
             self.since = now;
         }
         self.connectivity = connectivity;
         self.found.retain(|_, (at, _)| now - *at < MEMORY);
-        match (address, connectivity) {
-            (Some(address), Connectivity::CutOff { reached_percent }) => {
-                self.found.insert(address.to_owned(), (now, reached_percent));
-            }
-            (Some(address), Connectivity::Connected { .. }) => _ = self.found.remove(address),
+        match (address, connectivity.shortfall()) {
+            (Some(address), Some(worth)) => _ = self.found.insert(address.to_owned(), (now, worth)),
+            (Some(address), None) if connectivity != Connectivity::Unknown => _ = self.found.remove(address),
             _ => {}
         }
     }
 
     /// From when an attached app would rather be at this other address, if ever.
     pub fn prefers(&self, address: &str, is_home: bool) -> Option<Instant> {
-        match (self.connectivity, self.found.get(address)) {
-            (Connectivity::CutOff { reached_percent }, found) => {
-                // Of gateways that are all cut off alike, home is the best.
-                let is_better = |&(_, there): &(Instant, usize)| (there, is_home) > (reached_percent, false);
+        let found = self.found.get(address).map(|&(_, worth)| worth);
+        match (self.connectivity, self.connectivity.shortfall()) {
+            (_, Some(here)) => {
+                // Of gateways that all fall short alike, home is the best.
+                let is_better = |there: Worth| (there, is_home) > (here, false);
                 // Those that have not been tried go first.
                 let pause = if found.is_some() { 2 * SETTLING } else { SETTLING };
                 found.is_none_or(is_better).then_some(self.since + pause)
             }
             (Connectivity::Connected { reaches_home }, _) => {
-                (is_home && reaches_home).then_some(Instant::ZERO)
+                (is_home && reaches_home && found.is_none_or(|there| there.saves)).then_some(Instant::ZERO)
             }
-            (Connectivity::Unknown, found) => (is_home && found.is_none()).then_some(Instant::ZERO),
+            _ => (is_home && found.is_none()).then_some(Instant::ZERO),
         }
     }
 }

@@ -69,7 +69,11 @@ impl Store {
             Event::Contact(contact) => self.put_contact(contact, revisions.take()),
             // Alerts are in the client's own records.
             Event::Alert(_) => Ok(()),
-            Event::Attached { .. } | Event::Detached | Event::Displaced | Event::Outlook { .. } => Ok(()),
+            Event::Attached { .. }
+            | Event::Detached
+            | Event::Displaced
+            | Event::Outlook { .. }
+            | Event::GatewayFailing => Ok(()),
         }
     }
 

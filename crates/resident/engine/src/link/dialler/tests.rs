@@ -159,3 +159,18 @@ fn among_gateways_that_are_all_cut_off_the_app_settles_at_the_one_that_reaches_m
         assert_eq!(moves, [0, 1, 2, best]);
     }
 }
+
+#[test]
+fn a_home_that_can_save_nothing_is_left_and_only_now_and_then_tried_again() {
+    const FAILING: Connectivity = Connectivity::Failing { cut_off_percent: None };
+    let mut town = Town::new(2, &[(0, 0), (1, 1)]);
+    assert_eq!(town.choice_within(0.1), Some(0));
+    assert_eq!(town.choice_when(FAILING, 15), Some(1));
+    assert_eq!(town.choice_when(Connectivity::Connected { reaches_home: true }, 500), None);
+    assert_eq!(town.choice_when(Connectivity::Connected { reaches_home: true }, 200), Some(0));
+
+    // It still passes emergencies to the whole region, which a gateway that is cut off can't.
+    assert_eq!(town.choice_when(FAILING, 15), Some(1));
+    assert_eq!(town.choice_when(ALONE, 60), Some(0));
+    assert_eq!(town.choice_when(FAILING, 500), None);
+}

@@ -1,0 +1,153 @@
+//! A node whose disk is full, read-only or hung passes emergencies, and other mail goes round it.
+
+use harbor_bundle::app::{ToApp, ToNode};
+use harbor_bundle::{Envelope, Kind};
+use harbor_region::NodeId;
+use harbor_store::Faults;
+
+use crate::rig::{Rig, region};
+
+const SLOW: &str = "carrier = 'wifi'\nrate_bps = 256000\ndelay_ms = 5";
+
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Full,
+    ReadOnly,
+    Hung,
+}
+
+const FAULTS: [Fault; 3] = [Fault::Full, Fault::ReadOnly, Fault::Hung];
+
+impl Rig {
+    /// A newcomer's record is the write that meets the fault.
+    fn break_disk(&mut self, node: usize, fault: Fault) {
+        match fault {
+            Fault::Full => self.node(node).disk_mut().set_capacity(Some(0)),
+            Fault::ReadOnly => {
+                self.node(node).disk_mut().set_faults(Faults { writes: true, ..Faults::default() })
+            }
+            Fault::Hung => self.stall_disk(node),
+        }
+        self.resident(node);
+        self.run_s(25);
+        assert!(self.status(node).store.failing, "{fault:?}");
+    }
+
+    fn mend_disk(&mut self, node: usize) {
+        self.node(node).disk_mut().set_capacity(None);
+        self.node(node).disk_mut().set_faults(Faults::default());
+        self.free_disk(node);
+        self.run_s(15);
+        assert!(!self.status(node).store.failing);
+    }
+
+    fn call(&mut self, node: usize, to: usize) -> Envelope {
+        let caller = self.resident(node);
+        self.post(caller, to, Kind::Emergency)
+    }
+}
+
+#[test]
+fn any_number_of_emergencies_cross_a_failing_relay_and_are_seldom_sent_twice() {
+    for fault in FAULTS {
+        let mut rig = Rig::new(region(&[64; 4], &[(0, 1, SLOW), (1, 2, SLOW), (2, 3, SLOW)]));
+        let bob = rig.resident(3);
+        rig.break_disk(2, fault);
+        let calls = Vec::from_iter((0..200).map(|_| rig.call(0, bob)));
+        rig.run_s(2);
+        assert!(calls.iter().all(|call| rig.apps[bob].copies_of(call) > 0), "{fault:?}");
+        assert_eq!(rig.held(1), 200, "the node before still has custody");
+        let before = rig.tally(1, "held_for_failing_neighbour");
+        rig.run_s(600);
+        assert!(rig.tally(1, "held_for_failing_neighbour") - before < 200 * 20, "{fault:?}");
+
+        rig.mend_disk(2);
+        assert_eq!([rig.held(1), rig.held(2)], [0, 0], "{fault:?}");
+    }
+}
+
+#[test]
+fn a_photo_that_does_not_fit_the_disk_keeps_out_no_emergency_nor_its_receipt() {
+    let mut rig = Rig::line(&[64]);
+    let [ann, bob, cyd] = [(); 3].map(|()| rig.resident(0));
+    rig.detach(cyd);
+    rig.node(0).disk_mut().set_capacity(Some(1 << 20));
+    let photo = rig.seal(ann, cyd, Kind::Bulk, 2 << 20);
+    rig.submit(ann, &photo, None, false);
+    rig.run_s(5);
+    assert!(rig.status(0).store.failing);
+    let (call, repeated) = (rig.post(ann, bob, Kind::Emergency), rig.seal(ann, bob, Kind::Emergency, 100));
+    rig.submit(ann, &repeated, None, true);
+    rig.run_s(1);
+    assert_eq!([&call, &repeated].map(|it| rig.apps[bob].copies_of(it)), [1, 1]);
+    assert!(!rig.apps[ann].has_saved(&call));
+
+    rig.detach(ann);
+    let receipt = rig.post(bob, ann, Kind::UrgentReceipt);
+    rig.run_s(1);
+    rig.attach(ann, 0);
+    assert_eq!(rig.apps[ann].copies_of(&receipt), 1);
+}
+
+#[test]
+fn texts_go_round_a_failing_home_and_emergencies_still_reach_it() {
+    for fault in FAULTS {
+        let mut rig = Rig::line(&[64; 2]);
+        let (moved, stayed, bob) = (rig.resident(0), rig.resident(0), rig.resident(1));
+        rig.break_disk(0, fault);
+        rig.attach(moved, 1);
+        let (text, waiting) = (rig.post(bob, moved, Kind::Normal), rig.post(bob, stayed, Kind::Normal));
+        let call = rig.post(bob, stayed, Kind::Emergency);
+        rig.run_s(2);
+        assert_eq!(
+            (rig.apps[moved].copies_of(&text), rig.apps[stayed].copies_of(&call)),
+            (1, 1),
+            "{fault:?}"
+        );
+        rig.mend_disk(0);
+        assert!(rig.apps[stayed].copies_of(&waiting) > 0, "{fault:?}");
+    }
+}
+
+#[test]
+fn a_text_waits_at_home_for_one_who_was_last_at_a_failing_shelter() {
+    for fault in FAULTS {
+        let mut rig = Rig::line(&[64; 2]);
+        let (ann, bob) = (rig.resident(0), rig.resident(0));
+        rig.attach(ann, 1);
+        rig.detach(ann);
+        rig.break_disk(1, fault);
+        let text = rig.post(bob, ann, Kind::Normal);
+        rig.run_s(60);
+        rig.attach(ann, 0);
+        rig.run_s(1);
+        assert_eq!(rig.apps[ann].copies_of(&text), 1, "{fault:?}");
+    }
+}
+
+#[test]
+fn a_text_reaches_a_neighbour_whose_home_is_behind_a_failing_relay() {
+    let mut rig = Rig::line(&[64; 3]);
+    let (ann, bob) = (rig.resident(2), rig.resident(0));
+    rig.attach(ann, 0);
+    rig.break_disk(1, Fault::ReadOnly);
+    let text = rig.post(bob, ann, Kind::Normal);
+    rig.run_s(2);
+    assert_eq!(rig.apps[ann].copies_of(&text), 1);
+}
+
+#[test]
+fn an_app_is_told_for_as_long_as_its_gateway_can_save_nothing() {
+    let mut rig = Rig::line(&[64]);
+    let ann = rig.resident(0);
+    let is_told = |rig: &mut Rig| {
+        rig.say(ann, ToNode::AskOutlook(NodeId(0)));
+        rig.run_ms(10);
+        rig.apps[ann].heard.last() == Some(&ToApp::Failing)
+    };
+    assert!(!is_told(&mut rig));
+    rig.break_disk(0, Fault::Hung);
+    assert!(is_told(&mut rig));
+    rig.mend_disk(0);
+    assert!(!is_told(&mut rig));
+}
