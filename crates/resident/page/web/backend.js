@@ -86,8 +86,8 @@ export function ask(name, fields) {
  * @param {string} contact
  * @param {Content} content
  */
-export function send(contact, content) {
-  return ask("send", { contact, label: newLabel(), content });
+export function send(contact, content, label = newLabel()) {
+  return ask("send", { contact, label, content });
 }
 
 /** A command that is repeated after a lost connection keeps its label, and so is carried out once. */

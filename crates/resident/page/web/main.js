@@ -12,8 +12,9 @@ import { showSettings } from "./dialogs/settings.js";
 import { byId, coalesced, setText } from "./dom.js";
 import { loadMemos, memo } from "./memos.js";
 import { tellLost, tellNews } from "./news.js";
+import { fromTab, keepInTab } from "./tab.js";
 import { refreshChat, showReach } from "./views/chat.js";
-import { isSending } from "./views/composer.js";
+import { isSending, resumeSends } from "./views/composer.js";
 import { refreshList } from "./views/list.js";
 import { showTips } from "./views/tips.js";
 import { complain } from "./views/toast.js";
@@ -24,14 +25,17 @@ import { sentence, when } from "./words.js";
 const REFRESH_MS = 60_000;
 /** A gateway has usually saved a text by then. Drawing it as waiting would only hold that up, and flicker. */
 const SAVING_MS = 200;
+const EARLY_PRESS = "early press";
 
 /** @type {string | null | undefined} Whose memos are loaded. A restore brings others. */
 let loadedFor;
 /** @type {string?} */
 let triedLanguageAt = null;
 let isConnected = false;
-/** @type {(() => unknown) | undefined} */
-let earlyPress;
+/** @type {Map<string, () => unknown>} */
+const actions = new Map();
+/** The id of a button. It outlasts the reload with which an update takes over. */
+let earlyPress = fromTab(EARLY_PRESS, "");
 
 const show = coalesced(async () => {
   if (!isConnected) return;
@@ -39,6 +43,7 @@ const show = coalesced(async () => {
   if (loadedFor !== key) {
     await loadMemos();
     loadedFor = key;
+    resumeSends();
     await setLanguage(memo("language"));
   }
   const { me, gateway, network, turned_away } = status();
@@ -64,8 +69,10 @@ const show = coalesced(async () => {
   refreshList();
   refreshEmergency();
   tellNews();
-  earlyPress?.();
-  earlyPress = undefined;
+  if (earlyPress) {
+    actions.get(earlyPress)?.();
+    keepInTab(EARLY_PRESS, (earlyPress = ""));
+  }
 });
 
 function showTrouble() {
@@ -94,7 +101,8 @@ function showLost(why = LOST) {
  * @param {() => unknown} act
  */
 function onPress(id, act) {
-  byId(id).onclick = () => (loadedFor === undefined ? (earlyPress = act) : act());
+  actions.set(id, act);
+  byId(id).onclick = () => (loadedFor === undefined ? keepInTab(EARLY_PRESS, (earlyPress = id)) : act());
 }
 
 onPress("show-card", showMyCard);

@@ -1,11 +1,12 @@
 // Where the resident writes. Each conversation keeps its own draft.
 
-import { send } from "../backend.js";
+import { newLabel, send } from "../backend.js";
 import { showAttach } from "../dialogs/attach.js";
 import { byId } from "../dom.js";
 import { pickFiles } from "../files.js";
 import { t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
+import { fromTab, keepInTab } from "../tab.js";
 import { LONGEST_EMERGENCY_BYTES, LONGEST_TEXT_BYTES } from "../types.js";
 import { bytesIn, sentence } from "../words.js";
 
@@ -19,11 +20,57 @@ const isTouch = matchMedia("(pointer: coarse)");
 const COMPOSING = 229;
 /** @type {Conversation} */
 let to;
-let unansweredSends = 0;
+
+/** @typedef {{key: string, text: string, label: number}} Sending */
+
+const [UNANSWERED, GIVEN_BACK] = ["unanswered sends", "send given back"];
+const NO_SENDING = { key: "", text: "", label: 0 };
+/** @type {Sending[]} They have left their drafts, so the tab keeps them until the app has them. */
+let unanswered = [];
+/** @type {Sending[]} What the page had left so before it was reloaded. */
+const interrupted = fromTab(UNANSWERED, []);
 
 /** The app has yet to say that it has stored a text. */
 export function isSending() {
-  return unansweredSends > 0;
+  return unanswered.length > 0;
+}
+
+/** Call once the memos are loaded. A text that the app did get has the same label, and so goes once. */
+export function resumeSends() {
+  interrupted.splice(0).forEach(handOver);
+  const { key, text, label } = fromTab(GIVEN_BACK, NO_SENDING);
+  // An empty text is refused, unless the app has had its label.
+  if (key)
+    send(key, { text: "" }, label).then(
+      () => takeFromDraft(key, text),
+      () => {},
+    );
+}
+
+/**
+ * @param {string} key
+ * @param {string} text It was given back, and proves to have been sent
+ */
+function takeFromDraft(key, text) {
+  keepInTab(GIVEN_BACK, null);
+  setMemo(`draft ${key}`, memo(`draft ${key}`).replace(text, "").trim());
+  if (to) write(memo(`draft ${to.key}`));
+}
+
+/** @param {Sending} sending */
+async function handOver(sending) {
+  const { key, text, label } = sending;
+  keepInTab(UNANSWERED, (unanswered = [...unanswered, sending]));
+  try {
+    await send(key, { text }, label);
+  } catch (error) {
+    problem.textContent = `${t("Not sent")}. ${sentence(error)}`;
+    setMemo(`draft ${key}`, [text, memo(`draft ${key}`)].filter(Boolean).join("\n"));
+    // If the app was lost before it answered, it may have the text all the same.
+    keepInTab(GIVEN_BACK, sending);
+    if (to) write(memo(`draft ${to.key}`));
+  }
+  keepInTab(UNANSWERED, (unanswered = unanswered.filter((it) => it !== sending)));
 }
 
 /**
@@ -57,26 +104,23 @@ function takeFiles(event, files) {
   if (!form.hidden && !byId("attach").hidden) showAttach(to, [...files]);
 }
 
-form.onsubmit = async (/** @type {Event} */ event) => {
+form.onsubmit = (/** @type {Event} */ event) => {
   event.preventDefault();
   const [{ key }, text] = [to, draft.value.trim()];
   if (!text) return;
   const longest = to.party === "dispatch" || to.party === "caller" ? LONGEST_EMERGENCY_BYTES : LONGEST_TEXT_BYTES;
   problem.textContent = bytesIn(text) > longest ? t("This is too long for one message. Send it in parts.") : "";
   if (problem.textContent) return;
-  const sending = send(key, { text });
-  unansweredSends++;
+  const last = fromTab(GIVEN_BACK, NO_SENDING);
+  keepInTab(GIVEN_BACK, null);
+  handOver({ key, text, label: last.key === key && last.text === text ? last.label : newLabel() });
   write("");
   draft.focus();
-  try {
-    await sending.finally(() => unansweredSends--);
-  } catch (error) {
-    problem.textContent = `${t("Not sent")}. ${sentence(error)}`;
-    setMemo(`draft ${key}`, [text, memo(`draft ${key}`)].filter(Boolean).join("\n"));
-    write(memo(`draft ${to.key}`));
-  }
 };
-draft.oninput = () => write(draft.value);
+draft.oninput = () => {
+  keepInTab(GIVEN_BACK, null);
+  write(draft.value);
+};
 draft.onkeydown = (/** @type {KeyboardEvent} */ event) => {
   if (event.key !== "Enter" || event.shiftKey || event.isComposing || event.keyCode === COMPOSING || isTouch.matches)
     return;
