@@ -49,9 +49,15 @@ pub fn read_qr(width: usize, pixels: &[u8]) -> Result<String, Problem> {
         return Err(Problem::invalid("the picture is too large, or is not made of whole rows"));
     }
     let brightness = |x, y| pixels[y * width + x];
-    let mut picture = rqrr::PreparedImage::prepare_from_greyscale(width, pixels.len() / width, brightness);
-    let text = picture.detect_grids().iter().find_map(|grid| grid.decode().ok());
-    text.map(|(_, text)| text).ok_or_else(|| Problem::invalid("no QR code can be read in this picture"))
+    // The decoder panics at some shapes. On a phone, where that can't be caught, this engine has no other job.
+    let text = std::panic::catch_unwind(|| {
+        let mut picture =
+            rqrr::PreparedImage::prepare_from_greyscale(width, pixels.len() / width, brightness);
+        picture.detect_grids().iter().find_map(|grid| grid.decode().ok())
+    });
+    let (_, text) =
+        text.ok().flatten().ok_or_else(|| Problem::invalid("no QR code can be read in this picture"))?;
+    Ok(text)
 }
 
 #[cfg(test)]
@@ -130,6 +136,18 @@ mod tests {
             text[at] = if rng.random() { rng.random() } else { rng.random_range('0'..='Z') };
             assert!(parse(&String::from_iter(text)).ok().is_none_or(|(_, parsed)| parsed == card()));
         }
+    }
+
+    #[test]
+    fn corner_squares_that_make_no_code_are_no_code() {
+        let (width, mut pixels) = (52, vec![255; 52 * 99]);
+        for (left, top, module) in [(20, 43, 2), (8, 47, 2), (26, 60, 2), (18, 63, 1)] {
+            for (x, y) in (0..7 * module).flat_map(|x| (0..7 * module).map(move |y| (x, y))) {
+                let ring = usize::abs_diff(x / module, 3).max(usize::abs_diff(y / module, 3));
+                pixels[(top + y) * width + left + x] = if ring == 2 { 255 } else { 0 };
+            }
+        }
+        assert!(read_qr(width, &pixels).is_err());
     }
 
     #[test]

@@ -12,13 +12,16 @@ const PHOTO_SIDES = [1000, 2000, 500];
 const FRAME_SIDE = 800;
 const FRAME_PAUSE_MS = 150;
 
+/** A phone has its own. */
+export const decoder = { read: (/** @type {{width: number, pixels: string}} */ picture) => ask("read_qr", picture) };
+
 /**
  * @param {ImageBitmapSource} picture
  * @param {number} side
  */
 async function read(picture, side) {
   const { width, pixels } = await brightness(picture, side);
-  return ask("read_qr", { width, pixels: await encode(pixels) });
+  return decoder.read({ width, pixels: await encode(pixels) });
 }
 
 /** @param {Blob} photo */

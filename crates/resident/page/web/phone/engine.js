@@ -54,7 +54,11 @@ function start(isReadOnly = false) {
   worker.onerror = ({ message }) => obey(message ? { stop: "broken", detail: message } : { stop: "unreachable" });
   const receiver = worker;
   started.then(() => receiver.postMessage({ isWalkUp, isReadOnly }));
-  (compiled ??= compile()).then((module) => receiver.postMessage({ module }));
+  compiledEngine().then((module) => receiver.postMessage({ module }));
+}
+
+export function compiledEngine() {
+  return (compiled ??= compile());
 }
 
 /** The engine comes while the worker's own scripts do. If this fails the worker tries, and can say why. */
@@ -105,6 +109,12 @@ addEventListener("online", () => post({ moved: true }));
 document.addEventListener("visibilitychange", () => document.hidden || post({ moved: true }));
 // A page that is kept for the back button would hold the store.
 addEventListener("pagehide", end);
+// So would one that the phone freezes, which can't give way to a newer tab. A walk-up tab holds nothing.
+document.addEventListener("freeze", () => {
+  if (isWalkUp || !worker) return;
+  end();
+  document.addEventListener("resume", () => start(), { once: true });
+});
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 /** The worker loads meanwhile, but an update goes before it runs, as its downloads would hold that up. */

@@ -13,9 +13,15 @@ const TAKEOVER_MS = 3000;
  */
 export async function install() {
   const { serviceWorker } = navigator;
-  const registration = await serviceWorker.register(script("service"), { scope: SITE, updateViaCache: "none" });
+  const register = () => serviceWorker.register(script("service"), { scope: SITE, updateViaCache: "none" });
+  // Registering again would wait for a look at the site, which may hang.
+  const stored = await serviceWorker.getRegistration(SITE);
+  const registration = stored?.active ? stored : await register();
   const first = !registration.active && (registration.installing ?? registration.waiting);
-  if (!first) return void registration.update().catch(() => {});
+  if (!first)
+    return void register()
+      .then((it) => it.update())
+      .catch(() => {});
   return new Promise((resolve, reject) => {
     serviceWorker.onmessage = ({ data }) => resolve(data.altered);
     first.onstatechange = () => {

@@ -3,6 +3,7 @@
 import "./engine.js";
 import "../main.js";
 import "./last-list.js";
+import "./scanning.js";
 
 import { openAudio } from "../ringer.js";
 import { isWalkUp } from "./way.js";

@@ -13,6 +13,8 @@ export type Start = {
   isWalkUp: boolean;
   // The last worker found that the browser takes no write at all.
   isReadOnly: boolean;
+  // It has no store and no region, and only reads pictures.
+  isScratch?: boolean;
 };
 
 export type Stop = "elsewhere" | "erased" | "unsupported" | "no_webassembly" | "unreachable" | "broken";

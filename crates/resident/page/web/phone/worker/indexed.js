@@ -150,7 +150,7 @@ function filesIn(volume) {
  * A browser that blocks storage can still call for help, as in a private tab. All is lost with the page.
  * @returns {Promise<import("./main.js").Disk>}
  */
-async function openFleeting() {
+export async function openFleeting() {
   const files = await filesIn(new Volume());
   return { ...files, isFleeting: true, commit: async () => {}, topUp: () => true, left: () => 0, spend: () => false };
 }

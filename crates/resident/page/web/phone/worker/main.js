@@ -2,7 +2,7 @@
 
 import init, { Phone, supply_model } from "../built/engine.js";
 import { Halt } from "./halt.js";
-import { openIndexed } from "./indexed.js";
+import { openFleeting, openIndexed } from "./indexed.js";
 import { openOpfs } from "./opfs.js";
 
 /** @import {Start, ToPage, ToWorker} from "../messages.js" */
@@ -61,11 +61,11 @@ async function loadModel() {
 }
 
 /** @param {Start} start */
-async function run({ isWalkUp, isReadOnly }) {
+async function run({ isWalkUp, isReadOnly, isScratch }) {
   if (typeof WebAssembly === "undefined") throw new Halt({ stop: "no_webassembly" });
   const [disk, plan, names] = await Promise.all([
-    isWalkUp ? openIndexed(isReadOnly, halt) : openOpfs(),
-    download("region.plan").catch(unreachable),
+    isScratch ? openFleeting() : isWalkUp ? openIndexed(isReadOnly, halt) : openOpfs(),
+    isScratch ? undefined : download("region.plan").catch(unreachable),
     isWalkUp ? undefined : download("names.json").catch(unreachable),
     compiled
       .then((module) => init({ module_or_path: module ?? new URL("phone/built/engine_bg.wasm", SITE) }))
@@ -89,8 +89,10 @@ async function run({ isWalkUp, isReadOnly }) {
     isWalkUp,
   );
   held.push({ ready: true, isFleeting: Boolean(disk.isFleeting) });
-  phone.introduce(plan, isWalkUp ? location.origin : undefined, new TextDecoder().decode(names));
-  setTimeout(loadModel, MODEL_DELAY_MS);
+  if (plan) {
+    phone.introduce(plan, isWalkUp ? location.origin : undefined, new TextDecoder().decode(names));
+    setTimeout(loadModel, MODEL_DELAY_MS);
+  }
 
   for (;;) {
     for (const input of inputs.splice(0)) {
