@@ -77,12 +77,19 @@ pub struct Whereabouts {
     pub key: ResidentKey,
     pub home: NodeId,
     pub at: NodeId,
-    /// Unix milliseconds on the app's clock. Of two notes, the later one holds.
+    /// Unix milliseconds on the app's clock, plus a number of [`Self::ERA_MS`]. Of two notes, the higher one holds.
     pub stamp_ms: u64,
     pub signature: Signature,
 }
 
 impl Whereabouts {
+    /// A device that takes an identity over adds this to its stamps, which is more than any clock is wrong by.
+    pub const ERA_MS: u64 = 1 << 44;
+
+    pub fn era_of(stamp_ms: u64) -> u64 {
+        stamp_ms / Self::ERA_MS
+    }
+
     pub fn sign(key: &SigningKey, home: NodeId, at: NodeId, stamp_ms: u64) -> Self {
         let signature = Signature::sign(key, &Self::statement(home, at, stamp_ms));
         Self { key: ResidentKey::of(key), home, at, stamp_ms, signature }

@@ -133,8 +133,8 @@ pub enum ToApp {
     Resubmit,
     /// The node has closed the slot, as the same key has attached to it on another.
     Displaced,
-    /// The node knows a note of this resident that beats the one in their `Attach`. Either another
-    /// device has the identity, or this one has gone back in time. The slot stays open.
+    /// The node knows another note of this resident than the one in their `Attach`. Before `Attached`, it knew it
+    /// already, and the app may have signed it itself. Afterwards it is a later one, and `Detached` follows.
     LaterNote(Box<Whereabouts>),
     /// There is no `wait` if no route can carry it.
     Estimate {
@@ -168,6 +168,10 @@ pub enum ToApp {
     },
     /// The answer to `AskOutlook` about the node itself, while its disk fails and it passes only emergencies.
     Failing,
+    /// As `LaterNote`, for a note that came by radio, and so without its signature.
+    WordOfNote {
+        stamp_ms: u64,
+    },
 }
 
 /// Why a node can't save a message.

@@ -158,6 +158,8 @@ pub enum Event {
     Detached,
     /// Another device has attached with this identity. See [`crate::Client::is_displaced`].
     Displaced,
+    /// Another device had the identity while this one was away. This one has it again, and goes on as after a restore.
+    Returned,
     /// The node's answer to [`crate::Client::ask_outlook`], which `send` asks too.
     Outlook {
         to_home: NodeId,

@@ -30,7 +30,9 @@ const RECALL_REST: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Sessions {
-    challenged: BTreeMap<AppId, Challenge>,
+    /// Each with its number.
+    challenged: BTreeMap<AppId, (Challenge, u64)>,
+    challenges: u64,
     attached: BTreeMap<AppId, Session>,
     /// The store's count of corrupt records when senders were last recalled, and when they next may be.
     recalled: (u64, Instant),
@@ -40,6 +42,8 @@ pub struct Session {
     pub resident: Sender,
     pub mailbox: Mailbox,
     pub since: Instant,
+    /// The number of the challenge that it met.
+    challenge: u64,
     /// The node that they have just left.
     pub came_from: Option<NodeId>,
     /// Bundles from before `since` that the app has submitted again.
@@ -71,7 +75,8 @@ impl Apps {
             self.turn_away(cx, oldest, "too_many_apps");
         }
         let challenge = Challenge { node: cx.me, nonce: self.rng.random() };
-        self.sessions.challenged.insert(app, challenge);
+        self.sessions.challenges += 1;
+        self.sessions.challenged.insert(app, (challenge, self.sessions.challenges));
         self.tell(app, ToApp::Challenge(challenge));
     }
 
@@ -82,22 +87,31 @@ impl Apps {
         app: AppId,
         attach: &Attach,
     ) {
-        if !self.sessions.challenged.remove(&app).is_some_and(|challenge| challenge.is_met_by(attach)) {
-            return self.turn_away(cx, app, "bad_attach_proof");
-        }
+        let met = self.sessions.challenged.remove(&app).filter(|(challenge, _)| challenge.is_met_by(attach));
+        let Some((_, challenge)) = met else { return self.turn_away(cx, app, "bad_attach_proof") };
         if self.sessions.len() >= MAX_SESSIONS {
             return self.turn_away(cx, app, "too_many_apps");
         }
         let resident = Sender::of(&attach.key);
         if let Some(earlier) = cx.directory.get(resident).and_then(|known| known.app) {
+            // A device that gave up on a stalled link has dialled again, and the first proof has only now come.
+            if self.sessions.attached.get(&earlier).is_some_and(|session| session.challenge > challenge) {
+                return self.turn_away(cx, app, "late_attach");
+            }
             self.detach(cx.directory, earlier);
             self.tell(earlier, ToApp::Displaced);
+        }
+        let own = attach.note.map(|note| (note.at, note.stamp_ms));
+        let known = cx.directory.get(resident).and_then(|known| known.note.as_ref());
+        if known.map(|note| (note.at, note.stamp_ms)) != own {
+            self.tell_of_note(cx.directory, app, resident);
         }
         let has_just_moved = whereabouts.welcome(cx, app, attach);
         let session = Session {
             resident,
             mailbox: attach.key.mailbox(attach.home),
             since: cx.now,
+            challenge,
             came_from: has_just_moved.then(|| attach.previous.unwrap_or(attach.home)),
             resubmitted: FxHashSet::default(),
             leaves: Leaves::default(),
@@ -105,20 +119,23 @@ impl Apps {
         };
         self.sessions.attached.insert(app, session);
         self.tell(app, ToApp::Attached);
-        self.tell_of_later_note(cx, app, attach.note.map(|note| note.stamp_ms));
     }
 
     /// Its resident has attached to another node.
     pub fn supersede<D>(&mut self, cx: &mut Context<D>, app: AppId) {
-        self.tell_of_later_note(cx, app, None);
+        if let Some(resident) = self.sessions.resident(app) {
+            self.tell_of_note(cx.directory, app, resident);
+        }
         self.dismiss(cx.directory, app);
     }
 
-    /// Either another device has the identity, or this one has gone back in time.
-    fn tell_of_later_note<D>(&mut self, cx: &Context<D>, app: AppId, own_stamp_ms: Option<u64>) {
-        let known = self.sessions.resident(app).and_then(|id| cx.directory.get(id)?.signed());
-        if let Some(&note) = known.filter(|note| note.at != cx.me && Some(note.stamp_ms) >= own_stamp_ms) {
-            self.tell(app, ToApp::LaterNote(Box::new(note)));
+    /// Only the app can tell whether it signed that note itself, or another copy of it did.
+    fn tell_of_note(&mut self, directory: &Directory, app: AppId, resident: Sender) {
+        let resident = directory.get(resident);
+        if let Some(&signed) = resident.and_then(|resident| resident.signed()) {
+            self.tell(app, ToApp::LaterNote(Box::new(signed)));
+        } else if let Some(note) = resident.and_then(|resident| resident.note.as_ref()) {
+            self.tell(app, ToApp::WordOfNote { stamp_ms: note.stamp_ms });
         }
     }
 

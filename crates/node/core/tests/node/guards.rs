@@ -66,7 +66,27 @@ fn a_second_device_displaces_the_first_and_an_older_note_is_shown_the_later() {
     assert_eq!(rig.apps[first].heard.last(), Some(&ToApp::Displaced));
     rig.attach(second, 1);
     rig.attach(first, 0);
-    assert!(matches!(rig.apps[first].heard.last(), Some(ToApp::LaterNote(note)) if note.at == NodeId(1)));
+    let heard = &rig.apps[first].heard[..];
+    assert!(matches!(heard, [.., ToApp::LaterNote(note), ToApp::Attached] if note.at == NodeId(1)));
+}
+
+#[test]
+fn a_proof_that_comes_late_on_an_abandoned_link_displaces_nobody() {
+    let mut rig = Rig::line(&[64]);
+    let (stalled, again, ann) = (rig.resident(0), rig.resident(0), rig.resident(0));
+    rig.apps[again].signing = rig.apps[stalled].signing.clone();
+    rig.apps[stalled].manner = Manner::Silent;
+    rig.attach(stalled, 0);
+    let it = &rig.apps[stalled];
+    let Some(ToApp::Challenge(challenge)) = it.heard.last() else { panic!("no challenge") };
+    let proof = challenge.prove(&it.signing, it.home);
+    let late = Attach { key: it.key(), home: it.home, proof, note: None, previous: None };
+    rig.attach(again, 0);
+    rig.say(stalled, ToNode::Attach(Box::new(late)));
+    rig.post(ann, again, Kind::Emergency);
+    rig.run_s(1);
+    assert!(!rig.apps[again].heard.contains(&ToApp::Displaced));
+    assert_eq!(rig.apps[again].deliveries().len(), 1);
 }
 
 #[test]

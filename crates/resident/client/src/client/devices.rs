@@ -1,11 +1,38 @@
 //! One identity on two devices. A node gives each message to only one of them, so the device that came
 //! first steps back, and stays away until its resident asks for the identity again.
+//!
+//! At one node, the node says which came first. Otherwise a device learns of another by a note of whereabouts that it
+//! didn't sign. No clock decides between them: a device that takes over signs its notes in a new era.
 
 use harbor_bundle::{Instant, Whereabouts};
 
 use super::Client;
-use crate::clock::TOLERANCE;
 use crate::{Error, Event, Storage};
+
+const ERA_MS: u64 = Whereabouts::ERA_MS;
+/// A node's word is not believed past this, or a false one could use up all eras.
+const MOST_ERAS_BY_WORD: u64 = 64;
+
+/// What has passed between this run of the app and other copies of it.
+#[derive(Default)]
+pub struct Rivalry {
+    /// The stamp of our last note before the latest proof. No higher one is ours, but that proof's own.
+    earlier_ms: u64,
+    /// The latest proof was the first since a restore, or since the identity was taken back.
+    is_taking_over: bool,
+    /// So was one of this run, and a note that comes late is probably of the device before us. It holds once.
+    has_claim: bool,
+    /// We have outbid a late note to see whether its device is still in use.
+    has_tested: bool,
+    /// The least stamp for the next proof.
+    outbid_ms: Option<u64>,
+}
+
+impl Rivalry {
+    pub fn is_outbidding(&self) -> bool {
+        self.outbid_ms.is_some()
+    }
+}
 
 impl<S: Storage> Client<S> {
     /// While this holds, the client attaches nowhere. It lasts through restarts.
@@ -27,22 +54,73 @@ impl<S: Storage> Client<S> {
         self.events.push(Event::Displaced);
     }
 
-    /// The network holds a note that this copy of the identity never signed. One from our time here is a live
-    /// device's. Any other is from a forgotten life or a wrong clock, and would divert our mail for good.
-    pub(super) fn handle_later_note(&mut self, now: Instant, attached: Instant, note: &Whereabouts) {
-        let our_ms = self.profile.note.as_ref().map_or(0, |ours| ours.stamp_ms);
-        let is_later = note.stamp_ms >= our_ms && self.profile.note.as_deref() != Some(note);
-        if !(is_later && note.key == self.card().key && note.is_authentic()) {
-            return;
+    fn own_stamp_ms(&self) -> u64 {
+        self.profile.note.as_ref().map_or(0, |note| note.stamp_ms)
+    }
+
+    /// Call once for each proof. `None` if the last note still holds.
+    pub(super) fn stamp_for_new_note(&mut self, now: Instant, has_moved: bool) -> Option<u64> {
+        let (last_ms, is_taking_over) = (self.own_stamp_ms(), self.profile.note_is_doubtful);
+        let wall_ms = (now.max(self.wall(now)).as_micros() / 1000).min(ERA_MS / 2);
+        let rivalry = &mut self.link.rivalry;
+        (rivalry.earlier_ms, rivalry.is_taking_over) = (last_ms, is_taking_over);
+        if is_taking_over {
+            (rivalry.has_claim, rivalry.has_tested) = (true, false);
+        } else if !has_moved || rivalry.is_outbidding() {
+            return rivalry.outbid_ms.take();
         }
-        let wall = self.wall(now);
-        let signed = Instant::from_micros(note.stamp_ms.saturating_mul(1000));
-        let is_live = signed + (now - attached) > wall && signed <= wall + TOLERANCE;
-        if is_live || self.link.outbid_ms.is_some() {
-            return self.step_back();
-        }
-        self.profile.note_is_doubtful = true;
+        let era = Whereabouts::era_of(last_ms) + u64::from(is_taking_over);
+        let least_ms = rivalry.outbid_ms.take().unwrap_or(last_ms.saturating_add(1));
+        Some(era.saturating_mul(ERA_MS).saturating_add(wall_ms).max(least_ms))
+    }
+
+    pub(super) fn handle_note(&mut self, now: Instant, note: &Whereabouts) -> Result<(), Error> {
+        let is_another = note.key == self.card().key && self.profile.note.as_deref() != Some(note);
+        if is_another && note.is_authentic() { self.meet_rival(now, note.stamp_ms, true) } else { Ok(()) }
+    }
+
+    pub(super) fn handle_word_of_note(&mut self, now: Instant, stamp_ms: u64) -> Result<(), Error> {
+        let own_ms = self.own_stamp_ms();
+        let is_likely = Whereabouts::era_of(stamp_ms) <= Whereabouts::era_of(own_ms) + MOST_ERAS_BY_WORD;
+        if is_likely && stamp_ms != own_ms { self.meet_rival(now, stamp_ms, false) } else { Ok(()) }
+    }
+
+    /// Another copy of the app may have signed a note with this stamp.
+    fn meet_rival(&mut self, now: Instant, their_ms: u64, is_signed: bool) -> Result<(), Error> {
+        let (own_ms, is_attached) = (self.own_stamp_ms(), self.link.is_attached());
+        let (own_era, their_era) = (Whereabouts::era_of(own_ms), Whereabouts::era_of(their_ms));
+        // A test adds exactly one era, by which the other device knows it.
+        let test_ms = their_ms.saturating_add(ERA_MS);
+        let above_ms = their_ms.max(own_ms).saturating_add(ERA_MS + 1);
+        let rivalry = &mut self.link.rivalry;
+        let (outbid_ms, has_missed) = if !is_attached {
+            // The node knew it before we came, so we are the later device.
+            if (their_ms <= rivalry.earlier_ms && their_ms != own_ms) || their_era < own_era {
+                return Ok(());
+            }
+            (above_ms, !rivalry.is_taking_over)
+        } else if their_ms < own_ms {
+            return Ok(());
+        } else if their_ms == own_ms.saturating_add(ERA_MS) {
+            (above_ms, true)
+        } else if std::mem::take(&mut rivalry.has_claim) {
+            (above_ms, false)
+        } else if rivalry.has_tested || (is_signed && their_era > own_era) {
+            self.step_back();
+            return Ok(());
+        } else {
+            // It may be days old, of a lost phone or a forgotten life. A device that is in use will outbid us again.
+            rivalry.has_tested = true;
+            (test_ms, true)
+        };
+        rivalry.outbid_ms = Some(outbid_ms);
         self.handle_link_opened();
-        self.link.outbid_ms = Some(note.stamp_ms);
+        if has_missed {
+            self.events.push(Event::Returned);
+            self.start_afresh(now)?;
+            self.profile.note_is_doubtful = false;
+            self.records.put_profile(&self.profile);
+        }
+        Ok(())
     }
 }

@@ -7,6 +7,7 @@ use harbor_bundle::app::{Attach, Challenge, Delivery, Outlook, Submit, ToApp, To
 use harbor_bundle::{BundleId, Envelope, Instant, Mailbox, Whereabouts};
 use harbor_region::NodeId;
 
+use super::devices::Rivalry;
 use super::trains::Waiting;
 use super::{Client, Outputs};
 use crate::{Error, Event, Storage};
@@ -25,8 +26,7 @@ pub struct Link {
     pub repeated: BTreeSet<BundleId>,
     /// The node's latest word on any home.
     pub outlook: Option<(NodeId, Outlook)>,
-    /// The stamp of a forgotten note that we have had to beat on this link.
-    pub outbid_ms: Option<u64>,
+    pub rivalry: Rivalry,
     /// Mail that can't be read until a phone has the text model. The node keeps it meanwhile.
     pub unread: Vec<Delivery>,
     pub waiting: BTreeMap<Mailbox, Waiting>,
@@ -77,7 +77,7 @@ impl<S: Storage> Client<S> {
         if self.link.is_attached() {
             self.events.push(Event::Detached);
         }
-        (self.link.phase, self.link.outlook, self.link.outbid_ms) = (Phase::Closed, None, None);
+        (self.link.phase, self.link.outlook) = (Phase::Closed, None);
         self.link.unread.clear();
         self.link.waiting.clear();
         self.packets = Outputs::new();
@@ -88,6 +88,8 @@ impl<S: Storage> Client<S> {
         match (self.link.phase, packet) {
             (Phase::Greeting, ToApp::Challenge(challenge)) => self.prove(now, challenge),
             (Phase::Proving(node), ToApp::Attached) => self.resume(now, node)?,
+            // It ends the attachment that a later note had ended already.
+            (Phase::Greeting, ToApp::Detached) if self.link.rivalry.is_outbidding() => {}
             (Phase::Greeting | Phase::Proving(_) | Phase::Attached(_), ToApp::Detached) => {
                 self.handle_link_closed();
                 self.link.phase = Phase::Resting(now + REATTACH_PAUSE);
@@ -118,7 +120,12 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Way { to, outlook }) => self.handle_way(now, to, outlook)?,
             (Phase::Attached(_), ToApp::Bulletin(bulletin)) => self.handle_bulletin(now, bulletin),
             (Phase::Attached(_), ToApp::Displaced) => self.step_back(),
-            (Phase::Attached(since), ToApp::LaterNote(note)) => self.handle_later_note(now, since, &note),
+            (Phase::Proving(_) | Phase::Attached(_), ToApp::LaterNote(note)) => {
+                self.handle_note(now, &note)?
+            }
+            (Phase::Proving(_) | Phase::Attached(_), ToApp::WordOfNote { stamp_ms }) => {
+                self.handle_word_of_note(now, stamp_ms)?
+            }
             _ => {}
         }
         Ok(())
@@ -137,9 +144,7 @@ impl<S: Storage> Client<S> {
     fn prove(&mut self, now: Instant, challenge: Challenge) {
         let card = self.card();
         let last = self.away_at().unwrap_or(card.home);
-        if challenge.node != last || self.profile.note_is_doubtful {
-            let last_ms = self.profile.note.as_ref().map(|note| note.stamp_ms).max(self.link.outbid_ms);
-            let stamp_ms = self.fresh_stamp_ms(now, last_ms.unwrap_or(0));
+        if let Some(stamp_ms) = self.stamp_for_new_note(now, challenge.node != last) {
             let note = Whereabouts::sign(&self.identity.signing, card.home, challenge.node, stamp_ms);
             self.profile.note = Some(Box::new(note));
             self.profile.note_is_doubtful = false;

@@ -1,5 +1,6 @@
 //! One identity on two devices.
 
+use harbor_bundle::Whereabouts;
 use harbor_bundle::app::ToApp;
 use harbor_client::Event;
 use harbor_region::NodeId;
@@ -34,24 +35,107 @@ fn a_displaced_device_stays_away_until_its_resident_writes_and_then_misses_nothi
     );
 }
 
-#[test]
-fn a_note_that_another_device_signs_meanwhile_displaces_and_a_false_or_older_one_does_not() {
-    let note_after = |wait_s| {
-        let mut other = World::strangers(2);
-        other.wait(secs(wait_s));
-        [A, B].map(|who| {
-            other.move_to(who, Some(NodeId(7)));
-            other.attaches.last().and_then(|attach| attach.note).unwrap()
-        })
-    };
-    let ([older, _], [later, anothers]) = (note_after(10), note_after(500));
-    let altered = harbor_bundle::Whereabouts { at: NodeId(9), ..later };
-    let mut world = World::strangers(1);
-    world.wait(secs(100));
-    world.move_to(A, Some(NodeId(8)));
-    world.wait(secs(500));
-    for (note, displaces) in [(older, false), (anothers, false), (altered, false), (later, true)] {
-        world.tell(A, ToApp::LaterNote(Box::new(note)));
-        assert_eq!(world.apps[A].is_displaced(), displaces);
+/// Ana's phone at node 8, and another world in which her spare has been restored at node 7.
+fn phone_and_spare(spare_wrong_s: i64) -> (World, World) {
+    let (mut phone, mut spare) = (World::on_devices(0), World::on_devices(spare_wrong_s));
+    let backup = phone.backup(A);
+    phone.wait(secs(100));
+    phone.move_to(A, Some(NodeId(8)));
+    spare.wait(secs(110));
+    spare.at[A] = Some(NodeId(7));
+    spare.restore(A, backup, true);
+    (phone, spare)
+}
+
+fn note(world: &World) -> Whereabouts {
+    world.attaches.iter().rev().find(|it| it.key == world.card(A).key).and_then(|it| it.note).unwrap()
+}
+
+/// As a node does when a later note reaches it, with its signature or by radio.
+fn supersede(world: &mut World, note: Whereabouts, is_signed: bool) {
+    let word = ToApp::WordOfNote { stamp_ms: note.stamp_ms };
+    world.tell(A, if is_signed { ToApp::LaterNote(Box::new(note)) } else { word });
+    world.tell(A, ToApp::Detached);
+    world.pump(A);
+}
+
+/// Whichever has the lower note hears of the other's, until one steps back.
+fn contend(a: &mut World, b: &mut World, is_signed: bool) {
+    for _ in 0..5 {
+        if a.apps[A].is_displaced() || b.apps[A].is_displaced() {
+            return;
+        }
+        let (low, high) = if note(a).stamp_ms < note(b).stamp_ms { (&mut *a, &*b) } else { (&mut *b, &*a) };
+        supersede(low, note(high), is_signed);
     }
+    panic!("neither steps back");
+}
+
+#[test]
+fn the_first_device_steps_back_whatever_the_clock_of_the_second_says() {
+    for (wrong_s, is_signed) in
+        [-86_400_000, -40, 0, 86_400].into_iter().flat_map(|s| [(s, true), (s, false)])
+    {
+        let (mut phone, mut spare) = phone_and_spare(wrong_s);
+        assert!(note(&spare).stamp_ms > note(&phone).stamp_ms);
+        contend(&mut phone, &mut spare, is_signed);
+        assert!(phone.apps[A].is_displaced() && !spare.apps[A].is_displaced());
+    }
+}
+
+#[test]
+fn a_false_or_older_note_displaces_nobody() {
+    let (mut phone, mut spare) = phone_and_spare(0);
+    spare.restore(B, spare.backup(B), true);
+    let anothers = spare.attaches.last().and_then(|attach| attach.note).unwrap();
+    let (own, altered) = (note(&phone), Whereabouts { at: NodeId(9), ..note(&spare) });
+    let older = Whereabouts::sign(&ed25519_dalek::SigningKey::from_bytes(&secret(A)), HOME, NodeId(9), 1);
+    assert_eq!(older.key, own.key);
+    for note in [older, anothers, altered] {
+        phone.tell(A, ToApp::LaterNote(Box::new(note)));
+    }
+    phone.tell(A, ToApp::WordOfNote { stamp_ms: u64::MAX });
+    phone.pump(A);
+    assert!(!phone.apps[A].is_displaced() && note(&phone) == own);
+}
+
+#[test]
+fn word_of_a_device_that_is_gone_is_outbid() {
+    let (mut phone, spare) = phone_and_spare(86_400);
+    supersede(&mut phone, note(&spare), false);
+    assert!(!phone.apps[A].is_displaced() && note(&phone).stamp_ms > note(&spare).stamp_ms);
+    let id = phone.send(A, B, "still here");
+    phone.calm(2);
+    assert!(phone.is_delivered(A, id));
+}
+
+#[test]
+fn a_device_that_was_closed_while_another_was_used_catches_up_at_once() {
+    let mut world = World::friends();
+    let (phone, backup) = (world.backup(A), world.backup(A));
+    world.restore(A, backup, true);
+    let laptops = note(&world);
+    world.send(A, B, "from the laptop");
+    world.calm(2);
+    world.send(B, A, "to the laptop");
+    world.calm(2);
+
+    world.at[A] = None;
+    world.restore(A, phone, false);
+    world.at[A] = Some(HOME);
+    world.apps[A].handle_link_opened();
+    world.step(A).into_iter().for_each(|challenge| world.tell(A, challenge));
+    let attached = world.step(A);
+    world.tell(A, ToApp::LaterNote(Box::new(laptops)));
+    attached.into_iter().for_each(|stale| world.tell(A, stale));
+    world.pump(A);
+    assert!(world.history(A).contains(&Event::Returned) && note(&world).stamp_ms > laptops.stamp_ms);
+    let id = world.send(B, A, "to the phone");
+    world.wait(secs(1));
+    (0..6).for_each(|_| world.flush());
+    assert!(world.is_delivered(B, id));
+}
+
+fn secret(who: usize) -> [u8; 32] {
+    blake3::hash(&(who as u64).to_le_bytes()).into()
 }

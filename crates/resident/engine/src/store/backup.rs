@@ -10,10 +10,13 @@ use chacha20poly1305::aead::AeadInOut;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use rusqlite::{Connection, MAIN_DB, params_from_iter};
 
-use super::Store;
+use super::{Revisions, Store};
 use crate::api::{LARGEST_BACKUP_BYTES, Problem};
 
 const MARK: &[u8] = b"HARBORBK\x01";
+/// A copy that takes over skips at least this many revisions, and a random number more, so that it gives none that a
+/// script has seen from another copy.
+const LEAST_LEAP: i64 = 1 << 24;
 const SALT_BYTES: usize = 16;
 const SHORTEST_PASSPHRASE_CHARS: usize = 8;
 /// The second of RFC 9106's recommended settings: 64 MiB, three passes, four lanes.
@@ -66,15 +69,30 @@ impl Store {
         self.replace_with(backup, true)
     }
 
-    /// Another device has had the identity until now, and may have filled any gap.
+    /// Another copy of the app has had the identity until now.
     pub fn take_over(&self) -> rusqlite::Result<()> {
+        let leap = LEAST_LEAP + i64::from(u32::from_le_bytes(crate::random())) * 16;
         self.revise(|revisions| {
-            self.run("UPDATE profile SET restored_at_ms = ?, is_moved_out = 0", [self.now_ms.get()])?;
-            self.run("UPDATE contact SET restored_at_ms = ?", [self.now_ms.get()])?;
-            let sql = "UPDATE message SET state = 'elsewhere', revision = ? WHERE id = ?";
-            let gaps = self.rows("SELECT id FROM message WHERE state = 'pending'", [], |row| row.get(0))?;
-            gaps.into_iter().try_for_each(|id: i64| self.run(sql, (revisions.take(), id)))
+            revisions.0 += leap;
+            self.run("UPDATE profile SET first_revision = ?", [revisions.0])?;
+            self.note_other_device(revisions)
         })
+    }
+
+    /// The revision to go on from, for a reader who has seen `revision`. One that this store has not reached is
+    /// another copy's, so all that has changed since the take-over is new to them.
+    pub fn known_revision(&self, revision: i64) -> rusqlite::Result<i64> {
+        let sql = "SELECT iif(?1 > revision, first_revision, ?1) FROM profile";
+        Ok(self.value(sql, [revision])?.unwrap_or(revision))
+    }
+
+    /// It may have filled any gap.
+    pub(super) fn note_other_device(&self, revisions: &mut Revisions) -> rusqlite::Result<()> {
+        self.run("UPDATE profile SET restored_at_ms = ?, is_moved_out = 0", [self.now_ms.get()])?;
+        self.run("UPDATE contact SET restored_at_ms = ?", [self.now_ms.get()])?;
+        let sql = "UPDATE message SET state = 'elsewhere', revision = ? WHERE id = ?";
+        let gaps = self.rows("SELECT id FROM message WHERE state = 'pending'", [], |row| row.get(0))?;
+        gaps.into_iter().try_for_each(|id: i64| self.run(sql, (revisions.take(), id)))
     }
 
     /// Only rows are copied, so a backup can bring no schema of its own. A copy always knows that it is one.

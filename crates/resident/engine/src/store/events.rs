@@ -65,6 +65,7 @@ impl Store {
             Event::Restored { contact } => put(contact, Place::Notice, State::Restored).map(drop),
             Event::Identified { stand_in, key } => self.identify(stand_in, key, revisions),
             Event::Aliased { .. } => Ok(()),
+            Event::Returned => self.note_other_device(revisions),
             Event::Call(event) => self.record_call(event, revisions),
             Event::Contact(contact) => self.put_contact(contact, revisions.take()),
             // Alerts are in the client's own records.

@@ -42,7 +42,10 @@ impl Store {
 
     pub fn changes(&self, key: Option<ResidentKey>, after: i64) -> rusqlite::Result<Vec<Message>> {
         let clause = "revision > ?1 AND (?2 IS NULL OR +contact = ?2) ORDER BY revision LIMIT ?3";
-        self.messages_where(clause, (after, key.map(|key| hex::encode(key.0)), PAGE_ROWS as i64))
+        self.messages_where(
+            clause,
+            (self.known_revision(after)?, key.map(|key| hex::encode(key.0)), PAGE_ROWS as i64),
+        )
     }
 
     pub fn message(&self, id: i64) -> rusqlite::Result<Option<Message>> {

@@ -9,3 +9,6 @@ CREATE TRIGGER label_cleared AFTER DELETE ON message WHEN old.label IS NOT NULL
 
 -- It has a row while free pages may hold what was erased. Overwriting them then fills it for a moment.
 CREATE TABLE unwiped (zeros BLOB) STRICT;
+
+-- Where the revisions began when this copy last took over from another.
+ALTER TABLE profile ADD first_revision INTEGER NOT NULL DEFAULT 0;
