@@ -8,20 +8,22 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, ToApp};
-use harbor_bundle::{Bundle, Call, Instant, Lane, MOST_DISPATCHERS, Mailbox, Route, Standing};
-use harbor_region::NodeId;
+use harbor_bundle::{Bundle, Call, Instant, Lane, MOST_DISPATCHERS, Mailbox, ResidentKey, Route, Standing};
+use harbor_region::{Desk, NodeId};
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashMap;
 
 use super::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::{Entry, Fingerprint, Place, Role};
+use crate::custody::{Entry, Fingerprint, Place, Role, Sender};
 
 /// For comparing the ways to desks.
 const TYPICAL_CALL_BYTES: u32 = 64;
 /// A call that can't leave for this long is behind a fault that the routes don't know of. It is above the waits at one
 /// node in a storm on one frequency, where second copies would only add to the jam.
 const STUCK: Duration = Duration::from_secs(20);
+/// A way that takes a call this long waits for a link's window.
+const TOO_SLOW: Duration = Duration::from_secs(15 * 60);
 /// Looks at a call are a quarter of its stay apart, within these limits.
 const LOOK_GAPS: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
 /// A call is sent on again only on a sign that it is still unanswered, after this long and then at doubling times.
@@ -42,6 +44,8 @@ struct Held {
     sent_on: Option<(Mailbox, Instant)>,
     /// Its origin has sent another copy since.
     has_come_again: bool,
+    /// The dispatchers from other homes who have been given a copy here.
+    visitors: Vec<Mailbox>,
 }
 
 impl Held {
@@ -59,7 +63,14 @@ impl Calls {
         let old = self.held.remove(&key).inspect(|old| _ = self.looks.remove(&(old.next_look, key)));
         let held = match old.filter(|old| old.fingerprint == fingerprint) {
             Some(old) => Held { next_look: now, has_come_again: true, ..old },
-            None => Held { fingerprint, since: now, next_look: now, sent_on: None, has_come_again: false },
+            None => Held {
+                fingerprint,
+                since: now,
+                next_look: now,
+                sent_on: None,
+                has_come_again: false,
+                visitors: Vec::new(),
+            },
         };
         self.watch(key, held);
     }
@@ -73,11 +84,14 @@ impl Calls {
 impl Apps {
     pub(super) fn name_desk<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId) {
         let graph = cx.routes.graph().clone();
-        let desks = &graph.plan().region.desks;
+        let (desks, caller) = (&graph.plan().region.desks, self.sessions.resident(app));
+        // A dispatcher who calls needs somebody else.
+        let is_other = |desk: &Desk| Some(dispatcher(desk)) != caller;
         // With no route to any, the call waits for the closest, and is sent on when another has one.
-        let closest = || desks.iter().min_by_key(|desk| distance_m(&graph, cx.me, desk.home));
+        let closest =
+            || desks.iter().min_by_key(|desk| (!is_other(desk), distance_m(&graph, cx.me, desk.home)));
         let closest = closest().map(Mailbox::of);
-        let to = self.nearest_desk(cx, |_| true).or(closest);
+        let to = self.nearest_desk(cx, |index| is_other(&desks[index])).or(closest);
         let outlook = to.map_or(Outlook::NoPath, |to| cx.routes.outlook(cx.now, to.home));
         self.tell(app, ToApp::Desk { to, outlook });
     }
@@ -87,7 +101,7 @@ impl Apps {
         let graph = cx.routes.graph().clone();
         let desks = graph.plan().region.desks.iter().enumerate().take(MOST_DISPATCHERS);
         let ranked = desks.filter(|&(index, _)| is_open(index)).filter_map(|(index, desk)| {
-            let (to, is_away) = (Mailbox::of(desk), !cx.directory.is_attended(Mailbox::of(desk)));
+            let (to, is_away) = (Mailbox::of(desk), !is_here(cx, desk));
             let keeper = if is_away { cx.routes.keeper(cx.now, desk.home)? } else { cx.me };
             let wait = match cx.routes.reaches(keeper) {
                 true => Duration::ZERO,
@@ -112,8 +126,13 @@ impl Apps {
             let stay = cx.now - held.since;
             // An origin lets go of its own copy once the caller has an answer.
             let is_unanswered = held.has_come_again || entry.role == Role::OwnMessage;
-            if held.is_due(cx.now, is_unanswered) && self.is_stranded(cx, &entry, stay) {
-                self.try_next_desk(cx, key, &mut held);
+            let visitors = visitors(cx, &entry, &held);
+            let is_due = held.is_due(cx.now, is_unanswered);
+            if (is_due || !visitors.is_empty()) && self.is_stranded(cx, &entry, stay) {
+                if is_due {
+                    self.try_next_desk(cx, key, &mut held);
+                }
+                visitors.into_iter().for_each(|to| give_to_visitor(cx, key, &mut held, to));
             }
             held.next_look = cx.now + (stay / 4).clamp(LOOK_GAPS[0], LOOK_GAPS[1]);
             self.calls.watch(key, held);
@@ -133,6 +152,13 @@ impl Apps {
         self.calls.held.insert(key, held);
     }
 
+    /// Anybody can make a key with a desk's hint, so only the dispatcher's own app can take a call off this node.
+    pub(super) fn may_take<D>(&self, cx: &Context<D>, resident: Sender, key: Key, entry: &Entry) -> bool {
+        let is_call = self.calls.held.get(&key).is_some_and(|held| held.fingerprint == entry.fingerprint);
+        let mut owners = owners(cx, entry.to).peekable();
+        !is_call || owners.peek().is_none() || owners.any(|desk| dispatcher(desk) == resident)
+    }
+
     fn try_next_desk<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, held: &mut Held) {
         if let Some(to) = self.send_call_on(cx, key, held.sent_on.map(|(to, _)| to)) {
             let repeat_at = cx.now + (cx.now - held.since).max(FIRST_REPEAT);
@@ -142,14 +168,13 @@ impl Apps {
 
     fn is_stranded<D: Disk>(&self, cx: &mut Context<D>, entry: &Entry, stay: Duration) -> bool {
         match entry.place {
-            Place::Mailbox | Place::Visiting(_) => {
-                !cx.directory.is_attended(entry.to) || stay >= Call::UNANSWERED
-            }
+            Place::Mailbox | Place::Visiting(_) => !is_staffed(cx, entry.to) || stay >= Call::UNANSWERED,
             Place::Queued | Place::Kept(_) => false,
             Place::Leaving(_) | Place::Parked(_) => {
                 entry.lane == Lane::Emergency && entry.standing() == Standing::Fresh && stay >= STUCK
                     || !cx.routes.has_route(cx.now, entry.course.target)
                     || has_left_island(cx, entry.course.target)
+                    || stay >= STUCK && is_slow_way(cx, entry.course.target)
             }
         }
     }
@@ -165,37 +190,90 @@ impl Apps {
         let (desks, from, untouched) =
             (&graph.plan().region.desks, bundle.envelope.to, Call::of(&bundle.envelope)?);
         let mut call = untouched.clone();
-        desks
-            .iter()
-            .enumerate()
-            .filter(|(_, desk)| Mailbox::of(desk) == from)
-            .for_each(|(index, _)| call.note_tried(index));
+        note_tried(&mut call, desks, from);
         let to = (self.nearest_desk(cx, |index| Some(Mailbox::of(&desks[index])) == last))
             .or_else(|| self.nearest_desk(cx, |index| !call.has_tried(index)))?;
         // A colleague who is on shift takes the place of one who is not, and shares it with them.
-        let is_relieved =
-            to.home == from.home && cx.directory.is_attended(to) && !cx.directory.is_attended(from);
+        let is_relieved = to.home == from.home && is_staffed(cx, to) && !is_staffed(cx, from);
         let envelope = if is_relieved { untouched } else { call }.readdress(&bundle.envelope, to);
-        let standing = match bundle.route.standing {
-            Standing::Fresh if last.is_some() => Standing::Repair,
-            standing => standing,
-        };
-        let target = if cx.directory.is_attended(to) { cx.me } else { to.home };
-        let route = Route {
-            standing,
-            deferral: bundle.route.deferral,
-            overland: bundle.route.overland,
-            ..Route::to(target)
-        };
-        envelope
-            .is_within_limits()
-            .then(|| cx.custody.take_in(cx.now, Bundle { envelope, route, ..bundle }, || true))??;
-        cx.tally.count("calls_sent_on");
+        send_copy(cx, Bundle { envelope, ..bundle }, last.is_some())?;
         if is_relieved {
             cx.custody.let_go_once_durable(key);
         }
         Some(to)
     }
+}
+
+fn send_copy<D: Disk>(cx: &mut Context<D>, bundle: Bundle, is_repeat: bool) -> Option<()> {
+    let standing = match bundle.route.standing {
+        Standing::Fresh if is_repeat => Standing::Repair,
+        standing => standing,
+    };
+    let to = bundle.envelope.to;
+    let target = if is_staffed(cx, to) { cx.me } else { to.home };
+    let route = Route {
+        standing,
+        deferral: bundle.route.deferral,
+        overland: bundle.route.overland,
+        ..Route::to(target)
+    };
+    bundle
+        .envelope
+        .is_within_limits()
+        .then(|| cx.custody.take_in(cx.now, Bundle { route, ..bundle }, || true))??;
+    cx.tally.count("calls_sent_on");
+    Some(())
+}
+
+/// The dispatchers who are attached here, away from home, and have yet to be given this call.
+fn visitors<D>(cx: &Context<D>, entry: &Entry, held: &Held) -> Vec<Mailbox> {
+    let desks = cx.routes.graph().plan().region.desks.iter();
+    let visitors = desks.filter(|desk| desk.home != cx.me && is_here(cx, desk)).map(Mailbox::of);
+    visitors.filter(|to| *to != entry.to && !held.visitors.contains(to)).collect()
+}
+
+/// Their own copy may be at a home that has gone, so it is no matter that the call has been sent to them before.
+fn give_to_visitor<D: Disk>(cx: &mut Context<D>, key: Key, held: &mut Held, to: Mailbox) {
+    let Some(bundle) = cx.custody.bundle(cx.now, key) else { return };
+    let Some(mut call) = Call::of(&bundle.envelope) else { return };
+    note_tried(&mut call, &cx.routes.graph().plan().region.desks, bundle.envelope.to);
+    let envelope = call.readdress(&bundle.envelope, to);
+    held.visitors.extend(send_copy(cx, Bundle { envelope, ..bundle }, false).map(|()| to));
+}
+
+fn note_tried(call: &mut Call, desks: &[Desk], mailbox: Mailbox) {
+    let places = desks.iter().enumerate().filter(|(_, desk)| Mailbox::of(desk) == mailbox);
+    places.for_each(|(index, _)| call.note_tried(index));
+}
+
+fn dispatcher(desk: &Desk) -> Sender {
+    Sender::of(&ResidentKey(desk.key))
+}
+
+fn is_here<D>(cx: &Context<D>, desk: &Desk) -> bool {
+    cx.directory.get(dispatcher(desk)).is_some_and(|known| known.app.is_some())
+}
+
+fn owners<'a, D>(cx: &'a Context<D>, mailbox: Mailbox) -> impl Iterator<Item = &'a Desk> {
+    cx.routes.graph().plan().region.desks.iter().filter(move |desk| Mailbox::of(desk) == mailbox)
+}
+
+/// Whether its dispatcher is attached here. If our plan lacks them, any claimant may be they.
+fn is_staffed<D>(cx: &Context<D>, mailbox: Mailbox) -> bool {
+    let mut owners = owners(cx, mailbox).peekable();
+    if owners.peek().is_none() {
+        cx.directory.is_attended(mailbox)
+    } else {
+        owners.any(|desk| is_here(cx, desk))
+    }
+}
+
+/// A call that was handed in again, or demoted, may wait long on busy radios, and a second copy would only add to the
+/// jam. But it must not wait for a window, nor while a dispatcher is right here.
+fn is_slow_way<D>(cx: &mut Context<D>, target: NodeId) -> bool {
+    cx.routes.graph().plan().region.desks.iter().any(|desk| is_here(cx, desk))
+        || !cx.routes.reaches(target)
+            && cx.routes.estimate(cx.now, target, Lane::Emergency, TYPICAL_CALL_BYTES) >= Some(TOO_SLOW)
 }
 
 /// A node of our own island that IP doesn't reach has most likely died. The radios take far longer to find that out.

@@ -266,7 +266,9 @@ impl Apps {
             && (entry.fingerprint, entry.to) == (offer.fingerprint, session.mailbox)
             && matches!(entry.place, Place::Mailbox | Place::Visiting(_))
         {
-            cx.custody.offers_mut().serve(offer.key, session.resident, is_taken);
+            let resident = session.resident;
+            let is_taken = is_taken && self.may_take(cx, resident, offer.key, &entry);
+            cx.custody.offers_mut().serve(offer.key, resident, is_taken);
             if !is_taken {
                 self.handle_declined(cx, offer.key, &entry);
             }

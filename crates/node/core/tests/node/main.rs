@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod clock;
+mod calls;
 mod custody;
 mod failing_disks;
 mod full_stores;
