@@ -110,7 +110,8 @@ impl Deployment {
     }
 
     /// Signs the region, and brings every node's folder up to date. Returns the plan's serial.
-    pub fn sign(&mut self, region: Region, options: SignOptions) -> anyhow::Result<u64> {
+    pub fn sign(&mut self, mut region: Region, options: SignOptions) -> anyhow::Result<u64> {
+        self.latest.iter().for_each(|latest| keep_grid(&mut region, &latest.region));
         let keys = region.node_ids().zip(&region.nodes).map(|(id, node)| self.public_key(id, &node.name));
         let keys = keys.collect::<anyhow::Result<_>>()?;
         let mut plan = Plan::new(region, keys);
@@ -198,4 +199,18 @@ fn write_private(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> 
         std::io::Result::Ok(())
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// A call gives its position on the grid of its caller's plan, which may not be the desk's. So the grid stays where it
+/// is when the first node's place is corrected, unless it would be so far off that its north is no longer north.
+fn keep_grid(region: &mut Region, latest: &Region) {
+    const FARTHEST_KM: f64 = 100.0;
+    let origins = latest.origin.zip(region.origin);
+    let Some((old, new)) = origins.filter(|&(old, new)| old != new && old.km_to(new) <= FARTHEST_KM) else {
+        return;
+    };
+    region.origin = Some(old);
+    for node in &mut region.nodes {
+        [node.x_km, node.y_km] = new.at([node.x_km, node.y_km]).on_grid(old);
+    }
 }

@@ -127,3 +127,22 @@ fn a_lost_key_is_replaced_with_the_spare_and_nodes_keep_their_key_files() {
     );
     assert_ne!(last.succession.operator(), first.succession.operator());
 }
+
+#[test]
+fn the_grid_stays_where_it_is_when_the_first_node_is_corrected() -> anyhow::Result<()> {
+    let folder = tempfile::tempdir()?;
+    let mut deployment = deploy(&folder.path().join("region"), RING)?;
+    let first = harbor_region::Position { latitude: 44.3, longitude: -68.0 };
+    let corrected = first.at([0.0, 2.2]);
+    for origin in [first, corrected] {
+        deployment.sign(Region { origin: Some(origin), ..region(RING) }, SignOptions::default())?;
+    }
+    let (signed, written) = (boot(&deployment, "harbor").2.region, region(RING));
+    assert_eq!(signed.origin, Some(first));
+    for (signed, written) in signed.nodes.iter().zip(&written.nodes) {
+        assert!(
+            first.at([signed.x_km, signed.y_km]).km_to(corrected.at([written.x_km, written.y_km])) < 0.005
+        );
+    }
+    Ok(())
+}
