@@ -154,3 +154,19 @@ None was built. The replay gives about 0.06 s of p99 for each byte off the mean 
 - **A declined answer was never offered again.** When caller and desk share a node, the desk's repeated answer is the same bundle, which the node only acknowledged. 15 of 3,900 fault seeds showed it, and those that we looked at all forged deliveries.
 - **A call was dated to when its app had last run,** if it was pressed before the app attached. The time that the gateway then bore out counted against it, as it never does for a message.
 - **A name that was taken back stayed at the desks** if the two enrolments fell in one millisecond. The stamp is now stored with the name.
+
+## No call with nobody
+
+Testers, all models, found about thirty ways in which an ordinary shift left a call with nobody or said something false. [bugs/](bugs) has each. They came down to five rules.
+
+| rule | how it is kept | what we chose it over |
+| --- | --- | --- |
+| Somebody who is running passes an untaken call on | Each dispatcher who has it stores its minute, and its caller's app sends it again. Any copy that a node brings starts the same minute, so nobody keeps a list of where a call has been but the copy itself | The caller's node holding it until it is taken. It can't read marks, so it would repeat closed calls for days |
+| Later words reach the holder, or are new | They go to the holder, and only a person's touch takes them | The holder's app taking them, which hides them on a laptop that was left on |
+| Calls and replies have what texts have | A nonce names a call under any key. A reply lists the unconfirmed ones before it. Marks and replies open without their call | Counts, which a restore undoes, and a caller has no handshake with a desk to mend them |
+| The plan comes first | The engine holds what concerns calls for up to 3 s after attaching, and the client puts its queue right at each new plan | Waiting for the plan without limit, which a slow gateway would turn into a held call |
+| What is said is true | The caller merges marks as dispatchers do, in place of a sum of their versions | The sum, which fell when a dispatcher had missed a colleague's mark, so the caller ignored them |
+
+The first design for later words made them new at every colleague until the holder's touch. That sounded every colleague's alarm for each answer to a dispatcher's question, so the holder's app now says that it shows them, and that counts for 75 s.
+
+None of this was measured in a storm. By the replay's 0.06 s a byte, the nonce should add about 0.25 s to a call's p99. The lab's dispatchers look at calls and never take them, so there every call is repeated.

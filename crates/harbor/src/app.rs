@@ -118,11 +118,21 @@ enum Script {
     Restore { backup: PathBuf },
 }
 
+impl Script {
+    fn prints_calls(&self) -> bool {
+        match self {
+            Self::Calls { .. } | Self::List { contact: None } => true,
+            Self::Follow(args) => args.contact.is_none(),
+            _ => false,
+        }
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let default = || dirs::data_local_dir().map(|data| data.join("harbor"));
     let folder =
         Folder::open(&args.folder.or_else(default).context("there is no home folder; pass --folder")?)?;
-    let mut session = Session::open(&folder)?;
+    let mut session = Session::open_for(&folder, args.script.as_ref().is_none_or(Script::prints_calls))?;
     if let Some(path) = args.region {
         let set = session.call::<()>(&Command::SetRegion { plan: read(&path)? });
         set.with_context(|| format!("cannot use {}", path.display()))?;

@@ -58,6 +58,9 @@ pub struct MarkArgs {
 pub(super) fn call(session: &mut Session, args: CallArgs) -> anyhow::Result<Exit> {
     let has_declined = session.me()?.shares_name == Some(false);
     let with_name = args.with_name || !(args.without_name || has_declined);
+    if !session.status().can_call {
+        super::mail::await_plan(session)?;
+    }
     anyhow::ensure!(
         session.status().can_call,
         "this plan has no desk that takes calls; use `harbor app send --emergency`"
@@ -120,5 +123,5 @@ pub(super) fn mark(
     // A colleague's mark may be waiting at the gateway.
     super::mail::fetch(session)?;
     let mark: Mark = serde_json::from_value(mark.into())?;
-    session.call::<()>(&Command::MarkCalls { messages: calls, mark, take_over })
+    session.call::<()>(&Command::MarkCalls { messages: calls, mark, take_over, seen: None })
 }

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use harbor_desktop::Session;
-use harbor_desktop::api::{Command, Conversation, Message, PAGE_ROWS, Pace};
+use harbor_desktop::api::{Command, Conversation, Message, PAGE_ROWS, Pace, Status};
 
 use super::{Exit, print};
 
@@ -17,7 +17,7 @@ const LONGEST_FETCH: Duration = Duration::from_secs(10);
 #[derive(clap::Args)]
 pub struct FollowArgs {
     /// Only this conversation
-    contact: Option<String>,
+    pub contact: Option<String>,
     /// Start after this revision: the last that an earlier run printed, or 0 for all [default: now]
     #[arg(long, value_name = "REVISION")]
     after: Option<i64>,
@@ -93,6 +93,16 @@ fn await_gateway(session: &mut Session) -> anyhow::Result<bool> {
         !matches!(status.network.pace, Pace::Offline | Pace::Unknown)
     })?;
     Ok(session.status().gateway.is_some())
+}
+
+/// Takes the newer plan that a gateway in reach may have.
+pub(super) fn await_plan(session: &mut Session) -> anyhow::Result<()> {
+    if await_gateway(session)? {
+        let is_current =
+            |status: &Status| status.gateway_plan.is_some() && status.plan >= status.gateway_plan;
+        session.wait_until(Some(Instant::now() + LONGEST_FETCH), is_current)?;
+    }
+    Ok(())
 }
 
 /// Collects the mail that came while the app was not running.

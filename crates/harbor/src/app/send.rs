@@ -54,6 +54,9 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     session.me()?;
     let (content, mut contacts) = (content(&args)?, args.to);
     if contacts.is_empty() {
+        if session.status().desks.is_empty() {
+            super::mail::await_plan(session)?;
+        }
         contacts.extend(
             session.status().desks.iter().filter(|desk| desk.is_default).map(|desk| desk.key.clone()),
         );

@@ -353,7 +353,7 @@ impl Town {
     fn drive_app(&mut self, now: Instant, index: usize) -> Result<(), Error> {
         let app = &mut self.apps[index];
         if app.is_attended {
-            app.client.attend()?;
+            app.client.attend(now);
         }
         app.client.drive(now)?;
         while let Some(body) = app.client.poll_packet() {

@@ -11,7 +11,7 @@ use crate::{Body, MessageId};
 /// With the longest words and a position, a call is then still within an emergency's size.
 pub const LONGEST_CALLER_NAME_BYTES: usize = 60;
 
-/// Names a call alike on every device: the first 56 bits of its tag.
+/// Names a call alike on every device: 56 bits of a hash of its caller's mailbox, its nonce and its words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CallId(pub u64);
 
@@ -61,7 +61,8 @@ pub enum Mark {
 pub struct ShownCall {
     pub call: CallId,
     pub follows: Option<CallId>,
-    /// The same for all of one app's calls, until a dispatcher is revoked.
+    /// The same for all of one app's calls with a name, and another for those without, until a dispatcher is revoked.
+    /// Words that follow a call have that call's.
     pub caller: u64,
     /// The caller's own word, like the position. [`CallEvent::Named`] may bring it later.
     pub name: Option<String>,
@@ -94,15 +95,28 @@ pub enum CallEvent {
         state: CallState,
         desk: Option<ResidentKey>,
     },
+    /// It had been shown only by the caller's own app, or by a dispatcher who has gone.
+    ShownElsewhere {
+        id: MessageId,
+        desk: ResidentKey,
+    },
     /// It is past an allowance, so the node sends it as an ordinary text.
     Demoted {
         id: MessageId,
     },
+    /// `pos` names its line, which may have been pending or missing. Lines stand in the order in which they are first named.
     Reply {
-        id: MessageId,
+        pos: u64,
         desk: Option<ResidentKey>,
         words: Body,
         age: Duration,
+    },
+    /// The next reply has overtaken this one.
+    ReplyPending {
+        pos: u64,
+    },
+    ReplyMissing {
+        pos: u64,
     },
 
     /// This and the rest are for dispatchers. No event about a call comes before this one.
@@ -115,16 +129,32 @@ pub enum CallEvent {
         caller: u64,
         name: String,
     },
+    /// The plan has come that has its gateway.
+    Placed {
+        call: CallId,
+        gateway: NodeId,
+        position: Option<Spot>,
+    },
     /// Another desk shows it too.
     Elsewhere {
         call: CallId,
         desk: ResidentKey,
+    },
+    /// It follows a call that another dispatcher has taken, whose app has just shown it.
+    WithHolder {
+        call: CallId,
     },
     /// `by` are those who hold it, taken or closed. Two or more did so unawares of each other.
     Marked {
         call: CallId,
         mark: Mark,
         by: Vec<ResidentKey>,
+        /// When the latest of them was made, by its dispatcher's clock.
+        unix_s: u32,
+    },
+    /// It had been taken or closed, and is new again by no wish of this dispatcher's. It follows `Marked`.
+    PutBack {
+        call: CallId,
     },
     /// Only our own reply has a `label`.
     Replied {

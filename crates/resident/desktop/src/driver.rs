@@ -35,13 +35,16 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn open(folder: &Folder) -> Result<Self, Problem> {
+    pub fn open(folder: &Folder, shows_calls: bool) -> Result<Self, Problem> {
         folder.remove_old_copies();
         let database = Database::open(folder.database().map_err(Problem::storage)?)?;
-        let engine = match folder.reserve() {
+        let mut engine = match folder.reserve() {
             Ok(file) => Engine::with_reserve(database, Box::new(ReserveFile(file)), now())?,
             Err(_) => Engine::open(database, now())?,
         };
+        if !shows_calls {
+            engine.hide_calls();
+        }
         let app = App::new(engine, DIALS_AT_ONCE, now());
         let ((sender, news), status) =
             (mpsc::channel(BATCH_RECORDS), watch::Sender::new(app.status().clone()));

@@ -28,13 +28,13 @@ pub struct Host {
 
 impl Host {
     /// `None` if the folder has a host already.
-    pub fn claim(folder: &Folder) -> anyhow::Result<Option<Self>> {
+    pub fn claim(folder: &Folder, shows_calls: bool) -> anyhow::Result<Option<Self>> {
         let Some(lock) = folder.try_lock().context("cannot lock the app's folder")? else { return Ok(None) };
         let (folder, (stop, stopped), (tell, told)) = (folder.clone(), oneshot::channel(), sync_channel(1));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let thread = std::thread::Builder::new().name("app".into()).spawn(move || {
             LocalSet::new().block_on(&runtime, async {
-                match open(&folder) {
+                match open(&folder, shows_calls) {
                     Ok((driver, listener)) => {
                         let _ = tell.send(Ok(()));
                         run(driver, listener, stopped).await;
@@ -57,8 +57,8 @@ impl Drop for Host {
     }
 }
 
-fn open(folder: &Folder) -> anyhow::Result<(Driver, UnixListener)> {
-    let (driver, path) = (Driver::open(folder)?, folder.socket());
+fn open(folder: &Folder, shows_calls: bool) -> anyhow::Result<(Driver, UnixListener)> {
+    let (driver, path) = (Driver::open(folder, shows_calls)?, folder.socket());
     // The lock is ours, so a socket that is still here has nobody behind it.
     let _ = std::fs::remove_file(&path);
     Ok((driver, UnixListener::bind(&path).with_context(|| format!("cannot listen on {}", path.display()))?))

@@ -22,6 +22,7 @@ pub struct Session {
     status: Status,
     folder: Folder,
     host: Option<Host>,
+    shows_calls: bool,
 }
 
 enum Heard {
@@ -32,13 +33,21 @@ enum Heard {
 
 impl Session {
     pub fn open(folder: &Folder) -> anyhow::Result<Self> {
+        Self::open_for(folder, true)
+    }
+
+    /// A desk's app tells callers that their calls are shown, so it takes none for a script that would not show them.
+    pub fn open_for(folder: &Folder, shows_calls: bool) -> anyhow::Result<Self> {
         let gives_up = Instant::now() + HOST_TIMEOUT;
         loop {
-            let host = Host::claim(folder)?;
+            let host = Host::claim(folder, shows_calls)?;
             if let Ok(stream) = UnixStream::connect(folder.socket()) {
                 let (stream, line, status) = (BufReader::new(stream), Vec::new(), Status::default());
-                let mut session = Self { stream, line, status, folder: folder.clone(), host };
+                let mut session = Self { stream, line, status, folder: folder.clone(), host, shows_calls };
                 if let Heard::Output(_) = session.listen(Some(HOST_TIMEOUT))? {
+                    if shows_calls && !session.is_host() {
+                        session.call::<()>(&Command::ShowCalls)?;
+                    }
                     return Ok(session);
                 }
             }
@@ -123,7 +132,7 @@ impl Session {
         if self.is_host() {
             bail!("the app has stopped");
         }
-        *self = Self::open(&self.folder)?;
+        *self = Self::open_for(&self.folder, self.shows_calls)?;
         Ok(())
     }
 

@@ -16,18 +16,39 @@ const MOST_NOTIFIED = 5;
 
 /** Longer than a move to another gateway takes. */
 const OFFLINE_GRACE_MS = 20_000;
+/** A desk's page asks its app something this often. */
+const PULSE_MS = 5000;
 
-let [toldRevision, attendedRevision] = [-1, -1];
+/** A call that comes again has its minute anew, and changes no revision. */
+const ATTEND_EVERY_MS = 1000;
+
+let [toldRevision, attendedRevision, attendedAt] = [-1, -1, 0];
 let [isDesk, ownName, isDeaf] = [false, "", false];
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let deafTimer;
+let isUnanswered = false;
+
+// An app that hangs leaves its socket open, and its last status says that all is well.
+setInterval(async () => {
+  if (!isDesk || isUnanswered) return;
+  isUnanswered = true;
+  const timer = setTimeout(tellLost, OFFLINE_GRACE_MS - PULSE_MS);
+  try {
+    await ask("changes", { contact: null, after: Number.MAX_SAFE_INTEGER });
+    if (isDeaf) await tellNews();
+  } catch {
+    // A lost app has been told of already.
+  }
+  clearTimeout(timer);
+  isUnanswered = false;
+}, PULSE_MS);
 
 // A touch stops the alarm, and so is what keeps this desk's calls from going on to the next.
 for (const touch of ["click", "keydown"]) addEventListener(touch, attend, true);
 
 function attend() {
-  if (!isDesk || attendedRevision === status().revision) return;
-  attendedRevision = status().revision;
+  if (!isDesk || (attendedRevision === status().revision && performance.now() - attendedAt < ATTEND_EVERY_MS)) return;
+  [attendedRevision, attendedAt] = [status().revision, performance.now()];
   ask("attend", {}).catch(() => (attendedRevision = -1));
 }
 

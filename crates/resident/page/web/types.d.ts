@@ -101,6 +101,18 @@ is_mine: boolean,
  */
 is_follow_up: boolean,
 /**
+ * For its caller, that call's `id`.
+ */
+follows: number | null,
+/**
+ * Nobody has taken these later words, but they have just come to the screen of the colleague who has the call.
+ */
+is_with_holder: boolean,
+/**
+ * The store's revision when its marks last changed, or 0.
+ */
+marked_revision: number,
+/**
  * The caller's own word, if they chose to give it.
  */
 name: string | null,
@@ -147,7 +159,11 @@ export type Cause = "invalid" | "no_identity" | "not_found" | "name_taken" | "ca
 /**
  * Wherever a command has a `contact`, it takes a key, a card, or the name of a contact or a desk.
  */
-export type Command = { "do": "set_region", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "read_cap", file: Base64, everywhere: boolean, } | { "do": "issue_cap", file: Base64, everywhere: boolean, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "unblock", contact: string, } | { "do": "conversations", search: string, skip: number, without_emergencies?: boolean, } | { "do": "search", words: string, skip: number, } | { "do": "emergencies", only_handled: boolean, skip: number, } | { "do": "open", contact: string, } | { "do": "messages", contact: string, before: number | null, } | { "do": "messages_from", contact: string, first: number, } | { "do": "changes", contact: string | null, after: number, } | { "do": "file", message: number, } | { "do": "estimate", contact: string, bytes: number, } | { "do": "decode_photo", bytes: Base64, } | { "do": "send", contact: string, label: Label, content: Content, } | { "do": "call", label: Label, words: string, with_name: boolean, position: Degrees | null, } | { "do": "share_name", is_shared: boolean, } | { "do": "queue", section: Section, skip: number, } | { "do": "mark_calls", messages: Array<number>, mark: Mark, take_over: boolean, } | { "do": "attend" } | { "do": "plot" } | { "do": "send_again", message: number, } | { "do": "cancel", message: number, } | { "do": "use_here" } | { "do": "mark_read", contact: string, revision: number, in_sight: [number, number] | null, } | { "do": "mark_handled", contact: string, revision: number, } | { "do": "set_handled", message: number, is_handled: boolean, } | { "do": "clear", contact: string, revision: number | null, } | { "do": "erase", message: number, };
+export type Command = { "do": "set_region", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "read_cap", file: Base64, everywhere: boolean, } | { "do": "issue_cap", file: Base64, everywhere: boolean, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "unblock", contact: string, } | { "do": "conversations", search: string, skip: number, without_emergencies?: boolean, } | { "do": "search", words: string, skip: number, } | { "do": "emergencies", only_handled: boolean, skip: number, } | { "do": "open", contact: string, } | { "do": "messages", contact: string, before: number | null, } | { "do": "messages_from", contact: string, first: number, } | { "do": "changes", contact: string | null, after: number, } | { "do": "file", message: number, } | { "do": "estimate", contact: string, bytes: number, } | { "do": "decode_photo", bytes: Base64, } | { "do": "send", contact: string, label: Label, content: Content, } | { "do": "call", label: Label, words: string, with_name: boolean, position: Degrees | null, } | { "do": "share_name", is_shared: boolean, } | { "do": "queue", section: Section, skip: number, } | { "do": "mark_calls", messages: Array<number>, mark: Mark, take_over: boolean,
+/**
+ * The highest `marked_revision` of the calls as they were shown. No later mark is taken over.
+ */
+seen: number | null, } | { "do": "show_calls" } | { "do": "attend" } | { "do": "plot" } | { "do": "send_again", message: number, } | { "do": "cancel", message: number, } | { "do": "use_here" } | { "do": "mark_read", contact: string, revision: number, in_sight: [number, number] | null, } | { "do": "mark_handled", contact: string, revision: number, } | { "do": "set_handled", message: number, is_handled: boolean, } | { "do": "clear", contact: string, revision: number | null, } | { "do": "erase", message: number, };
 
 /**
  * Whether private texts and files may be sent, where one of the two is a walk-up identity.

@@ -14,7 +14,8 @@ impl<S: Storage> Client<S> {
         self.profile.is_displaced = false;
         // What a gateway confirmed was another device's clock.
         self.clock.iter_mut().for_each(|clock| clock.faith = Faith::Unchecked);
-        self.withhold_drafts();
+        self.withhold_waiting();
+        self.withhold_about_calls()?;
         self.start_afresh(now)
     }
 
@@ -35,7 +36,7 @@ impl<S: Storage> Client<S> {
                 Ok(())
             })?;
         }
-        Ok(())
+        self.start_calls_afresh(now)
     }
 
     /// Says which gaps are in series that their sender has left. They still turn missing only at their expiry, as
@@ -58,12 +59,13 @@ impl<S: Storage> Client<S> {
         is_due
     }
 
-    /// A draft may have been sealed and sent since the backup. Only that envelope's print would let its
-    /// recipient tell a repeat from the same words written twice, so the resident must decide.
-    fn withhold_drafts(&mut self) {
-        for (serial, id) in self.outbox.drafts() {
-            self.outbox.remove(&mut self.records, serial);
-            self.events.push(Event::Withheld { id });
+    /// What was waiting may have been sent or cancelled since the backup, so the resident must decide.
+    fn withhold_waiting(&mut self) {
+        for (serial, message) in self.outbox.unexpired(Instant::ZERO) {
+            if !message.is_accepted {
+                self.abandon(serial, message);
+                self.events.push(Event::Withheld { id: message.id });
+            }
         }
     }
 }

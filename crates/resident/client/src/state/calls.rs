@@ -2,16 +2,21 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use harbor_bundle::{BundleId, Call, Envelope, Instant, Mailbox, ResidentKey};
+use bytes::Bytes;
+use harbor_bundle::{BundleId, Envelope, Instant, Mailbox, ResidentKey};
+use harbor_region::{NodeId, Position};
 use serde::{Deserialize, Serialize};
 
 use super::{Marks, Records, Table};
 use crate::seal::{Grant, Print, Role, Secret, Ticket};
+use crate::wire::Fix;
 use crate::{CallDraft, CallId, CallState, Error, MessageId, Storage};
 
 /// The rows of [`Table::Dispatch`].
 pub const REGISTRATION_ROW: u64 = 0;
 pub const ROLES_ROW: u64 = 1;
+pub const HEARD_ROW: u64 = 2;
+pub const OUTSET_ROW: u64 = 3;
 
 /// The part that is in memory. A dispatcher's calls and callers are read when they are used.
 #[derive(Default)]
@@ -23,23 +28,26 @@ pub struct Calls {
     /// Each letter's expiry and row, and those that no node has saved on this attachment.
     pub letters: BTreeSet<(Instant, u64)>,
     pub unsaved_letters: BTreeMap<BundleId, u64>,
-    /// The letters that pass on calls which no person here has seen.
-    pub unseen: BTreeSet<u64>,
-    pub watch: Watch,
+    /// When the first gap among the desks' replies turns missing.
+    pub gap_expiry: Option<Instant>,
+    /// All of [`Table::Chore`], and the same by time.
+    pub chores: BTreeMap<CallId, (Instant, Chore)>,
+    pub chore_times: BTreeSet<(Instant, CallId)>,
+    /// A call's minute has passed since the last sign of a person at this dispatcher's desk.
+    pub is_unattended: bool,
     /// Only a dispatcher has any. The latest comes first.
     pub roles: Vec<Role>,
     /// Rows of [`Table::DeskCall`] and [`Table::Callers`] together.
     pub desk_rows: usize,
 }
 
-/// Whether a person is at this dispatcher's desk.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub enum Watch {
-    #[default]
-    Attended,
-    /// A call has come, and they have until then to show it.
-    Alarmed(Instant),
-    Unattended,
+/// What a dispatcher's app must do about a call at a given time.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Chore {
+    /// Nobody here has seen it. It came by way of the dispatchers at these places in the plan.
+    PassOn { tried: Vec<u8> },
+    /// Tell all desks of its marks, unless the caller has acknowledged the letter in this row.
+    Announce { letter: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,8 +62,66 @@ pub struct OwnCall {
     pub since: Instant,
     /// The dispatcher who last spoke of it.
     pub desk: Option<ResidentKey>,
+    /// These two are for the marks and replies of earlier releases.
     pub mark_stamp: u64,
     pub replies: Vec<Print>,
+    pub pursuit: Pursuit,
+}
+
+/// What a caller's app needs to see a call through to a person.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Pursuit {
+    /// A call of an earlier release has none.
+    pub nonce: Option<u32>,
+    /// That of the plan's grid, on which the position is.
+    pub origin: Option<Position>,
+    /// Under keys for calls that the plan has since replaced.
+    pub earlier: Vec<SealedCall>,
+    pub shown_by: Vec<ResidentKey>,
+    pub marks: Marks,
+    /// When it next goes again, or while it is on its way again, when that ends.
+    pub ask_at: Option<Instant>,
+    pub is_asking: bool,
+    /// It may have been closed since the backup.
+    pub is_from_backup: bool,
+}
+
+/// A reply that a caller knows of, by its position.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub enum Heard {
+    Shown(u64),
+    Pending(u64, Instant),
+    Missing(u64),
+}
+
+/// One of a dispatcher's replies to one caller, with the rows of its letters to them and to colleagues.
+#[derive(Serialize, Deserialize)]
+pub struct SentReply {
+    pub label: MessageId,
+    pub nonce: [u8; 4],
+    pub letter: u64,
+    pub copies: Vec<u64>,
+}
+
+/// A shown call as it was sealed, for passing on and sharing. Those that earlier releases showed have none.
+#[derive(Serialize, Deserialize)]
+pub struct CallCopy {
+    pub sealed: Bytes,
+    /// When its age began.
+    pub sent: Instant,
+    pub caller: u64,
+    pub may_be_elsewhere: bool,
+    /// Where it was made, while the plan lacks that gateway.
+    pub unplaced: Option<(NodeId, Option<Fix>)>,
+}
+
+/// What a dispatcher's queue was last put right for.
+#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outset {
+    pub dispatchers: Vec<[u8; 32]>,
+    pub nodes: usize,
+    /// It was restored, and has yet to ask the others what it missed.
+    pub is_behind: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -125,8 +191,14 @@ impl Calls {
         for row in Table::Letter.rows(keys) {
             let letter: Letter = records.get(Table::Letter, row)?;
             calls.letters.insert((letter.expiry(), row));
-            calls.unseen.extend(Call::of(&letter.envelope).map(|_| row));
         }
+        for row in Table::Chore.rows(keys) {
+            let (due, chore) = records.get(Table::Chore, row)?;
+            calls.chores.insert(CallId(row), (due, chore));
+            calls.chore_times.insert((due, CallId(row)));
+        }
+        let heard: Vec<Heard> = records.get_or_default(Table::Dispatch, HEARD_ROW)?;
+        calls.gap_expiry = heard.iter().filter_map(Heard::until).min();
         calls.desk_rows = Table::DeskCall.rows(keys).chain(Table::Callers.rows(keys)).count();
         Ok(calls)
     }
@@ -138,6 +210,22 @@ impl OwnCall {
         self.sealed
             .as_ref()
             .filter(|_| matches!(self.state, None | Some(CallState::Saved | CallState::NobodyYet)))
+    }
+
+    /// It awaits an answer, for the first time or again.
+    pub fn unanswered(&self) -> Option<&SealedCall> {
+        self.on_its_way().or(self.sealed.as_ref().filter(|_| self.pursuit.is_asking))
+    }
+}
+
+impl Heard {
+    pub fn pos(&self) -> u64 {
+        let (Self::Shown(pos) | Self::Pending(pos, _) | Self::Missing(pos)) = self;
+        *pos
+    }
+
+    pub fn until(&self) -> Option<Instant> {
+        if let Self::Pending(_, until) = self { Some(*until) } else { None }
     }
 }
 

@@ -33,8 +33,13 @@ pub fn initials(ResidentKey([a, b, c, d, ..]): &ResidentKey) -> Initials {
 impl Marks {
     /// The time keeps versions rising through a restore.
     pub fn set(&mut self, by: Initials, mark: Mark, unix_s: u32) {
-        let version = self.0.iter().map(|entry| entry.version.saturating_add(1)).fold(unix_s, u32::max);
         self.0.iter_mut().for_each(|entry| entry.mark = None);
+        self.add(by, mark, unix_s);
+    }
+
+    /// Replaces only this dispatcher's own.
+    pub fn add(&mut self, by: Initials, mark: Mark, unix_s: u32) {
+        let version = self.0.iter().map(|entry| entry.version.saturating_add(1)).fold(unix_s, u32::max);
         self.merge(&Self(vec![Entry { by, version, mark: Some(mark) }]));
     }
 
@@ -61,9 +66,9 @@ impl Marks {
         self.0.iter().filter(|entry| entry.mark > Some(Mark::New)).map(|entry| entry.by)
     }
 
-    /// Rises with each mark that it includes.
-    pub fn stamp(&self) -> u64 {
-        self.0.iter().map(|entry| u64::from(entry.version)).sum()
+    /// When the latest was made, by its dispatcher's clock, or a little later.
+    pub fn unix_s(&self) -> u32 {
+        self.0.iter().map(|entry| entry.version).max().unwrap_or(0)
     }
 }
 

@@ -14,7 +14,8 @@ mod version_3;
 
 pub use book::Book;
 pub use calls::{
-    Caller, Calls, DeskCall, Letter, OwnCall, REGISTRATION_ROW, ROLES_ROW, Registration, SealedCall, Watch,
+    CallCopy, Caller, Calls, Chore, DeskCall, HEARD_ROW, Heard, Letter, OUTSET_ROW, Outset, OwnCall, Pursuit,
+    REGISTRATION_ROW, ROLES_ROW, Registration, SealedCall, SentReply,
 };
 pub use conversation::{AliasUse, Conversation, Hold, PendingOffer, Sending, Waiting};
 pub use inbox::{Arrival, Inbox, Prints};

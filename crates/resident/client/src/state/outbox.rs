@@ -148,12 +148,6 @@ impl Outbox {
         self.messages.values().map(|message| message.sent).max().unwrap_or_default()
     }
 
-    /// The messages that no node has admitted yet.
-    pub fn drafts(&self) -> Vec<(u64, MessageId)> {
-        let drafts = self.messages.iter().filter(|(_, message)| message.sealed.is_none());
-        drafts.map(|(&serial, message)| (serial, message.id)).collect()
-    }
-
     /// The sealed messages of a conversation with these numbers, in order.
     pub fn among(
         &self,

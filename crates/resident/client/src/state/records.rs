@@ -38,6 +38,11 @@ pub enum Table {
     Dispatch,
     /// By the handle that it had, a conversation that a restore has undone.
     Forgotten,
+    /// A dispatcher's. These two go by a call's id, the next by a caller's number, and the last by a mailbox.
+    CallCopy = 24,
+    Chore,
+    SentReplies,
+    CallsOf,
     /// By its id. The number leaves room for the tables above to grow.
     Alert = 32,
     /// These two go by handle: the prints that have left a conversation's record, and when its latest series began.

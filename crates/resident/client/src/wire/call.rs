@@ -18,6 +18,7 @@ const ACKNOWLEDGEMENT: u8 = 0x03;
 const TO_DISPATCHER: u8 = 0x04;
 const ENROLMENT: u8 = 0x05;
 const ENROLLED: u8 = 0x06;
+const SHARED: u8 = 0x07;
 
 /// Above the five flags. The highest value says that the true one follows.
 const REPEAT_SHIFT: u32 = 5;
@@ -42,13 +43,15 @@ pub enum CallHeader {
     ToDispatcher(u16),
     Enrolment([u8; 32]),
     Enrolled,
+    /// Then come a tag, a [`Sharing`], and a call as it was sealed.
+    Shared,
 }
 
 /// A call's plaintext. In a keyed one, a [`super::ReturnAddress`] comes first.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CallText {
-    /// Tells apart presses that would make the very same bytes.
-    pub repeat: u32,
+    /// Random, so that no two presses make the same call.
+    pub nonce: u32,
     pub is_walk_up: bool,
     pub written: Written,
     /// Absent at home.
@@ -61,20 +64,20 @@ pub struct CallText {
 }
 
 /// A position in steps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fix {
     Near([u8; 3]),
     Far([i32; 2]),
 }
 
-/// After the sender's hint. Only the last two are acknowledged, as an answer is repeated with its call.
+/// After the sender's hint. The first three are not acknowledged, as an answer is repeated with its call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToCaller {
     Shown,
     /// This dispatcher lacks the name that went ahead.
     ShownUnnamed,
     ShownAndGranted(Grant),
-    /// The highest stamp is the latest.
+    /// Only earlier releases sealed this and the next. The highest stamp is the latest.
     Marked {
         home: NodeId,
         mark: Mark,
@@ -87,11 +90,36 @@ pub enum ToCaller {
         written: Bytes,
         words: Bytes,
     },
+    /// This and the next name their call, and their tags don't cover it, so an app that has forgotten it opens them.
+    Marks {
+        home: NodeId,
+        call: CallId,
+        marks: Marks,
+    },
+    /// A reply. `after` has the nonces of earlier ones that the caller has yet to confirm.
+    Said {
+        home: NodeId,
+        call: CallId,
+        nonce: [u8; 4],
+        after: Vec<[u8; 4]>,
+        written: Bytes,
+        words: Bytes,
+    },
+}
+
+/// What a dispatcher says with a call that they share. The first two are their mailbox.
+#[derive(Serialize, Deserialize)]
+pub struct Sharing {
+    pub home: [u8; 2],
+    pub hint: [u8; 2],
+    pub age_s: [u8; 4],
+    pub is_spread: bool,
+    pub may_be_elsewhere: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDispatcher {
-    /// For colleagues at one desk: a call as it was sealed.
+    /// How earlier releases shared a call with colleagues.
     Call {
         sealed: Bytes,
         age_s: u32,
@@ -106,6 +134,19 @@ pub enum ToDispatcher {
         nonce: u32,
         words: Bytes,
     },
+    /// It came by way of the dispatchers at these places in the plan, who need pass it on no more.
+    Keeps {
+        call: CallId,
+        tried: Vec<u8>,
+    },
+    /// For colleagues: a person is at the desk, and these calls are on their screen.
+    Seen(Vec<CallId>),
+    /// Its sender was restored.
+    CatchUp,
+    /// These words follow a call that its sender has taken, and are on their screen.
+    Holds(CallId),
+    /// For colleagues: it has come again, and needs a person within a minute.
+    Unseen(CallId),
 }
 
 /// After a [`super::ReturnAddress`].
@@ -131,6 +172,16 @@ pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Discard> {
     take(&mut bytes)
 }
 
+impl ToCaller {
+    pub fn call(&self) -> Option<CallId> {
+        if let Self::Marks { call, .. } | Self::Said { call, .. } = self { Some(*call) } else { None }
+    }
+}
+
+impl Sharing {
+    pub const BYTES: usize = 10;
+}
+
 impl CallHeader {
     pub fn encode(&self) -> Vec<u8> {
         match self {
@@ -141,6 +192,7 @@ impl CallHeader {
             Self::ToDispatcher(hint) => encode(&(PREFIX, TO_DISPATCHER, hint.to_be_bytes())),
             Self::Enrolment(public) => encode(&(PREFIX, ENROLMENT, public)),
             Self::Enrolled => vec![PREFIX, ENROLLED],
+            Self::Shared => vec![PREFIX, SHARED],
         }
     }
 
@@ -161,6 +213,7 @@ impl CallHeader {
             [PREFIX, TO_DISPATCHER] => take(bytes).ok().map(u16::from_be_bytes).map(Self::ToDispatcher),
             [PREFIX, ENROLMENT] => take(bytes).ok().map(Self::Enrolment),
             [PREFIX, ENROLLED] => Some(Self::Enrolled),
+            [PREFIX, SHARED] => Some(Self::Shared),
             _ => None,
         }
     }
@@ -176,9 +229,9 @@ impl CallText {
             self.follows.is_some(),
         ];
         let flags = flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag));
-        let mut bytes = vec![flags | (self.repeat.min(LONG_REPEAT) << REPEAT_SHIFT) as u8];
-        if self.repeat >= LONG_REPEAT {
-            put(&mut bytes, &self.repeat);
+        let mut bytes = vec![flags | (self.nonce.min(LONG_REPEAT) << REPEAT_SHIFT) as u8];
+        if self.nonce >= LONG_REPEAT {
+            put(&mut bytes, &self.nonce);
         }
         bytes.extend(self.written.encode());
         self.gateway.iter().for_each(|gateway| put(&mut bytes, gateway));
@@ -199,7 +252,7 @@ impl CallText {
         let has = |bit: u8| flags >> bit & 1 == 1;
         let repeat = u32::from(flags) >> REPEAT_SHIFT;
         let text = Self {
-            repeat: if repeat == LONG_REPEAT { take(bytes)? } else { repeat },
+            nonce: if repeat == LONG_REPEAT { take(bytes)? } else { repeat },
             is_walk_up: has(0),
             written: Written::take(bytes)?,
             gateway: has(1).then(|| take(bytes)).transpose()?,

@@ -97,11 +97,11 @@ fn mark(world: &mut World, who: usize, call: CallId, mark: Mark) {
 }
 
 #[test]
-fn with_a_ticket_it_costs_27_bytes_and_each_desk_knows_the_name() {
+fn with_a_ticket_it_costs_31_bytes_and_each_desk_knows_the_name() {
     let mut world = county(Outlook::Fast);
     let plain = press(&mut world, draft(1, "help"));
     let placed = press(&mut world, CallDraft { position: Some(SPOT), ..draft(2, "help") });
-    assert_eq!((plain.overhead("help"), placed.overhead("help")), (27, 30));
+    assert_eq!((plain.overhead("help"), placed.overhead("help")), (31, 34));
     for who in [DAY, FAR] {
         assert!(world.hand(who, &placed) && world.hand(who, &placed));
         let [call] = &shown(&world, who)[..] else { panic!("it is shown once") };
@@ -111,10 +111,10 @@ fn with_a_ticket_it_costs_27_bytes_and_each_desk_knows_the_name() {
 }
 
 #[test]
-fn a_newcomers_call_costs_57_bytes_and_its_answer_brings_a_ticket() {
+fn a_newcomers_call_costs_61_bytes_and_its_answer_brings_a_ticket() {
     let mut world = county(BUSY);
     let first = press(&mut world, CallDraft { name: String::new(), ..draft(1, "help") });
-    assert_eq!(first.overhead("help"), 57);
+    assert_eq!(first.overhead("help"), 61);
     let key = world.card(A).key.0;
     assert!(!first.envelope.sealed.windows(4).any(|bytes| key.windows(4).any(|part| part == bytes)));
     world.hand(DAY, &first);
@@ -123,7 +123,7 @@ fn a_newcomers_call_costs_57_bytes_and_its_answer_brings_a_ticket() {
     let far = Spot { east_m: 90_000, north_m: -40 };
     let second =
         press(&mut world, CallDraft { position: Some(far), follows: Some(MessageId(1)), ..draft(2, "roof") });
-    assert!(second.overhead("roof") < 47 && world.hand(DAY, &second));
+    assert!(second.overhead("roof") < 51 && world.hand(DAY, &second));
     let [first, second] = &shown(&world, DAY)[..] else { panic!("both are shown") };
     assert_eq!((second.follows, second.caller, second.position), (Some(first.call), first.caller, Some(far)));
     assert_eq!((first.name.as_deref(), second.name.as_deref()), (None, Some("Ana")));
@@ -134,6 +134,7 @@ fn a_newcomers_call_costs_57_bytes_and_its_answer_brings_a_ticket() {
 fn a_desk_that_remembers_nothing_opens_it_answers_and_gets_the_name() {
     let mut world = county(Outlook::Fast);
     world.restore(DAY, Phone::default(), true);
+    world.flush();
     let call = press(&mut world, draft(1, "help"));
     assert!(world.hand(DAY, &call));
     world.flush();
@@ -269,8 +270,10 @@ fn a_revoked_dispatcher_opens_no_new_call_and_the_others_open_old_ones() {
     world.hand(NIGHT, &old);
     world.take_air();
     publish(&mut world, &[DAY, FAR], &[A, DAY]);
+    let resealed = world.take_one();
     let new = press(&mut world, draft(2, "new plan"));
     assert!(!world.hand(NIGHT, &new) && world.hand(DAY, &new) && world.hand(DAY, &old));
+    assert!(!world.hand(NIGHT, &resealed) && world.hand(DAY, &resealed) && shown(&world, DAY).len() == 2);
     let id = shown(&world, NIGHT)[0].call;
     mark(&mut world, NIGHT, id, Mark::Closed);
     world.flush();
@@ -421,7 +424,11 @@ fn calls_by_radio_keep_their_order_to_the_second_after_hours_on_a_node_that_was_
 
 /// The calls that a dispatcher has put on the air for another desk.
 fn passed_on(world: &mut World) -> Vec<Parcel> {
-    world.take_air().into_iter().filter(|parcel| Call::of(&parcel.envelope).is_some()).collect()
+    world
+        .take_air()
+        .into_iter()
+        .filter(|parcel| Call::of(&parcel.envelope).is_some_and(|call| call.has_tried(0)))
+        .collect()
 }
 
 #[test]
@@ -449,7 +456,7 @@ fn a_call_that_nobody_sees_goes_on_after_a_minute_even_through_a_restart() {
 fn any_sign_of_a_person_at_the_desk_keeps_all_its_calls_there() {
     type Sign = fn(&mut World, CallId);
     let signs: [Sign; 4] = [
-        |world, _| world.apps[DAY].attend().unwrap(),
+        |world, _| world.apps[DAY].attend(world.now),
         |world, call| mark(world, DAY, call, Mark::Taken),
         |world, call| mark(world, NIGHT, call, Mark::Taken),
         |world, call| world.apps[NIGHT].reply(world.now, call, MessageId(9), draft(9, "stay").words).unwrap(),

@@ -106,7 +106,7 @@ fn a_draft_in_a_backup_is_withheld_whether_or_not_it_has_gone_since() {
 }
 
 #[test]
-fn a_message_that_the_backup_had_sealed_is_sent_though_no_node_had_saved_it() {
+fn so_is_one_that_was_sealed_and_that_no_node_had_saved() {
     for has_gone in [true, false] {
         let mut world = World::friends();
         world.saves = false;
@@ -117,8 +117,10 @@ fn a_message_that_the_backup_had_sealed_is_sent_though_no_node_had_saved_it() {
         world.saves = true;
         world.restore(A, backup, true);
         world.flush();
-        assert_eq!(world.fate(A, id), ["accepted 1", "delivered"]);
-        assert_eq!(world.screen(B, A), ["sealed"]);
+        assert_eq!(world.fate(A, id), ["withheld"]);
+        world.send(A, B, "next");
+        world.flush();
+        assert_eq!(world.screen(B, A), ["sealed", "next"][usize::from(!has_gone)..]);
     }
 }
 

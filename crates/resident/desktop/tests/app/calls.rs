@@ -45,7 +45,7 @@ impl App {
     }
 
     pub fn mark(&mut self, message: i64, mark: Mark, take_over: bool) -> Result<()> {
-        self.order(Command::MarkCalls { messages: vec![message], mark, take_over })
+        self.order(Command::MarkCalls { messages: vec![message], mark, take_over, seen: None })
     }
 
     pub fn queue(&mut self, section: Section) -> Result<Vec<Conversation>> {

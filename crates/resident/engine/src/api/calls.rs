@@ -29,6 +29,12 @@ pub struct Call {
     pub is_mine: bool,
     /// It is more words for an earlier call.
     pub is_follow_up: bool,
+    /// For its caller, that call's `id`.
+    pub follows: Option<i64>,
+    /// Nobody has taken these later words, but they have just come to the screen of the colleague who has the call.
+    pub is_with_holder: bool,
+    /// The store's revision when its marks last changed, or 0.
+    pub marked_revision: i64,
     /// The caller's own word, if they chose to give it.
     pub name: Option<String>,
     /// The same.
@@ -77,7 +83,7 @@ pub enum Mark {
 #[serde(rename_all = "snake_case")]
 pub enum Section {
     New,
-    /// Taken by another dispatcher, and not by this one.
+    /// Taken by another dispatcher, and not by this one. Later words that don't reach them make it new.
     Taken,
     Mine,
 }

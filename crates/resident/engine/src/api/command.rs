@@ -191,7 +191,13 @@ pub enum Command {
         messages: Vec<i64>,
         mark: Mark,
         take_over: bool,
+        /// The highest `marked_revision` of the calls as they were shown. No later mark is taken over.
+        #[serde(default)]
+        seen: Option<i64>,
     },
+    /// Somebody will see this desk's calls. An app that was started for a script which prints none leaves them with its
+    /// gateway until then.
+    ShowCalls,
     /// A person is at this desk. Unless one is within a minute of a call, that goes on to the next desk. A mark or a
     /// reply says the same.
     Attend,

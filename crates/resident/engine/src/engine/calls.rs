@@ -1,5 +1,7 @@
 //! Both ends of a call: making one, and at a desk marking and answering it.
 
+use std::time::Duration;
+
 use harbor_bundle::ResidentKey;
 use harbor_client::{Body, CallDraft, Draft, MessageId};
 use harbor_region::NodeId;
@@ -7,10 +9,14 @@ use harbor_region::NodeId;
 use super::Engine;
 use super::sending::pack;
 use crate::api::{
-    Cause, Content, Conversation, Degrees, Label, Mark, Message, Plot, Problem, Section, Stage, State,
+    Call, Cause, Content, Conversation, Degrees, Label, Mark, Message, Party, Plot, Problem, Section, Stage,
+    State,
 };
-use crate::places;
 use crate::store::Known;
+use crate::{party, places};
+
+/// A little more than the minute that a dispatcher has to touch their page.
+const HOLDERS_TIME: Duration = Duration::from_secs(75);
 
 impl Engine {
     /// Gives the client and the store the plan. Call it whenever the plan or the client is new.
@@ -22,7 +28,15 @@ impl Engine {
         if self.is_desk() {
             self.store.reopen_merely_read(Draft::DEFAULT_LIFETIME)?;
         }
+        self.forget_erased_calls()?;
         self.send_name_ahead()
+    }
+
+    /// The client has each call's words too.
+    pub(super) fn forget_erased_calls(&mut self) -> Result<(), Problem> {
+        let labels = self.store.labels_of_calls()?;
+        self.client.iter_mut().for_each(|client| client.keep_only_calls(&labels));
+        Ok(())
     }
 
     pub(super) fn is_desk(&self) -> bool {
@@ -58,20 +72,27 @@ impl Engine {
             let words = pack(&Content::Emergency(words.into()), false)?;
             self.viewer()?;
             self.share_name(with_name)?;
-            self.place_call(label, words, position, None)?;
+            // Words that followed a call of the other kind would put a name to one that has none.
+            let open = self
+                .open_call()?
+                .filter(|(_, first)| !first.is_follow_up && first.name.is_some() == with_name);
+            self.place_call(label, words, position, open)?;
         }
         Ok(self.store.message_labelled(label)?)
     }
 
     /// They follow the latest call, unless that is over.
     pub(super) fn add_to_call(&mut self, label: Label, content: &Content) -> Result<(), Problem> {
-        let words = short_words(content, false)?;
-        let is_over = |call: &Message| {
-            call.call.as_ref().is_some_and(|it| matches!(it.stage, Stage::Closed | Stage::Expired))
-        };
-        let latest = self.store.own_calls()?.into_iter().next().filter(|call| !is_over(call));
-        let follows = latest.map(|call| self.store.label_of(call.id)).transpose()?.flatten();
-        self.place_call(label, words, None, follows)
+        self.place_call(label, short_words(content, false)?, None, self.open_call()?)
+    }
+
+    /// The label of the call that more words would follow, and that call.
+    fn open_call(&self) -> Result<Option<(Label, Call)>, Problem> {
+        let calls = self.store.own_calls()?;
+        let stages = || calls.iter().filter_map(|message| Some(message.call.as_ref()?.stage));
+        let is_open = stages().any(|stage| !matches!(stage, Stage::Closed | Stage::Expired));
+        let Some(first) = calls.first().filter(|_| is_open) else { return Ok(None) };
+        Ok(self.store.label_of(first.id)?.zip(first.call.clone()))
     }
 
     fn place_call(
@@ -79,10 +100,12 @@ impl Engine {
         label: Label,
         words: Body,
         position: Option<Degrees>,
-        follows: Option<Label>,
+        follows: Option<(Label, Call)>,
     ) -> Result<(), Problem> {
         self.take_back_identity()?;
-        let (now, name, (client, region)) = (self.now, self.name_for_desks(), self.resident()?);
+        let is_nameless = follows.as_ref().is_some_and(|(_, first)| first.name.is_none());
+        let name = if is_nameless { String::new() } else { self.name_for_desks() };
+        let (now, follows, (client, region)) = (self.now, follows.map(|(first, _)| first), self.resident()?);
         let position = position.and_then(|degrees| places::spot(&region.plan.region, degrees));
         client.call(
             now,
@@ -97,42 +120,76 @@ impl Engine {
         self.take_back_identity()?;
         let (now, (client, _)) = (self.now, self.resident()?);
         client.reply(now, call, label.into(), words)?;
+        self.attend()
+    }
+
+    pub(super) fn cancel_reply(&mut self, id: i64, label: Label) -> Result<(), Problem> {
+        let Some(reply) = self.store.message(id)? else { return Ok(()) };
+        let caller = self.find(&reply.contact)?.key;
+        if party::of(&caller) == Party::Caller
+            && let Some(call) = self.store.latest_call_from(&caller)?
+        {
+            self.resident()?.0.cancel_reply(call, label.into())?;
+        }
+        Ok(())
+    }
+
+    /// Whoever has a caller takes their later words by being there when these are shown.
+    pub(super) fn attend(&mut self) -> Result<(), Problem> {
+        let (now, later, (client, _)) = (self.now, self.store.later_words_for_me()?, self.resident()?);
+        later.into_iter().try_for_each(|call| client.take_if_unmarked(now, call))?;
+        client.attend(now);
         Ok(client.drive(now)?)
     }
 
-    pub(super) fn attend(&mut self) -> Result<(), Problem> {
-        let (now, (client, _)) = (self.now, self.resident()?);
-        client.attend()?;
-        Ok(client.drive(now)?)
+    pub(super) fn review_later_words(&self) -> Result<(), Problem> {
+        if self.status.attention.taken_callers > 0 {
+            self.store.take_back_from_holders(HOLDERS_TIME)?;
+        }
+        Ok(())
     }
 
     pub(super) fn queue(&self, section: Section, skip: u32) -> Result<Vec<Conversation>, Problem> {
         self.store.queue(section, skip)?.into_iter().map(|known| self.describe(known)).collect()
     }
 
+    /// `take_over` is the latest revision of marks that it may replace, if it may replace another's.
     pub(super) fn mark_calls(
         &mut self,
         messages: &[i64],
         mark: Mark,
-        take_over: bool,
+        take_over: Option<i64>,
     ) -> Result<(), Problem> {
         let (me, mut changes) = (self.viewer()?.0.key, Vec::new());
         for &id in messages {
-            let message = self.store.message(id)?.filter(|message| message.state == State::Received);
-            let call = message.and_then(|message| message.call).ok_or(harbor_client::Error::UnknownCall)?;
-            let is_held = !call.by.is_empty() && !call.is_mine;
+            let call = self.received_call(id)?;
+            let others = call.by.len().saturating_sub(usize::from(call.is_mine));
             let is_no_change =
-                call.stage == mark.into() && (mark != Mark::Taken || call.is_mine && call.by.len() <= 1);
-            if is_held && !is_no_change && !take_over {
+                call.stage == mark.into() && (mark != Mark::Taken || call.is_mine && others == 0);
+            let may_replace = others == 0 || take_over.is_some_and(|seen| call.marked_revision <= seen);
+            // Of two who took it unawares, either may step back.
+            let withdraws = !may_replace && call.is_mine && mark == Mark::New;
+            if !(is_no_change || may_replace || withdraws) {
                 return Err(Problem::new(Cause::CallHeld, "another dispatcher has this call now"));
             }
-            changes.extend((!is_no_change).then_some(id));
+            changes.extend((!is_no_change).then_some((id, withdraws)));
         }
-        changes.into_iter().try_for_each(|id| self.mark_call(id, mark, me))
+        changes.into_iter().try_for_each(|(id, withdraws)| self.mark_call(id, mark, me, withdraws))
+    }
+
+    /// Opening a call again replaces whoever closed it, but not one who has taken it since.
+    pub(super) fn set_handled(&mut self, id: i64, is_handled: bool) -> Result<(), Problem> {
+        let reopens = !is_handled && self.received_call(id)?.stage == Stage::Closed;
+        self.mark_calls(&[id], if is_handled { Mark::Closed } else { Mark::New }, reopens.then_some(i64::MAX))
+    }
+
+    fn received_call(&self, id: i64) -> Result<Call, Problem> {
+        let message = self.store.message(id)?.filter(|message| message.state == State::Received);
+        Ok(message.and_then(|message| message.call).ok_or(harbor_client::Error::UnknownCall)?)
     }
 
     /// A dispatcher who has been revoked can still clear their own queue.
-    fn mark_call(&mut self, id: i64, mark: Mark, me: ResidentKey) -> Result<(), Problem> {
+    fn mark_call(&mut self, id: i64, mark: Mark, me: ResidentKey, withdraws: bool) -> Result<(), Problem> {
         let is_dispatcher = self.resident()?.0.is_dispatcher();
         let Some(call) = self.store.call_id(id)?.filter(|_| is_dispatcher) else {
             return Ok(self.store.mark_alone(id, mark, me)?);
@@ -143,7 +200,7 @@ impl Engine {
             Mark::Closed => harbor_client::Mark::Closed,
         };
         let (now, (client, _)) = (self.now, self.resident()?);
-        Ok(client.mark(now, call, mark)?)
+        Ok(if withdraws { client.withdraw_mark(now, call) } else { client.mark(now, call, mark) }?)
     }
 
     pub(super) fn plot(&self) -> Result<Plot, Problem> {

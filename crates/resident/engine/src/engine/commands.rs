@@ -98,9 +98,10 @@ impl Engine {
             }
             Command::ShareName { is_shared } => self.share_name(is_shared).map(done),
             Command::Queue { section, skip } => answer(self.queue(section, skip)?),
-            Command::MarkCalls { messages, mark, take_over } => {
-                self.mark_calls(&messages, mark, take_over).map(done)
+            Command::MarkCalls { messages, mark, take_over, seen } => {
+                self.mark_calls(&messages, mark, take_over.then_some(seen.unwrap_or(i64::MAX))).map(done)
             }
+            Command::ShowCalls => self.show_calls().map(done),
             Command::Attend => self.attend().map(done),
             Command::Plot => answer(self.plot()?),
             Command::SendAgain { message } => answer(self.send_again(message)?),
@@ -117,16 +118,17 @@ impl Engine {
             }
             Command::MarkHandled { contact, revision } => {
                 let messages = store.open_at(&self.find(&contact)?.key, revision)?;
-                self.mark_calls(&messages, Mark::Closed, false).map(done)
+                self.mark_calls(&messages, Mark::Closed, None).map(done)
             }
-            Command::SetHandled { message, is_handled } => {
-                let mark = if is_handled { Mark::Closed } else { Mark::New };
-                self.mark_calls(&[message], mark, !is_handled).map(done)
+            Command::SetHandled { message, is_handled } => self.set_handled(message, is_handled).map(done),
+            Command::Clear { contact, revision } => {
+                store.clear(&self.find(&contact)?.key, revision.unwrap_or(i64::MAX), self.is_desk())?;
+                self.forget_erased_calls().map(done)
             }
-            Command::Clear { contact, revision } => Ok(store
-                .clear(&self.find(&contact)?.key, revision.unwrap_or(i64::MAX), self.is_desk())
-                .map(done)?),
-            Command::Erase { message } => Ok(store.erase(message, self.is_desk()).map(done)?),
+            Command::Erase { message } => {
+                store.erase(message, self.is_desk())?;
+                self.forget_erased_calls().map(done)
+            }
         }
     }
 }

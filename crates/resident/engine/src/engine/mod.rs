@@ -10,6 +10,7 @@ mod commands;
 mod contacts;
 mod conversations;
 mod gateways;
+mod held;
 mod network;
 mod plans;
 mod region;
@@ -76,6 +77,8 @@ pub struct Engine {
     publishing: Option<BulletinId>,
     orders: VecDeque<Order>,
     network: Network,
+    held: held::Held,
+    shows_calls: bool,
     /// Where the app was last attached in this run.
     last_gateway: Option<harbor_region::NodeId>,
     handover: Option<Handover>,
@@ -108,6 +111,8 @@ impl Engine {
             failure: None,
             orders: VecDeque::new(),
             network: Network::default(),
+            held: held::Held::default(),
+            shows_calls: true,
             last_gateway: None,
             handover: None,
             reading: now,
@@ -161,7 +166,7 @@ impl Engine {
     /// How long after the last input, which came at `now`, [`Self::handle_timeout`] is due.
     pub fn patience(&self, now: Now) -> Duration {
         let client = self.client.as_ref().and_then(Client::deadline).map_or(TICK, |at| at - self.now);
-        client.min(self.next_tick - now.steady)
+        client.min(self.next_tick - now.steady).min(self.held.deadline().map_or(TICK, |at| at - self.now))
     }
 
     pub fn poll_order(&mut self) -> Option<Order> {
@@ -213,7 +218,7 @@ impl Engine {
             self.close_link();
         }
         self.ask_outlooks();
-        Ok(())
+        self.review_later_words()
     }
 
     fn ask_outlooks(&mut self) {
@@ -235,6 +240,7 @@ impl Engine {
                 self.now = client.handle_gateway_clock(self.now, gateway.clock);
                 self.status.turned_away = None;
                 client.handle_link_opened();
+                self.held = held::Held::default();
             }
             Traffic::TurnedAway(why) => self.status.turned_away = Some(why),
             Traffic::Packet(ToApp::Challenge(challenge)) if !region.vouches_for(challenge.node) => {
@@ -260,7 +266,7 @@ impl Engine {
             {
                 self.status.is_published = Some(false)
             }
-            Traffic::Packet(packet) => client.handle_packet(self.now, packet)?,
+            Traffic::Packet(packet) => self.pass_to_client(packet)?,
             Traffic::Progress { percent } => {
                 self.handover = self.store.first_waiting_file()?.map(|message| Handover { message, percent });
             }
@@ -278,10 +284,12 @@ impl Engine {
         (self.handover, self.left_file_at) = (None, None);
         self.status.gateway_plan = None;
         self.network.detach();
+        self.held = held::Held::default();
         self.client.iter_mut().for_each(Client::handle_link_closed);
     }
 
     fn drive(&mut self) -> Result<(), Problem> {
+        self.release_held()?;
         if let Some(client) = &mut self.client {
             client.drive(self.now)?;
             self.answer_offers()?;

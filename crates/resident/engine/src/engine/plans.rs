@@ -28,7 +28,10 @@ impl Engine {
     pub(super) fn hear_of_plan(&mut self, serial: u64) {
         let is_news = self.status.gateway_plan.replace(serial) != Some(serial);
         if is_news && self.region.as_ref().is_some_and(|region| region.plan.serial < serial) {
+            self.held.await_plan(self.now);
             self.ask_for_plan();
+        } else {
+            self.held.end_wait();
         }
     }
 

@@ -18,9 +18,16 @@ impl Store {
             CallEvent::Sealed { .. } => Ok(()),
             &CallEvent::Progress { id, state, desk } => self.advance_call(id, state, desk, revisions),
             &CallEvent::Demoted { id } => self.record(&Event::Demoted { id }, revisions),
-            CallEvent::Reply { desk, words, age, .. } => {
-                let id = self.put(&party::DISPATCH, Line::Notice, State::Received, revisions.take())?;
-                self.fill_reply(id, words, Some(*age), *desk)
+            &CallEvent::ShownElsewhere { id, desk } => {
+                self.advance_call(id, CallState::Shown, Some(desk), revisions)
+            }
+            &CallEvent::Reply { pos, desk, ref words, age } => {
+                let id = self.put_reply_line(pos, State::Received, revisions)?;
+                self.fill_reply(id, words, Some(age), desk)
+            }
+            CallEvent::ReplyPending { pos } => self.put_reply_line(*pos, State::Pending, revisions).map(drop),
+            &CallEvent::ReplyMissing { pos } => {
+                self.close_gap(&party::DISPATCH, pos..pos + 1, State::Missing, revisions)
             }
 
             CallEvent::Shown(shown) => self.put_shown_call(shown, revisions),
@@ -40,14 +47,34 @@ impl Store {
                     (call.may_be_elsewhere, call.elsewhere) = (true, self.dispatcher(desk))
                 })
             }
-            CallEvent::Marked { call, mark, by } => {
+            &CallEvent::Placed { call, gateway, position } => {
+                let Some((id, _)) = self.line_of(call)? else { return Ok(()) };
+                revisions.take();
+                self.edit_call(id, |call| {
+                    (call.gateway, call.gateway_position) = self.gateway(gateway).unzip();
+                    call.position = self.place(position);
+                })
+            }
+            CallEvent::PutBack { call } => {
+                self.line_of(*call)?.map_or(Ok(()), |(id, _)| self.raise_again(id, revisions))
+            }
+            CallEvent::WithHolder { call } => {
+                let Some((id, _)) = self.line_of(*call)? else { return Ok(()) };
+                revisions.take();
+                self.leave_with_holder(id)
+            }
+            CallEvent::Marked { call, mark, by, unix_s } => {
                 let Some((id, _)) = self.line_of(*call)? else { return Ok(()) };
                 let mark = match mark {
                     harbor_client::Mark::New => Mark::New,
                     harbor_client::Mark::Taken => Mark::Taken,
                     harbor_client::Mark::Closed => Mark::Closed,
                 };
-                self.put_mark(id, mark, by, revisions)
+                self.put_mark(id, mark, by, revisions)?;
+                // It may have been closed long before this app heard of that.
+                let sql = "UPDATE message SET handled_at_ms = min(handled_at_ms, max(written_at_ms, ?2))
+                    WHERE id = ?1 AND handled_at_ms - ?2 > 1000";
+                self.run(sql, (id, 1000 * i64::from(*unix_s)))
             }
             CallEvent::Replied { call, by, words, label } => {
                 let Some((_, caller)) = self.line_of(*call)? else { return Ok(()) };
@@ -62,13 +89,26 @@ impl Store {
         }
     }
 
-    fn put_own_call(&self, draft: &CallDraft, revisions: &mut Revisions) -> rusqlite::Result<()> {
+    fn put_dispatch(&self) -> rusqlite::Result<()> {
         self.put_party(&party::DISPATCH, NodeId(0), false)?;
-        self.name_caller(&party::DISPATCH, party::DISPATCH_NAME)?;
+        self.name_caller(&party::DISPATCH, party::DISPATCH_NAME)
+    }
+
+    /// A restored app may get a reply to a call that it has forgotten.
+    fn put_reply_line(&self, pos: u64, state: State, revisions: &mut Revisions) -> rusqlite::Result<i64> {
+        self.put_dispatch()?;
+        self.put(&party::DISPATCH, Line::Theirs { pos }, state, revisions.take())
+    }
+
+    fn put_own_call(&self, draft: &CallDraft, revisions: &mut Revisions) -> rusqlite::Result<()> {
+        self.put_dispatch()?;
         let id = self.put(&party::DISPATCH, Line::Ours(draft.id), State::Waiting, revisions.take())?;
         self.fill(id, &draft.words, None)?;
+        let earlier =
+            draft.follows.map(|label| self.message_labelled(Label(label.0.cast_signed()))).transpose()?;
+        let first = earlier.flatten().map(|it| it.call.and_then(|call| call.follows).unwrap_or(it.id));
         self.edit_call(id, |call| {
-            call.is_follow_up = draft.follows.is_some();
+            (call.is_follow_up, call.follows) = (draft.follows.is_some(), first);
             call.name = Some(draft.name.clone()).filter(|name| !name.is_empty());
             call.position = self.place(draft.position);
         })
@@ -82,6 +122,9 @@ impl Store {
         revisions: &mut Revisions,
     ) -> rusqlite::Result<()> {
         let Some(message) = self.message_labelled(Label(label.0.cast_signed()))? else { return Ok(()) };
+        // A dispatcher's own app is their call's last resort, and reaches nobody.
+        let is_only_here = state == CallState::Shown && desk.is_some() && desk == self.profile_key()?;
+        let (state, desk) = if is_only_here { (CallState::NobodyYet, None) } else { (state, desk) };
         let (stage, state) = match state {
             CallState::Saved => (Stage::Saved, State::Saved),
             CallState::NobodyYet => (Stage::NobodyYet, State::Saved),
@@ -105,7 +148,9 @@ impl Store {
         shown.name.iter().try_for_each(|name| self.name_caller(&caller, name))?;
         let id = self.put(&caller, Line::Notice, State::Received, revisions.take())?;
         self.fill(id, &shown.words, Some(shown.age))?;
-        self.run("UPDATE message SET call_id = ? WHERE id = ?", (shown.call.0.cast_signed(), id))?;
+        let sql = "UPDATE message SET call_id = ?, written_at_ms = at_ms - ? WHERE id = ?";
+        let age_ms = i64::try_from(shown.age.as_millis()).unwrap_or(i64::MAX).min(1000 * i64::from(u32::MAX));
+        self.run(sql, (shown.call.0.cast_signed(), age_ms, id))?;
         let (gateway, gateway_position) = self.gateway(shown.gateway).unzip();
         let call = Call {
             stage: Stage::Shown,
@@ -131,13 +176,43 @@ impl Store {
         let me = self.profile_key()?;
         let (stage, is_mine) = (Stage::from(mark), by.iter().any(|&key| Some(key) == me));
         let by = by.iter().filter_map(|key| self.dispatcher(key)).collect();
-        self.edit_call(id, |call| (call.stage, call.by, call.is_mine) = (stage, by, is_mine))?;
+        let revision = revisions.take();
+        self.edit_call(id, |call| {
+            *call =
+                Call { stage, by, is_mine, is_with_holder: false, marked_revision: revision, ..call.clone() }
+        })?;
         let holder = if mark == Mark::Taken { 1 + u8::from(is_mine) } else { 0 };
         let sql =
             "UPDATE message SET is_open = NOT ?2, holder = ?3, is_unread = is_unread AND NOT ?2 AND ?3 = 0,
             handled_at_ms = iif(?2, coalesce(handled_at_ms, ?4), NULL) WHERE id = ?1";
-        revisions.take();
         self.run(sql, (id, mark == Mark::Closed, holder, self.now_ms.get()))
+    }
+
+    /// It needs a person anew, so pages sound the alarm and scripts are told of it again.
+    fn raise_again(&self, id: i64, revisions: &mut Revisions) -> rusqlite::Result<()> {
+        self.run(
+            "UPDATE message SET is_unread = 1, holder = 0, revision = ? WHERE id = ?",
+            (revisions.take(), id),
+        )
+    }
+
+    fn leave_with_holder(&self, id: i64) -> rusqlite::Result<()> {
+        let sql = "UPDATE message SET holder = 1, call = json_set(call, '$.is_with_holder', json('true'))
+            WHERE id = ? AND is_open AND holder = 0";
+        self.run(sql, [id])
+    }
+
+    /// Later words are new once whoever has the call has left them untouched for this long.
+    pub fn take_back_from_holders(&self, after: Duration) -> rusqlite::Result<()> {
+        let sql = "SELECT id FROM message INDEXED BY message_open
+            WHERE is_open AND holder = 1 AND call ->> 'is_with_holder' AND abs(? - at_ms) > ?";
+        for id in self.rows(sql, (self.now_ms.get(), after.as_millis() as i64), |row| row.get(0))? {
+            self.revise(|revisions| {
+                self.edit_call(id, |call| call.is_with_holder = false)?;
+                self.raise_again(id, revisions)
+            })?;
+        }
+        Ok(())
     }
 
     /// A reply travels as an emergency, but asks for no help.

@@ -9,8 +9,9 @@ use super::Store;
 use crate::api::Mark;
 
 /// Nothing is erased that may still change, or that somebody must still deal with. Nor is a desk's log,
-/// which the third parameter asks for.
+/// which the third parameter asks for, nor the resident's own open call since the fourth.
 const IS_SETTLED: &str = "state NOT IN ('waiting', 'saved', 'pending') AND NOT is_open
+    AND NOT (state = 'delivered' AND call IS NOT NULL AND call ->> 'stage' != 'closed' AND at_ms > ?4)
     AND NOT (?3 AND is_emergency AND state = 'received')";
 
 impl Store {
@@ -59,7 +60,7 @@ impl Store {
                 "UPDATE message SET state = 'vacant', label = NULL, text = NULL, file = NULL, refusal = NULL,
                     call = NULL, author = NULL, is_unread = 0, revision = ? WHERE id = ? AND {IS_SETTLED}"
             );
-            self.run(&sql, (revisions.take(), message, keeps_log))?;
+            self.run(&sql, (revisions.take(), message, keeps_log, self.open_since_ms()))?;
             self.run("DELETE FROM attachment WHERE message = ? AND changes() > 0", [message])
         })
     }
@@ -68,9 +69,14 @@ impl Store {
         let key = hex::encode(key.0);
         self.revise(|revisions| {
             let sql = format!("DELETE FROM message WHERE contact = ? AND revision <= ? AND {IS_SETTLED}");
-            self.run(&sql, (&key, revision, keeps_log))?;
+            self.run(&sql, (&key, revision, keeps_log, self.open_since_ms()))?;
             self.run("UPDATE contact SET cleared = ? WHERE key = ?", (revisions.take(), &key))
         })
+    }
+
+    /// A call that no desk ever closes must not stay for good.
+    fn open_since_ms(&self) -> i64 {
+        self.now_ms.get() - harbor_client::Draft::DEFAULT_LIFETIME.as_millis() as i64
     }
 
     /// Raises the revision only if a row changed, or two open pages would wake each other for ever.

@@ -1,18 +1,19 @@
 //! Reading a desk's queue. A caller has one place in it, however often they have called.
 
 use harbor_bundle::ResidentKey;
-use harbor_client::CallId;
+use harbor_client::{CallId, MessageId};
 
 use super::{Known, Store};
-use crate::api::{Message, PAGE_ROWS, Pin, Section};
+use crate::api::{Label, Message, PAGE_ROWS, Pin, Section};
 use crate::party;
 
 /// A dispatcher marks only the calls that are shown with the buttons, and then sees the next.
-const MOST_SHOWN: u32 = 10;
+const MOST_SHOWN: u32 = PAGE_ROWS as u32;
 
-/// Each caller with an open call, when they first wrote, and who has taken them.
+/// Each caller with an open call, when they first wrote, and who has taken them. Any words that no colleague has
+/// make them new.
 pub(super) const CALLERS: &str =
-    "SELECT contact, min(written_at_ms) AS since_ms, min(id) AS first, max(holder) AS holder
+    "SELECT contact, min(written_at_ms) AS since_ms, min(id) AS first, iif(max(holder) = 2, 2, min(holder)) AS holder
     FROM message INDEXED BY message_open WHERE is_open GROUP BY contact";
 
 impl Store {
@@ -39,12 +40,32 @@ impl Store {
         self.messages_where(&clause, (hex::encode(key.0), MOST_SHOWN))
     }
 
-    /// The resident's latest call, and the words that followed it.
+    /// The resident's latest call that is open, or else their latest, and the words that followed it.
     pub fn own_calls(&self) -> rusqlite::Result<Vec<Message>> {
-        let clause =
-            "contact = ?1 AND call IS NOT NULL AND state != 'vacant' AND id >= (SELECT max(id) FROM message
-            WHERE contact = ?1 AND state != 'vacant' AND NOT call ->> 'is_follow_up') ORDER BY id";
-        self.messages_where(clause, [hex::encode(party::DISPATCH.0)])
+        let own = "contact = ?1 AND call IS NOT NULL AND state NOT IN ('vacant', 'withheld')";
+        // Earlier releases did not note which call words follow.
+        let first = "coalesce(call ->> 'follows', iif(call ->> 'is_follow_up', (SELECT max(id) FROM message AS earlier
+            WHERE contact = ?1 AND id < message.id AND NOT call ->> 'is_follow_up'), NULL), id)";
+        let clause = format!(
+            "{own} AND {first} = (SELECT {first} FROM message WHERE {own}
+                ORDER BY call ->> 'stage' IN ('closed', 'expired'), id DESC LIMIT 1) ORDER BY id"
+        );
+        self.messages_where(&clause, [hex::encode(party::DISPATCH.0)])
+    }
+
+    /// Those of the resident's own calls that have not been erased.
+    pub fn labels_of_calls(&self) -> rusqlite::Result<Vec<MessageId>> {
+        let sql = "SELECT label FROM message WHERE contact = ? AND call IS NOT NULL AND label IS NOT NULL";
+        self.rows(sql, [hex::encode(party::DISPATCH.0)], |row| row.get(0).map(|label| Label(label).into()))
+    }
+
+    /// The calls that nobody has taken, of callers whom this dispatcher has.
+    pub fn later_words_for_me(&self) -> rusqlite::Result<Vec<CallId>> {
+        let sql = format!(
+            "SELECT call_id FROM message INDEXED BY message_open WHERE is_open AND call_id IS NOT NULL
+            AND call ->> 'stage' = 'shown' AND contact IN (SELECT contact FROM ({CALLERS}) WHERE holder = 2)"
+        );
+        self.rows(&sql, [], |row| row.get(0).map(|id: i64| CallId(id.cast_unsigned())))
     }
 
     /// `None` for an emergency text.

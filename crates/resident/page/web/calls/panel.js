@@ -16,13 +16,15 @@ import { degrees, holders, located, progress, standing, whereabouts } from "./wo
 /** @typedef {{mood: string, parts: Child[]}} Panel */
 
 /**
- * Words that follow a call are marked only when it is closed, so once they are shown the call speaks for them.
+ * The latest words that are open speak for the call. Once they are shown to whoever has taken it, the take does.
  * @param {Message[]} calls The resident's latest, and those that followed it
  * @returns {Panel}
  */
 export function callerPanel(calls) {
-  const [first, last] = [calls[0], calls[calls.length - 1]];
-  const { call, is_demoted, state } = last.call?.stage === "shown" && first.call?.stage === "taken" ? first : last;
+  const open = calls.filter(({ call }) => call?.stage !== "closed");
+  const last = open.at(-1) ?? calls[calls.length - 1];
+  const isTheirs = (/** @type {Message} */ { call }) => call?.stage === "taken" && call.by[0] === last.call?.by[0];
+  const { call, is_demoted, state } = (last.call?.stage === "shown" && open.findLast(isTheirs)) || last;
   if (!call) return { mood: "", parts: [] };
   const { text, meaning } = progress(call);
   const slow =
@@ -47,7 +49,7 @@ export function callerPanel(calls) {
  * @returns {Panel}
  */
 export function dispatcherPanel({ key, calls, open_emergencies }, answer) {
-  const { isTaken, isMine, names } = holders(calls);
+  const { isTaken, isMine, names, mood } = holders(calls);
   const [isDesk, call] = [Boolean(status().me?.is_desk), located(calls)];
   const heading = [isDesk ? standing(calls) : t("Open emergency"), ago(calls[0].written_at_ms)];
   if (open_emergencies > calls.length)
@@ -71,10 +73,10 @@ export function dispatcherPanel({ key, calls, open_emergencies }, answer) {
   ];
   if (!isDesk) return { mood: "urgent", parts: [...parts, close(t("Mark as handled"), "primary")] };
 
-  // Each mark costs airtime, so words that only follow a call are not taken apart from it.
-  const takeable = calls.filter(({ call }, index) => index === 0 || !call?.is_follow_up || call.stage === "taken");
   const taken = calls.filter(({ call }) => call?.stage === "taken");
-  const takeOver = () => ask("mark_calls", { messages: takeable.map(({ id }) => id), mark: "taken", take_over: true });
+  // The dialog may stand open while a colleague marks the call.
+  const seen = Math.max(...calls.map(({ call }) => call?.marked_revision ?? 0));
+  const takeOver = () => ask("mark_calls", { messages: calls.map(({ id }) => id), mark: "taken", take_over: true, seen });
   const confirm = () =>
     showConfirm(
       t("Take over this call?"),
@@ -85,7 +87,7 @@ export function dispatcherPanel({ key, calls, open_emergencies }, answer) {
   const buttons = !isTaken
     ? [
         close(t("Close the call")),
-        answer(t("Take the call"), () => mark(takeable, "taken", t("The call is yours.")), "primary"),
+        answer(t("Take the call"), () => mark(calls, "taken", t("The call is yours.")), "primary"),
       ]
     : !isMine
       ? [answer(t("Take over"), confirm)]
@@ -95,7 +97,7 @@ export function dispatcherPanel({ key, calls, open_emergencies }, answer) {
             answer(t("Put back"), () => mark(taken, "new", t("The call is back in the queue."))),
             close(t("Close the call"), "primary"),
           ];
-  return { mood: isTaken && names.length < 2 ? "taken" : "urgent", parts: [...parts, ...buttons] };
+  return { mood, parts: [...parts, ...buttons] };
 }
 
 /**
@@ -139,7 +141,7 @@ function warnings(messages, names) {
  */
 async function mark(calls, to, outcome) {
   const set = (/** @type {Message[]} */ some, /** @type {Mark} */ mark) =>
-    ask("mark_calls", { messages: some.map(({ id }) => id), mark, take_over: false });
+    ask("mark_calls", { messages: some.map(({ id }) => id), mark, take_over: false, seen: null });
   const wasTaken = (/** @type {Message} */ { call }) => call?.stage === "taken";
   await set(calls, to);
   toast(outcome, async () => {

@@ -48,23 +48,23 @@ export function progress({ stage, by }) {
 }
 
 /**
- * Who has a caller's open calls.
+ * Who has a caller's open calls. `hasNewWords` if a colleague does, and some have not reached them.
  * @param {Message[]} messages
  */
 export function holders(messages) {
   const taken = messages.flatMap(({ call }) => (call?.stage === "taken" ? [call] : []));
-  return {
-    isTaken: taken.length > 0,
-    isMine: taken.some((call) => call.is_mine),
-    names: [...new Set(taken.flatMap((call) => call.by))],
-  };
+  const [isTaken, isMine] = [taken.length > 0, taken.some((call) => call.is_mine)];
+  const hasNewWords = isTaken && !isMine && messages.some(({ call }) => call?.stage === "shown" && !call.is_with_holder);
+  const names = [...new Set(taken.flatMap((call) => call.by))];
+  return { isTaken, isMine, hasNewWords, names, mood: isTaken && !hasNewWords && names.length < 2 ? "taken" : "urgent" };
 }
 
 /** @param {Message[]} messages A caller's open calls */
 export function standing(messages) {
-  const { isTaken, isMine, names } = holders(messages);
+  const { isTaken, isMine, hasNewWords, names } = holders(messages);
   if (names.length > 1) return t("Taken twice: {names}", { names: names.join(", ") });
-  return isMine ? t("Yours") : isTaken ? t("Taken by {name}", { name: names[0] ?? t("Unknown") }) : t("New");
+  if (isMine || !isTaken) return isMine ? t("Yours") : t("New");
+  return (hasNewWords ? `${t("New")} · ` : "") + t("Taken by {name}", { name: names[0] ?? t("Unknown") });
 }
 
 /**

@@ -63,7 +63,6 @@ export function conversationRow(conversation) {
 function callRow(conversation) {
   const { key: id, calls, unread, open_emergencies } = conversation;
   const [isDesk, first, last, call] = [status().me?.is_desk, calls[0], calls[calls.length - 1], located(calls)];
-  const { isTaken, names } = holders(calls);
   return {
     id,
     conversation,
@@ -74,7 +73,7 @@ function callRow(conversation) {
     newest: last === first ? "" : summary(last),
     place: isDesk && call ? whereabouts(call) : "",
     unread,
-    mood: isTaken && names.length < 2 ? "taken" : "urgent",
+    mood: holders(calls).mood,
   };
 }
 

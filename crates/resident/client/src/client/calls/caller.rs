@@ -1,20 +1,18 @@
-//! A resident's own calls: the press, the wait for an answer, and what they hear from the desk.
+//! A resident's own calls: the press, and the wait for an answer.
 
 use std::time::Duration;
 
 use harbor_bundle::app::{Submit, ToNode};
-use harbor_bundle::{BundleId, Class, Instant, Kind, Mailbox, ResidentKey};
+use harbor_bundle::{BundleId, Class, Instant};
 
-use super::{Arrived, Client, Stop, TO_CALLER};
-use crate::seal::{Key, Print};
-use crate::state::{OwnCall, Table};
-use crate::wire::{self, ToCaller, Written};
-use crate::{CallDraft, CallEvent, CallState, Discard, Draft, Error, Mark, Storage};
+use super::Client;
+use crate::state::{OwnCall, Pursuit, Table};
+use crate::{CallDraft, CallEvent, CallState, Draft, Error, Event, MessageId, Storage};
 
 /// Longer than nearly every answer takes in a storm.
 const NOBODY_YET_AFTER: Duration = Duration::from_secs(30);
 /// A dispatcher's word is heard for this long after the call.
-const MEMORY: Duration = Duration::from_secs(14 * 86_400);
+pub(super) const MEMORY: Duration = Duration::from_secs(14 * 86_400);
 /// A forged answer costs a decryption for each. Past this the oldest that is answered is forgotten.
 const MOST_CALLS: usize = 1024;
 
@@ -56,11 +54,23 @@ impl<S: Storage> Client<S> {
             desk: None,
             mark_stamp: 0,
             replies: Vec::new(),
+            pursuit: Pursuit { nonce: Some(self.draw_nonce()), origin: self.origin(), ..Pursuit::default() },
         };
         self.put_call(self.calls.own.last_key_value().map_or(0, |(row, _)| row + 1), call);
         self.tell(CallEvent::Queued { draft, at: now });
         self.ask_desk_for_calls();
         Ok(())
+    }
+
+    /// Forgets the words, name and position of every other call that is no longer on its way. Replies still come.
+    pub fn keep_only_calls(&mut self, ids: &[MessageId]) {
+        let is_erased = |call: &OwnCall| {
+            call.state.is_some() && call.on_its_way().is_none() && !ids.contains(&call.draft.id)
+        };
+        for (row, call) in Vec::from_iter(self.calls.own.extract_if(.., |_, call| is_erased(call))) {
+            self.release_call(&call);
+            self.forget_call(row);
+        }
     }
 
     fn put_call(&mut self, row: u64, call: OwnCall) {
@@ -107,14 +117,29 @@ impl<S: Storage> Client<S> {
         self.spare_letters(missed);
     }
 
+    /// One that was waiting in a backup may have been sent, and even closed, since. So may one that was shown.
+    pub(super) fn withhold_calls(&mut self) {
+        let waiting = self.calls.own.iter().filter(|(_, call)| call.state.is_none());
+        for (row, id) in Vec::from_iter(waiting.map(|(&row, call)| (row, call.draft.id))) {
+            self.forget_call(row);
+            self.events.push(Event::Withheld { id });
+        }
+        self.edit_calls(
+            |call| call.on_its_way().is_none(),
+            |_, OwnCall { pursuit, .. }| {
+                (pursuit.is_from_backup, pursuit.is_asking, pursuit.ask_at) = (true, false, None)
+            },
+        );
+    }
+
     pub(super) fn ask_desk_for_calls(&mut self) {
-        if self.calls.own.values().any(|call| call.sealed.is_none()) {
+        if self.calls.own.values().any(|call| self.wants_sealing(call)) {
             self.tell_node(ToNode::AskDesk);
         }
     }
 
     pub(super) fn submit_call(&mut self, now: Instant, call: &OwnCall) {
-        if let Some(sealed) = call.on_its_way() {
+        if let Some(sealed) = call.unanswered() {
             // With no time of writing, the age is all that says how long it has waited.
             let since = if self.true_time(now).is_some() { sealed.at } else { call.pressed };
             let (envelope, age) = (sealed.envelope.clone(), (now - since).min(Draft::DEFAULT_LIFETIME / 2));
@@ -139,7 +164,8 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn save_call(&mut self, now: Instant, bundle: BundleId) {
         let is_it = |call: &OwnCall| {
-            call.state.is_none() && call.on_its_way().is_some_and(|it| it.envelope.id() == bundle)
+            let mut sealings = call.sealed.iter().chain(&call.pursuit.earlier);
+            call.state.is_none() && sealings.any(|it| it.envelope.id() == bundle)
         };
         self.edit_calls(is_it, |client, call| client.advance(now, call, CallState::Saved));
     }
@@ -151,11 +177,11 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    fn advance(&mut self, now: Instant, call: &mut OwnCall, state: CallState) {
-        let bundle = call.on_its_way().map(|sealed| sealed.envelope.id());
+    pub(super) fn advance(&mut self, now: Instant, call: &mut OwnCall, state: CallState) {
+        let was_on_its_way = call.on_its_way().is_some();
         (call.state, call.since) = (Some(state), now);
-        if let Some(bundle) = bundle.filter(|_| call.on_its_way().is_none()) {
-            self.tell_node(ToNode::Release(bundle));
+        if was_on_its_way && call.on_its_way().is_none() {
+            self.release_call(call);
         }
         self.tell(CallEvent::Progress { id: call.draft.id, state, desk: call.desk });
     }
@@ -172,61 +198,5 @@ impl<S: Storage> Client<S> {
         }
         let old = Vec::from_iter(self.calls.own.iter().filter(|(_, call)| is_due(call)).map(|(&row, _)| row));
         old.into_iter().for_each(|row| self.forget_call(row));
-    }
-
-    pub(super) fn receive_from_desk(&mut self, arrived: Arrived<'_>) -> Result<(), Stop> {
-        let mut sealed = self.calls.own.values().rev().filter_map(|call| call.sealed.as_ref());
-        let opened = sealed.find_map(|it| {
-            let plain =
-                Key::derive(&it.secret, TO_CALLER).open_loose(arrived.header, it.call.0, arrived.sealed)?;
-            Some((it.call, it.secret.clone(), it.call_key, plain))
-        });
-        let (id, secret, call_key, plain) = opened.ok_or(Discard::Unopened)?;
-        let (hint, word): ([u8; 2], ToCaller) = wire::decode(&plain)?;
-        if let ToCaller::Reply { words, .. } = &word {
-            super::await_model(words)?;
-        }
-        let (now, hint) = (arrived.now, u16::from_be_bytes(hint));
-        let listed = self.desks().iter().find(|desk| Mailbox::of(desk).hint == hint);
-        let (desk, listed) = (listed.map(|desk| ResidentKey(desk.key)), listed.map(Mailbox::of));
-        match word {
-            ToCaller::Shown => {}
-            ToCaller::ShownUnnamed => self.enrol_with(listed, Kind::UrgentReceipt)?,
-            ToCaller::ShownAndGranted(grant) => self.take_grant(call_key, grant)?,
-            ToCaller::Marked { home, .. } | ToCaller::Reply { home, .. } => {
-                self.acknowledge(arrived, Mailbox { home, hint }, &secret)
-            }
-        }
-        let is_it = |call: &OwnCall| call.sealed.as_ref().is_some_and(|it| it.call == id);
-        self.edit_calls(is_it, |client, call| {
-            if call.on_its_way().is_some() || call.state == Some(CallState::Expired) {
-                call.desk = desk;
-                client.advance(now, call, CallState::Shown);
-            }
-            match &word {
-                &ToCaller::Marked { mark, stamp, .. } if stamp > call.mark_stamp => {
-                    (call.mark_stamp, call.desk) = (stamp, desk);
-                    let state = match mark {
-                        Mark::New => CallState::Shown,
-                        Mark::Taken => CallState::Taken,
-                        Mark::Closed => CallState::Closed,
-                    };
-                    client.advance(now, call, state);
-                }
-                ToCaller::Reply { written, words, .. } if !call.replies.contains(&Print::of(arrived.tag)) => {
-                    call.replies.push(Print::of(arrived.tag));
-                    let written = Written::take(&mut &written[..]).unwrap_or(Written::Unknown);
-                    let age = written.age(client.true_time(now), arrived.delivery.age);
-                    client.tell(CallEvent::Reply {
-                        id: call.draft.id,
-                        desk,
-                        words: wire::words_of(words.clone()),
-                        age,
-                    });
-                }
-                _ => {}
-            }
-        });
-        Ok(())
     }
 }

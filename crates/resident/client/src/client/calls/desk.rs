@@ -6,16 +6,23 @@ use bytes::Bytes;
 use harbor_bundle::app::Delivery;
 use harbor_bundle::{Call, Envelope, Instant, Kind, Lifetime, Mailbox};
 
+use super::dispatchers::Audience;
+use super::sealing::NONCES;
+use super::unseen::tried_by;
 use super::{Arrived, CALL, Client, Stop, TO_CALLER};
 use crate::seal::{Key, Secret, Ticket};
-use crate::state::{Caller, DeskCall, Table};
+use crate::state::{CallCopy, Caller, DeskCall, Table};
 use crate::wire::{self, CallHeader, CallText, ReturnAddress, ToCaller, ToDispatcher};
-use crate::{CallEvent, CallId, Discard, Error, Purpose, ShownCall, Storage};
+use crate::{CallEvent, CallId, Discard, Error, Mark, Purpose, ShownCall, Storage};
 
 /// Of calls and of callers' mailboxes together: ten times what the largest region could bring.
 const MOST_ROWS: usize = 1 << 21;
 /// Honest apps share a mailbox once in a thousand times. This bounds the tries at another's ticket.
 const MOST_TICKETS: usize = 4;
+/// Of each mailbox, for a caller who was restored.
+const MOST_RECALLED: usize = 16;
+/// Above a ticket's number.
+const NAMELESS: u64 = 1 << 48;
 /// A bundle's age may be low by this much.
 const AGE_ERROR: Duration = Duration::from_secs(5);
 
@@ -23,15 +30,16 @@ const AGE_ERROR: Duration = Duration::from_secs(5);
 const COMPANY_TIME: Duration = Duration::from_secs(12);
 
 /// An authentic call.
-struct Opened {
-    id: CallId,
+pub(super) struct Opened {
+    pub id: CallId,
+    whole: Bytes,
     role: usize,
-    secret: Secret,
+    pub secret: Secret,
     mailbox: Mailbox,
     ticket: Ticket,
     /// It came with a key, and whether that may earn it the ticket.
     keyed: Option<bool>,
-    text: CallText,
+    pub text: CallText,
 }
 
 /// How a call came to this dispatcher.
@@ -42,6 +50,10 @@ pub(super) struct Way {
     pub may_be_elsewhere: bool,
 }
 
+fn row_of(Mailbox { home, hint }: Mailbox) -> u64 {
+    u64::from(home.0) << 16 | u64::from(hint)
+}
+
 impl<S: Storage> Client<S> {
     pub(super) fn receive_call(
         &mut self,
@@ -50,52 +62,53 @@ impl<S: Storage> Client<S> {
         call: &Call,
     ) -> Result<(), Stop> {
         let opened = self.open_call(now, delivery, &call.sealed)?;
-        let mut others =
-            self.desks().iter().enumerate().filter(|(_, desk)| !self.is_colleague(desk)).peekable();
-        let has_others = others.peek().is_some();
-        let is_spread = others.any(|(index, _)| call.has_tried(index));
+        let (id, tried) = (opened.id, tried_by(call));
+        let has_others = self.desks().iter().any(|desk| !self.is_colleague(desk));
+        // Our plan may be older than that of the node which sent it on.
+        let is_far =
+            |&place: &u8| self.desks().get(usize::from(place)).is_none_or(|desk| !self.is_colleague(desk));
+        let is_spread = tried.iter().any(is_far);
         // A node sends on a call that has waited long anywhere, or at all for a dispatcher who was away.
         let is_late = delivery.age + AGE_ERROR >= Call::UNANSWERED.min(self.link.attached_for(now));
         let way = Way { age: delivery.age, is_spread, may_be_elsewhere: is_spread || has_others && is_late };
         let (answer, is_new) = self.show_call(now, &opened, way)?;
         self.answer_call(delivery, &opened, &answer);
+        let record = self.shown_call(id)?;
         if is_new {
-            let (age_s, sealed) = (way.age.as_secs().try_into().unwrap_or(u32::MAX), call.sealed.clone());
-            self.tell_colleagues(
-                now,
-                &ToDispatcher::Call { sealed, age_s, is_spread, may_be_elsewhere: way.may_be_elsewhere },
-            );
-            self.await_person(now, (opened.id, call.clone()), &delivery.envelope, way.age)?;
+            let copy = self.records.get(Table::CallCopy, id.0)?;
+            self.share_call(now, (Audience::Colleagues, Kind::Emergency), &record, &copy);
+            self.tell_if_holder(now, id, opened.text.follows)?;
+        } else {
+            self.send_marks_to_caller(now, id, &record);
+            if record.marks.mark() == Mark::New {
+                self.tell_dispatchers(now, Audience::Colleagues, Kind::Emergency, &ToDispatcher::Unseen(id));
+            }
         }
+        let keeps = ToDispatcher::Keeps { call: id, tried: tried.clone() };
+        self.tell_dispatchers(now, Audience::Among(&tried), Kind::Normal, &keeps);
         if is_spread {
-            self.spread(now, opened.id, is_new)?;
+            self.spread(now, id, is_new, &keeps)?;
         }
-        Ok(())
+        let is_own = self.calls.own.values().filter_map(|own| own.sealed.as_ref()).any(|own| own.call == id);
+        Ok(match is_own && record.marks.mark() == Mark::New {
+            true => self.hand_over(now, id, &tried),
+            false => self.await_person(now, id, tried),
+        }?)
     }
 
-    /// A colleague has answered it, so the caller hears from here only if their name is missing.
-    pub(super) fn receive_shared_call(
-        &mut self,
-        arrived: Arrived<'_>,
-        sealed: &Bytes,
-        way: Way,
-    ) -> Result<(), Stop> {
-        let opened = self.open_call(arrived.now, arrived.delivery, sealed)?;
-        let (answer, _) = self.show_call(arrived.now, &opened, way)?;
-        if answer == ToCaller::ShownUnnamed {
-            self.answer_call(arrived.delivery, &opened, &answer);
-        }
-        Ok(())
-    }
-
-    fn answer_call(&mut self, delivery: &Delivery, opened: &Opened, answer: &ToCaller) {
+    pub(super) fn answer_call(&mut self, delivery: &Delivery, opened: &Opened, answer: &ToCaller) {
         let kind = if delivery.urgent { Kind::UrgentReceipt } else { Kind::Receipt };
         let envelope = self.seal_to_caller(opened.id, (opened.mailbox, &opened.secret), kind, answer);
         // The caller has been waiting since the call, so the answer is overdue by that time.
         self.post_aged(envelope, opened.text.gateway, delivery.age.min(Call::ANSWER_OVERDUE - COMPANY_TIME));
     }
 
-    fn open_call(&self, now: Instant, delivery: &Delivery, whole: &[u8]) -> Result<Opened, Discard> {
+    pub(super) fn open_call(
+        &self,
+        now: Instant,
+        delivery: &Delivery,
+        whole: &[u8],
+    ) -> Result<Opened, Discard> {
         let mut sealed = whole;
         let header = CallHeader::take_call(&mut sealed)?;
         let arrived = Arrived::new(now, delivery, whole, sealed)?;
@@ -117,20 +130,29 @@ impl<S: Storage> Client<S> {
                 (mailbox, ticket, Some(may_grant))
             };
             let text = CallText::decode(rest)?;
-            return Ok(Opened { id: CallId::of(sealed), role: index, secret, mailbox, ticket, keyed, text });
+            let (id, whole) = (CallId::of(mailbox, &text, sealed), Bytes::copy_from_slice(whole));
+            return Ok(Opened { id, whole, role: index, secret, mailbox, ticket, keyed, text });
         }
         Err(Discard::Unopened)
     }
 
     /// Returns the answer that it is owed, and whether it is new here.
-    fn show_call(&mut self, now: Instant, opened: &Opened, way: Way) -> Result<(ToCaller, bool), Stop> {
-        let &Opened { id, role, ref secret, mailbox, ticket, keyed, ref text } = opened;
+    pub(super) fn show_call(
+        &mut self,
+        now: Instant,
+        opened: &Opened,
+        way: Way,
+    ) -> Result<(ToCaller, bool), Stop> {
+        let &Opened { id, role, ref secret, mailbox, ticket, keyed, ref text, .. } = opened;
         super::await_model(text.words.packed())?;
         let mut record = self.desk_call(id)?;
         // A call with a key has all that there is to know of its caller.
         let mut name = text.name.clone().or(keyed.map(|_| String::new()));
         let is_theirs = self.edit_caller(role, mailbox, ticket, keyed.map(|_| secret), |caller| {
-            name = name.take().or(caller.name.clone());
+            // Only earlier releases left out an empty name. For any other call, ours is out of date.
+            let known =
+                caller.name.clone().filter(|known| !(known.is_empty() && NONCES.contains(&text.nonce)));
+            name = name.take().or(known);
             caller.is_awaited |= name.is_none();
         })?;
         let answer = match keyed {
@@ -138,14 +160,35 @@ impl<S: Storage> Client<S> {
             _ if name.is_none() => ToCaller::ShownUnnamed,
             _ => ToCaller::Shown,
         };
-        if record.caller.replace((mailbox, secret.clone())).is_some() {
+        let was_shown = record.caller.replace((mailbox, secret.clone())).is_some();
+        if was_shown && self.records.find::<CallCopy>(Table::CallCopy, id.0)?.is_some() {
             return Ok((answer, false));
         }
         let gateway = text.gateway.unwrap_or(mailbox.home);
+        let caller = self.number_caller(opened, name.as_deref() == Some(""))?;
+        let copy = CallCopy {
+            sealed: opened.whole.clone(),
+            sent: Instant::ZERO + (now - Instant::ZERO).saturating_sub(way.age),
+            caller,
+            may_be_elsewhere: way.may_be_elsewhere,
+            unplaced: self.node(gateway).is_none().then_some((gateway, text.position)),
+        };
+        self.records.put(Table::CallCopy, id.0, &copy);
+        let mut calls: Vec<CallId> = self.records.get_or_default(Table::CallsOf, row_of(mailbox))?;
+        calls.push(id);
+        self.records.put(
+            Table::CallsOf,
+            row_of(mailbox),
+            &&calls[calls.len().saturating_sub(MOST_RECALLED)..],
+        );
+        // An earlier release showed it, and kept no copy.
+        if was_shown {
+            return Ok((answer, false));
+        }
         self.tell(CallEvent::Shown(Box::new(ShownCall {
             call: id,
             follows: text.follows,
-            caller: ticket.number(),
+            caller,
             name: name.filter(|name| !name.is_empty()),
             position: text.position.and_then(|fix| fix.spot(self.node(gateway))),
             gateway,
@@ -163,6 +206,31 @@ impl<S: Storage> Client<S> {
         record.is_spread |= way.is_spread;
         self.records.put(Table::DeskCall, id.0, &record);
         Ok((answer, true))
+    }
+
+    /// Words that follow a call belong with it, under whichever key they come. Any other call without a name stands
+    /// apart from those that have one.
+    fn number_caller(&self, opened: &Opened, is_nameless: bool) -> Result<u64, Error> {
+        if let Some(first) = opened.text.follows
+            && let Some(DeskCall { caller: Some((mailbox, _)), .. }) = self.stored_desk_call(first)?
+            && mailbox == opened.mailbox
+        {
+            let copy: Option<CallCopy> = self.records.find(Table::CallCopy, first.0)?;
+            return Ok(copy.map_or(opened.ticket.number(), |copy| copy.caller));
+        }
+        let apart = Ticket(self.calls.roles[opened.role].grant(opened.ticket).secret().tag(b"nameless", &[]));
+        Ok(if is_nameless { NAMELESS | apart.number() } else { opened.ticket.number() })
+    }
+
+    /// An app that enrols anew may have been restored, and have lost what it had heard of its calls.
+    pub(super) fn repeat_marks(&mut self, now: Instant, to: Mailbox) -> Result<(), Error> {
+        for call in self.records.get_or_default::<Vec<CallId>>(Table::CallsOf, row_of(to))? {
+            let CallCopy { sent, .. } = self.records.get(Table::CallCopy, call.0)?;
+            if now - sent < super::caller::MEMORY {
+                self.send_marks_to_caller(now, call, &self.shown_call(call)?);
+            }
+        }
+        Ok(())
     }
 
     /// A call that is not known yet takes a row, once it is stored.
@@ -224,8 +292,9 @@ impl<S: Storage> Client<S> {
         word: &ToCaller,
     ) -> Envelope {
         let plain = wire::encode(&(self.card().mailbox().hint.to_be_bytes(), word));
+        let context = if word.call().is_some() { 0 } else { call.0 };
         let sealed =
-            Key::derive(secret, TO_CALLER).seal_loose(&CallHeader::ToCaller.encode(), call.0, &plain);
+            Key::derive(secret, TO_CALLER).seal_loose(&CallHeader::ToCaller.encode(), context, &plain);
         self.stats.spend(Purpose::Answer, sealed.len());
         Envelope { to, kind, lifetime: Lifetime::DEFAULT, sealed }
     }

@@ -1,19 +1,32 @@
-//! Working a call: marks and replies, and how they reach the caller and the other dispatchers.
+//! Working a call: marks, and how they reach the caller and the other dispatchers.
 //!
 //! Dispatchers with one home are *colleagues*, and share every call. Other desks hear only of a call that has
-//! *spread*, as no other can be at two desks.
+//! *spread*, or may yet.
 
 use std::time::Duration;
 
-use harbor_bundle::{Class, Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
+use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 use harbor_region::Desk;
 
 use super::desk::Way;
+use super::unseen::ALARM_TIME;
 use super::{Arrived, Client, Stop};
-use crate::seal::{Key, Print, Secret, pair_secret};
-use crate::state::{DeskCall, Marks, Table, initials};
-use crate::wire::{self, CallHeader, ToCaller, ToDispatcher, Written};
-use crate::{Body, CallEvent, CallId, Discard, Error, Mark, MessageId, Purpose, Storage};
+use crate::seal::{Key, Secret, pair_secret};
+use crate::state::{Chore, DeskCall, Marks, Table, initials};
+use crate::wire::{self, CallHeader, ToCaller, ToDispatcher};
+use crate::{CallEvent, CallId, Discard, Error, Mark, Purpose, Storage};
+
+/// A caller who has not acknowledged a mark by then may have closed their app before the first answer came.
+const CALLER_AWAY_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy)]
+pub(super) enum Audience<'a> {
+    Colleagues,
+    OtherDesks,
+    /// By their places in the plan.
+    Among(&'a [u8]),
+    Only([u8; 32]),
+}
 
 /// Each direction has its own, apart from those of the two dispatchers' conversation.
 fn key_between(pair: &Secret, from: &ResidentKey) -> Key {
@@ -23,38 +36,86 @@ fn key_between(pair: &Secret, from: &ResidentKey) -> Key {
 impl<S: Storage> Client<S> {
     /// Takes a call, closes it, or with [`Mark::New`] puts it back. It replaces every mark that has been reported.
     pub fn mark(&mut self, now: Instant, call: CallId, mark: Mark) -> Result<(), Error> {
-        self.attend()?;
+        self.attend(now);
+        self.change_marks(now, call, |marks, me, unix_s| marks.set(me, mark, unix_s))
+    }
+
+    /// Takes back this dispatcher's own mark, and leaves any that others made unawares of it.
+    pub fn withdraw_mark(&mut self, now: Instant, call: CallId) -> Result<(), Error> {
+        self.attend(now);
+        self.change_marks(now, call, |marks, me, unix_s| marks.add(me, Mark::New, unix_s))
+    }
+
+    /// Takes a call that nobody has ever marked, and leaves any other as it is.
+    pub fn take_if_unmarked(&mut self, now: Instant, call: CallId) -> Result<(), Error> {
+        let is_unmarked = |record: DeskCall| record.caller.is_some() && record.marks.is_empty();
+        match self.is_dispatcher() && self.stored_desk_call(call)?.is_some_and(is_unmarked) {
+            true => self.mark(now, call, Mark::Taken),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn change_marks(
+        &mut self,
+        now: Instant,
+        call: CallId,
+        change: impl FnOnce(&mut Marks, [u8; 4], u32),
+    ) -> Result<(), Error> {
         let mut record = self.shown_call(call)?;
         let unix_s = (self.fresh_stamp_ms(now, 0) / 1000).try_into().unwrap_or(u32::MAX);
-        record.marks.set(initials(&self.card().key), mark, unix_s);
+        change(&mut record.marks, initials(&self.card().key), unix_s);
+        let is_put_back = record.marks.mark() == Mark::New;
+        self.stop_passing_on(call, &record)?;
         self.tell_marks(call, &record);
-        self.send_mark_to_caller(now, call, &record);
+        let letter = self.send_marks_to_caller(now, call, &record);
         let word = ToDispatcher::Marks(call, record.marks.clone());
-        self.tell_colleagues(now, &word);
+        self.tell_dispatchers(now, Audience::Colleagues, Kind::Emergency, &word);
+        record.is_spread |= is_put_back;
         if record.is_spread {
-            self.tell_other_desks(now, Kind::Emergency, &word);
+            self.tell_dispatchers(now, Audience::OtherDesks, Kind::Emergency, &word);
+        } else if let Some(letter) = letter {
+            let earlier = self.calls.chores.get(&call).map(|&(due, _)| due);
+            self.set_chore(call, earlier.unwrap_or(now + CALLER_AWAY_AFTER), Chore::Announce { letter });
         }
         self.records.put(Table::DeskCall, call.0, &record);
+        if is_put_back { self.hand_over(now, call, &[]) } else { Ok(()) }
+    }
+
+    /// The node of a caller who has had no answer repeats the call, and that goes to other desks once this one is dark.
+    pub(super) fn announce_if_unheard(
+        &mut self,
+        now: Instant,
+        call: CallId,
+        letter: u64,
+    ) -> Result<(), Error> {
+        let mut record = self.shown_call(call)?;
+        if self.has_letter(letter)? && !std::mem::replace(&mut record.is_spread, true) {
+            let word = ToDispatcher::Marks(call, record.marks.clone());
+            self.tell_dispatchers(now, Audience::OtherDesks, Kind::Normal, &word);
+            self.records.put(Table::DeskCall, call.0, &record);
+        }
         Ok(())
     }
 
-    /// Writes to a call's caller, as an emergency. `label` comes back in events.
-    pub fn reply(&mut self, now: Instant, call: CallId, label: MessageId, words: Body) -> Result<(), Error> {
-        let packed =
-            words.packed.clone().filter(|_| words.class == Class::Emergency).ok_or(Error::WordsTooLong)?;
-        let Some((to, secret)) = self.shown_call(call)?.caller else { return Err(Error::UnknownCall) };
-        self.attend()?;
-        let nonce = u32::from_be_bytes(self.random.draw().tag(b"nonce", &[]));
-        let written = self.true_time(now).map_or(Written::Unknown, Written::second).encode().into();
-        let word = ToCaller::Reply { home: self.card().home, nonce, written, words: packed.clone() };
-        let envelope = self.seal_to_caller(call, (to, &secret), Kind::Emergency, &word);
-        self.send_letter(now, envelope, &secret, Some(label));
-        self.tell_colleagues(now, &ToDispatcher::Replied { call, nonce, words: packed });
-        self.tell(CallEvent::Replied { call, by: self.card().key, words, label: Some(label) });
+    /// Colleagues take a caller's later words for new, unless they hear that these have reached whoever has the call.
+    pub(super) fn tell_if_holder(
+        &mut self,
+        now: Instant,
+        call: CallId,
+        follows: Option<CallId>,
+    ) -> Result<(), Error> {
+        let Some(DeskCall { marks, .. }) =
+            follows.map(|first| self.stored_desk_call(first)).transpose()?.flatten()
+        else {
+            return Ok(());
+        };
+        if marks.mark() == Mark::Taken && self.holders(&marks).contains(&self.card().key) {
+            self.tell_dispatchers(now, Audience::Colleagues, Kind::Emergency, &ToDispatcher::Holds(call));
+        }
         Ok(())
     }
 
-    fn shown_call(&self, call: CallId) -> Result<DeskCall, Error> {
+    pub(super) fn shown_call(&self, call: CallId) -> Result<DeskCall, Error> {
         let record =
             self.stored_desk_call(call)?.filter(|record| record.caller.is_some() && self.is_dispatcher());
         record.ok_or(Error::UnknownCall)
@@ -65,52 +126,87 @@ impl<S: Storage> Client<S> {
         self.desks().iter().any(|mine| mine.key == me && mine.home == desk.home)
     }
 
-    pub(super) fn tell_marks(&mut self, call: CallId, record: &DeskCall) {
+    /// Those of them whom the plan lists.
+    pub(super) fn holders(&self, marks: &Marks) -> Vec<ResidentKey> {
         let keys = || self.desks().iter().map(|desk| ResidentKey(desk.key));
-        let by =
-            record.marks.holders().filter_map(|holder| keys().find(|key| initials(key) == holder)).collect();
-        self.tell(CallEvent::Marked { call, mark: record.marks.mark(), by });
+        marks.holders().filter_map(|holder| keys().find(|key| initials(key) == holder)).collect()
     }
 
-    fn send_mark_to_caller(&mut self, now: Instant, call: CallId, record: &DeskCall) {
-        if let Some((to, secret)) = &record.caller {
-            let (mark, stamp) = (record.marks.mark(), record.marks.stamp());
-            let word = ToCaller::Marked { home: self.card().home, mark, stamp };
-            let envelope = self.seal_to_caller(call, (*to, secret), Kind::Emergency, &word);
-            self.send_letter(now, envelope, secret, None);
-        }
+    pub(super) fn tell_marks(&mut self, call: CallId, DeskCall { marks, .. }: &DeskCall) {
+        self.tell(CallEvent::Marked {
+            call,
+            mark: marks.mark(),
+            by: self.holders(marks),
+            unix_s: marks.unix_s(),
+        });
     }
 
-    pub(super) fn tell_colleagues(&mut self, now: Instant, word: &ToDispatcher) {
-        self.tell_dispatchers(now, true, Kind::Emergency, word);
+    /// Returns the letter's row.
+    pub(super) fn send_marks_to_caller(
+        &mut self,
+        now: Instant,
+        call: CallId,
+        record: &DeskCall,
+    ) -> Option<u64> {
+        let (to, secret) = record.caller.as_ref().filter(|_| !record.marks.is_empty())?;
+        let word = ToCaller::Marks { home: self.card().home, call, marks: record.marks.clone() };
+        let envelope = self.seal_to_caller(call, (*to, secret), Kind::Emergency, &word);
+        Some(self.send_letter(now, envelope, secret, None))
     }
 
-    fn tell_other_desks(&mut self, now: Instant, kind: Kind, word: &ToDispatcher) {
-        self.tell_dispatchers(now, false, kind, word);
+    pub(super) fn audience(&self, audience: Audience<'_>) -> Vec<(ResidentKey, Mailbox)> {
+        let me = self.card().key.0;
+        let desks = self.desks().iter().enumerate().filter(|&(index, desk)| {
+            desk.key != me
+                && match audience {
+                    Audience::Colleagues => self.is_colleague(desk),
+                    Audience::OtherDesks => !self.is_colleague(desk),
+                    Audience::Among(places) => places.iter().any(|&place| usize::from(place) == index),
+                    Audience::Only(key) => desk.key == key,
+                }
+        });
+        desks.map(|(_, desk)| (ResidentKey(desk.key), Mailbox::of(desk))).collect()
     }
 
-    fn tell_dispatchers(&mut self, now: Instant, are_colleagues: bool, kind: Kind, word: &ToDispatcher) {
-        let (me, plain) = (self.card(), wire::encode(word));
+    /// Returns the letters' rows.
+    pub(super) fn tell_dispatchers(
+        &mut self,
+        now: Instant,
+        audience: Audience<'_>,
+        kind: Kind,
+        word: &ToDispatcher,
+    ) -> Vec<u64> {
+        let (me, plain, mut rows) = (self.card(), wire::encode(word), Vec::new());
         let header = CallHeader::ToDispatcher(me.mailbox().hint).encode();
-        let desks = self
-            .desks()
-            .iter()
-            .filter(|desk| desk.key != me.key.0 && self.is_colleague(desk) == are_colleagues);
-        for (key, to) in Vec::from_iter(desks.map(|desk| (ResidentKey(desk.key), Mailbox::of(desk)))) {
+        let lifetime =
+            if matches!(word, ToDispatcher::Seen(_) | ToDispatcher::Holds(_) | ToDispatcher::Unseen(_)) {
+                Lifetime::at_least(ALARM_TIME)
+            } else {
+                Lifetime::DEFAULT
+            };
+        for (key, to) in self.audience(audience) {
             let Some(pair) = pair_secret(&self.identity, &key) else { continue };
             let sealed = key_between(&pair, &me.key).seal_loose(&header, 0, &plain);
             self.stats.spend(Purpose::Dispatch, sealed.len());
-            self.send_letter(now, Envelope { to, kind, lifetime: Lifetime::DEFAULT, sealed }, &pair, None);
+            rows.push(self.send_letter(now, Envelope { to, kind, lifetime, sealed }, &pair, None));
         }
+        rows
     }
 
     /// A shown call has proved to be at more than one desk. The others learn of it once, and of any marks so far.
-    pub(super) fn spread(&mut self, now: Instant, call: CallId, is_new: bool) -> Result<(), Error> {
+    pub(super) fn spread(
+        &mut self,
+        now: Instant,
+        call: CallId,
+        is_new: bool,
+        word: &ToDispatcher,
+    ) -> Result<(), Error> {
         let mut record = self.shown_call(call)?;
         if is_new || !std::mem::replace(&mut record.is_spread, true) {
-            self.tell_other_desks(now, Kind::Normal, &ToDispatcher::Has(call));
+            self.tell_dispatchers(now, Audience::OtherDesks, Kind::Normal, word);
             if !record.marks.is_empty() {
-                self.tell_other_desks(now, Kind::Emergency, &ToDispatcher::Marks(call, record.marks.clone()));
+                let word = ToDispatcher::Marks(call, record.marks.clone());
+                self.tell_dispatchers(now, Audience::OtherDesks, Kind::Emergency, &word);
             }
             self.records.put(Table::DeskCall, call.0, &record);
         }
@@ -127,33 +223,46 @@ impl<S: Storage> Client<S> {
                 key_between(&pair, &ResidentKey(desk.key)).open_loose(arrived.header, 0, arrived.sealed)?;
             Some((desk.clone(), pair, plain))
         });
-        let (desk, pair, plain) = opened.ok_or(Discard::Unopened)?;
+        let (now, (desk, pair, plain)) = (arrived.now, opened.ok_or(Discard::Unopened)?);
         match wire::decode(&plain)? {
             ToDispatcher::Call { sealed, age_s, is_spread, may_be_elsewhere } => {
                 let age = Duration::from_secs(age_s.into()) + arrived.delivery.age;
-                self.receive_shared_call(arrived, &sealed, Way { age, is_spread, may_be_elsewhere })?;
+                let opened = self.open_call(now, arrived.delivery, &sealed)?;
+                self.show_shared_call(arrived, &opened, Way { age, is_spread, may_be_elsewhere })?;
             }
-            ToDispatcher::Has(call) => self.hear_of(arrived.now, &desk, call, &Marks::default())?,
-            ToDispatcher::Marks(call, marks) => self.hear_of(arrived.now, &desk, call, &marks)?,
-            ToDispatcher::Replied { call, words, .. } => {
-                super::await_model(&words)?;
-                // Its sender repeats it until the call has come.
-                let record = self.stored_desk_call(call)?.filter(|record| record.caller.is_some());
-                let mut record = record.ok_or(Discard::Stale)?;
-                if !record.replies.contains(&Print::of(arrived.tag)) {
-                    record.replies.push(Print::of(arrived.tag));
-                    self.records.put(Table::DeskCall, call.0, &record);
-                    let (by, words) = (ResidentKey(desk.key), wire::words_of(words));
-                    self.tell(CallEvent::Replied { call, by, words, label: None });
-                    self.attend()?;
-                }
+            ToDispatcher::Has(call) => self.hear_of(now, &desk, call, None)?,
+            ToDispatcher::Keeps { call, tried } => {
+                self.hear_of(now, &desk, call, None)?;
+                self.hear_kept(call, &desk, &tried)?;
             }
+            ToDispatcher::Marks(call, marks) => self.hear_of(now, &desk, call, Some(&marks))?,
+            ToDispatcher::Replied { call, words, .. } => self.hear_of_reply(arrived, &desk, call, words)?,
+            ToDispatcher::Seen(calls) => self.hear_of_person(&calls, arrived.delivery.age),
+            ToDispatcher::Holds(call) if arrived.delivery.age < ALARM_TIME => {
+                let is_shown = self.stored_desk_call(call)?.is_some_and(|record| record.caller.is_some());
+                is_shown.then(|| self.tell(CallEvent::WithHolder { call }));
+            }
+            ToDispatcher::Unseen(call) if arrived.delivery.age < ALARM_TIME => {
+                let is_untaken =
+                    |record: DeskCall| record.caller.is_some() && record.marks.mark() == Mark::New;
+                self.stored_desk_call(call)?
+                    .is_some_and(is_untaken)
+                    .then(|| self.back_colleague_up(now, call));
+            }
+            ToDispatcher::Holds(_) | ToDispatcher::Unseen(_) => {}
+            ToDispatcher::CatchUp => self.brief(now, &desk, true)?,
         }
         self.acknowledge(arrived, Mailbox::of(&desk), &pair);
         Ok(())
     }
 
-    fn hear_of(&mut self, now: Instant, from: &Desk, call: CallId, marks: &Marks) -> Result<(), Stop> {
+    fn hear_of(
+        &mut self,
+        now: Instant,
+        from: &Desk,
+        call: CallId,
+        marks: Option<&Marks>,
+    ) -> Result<(), Stop> {
         let mut record = self.desk_call(call)?;
         let (is_shown, is_far, before) =
             (record.caller.is_some(), !self.is_colleague(from), record.marks.clone());
@@ -163,24 +272,29 @@ impl<S: Storage> Client<S> {
                 self.tell(CallEvent::Elsewhere { call, desk: ResidentKey(from.key) });
             }
         }
-        record.marks.merge(marks);
-        match is_far {
-            true => self.stop_passing_on(call, &record, from)?,
-            false if record.marks != before => self.attend()?,
-            false => {}
+        if let Some(marks) = marks {
+            record.marks.merge(marks);
+            // They may have been restored, or have missed a dispatcher whom their plan lacked.
+            if record.marks != *marks {
+                let word = ToDispatcher::Marks(call, record.marks.clone());
+                self.tell_dispatchers(now, Audience::Only(from.key), Kind::Emergency, &word);
+            }
         }
         if is_shown && record.marks != before {
             self.tell_marks(call, &record);
-            // Each side has told the caller only its own half.
-            let me = initials(&self.card().key);
-            if record.marks.holders().any(|holder| holder == me) {
-                self.send_mark_to_caller(now, call, &record);
+            if record.marks.mark() == Mark::New && before.mark() != Mark::New {
+                self.tell(CallEvent::PutBack { call });
+            }
+            match record.marks.mark() {
+                Mark::New if !is_far => self.back_colleague_up(now, call),
+                Mark::New => {}
+                Mark::Taken | Mark::Closed => self.stop_passing_on(call, &record)?,
             }
         }
         record.is_spread |= is_far && !is_shown;
         self.records.put(Table::DeskCall, call.0, &record);
         if is_far && is_shown {
-            self.spread(now, call, false)?;
+            self.spread(now, call, false, &ToDispatcher::Has(call))?;
         }
         Ok(())
     }

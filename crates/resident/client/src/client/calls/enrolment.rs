@@ -41,6 +41,14 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    /// Another copy of this app may have told the desks another name.
+    pub(super) fn doubt_enrolment(&mut self, now: Instant) -> Result<(), Error> {
+        let registration = self.registration()?;
+        let stamp_ms = self.fresh_stamp_ms(now, registration.stamp_ms);
+        self.put_registration(&Registration { stamp_ms, told: None, is_confirmed: false, ..registration });
+        self.review_enrolment(now)
+    }
+
     pub(super) fn registration(&self) -> Result<Registration, Error> {
         self.records.get_or_default(Table::Dispatch, REGISTRATION_ROW)
     }
@@ -143,6 +151,7 @@ impl<S: Storage> Client<S> {
         let mut rest = &plain[..];
         let to = ReturnAddress::take(&mut rest)?.mailbox;
         let enrolled = self.note_enrolment(role, &secret, to, wire::decode(rest)?)?;
+        self.repeat_marks(arrived.now, to)?;
         let sealed = Key::derive(&secret, TO_CALLER).seal_loose(
             &CallHeader::Enrolled.encode(),
             0,
@@ -182,7 +191,7 @@ impl<S: Storage> Client<S> {
 
     fn note_enrolled(&mut self, Enrolled { grant, name }: Enrolled) -> Result<(), Error> {
         let mut registration = self.registration()?;
-        registration.grant = self.call_key().zip(grant).or(registration.grant);
+        self.note_grant(&mut registration, self.call_key().zip(grant));
         registration.is_confirmed |= name == registration.name;
         self.calls.enrol_at = self.calls.enrol_at.filter(|_| !self.is_enrolled(&registration));
         self.put_registration(&registration);
@@ -191,9 +200,21 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn take_grant(&mut self, call_key: [u8; 32], grant: Grant) -> Result<(), Error> {
         if self.call_key() == Some(call_key) {
-            self.put_registration(&Registration { grant: Some((call_key, grant)), ..self.registration()? });
+            let mut registration = self.registration()?;
+            self.note_grant(&mut registration, Some((call_key, grant)));
+            self.put_registration(&registration);
         }
         Ok(())
+    }
+
+    fn note_grant(&mut self, registration: &mut Registration, grant: Option<([u8; 32], Grant)>) {
+        if grant.is_some()
+            && std::mem::replace(&mut registration.grant, grant) != grant
+            && self.first_series != 0
+        {
+            // A restored app may have declined the replies to a call that it had made with this ticket.
+            self.tell_node(ToNode::Reconsider);
+        }
     }
 }
 

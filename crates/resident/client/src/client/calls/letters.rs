@@ -9,7 +9,7 @@ use harbor_bundle::{BundleId, Envelope, Instant, Kind, Mailbox};
 
 use super::{Arrived, Client, Stop};
 use crate::seal::Secret;
-use crate::state::{Letter, Table, Watch};
+use crate::state::{Letter, Table};
 use crate::wire::CallHeader;
 use crate::{CallEvent, Discard, Error, MessageId, Purpose, Storage};
 
@@ -22,15 +22,21 @@ pub(super) fn row_of([a, b, c, d, e, f, g, ..]: [u8; 16]) -> u64 {
 }
 
 impl<S: Storage> Client<S> {
+    /// Returns its row.
     pub(super) fn send_letter(
         &mut self,
         now: Instant,
         envelope: Envelope,
         secret: &Secret,
         label: Option<MessageId>,
-    ) {
+    ) -> u64 {
         let proof = proof_of(secret, &envelope);
         self.keep_letter(now, Letter { proof, envelope, sent: now, label, is_saved: false });
+        row_of(proof)
+    }
+
+    pub(super) fn has_letter(&self, row: u64) -> Result<bool, Error> {
+        Ok(self.records.find::<Letter>(Table::Letter, row)?.is_some())
     }
 
     pub(super) fn keep_letter(&mut self, now: Instant, letter: Letter) {
@@ -43,9 +49,6 @@ impl<S: Storage> Client<S> {
     }
 
     fn submit_letter(&mut self, now: Instant, row: u64, Letter { envelope, sent, is_saved, .. }: Letter) {
-        if self.calls.unseen.contains(&row) && self.calls.watch != Watch::Unattended {
-            return;
-        }
         self.calls.unsaved_letters.insert(envelope.id(), row);
         self.tell_node(ToNode::Submit(Submit {
             request: None,
@@ -91,7 +94,6 @@ impl<S: Storage> Client<S> {
     pub(super) fn expire_letters(&mut self, now: Instant) -> Result<(), Error> {
         while let Some(&(_, row)) = self.calls.letters.first().filter(|(expiry, _)| *expiry <= now) {
             self.calls.letters.pop_first();
-            self.calls.unseen.remove(&row);
             let letter: Letter = self.records.get(Table::Letter, row)?;
             letter.label.into_iter().for_each(|label| self.tell(CallEvent::ReplyExpired { label }));
             self.records.remove(Table::Letter, row);
@@ -128,7 +130,6 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn drop_letter(&mut self, row: u64) -> Result<(), Error> {
-        self.calls.unseen.remove(&row);
         let letter: Letter = self.records.get(Table::Letter, row)?;
         self.records.remove(Table::Letter, row);
         self.calls.letters.remove(&(letter.expiry(), row));

@@ -1,26 +1,30 @@
 //! Calls: emergencies that any dispatcher can open, with no conversation and no state about the caller.
 //!
-//! A resident's side is in `caller` and `sealing`, and what goes ahead of a call in `enrolment`. A dispatcher opens a call in
-//! `desk`, and works it in `dispatchers`. `unseen` passes it on if nobody is there. `letters` carries whatever must arrive.
+//! A resident's side is in `caller`, `sealing` and `pursuit`, and what goes ahead of a call in `enrolment`. A dispatcher
+//! opens a call in `desk`, gives it to colleagues in `sharing`, and works it in `dispatchers` and `replies`. `unseen`
+//! passes it on if nobody is there. `letters` carries whatever must arrive.
 
 mod caller;
 mod desk;
 mod dispatchers;
 mod enrolment;
 mod letters;
+mod pursuit;
+mod replies;
 mod sealing;
+mod sharing;
 mod unseen;
 
 use std::sync::Arc;
 
 use harbor_bundle::app::{Delivery, Outlook, ToNode};
-use harbor_bundle::{BundleId, Call, Instant, Mailbox};
+use harbor_bundle::{BundleId, Call, Envelope, Instant, Mailbox};
 use harbor_region::{Desk, Node, NodeId, Plan};
 
 use super::Client;
 use super::receive::Stop;
 use crate::seal::{Role, TAG_BYTES};
-use crate::state::{ROLES_ROW, Table, Watch};
+use crate::state::{ROLES_ROW, Table};
 use crate::wire::CallHeader;
 use crate::{CallEvent, Discard, Error, Event, Storage};
 pub use enrolment::enrol;
@@ -54,6 +58,12 @@ impl<'a> Arrived<'a> {
     }
 }
 
+/// Whether it is a call, or a letter about one.
+pub fn is_about_calls(envelope: &Envelope) -> bool {
+    Call::is_call(envelope.kind, &envelope.sealed)
+        || CallHeader::take_letter(&mut &envelope.sealed[..]).is_some()
+}
+
 /// A walk-up phone may have yet to fetch the text model.
 fn await_model(packed: &[u8]) -> Result<(), Stop> {
     if harbor_text::awaits_model(packed) { Err(Stop::NoModel) } else { Ok(()) }
@@ -62,6 +72,8 @@ fn await_model(packed: &[u8]) -> Result<(), Stop> {
 impl<S: Storage> Client<S> {
     /// Call after opening, and with each new plan. Its signature must have been checked.
     pub fn set_plan(&mut self, now: Instant, plan: Arc<Plan>) -> Result<(), Error> {
+        // Letters, calls and enrolments can overtake the plan that opens them.
+        let mut may_open_more = self.is_dispatcher() && plan.region.desks != self.desks();
         let mut secrets: Vec<_> = plan.call_secrets(&self.identity.signing).take(MOST_ROLES).collect();
         if !secrets.is_empty() {
             // Those from before a new operator's key can't be worked out again.
@@ -70,16 +82,32 @@ impl<S: Storage> Client<S> {
             secrets.truncate(MOST_ROLES);
             if secrets != stored {
                 self.records.put(Table::Dispatch, ROLES_ROW, &secrets);
-                // Calls and enrolments can overtake the plan that opens them.
-                self.tell_node(ToNode::Reconsider);
+                may_open_more = true;
             }
+        }
+        if may_open_more {
+            self.tell_node(ToNode::Reconsider);
         }
         self.calls.roles = secrets.into_iter().map(Role::new).collect();
         self.set_alerters(now, Arc::clone(&plan));
         self.plan = Some(plan);
         self.review_enrolment(now)?;
+        self.review_pursuits(now);
         self.ask_desk_for_calls();
-        Ok(())
+        self.review_queue(now)
+    }
+
+    /// Keeps back the calls and replies that were waiting when a backup was made.
+    pub(super) fn withhold_about_calls(&mut self) -> Result<(), Error> {
+        self.withhold_calls();
+        self.withhold_replies()
+    }
+
+    /// Makes up for whatever another copy of this app may have said or heard of calls.
+    pub(super) fn start_calls_afresh(&mut self, now: Instant) -> Result<(), Error> {
+        self.doubt_enrolment(now)?;
+        self.doubt_queue()?;
+        self.review_queue(now)
     }
 
     /// False if the plan lists no desk, or was signed before there were calls.
@@ -129,6 +157,7 @@ impl<S: Storage> Client<S> {
                 arrived.and_then(|arrived| self.receive_enrolment(arrived, public))
             }
             CallHeader::Enrolled => arrived.and_then(|arrived| self.receive_enrolled(arrived)),
+            CallHeader::Shared => arrived.and_then(|arrived| self.receive_shared_call(arrived)),
             CallHeader::Ticketed(_) | CallHeader::Keyed(_) => Err(Discard::Malformed.into()),
         })
     }
@@ -165,14 +194,20 @@ impl<S: Storage> Client<S> {
     pub(super) fn drive_calls(&mut self, now: Instant) -> Result<(), Error> {
         self.wake_calls(now);
         self.wake_enrolment(now);
-        self.watch_desk(now)?;
+        if self.plan.is_some() {
+            self.pursue_calls(now);
+        }
+        self.expire_reply_gaps(now)?;
+        self.do_chores(now)?;
         self.expire_letters(now)
     }
 
     pub(super) fn calls_deadline(&self) -> Option<Instant> {
         let letter = self.calls.letters.first().map(|&(expiry, _)| expiry);
-        let alarm = if let Watch::Alarmed(until) = self.calls.watch { Some(until) } else { None };
-        let others = [letter, alarm, self.calls.enrol_at].into_iter().flatten();
-        self.calls.own.values().filter_map(caller::deadline).chain(others).min()
+        let chore = self.next_chore().map(|(due, _)| due);
+        let others = [letter, chore, self.calls.enrol_at, self.calls.gap_expiry].into_iter().flatten();
+        let askings =
+            self.calls.own.values().filter_map(|call| call.pursuit.ask_at).filter(|_| self.plan.is_some());
+        self.calls.own.values().filter_map(caller::deadline).chain(askings).chain(others).min()
     }
 }

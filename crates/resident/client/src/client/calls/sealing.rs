@@ -1,15 +1,23 @@
 //! Sealing a call, once the node has named a desk. It carries only what the desks don't know yet.
+//!
+//! A call that is still unanswered when the plan's key for calls changes is sealed anew, and keeps its id.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
+use harbor_region::Position;
 
 use super::{CALL, Client};
 use crate::seal::{Key, Secret};
 use crate::state::{OwnCall, SealedCall};
-use crate::wire::{CallHeader, CallText, Fix, Written};
-use crate::{CallEvent, CallId, Error, Purpose, Storage};
+use crate::wire::{self, CallHeader, CallText, Fix, Written};
+use crate::{CallEvent, CallId, CallState, Error, Purpose, Spot, Storage};
+
+/// Each takes four bytes. Calls of earlier releases have lower numbers, which count repeats.
+pub(super) const NONCES: Range<u32> = 1 << 21..1 << 28;
+/// More new keys than a call lives to see.
+const MOST_EARLIER: usize = 8;
 
 /// How this app's calls begin at present: with a ticket, or with a key and a return address.
 struct Opening {
@@ -21,27 +29,56 @@ struct Opening {
 }
 
 impl<S: Storage> Client<S> {
+    pub(super) fn draw_nonce(&mut self) -> u32 {
+        NONCES.start + u32::from_be_bytes(self.random.draw().tag(b"nonce", &[])) % (NONCES.end - NONCES.start)
+    }
+
+    /// A dispatcher who was listed after the key changed may never be able to open what it sealed.
+    pub(super) fn wants_sealing(&self, call: &OwnCall) -> bool {
+        // One of an earlier release would get another id, which its desk would show again.
+        let outward = if call.pursuit.nonce.is_some() { call.unanswered() } else { call.on_its_way() };
+        call.sealed.is_none() || outward.zip(self.call_key()).is_some_and(|(it, key)| it.call_key != key)
+    }
+
     pub(super) fn seal_calls(&mut self, now: Instant, nearest: Mailbox) -> Result<(), Error> {
-        let is_waiting = |call: &OwnCall| call.sealed.is_none();
-        let Some(call_key) = self.call_key().filter(|_| self.calls.own.values().any(is_waiting)) else {
-            return Ok(());
-        };
+        let waiting = self.calls.own.values().filter(|call| self.wants_sealing(call));
+        let waiting = Vec::from_iter(waiting.map(|call| call.draft.id));
+        let Some(call_key) = self.call_key().filter(|_| !waiting.is_empty()) else { return Ok(()) };
         let Some(opening) = self.opening(call_key)? else { return Ok(()) };
-        self.edit_calls(is_waiting, |client, call| {
-            let holder = client.followed_by(call).and_then(|earlier| earlier.desk);
-            let desk = client.desks().iter().find(|desk| Some(ResidentKey(desk.key)) == holder);
-            let to = desk.map_or(nearest, Mailbox::of);
-            let (id, sealed) = client.seal_as_new(&opening, client.text_of(now, call, &opening));
-            let words_bytes = call.draft.words.packed().len();
-            client.stats.spend(Purpose::Text, words_bytes);
-            client.stats.spend(Purpose::Call, sealed.len() - words_bytes);
-            let envelope = Envelope { to, kind: Kind::Emergency, lifetime: Lifetime::DEFAULT, sealed };
-            call.sealed =
-                Some(SealedCall { call: id, secret: opening.secret.clone(), call_key, envelope, at: now });
-            client.tell(CallEvent::Sealed { id: call.draft.id, call: id });
-            client.submit_call(now, call);
-        });
+        self.edit_calls(
+            |call| waiting.contains(&call.draft.id),
+            |client, call| {
+                let holder = client.holder_before(call).filter(|&holder| holder != client.card().key);
+                let desk = client.desks().iter().find(|desk| Some(ResidentKey(desk.key)) == holder);
+                let to = desk.map_or(nearest, Mailbox::of);
+                let nonce = *call.pursuit.nonce.get_or_insert_with(|| client.draw_nonce());
+                let text = client.text_of(now, call, nonce, &opening);
+                let plain = [&opening.address[..], &text.encode()].concat();
+                let sealed = Key::derive(&opening.secret, CALL).seal_loose(&opening.header, 0, &plain);
+                let id = CallId::of(client.card().mailbox(), &text, &sealed[opening.header.len()..]);
+                let words_bytes = call.draft.words.packed().len();
+                client.stats.spend(Purpose::Text, words_bytes);
+                client.stats.spend(Purpose::Call, sealed.len() - words_bytes);
+                let envelope = Envelope { to, kind: Kind::Emergency, lifetime: Lifetime::DEFAULT, sealed };
+                let at = call.sealed.as_ref().map_or(now, |earlier| earlier.at);
+                let sealed = SealedCall { call: id, secret: opening.secret.clone(), call_key, envelope, at };
+                // Nodes keep the earlier envelope until a desk has answered, as it may be the one that opens.
+                let earlier = &mut call.pursuit.earlier;
+                earlier.extend(call.sealed.replace(sealed));
+                earlier.drain(..earlier.len().saturating_sub(MOST_EARLIER));
+                client.tell(CallEvent::Sealed { id: call.draft.id, call: id });
+                client.submit_call(now, call);
+            },
+        );
         Ok(())
+    }
+
+    /// Whoever has taken the call that these words follow, or any others that follow it, or else whoever shows it.
+    fn holder_before(&self, call: &OwnCall) -> Option<ResidentKey> {
+        let first = self.followed_by(call)?;
+        let alike = |it: &&OwnCall| it.draft.id == first.draft.id || it.draft.follows == call.draft.follows;
+        let taken = self.calls.own.values().filter(alike).filter(|it| it.state == Some(CallState::Taken));
+        taken.max_by_key(|it| it.since).unwrap_or(first).desk
     }
 
     /// A ticket from before a dispatcher's removal is not used, as they could read the call.
@@ -52,7 +89,11 @@ impl<S: Storage> Client<S> {
                 header: CallHeader::Ticketed(grant.ticket).encode(),
                 address: Vec::new(),
                 secret: grant.secret(),
-                implied_name: self.is_enrolled(&registration).then_some(registration.name),
+                // A desk may have missed the withdrawal of a name, so a call without one always says so.
+                implied_name: self
+                    .is_enrolled(&registration)
+                    .then_some(registration.name)
+                    .filter(|name| !name.is_empty()),
             }),
             None => self.alias_for_desks().map(|alias| Opening {
                 header: CallHeader::Keyed(alias.public).encode(),
@@ -67,36 +108,31 @@ impl<S: Storage> Client<S> {
         self.calls.own.values().find(|earlier| Some(earlier.draft.id) == call.draft.follows)
     }
 
-    fn text_of(&self, now: Instant, call: &OwnCall, opening: &Opening) -> CallText {
+    fn text_of(&self, now: Instant, call: &OwnCall, nonce: u32, opening: &Opening) -> CallText {
         let (draft, gateway) = (&call.draft, self.away_at());
         let node = self.node(gateway.unwrap_or(self.card().home));
         CallText {
-            repeat: 0,
+            nonce,
             is_walk_up: self.identity.is_walk_up,
             written: self.date_call(now, call),
             gateway,
             name: Some(draft.name.clone()).filter(|name| opening.implied_name.as_ref() != Some(name)),
-            position: draft.position.map(|spot| Fix::of(spot, node)),
+            position: draft.position.map(|spot| Fix::of(self.on_our_grid(spot, call.pursuit.origin), node)),
             follows: self.followed_by(call).and_then(|earlier| Some(earlier.sealed.as_ref()?.call)),
             words: draft.words.clone(),
         }
     }
 
-    /// The same words in the same second would make the same call.
-    fn seal_as_new(
-        &self,
-        Opening { header, address, secret, .. }: &Opening,
-        mut text: CallText,
-    ) -> (CallId, Bytes) {
-        let key = Key::derive(secret, CALL);
-        loop {
-            let sealed = key.seal_loose(header, 0, &[&address[..], &text.encode()].concat());
-            let id = CallId::of(&sealed[header.len()..]);
-            if self.calls.own.values().filter_map(|old| old.sealed.as_ref()).all(|old| old.call != id) {
-                return (id, sealed);
-            }
-            text.repeat += 1;
-        }
+    pub(super) fn origin(&self) -> Option<Position> {
+        self.plan.as_ref()?.region.origin
+    }
+
+    /// A plan may have come since the press that has its grid elsewhere.
+    fn on_our_grid(&self, spot: Spot, origin: Option<Position>) -> Spot {
+        let Some((old, new)) = origin.zip(self.origin()).filter(|(old, new)| old != new) else { return spot };
+        let place = old.at([spot.east_m, spot.north_m].map(|metres| f64::from(metres) / 1e3));
+        let [east_m, north_m] = place.on_grid(new).map(|km| (km * 1e3) as i32);
+        Spot { east_m, north_m }
     }
 
     /// Its age on the way counts from now, so one that has waited a day for a node gives its time in full.
@@ -112,8 +148,12 @@ impl<S: Storage> Client<S> {
 }
 
 impl CallId {
-    /// `sealed` is what follows a call's header.
-    pub(super) fn of(sealed: &[u8]) -> Self {
-        Self(u64::from_be_bytes(sealed.first_chunk().copied().unwrap_or_default()) >> 8)
+    /// It is the same under any key, and only those who can read the call can work it out. A call of an earlier
+    /// release goes by its tag, with which `sealed` begins.
+    pub(super) fn of(caller: Mailbox, text: &CallText, sealed: &[u8]) -> Self {
+        let named = wire::encode(&(caller.home, caller.hint, text.nonce, text.words.packed()));
+        let hash = blake3::derive_key("harbor call id 1", &named);
+        let bytes = if NONCES.contains(&text.nonce) { &hash[..] } else { sealed };
+        Self(u64::from_be_bytes(bytes.first_chunk().copied().unwrap_or_default()) >> 8)
     }
 }

@@ -1,106 +1,208 @@
-//! Passing on the calls that a desk shows while nobody is there to see them.
+//! Passing on the calls that no person has.
 //!
-//! Each new call is kept as a letter for the next desk, and any sign of a person drops all such letters. A desk that is
-//! only busy passes nothing on, as that would multiply the calls on the air just when they are most.
+//! Every dispatcher who gets an untaken call gives it a minute, and a sign of a person at their desk ends that. A desk
+//! that is only busy passes nothing on, as that would multiply the calls on the air just when they are most. A call
+//! that goes on is a letter, until the desk that gets it says that it keeps it from there.
 
 use std::time::Duration;
 
-use harbor_bundle::{Call, Envelope, Instant, MOST_DISPATCHERS, Mailbox};
+use harbor_bundle::{Call, Envelope, Instant, Kind, Lifetime, MOST_DISPATCHERS, Mailbox};
 use harbor_region::Desk;
 
 use super::Client;
+use super::dispatchers::Audience;
 use super::letters::row_of;
 use crate::seal::Secret;
-use crate::state::{DeskCall, Letter, Table, Watch};
-use crate::wire::CallHeader;
-use crate::{CallEvent, CallId, Error, Storage};
+use crate::state::{CallCopy, Chore, DeskCall, Letter, Table};
+use crate::wire::ToDispatcher;
+use crate::{CallEvent, CallId, Error, Mark, Storage};
 
 /// Time enough to cross a room, or to end a sentence on the telephone.
-const ALARM_TIME: Duration = Duration::from_secs(60);
+pub(super) const ALARM_TIME: Duration = Duration::from_secs(60);
+/// The colleague who got the call goes first, so that as a rule only one of them passes it on.
+const COLLEAGUES_TIME: Duration = Duration::from_secs(75);
+/// As many as fit an emergency.
+const MOST_SEEN: usize = 40;
 
 fn proof_of(secret: &Secret, call: CallId) -> [u8; 16] {
     secret.tag(b"pass on", &call.0.to_be_bytes())
 }
 
+/// The places in the plan of the dispatchers whom a call has been sent to.
+pub(super) fn tried_by(call: &Call) -> Vec<u8> {
+    (0..=u8::MAX).filter(|&index| call.has_tried(index.into())).collect()
+}
+
 impl<S: Storage> Client<S> {
     /// A person is at this desk, and can see the calls that it has shown. If none is within a minute of a call, that
     /// goes on to the next desk, and so does each later one at once.
-    pub fn attend(&mut self) -> Result<(), Error> {
-        self.calls.watch = Watch::Attended;
-        while let Some(&row) = self.calls.unseen.first() {
-            self.drop_letter(row)?;
+    pub fn attend(&mut self, now: Instant) {
+        let was_unattended = std::mem::take(&mut self.calls.is_unattended);
+        let unseen = self.calls.chores.iter().filter(|(_, (_, chore))| matches!(chore, Chore::PassOn { .. }));
+        let unseen = Vec::from_iter(unseen.map(|(&call, _)| call));
+        unseen.iter().for_each(|&call| self.drop_chore(call));
+        for calls in unseen.chunks(MOST_SEEN).chain((was_unattended && unseen.is_empty()).then_some(&[][..]))
+        {
+            self.tell_dispatchers(
+                now,
+                Audience::Colleagues,
+                Kind::Emergency,
+                &ToDispatcher::Seen(calls.to_vec()),
+            );
         }
+    }
+
+    /// A colleague's word that they were there says nothing once it is old.
+    pub(super) fn hear_of_person(&mut self, calls: &[CallId], age: Duration) {
+        if age < ALARM_TIME {
+            self.calls.is_unattended = false;
+            calls.iter().for_each(|&call| self.end_minute(call));
+        }
+    }
+
+    /// A node has brought the call, for the first time or again, so it is this desk's to see to.
+    pub(super) fn await_person(&mut self, now: Instant, id: CallId, mut tried: Vec<u8>) -> Result<(), Error> {
+        let record = self.shown_call(id)?;
+        if record.marks.mark() != Mark::New {
+            return Ok(());
+        }
+        if let Some((_, onward)) = self.onward_letter(id, &record)? {
+            if tried.iter().all(|index| onward.contains(index)) {
+                return Ok(());
+            }
+            tried.extend(onward);
+            return self.pass_on(now, id, &tried);
+        }
+        let mut due = if self.calls.is_unattended { now } else { now + ALARM_TIME };
+        if let Some((at, Chore::PassOn { tried: earlier })) = self.calls.chores.get(&id) {
+            due = due.min(*at);
+            tried.extend(earlier);
+            tried.sort_unstable();
+            tried.dedup();
+        }
+        self.set_chore(id, due, Chore::PassOn { tried });
         Ok(())
     }
 
-    /// `call` is new here, and came in `envelope` from a node.
-    pub(super) fn await_person(
-        &mut self,
-        now: Instant,
-        (id, mut call): (CallId, Call),
-        envelope: &Envelope,
-        age: Duration,
-    ) -> Result<(), Error> {
-        let Some(DeskCall { caller: Some((_, secret)), elsewhere, marks, .. }) = self.stored_desk_call(id)?
-        else {
+    /// A colleague has shared the call or put it back, and may not last to pass it on.
+    pub(super) fn back_colleague_up(&mut self, now: Instant, id: CallId) {
+        if !matches!(self.calls.chores.get(&id), Some((_, Chore::PassOn { .. }))) {
+            self.set_chore(id, now + COLLEAGUES_TIME, Chore::PassOn { tried: Vec::new() });
+        }
+    }
+
+    /// Sends the call to the closest desk that it has not been to.
+    fn pass_on(&mut self, now: Instant, id: CallId, tried: &[u8]) -> Result<(), Error> {
+        let colleagues = self.places_of(|desk| self.is_colleague(desk));
+        self.send_on(now, id, &[tried, &colleagues].concat())
+    }
+
+    /// This dispatcher can't work the call, and may be about to stop. Nodes find a colleague, or else another desk.
+    pub(super) fn hand_over(&mut self, now: Instant, id: CallId, tried: &[u8]) -> Result<(), Error> {
+        let me = self.card().key.0;
+        self.send_on(now, id, &[tried, &self.places_of(|desk| desk.key == me)].concat())
+    }
+
+    fn places_of(&self, is_it: impl Fn(&Desk) -> bool) -> Vec<u8> {
+        (0..=u8::MAX).zip(self.desks()).filter(|(_, desk)| is_it(desk)).map(|(index, _)| index).collect()
+    }
+
+    fn send_on(&mut self, now: Instant, id: CallId, tried: &[u8]) -> Result<(), Error> {
+        let record = self.shown_call(id)?;
+        self.stop_passing_on(id, &record)?;
+        let copy: Option<CallCopy> = self.records.find(Table::CallCopy, id.0)?;
+        let (Some(copy), Some((_, secret))) = (copy, record.caller) else { return Ok(()) };
+        let desks = self.desks().iter().enumerate().take(MOST_DISPATCHERS);
+        let untried = desks.filter(|&(index, _)| !tried.contains(&(index as u8))).map(|(_, desk)| desk);
+        let Some(next) = untried.min_by_key(|desk| (!self.is_colleague(desk), self.distance_m(desk))) else {
             return Ok(());
         };
-        let desks = || self.desks().iter().enumerate().take(MOST_DISPATCHERS);
-        desks().filter(|(_, desk)| self.is_colleague(desk)).for_each(|(index, _)| call.note_tried(index));
-        let untried = || desks().filter(|&(index, _)| !call.has_tried(index)).map(|(_, desk)| desk);
-        let has_gone_on = untried().any(|desk| elsewhere.is_some_and(|other| other.0 == desk.key));
-        let next = untried().min_by_key(|desk| self.distance_m(desk)).map(Mailbox::of);
-        let onward = next.map(|to| call.readdress(envelope, to)).filter(Envelope::is_within_limits);
-        let Some(envelope) = onward.filter(|_| marks.is_empty() && !has_gone_on) else { return Ok(()) };
-        let sent =
-            Instant::ZERO + (now - Instant::ZERO).saturating_sub(age.min(envelope.lifetime.duration() / 2));
-        let letter = Letter { envelope, sent, proof: proof_of(&secret, id), label: None, is_saved: false };
-        self.calls.unseen.insert(row_of(letter.proof));
-        self.keep_letter(now, letter);
-        match self.calls.watch {
-            Watch::Attended => self.calls.watch = Watch::Alarmed(now + ALARM_TIME),
-            Watch::Alarmed(_) => {}
-            Watch::Unattended => self.tell(CallEvent::PassedOn { call: id }),
+        let (to, leaves_desk, lifetime) = (Mailbox::of(next), !self.is_colleague(next), Lifetime::DEFAULT);
+        let envelope = Envelope { to, kind: Kind::Emergency, lifetime, sealed: copy.sealed };
+        let Some(mut call) = Call::of(&envelope) else { return Ok(()) };
+        tried.iter().for_each(|&index| call.note_tried(index.into()));
+        let envelope = call.readdress(&envelope, to);
+        if envelope.is_within_limits() {
+            let age = (now - copy.sent).min(lifetime.duration() / 2);
+            let (sent, proof) =
+                (Instant::ZERO + (now - Instant::ZERO).saturating_sub(age), proof_of(&secret, id));
+            self.keep_letter(now, Letter { envelope, sent, proof, label: None, is_saved: false });
+            if leaves_desk {
+                self.tell(CallEvent::PassedOn { call: id });
+            }
         }
         Ok(())
     }
 
-    /// Another desk has spoken of a call. If it is one that the call had yet to reach, that desk sees to it from now on.
-    pub(super) fn stop_passing_on(
-        &mut self,
-        id: CallId,
-        record: &DeskCall,
-        from: &Desk,
-    ) -> Result<(), Error> {
-        let row = record.caller.as_ref().map(|(_, secret)| row_of(proof_of(secret, id)));
-        let Some(row) = row.filter(|row| self.calls.unseen.contains(row)) else { return Ok(()) };
-        let letter: Letter = self.records.get(Table::Letter, row)?;
-        let index = self.desks().iter().position(|desk| desk.key == from.key);
-        let was_tried =
-            Call::of(&letter.envelope).zip(index).is_some_and(|(call, index)| call.has_tried(index));
-        if was_tried && record.marks.is_empty() { Ok(()) } else { self.drop_letter(row) }
+    /// The row of the letter that passes the call on, and whom that has tried.
+    fn onward_letter(&self, id: CallId, record: &DeskCall) -> Result<Option<(u64, Vec<u8>)>, Error> {
+        let Some((_, secret)) = &record.caller else { return Ok(None) };
+        let row = row_of(proof_of(secret, id));
+        let letter: Option<Letter> = self.records.find(Table::Letter, row)?;
+        Ok(letter.and_then(|letter| Call::of(&letter.envelope)).map(|call| (row, tried_by(&call))))
     }
 
-    pub(super) fn watch_desk(&mut self, now: Instant) -> Result<(), Error> {
-        match self.calls.watch {
-            // The app has started again, with calls that nobody had seen.
-            Watch::Attended if !self.calls.unseen.is_empty() => {
-                self.calls.watch = Watch::Alarmed(now + ALARM_TIME)
-            }
-            Watch::Alarmed(until) if until <= now => {
-                self.calls.watch = Watch::Unattended;
-                let rows = Vec::from_iter(self.calls.unseen.iter().copied());
-                for &row in &rows {
-                    let letter: Letter = self.records.get(Table::Letter, row)?;
-                    let Some(call) = Call::of(&letter.envelope) else { continue };
-                    let mut sealed = &call.sealed[..];
-                    if CallHeader::take_call(&mut sealed).is_ok() {
-                        self.tell(CallEvent::PassedOn { call: CallId::of(sealed) });
-                    }
+    /// Another dispatcher has the call by way of all these. That relieves us only if it went on from here, or two
+    /// desks could each leave it to the other.
+    pub(super) fn hear_kept(&mut self, id: CallId, from: &Desk, theirs: &[u8]) -> Result<(), Error> {
+        let record = self.stored_desk_call(id)?.unwrap_or_default();
+        let is_among_theirs = |ours: &[u8]| ours.iter().all(|index| theirs.contains(index));
+        if let Some((row, ours)) = self.onward_letter(id, &record)?
+            && is_among_theirs(&ours)
+        {
+            self.drop_letter(row)?;
+        }
+        // A colleague has passed it on before our own time was up.
+        let is_relieved = matches!(self.calls.chores.get(&id), Some((_, Chore::PassOn { tried })) if tried.is_empty())
+            && !self.is_colleague(from)
+            && is_among_theirs(&self.places_of(|desk| self.is_colleague(desk)));
+        if is_relieved {
+            self.drop_chore(id);
+        }
+        Ok(())
+    }
+
+    pub(super) fn stop_passing_on(&mut self, id: CallId, record: &DeskCall) -> Result<(), Error> {
+        self.end_minute(id);
+        self.onward_letter(id, record)?.map_or(Ok(()), |(row, _)| self.drop_letter(row))
+    }
+
+    fn end_minute(&mut self, call: CallId) {
+        if matches!(self.calls.chores.get(&call), Some((_, Chore::PassOn { .. }))) {
+            self.drop_chore(call);
+        }
+    }
+
+    pub(super) fn set_chore(&mut self, call: CallId, due: Instant, chore: Chore) {
+        self.drop_chore(call);
+        self.records.put(Table::Chore, call.0, &(due, &chore));
+        self.calls.chores.insert(call, (due, chore));
+        self.calls.chore_times.insert((due, call));
+    }
+
+    fn drop_chore(&mut self, call: CallId) {
+        if let Some((due, _)) = self.calls.chores.remove(&call) {
+            self.calls.chore_times.remove(&(due, call));
+            self.records.remove(Table::Chore, call.0);
+        }
+    }
+
+    /// They wait for the plan, which says who the desks are.
+    pub(super) fn next_chore(&self) -> Option<(Instant, CallId)> {
+        self.calls.chore_times.first().copied().filter(|_| self.is_dispatcher())
+    }
+
+    pub(super) fn do_chores(&mut self, now: Instant) -> Result<(), Error> {
+        while let Some((_, call)) = self.next_chore().filter(|&(due, _)| due <= now) {
+            let (_, chore) = self.calls.chores[&call].clone();
+            self.drop_chore(call);
+            match chore {
+                Chore::PassOn { tried } => {
+                    self.calls.is_unattended = true;
+                    self.pass_on(now, call, &tried)?;
                 }
-                self.resubmit_letters(now, rows)?;
+                Chore::Announce { letter } => self.announce_if_unheard(now, call, letter)?,
             }
-            _ => {}
         }
         Ok(())
     }

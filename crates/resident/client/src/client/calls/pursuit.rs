@@ -1,0 +1,219 @@
+//! What a caller hears from the desks, and how their app pursues a call that no person has.
+//!
+//! It sends the call again from time to time. A desk that still has it only answers, and gives it another minute to be
+//! seen. Past one that has gone dark, nodes send it on as they would a new one.
+
+use std::time::Duration;
+
+use harbor_bundle::app::ToNode;
+use harbor_bundle::{Instant, Kind, Mailbox, ResidentKey};
+
+use super::replies::Said;
+use super::{Arrived, Client, Stop, TO_CALLER};
+use crate::seal::{Key, Print, Secret};
+use crate::state::OwnCall;
+use crate::wire::{self, ToCaller};
+use crate::{CallEvent, CallId, CallState, Discard, Draft, Error, Mark, Storage};
+
+/// A call goes again after as long as it has had its stage, within these limits. The first leaves a desk its minute.
+const ASKING_GAPS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(3600)];
+
+impl<S: Storage> Client<S> {
+    fn listed(&self, key: &ResidentKey) -> Option<Mailbox> {
+        self.desks().iter().find(|desk| desk.key == key.0).map(Mailbox::of)
+    }
+
+    /// The mailboxes of the others who have shown it, and are still dispatchers.
+    fn showing(&self, call: &OwnCall) -> Vec<Mailbox> {
+        let others = call.pursuit.shown_by.iter().filter(|&&key| key != self.card().key);
+        others.filter_map(|key| self.listed(key)).collect()
+    }
+
+    fn is_with_nobody(&self, call: &OwnCall) -> bool {
+        match call.state {
+            // Once every desk has it, and more than one device, there is nowhere left for it to go.
+            Some(CallState::Shown) => {
+                let showing = self.showing(call);
+                showing.len() < 2
+                    || self.desks().iter().any(|desk| showing.iter().all(|it| it.home != desk.home))
+            }
+            Some(CallState::Taken) => call.desk.is_none_or(|holder| self.listed(&holder).is_none()),
+            _ => false,
+        }
+    }
+
+    /// Decides whether the call goes again, and when.
+    fn review_pursuit(&mut self, now: Instant, call: &mut OwnCall) {
+        let Some(end) = call.sealed.as_ref().map(|sealed| sealed.at + Draft::DEFAULT_LIFETIME) else {
+            return;
+        };
+        if now >= end || call.pursuit.is_from_backup || !self.is_with_nobody(call) {
+            call.pursuit.ask_at = None;
+            self.stop_asking(call);
+        } else if call.pursuit.is_asking {
+            call.pursuit.ask_at = Some(end);
+        } else {
+            call.pursuit.ask_at.get_or_insert(now + (now - call.since).clamp(ASKING_GAPS[0], ASKING_GAPS[1]));
+        }
+    }
+
+    fn stop_asking(&mut self, call: &mut OwnCall) {
+        if std::mem::take(&mut call.pursuit.is_asking) {
+            call.pursuit.ask_at = None;
+            self.release_call(call);
+        }
+    }
+
+    pub(super) fn release_call(&mut self, call: &OwnCall) {
+        let earlier = call.pursuit.earlier.iter();
+        earlier.chain(&call.sealed).for_each(|it| self.tell_node(ToNode::Release(it.envelope.id())));
+    }
+
+    /// A call whose dispatcher the new plan has dropped goes again at once.
+    pub(super) fn review_pursuits(&mut self, now: Instant) {
+        let is_open = |call: &OwnCall| matches!(call.state, Some(CallState::Shown | CallState::Taken));
+        self.edit_calls(is_open, |client, call| {
+            client.review_pursuit(now, call);
+            if !call.pursuit.is_asking && call.desk.is_some_and(|desk| client.listed(&desk).is_none()) {
+                call.pursuit.ask_at = call.pursuit.ask_at.map(|_| now);
+            }
+        });
+    }
+
+    pub(super) fn pursue_calls(&mut self, now: Instant) {
+        let (is_due, mut has_asked) =
+            (|call: &OwnCall| call.pursuit.ask_at.is_some_and(|at| at <= now), false);
+        self.edit_calls(is_due, |client, call| {
+            call.pursuit.is_asking = true;
+            client.review_pursuit(now, call);
+            if !client.wants_sealing(call) {
+                client.submit_call(now, call);
+            }
+            has_asked = true;
+        });
+        if has_asked {
+            self.ask_desk_for_calls();
+        }
+    }
+
+    fn open_from_desk(&self, arrived: Arrived<'_>) -> Result<Option<FromDesk>, Error> {
+        let open = |secret: &Secret, context| {
+            Key::derive(secret, TO_CALLER).open_loose(arrived.header, context, arrived.sealed)
+        };
+        let sealings =
+            || self.calls.own.values().rev().flat_map(|call| call.sealed.iter().chain(&call.pursuit.earlier));
+        // A restored app has forgotten its later calls, but not what they were sealed with.
+        let grant = self.registration()?.grant.map(|(_, grant)| grant.secret());
+        let (mut tried, alias) =
+            (Vec::new(), std::iter::once_with(|| self.alias_for_desks().map(|it| it.secret)));
+        for secret in sealings().map(|it| it.secret.clone()).chain(grant).chain(alias.flatten()) {
+            let print: [u8; 16] = secret.tag(b"print", &[]);
+            if !tried.contains(&print) {
+                tried.push(print);
+                if let Some(plain) = open(&secret, 0) {
+                    return Ok(Some(FromDesk { sealing: None, secret, plain }));
+                }
+            }
+        }
+        Ok(sealings().find_map(|it| {
+            let plain = open(&it.secret, it.call.0)?;
+            Some(FromDesk { sealing: Some((it.call, it.call_key)), secret: it.secret.clone(), plain })
+        }))
+    }
+
+    pub(super) fn receive_from_desk(&mut self, arrived: Arrived<'_>) -> Result<(), Stop> {
+        let FromDesk { sealing, secret, plain } = self.open_from_desk(arrived)?.ok_or(Discard::Unopened)?;
+        let (hint, word): ([u8; 2], ToCaller) = wire::decode(&plain)?;
+        let id = word.call().or(sealing.map(|(id, _)| id)).ok_or(Discard::Malformed)?;
+        let is_it = |call: &OwnCall| call.sealed.iter().chain(&call.pursuit.earlier).any(|it| it.call == id);
+        let (now, hint) = (arrived.now, u16::from_be_bytes(hint));
+        let listed = self.desks().iter().find(|desk| Mailbox::of(desk).hint == hint);
+        let (desk, listed) = (listed.map(|desk| ResidentKey(desk.key)), listed.map(Mailbox::of));
+        let said = match &word {
+            ToCaller::Said { nonce, after, written, words, .. } => {
+                Some(Said { hint, desk, nonce: u32::from_be_bytes(*nonce), after, written, words })
+            }
+            ToCaller::Reply { nonce, written, words, .. } => {
+                let was_shown =
+                    self.calls.own.values().any(|it| it.replies.contains(&Print::of(arrived.tag)));
+                (!was_shown).then_some(Said { hint, desk, nonce: *nonce, after: &[], written, words })
+            }
+            _ => None,
+        };
+        said.iter().try_for_each(|said| super::await_model(said.words))?;
+        match word {
+            ToCaller::Shown => {}
+            ToCaller::ShownUnnamed => self.enrol_with(listed, Kind::UrgentReceipt)?,
+            ToCaller::ShownAndGranted(grant) => {
+                sealing.into_iter().try_for_each(|(_, call_key)| self.take_grant(call_key, grant))?
+            }
+            ToCaller::Marked { home, .. }
+            | ToCaller::Reply { home, .. }
+            | ToCaller::Marks { home, .. }
+            | ToCaller::Said { home, .. } => self.acknowledge(arrived, Mailbox { home, hint }, &secret),
+        }
+        self.edit_calls(is_it, |client, call| {
+            client.note_shown(now, call, desk);
+            client.note_marks(now, call, desk, &word);
+            client.review_pursuit(now, call);
+        });
+        Ok(said.iter().try_for_each(|said| self.show_reply(arrived, said))?)
+    }
+
+    fn note_shown(&mut self, now: Instant, call: &mut OwnCall, desk: Option<ResidentKey>) {
+        self.stop_asking(call);
+        let shown_by = &mut call.pursuit.shown_by;
+        shown_by.extend(desk.filter(|desk| !shown_by.contains(desk)));
+        let me = self.card().key;
+        let has_no_desk = call.desk.is_none_or(|last| last == me || self.listed(&last).is_none());
+        if call.on_its_way().is_some() || call.state == Some(CallState::Expired) {
+            call.desk = desk;
+            self.advance(now, call, CallState::Shown);
+        } else if let Some(desk) =
+            desk.filter(|&desk| desk != me && has_no_desk && call.state == Some(CallState::Shown))
+        {
+            call.desk = Some(desk);
+            self.tell(CallEvent::ShownElsewhere { id: call.draft.id, desk });
+        }
+    }
+
+    /// The caller merges marks as dispatchers do, and so comes to see what they all see.
+    fn note_marks(&mut self, now: Instant, call: &mut OwnCall, from: Option<ResidentKey>, word: &ToCaller) {
+        let before = call.pursuit.marks.clone();
+        let mark = match word {
+            &ToCaller::Marked { mark, stamp, .. } if stamp > call.mark_stamp && before.is_empty() => {
+                (call.mark_stamp, call.desk) = (stamp, from);
+                mark
+            }
+            ToCaller::Marks { marks, .. } => {
+                call.pursuit.marks.merge(marks);
+                let marks = &call.pursuit.marks;
+                if *marks == before {
+                    return;
+                }
+                call.desk =
+                    if marks.mark() == Mark::New { from } else { self.holders(marks).first().copied() };
+                marks.mark()
+            }
+            _ => return,
+        };
+        let state = match mark {
+            Mark::New => CallState::Shown,
+            Mark::Taken => CallState::Taken,
+            Mark::Closed => CallState::Closed,
+        };
+        if mark == Mark::New {
+            // Those who showed it may have gone since.
+            (call.pursuit.shown_by, call.pursuit.is_from_backup) = (Vec::new(), false);
+        }
+        call.pursuit.ask_at = None;
+        self.advance(now, call, state);
+    }
+}
+
+struct FromDesk {
+    /// The call's id and key for calls, if its tag covers that id.
+    sealing: Option<(CallId, [u8; 32])>,
+    secret: Secret,
+    plain: Vec<u8>,
+}

@@ -1,0 +1,175 @@
+//! A dispatcher's words to a caller, at both ends.
+//!
+//! Each reply has a random number, and lists those of its dispatcher's earlier replies that are not confirmed yet. So
+//! the caller can hold their places, with no count that a restore at either end could upset.
+
+use bytes::Bytes;
+use harbor_bundle::{Class, Instant, Kind, ResidentKey};
+use harbor_region::Desk;
+
+use super::dispatchers::Audience;
+use super::{Arrived, Client, Stop};
+use crate::seal::Print;
+use crate::state::{CallCopy, HEARD_ROW, Heard, Letter, SentReply, Table};
+use crate::wire::{self, ToCaller, ToDispatcher, Written};
+use crate::{Body, CallEvent, CallId, Discard, Error, MessageId, Storage};
+
+/// As many as fit an emergency beside the longest words.
+const MOST_LISTED: usize = 32;
+/// Far more than one caller gets in a reply's lifetime, after which it can't come again.
+const MOST_HEARD: usize = 4096;
+
+/// A reply as its caller has opened it.
+pub(super) struct Said<'a> {
+    pub hint: u16,
+    pub desk: Option<ResidentKey>,
+    pub nonce: u32,
+    pub after: &'a [[u8; 4]],
+    pub written: &'a [u8],
+    pub words: &'a Bytes,
+}
+
+impl<S: Storage> Client<S> {
+    /// Writes to a call's caller, as an emergency. `label` comes back in events.
+    pub fn reply(&mut self, now: Instant, call: CallId, label: MessageId, words: Body) -> Result<(), Error> {
+        let packed =
+            words.packed.clone().filter(|_| words.class == Class::Emergency).ok_or(Error::WordsTooLong)?;
+        let Some((to, secret)) = self.shown_call(call)?.caller else { return Err(Error::UnknownCall) };
+        self.attend(now);
+        let (row, mut sent) = self.unconfirmed_replies(call)?;
+        let nonce = self.random.draw().tag(b"nonce", &[]);
+        let word = ToCaller::Said {
+            home: self.card().home,
+            call,
+            nonce,
+            after: sent[sent.len().saturating_sub(MOST_LISTED)..].iter().map(|it| it.nonce).collect(),
+            written: self.true_time(now).map_or(Written::Unknown, Written::second).encode().into(),
+            words: packed.clone(),
+        };
+        let envelope = self.seal_to_caller(call, (to, &secret), Kind::Emergency, &word);
+        let letter = self.send_letter(now, envelope, &secret, Some(label));
+        let word = ToDispatcher::Replied { call, nonce: u32::from_be_bytes(nonce), words: packed };
+        let copies = self.tell_dispatchers(now, Audience::Colleagues, Kind::Emergency, &word);
+        sent.push(SentReply { label, nonce, letter, copies });
+        self.records.put(Table::SentReplies, row, &sent);
+        self.tell(CallEvent::Replied { call, by: self.card().key, words, label: Some(label) });
+        Ok(())
+    }
+
+    /// Stops sending a reply to this call's caller. False if it is settled already.
+    pub fn cancel_reply(&mut self, call: CallId, label: MessageId) -> Result<bool, Error> {
+        let (_, sent) = self.unconfirmed_replies(call)?;
+        let Some(reply) = sent.into_iter().find(|reply| reply.label == label) else { return Ok(false) };
+        self.drop_reply(reply)?;
+        self.events.push(crate::Event::Cancelled { id: label });
+        Ok(true)
+    }
+
+    /// A reply that was waiting in a backup may have been sent or cancelled since.
+    pub(super) fn withhold_replies(&mut self) -> Result<(), Error> {
+        for row in Table::SentReplies.rows(&self.records.storage.keys()?) {
+            for reply in self.records.get::<Vec<SentReply>>(Table::SentReplies, row)? {
+                if let Some(Letter { is_saved: false, .. }) =
+                    self.records.find(Table::Letter, reply.letter)?
+                {
+                    self.events.push(crate::Event::Withheld { id: reply.label });
+                    self.drop_reply(reply)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Colleagues must still learn of one that a node has, as it may arrive.
+    fn drop_reply(&mut self, SentReply { letter, copies, .. }: SentReply) -> Result<(), Error> {
+        let Letter { is_saved, .. } = self.records.get(Table::Letter, letter)?;
+        for row in copies.into_iter().filter(|_| !is_saved).chain([letter]) {
+            if self.has_letter(row)? {
+                self.drop_letter(row)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// To this call's caller, oldest first, with the row that lists them.
+    fn unconfirmed_replies(&self, call: CallId) -> Result<(u64, Vec<SentReply>), Error> {
+        let row = self.records.find(Table::CallCopy, call.0)?.map_or(call.0, |copy: CallCopy| copy.caller);
+        let mut unconfirmed = Vec::new();
+        for reply in self.records.get_or_default::<Vec<SentReply>>(Table::SentReplies, row)? {
+            if self.has_letter(reply.letter)? {
+                unconfirmed.push(reply);
+            }
+        }
+        Ok((row, unconfirmed))
+    }
+
+    /// A colleague has replied.
+    pub(super) fn hear_of_reply(
+        &mut self,
+        arrived: Arrived<'_>,
+        from: &Desk,
+        call: CallId,
+        words: Bytes,
+    ) -> Result<(), Stop> {
+        super::await_model(&words)?;
+        // Its sender repeats it until the call has come.
+        let record = self.stored_desk_call(call)?.filter(|record| record.caller.is_some());
+        let mut record = record.ok_or(Discard::Stale)?;
+        if !record.replies.contains(&Print::of(arrived.tag)) {
+            record.replies.push(Print::of(arrived.tag));
+            self.records.put(Table::DeskCall, call.0, &record);
+            let (by, words) = (ResidentKey(from.key), wire::words_of(words));
+            self.tell(CallEvent::Replied { call, by, words, label: None });
+        }
+        Ok(())
+    }
+
+    /// Shows a reply once, after a line for each that it has overtaken.
+    pub(super) fn show_reply(&mut self, arrived: Arrived<'_>, said: &Said<'_>) -> Result<(), Error> {
+        let (now, age) = (arrived.now, arrived.delivery.age);
+        let pos_of = |nonce: u32| u64::from(said.hint) << 32 | u64::from(nonce);
+        let (pos, mut heard) = (pos_of(said.nonce), self.heard()?);
+        if heard.contains(&Heard::Shown(pos)) {
+            return Ok(());
+        }
+        let until = now + crate::Draft::DEFAULT_LIFETIME.saturating_sub(age);
+        for pos in said.after.iter().map(|&nonce| pos_of(u32::from_be_bytes(nonce))) {
+            if heard.iter().all(|it| it.pos() != pos) {
+                heard.push(Heard::Pending(pos, until));
+                self.tell(CallEvent::ReplyPending { pos });
+            }
+        }
+        heard.retain(|it| it.pos() != pos);
+        heard.push(Heard::Shown(pos));
+        let written = Written::take(&mut &said.written[..]).unwrap_or(Written::Unknown);
+        let (words, age) = (wire::words_of(said.words.clone()), written.age(self.true_time(now), age));
+        self.tell(CallEvent::Reply { pos, desk: said.desk, words, age });
+        let forgotten = Vec::from_iter(heard.drain(..heard.len().saturating_sub(MOST_HEARD)));
+        for pos in forgotten.iter().filter(|it| it.until().is_some()).map(Heard::pos) {
+            self.tell(CallEvent::ReplyMissing { pos });
+        }
+        self.put_heard(&heard);
+        Ok(())
+    }
+
+    pub(super) fn expire_reply_gaps(&mut self, now: Instant) -> Result<(), Error> {
+        if self.calls.gap_expiry.is_some_and(|at| at <= now) {
+            let mut heard = self.heard()?;
+            for gap in heard.iter_mut().filter(|it| it.until().is_some_and(|at| at <= now)) {
+                *gap = Heard::Missing(gap.pos());
+                self.tell(CallEvent::ReplyMissing { pos: gap.pos() });
+            }
+            self.put_heard(&heard);
+        }
+        Ok(())
+    }
+
+    fn heard(&self) -> Result<Vec<Heard>, Error> {
+        self.records.get_or_default(Table::Dispatch, HEARD_ROW)
+    }
+
+    fn put_heard(&mut self, heard: &Vec<Heard>) {
+        self.calls.gap_expiry = heard.iter().filter_map(Heard::until).min();
+        self.records.put(Table::Dispatch, HEARD_ROW, heard);
+    }
+}

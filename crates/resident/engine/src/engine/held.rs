@@ -1,0 +1,80 @@
+//! Holds back what the gateway says about calls, until the app can deal with it rightly.
+//!
+//! The plan has the key for calls, the dispatchers and the gateways' places, so an app that has just attached takes its
+//! gateway's newer one first. And a desk's app must not answer a call that it will show to nobody.
+
+use std::time::Duration;
+
+use harbor_bundle::app::ToApp;
+use harbor_bundle::{Call, Instant};
+
+use super::Engine;
+use crate::api::Problem;
+
+/// A gateway sends its plan at once. One that takes longer must not hold a call back.
+const PLAN_WAIT: Duration = Duration::from_secs(3);
+
+/// On this attachment. The gateway keeps whatever goes unanswered, and its window bounds the packets.
+#[derive(Default)]
+pub(super) struct Held {
+    awaits_plan_until: Option<Instant>,
+    packets: Vec<ToApp>,
+}
+
+impl Held {
+    pub fn await_plan(&mut self, now: Instant) {
+        self.awaits_plan_until = Some(now + PLAN_WAIT);
+    }
+
+    /// The gateway has no newer plan to give.
+    pub fn end_wait(&mut self) {
+        self.awaits_plan_until = None;
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.awaits_plan_until
+    }
+}
+
+impl Engine {
+    /// Until [`crate::api::Command::ShowCalls`], a desk's app leaves calls with its gateway, which sends them on.
+    pub fn hide_calls(&mut self) {
+        self.shows_calls = false;
+    }
+
+    pub(super) fn show_calls(&mut self) -> Result<(), Problem> {
+        self.shows_calls = true;
+        self.release_held()
+    }
+
+    /// Gives a packet to the client, now or when its time has come.
+    pub(super) fn pass_to_client(&mut self, packet: ToApp) -> Result<(), Problem> {
+        if packet == ToApp::Attached {
+            self.held.await_plan(self.now);
+        }
+        if self.must_hold(&packet) {
+            self.held.packets.push(packet);
+        } else if let Some(client) = &mut self.client {
+            client.handle_packet(self.now, packet)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn release_held(&mut self) -> Result<(), Problem> {
+        self.held.awaits_plan_until.take_if(|until| *until <= self.now);
+        std::mem::take(&mut self.held.packets).into_iter().try_for_each(|packet| self.pass_to_client(packet))
+    }
+
+    fn must_hold(&self, packet: &ToApp) -> bool {
+        let awaits_plan = self.held.awaits_plan_until.is_some();
+        match packet {
+            ToApp::Desk { .. } => awaits_plan,
+            ToApp::Deliver(delivery) => {
+                let envelope = &delivery.envelope;
+                awaits_plan && harbor_client::is_about_calls(envelope)
+                    || !self.shows_calls && Call::is_call(envelope.kind, &envelope.sealed)
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,503 @@
+//! Three gateways in a row, and apps whose databases outlast them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use harbor_applink::Gateway;
+use harbor_bundle::Instant;
+use harbor_bundle::app::{GatewayClock, Packet, ToApp};
+use harbor_engine::api::{
+    Base64, Call, Command, Content, Conversation, Found, Label, Mark, Message, Problem, Section, Stage, State,
+};
+use harbor_engine::{Database, Engine, Now, Order, Traffic};
+use harbor_region::{Desk, LinkId, NodeId, NodeKeys, OperatorKey, Plan, Position, Region};
+use harbor_stack::{AppConnection, Atlas, Config, Input, Output, Stack};
+use harbor_store::MemoryDisk;
+use harbor_stream::{self as stream, Connection};
+use serde::de::DeserializeOwned;
+
+pub const HALL: usize = 0;
+pub const QUAY: usize = 1;
+pub const HILL: usize = 2;
+pub const ORIGIN: Position = Position { latitude: 44.3, longitude: -68.0 };
+/// The conversation that holds a resident's calls.
+pub const DISPATCH: &str = "Emergency call";
+/// How long every pipe and every sync takes.
+const DELAY: Duration = Duration::from_millis(2);
+const EPOCH: Duration = Duration::from_secs(1_800_000_000);
+
+/// The quay is nearer to the hall than to the hill.
+pub const REGION: &str = r#"
+name = "county"
+node = [
+    { name = "hall", kind = "gateway", x_km = 0, y_km = 0, storage_mib = 64 },
+    { name = "quay", kind = "gateway", x_km = 1, y_km = 0, storage_mib = 64 },
+    { name = "hill", kind = "gateway", x_km = 9, y_km = 0, storage_mib = 64 },
+]
+link = [
+    { name = "a", a = "hall", b = "quay", carrier = "fiber", rate_bps = 100000000 },
+    { name = "b", a = "hall", b = "hill", carrier = "fiber", rate_bps = 100000000 },
+    { name = "c", a = "quay", b = "hill", carrier = "fiber", rate_bps = 100000000 },
+]
+"#;
+
+pub struct County {
+    pub now: Instant,
+    /// As the operator has it. [`County::publish`] signs it.
+    pub plan: Plan,
+    pub operator: OperatorKey,
+    /// How far the gateways' clocks are behind.
+    pub gateways_behind: Duration,
+    signed: (Arc<Plan>, Vec<u8>),
+    keys: Vec<NodeKeys>,
+    nodes: Vec<Node>,
+    pub apps: Vec<App>,
+    pending: VecDeque<(Instant, Delivery)>,
+    connections: BTreeMap<Connection, LinkId>,
+    last_number: u64,
+}
+
+struct Node {
+    stack: Option<Stack<MemoryDisk>>,
+    disk: MemoryDisk,
+    boot: u64,
+}
+
+pub struct App {
+    pub name: &'static str,
+    pub home: usize,
+    pub wall_ahead: Duration,
+    /// The next delivery never gets to it, so its gateway keeps that until it attaches again.
+    pub misses_next: bool,
+    engine: Option<Engine>,
+    /// A database in memory lasts while any connection to it does.
+    database: (String, Database),
+    link: Option<(usize, AppConnection)>,
+    due: Instant,
+}
+
+enum Delivery {
+    Node(usize, u64, Input),
+    App(usize, AppConnection, ToApp),
+}
+
+impl County {
+    pub fn new(region: &str) -> Self {
+        let (mut plan, keys) = Plan::with_seeded_keys(Region::parse(region).unwrap(), 1);
+        plan.region.origin = Some(ORIGIN);
+        let nodes = keys.iter().map(|_| Node { stack: None, disk: MemoryDisk::default(), boot: 0 }).collect();
+        let operator = OperatorKey::new([7; 32]);
+        let signed = (Arc::new(plan.clone()), operator.sign(&plan));
+        let (now, gateways_behind) = (Instant::ZERO, Duration::ZERO);
+        let (apps, pending, connections) = Default::default();
+        Self {
+            now,
+            plan,
+            operator,
+            gateways_behind,
+            signed,
+            keys,
+            nodes,
+            apps,
+            pending,
+            connections,
+            last_number: 0,
+        }
+    }
+
+    /// Maria and Dev at the hall, Pat on the hill, and Ana, who lives at the quay. All are running.
+    pub fn staffed() -> (Self, [usize; 4]) {
+        let mut county = Self::new(REGION);
+        let people = [("Maria", HALL), ("Dev", HALL), ("Pat", HILL), ("Ana", QUAY)];
+        let people = people.map(|(name, home)| county.settle(name, home));
+        people[..3].iter().for_each(|&who| county.list(who));
+        county.begin();
+        (county, people)
+    }
+
+    /// Signs the plan, and starts every node and app.
+    pub fn begin(&mut self) {
+        self.publish();
+        (0..self.nodes.len()).for_each(|node| self.start_node(node));
+        self.run_s(6);
+        (0..self.apps.len()).for_each(|who| self.start(who));
+        self.run_s(2);
+    }
+
+    fn number(&mut self) -> u64 {
+        self.last_number += 1;
+        self.last_number
+    }
+
+    fn new_database() -> (String, Database) {
+        let name = format!("file:/{}?vfs=memdb", Label::random().0);
+        let keeper = Database::open(&name).unwrap();
+        (name, keeper)
+    }
+
+    /// A resident whose app has the plan as it was last signed, and is not running.
+    pub fn settle(&mut self, name: &'static str, home: usize) -> usize {
+        let (database, who) = (Self::new_database(), self.apps.len());
+        self.apps.push(App {
+            name,
+            home,
+            wall_ahead: Duration::ZERO,
+            misses_next: false,
+            engine: None,
+            database,
+            link: None,
+            due: self.now,
+        });
+        self.open(who);
+        self.order(who, Command::SetRegion { plan: Base64(self.signed.1.clone()) });
+        let home = self.plan.region.nodes[home].name.clone();
+        self.order(who, Command::CreateIdentity { name: name.into(), home, is_walk_up: false });
+        self.stop(who);
+        who
+    }
+
+    pub fn list(&mut self, who: usize) {
+        let was_running = self.is_running(who);
+        self.open(who);
+        let key = hex::FromHex::from_hex(&self.engine(who).status().me.as_ref().unwrap().key).unwrap();
+        let App { name, home, .. } = self.apps[who];
+        self.plan.region.desks.push(Desk { name: name.into(), key, home: NodeId(home as u16) });
+        if !was_running {
+            self.stop(who);
+        }
+    }
+
+    pub fn revoke(&mut self, who: usize) {
+        self.plan.region.desks.retain(|desk| desk.name != self.apps[who].name);
+        self.publish();
+    }
+
+    /// Nodes get it at once, and apps from their nodes.
+    pub fn publish(&mut self) {
+        self.plan.serial += 1;
+        self.plan.follow_desks_of(&self.signed.0);
+        let signed = self.operator.sign(&self.plan);
+        self.signed = (Arc::new(Plan::open(&signed, &OperatorKey::new([7; 32]).id()).unwrap()), signed);
+        for node in 0..self.nodes.len() {
+            self.give(node, Input::Plan(self.signed.0.clone(), Arc::new(Atlas::new(&self.signed.0))));
+            self.give(node, self.signed_plan());
+        }
+    }
+
+    fn signed_plan(&self) -> Input {
+        Input::SignedPlan { signed: self.signed.1.clone().into(), installed: None }
+    }
+
+    pub fn hand_plan_to(&mut self, who: usize) {
+        self.order(who, Command::SetRegion { plan: Base64(self.signed.1.clone()) });
+    }
+
+    pub fn start_node(&mut self, node: usize) {
+        let (boot, plan) = (self.number(), self.signed.0.clone());
+        let config = Config {
+            atlas: Arc::new(Atlas::new(&plan)),
+            plan,
+            id: NodeId(node as u16),
+            keys: self.keys[node].clone(),
+            seed: std::array::from_fn(|place| boot.to_le_bytes()[place % 8]),
+            foreign_links: Vec::new(),
+        };
+        let disk = std::mem::take(&mut self.nodes[node].disk);
+        (self.nodes[node].stack, self.nodes[node].boot) =
+            (Some(Stack::open(config, disk, self.now).unwrap()), boot);
+        self.give(node, self.signed_plan());
+        self.give(node, Input::PlanTime(self.now - Instant::ZERO));
+    }
+
+    pub fn kill_node(&mut self, node: usize) {
+        let mut disk = self.nodes[node].stack.take().unwrap().into_disk();
+        disk.power_loss(self.now.as_micros());
+        self.nodes[node].disk = disk;
+        for who in 0..self.apps.len() {
+            if self.apps[who].link.is_some_and(|(at, _)| at == node) {
+                self.leave(who);
+            }
+        }
+    }
+
+    fn reading(&self, who: usize) -> Now {
+        Now { wall: self.now + EPOCH + self.apps[who].wall_ahead, steady: self.now }
+    }
+
+    pub fn engine(&mut self, who: usize) -> &mut Engine {
+        self.apps[who].engine.as_mut().unwrap()
+    }
+
+    pub fn is_running(&self, who: usize) -> bool {
+        self.apps[who].engine.is_some()
+    }
+
+    /// Starts the app, with no gateway in reach.
+    pub fn open(&mut self, who: usize) {
+        if !self.is_running(who) {
+            let database = Database::open(&self.apps[who].database.0).unwrap();
+            self.apps[who].engine = Some(Engine::open(database, self.reading(who)).unwrap());
+            self.hear_orders(who);
+        }
+    }
+
+    pub fn start(&mut self, who: usize) {
+        self.go(who, self.apps[who].home);
+    }
+
+    pub fn go(&mut self, who: usize, node: usize) {
+        self.open(who);
+        self.leave(who);
+        let (unix, run) = (self.now + (EPOCH - self.gateways_behind), self.nodes[node].boot);
+        let clock = GatewayClock { unix, run, uptime: self.now };
+        self.apps[who].link = Some((node, AppConnection(self.number())));
+        let gateway = Gateway { node: NodeId(node as u16), plan_serial: self.plan.serial, clock };
+        self.tell(who, Traffic::Opened(gateway));
+        self.run(50 * DELAY);
+    }
+
+    pub fn leave(&mut self, who: usize) {
+        if let Some((node, connection)) = self.apps[who].link.take() {
+            self.give(node, Input::AppClosed(connection));
+            self.tell(who, Traffic::Closed);
+        }
+    }
+
+    pub fn stop(&mut self, who: usize) {
+        self.leave(who);
+        self.apps[who].engine = None;
+    }
+
+    /// Whether any of the client's records has these bytes.
+    pub fn records_hold(&self, who: usize, bytes: &[u8]) -> bool {
+        let sql = "SELECT count(*) > 0 FROM record WHERE instr(value, ?)";
+        self.apps[who].database.1.query_row(sql, [bytes], |row| row.get(0)).unwrap()
+    }
+
+    pub fn back_up(&mut self, who: usize) -> Base64 {
+        self.ask(who, Command::Backup { passphrase: "correct horse".into(), with_files: true }).unwrap()
+    }
+
+    /// The device is lost, and a new one has the backup. It has no gateway in reach yet.
+    pub fn restore(&mut self, who: usize, backup: Base64) {
+        self.stop(who);
+        self.apps[who].database = Self::new_database();
+        self.open(who);
+        self.order(who, Command::Restore { backup, passphrase: "correct horse".into() });
+    }
+
+    pub fn ask<T: DeserializeOwned>(&mut self, who: usize, command: Command) -> Result<T, Problem> {
+        let now = self.reading(who);
+        let answer = self.engine(who).handle_command(now, command);
+        self.hear_orders(who);
+        Ok(serde_json::from_value(answer?).unwrap())
+    }
+
+    pub fn order(&mut self, who: usize, command: Command) {
+        self.ask::<()>(who, command).unwrap();
+    }
+
+    fn tell(&mut self, who: usize, traffic: Traffic) {
+        let now = self.reading(who);
+        self.engine(who).handle_traffic(now, [traffic]);
+        self.hear_orders(who);
+    }
+
+    fn hear_orders(&mut self, who: usize) {
+        while let Some(order) = self.engine(who).poll_order() {
+            match (order, self.apps[who].link) {
+                (Order::Send(body), Some((node, connection))) => {
+                    self.give(node, Input::App(connection, Packet { slot: 0, body }))
+                }
+                (Order::Close, _) => self.leave(who),
+                _ => {}
+            }
+        }
+        let now = self.reading(who);
+        self.apps[who].due = self.now + self.engine(who).patience(now).max(DELAY);
+    }
+
+    fn give(&mut self, node: usize, input: Input) {
+        self.pending.push_back((self.now + DELAY, Delivery::Node(node, self.nodes[node].boot, input)));
+    }
+
+    pub fn run_s(&mut self, seconds: u64) {
+        self.run(Duration::from_secs(seconds));
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        let end = self.now + span;
+        loop {
+            let nodes = self.nodes.iter().filter_map(|node| node.stack.as_ref()?.deadline());
+            let apps = self.apps.iter().filter(|app| app.engine.is_some()).map(|app| app.due);
+            let next = nodes.chain(apps).chain(self.pending.front().map(|&(at, _)| at)).min();
+            let Some(next) = next.filter(|&next| next <= end) else { break };
+            self.now = self.now.max(next);
+            self.step(self.now);
+        }
+        self.now = end;
+    }
+
+    fn step(&mut self, now: Instant) {
+        while let Some((_, delivery)) = self.pending.pop_front_if(|(at, _)| *at <= now) {
+            match delivery {
+                Delivery::Node(node, boot, mut input) => {
+                    let node = &mut self.nodes[node];
+                    let Some(stack) = node.stack.as_mut().filter(|_| node.boot == boot) else { continue };
+                    if let Input::Synced { ok } = &mut input {
+                        *ok = stack.disk_mut().finish_sync();
+                    }
+                    stack.handle(now, input);
+                }
+                Delivery::App(node, connection, packet) => {
+                    let who = self.apps.iter().position(|app| app.link == Some((node, connection)));
+                    let Some(who) = who else { continue };
+                    if !(matches!(packet, ToApp::Deliver(_))
+                        && std::mem::take(&mut self.apps[who].misses_next))
+                    {
+                        self.tell(who, Traffic::Packet(packet));
+                    }
+                }
+            }
+        }
+        for node in 0..self.nodes.len() {
+            self.nodes[node].stack.iter_mut().for_each(|stack| stack.drive(now));
+            while let Some(output) = self.nodes[node].stack.as_mut().and_then(Stack::poll_output) {
+                self.carry_out(node, output);
+            }
+        }
+        for who in 0..self.apps.len() {
+            if self.is_running(who) && self.apps[who].due <= now {
+                let reading = self.reading(who);
+                self.engine(who).handle_timeout(reading);
+                self.hear_orders(who);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, node: usize, output: Output) {
+        match output {
+            Output::Sync => {
+                self.nodes[node].stack.as_mut().unwrap().disk_mut().begin_sync();
+                self.give(node, Input::Synced { ok: true });
+            }
+            Output::Stream(stream::Output::Dial(link)) => {
+                let connection = Connection(self.number());
+                self.connections.insert(connection, link);
+                if self.pipe(node, connection, stream::Input::Opened { connection, dialled: None }) {
+                    self.give(node, Input::Stream(stream::Input::Opened { connection, dialled: Some(link) }));
+                }
+            }
+            Output::Stream(stream::Output::Write { connection, bytes }) => {
+                self.pipe(node, connection, stream::Input::Received { connection, bytes });
+            }
+            Output::Stream(stream::Output::Close { connection }) => {
+                self.pipe(node, connection, stream::Input::Closed { connection });
+            }
+            Output::App(connection, Packet { body, .. }) => {
+                self.pending.push_back((self.now + DELAY, Delivery::App(node, connection, body)))
+            }
+            _ => {}
+        }
+    }
+
+    fn pipe(&mut self, from: usize, connection: Connection, input: stream::Input) -> bool {
+        let link = &self.plan.region.links[self.connections[&connection].index()];
+        let peer = if link.a.index() == from { link.b } else { link.a }.index();
+        let is_up = self.nodes[peer].stack.is_some();
+        if is_up {
+            self.give(peer, Input::Stream(input));
+        }
+        is_up
+    }
+}
+
+/// What people do and see. Each deed is followed by a second in which the network carries it.
+impl County {
+    pub fn call(&mut self, who: usize, words: &str) -> Message {
+        self.call_as(who, words, true)
+    }
+
+    pub fn call_as(&mut self, who: usize, words: &str, with_name: bool) -> Message {
+        let command =
+            Command::Call { label: Label::random(), words: words.into(), with_name, position: None };
+        let message = self.ask(who, command).unwrap();
+        self.run_s(1);
+        message
+    }
+
+    pub fn say(&mut self, who: usize, contact: &str, words: &str) -> Message {
+        let (contact, content) = (contact.into(), Content::Text(words.into()));
+        let message = self.ask(who, Command::Send { contact, label: Label::random(), content }).unwrap();
+        self.run_s(1);
+        message
+    }
+
+    pub fn reply(&mut self, who: usize, call: &str, words: &str) -> Message {
+        let contact = self.shown(who, call).unwrap().contact;
+        self.say(who, &contact, words)
+    }
+
+    pub fn try_mark(&mut self, who: usize, call: &str, mark: Mark, take_over: bool) -> Result<(), Problem> {
+        let messages = vec![self.shown(who, call).unwrap().id];
+        let outcome = self.ask(who, Command::MarkCalls { messages, mark, take_over, seen: None });
+        self.run_s(1);
+        outcome
+    }
+
+    pub fn mark(&mut self, who: usize, call: &str, mark: Mark) {
+        self.try_mark(who, call, mark, false).unwrap();
+    }
+
+    pub fn touch(&mut self, who: usize) {
+        self.order(who, Command::Attend);
+        self.run_s(1);
+    }
+
+    /// A desk's calls, in order of arrival.
+    pub fn log(&mut self, who: usize) -> Vec<Message> {
+        let found: Vec<Found> = self.ask(who, Command::Emergencies { only_handled: false, skip: 0 }).unwrap();
+        found.into_iter().map(|found| found.message).collect()
+    }
+
+    pub fn shown(&mut self, who: usize, words: &str) -> Option<Message> {
+        self.log(who).into_iter().find(|message| message.text.as_deref() == Some(words))
+    }
+
+    /// A call's stage and dispatchers, as its caller or a desk sees them.
+    pub fn standing(&mut self, who: usize, words: &str) -> Option<(Stage, String)> {
+        let own = self.own_lines(who).into_iter().find(|message| message.text.as_deref() == Some(words));
+        let Call { stage, by, .. } = own.or_else(|| self.shown(who, words))?.call?;
+        Some((stage, by.join(", ")))
+    }
+
+    pub fn stage(&mut self, who: usize, words: &str) -> Option<Stage> {
+        Some(self.standing(who, words)?.0)
+    }
+
+    pub fn own_lines(&mut self, who: usize) -> Vec<Message> {
+        self.ask(who, Command::Messages { contact: DISPATCH.into(), before: None }).unwrap_or_default()
+    }
+
+    /// What a caller has from the desks, with `?` for a pending line and `-` for a missing one.
+    pub fn replies(&mut self, who: usize) -> Vec<String> {
+        let line = |message: Message| match message.state {
+            State::Received => message.text,
+            State::Pending => Some("?".into()),
+            State::Missing => Some("-".into()),
+            _ => None,
+        };
+        self.own_lines(who).into_iter().filter_map(line).collect()
+    }
+
+    /// The words of each row of a part of a desk's queue.
+    pub fn queue(&mut self, who: usize, section: Section) -> Vec<Vec<String>> {
+        let rows: Vec<Conversation> = self.ask(who, Command::Queue { section, skip: 0 }).unwrap();
+        rows.into_iter().map(|row| row.calls.into_iter().filter_map(|call| call.text).collect()).collect()
+    }
+}
+
+pub fn by(stage: Stage, names: &str) -> Option<(Stage, String)> {
+    Some((stage, names.into()))
+}

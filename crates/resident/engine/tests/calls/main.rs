@@ -1,0 +1,9 @@
+//! Callers and dispatchers on the real engine and real nodes, in a time that the test controls.
+#![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
+
+mod county;
+mod plans;
+mod random;
+mod restores;
+mod shifts;
+mod words;

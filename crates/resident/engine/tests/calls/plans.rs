@@ -1,0 +1,128 @@
+//! An app whose plan is older than its gateway's, and plans that change while a call is open.
+
+use harbor_engine::api::{Command, Degrees, Label, Mark, Message, Section, Stage};
+use harbor_region::Position;
+
+use crate::county::*;
+
+#[test]
+fn one_that_no_dispatcher_can_open_is_sealed_anew_and_each_shows_it_once() {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    [maria, dev, pat].into_iter().for_each(|who| county.stop(who));
+    county.call(ana, "help");
+    // Generations this far apart share no secret, like those of two operator's keys.
+    let tom = county.settle("Tom", QUAY);
+    for _ in 0..33 {
+        county.list(tom);
+        county.publish();
+        county.revoke(tom);
+    }
+    county.list(tom);
+    county.publish();
+    county.start(tom);
+    county.run_s(70);
+    assert_eq!(county.standing(ana, "help"), by(Stage::Shown, "Tom"));
+    county.start(maria);
+    county.run_s(70);
+    assert_eq!((county.log(tom).len(), county.log(maria).len()), (1, 1));
+}
+
+#[test]
+fn an_app_that_was_closed_seals_its_call_under_its_gateways_plan() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    [maria, ana].into_iter().for_each(|who| county.stop(who));
+    county.revoke(maria);
+    county.open(ana);
+    county.call(ana, "help");
+    county.start(ana);
+    county.run_s(1);
+    assert_eq!(county.standing(ana, "help"), by(Stage::Shown, "Dev"));
+    assert_eq!(county.log(dev).len(), 1);
+}
+
+#[test]
+fn what_a_dispatcher_shared_reaches_her_colleague_after_she_is_revoked() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    county.stop(dev);
+    county.call(ana, "help");
+    [maria, ana].into_iter().for_each(|who| county.stop(who));
+    county.revoke(maria);
+    county.open(dev);
+    county.hand_plan_to(dev);
+    county.start(dev);
+    assert_eq!(county.stage(dev, "help"), Some(Stage::Shown));
+}
+
+#[test]
+fn a_call_that_a_revoked_dispatcher_had_taken_is_new_again() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Taken);
+    county.stop(maria);
+    county.revoke(maria);
+    county.run_s(5);
+    assert_eq!((county.queue(dev, Section::New).len(), county.stage(ana, "help")), (1, Some(Stage::Shown)));
+}
+
+#[test]
+fn words_join_their_call_after_a_revocation() {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    county.call_as(ana, "help", false);
+    county.mark(maria, "help", Mark::Taken);
+    county.revoke(pat);
+    county.run_s(5);
+    county.say(ana, DISPATCH, "more");
+    assert_eq!(county.queue(dev, Section::Taken), [["help", "more"]]);
+}
+
+#[test]
+fn a_returning_dispatcher_hears_the_mark_of_one_who_was_listed_meanwhile() {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    [maria, dev, pat].into_iter().for_each(|who| county.stop(who));
+    let tom = county.settle("Tom", HILL);
+    county.list(tom);
+    county.publish();
+    county.start(tom);
+    county.call(ana, "help");
+    county.run_s(5);
+    county.mark(tom, "help", Mark::Taken);
+    county.run_s(215);
+    county.start(maria);
+    county.run_s(1);
+    assert_eq!(county.standing(maria, "help"), by(Stage::Taken, "Tom"));
+}
+
+#[test]
+fn a_new_colleague_gets_the_calls_that_are_open() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Taken);
+    let tom = county.settle("Tom", HALL);
+    county.list(tom);
+    county.publish();
+    county.start(tom);
+    county.run_s(5);
+    assert_eq!(county.standing(tom, "help"), by(Stage::Taken, "Maria"));
+}
+
+#[test]
+fn a_position_stays_where_it_is_on_earth_when_the_grid_moves() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    county.stop(ana);
+    county.plan.region.origin = Some(ORIGIN.at([0.0, 2.2]));
+    county.publish();
+    county.open(ana);
+    let there @ Position { latitude, longitude } = ORIGIN.at([1.5, -0.25]);
+    let position = Some(Degrees { latitude, longitude });
+    county
+        .ask::<Message>(
+            ana,
+            Command::Call { label: Label(1), words: "help".into(), with_name: true, position },
+        )
+        .unwrap();
+    county.start(ana);
+    county.run_s(1);
+    let place = county.shown(maria, "help").unwrap().call.unwrap().position.unwrap();
+    let Degrees { latitude, longitude } = place.degrees.unwrap();
+    assert!(there.km_to(Position { latitude, longitude }) < 0.02);
+}

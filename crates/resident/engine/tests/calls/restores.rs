@@ -1,0 +1,90 @@
+//! A caller or a dispatcher whose app comes back from a backup.
+
+use std::time::Duration;
+
+use harbor_engine::api::{Cause, Command, Mark, Message, Stage, State};
+
+use crate::county::*;
+
+#[test]
+fn the_same_words_are_a_new_call_though_no_clock_can_date_them() {
+    let mut county = County::new(REGION);
+    county.gateways_behind = Duration::from_secs(3600);
+    let [maria, ana] = [("Maria", HALL), ("Ana", QUAY)].map(|(name, home)| county.settle(name, home));
+    county.list(maria);
+    county.begin();
+    let backup = county.back_up(ana);
+    for _ in 0..2 {
+        county.restore(ana, backup.clone());
+        county.start(ana);
+        county.run_s(2);
+        county.call(ana, "Help");
+    }
+    assert_eq!(county.log(maria).len(), 2);
+}
+
+#[test]
+fn a_call_or_a_reply_that_waited_in_a_backup_goes_only_if_asked() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    county.call(ana, "first");
+    [maria, ana].into_iter().for_each(|who| county.leave(who));
+    let waiting = [(ana, county.call(ana, "second").id), (maria, county.reply(maria, "first", "reply").id)];
+    for (who, _) in waiting {
+        let backup = county.back_up(who);
+        county.restore(who, backup);
+        county.start(who);
+    }
+    county.run_s(30);
+    assert!(county.shown(maria, "second").is_none() && county.replies(ana).is_empty());
+    for (who, message) in waiting {
+        assert_eq!(county.ask::<Message>(who, Command::SendAgain { message }).unwrap().state, State::Waiting);
+    }
+    county.run_s(1);
+    assert!(county.shown(maria, "second").is_some() && county.replies(ana) == ["reply"]);
+}
+
+#[test]
+fn a_restored_caller_gets_replies_to_a_call_that_she_has_forgotten_and_learns_what_became_of_the_others() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    county.call(ana, "old");
+    county.mark(maria, "old", Mark::Taken);
+    let backup = county.back_up(ana);
+    county.mark(maria, "old", Mark::Closed);
+    county.call(ana, "forgotten");
+    county.restore(ana, backup);
+    county.reply(maria, "forgotten", "We are coming");
+    county.start(ana);
+    county.run_s(5);
+    assert_eq!(
+        (county.replies(ana), county.stage(ana, "old")),
+        (vec!["We are coming".into()], Some(Stage::Closed))
+    );
+}
+
+#[test]
+fn a_restored_caller_is_not_named_by_what_she_has_forgotten() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    let backup = county.back_up(ana);
+    county.order(ana, Command::ShareName { is_shared: true });
+    county.run_s(5);
+    county.restore(ana, backup);
+    county.call_as(ana, "secret", false);
+    county.start(ana);
+    county.run_s(1);
+    assert_eq!(county.shown(maria, "secret").unwrap().call.unwrap().name, None);
+}
+
+#[test]
+fn a_restored_dispatcher_catches_up_with_her_colleagues() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    county.call(ana, "old");
+    let backup = county.back_up(maria);
+    county.mark(maria, "old", Mark::Closed);
+    county.call(ana, "later");
+    county.mark(dev, "later", Mark::Taken);
+    county.restore(maria, backup);
+    county.start(maria);
+    county.run_s(5);
+    assert_eq!(county.standing(maria, "old"), by(Stage::Closed, "Maria"));
+    assert_eq!(county.try_mark(maria, "later", Mark::Taken, false).unwrap_err().cause, Cause::CallHeld);
+}

@@ -1,0 +1,15 @@
+# A call stayed with a device that had died
+
+Known before the testing began, and listed as a limit by the models that wrote the product.
+
+**How it showed.** The only dispatcher's device died after showing a call, and no other desk got it.
+
+**Cause.** The caller's app and node let go of a call at its first answer.
+
+**Fix.** The caller's app sends an untaken call again after 2 minutes, and then at doubling times up to an hour. A desk that is running only answers, and gives it a new minute. Nodes take it past one that is dark. It stops once every desk has answered.
+
+**Test.** `its_caller_passes_it_on_when_the_only_dispatcher_dies_whether_or_not_they_had_seen_it` in `crates/resident/engine/tests/calls/shifts.rs`.
+
+**What was ruled out.** Leaving the call with the caller's node until it is taken would cover a closed app. But a node can't read marks, so it would repeat for three days each call whose caller had closed the app at "Shown".
+
+**Cost.** A call and an answer for each repeat, behind first calls on the air. If the caller's app is closed too, nothing that knows of the call is running, and it goes on when either starts.
