@@ -11,7 +11,11 @@ fn a_resident_with_a_desks_hint_takes_none_of_its_calls() {
     let mut first = Rig::line(&[64; 2]);
     let ((near, _), far, _) = settle(&mut first);
     let mut region = region(&[64; 2], &[(0, 1, WIFI)]);
-    let desk = |(who, home): (usize, u16)| Desk { name: who.to_string(), key: first.apps[who].key().0, home: NodeId(home) };
+    let desk = |(who, home): (usize, u16)| Desk {
+        name: who.to_string(),
+        key: first.apps[who].key().0,
+        home: NodeId(home),
+    };
     region.desks = [(near, 0), (far, 1)].map(desk).into();
 
     let mut rig = Rig::new(region);

@@ -1,8 +1,8 @@
 //! Real nodes on plain pipes, with scripted apps, in virtual time. The radio has its own tests.
 #![allow(clippy::unwrap_used)]
 
-mod clock;
 mod calls;
+mod clock;
 mod custody;
 mod failing_disks;
 mod full_stores;

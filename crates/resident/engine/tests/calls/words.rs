@@ -34,7 +34,7 @@ fn later_words_that_their_holder_does_not_see_are_new() {
             county.run_s(80);
         }
         assert_eq!(county.queue(dev, Section::New), [["He fell", "He has stopped breathing"]]);
-        let attention = county.engine(dev).status().attention.clone();
+        let attention = county.engine(dev).status().attention;
         assert_eq!((attention.new_callers, attention.unseen_emergencies), (1, 1));
     }
 }

@@ -76,7 +76,8 @@ export function dispatcherPanel({ key, calls, open_emergencies }, answer) {
   const taken = calls.filter(({ call }) => call?.stage === "taken");
   // The dialog may stand open while a colleague marks the call.
   const seen = Math.max(...calls.map(({ call }) => call?.marked_revision ?? 0));
-  const takeOver = () => ask("mark_calls", { messages: calls.map(({ id }) => id), mark: "taken", take_over: true, seen });
+  const takeOver = () =>
+    ask("mark_calls", { messages: calls.map(({ id }) => id), mark: "taken", take_over: true, seen });
   const confirm = () =>
     showConfirm(
       t("Take over this call?"),

@@ -54,9 +54,16 @@ export function progress({ stage, by }) {
 export function holders(messages) {
   const taken = messages.flatMap(({ call }) => (call?.stage === "taken" ? [call] : []));
   const [isTaken, isMine] = [taken.length > 0, taken.some((call) => call.is_mine)];
-  const hasNewWords = isTaken && !isMine && messages.some(({ call }) => call?.stage === "shown" && !call.is_with_holder);
+  const hasNewWords =
+    isTaken && !isMine && messages.some(({ call }) => call?.stage === "shown" && !call.is_with_holder);
   const names = [...new Set(taken.flatMap((call) => call.by))];
-  return { isTaken, isMine, hasNewWords, names, mood: isTaken && !hasNewWords && names.length < 2 ? "taken" : "urgent" };
+  return {
+    isTaken,
+    isMine,
+    hasNewWords,
+    names,
+    mood: isTaken && !hasNewWords && names.length < 2 ? "taken" : "urgent",
+  };
 }
 
 /** @param {Message[]} messages A caller's open calls */
