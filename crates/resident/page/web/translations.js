@@ -233,12 +233,6 @@ export default {
     "Rezo a ap kontinye eseye lòt sant, menm si ou fèmen aplikasyon an. Eseye nenpòt lòt jan pou jwenn èd tou.",
     "即使你关闭应用，网络也会继续尝试其他调度台。也请尝试其他求助方式。",
   ],
-  "Nobody reached": ["No llegó a nadie", "Pa jwenn pèsonn", "未联系到任何人"],
-  "No desk answered in three days.": [
-    "Ninguna central respondió en tres días.",
-    "Okenn sant pa reponn nan twa jou.",
-    "三天内没有调度台应答。",
-  ],
   "Shown at a desk": ["Visible en una central", "Parèt nan yon sant", "已显示在调度台"],
   "It is on a dispatcher’s screen. No person has taken it yet.": [
     "Está en la pantalla de un operador. Nadie la ha tomado aún.",

@@ -29,7 +29,12 @@ export function progress({ stage, by }) {
         ),
       };
     case "expired":
-      return { icon: "alert", text: t("Nobody reached"), meaning: t("No desk answered in three days.") };
+      // A desk's answer may have expired while the app was closed.
+      return {
+        icon: "alert",
+        text: t("Not confirmed"),
+        meaning: t("Its time ran out with no confirmation. It may still have arrived."),
+      };
     case "shown":
       return {
         icon: "checks",
@@ -57,13 +62,9 @@ export function holders(messages) {
   const hasNewWords =
     isTaken && !isMine && messages.some(({ call }) => call?.stage === "shown" && !call.is_with_holder);
   const names = [...new Set(taken.flatMap((call) => call.by))];
-  return {
-    isTaken,
-    isMine,
-    hasNewWords,
-    names,
-    mood: isTaken && !hasNewWords && names.length < 2 ? "taken" : "urgent",
-  };
+  /** @type {"taken" | "urgent"} */
+  const mood = isTaken && !hasNewWords && names.length < 2 ? "taken" : "urgent";
+  return { isTaken, isMine, hasNewWords, names, mood };
 }
 
 /** @param {Message[]} messages A caller's open calls */
