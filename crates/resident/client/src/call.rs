@@ -2,14 +2,21 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Instant, ResidentKey};
+use harbor_bundle::{Call, Envelope, Instant, ResidentKey};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::wire::CallHeader;
 use crate::{Body, MessageId};
 
 /// With the longest words and a position, a call is then still within an emergency's size.
 pub const LONGEST_CALLER_NAME_BYTES: usize = 60;
+
+/// Whether it is a call, or a letter about one.
+pub fn is_about_calls(envelope: &Envelope) -> bool {
+    Call::is_call(envelope.kind, &envelope.sealed)
+        || CallHeader::take_letter(&mut &envelope.sealed[..]).is_some()
+}
 
 /// Names a call alike on every device: 56 bits of a hash of its caller's mailbox, its nonce and its words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -25,9 +25,11 @@ mod storage;
 mod wire;
 
 pub use body::{Body, BodyError};
-pub use call::{CallDraft, CallEvent, CallId, CallState, LONGEST_CALLER_NAME_BYTES, Mark, ShownCall, Spot};
+pub use call::{
+    CallDraft, CallEvent, CallId, CallState, LONGEST_CALLER_NAME_BYTES, Mark, ShownCall, Spot, is_about_calls,
+};
 pub use card::{Card, CardError, PrintedCard, safety_number};
-pub use client::{AlertStanding, Client, KnownAlert, LONGEST_NAME_BYTES, acquaint, enrol, is_about_calls};
+pub use client::{AlertStanding, Client, KnownAlert, LONGEST_NAME_BYTES, acquaint, enrol};
 pub use clock::Now;
 pub use error::Error;
 pub use event::{Contact, Draft, Event, MessageId, Trust};

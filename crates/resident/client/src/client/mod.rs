@@ -28,7 +28,7 @@ use harbor_region::Plan;
 
 use alerts::Alerts;
 pub use alerts::{AlertStanding, KnownAlert};
-pub use calls::{enrol, is_about_calls};
+pub use calls::enrol;
 pub use contacts::LONGEST_NAME_BYTES;
 pub use handshake::acquaint;
 use link::Link;

@@ -63,7 +63,7 @@ impl<S: Storage> Client<S> {
     fn withhold_waiting(&mut self) {
         for (serial, message) in self.outbox.unexpired(Instant::ZERO) {
             if !message.is_accepted {
-                self.abandon(serial, message);
+                self.outbox.remove(&mut self.records, serial);
                 self.events.push(Event::Withheld { id: message.id });
             }
         }

@@ -322,7 +322,7 @@ impl<S: Storage> Client<S> {
         self.abandon(serial, message);
     }
 
-    pub(super) fn abandon(&mut self, serial: u64, message: Outgoing) {
+    fn abandon(&mut self, serial: u64, message: Outgoing) {
         let Some(sealed) = message.sealed else {
             return self.outbox.remove(&mut self.records, serial);
         };

@@ -18,7 +18,7 @@ mod unseen;
 use std::sync::Arc;
 
 use harbor_bundle::app::{Delivery, Outlook, ToNode};
-use harbor_bundle::{BundleId, Call, Envelope, Instant, Mailbox};
+use harbor_bundle::{BundleId, Call, Instant, Mailbox};
 use harbor_region::{Desk, Node, NodeId, Plan};
 
 use super::Client;
@@ -56,12 +56,6 @@ impl<'a> Arrived<'a> {
             .ok_or(Discard::Malformed)?;
         Ok(Self { now, delivery, header: &whole[..whole.len() - sealed.len()], tag, sealed })
     }
-}
-
-/// Whether it is a call, or a letter about one.
-pub fn is_about_calls(envelope: &Envelope) -> bool {
-    Call::is_call(envelope.kind, &envelope.sealed)
-        || CallHeader::take_letter(&mut &envelope.sealed[..]).is_some()
 }
 
 /// A walk-up phone may have yet to fetch the text model.
