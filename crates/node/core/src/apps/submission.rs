@@ -14,7 +14,7 @@ use super::shares::{Ledger, deferral_by_ip};
 use super::{AppId, Apps};
 use crate::context::Context;
 use crate::custody::{Ack, Course, Entry, Place, Record, Role, Sender, Stage};
-use crate::whereabouts::addressing;
+use crate::whereabouts::{addressing, releases};
 
 /// Keys that first attached this long ago have pools of their own, which no flood of new keys can drain.
 const LONG_KNOWN: Duration = Duration::from_secs(24 * 3600);
@@ -130,20 +130,25 @@ impl Apps {
     /// Drops the sender's bundle, also if it has not yet left.
     pub(super) fn release<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, sender: Sender, id: BundleId) {
         self.postponed.end(app, id);
+        let stay = self.sessions.get_mut(app).map_or(Duration::ZERO, |session| cx.now - session.since);
         match cx.custody.find(id, Entry::is_own) {
             Some((key, record)) if record.sender == Some(sender) => {
                 cx.tally.count("released");
                 cx.changes.receipted.extend(cx.custody.index.get(key));
                 cx.custody.discard(key);
+                let age = record.bundle.age + cx.custody.clock.uptime(cx.now).saturating_sub(record.written);
+                if age >= stay || record.bundle.route.standing == Standing::Repair {
+                    releases::pass_back(cx, sender, id);
+                }
             }
             Some(_) => cx.tally.drop("release_by_another"),
-            None => {}
+            None => releases::pass_back(cx, sender, id),
         }
     }
 
-    /// Whether the sender no longer counts on this node's copy. Either their new node has one, or they
-    /// have attached here and not asked for it, so a crash must have swallowed their `Release`.
-    pub fn is_disowned<D: Disk>(&mut self, cx: &mut Context<D>, key: Key) -> bool {
+    /// Whether the sender has moved on, or has attached here and not asked for this copy. Its receipt has then probably
+    /// come. But their new node may have no copy, and a restored app has forgotten it, so this is no reason to let go.
+    pub fn seems_settled<D: Disk>(&mut self, cx: &mut Context<D>, key: Key) -> bool {
         let Ok(Record { sender: Some(sender), written, .. }) = cx.custody.read(key) else { return false };
         let Some(known) = cx.directory.get(sender) else { return false };
         let Some(session) = known.app.and_then(|app| self.sessions.get_mut(app)) else {

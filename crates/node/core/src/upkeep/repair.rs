@@ -45,6 +45,15 @@ const SIZES_BYTES: [u32; 2] = [512, Kind::Normal.largest_sealed_bytes() as u32];
 /// How often a repair that waits for a backlog or for its share is looked at again.
 const LOOK_AGAIN: Duration = Duration::from_secs(30);
 
+/// What is known against a copy that left by air.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Suspicion {
+    None,
+    /// A node on its way has been down, and is back.
+    WasDown,
+    LikelyLost,
+}
+
 pub struct Repair {
     /// For each node: whether an IP path reaches it, and since when that has been so.
     reach: Vec<(bool, Second)>,
@@ -129,9 +138,9 @@ impl Repair {
         if second < due {
             return cx.custody.review_at(due);
         }
-        if apps.is_disowned(cx, key) {
-            cx.tally.count("disowned");
-            return cx.custody.discard(key);
+        let is_probe = !is_reached && self.suspicion(cx, entry, target, since) == Suspicion::None;
+        if is_probe && second < since + LONGEST_BY_AIR && apps.seems_settled(cx, key) {
+            return cx.custody.review_at(second + LOOK_AGAIN.max((second - since) / 8));
         }
         if !self.charge(cx, entry, course, journey) {
             return cx.custody.review_at(second + LOOK_AGAIN);
@@ -187,6 +196,23 @@ impl Repair {
         self.has_lost_origin && entry.tries == 0 && entry.standing() == Standing::Repair
     }
 
+    fn suspicion<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        entry: &Entry,
+        target: NodeId,
+        since: Second,
+    ) -> Suspicion {
+        let left_at = Due::at(cx.now).minus(cx.custody.clock.second(cx.now) - since);
+        let loss = *self.losses.entry(target).or_insert_with(|| cx.routes.last_loss(cx.now, target));
+        match loss.filter(|loss| loss.at >= left_at) {
+            _ if !cx.routes.has_route(cx.now, target) || self.is_stranded(entry) => Suspicion::LikelyLost,
+            Some(loss) if loss.lasts => Suspicion::LikelyLost,
+            Some(_) => Suspicion::WasDown,
+            None => Suspicion::None,
+        }
+    }
+
     fn due_by_air<D: Disk>(
         &mut self,
         cx: &mut Context<D>,
@@ -198,11 +224,7 @@ impl Repair {
         let second = clock.second(now);
         // What is known of backlogs changes with no change of routes.
         let next_look = second + LOOK_AGAIN.max((second - since) / 8);
-        let left_at = Due::at(now).minus(second - since);
-        let loss =
-            *self.losses.entry(journey.target).or_insert_with(|| cx.routes.last_loss(now, journey.target));
-        let (loss, has_route) =
-            (loss.filter(|loss| loss.at >= left_at), cx.routes.has_route(now, journey.target));
+        let has_route = cx.routes.has_route(now, journey.target);
         // The first copy may have come back to this node, as its home's heir. A repair is then of use only to give
         // another turn to an app that has declined it.
         let is_first_copy =
@@ -210,16 +232,15 @@ impl Repair {
         if !has_route && cx.custody.index.with_fingerprint(entry.fingerprint).any(is_first_copy) {
             return next_look;
         }
-        let is_likely_lost = loss.is_some_and(|loss| loss.lasts) || !has_route || self.is_stranded(entry);
-        let is_suspect = is_likely_lost || loss.is_some();
+        let suspicion = self.suspicion(cx, entry, journey.target, since);
         let mut first_wait = Duration::from_secs(BY_AIR_S[class_of(entry)]);
-        if !is_suspect {
+        if suspicion == Suspicion::None {
             let toll = cx.routes.toll(now, Journey { sealed_bytes: OVERHEAD_BYTES, ..journey });
             first_wait = (first_wait * PROBE_FACTOR).max(toll * PROBE_TOLLS);
         }
         let patience = backoff(first_wait.as_secs(), entry.tries);
         let busy_until = match cx.routes.quiet_since() {
-            _ if is_likely_lost || entry.lane.is_urgent() => since,
+            _ if suspicion == Suspicion::LikelyLost || entry.lane.is_urgent() => since,
             Some(quiet) => clock.second(quiet).max(self.slow_receipt_at),
             None => second,
         };

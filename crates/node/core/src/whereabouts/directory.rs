@@ -40,6 +40,8 @@ pub struct Resident {
     pub has_attached: bool,
     /// The store's uptime when they first attached here.
     pub since: Option<Duration>,
+    /// The node that they last came here from, if that was since this one started.
+    pub previous: Option<NodeId>,
     record: Option<Key>,
 }
 
@@ -68,6 +70,7 @@ impl Resident {
             heard_of: Instant::ZERO,
             has_attached: false,
             since: None,
+            previous: None,
             record: None,
         }
     }

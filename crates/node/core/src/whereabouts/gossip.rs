@@ -10,6 +10,7 @@ use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
 use super::Whereabouts;
+use super::releases::Release;
 use crate::context::Context;
 use crate::custody::Sender;
 
@@ -19,12 +20,14 @@ const PACE: Duration = Duration::from_millis(20);
 
 /// The variant's number is the message's version.
 #[derive(Serialize, Deserialize)]
-enum Message {
+pub(super) enum Message {
     Digest(u128),
     Notes(Vec<Signed>),
     /// A home, and a batch that came for it over the air. It floods once, so that senders' nodes know whose
     /// mail needs the air, and is never sent to catch up.
     Batch(NodeId, Vec<u8>),
+    /// It goes only towards its node.
+    Release(Release),
 }
 
 #[derive(Default)]
@@ -38,6 +41,13 @@ pub struct Gossip {
 
 #[derive(Clone, Copy)]
 struct Cursor(Option<Sender>);
+
+impl Message {
+    /// False if no link to the neighbour is up.
+    pub(super) fn send<D>(&self, cx: &mut Context<D>, neighbour: NodeId) -> bool {
+        cx.routes.send_control(neighbour, &postcard::to_allocvec(self).expect("gossip always encodes"))
+    }
+}
 
 impl Gossip {
     pub fn spread(&mut self, note: Signed, from: Option<NodeId>) {
@@ -66,6 +76,7 @@ impl Whereabouts {
                 notes.into_iter().for_each(|note| _ = self.learn_signed(cx, note, Some(neighbour)));
             }
             Ok(Message::Batch(home, batch)) => _ = self.open_batch(cx, home, &batch),
+            Ok(Message::Release(release)) => release.carry(cx),
             Ok(Message::Notes(_)) | Err(_) => cx.tally.drop("malformed_gossip"),
         }
     }
@@ -104,8 +115,7 @@ impl Whereabouts {
     }
 
     fn say<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId, message: &Message) {
-        let bytes = postcard::to_allocvec(message).expect("gossip always encodes");
-        if !cx.routes.send_control(neighbour, &bytes) {
+        if !message.send(cx, neighbour) {
             self.gossip.neighbours.remove(&neighbour);
         }
     }

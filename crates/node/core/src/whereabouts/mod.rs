@@ -9,6 +9,7 @@ mod announcing;
 pub mod detours;
 mod directory;
 mod gossip;
+pub mod releases;
 
 use std::time::Duration;
 
@@ -74,7 +75,10 @@ impl Whereabouts {
         let (id, home, uptime) = (Sender::of(&attach.key), attach.home, cx.custody.clock.uptime(cx.now));
         // A restart may have swallowed their note before it left.
         let is_first_visit = cx.directory.get(id).is_none_or(|known| !known.has_attached);
-        cx.directory.update(cx.custody.store_mut(), id, home, |known| _ = known.since.get_or_insert(uptime));
+        cx.directory.update(cx.custody.store_mut(), id, home, |known| {
+            known.since.get_or_insert(uptime);
+            known.previous = attach.previous;
+        });
         let note = attach.note.filter(|note| (note.key, note.home, note.at) == (attach.key, home, cx.me));
         let is_news = note.is_some_and(|note| self.learn_signed(cx, note, None));
         cx.directory.set_app(cx.now, id, Some(app));

@@ -156,19 +156,41 @@ fn the_app_repairs_a_wiped_origin() {
 }
 
 #[test]
-fn a_copy_is_dropped_once_its_sender_no_longer_asks_for_it() {
-    let mut rig = Rig::line(&[64; 2]);
-    let (ann, bob) = (rig.resident(0), rig.resident(1));
-    let (_settled, unsettled) = (rig.post(ann, bob, Kind::Normal), rig.post(ann, bob, Kind::Normal));
+fn a_copy_that_its_sender_has_forgotten_or_left_behind_is_still_repaired() {
+    for place in [0, 1] {
+        let mut rig = Rig::line(&[64; 3]);
+        let (ann, bob) = (rig.resident(0), rig.resident(2));
+        rig.detach(bob);
+        let text = rig.post(ann, bob, Kind::Normal);
+        rig.run_s(1);
+        rig.attach(ann, place);
+        rig.run_s(3600);
+        rig.wipe(2);
+        rig.attach(bob, 2);
+        rig.run_s(200);
+        assert!(rig.apps[bob].copies_of(&text) > 0, "she attached at node {place}");
+    }
+}
+
+#[test]
+fn a_release_follows_its_senders_way_back_and_takes_no_other_copy() {
+    let mut rig = Rig::line(&[64; 5]);
+    let (ann, bob, eve) = (rig.resident(0), rig.resident(1), rig.resident(0));
+    let (settled, unsettled) = (rig.post(ann, bob, Kind::Normal), rig.post(ann, bob, Kind::Normal));
     rig.run_s(1);
-    rig.restart(0);
-    rig.attach(ann, 0);
-    rig.submit(ann, &unsettled, None, true);
-    rig.run_s(200);
-    assert_eq!(rig.held(0), 1);
-    rig.attach(ann, 1);
-    rig.run_s(600);
-    assert_eq!(rig.held(0), 0, "the sender has moved, and their new node repairs");
+    for place in [2, 4] {
+        rig.attach(ann, place);
+        [&settled, &unsettled].into_iter().for_each(|text| rig.submit(ann, text, None, true));
+        rig.run_s(1);
+    }
+    rig.attach(eve, 4);
+    rig.release(eve, unsettled.id());
+    rig.release(ann, settled.id());
+    rig.run_s(1);
+    assert_eq!([0, 2, 4].map(|node| rig.held(node)), [1; 3]);
+    rig.release(ann, unsettled.id());
+    rig.run_s(1);
+    assert_eq!([0, 2, 4].map(|node| rig.held(node)), [0; 3]);
 }
 
 #[test]
