@@ -86,3 +86,15 @@ fn a_new_plan_leaves_emergencies_their_duty() {
     let outcome = story.play(2020, &[]);
     assert!(last_shown_s(&outcome) > 2000.0);
 }
+
+#[test]
+fn a_photo_for_a_visitor_does_not_set_out_for_their_home_by_radio() {
+    let mut story = Story::new([0, 2], &[(0, 1, FIBER)], &[&[0, 2]]);
+    story.go(5, BOB, 1);
+    story.at(30, Action::Move { resident: BOB, node: None });
+    story.send_as(Class::Bulk, 60, [ANN, BOB], 2_000_000);
+    story.go(HOUR_S, BOB, 1);
+    let outcome = story.play(2 * HOUR_S, &["unshown=0", "unsettled=0"]);
+    let spent_s = outcome.summary.channels["c0"].modems["n0"].airtime_s;
+    assert!(last_shown_s(&outcome) > HOUR_S as f64 && spent_s < 30.0, "{spent_s} s");
+}

@@ -15,7 +15,7 @@ use harbor_store::{Disk, Key};
 
 use super::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::{Claim, Entry, Sender};
+use crate::custody::{Claim, Course, Entry, Sender, Stage};
 use crate::whereabouts::addressing;
 
 /// The air has no room for bulk while texts, or it, would wait longer than this on its way.
@@ -27,6 +27,9 @@ const MOST_AIRTIME: Duration = Duration::from_secs(1800);
 
 /// What an app gives a file.
 const USUAL_LIFE: Duration = Duration::from_secs(72 * 3600);
+
+/// A file that is kept off the air is copied to its claimants again after this, as repair would by IP.
+const FILE_REST: Duration = Duration::from_secs(900);
 
 /// When to try again, where nothing gives a better guess.
 const RETRY_AFTER: Duration = Duration::from_secs(300);
@@ -137,6 +140,33 @@ impl Apps {
         self.next_excess = cx.now + sending?.saturating_sub(waiting?).min(RETRY_AFTER);
         cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_let_out(true));
         None
+    }
+
+    /// How long a file must wait here that is too large for the air to its keeper, while IP reaches all whom it may be for.
+    /// They are sent copies. Its owner may be one whom only the keeper knows, so at half its life it goes all the same.
+    pub fn hold_file<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<Duration> {
+        if entry.lane != Lane::Bulk {
+            return None;
+        }
+        let (target, life) = (entry.course.target, entry.lifetime.duration());
+        let places = addressing::shortcuts(cx, entry.to, target);
+        let age = entry.age(cx.custody.clock.second(cx.now));
+        let left = (life / 2).checked_sub(age)?;
+        if places.is_empty() || places.len() < cx.directory.claimants(entry.to).count() {
+            return None;
+        }
+        let bytes = cx.custody.sealed_bytes(key, entry);
+        if !matches!(refuse_way(cx, target, bytes, life), Some(Refusal::TooLarge { .. })) {
+            return None;
+        }
+        // Any of these may be lost, and nothing repairs a bundle that has yet to leave.
+        let is_alone = cx.custody.index.with_fingerprint(entry.fingerprint).nth(1).is_none();
+        if entry.is_own() && is_alone && (entry.tries > 0 || age >= FILE_REST) {
+            places
+                .into_iter()
+                .for_each(|at| _ = cx.custody.copy(cx.now, key, Course::to(at, Stage::Copy), true));
+        }
+        Some(left.clamp(Duration::from_secs(1), FILE_REST))
     }
 
     /// It is enough that the way to one of the mailbox's claimants has room.

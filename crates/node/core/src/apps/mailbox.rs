@@ -3,7 +3,7 @@
 //! Several residents may share a mailbox, by chance or by design, and only an app can tell whose a
 //! bundle is. So the keeper lets one go only when each of them has answered for it or been sent a copy.
 //! Mail waits for good only there. Anywhere else it *visits* for a term, and then goes to the keeper,
-//! unless the keeper sent it there.
+//! unless the keeper sent it there. An heir may not know them all, so it sets `aside` what they have taken.
 
 use std::time::Duration;
 
@@ -73,7 +73,7 @@ impl Apps {
             Place::Visiting(until) => {
                 cx.custody.review_at(until);
                 until <= cx.custody.clock.second(cx.now)
-                    || has_news && is_elsewhere(cx, entry)
+                    || has_news && (is_elsewhere(cx, entry) || has_left_unserved(cx, key, entry))
                     || has_new_routes && entry.course.stage == Stage::Open && {
                         let keeper = keeper(cx, entry);
                         cx.routes.reaches(keeper)
@@ -133,21 +133,25 @@ impl Apps {
         for claimant in cx.directory.claimants(entry.to).filter(|it| !round.served.contains(&it.id)) {
             *(if is_keeper || claimant.at == cx.me { &mut owed_here } else { &mut owed_elsewhere }) = true;
         }
+        let is_repeated = matches!(entry.lane, Lane::Receipt | Lane::UrgentReceipt);
         let is_done = match entry.course.stage {
             _ if owed_here => return,
             // No second copy will come to give them another turn, unless repair sends this one.
             _ if is_keeper => round.placed || entry.role == Role::OwnMessage,
+            _ if !is_repeated && has_left_unserved(cx, key, entry) => false,
             // The keeper has served the others.
             Stage::Copy => true,
             // Its owner may be one whom the keeper has yet to hear of. But repair replaces what travels with
             // receipts, much of which no app can open any more.
-            Stage::Forwarded => round.placed || matches!(entry.lane, Lane::Receipt | Lane::UrgentReceipt),
+            Stage::Forwarded => round.placed || is_repeated,
             Stage::Open | Stage::Hinted => round.placed && !owed_elsewhere,
         };
         if is_done && cx.custody.index.with_fingerprint(entry.fingerprint).nth(1).is_some() {
             cx.custody.let_go_once_durable(key);
         } else if is_done {
-            cx.custody.let_go(cx.now, key, entry);
+            if !self.set_aside(cx, key, entry) {
+                cx.custody.let_go(cx.now, key, entry);
+            }
         } else if !is_keeper && entry.course.stage == Stage::Hinted {
             let keeper = keeper(cx, entry);
             cx.custody.send_on(key, Course::to(keeper, Stage::Open));
@@ -183,6 +187,19 @@ fn claimants_of(directory: &Directory, entry: &Entry) -> impl Iterator<Item = Cl
 fn is_elsewhere<D>(cx: &Context<D>, entry: &Entry) -> bool {
     let mut claimants = claimants_of(cx.directory, entry).peekable();
     (claimants.peek().is_some() || !is_spare(entry)) && claimants.all(|claimant| claimant.at != cx.me)
+}
+
+/// Whether the keeper may have sent it here for one who has since moved on, while another of that mailbox has stayed.
+fn has_left_unserved<D: Disk>(cx: &Context<D>, key: Key, entry: &Entry) -> bool {
+    let has_left = |it: Claimant| {
+        it.at != cx.me
+            && cx.directory.get(it.id).is_some_and(|known| known.since.is_some())
+            && !cx.custody.offers().has_served(key, it.id)
+    };
+    matches!(entry.course.stage, Stage::Forwarded | Stage::Copy)
+        && entry.to.home != cx.me
+        && !is_spare(entry)
+        && claimants_of(cx.directory, entry).any(has_left)
 }
 
 fn keeper<D>(cx: &mut Context<D>, entry: &Entry) -> NodeId {

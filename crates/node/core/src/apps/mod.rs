@@ -7,6 +7,7 @@
 
 mod admission;
 mod answers;
+mod aside;
 mod calls;
 mod delivery;
 mod deposits;
@@ -33,11 +34,13 @@ use crate::custody::Custody;
 use crate::whereabouts::{Whereabouts, addressing};
 use admission::Request;
 use answers::Answers;
+use aside::Aside;
 use calls::Calls;
 use delivery::{Answer, Deliveries};
 use deposits::Deposits;
 use postponed::Postponed;
 use search::Searches;
+pub use search::is_spare;
 use sessions::Sessions;
 use shares::Shares;
 use trains::Trains;
@@ -59,6 +62,7 @@ pub struct Apps {
     next_excess: Instant,
     deliveries: Deliveries,
     searches: Searches,
+    aside: Aside,
     calls: Calls,
     pub answers: Answers,
     deposits: Deposits,
@@ -77,6 +81,7 @@ impl Apps {
             next_excess: Instant::ZERO,
             deliveries: Deliveries::default(),
             searches: Searches::default(),
+            aside: Aside::default(),
             calls: Calls::default(),
             answers: Answers::default(),
             deposits: Deposits::default(),
@@ -148,6 +153,7 @@ impl Apps {
         self.recall_postponed(cx);
         self.review_trains(cx);
         self.recall_after_corruption(cx);
+        self.trim_aside(cx);
         self.deliver(cx);
         self.review_calls(cx);
     }

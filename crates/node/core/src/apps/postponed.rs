@@ -14,7 +14,7 @@ use harbor_store::Disk;
 
 use super::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::{Claim, Sender};
+use crate::custody::{Claim, Fingerprint, Sender};
 
 /// An app then submits its whole outbox, so it is not asked often.
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_secs(2);
@@ -83,9 +83,9 @@ impl Need {
 }
 
 impl Pass {
-    /// Whether it has a way now, and if so whether that is a quick one. Only a sender who is within their share may leave
-    /// a bundle here to wait for a slow one.
-    fn way<D: Disk>(&self, cx: &mut Context<D>) -> Option<bool> {
+    /// Whether it has a way now, and if so whether that is a quick one. A sender who is over their share may leave
+    /// only one bundle here to wait for a slow one.
+    fn way<D: Disk>(&self, cx: &mut Context<D>, has_one_here: bool) -> Option<bool> {
         let (Need { sender, claim, bytes, to }, journey) = (self.need, self.journey);
         if cx.now < self.next_try {
             return None;
@@ -104,8 +104,9 @@ impl Pass {
             target => vec![target],
         };
         let has_route = |target| cx.routes.route(cx.now, Journey { target, ..journey }).is_some();
-        (cx.custody.may_submit(sender, claim, to, bytes) && places.into_iter().any(has_route))
-            .then_some(false)
+        ((!has_one_here || cx.custody.may_submit(sender, claim, to, bytes))
+            && places.into_iter().any(has_route))
+        .then_some(false)
     }
 }
 
@@ -117,6 +118,10 @@ impl Unsaved {
             None if self.needs.len() < most => self.needs.push(need),
             None => {}
         }
+    }
+
+    fn has_one_here<D>(&self, cx: &Context<D>) -> bool {
+        self.passes.keys().any(|&id| cx.custody.index.with_fingerprint(Fingerprint::of(id)).next().is_some())
     }
 
     fn has_place_for(&self, id: BundleId, to: Mailbox) -> bool {
@@ -173,9 +178,10 @@ impl Apps {
         // The copy that another node has saved may be enough.
         let next_try = cx.now + FIRST_WAITS[0] * u32::from(again);
         let first = Pass { need, journey, next_try, wait: Duration::ZERO, is_called: false };
+        let has_one_here = unsaved.has_one_here(cx);
         let pass = unsaved.passes.entry(id).or_insert(first);
         pass.is_called = false;
-        let Some(is_quick) = pass.way(cx) else { return false };
+        let Some(is_quick) = pass.way(cx, has_one_here) else { return false };
         let is_first = pass.wait.is_zero();
         if !is_first && bundle.route.standing == Standing::Fresh {
             bundle.route.standing = Standing::Repair;
@@ -200,8 +206,9 @@ impl Apps {
         for (app, mut unsaved) in std::mem::take(&mut self.postponed.apps) {
             let mut is_recalled = std::mem::take(&mut unsaved.has_new_place) && unsaved.has_more
                 || unsaved.needs.iter().any(|need| need.has_room(cx));
+            let has_one_here = unsaved.has_one_here(cx);
             for pass in unsaved.passes.values_mut().filter(|pass| !pass.is_called) {
-                pass.is_called = pass.way(cx).is_some();
+                pass.is_called = pass.way(cx, has_one_here).is_some();
                 is_recalled |= pass.is_called;
             }
             if is_recalled {

@@ -12,9 +12,9 @@ use harbor_store::{Disk, Key};
 
 use super::refusals::{SHORTEST_REST, back_off};
 use super::{Transit, journey};
-use crate::apps::Apps;
+use crate::apps::{Apps, is_spare};
 use crate::context::Context;
-use crate::custody::{Course, Entry, Fingerprint, Place, Role};
+use crate::custody::{Course, Entry, Fingerprint, Place, Role, Stage};
 use crate::whereabouts::{Whereabouts, addressing};
 
 /// Bundles routed in one call of `drive`: about a millisecond's work.
@@ -49,12 +49,18 @@ impl Transit {
                 cx.tally.count("sent_to_heir");
                 course = Course { target: keeper, ..course };
             }
+            // A copy was for whoever is at its target. Anywhere else, their twin's answer must not end it.
+            if course.target != entry.course.target && course.stage == Stage::Copy && !is_spare(&entry) {
+                course.stage = Stage::Open;
+            }
             if std::mem::replace(&mut entry.course, course) != course {
                 cx.custody.set_course(key, course);
             }
             if course.target != cx.me {
-                let rest =
-                    apps.hold_excess(cx, key, &entry).or_else(|| self.enqueue(cx, key, &entry, handed).err());
+                let rest = apps
+                    .hold_file(cx, key, &entry)
+                    .or_else(|| apps.hold_excess(cx, key, &entry))
+                    .or_else(|| self.enqueue(cx, key, &entry, handed).err());
                 rest.inspect(|&rest| cx.custody.rest(cx.now, key, rest));
                 whereabouts.look_past_window(cx, key, &entry);
             } else if entry.role != Role::Note || whereabouts.open_held_note(cx, key) {

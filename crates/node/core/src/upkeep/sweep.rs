@@ -140,7 +140,7 @@ impl Sweep {
         let is_waiting = matches!(entry.place, Place::Parked(_) | Place::Leaving(_));
         if has_news
             && round.arrivals.contains(&entry.to)
-            && (is_waiting || matches!(entry.place, Place::Kept(_)))
+            && (is_waiting || entry.is_own() && matches!(entry.place, Place::Kept(_)))
         {
             detours::send_spares(cx, key, entry);
         } else if is_waiting && round.has_new_routes {
@@ -159,6 +159,9 @@ impl Sweep {
             }
             Place::Parked(until) => return cx.custody.review_at(until),
             Place::Leaving(_) => round.has_new_router,
+            Place::Kept(since) if !entry.is_own() => {
+                return apps.review_aside(cx, key, entry, since, has_news);
+            }
             Place::Kept(since) => return self.repair.review(cx, apps, key, entry, since),
         };
         if wakes {

@@ -6,7 +6,7 @@ use harbor_bundle::app::{Submit, ToNode};
 use harbor_bundle::{Class, Kind};
 use harbor_region::NodeId;
 
-use crate::rig::{Manner, Rig};
+use crate::rig::{Manner, Rig, WIFI, region};
 
 #[test]
 fn mail_waits_for_an_app_that_is_offline_or_never_answers() {
@@ -182,4 +182,94 @@ fn an_app_with_new_keys_is_handed_again_what_it_declined() {
     rig.say(bob, ToNode::Reconsider);
     rig.run_s(1);
     assert_eq!((rig.apps[bob].copies_of(&unreadable), rig.held(1)), (2, 0));
+}
+
+/// Bob has never moved, so only his home knows of him. It dies, and so does the origin once the heir has the text.
+#[test]
+fn nothing_that_a_twin_says_at_an_heir_or_a_shelter_destroys_a_message() {
+    for (manner, is_at_heir, comes_home) in [Manner::Unsure, Manner::Greedy].into_iter().flat_map(|manner| {
+        [(manner, true, true), (manner, true, false), (manner, false, true), (manner, false, false)]
+    }) {
+        let links = [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)].map(|(a, b)| (a, b, WIFI));
+        let mut rig = Rig::new(region(&[64; 4], &links));
+        let heir = rig.plan.heirs(NodeId(3))[1].index();
+        let (origin, shelter) = ((heir + 1) % 3, (heir + 2) % 3);
+        let (ann, (bob, ben)) = (rig.resident(origin), rig.twins(3));
+        let home = rig.kill(3);
+        rig.apps[ben].manner = manner;
+        rig.attach(ben, if is_at_heir { heir } else { shelter });
+        rig.run_s(60);
+        let text = rig.post(ann, bob, Kind::Normal);
+        rig.run_s(5);
+        assert!(rig.apps[ben].copies_of(&text) > 0);
+        rig.kill(origin);
+        rig.run_s(60);
+        rig.restart(heir);
+        if comes_home {
+            rig.start(3, home);
+        }
+        rig.attach(bob, if comes_home { 3 } else { heir });
+        rig.run_s(2 * 3600);
+        assert!(
+            rig.apps[bob].copies_of(&text) > 0,
+            "{:?}",
+            (manner == Manner::Greedy, is_at_heir, comes_home)
+        );
+    }
+}
+
+#[test]
+fn what_an_heir_sets_aside_gives_way_to_other_mail() {
+    let mut rig = Rig::line(&[4; 3]);
+    let heir = rig.plan.heirs(NodeId(2))[1].index();
+    let (ann, bob) = (rig.resident(1 - heir), rig.resident(2));
+    rig.kill(2);
+    rig.attach(bob, heir);
+    rig.run_s(60);
+    for _ in 0..40 {
+        let photo = rig.send(ann, bob, Class::Bulk, 300_000).unwrap();
+        rig.run_s(5);
+        assert!(rig.apps[bob].copies_of(&photo) > 0);
+        rig.release(ann, photo.id());
+    }
+    assert!(rig.tally(heir, "set_aside") >= 40);
+    assert_eq!(rig.status(heir).store.live_bytes / 300_000, 3, "a quarter of its store");
+}
+
+#[test]
+fn a_copy_for_a_shelter_that_has_died_is_not_ended_by_a_twin_at_home() {
+    let mut rig = Rig::line(&[64; 3]);
+    let (ann, (bob, _)) = (rig.resident(0), rig.twins(1));
+    rig.attach(bob, 2);
+    rig.run_s(1);
+    rig.kill(2);
+    let text = rig.post(ann, bob, Kind::Normal);
+    rig.run_s(1);
+    rig.kill(0);
+    rig.run_s(600);
+    rig.attach(bob, 1);
+    rig.run_s(1);
+    assert!(rig.apps[bob].copies_of(&text) > 0);
+}
+
+#[test]
+fn a_copy_follows_its_owner_from_a_shelter_where_their_twin_has_stayed() {
+    for manner in [Manner::Honest, Manner::Greedy, Manner::Silent] {
+        let mut rig = Rig::line(&[64; 4]);
+        let (ann, (bob, ben)) = (rig.resident(0), rig.twins(1));
+        for twin in [bob, ben] {
+            rig.attach(twin, 2);
+            rig.detach(twin);
+        }
+        let text = rig.post(ann, bob, Kind::Normal);
+        rig.run_s(1);
+        rig.kill(0);
+        rig.attach(bob, 3);
+        if manner != Manner::Silent {
+            rig.apps[ben].manner = manner;
+            rig.attach(ben, 2);
+        }
+        rig.run_s(5);
+        assert!(rig.apps[bob].copies_of(&text) > 0);
+    }
 }
