@@ -1,7 +1,7 @@
 //! Private texts with a walk-up identity need both people's word, and a move to a safer app loses nothing.
 
 use anyhow::Result;
-use harbor_desktop::api::{Base64, Cause, Command, Consent, State};
+use harbor_desktop::api::{Base64, Cause, Command, Consent, State, Trust};
 
 use crate::town::{App, Town, cause, emergency, file, text};
 
@@ -119,5 +119,22 @@ fn what_comes_after_the_backup_for_a_move_waits_for_the_new_app() -> Result<()> 
     wu.order(Command::Restore { backup, passphrase: PASSPHRASE.into() })?;
     wu.await_change(|message| message.text == sent.text)?;
     assert!(!wu.0.status().is_moved_out && wu.texts(&to_ana)?.contains(&"before".into()));
+    Ok(())
+}
+
+#[test]
+fn a_change_after_the_move_needs_a_new_backup_before_this_copy_is_erased() -> Result<()> {
+    let mut town = Town::dark()?;
+    let (ana, mut wu) = (town.settle("Ana", "east")?, walk_up(&mut town, "Wu")?);
+    for change in [
+        Command::AddContact { card: ana.card()?, name: String::new(), replace: false },
+        Command::SetTrust { contact: "Ana".into(), trust: Trust::Blocked },
+        Command::Rename { name: "Wu Lan".into() },
+    ] {
+        wu.0.call::<Base64>(&Command::MoveOut { passphrase: PASSPHRASE.into() })?;
+        assert!(wu.0.status().is_moved_out);
+        wu.0.call::<serde_json::Value>(&change)?;
+        assert!(!wu.0.status().is_moved_out, "{change:?}");
+    }
     Ok(())
 }

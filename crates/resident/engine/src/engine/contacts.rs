@@ -113,6 +113,7 @@ impl Engine {
             }
             name.clone_from(&holder.name);
         }
+        self.outdate_backup()?;
         let (now, (client, region)) = (self.now, self.resident()?);
         if region.desk_named(&name).is_some_and(|desk| desk.key != card.key)
             || skeleton(&name) == skeleton(party::DISPATCH_NAME)
@@ -141,6 +142,7 @@ impl Engine {
             Trust::Blocked => harbor_client::Trust::Blocked,
         };
         let (now, key) = (self.now, self.find(contact)?.key);
+        self.outdate_backup()?;
         Ok(self.resident()?.0.set_trust(now, &key, trust)?)
     }
 

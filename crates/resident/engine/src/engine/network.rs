@@ -23,6 +23,8 @@ const GRACE_S: u64 = 30;
 /// A gateway that reaches less of the region is on an island. A storm may halve the region, and there is then
 /// no better side to move to.
 const CONNECTED_PERCENT: usize = 30;
+/// Where the plan has windows, a wait of more than this may be for one, and another gateway is worth a look.
+const LONGEST_REACH: Duration = Duration::from_secs(300);
 /// An estimate is a mean, and a turn on a busy channel alone can take most of a minute.
 const SHORTEST_ESTIMATE_S: u64 = 60;
 /// More sizes than a dialog offers.
@@ -104,7 +106,7 @@ impl Network {
     pub fn homes_to_ask(&self, region: &Region, home: NodeId) -> BTreeSet<NodeId> {
         let mut homes = self.homes_of_interest(region);
         if let Some(here) =
-            self.gateway.filter(|_| homes.iter().any(|home| self.reaches(home) == Some(false)))
+            self.gateway.filter(|_| homes.iter().any(|home| self.reaches(region, home) == Some(false)))
         {
             homes.extend(region.sample(here));
         }
@@ -112,8 +114,19 @@ impl Network {
         homes
     }
 
-    fn reaches(&self, home: &NodeId) -> Option<bool> {
-        self.outlooks.get(home).map(|outlook| *outlook != Outlook::NoPath)
+    fn reaches(&self, region: &Region, home: &NodeId) -> Option<bool> {
+        self.reach_percent(region, home).map(|percent| percent == 100)
+    }
+
+    /// A long wait counts for a little. It may only be a busy radio, which emergencies still cross at once.
+    fn reach_percent(&self, region: &Region, home: &NodeId) -> Option<usize> {
+        Some(match *self.outlooks.get(home)? {
+            Outlook::NoPath => 0,
+            Outlook::Slow { wait, .. } if wait > LONGEST_REACH && region.has_windows() => {
+                if wait > 24 * LONGEST_REACH { 10 } else { 20 }
+            }
+            Outlook::Slow { .. } | Outlook::Fast => 100,
+        })
     }
 
     pub fn connectivity(&self, region: &Region, home: NodeId) -> Connectivity {
@@ -127,17 +140,17 @@ impl Network {
     }
 
     fn reach(&self, region: &Region, home: NodeId) -> Connectivity {
-        let (Some(here), Some(reaches_home)) = (self.gateway, self.reaches(&home)) else {
+        let (Some(here), Some(reaches_home)) = (self.gateway, self.reaches(region, &home)) else {
             return Connectivity::Unknown;
         };
-        if self.outlooks.values().all(|outlook| *outlook != Outlook::NoPath)
-            || region.landmarks(here).iter().all(|landmark| self.reaches(landmark) == Some(true))
-        {
+        let is_reached = |home| self.reaches(region, home) == Some(true);
+        if self.outlooks.keys().all(is_reached) || region.landmarks(here).iter().all(is_reached) {
             return Connectivity::Connected { reaches_home };
         }
-        let sample: Option<Vec<_>> = region.sample(here).iter().map(|home| self.reaches(home)).collect();
+        let sample: Option<Vec<_>> =
+            region.sample(here).iter().map(|home| self.reach_percent(region, home)).collect();
         let Some(sample) = sample else { return Connectivity::Unknown };
-        match 100 * sample.iter().filter(|&&is_reached| is_reached).count() / sample.len() {
+        match sample.iter().sum::<usize>() / sample.len() {
             reached_percent @ ..CONNECTED_PERCENT => Connectivity::CutOff { reached_percent },
             _ => Connectivity::Connected { reaches_home },
         }
@@ -270,6 +283,33 @@ mod tests {
 
     fn slow(wait_s: u64) -> Outlook {
         Outlook::Slow { wait: Duration::from_secs(wait_s), is_last_mile: false }
+    }
+
+    #[test]
+    fn a_gateway_that_reaches_the_others_only_tomorrow_is_cut_off() -> Result<(), Box<dyn std::error::Error>>
+    {
+        let map = harbor_region::Region::parse(
+            r#"name = "cove"
+            node = [
+                { name = "isle", kind = "gateway", x_km = 0, y_km = 0, storage_mib = 64 },
+                { name = "hall", kind = "gateway", x_km = 1, y_km = 0, storage_mib = 64 },
+            ]
+            link = [{ name = "pass", a = "isle", b = "hall", carrier = "satellite", rate_bps = 1000000, every_s = 86400, for_s = 600 }]"#,
+        )?;
+        let (plan, _) = harbor_region::Plan::with_seeded_keys(map, 1);
+        let region = Region::open(&harbor_region::OperatorKey::new([7; 32]).sign(&plan))?;
+        let [isle, hall] = [0, 1].map(NodeId);
+        let at_isle = |to_hall| {
+            let outlooks = [(isle, Outlook::Fast), (hall, to_hall)].into();
+            Network { gateway: Some(isle), outlooks, ..Network::default() }.connectivity(&region, isle)
+        };
+        assert_eq!(at_isle(slow(60)), Connectivity::Connected { reaches_home: true });
+        let percents = [Outlook::NoPath, slow(72_000), slow(1000)].map(|outlook| match at_isle(outlook) {
+            Connectivity::CutOff { reached_percent } => Some(reached_percent),
+            _ => None,
+        });
+        assert_eq!(percents, [0, 10, 20].map(Some));
+        Ok(())
     }
 
     #[test]

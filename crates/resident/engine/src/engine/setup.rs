@@ -76,6 +76,7 @@ impl Engine {
 
     pub(super) fn rename(&mut self, name: &str) -> Result<(), Problem> {
         let name = checked_name(name)?;
+        self.outdate_backup()?;
         self.store.set_name(name)?;
         self.name = name.to_owned();
         self.send_name_ahead()

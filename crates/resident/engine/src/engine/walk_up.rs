@@ -79,13 +79,22 @@ impl Engine {
     /// The app steps back in the same step, so that all it has ever confirmed is in the backup, and the rest waits with
     /// the nodes for the new one.
     pub(super) fn move_out(&mut self, passphrase: &str) -> Result<Vec<u8>, Problem> {
-        let backup = self.store.backup(passphrase, true)?;
+        let backup = self.store.last_backup(passphrase)?;
         let (now, (client, _)) = (self.now, self.resident()?);
         client.step_back();
         client.drive(now)?;
-        self.store.set_moved_out()?;
+        self.store.set_moved_out(true)?;
         self.is_moved_out = true;
         Ok(backup)
+    }
+
+    /// Call before the resident changes what a backup holds. This copy may then be erased only after another.
+    pub(super) fn outdate_backup(&mut self) -> Result<(), Problem> {
+        if self.is_moved_out {
+            self.store.set_moved_out(false)?;
+            self.is_moved_out = false;
+        }
+        Ok(())
     }
 }
 

@@ -91,6 +91,10 @@ impl Dialler {
         self.roaming.observe(now, self.chosen.as_ref().map(|(address, _)| &**address), connectivity);
     }
 
+    pub fn set_uploading(&mut self, is_uploading: bool) {
+        self.roaming.is_uploading = is_uploading;
+    }
+
     pub fn is_trying(&self, socket: Socket) -> bool {
         self.tries.contains_key(&socket)
     }
@@ -185,7 +189,8 @@ impl Dialler {
                 each.proved.is_some_and(|proved| proved != node)
                     && self.roaming.prefers(&each.address, is_home(each)).is_some()
             };
-            let found = self.tries.iter().find(|(_, each)| is_better(each) && may_move);
+            let found =
+                self.tries.iter().find(|(_, each)| is_better(each) && may_move && self.roaming.may_leave());
             return found.map(|(&socket, _)| socket);
         }
         let rank = |each: &Try| {

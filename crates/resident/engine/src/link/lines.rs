@@ -100,8 +100,9 @@ impl Lines {
     /// The engine must have heard all earlier traffic, and its orders must have been obeyed. So nothing
     /// that it says of one link goes to the next.
     pub fn poll_traffic(&mut self, now: Instant, is_attached: bool) -> Vec<Traffic> {
+        self.dialler.set_uploading(!self.is_drained());
         while self.traffic.is_empty()
-            && let Some(step) = self.dialler.poll(now, is_attached && self.is_drained())
+            && let Some(step) = self.dialler.poll(now, is_attached)
         {
             match step {
                 Step::Dial(socket, candidate) => self.actions.push_back(Action::Dial(socket, candidate)),

@@ -10,6 +10,8 @@ use harbor_bundle::Instant;
 const SETTLING: Duration = Duration::from_secs(10);
 /// A gateway that was cut off or failing is worth another look after this long.
 const MEMORY: Duration = Duration::from_secs(600);
+/// Each look ends an upload, which must have time to finish where no gateway is any better.
+const MEMORY_WHILE_UPLOADING: Duration = Duration::from_secs(1800);
 
 /// What the gateway in use says of the region.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -55,6 +57,7 @@ pub struct Roaming {
     since: Instant,
     /// By address: when it was last seen so, and what it was worth then.
     found: BTreeMap<String, (Instant, Worth)>,
+    pub is_uploading: bool,
 }
 
 impl Roaming {
@@ -64,12 +67,18 @@ impl Roaming {
             self.since = now;
         }
         self.connectivity = connectivity;
-        self.found.retain(|_, (at, _)| now - *at < MEMORY);
+        let memory = if self.is_uploading { MEMORY_WHILE_UPLOADING } else { MEMORY };
+        self.found.retain(|_, (at, _)| now - *at < memory);
         match (address, connectivity.shortfall()) {
             (Some(address), Some(worth)) => _ = self.found.insert(address.to_owned(), (now, worth)),
             (Some(address), None) if connectivity != Connectivity::Unknown => _ = self.found.remove(address),
             _ => {}
         }
+    }
+
+    /// An upload is not given up merely to be at home. But no call must wait for one at a gateway that is cut off.
+    pub fn may_leave(&self) -> bool {
+        !self.is_uploading || self.connectivity.shortfall().is_some()
     }
 
     /// From when an attached app would rather be at this other address, if ever.

@@ -27,6 +27,15 @@ const COST: Params = match Params::new(64 << 10, 3, 4, None) {
 
 impl Store {
     pub fn backup(&self, passphrase: &str, with_files: bool) -> Result<Vec<u8>, Problem> {
+        self.sealed_copy(passphrase, with_files, false)
+    }
+
+    /// It knows that this copy takes no mail after it.
+    pub fn last_backup(&self, passphrase: &str) -> Result<Vec<u8>, Problem> {
+        self.sealed_copy(passphrase, true, true)
+    }
+
+    fn sealed_copy(&self, passphrase: &str, with_files: bool, is_last: bool) -> Result<Vec<u8>, Problem> {
         if passphrase.chars().count() < SHORTEST_PASSPHRASE_CHARS {
             return Err(Problem::invalid(format_args!(
                 "a passphrase needs at least {SHORTEST_PASSPHRASE_CHARS} characters"
@@ -34,6 +43,7 @@ impl Store {
         }
         let mut copy = Self::open(Connection::open_in_memory()?)?;
         copy.replace_with(self, with_files)?;
+        copy.set_moved_out(is_last)?;
         let mut bytes =
             Rc::get_mut(&mut copy.db).expect("the copy has no clone").serialize(MAIN_DB)?.to_vec();
         drop(copy);
@@ -65,18 +75,27 @@ impl Store {
     /// Replaces all that is here, or nothing. What was missing from the backup may have come since.
     pub fn restore(&self, backup: &Self) -> Result<(), Problem> {
         backup.now_ms.set(self.now_ms.get());
-        backup.take_over()?;
+        if backup.profile()?.is_moved_out {
+            // No device has had mail since, so a gap still stands for a message on its way.
+            backup.revise(|revisions| backup.skip_revisions(revisions))?;
+            backup.set_moved_out(false)?;
+        } else {
+            backup.take_over()?;
+        }
         self.replace_with(backup, true)
     }
 
     /// Another copy of the app has had the identity until now.
     pub fn take_over(&self) -> rusqlite::Result<()> {
-        let leap = LEAST_LEAP + i64::from(u32::from_le_bytes(crate::random())) * 16;
         self.revise(|revisions| {
-            revisions.0 += leap;
-            self.run("UPDATE profile SET first_revision = ?", [revisions.0])?;
+            self.skip_revisions(revisions)?;
             self.note_other_device(revisions)
         })
+    }
+
+    fn skip_revisions(&self, revisions: &mut Revisions) -> rusqlite::Result<()> {
+        revisions.0 += LEAST_LEAP + i64::from(u32::from_le_bytes(crate::random())) * 16;
+        self.run("UPDATE profile SET first_revision = ?", [revisions.0])
     }
 
     /// The revision to go on from, for a reader who has seen `revision`. One that this store has not reached is
@@ -122,4 +141,63 @@ fn cipher(passphrase: &str, salt: &[u8]) -> Result<ChaCha20Poly1305, Problem> {
     let argon = Argon2::new(Algorithm::Argon2id, Version::V0x13, COST);
     argon.hash_password_into(passphrase.as_bytes(), salt, &mut key).map_err(Problem::invalid)?;
     Ok(ChaCha20Poly1305::new(&key.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use harbor_bundle::ResidentKey;
+    use harbor_client::{Card, Contact, Event, Storage, StorageError, Trust, Writes};
+    use harbor_region::NodeId;
+
+    use super::*;
+    use crate::api::State;
+
+    const PASSPHRASE: &str = "correct horse";
+    const BEN: ResidentKey = ResidentKey([1; 32]);
+
+    fn add_gap(store: &mut Store, pos: u64) -> Result<(), StorageError> {
+        let card = Card { key: BEN, home: NodeId(0) };
+        let contact = Contact { card, name: String::new(), trust: Trust::Accepted, is_walk_up: false };
+        store.commit(
+            Writes::new(),
+            &[Event::Contact(contact), Event::Pending { from: BEN, positions: pos..pos + 1 }],
+        )
+    }
+
+    fn restored(backup: &[u8]) -> Result<Store, Problem> {
+        let store = Store::open(Connection::open_in_memory()?)?;
+        store.restore(&Store::unseal(backup, PASSPHRASE)?).and(Ok(store))
+    }
+
+    #[test]
+    fn a_revision_of_any_other_copy_misses_nothing_that_comes_after_a_restore() -> Result<(), StorageError> {
+        let mut first = Store::open(Connection::open_in_memory()?)?;
+        let backup = first.backup(PASSPHRASE, true)?;
+        (1..20).try_for_each(|pos| add_gap(&mut first, pos))?;
+        let mut copies = [first, restored(&backup)?, restored(&backup)?];
+        let seen = [copies[0].revision()?, copies[1].revision()?, copies[2].revision()?];
+        for (copy, others) in [(1, [0, 2]), (2, [0, 1])] {
+            add_gap(&mut copies[copy], 1)?;
+            for other in others {
+                assert_eq!(copies[copy].changes(None, seen[other])?.len(), 1);
+            }
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn after_a_move_a_gap_is_still_on_its_way() -> Result<(), StorageError> {
+        let mut old = Store::open(Connection::open_in_memory()?)?;
+        add_gap(&mut old, 1)?;
+        for (backup, state) in [
+            (old.last_backup(PASSPHRASE)?, State::Pending),
+            (old.backup(PASSPHRASE, true)?, State::Elsewhere),
+        ] {
+            let mut new = restored(&backup)?;
+            add_gap(&mut new, 5)?;
+            assert_eq!(Vec::from_iter(new.messages(&BEN, None, 10)?.iter().map(|it| it.state)), [state; 2]);
+            assert!(!new.profile()?.is_moved_out);
+        }
+        Ok(())
+    }
 }

@@ -58,8 +58,8 @@ shares_name: row.get(7)?,
         self.run("UPDATE profile SET shares_name = ?", [is_shared])
     }
 
-    pub fn set_moved_out(&self) -> rusqlite::Result<()> {
-        self.run("UPDATE profile SET is_moved_out = 1", [])
+    pub fn set_moved_out(&self, is_moved_out: bool) -> rusqlite::Result<()> {
+        self.run("UPDATE profile SET is_moved_out = ?", [is_moved_out])
     }
 
     pub fn finish_restore(&self) -> rusqlite::Result<()> {

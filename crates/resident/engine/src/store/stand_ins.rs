@@ -5,7 +5,7 @@ use harbor_bundle::ResidentKey;
 use super::{Revisions, Store};
 
 impl Store {
-    /// Each line gets a new revision, so that an open page learns where it has gone.
+    /// No line gets a new revision, or a script that pages someone for each emergency would page twice.
     pub(super) fn identify(
         &self,
         stand_in: &ResidentKey,
@@ -14,10 +14,9 @@ impl Store {
     ) -> rusqlite::Result<()> {
         let [old, new] = [stand_in, key].map(|key| hex::encode(key.0));
         self.run("UPDATE contact SET key = ?1, former_key = ?2 WHERE key = ?2", (&new, &old))?;
-        let lines: Vec<i64> =
-            self.rows("SELECT id FROM message WHERE contact = ? ORDER BY id", [&old], |row| row.get(0))?;
-        let sql = "UPDATE message SET contact = ?, revision = ? WHERE id = ?";
-        lines.into_iter().try_for_each(|id| self.run(sql, (&new, revisions.take(), id)))
+        // An open page looks at its conversation again.
+        revisions.take();
+        self.run("UPDATE message SET contact = ? WHERE contact = ?", (&new, &old))
     }
 }
 
@@ -35,7 +34,13 @@ mod tests {
         let [stand_in, key] = [1, 2].map(|byte| ResidentKey([byte; 32]));
         let card = Card { key: stand_in, home: NodeId(0) };
         let contact = Contact { card, name: String::new(), trust: Trust::Stranger, is_walk_up: false };
-        store.commit(Writes::new(), &[Event::Contact(contact), Event::Identified { stand_in, key }])?;
+        let body = harbor_client::Body::pack(harbor_bundle::Class::Emergency, b"The roof is off");
+        let shown = Event::Shown { from: stand_in, pos: 1, body, age: std::time::Duration::ZERO };
+        store.commit(Writes::new(), &[Event::Contact(contact), shown])?;
+        let seen = store.revision()?;
+        store.commit(Writes::new(), &[Event::Identified { stand_in, key }])?;
+        assert!(store.revision()? > seen && store.changes(None, seen)?.is_empty(), "it is told only once");
+        assert_eq!(store.messages(&key, None, 10)?.len(), 1);
         assert_eq!(store.contact(&stand_in)?.map(|known| known.card.key), Some(key));
         Ok(())
     }
