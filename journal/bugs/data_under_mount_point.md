@@ -9,7 +9,10 @@
 **Fix.** Two signs now tell them apart. The node makes the data folder, but never the folder above it. And where the data is on another mount than the key, it notes that mount point beside the key,
 which also covers a data folder that is itself the mount point. Without its disk the node lists `store`, passes emergencies, acknowledges nothing, and takes the disk up within seconds of its mount.
 
-**Tests.** `node/daemon/tests/node/disks.rs`, and the script of this name.
+Neither sign helps a node that has never seen its disk. But it still has the old folder open when the mount covers it. It notices within 2 s, or as it stops, copies that log to `orphans` on the new disk, and takes its mail in.
+Only a mount that comes while such a node is not running still hides mail.
+
+**Tests.** `node/daemon/tests/node/disks.rs`, the script of this name, and `mount_covers_running_node`.
 
 **Rejected.** Device numbers don't tell a bind mount from its parent. Refusing any empty folder after a first start would stop a node whose disk really was wiped.
 

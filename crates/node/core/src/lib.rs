@@ -22,8 +22,8 @@ mod transit;
 mod upkeep;
 mod whereabouts;
 
-pub use custody::bundles_in_custody;
 pub use custody::record::BULLETIN_V1 as BULLETIN_RECORD;
+pub use custody::{Orphans, bundles_in_custody};
 pub use harbor_routing::Hindrance;
 pub use node::{AppConnection, Node};
 pub use status::{Status, StoreStatus};

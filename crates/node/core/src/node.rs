@@ -118,6 +118,11 @@ impl<D: Disk> Node<D> {
         self.apps.handle_closed(&mut self.directory, connection);
     }
 
+    /// Takes custody of one of the [`crate::Orphans`], unless there is no room. It is safe once the store's mark is durable.
+    pub fn handle_orphan(&mut self, now: Instant, bundle: Bundle) -> bool {
+        self.custody.take_in(now, bundle, || true).is_some()
+    }
+
     /// Counts input that the driver could not decode.
     pub fn handle_malformed(&mut self, reason: &'static str) {
         self.tally.drop(reason);
@@ -139,6 +144,7 @@ impl<D: Disk> Node<D> {
     /// been `replaced` gets no verdict on what the old one received, whose senders still hold it.
     pub fn handle_graph(&mut self, now: Instant, graph: Arc<Graph>, replaced: &[CarrierId]) {
         self.apps.set_plan(graph.plan());
+        self.custody.set_quota(graph.plan().region.node(self.id).storage_bytes);
         self.router = Router::new(now, graph, self.id, self.rng.random());
         if let Some((read_at, reading)) = self.plan_time {
             self.handle_plan_time(now, reading + (now - read_at));

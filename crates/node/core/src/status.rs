@@ -48,6 +48,9 @@ pub struct StoreStatus {
     pub failing: bool,
     #[serde(default)]
     pub hung: bool,
+    /// It is too full for a short text.
+    #[serde(default)]
+    pub refuses_texts: bool,
 }
 
 /// Counts since the start, by name.
@@ -101,6 +104,7 @@ impl Status {
                 quota_bytes: custody.quota_bytes(),
                 failing: store.failing,
                 hung: store.hung,
+                refuses_texts: custody.refuses_texts(),
             },
             table_bytes: (custody.memory_bytes() + router.memory_bytes()) as u64,
             dedup_bytes: dedup_bytes as u64,

@@ -20,7 +20,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::clock::{PlanClock, Uptime, is_open};
 use crate::config::Listen;
-use crate::data::{DataFolder, spare};
+use crate::data::{DataFolder, orphans, spare};
 use crate::event::{Event, Events, QUEUED_EVENTS};
 use crate::links::Links;
 use crate::listener::Listener;
@@ -149,6 +149,7 @@ impl Daemon {
             remote,
         ));
         tokio::spawn(rounds::make(Remote(events.0.clone()), problems.clone(), data.clone()));
+        tokio::spawn(orphans::take_in(Remote(events.0.clone()), data.clone()));
         let names = Names::open(spare::addresses(data), problems.clone());
 
         let mut daemon = Self {
@@ -235,6 +236,10 @@ impl Daemon {
                 self.file_reply = Some(reply);
                 self.handle_input(Input::File(input));
             }
+            Event::Orphans(bundles, reply) => {
+                drop(reply.send(self.node.take_orphans(self.uptime.now(), bundles)))
+            }
+            Event::Durable(reply) => drop(reply.send(self.node.durable())),
             Event::Report(reply) => drop(reply.send(self.report(self.uptime.now()))),
             Event::Overview(reply) => {
                 let (Setup { plan, keepsake, .. }, heard) = (&self.setup, self.node.heard(self.uptime.now()));

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use harbor_bundle::Bundle;
 use harbor_bundle::app::{Packet, ToApp, ToNode};
 use harbor_region::LinkId;
 use harbor_stack::{AppConnection, Input};
 use harbor_status::overview::Overview;
+use harbor_store::Mark;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
@@ -36,6 +38,8 @@ pub(crate) enum Event {
         turn: OwnedSemaphorePermit,
     },
     File(harbor_file::Request, oneshot::Sender<harbor_file::Output>),
+    Orphans(Vec<Bundle>, oneshot::Sender<(Vec<bool>, Mark)>),
+    Durable(oneshot::Sender<Mark>),
     Report(oneshot::Sender<Report>),
     Overview(oneshot::Sender<Overview>),
     Setup(oneshot::Sender<Setup>),

@@ -35,8 +35,12 @@ pub(crate) async fn make(remote: Remote, problems: Problems, data: PathBuf) -> O
             let cause = "the disk does not answer, so only emergencies pass, unsaved";
             (("store", data.display().to_string()), cause.into())
         });
+        let full = report.node.store.refuses_texts.then(|| {
+            let cause = "it is too full to save texts; raise its `storage_mib`, or wait for its mail to leave or expire";
+            (("room", "store".into()), cause.into())
+        });
         let troubles = strangers(&report.node).chain(shared_keys(&report.node));
-        list(troubles.chain(unsent).chain(hung), &problems, &mut found);
+        list(troubles.chain(unsent).chain(hung).chain(full), &problems, &mut found);
         match report.node.plan_problems.join("; ") {
             causes if causes.is_empty() => rollout.clear(),
             causes => rollout.raise(causes),

@@ -31,7 +31,7 @@ pub(crate) enum State {
     Closed,
     /// Said of a hop from a port to itself, it means the whole port.
     Down,
-    /// Up, but this end's disk is failing, so it passes only emergencies.
+    /// Up, but this end's disk is failing, so it passes only emergencies. A modem's port says it of itself.
     Ailing,
 }
 
@@ -214,11 +214,13 @@ impl Links {
         !self.ailing.is_empty()
     }
 
-    /// Whether a node says, on a link that is up, that its disk is failing.
-    pub fn is_ailing(&self, node: NodeId) -> bool {
+    /// Whether a node says that its disk is failing: on a link that is up if IP reaches it, and else of a modem.
+    pub fn is_ailing(&self, node: NodeId, is_reached: impl Fn() -> bool) -> bool {
         let first = Hop { from: PortId(0), to: PortId(0) };
         let mut said = self.ailing.range((node, first)..).take_while(|&&(speaker, _)| speaker == node);
-        said.any(|&(_, hop)| self.is_live(hop))
+        said.any(
+            |&(_, hop)| if hop.from == hop.to { !is_reached() } else { is_reached() && self.is_live(hop) },
+        )
     }
 
     /// By node: whether unmetered links that are up join it to this one. News of those is always fresh.

@@ -20,6 +20,8 @@ use crate::watch::Watch;
 /// second time, which is more than a few collisions explain.
 const SHUNNING: Duration = Duration::from_secs(30);
 const LASTING: Duration = Duration::from_secs(8);
+/// A disk that has failed for less than this is not worth any air.
+const AILING_HOLD_DOWN: Duration = Duration::from_secs(10);
 /// A port's own load is news once it moves a price by this factor.
 const NOTABLE: f64 = 1.08;
 
@@ -50,6 +52,8 @@ pub(crate) struct Topology {
     /// As [`Links::reach`]. Worked out afresh once a link has changed.
     reach: OnceCell<Vec<bool>>,
     watch: Watch,
+    /// From when the air is told that this node's disk is failing.
+    ailing_on_air: Option<Instant>,
     /// When some fault will have outlasted its grace.
     reviews: BTreeSet<Instant>,
 }
@@ -72,6 +76,7 @@ impl Topology {
             probes,
             reach,
             watch,
+            ailing_on_air: None,
             reviews,
         };
         topology.advertise(now);
@@ -82,9 +87,9 @@ impl Topology {
         self.reach.get_or_init(|| self.links.reach(&self.graph, self.me))
     }
 
-    /// Whether another node's disk is failing. Only over links that are up is that news fresh.
+    /// Whether another node's disk is failing.
     pub fn is_ailing(&self, node: NodeId) -> bool {
-        node != self.me && self.links.is_ailing(node) && self.reach()[node.index()]
+        node != self.me && self.links.is_ailing(node, || self.reach()[node.index()])
     }
 
     /// Whether what is held of a hop is fresh news of this node's island.
@@ -128,7 +133,23 @@ impl Topology {
 
     pub fn handle_ailing(&mut self, now: Instant, is_ailing: bool) {
         if std::mem::replace(&mut self.watch.is_ailing, is_ailing) != is_ailing {
+            self.ailing_on_air = is_ailing.then_some(now + AILING_HOLD_DOWN);
+            self.reviews.extend(self.ailing_on_air);
             self.advertise(now);
+            self.review_modems(now);
+        }
+    }
+
+    /// Has each modem that works say whether this node's disk is failing.
+    fn review_modems(&mut self, now: Instant) {
+        let (graph, is_ailing) = (self.graph.clone(), self.ailing_on_air.is_some_and(|from| from <= now));
+        for &port in graph.ports_of(self.me).iter().filter(|&&port| graph.is_metered(port)) {
+            let hop = Hop { from: port, to: port };
+            match self.links.state(hop) {
+                None | Some(State::Up) if is_ailing => self.publish(now, hop, State::Ailing),
+                Some(State::Ailing) if !is_ailing => self.publish(now, hop, State::Up),
+                _ => {}
+            }
         }
     }
 
@@ -231,6 +252,9 @@ impl Topology {
         if self.watch.deadline.is_some_and(|due| due <= now) {
             self.advertise(now);
             self.changes.routes |= self.graph.has_windows;
+        }
+        if self.ailing_on_air.is_some() {
+            self.review_modems(now);
         }
         self.changes.routes |= self.reviews.extract_if(..=now, |_| true).count() > 0;
         // Where this node is low on duty too, a way round only spends more. Shunning needs no deadline, as a carrier

@@ -14,7 +14,7 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use harbor_bundle::Instant;
+use harbor_bundle::{Bundle, Instant};
 use harbor_carrier::{Carrier, ContactState};
 use harbor_health::{Board, Heard};
 use harbor_modem::ModemEvent;
@@ -23,7 +23,7 @@ use harbor_radio::Radio;
 use harbor_region::{ChannelId, LinkId, Plan};
 use harbor_routing::{CarrierId, Graph};
 use harbor_spread::Spread;
-use harbor_store::Disk;
+use harbor_store::{Disk, Mark};
 use harbor_stream::Streams;
 use harbor_tap::{Rider, Tapped, Way};
 use rand::{RngExt, SeedableRng};
@@ -34,7 +34,7 @@ use rollout::Rollout;
 use stick::Stick;
 
 pub use harbor_health::HealthStatus;
-pub use harbor_node::{AppConnection, StoreStatus};
+pub use harbor_node::{AppConnection, Orphans, StoreStatus};
 pub use harbor_stream::WIRE_VERSION as LINK_VERSION;
 pub use health::Machine;
 pub use io::{Config, Input, Output};
@@ -245,6 +245,16 @@ impl<D: Disk> Stack<D> {
     /// The latest health record that this node holds of each.
     pub fn heard(&self, now: Instant) -> Vec<Heard> {
         self.board.borrow().heard(now)
+    }
+
+    /// Takes custody of [`Orphans`]. It says which found room, and the mark at which those are durable.
+    pub fn take_orphans(&mut self, now: Instant, bundles: Vec<Bundle>) -> (Vec<bool>, Mark) {
+        let taken = bundles.into_iter().map(|bundle| self.node.handle_orphan(now, bundle)).collect();
+        (taken, self.node.store_mut().mark())
+    }
+
+    pub fn durable(&mut self) -> Mark {
+        self.node.store_mut().durable()
     }
 
     /// For the driver's syncs and faults. The files must be left to the node.

@@ -132,8 +132,7 @@ impl<D: Disk> Store<D> {
     /// The order is not that of the puts, as compaction moves records. A record that was removed
     /// after the last sync began may be among them.
     pub fn open(disk: D, config: Config, replay: impl FnMut(Key, &[u8])) -> Result<Self, Error> {
-        let segment_bytes = (config.quota_bytes / MIN_SEGMENTS_IN_QUOTA).min(MAX_SEGMENT_BYTES);
-        let mut log = Log::new(disk, segment_bytes, config.seed);
+        let mut log = Log::new(disk, segment_bytes(config.quota_bytes), config.seed);
         let (index, damaged_bytes) = recovery::rebuild_index(&mut log)?;
         recovery::replay(&mut log, &index, replay)?;
         let mut store = Self {
@@ -161,6 +160,12 @@ impl<D: Disk> Store<D> {
         Ok(store)
     }
 
+    /// Nothing is dropped for a lower quota. The store takes no more until it is within it.
+    pub fn set_quota(&mut self, quota_bytes: u64) {
+        (self.quota_bytes, self.log.segment_bytes, self.changed) =
+            (quota_bytes, segment_bytes(quota_bytes), true);
+    }
+
     /// Adds a record under the lowest free key. It is safe once [`Self::durable`] reaches [`Self::mark`].
     pub fn put(&mut self, record: &[u8]) -> Result<Key, Error> {
         self.write(None, record, self.room_bytes())
@@ -184,7 +189,11 @@ impl<D: Disk> Store<D> {
         if place == Place::LOST {
             return Err(Error::Corrupt);
         }
-        let (file, bytes) = self.log.read(place).inspect_err(|_| self.counts.failed_reads += 1)?;
+        let (file, bytes) = self.log.read(place).inspect_err(|_| {
+            self.counts.failed_reads += 1;
+            // A new copy must not share the fate of this file.
+            self.log.active.take_if(|active| *active == place.segment);
+        })?;
         if Frame::decode(file, place.offset, &bytes).is_none() {
             self.lose(key);
             return Err(Error::Corrupt);
@@ -401,4 +410,8 @@ impl<D: Disk> Store<D> {
         let wait_ms = self.retry.map_or(MIN_RETRY_MS, |retry| (retry.wait_ms * 2).min(MAX_RETRY_MS));
         self.retry = Some(Retry { at_ms: now_ms + wait_ms, wait_ms });
     }
+}
+
+fn segment_bytes(quota_bytes: u64) -> u64 {
+    (quota_bytes / MIN_SEGMENTS_IN_QUOTA).min(MAX_SEGMENT_BYTES)
 }

@@ -163,16 +163,16 @@ impl Apps {
 
     pub fn recall_deadline<D: Disk>(&self, custody: &Custody<D>) -> Option<Instant> {
         let (known, next) = self.sessions.recalled;
-        (custody.store_stats().corrupt_records > known).then_some(next)
+        (custody.damaged_records() > known).then_some(next)
     }
 
-    /// A corrupt record may have been a sender's only copy here, and no longer says whose. So every
+    /// A corrupt or unreadable record may have been a sender's only copy here, and no longer says whose. So every
     /// sender attaches again, which has them submit all that is unsettled.
     pub fn recall_after_corruption<D: Disk>(&mut self, cx: &mut Context<D>) {
         if self.recall_deadline(cx.custody).is_none_or(|due| cx.now < due) {
             return;
         }
-        self.sessions.recalled = (cx.custody.store_stats().corrupt_records, cx.now + RECALL_REST);
+        self.sessions.recalled = (cx.custody.damaged_records(), cx.now + RECALL_REST);
         let sessions = self.sessions.attached.iter();
         let senders = sessions.filter(|(_, session)| cx.custody.holds_any_of(session.resident));
         senders

@@ -10,14 +10,15 @@ mod entry;
 mod index;
 mod moves;
 mod offers;
+mod orphans;
 mod pages;
 mod quota;
 pub mod record;
 mod timekeeping;
+mod unreadable;
 mod watched;
 
 use std::collections::{VecDeque, hash_map};
-use std::time::Duration;
 
 use harbor_bundle::{Bundle, BundleId, Instant, Lane};
 use harbor_carrier::Ticket;
@@ -30,14 +31,13 @@ pub use clock::{Clock, Second};
 pub use entry::{Course, Entry, Fingerprint, Marks, Place, Role, Serial, Stage};
 pub use index::Index;
 use offers::Offers;
+pub use orphans::Orphans;
 pub use quota::Claim;
 use quota::Destinations;
 pub use record::{Record, Sender};
 use timekeeping::{Readings, Timekeeper};
+use unreadable::Unreadable;
 use watched::Watched;
-
-/// How long a bundle rests after the disk has failed to read it.
-const UNREADABLE_REST: Duration = Duration::from_secs(5);
 
 pub struct Custody<D> {
     me: NodeId,
@@ -45,6 +45,7 @@ pub struct Custody<D> {
     unrouted: [VecDeque<Key>; Lane::ALL.len()],
     pub watched: Watched,
     offers: Offers,
+    unreadable: Unreadable,
     /// In the order of their marks.
     acks: VecDeque<(Mark, Ack)>,
     store: Store<D>,
@@ -102,6 +103,7 @@ impl<D: Disk> Custody<D> {
             unrouted: Default::default(),
             watched,
             offers: Offers::default(),
+            unreadable: Unreadable::default(),
             acks: VecDeque::new(),
             store,
             failing_since: None,
@@ -166,6 +168,7 @@ impl<D: Disk> Custody<D> {
         }
         self.index.remove(key);
         self.offers.forget(key);
+        self.unreadable.forget(key);
         self.store.remove(key);
     }
 
@@ -176,6 +179,11 @@ impl<D: Disk> Custody<D> {
 
     pub fn store_stats(&self) -> Stats {
         self.store.stats()
+    }
+
+    /// How often a record that may be a resident's own has been found corrupt or unreadable.
+    pub fn damaged_records(&self) -> u64 {
+        self.store.stats().corrupt_records + self.unreadable.own
     }
 
     pub fn into_disk(self) -> D {
@@ -233,10 +241,14 @@ impl<D: Disk> Custody<D> {
                 bundle.route = entry.course.onto(bundle.route);
                 bundle.route.standing = entry.standing();
                 (bundle.route.overland, bundle.route.deferral) = (entry.marks.is_overland(), entry.deferral);
+                self.unreadable.forget(key);
                 return Some(bundle);
             }
             Err(Error::Corrupt) => self.discard(key),
-            Err(_) => self.park(key, self.clock.second(now) + UNREADABLE_REST),
+            Err(_) => {
+                let rest = self.unreadable.note(now, key, &entry, &self.index);
+                self.rest(now, key, rest);
+            }
         }
         None
     }

@@ -29,6 +29,8 @@ const LEAST_RESERVE_BYTES: u64 = 768;
 /// these, and further emergencies at that, so that each leaves the next some thousands.
 const MOST_UNSYNCED_BYTES: [u64; 2] = [48 << 20, 60 << 20];
 
+const SHORT_TEXT_BYTES: u64 = 200;
+
 const OVERHEAD_BYTES: u64 = (record::header_bytes(true) + RECORD_OVERHEAD_BYTES) as u64;
 
 /// The strength of a bundle's claim on room.
@@ -175,6 +177,16 @@ impl Claim {
 impl<D: Disk> Custody<D> {
     pub fn quota_bytes(&self) -> u64 {
         self.quota_bytes
+    }
+
+    pub fn set_quota(&mut self, quota_bytes: u64) {
+        self.quota_bytes = quota_bytes;
+        self.store.set_quota(quota_bytes);
+    }
+
+    /// Whether it is too full for anybody's short text, and not just waiting for compaction.
+    pub fn refuses_texts(&self) -> bool {
+        self.percent_full_with(SHORT_TEXT_BYTES) >= Claim::Text.full_percent()
     }
 
     /// Whether this many more sealed bytes fit the part of the quota that is open to the claim.

@@ -5,7 +5,7 @@ use harbor_bundle::{Envelope, Kind};
 use harbor_region::NodeId;
 use harbor_store::Faults;
 
-use crate::rig::{Rig, region};
+use crate::rig::{Rig, WIFI, region};
 
 const SLOW: &str = "carrier = 'wifi'\nrate_bps = 256000\ndelay_ms = 5";
 
@@ -150,4 +150,36 @@ fn an_app_is_told_for_as_long_as_its_gateway_can_save_nothing() {
     assert!(is_told(&mut rig));
     rig.mend_disk(0);
     assert!(!is_told(&mut rig));
+}
+
+#[test]
+fn a_sender_is_asked_once_for_what_the_disk_will_not_read() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, bob) = (rig.resident(0), rig.resident(1));
+    rig.cut(0);
+    rig.run_s(5);
+    let text = rig.post(ann, bob, Kind::Normal);
+    rig.run_s(1);
+    rig.node(0).disk_mut().set_faults(Faults { reads: true, ..Faults::default() });
+    rig.restore(0);
+    rig.run_s(10);
+    assert_eq!(rig.apps[ann].heard.last(), Some(&ToApp::Detached));
+    rig.attach(ann, 0);
+    rig.submit(ann, &text, None, true);
+    rig.run_s(1);
+    assert_eq!(rig.apps[bob].copies_of(&text), 1);
+    rig.run_s(3600);
+    let recalls = rig.apps[ann].heard.iter().filter(|&word| *word == ToApp::Detached).count();
+    assert!(recalls == 1 && rig.tally(0, "store_failed_read") < 100, "{recalls} {:?}", rig.status(0).drops);
+}
+
+#[test]
+fn a_photo_goes_round_a_failing_relay_however_slow_the_other_way() {
+    let mut rig = Rig::new(region(&[64; 4], &[(0, 1, WIFI), (1, 3, WIFI), (0, 2, SLOW), (2, 3, SLOW)]));
+    let (ann, bob) = (rig.resident(0), rig.resident(3));
+    rig.break_disk(1, Fault::ReadOnly);
+    let photo = rig.seal(ann, bob, Kind::Bulk, 300_000);
+    rig.submit(ann, &photo, None, false);
+    rig.run_s(30);
+    assert!(rig.apps[bob].copies_of(&photo) > 0);
 }

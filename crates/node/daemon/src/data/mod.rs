@@ -4,6 +4,7 @@
 //! acknowledges nothing, and emergencies pass through memory.
 
 mod mount;
+pub(crate) mod orphans;
 mod salvage;
 pub(crate) mod spare;
 mod writer;
@@ -21,6 +22,7 @@ use tokio::sync::Notify;
 use crate::Config;
 use crate::problems::{Concern, Problems};
 use mount::MountNote;
+use orphans::Footing;
 use writer::Writer;
 
 /// How often a folder that could not be opened is tried again.
@@ -39,6 +41,8 @@ struct Opened {
     path: Arc<Path>,
     reader: FileDisk,
     writer: Writer,
+    /// It is dropped after the writer, so that it finds the log at rest.
+    footing: Footing,
     /// Whether the folder took writes at the start. It is here until the store has read the log.
     first_probe: Option<io::Result<()>>,
 }
@@ -72,6 +76,7 @@ impl DataFolder {
             Err(error) => (error, true),
             Ok((disk, strays)) => {
                 let was_writable = matches!(disk.first_probe, Some(Ok(())));
+                disk.footing.watch(replaced.clone());
                 let folder = folder(Some(disk));
                 if let Some(stray) = strays.first() {
                     folder.damage.raise(format_args!("the store did not make {stray}, and ignores it"));
@@ -122,8 +127,9 @@ impl Opened {
         let ((reply, outcome), path, mount) = (mpsc::channel(), Arc::<Path>::from(path), mount.clone());
         let open = move || {
             let (mut disk, strays) = survey(&path, &mount)?;
+            let footing = Footing::of(&path)?;
             let (first_probe, reader) = (Some(disk.mend()), disk.reader());
-            Ok((Self { path, reader, writer: Writer::spawn(disk)?, first_probe }, strays))
+            Ok((Self { path, reader, writer: Writer::spawn(disk)?, footing, first_probe }, strays))
         };
         std::thread::Builder::new().name("opening".into()).spawn(move || _ = reply.send(open()))?;
         let silent = || io::Error::new(ErrorKind::TimedOut, "the disk does not answer");
@@ -152,10 +158,11 @@ impl Disk for DataFolder {
     }
 
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let Opened { reader, first_probe, .. } = self.disk.as_mut().ok_or(ErrorKind::NotConnected)?;
+        let Opened { path, reader, first_probe, .. } = self.disk.as_mut().ok_or(ErrorKind::NotConnected)?;
         let Err(error) = reader.read_at(file, offset, buffer) else { return Ok(()) };
         self.damage.raise(format_args!("cannot read all of {file}: {error}"));
         if first_probe.is_some() {
+            let _ = orphans::keep(path, file);
             return salvage::read(reader, file, offset, buffer);
         }
         self.watch.notice_loss(&error);

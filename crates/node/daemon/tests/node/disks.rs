@@ -1,10 +1,11 @@
-//! A data folder whose disk is late.
+//! A data folder whose disk is late or full, and logs that have been out of reach.
 
 use std::fs;
 
 use harbor_daemon::Daemon;
+use harbor_store::{Config, FileDisk, Store};
 
-use crate::site::{PATIENCE, Site};
+use crate::site::{PATIENCE, REGION, Site, wait_until};
 
 /// Starts a node, which must save nothing until `mend` has run, and then ask for a new start.
 async fn waits_for(
@@ -38,4 +39,35 @@ async fn a_folder_that_was_on_a_mount_waits_for_it() -> anyhow::Result<()> {
     fs::create_dir(&card)?;
     fs::write(&note, format!("{0}/harbor\n{0}", card.display()))?;
     waits_for(&site, "card/harbor", || fs::remove_file(&note)).await
+}
+
+#[tokio::test]
+async fn the_mail_of_a_log_that_was_out_of_reach_is_taken_in() -> anyhow::Result<()> {
+    let site = Site::new()?;
+    let folder = site.folder.path().join("east/orphans/old");
+    fs::create_dir_all(&folder)?;
+    for file in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../core/tests/stores/v2"))? {
+        let file = file?;
+        fs::copy(file.path(), folder.join(file.file_name()))?;
+    }
+    let node = site.start("east", "")?;
+    wait_until(&node, |report| report.node.store.bundles > 0 && !folder.exists()).await
+}
+
+#[tokio::test]
+async fn a_store_too_full_for_texts_is_listed_until_a_plan_raises_its_quota() -> anyhow::Result<()> {
+    let site = Site::new()?;
+    let config = Config { quota_bytes: 1 << 20, seed: 1 };
+    let mut store = Store::open(FileDisk::open(site.folder.path().join("east"))?, config, |_, _| {})?;
+    store.put(&[0xFF; 9_000])?;
+    assert!(store.drive(0));
+    drop(store);
+    let node = site.start("east", "")?;
+    for (serial, mib, is_full) in [(2, "0.01", true), (3, "400", false)] {
+        site.sign(&REGION.replace("storage_mib = 64", &format!("storage_mib = {mib}")), serial)?;
+        node.reload().await?;
+        wait_until(&node, |report| report.problems.iter().any(|it| it.part == "room") == is_full).await?;
+    }
+    assert_eq!(node.report().await?.node.store.quota_bytes, 400 << 20);
+    Ok(())
 }

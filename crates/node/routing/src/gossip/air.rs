@@ -233,6 +233,7 @@ impl Air {
 
 /// Whether a metered segment must hear what is held of a hop, and again now and then.
 fn is_notable(Topology { links, .. }: &Topology, hop: Hop, is_near: bool) -> bool {
-    links.state(hop).is_some_and(|state| state == State::Down || is_near && state.is_word())
-        || links.is_vouched(hop)
+    links.state(hop).is_some_and(|state| {
+        state == State::Down || state == State::Ailing && hop.from == hop.to || is_near && state.is_word()
+    }) || links.is_vouched(hop)
 }

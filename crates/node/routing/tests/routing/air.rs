@@ -327,3 +327,16 @@ fn a_hop_that_was_found_working_before_a_port_was_accused_speaks_for_it() {
     net.run(120.0);
     assert_eq!(net.walk(4, 2, Text), [4, 3, 2]);
 }
+
+#[test]
+fn texts_go_round_a_radio_node_for_as_long_as_its_disk_fails() {
+    let mut net = ring();
+    net.routers[1].handle_ailing(net.now, true);
+    net.run(5.0);
+    assert_eq!(net.bytes[AIR.index()], 0, "a glitch takes no air");
+    net.run(60.0);
+    assert_eq!([net.walk(5, 3, Text), net.walk(5, 3, Emergency)], [&[5, 0, 2, 4, 3][..], &[5, 0, 1, 3]]);
+    net.routers[1].handle_ailing(net.now, false);
+    net.run(10.0);
+    assert_eq!(net.walk(5, 3, Text), [5, 0, 1, 3]);
+}

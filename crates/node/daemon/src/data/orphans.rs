@@ -1,0 +1,163 @@
+//! Logs that the node has lost sight of, though they hold mail that it acknowledged.
+//!
+//! A file may be unreadable at a start and readable later, and a mount may cover the whole folder while the node runs.
+//! Either way the store goes on without them. So each such log gets a folder under `orphans`, and its mail is taken in
+//! again once it can be read.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use harbor_bundle::Bundle;
+use harbor_stack::Orphans;
+use harbor_store::{FileDisk, FileId, Key};
+use tokio::sync::Notify;
+use tokio::task::spawn_blocking;
+
+use crate::Remote;
+use crate::clock::Uptime;
+use crate::event::Event;
+
+const LOOK_EVERY: Duration = Duration::from_secs(2);
+/// Between tries of a log that can't be read, or whose mail finds no room. It doubles.
+const PAUSES: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(600)];
+const BATCH_BYTES: usize = 1 << 20;
+/// How long the end of a life waits for a covered log to be copied.
+const COPY_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Keeps a file from being deleted with the store's copy. A file system with no hard links can't.
+pub(super) fn keep(data: &Path, file: FileId) -> io::Result<()> {
+    let folder = data.join("orphans").join(format!("{:032x}", file.0));
+    fs::create_dir_all(&folder)?;
+    fs::hard_link(data.join(file.to_string()), folder.join(file.to_string()))?;
+    folder.ancestors().take(3).try_for_each(|it| File::open(it)?.sync_all())
+}
+
+/// The data folder as it was opened. Dropping it copies its log to whatever has been mounted over it.
+pub(super) struct Footing(Arc<(PathBuf, File)>);
+
+impl Footing {
+    pub fn of(data: &Path) -> io::Result<Self> {
+        Ok(Self(Arc::new((fs::canonicalize(data)?, File::open(data)?))))
+    }
+
+    /// Notices a mount also while the node writes nothing.
+    pub fn watch(&self, replaced: Arc<Notify>) {
+        let footing = self.0.clone();
+        let is_covered = move || covered(&footing.0, &footing.1).is_some();
+        tokio::spawn(async move {
+            while spawn_blocking(is_covered.clone()).await.is_ok_and(|is_covered| !is_covered) {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+            replaced.notify_one();
+        });
+    }
+}
+
+impl Drop for Footing {
+    fn drop(&mut self) {
+        let (footing, (ending, ended)) = (self.0.clone(), mpsc::channel::<()>());
+        let _ = std::thread::Builder::new().name("orphans".into()).spawn(move || {
+            let (_ending, (data, handle)) = (ending, &*footing);
+            while let Some(Err(error)) = covered(data, handle).map(|old| copy(&old, data)) {
+                tracing::warn!(%error, "cannot copy the mail that a mount has covered");
+                std::thread::sleep(PAUSES[0]);
+            }
+        });
+        let _ = ended.recv_timeout(COPY_PATIENCE);
+    }
+}
+
+/// A way into the open folder, if it still has its name, and that now leads elsewhere.
+fn covered(data: &Path, handle: &File) -> Option<PathBuf> {
+    let way = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
+    let (held, name) = (handle.metadata().ok()?, fs::read_link(&way).ok()?);
+    let is_there = |path| fs::metadata(path).is_ok_and(|it| (it.dev(), it.ino()) == (held.dev(), held.ino()));
+    // One that was moved has a new name, one that was deleted has no links, and one that was unmounted is elsewhere.
+    let has_name = held.nlink() > 0 && name == data;
+    (has_name && !is_there(data)).then_some(way)
+}
+
+/// A crash leaves all of the copy, or a draft that nothing reads.
+fn copy(old: &Path, data: &Path) -> io::Result<()> {
+    let folder = data.join("orphans").join(format!("{:016x}", getrandom::u64().map_err(io::Error::other)?));
+    let draft = data.join("orphans.new");
+    let _ = fs::remove_dir_all(&draft);
+    fs::create_dir_all(&draft)?;
+    for entry in fs::read_dir(old)? {
+        let name = entry?.file_name();
+        if FileId::parse(&name).is_some() {
+            fs::copy(old.join(&name), draft.join(&name))?;
+            File::open(draft.join(name))?.sync_all()?;
+        }
+    }
+    fs::create_dir_all(data.join("orphans"))?;
+    fs::rename(draft, &folder)?;
+    folder.ancestors().take(4).try_for_each(|it| File::open(it)?.sync_all())
+}
+
+/// Takes in the mail of each log that is there now, or comes.
+pub(crate) async fn take_in(node: Remote, data: PathBuf) -> Option<()> {
+    let mut known = Vec::new();
+    loop {
+        let orphans = data.join("orphans");
+        let list =
+            move || Vec::from_iter(fs::read_dir(orphans).into_iter().flatten().flatten().map(|it| it.path()));
+        let found = spawn_blocking(list).await.ok()?;
+        for folder in found.iter().filter(|&folder| !known.contains(folder)) {
+            tokio::spawn(insist(node.clone(), folder.clone()));
+        }
+        known = found;
+        tokio::time::sleep(PAUSES[0]).await;
+    }
+}
+
+async fn insist(node: Remote, folder: PathBuf) {
+    let mut pause = PAUSES[0];
+    while empty(&node, folder.clone()).await.is_err() {
+        tokio::time::sleep(pause).await;
+        pause = (2 * pause).min(PAUSES[1]);
+    }
+    tracing::info!(folder = %folder.display(), "took in the mail of a log that had been out of reach");
+}
+
+/// Deletes the folder once all of its mail is durable in the store.
+async fn empty(node: &Remote, folder: PathBuf) -> anyhow::Result<()> {
+    let (uptime, path) = (Uptime::start(), folder.clone());
+    let mut log = spawn_blocking(move || Orphans::open(uptime.now(), FileDisk::open(path)?)).await??;
+    let (mut left, mut pause) = (log.keys(), PAUSES[0]);
+    loop {
+        let mut refused = Vec::new();
+        while !left.is_empty() {
+            let batch;
+            (batch, log, left) =
+                spawn_blocking(move || (read(uptime, &mut log, &mut left), log, left)).await?;
+            let (keys, bundles): (Vec<_>, _) = batch?.into_iter().unzip();
+            let (taken, mark) = node.ask(|reply| Event::Orphans(bundles, reply)).await?;
+            refused.extend(keys.into_iter().zip(taken).filter(|(_, is_taken)| !is_taken).map(|(key, _)| key));
+            while node.ask(Event::Durable).await? < mark {
+                tokio::time::sleep(LOOK_EVERY / 10).await;
+            }
+        }
+        if refused.is_empty() {
+            return Ok(spawn_blocking(move || fs::remove_dir_all(folder)).await??);
+        }
+        tokio::time::sleep(pause).await;
+        (left, pause) = (refused, (2 * pause).min(PAUSES[1]));
+    }
+}
+
+fn read(uptime: Uptime, log: &mut Orphans<FileDisk>, left: &mut Vec<Key>) -> io::Result<Vec<(Key, Bundle)>> {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    while let Some(key) = left.pop_if(|_| bytes < BATCH_BYTES) {
+        if let Some(bundle) = log.bundle(uptime.now(), key)? {
+            bytes += bundle.envelope.sealed.len();
+            batch.push((key, bundle));
+        }
+    }
+    Ok(batch)
+}
