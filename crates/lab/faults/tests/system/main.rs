@@ -9,6 +9,7 @@ mod forgery;
 mod plaintext;
 mod radios;
 mod seeds;
+mod silent_cut;
 mod stories;
 mod story;
 mod stranded;

@@ -28,6 +28,9 @@ const OVERHEAD_BYTES: usize = 12;
 /// A new note waits this long for company, and for heartbeats to show whether gossip carried it.
 const GATHERING: Duration = Duration::from_secs(4);
 
+/// Gossip has no answer, and may have gone into a link that was already cut. Any such cut is known within this.
+const DOUBT: Duration = Duration::from_secs(60);
+
 /// How often the keepers are looked at.
 const WATCH_EVERY: Duration = Duration::from_secs(30);
 
@@ -58,12 +61,23 @@ type Batch = (NodeId, Vec<([u8; 8], u64)>);
 
 pub struct Announcements {
     unsent: BTreeSet<(Audience, Sender)>,
+    entrusted: Vec<Entrusted>,
+    /// The router's epoch when those were last reviewed.
+    reviewed_epoch: u64,
     /// Audiences take turns.
     last: Audience,
     next_batch: Instant,
     /// The homes that have visitors here.
     homes: BTreeMap<NodeId, Refresh>,
     next_watch: Instant,
+}
+
+/// Notes that were left to gossip, as IP seemed to reach their target.
+struct Entrusted {
+    at: Instant,
+    target: NodeId,
+    audience: Audience,
+    ids: Vec<Sender>,
 }
 
 struct Refresh {
@@ -76,6 +90,8 @@ impl Announcements {
     pub fn new(now: Instant) -> Self {
         Self {
             unsent: BTreeSet::new(),
+            entrusted: Vec::new(),
+            reviewed_epoch: 0,
             last: (NodeId(0), Hearer::Keeper),
             next_batch: now,
             homes: BTreeMap::new(),
@@ -114,6 +130,9 @@ impl Announcements {
     }
 
     pub(super) fn drive<D: Disk>(&mut self, cx: &mut Context<D>) {
+        if std::mem::replace(&mut self.reviewed_epoch, cx.routes.epoch()) != self.reviewed_epoch {
+            self.review_entrusted(cx);
+        }
         if !self.homes.is_empty() && self.next_watch <= cx.now {
             self.next_watch = cx.now + WATCH_EVERY;
             self.watch(cx);
@@ -124,6 +143,13 @@ impl Announcements {
         {
             self.last = audience;
             self.send_batch(cx, audience);
+        }
+    }
+
+    fn review_entrusted<D>(&mut self, cx: &Context<D>) {
+        let cut_off = Vec::from_iter(self.entrusted.extract_if(.., |it| !cx.routes.reaches(it.target)));
+        for Entrusted { audience, ids, .. } in cut_off.into_iter().filter(|it| cx.now - it.at < DOUBT) {
+            ids.into_iter().for_each(|id| self.add_for(cx, id, audience));
         }
     }
 
@@ -174,6 +200,9 @@ impl Announcements {
             if !post(cx, to, target, sealed) {
                 return;
             }
+        } else if let Some(target) = target.filter(|&node| node != cx.me && !is_untold(&node)) {
+            self.entrusted.drain(..self.entrusted.partition_point(|it| cx.now - it.at >= DOUBT));
+            self.entrusted.push(Entrusted { at: cx.now, target, audience, ids: ids.clone() });
         }
         ids.into_iter().for_each(|id| _ = self.unsent.remove(&(audience, id)));
     }
