@@ -12,4 +12,4 @@ A record that another replaces is now removed only when the new one is durable. 
 
 **Tests.** `crates/node/stack/tests/bulletins/durable.rs`, and the script.
 
-**Cost.** One more copy of the plan in each node's store, of about 50 B a node, until its next restart. `publish` exits with 6 at a gateway whose disk is failing, and with 1 where the gateway has a later plan. Both gave 0.
+**Cost.** One more copy of the plan in each node's store, of at most 100 B a node, until its next restart. `publish` exits with 6 at a gateway whose disk is failing, and with 1 where the gateway has a later plan. Both gave 0.

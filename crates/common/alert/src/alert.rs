@@ -16,11 +16,11 @@ const LONGEST_LANGUAGE_BYTES: usize = 35;
 pub struct Alert<T = String> {
     /// The start of the signer's key.
     pub signer: [u8; 2],
-    /// Unix time. It rises with each alert of one key.
+    /// Unix time. It rises with each alert of one thread.
     pub issued_s: u32,
     /// How long before this the thread's first alert was issued.
     pub revises_s: u32,
-    /// How long nodes keep it: until it and all that it replaces have expired.
+    /// How long nodes keep it: at least until it and all that it replaces have expired.
     pub kept_s: u32,
     /// `None` cancels the thread.
     pub warning: Option<Warning<T>>,

@@ -5,8 +5,11 @@ use harbor_bundle::ResidentKey;
 
 use crate::Signed;
 
-/// The most threads of one key that anybody keeps. One more displaces the one that was revised longest ago.
-pub const THREADS_EACH: usize = 16;
+/// The most threads of one key that anybody keeps. One more displaces the one whose time at the nodes ends first. Those
+/// that are updated or cancelled are kept for a week, and this is room for 36 of them a day.
+pub const THREADS_EACH: usize = 256;
+/// An app signs no more while it has so many in force.
+pub const MOST_CURRENT: usize = 16;
 
 /// An alert with its updates and its cancellation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,14 +31,17 @@ impl<T> Default for Ledger<T> {
 
 impl<T> Ledger<T> {
     /// The alert whose place a new one of this thread would take.
-    pub fn rival(&self, thread: Thread) -> Option<&(Signed, T)> {
+    fn rival(&self, thread: Thread) -> Option<&(Signed, T)> {
         let own = self.iter().filter(|(held, _)| held.thread.key == thread.key);
-        let oldest = own.clone().min_by_key(|(held, _)| rank(held)).filter(|_| own.count() >= THREADS_EACH);
-        self.get(thread).or(oldest)
+        let least = own.clone().min_by_key(|(held, _)| worth(held)).filter(|_| own.count() >= THREADS_EACH);
+        self.get(thread).or(least)
     }
 
     pub fn admits(&self, alert: &Signed) -> bool {
-        self.rival(alert.thread).is_none_or(|(rival, _)| rank(rival) < rank(alert))
+        self.rival(alert.thread).is_none_or(|(rival, _)| match rival.thread == alert.thread {
+            true => rank(rival) < rank(alert),
+            false => worth(rival) < worth(alert),
+        })
     }
 
     /// Takes an alert that it [admits](Self::admits), and returns the one that this displaces.
@@ -65,6 +71,12 @@ impl<T> Ledger<T> {
     }
 }
 
+/// Among threads. A revision is kept for at least as long as what it replaces, so that is never worth more.
+fn worth(alert: &Signed) -> (u32, (u32, [u8; 6])) {
+    (alert.issued_s.saturating_add(alert.kept_s), rank(alert))
+}
+
+/// Within a thread.
 fn rank(alert: &Signed) -> (u32, [u8; 6]) {
     (alert.issued_s, alert.id.0)
 }

@@ -10,5 +10,5 @@ mod signed;
 
 pub use alert::{Alert, AlertError, LONGEST_LIFETIME, Warning, Wording};
 pub use area::Area;
-pub use ledger::{Ledger, THREADS_EACH, Thread};
+pub use ledger::{Ledger, MOST_CURRENT, THREADS_EACH, Thread};
 pub use signed::{LARGEST_BYTES, Signed};

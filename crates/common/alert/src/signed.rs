@@ -5,7 +5,7 @@ use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, SigningKey, VerifyingKe
 use harbor_bundle::ResidentKey;
 use harbor_bundle::app::BulletinId;
 
-use crate::{Alert, AlertError, Thread};
+use crate::{Alert, AlertError, LONGEST_LIFETIME, Thread, Warning};
 
 const VERSION: u8 = 1;
 const CONTEXT: &[u8] = b"harbor alert";
@@ -20,6 +20,17 @@ pub struct Signed {
     pub thread: Thread,
     pub issued_s: u32,
     pub kept_s: u32,
+}
+
+impl Warning {
+    /// Whether an alert that carries it can be signed.
+    pub fn check(&self) -> Result<(), AlertError> {
+        let (issued_s, kept_s) = (u32::MAX, LONGEST_LIFETIME.as_secs() as u32);
+        let alert =
+            Alert { signer: [0; 2], issued_s, revises_s: issued_s, kept_s, warning: Some(self.clone()) };
+        alert.check()?;
+        (body(&alert).len() + SIGNATURE_LENGTH <= LARGEST_BYTES).then_some(()).ok_or(AlertError::TooLarge)
+    }
 }
 
 impl Signed {

@@ -52,8 +52,8 @@ fn an_unsound_alert_is_not_signed() {
 
 #[test]
 fn any_order_leaves_the_same_alerts_and_refuses_every_replay() {
-    let firsts = (0..40).map(|thread| signed(1000 + 10 * thread, 0));
-    let updates = (0..40).step_by(3).map(|thread| signed(1205 + 10 * thread, 205));
+    let firsts = (0..280).map(|thread| signed(1000 + 10 * thread, 0));
+    let updates = (0..280).step_by(3).map(|thread| signed(1205 + 10 * thread, 205));
     let all = Vec::from_iter(firsts.chain(updates));
     let kept = |stride: usize| {
         let mut ledger = Ledger::default();
@@ -65,6 +65,15 @@ fn any_order_leaves_the_same_alerts_and_refuses_every_replay() {
         assert!(!all.iter().any(|alert| ledger.admits(alert)));
         std::collections::BTreeSet::from_iter(ledger.iter().map(|(alert, ())| alert.issued_s))
     };
-    assert_eq!((all.len(), kept(1).len()), (54, THREADS_EACH));
+    assert_eq!((all.len(), kept(1).len()), (374, THREADS_EACH));
     assert!([5, 7, 25, 53].into_iter().all(|stride| kept(stride) == kept(1)));
+}
+
+#[test]
+fn short_alerts_never_displace_a_cancellation_that_is_still_needed() {
+    let cancellation = Alert { kept_s: 86_400, warning: None, ..alert(1000, 10, &[]) };
+    let (mut ledger, cancellation) = (Ledger::default(), Signed::new(&key(1), cancellation).unwrap());
+    ledger.insert(cancellation.clone(), ());
+    (0..2 * THREADS_EACH as u32).for_each(|later_s| _ = ledger.insert(signed(2000 + later_s, 0), ()));
+    assert!(ledger.get(cancellation.thread).is_some());
 }

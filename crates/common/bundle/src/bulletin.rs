@@ -30,8 +30,8 @@ pub enum BulletinRequest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Bulletin {
-    /// The app checks its signature.
-    Alert(Bytes),
+    /// The app checks its signature. Its age errs low.
+    Alert { signed: Bytes, age: Duration },
     /// The plan that the app published, or its own alert or a later one, is on the node's disk.
     Saved(BulletinId),
     /// The key is over its allowance. With no `retry_after`, the node's plan doesn't name it, or it won't take the plan.

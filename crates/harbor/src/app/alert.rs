@@ -3,9 +3,9 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use harbor_desktop::Session;
-use harbor_desktop::api::{Alert, AlertDraft, Base64, CapOrder, Command, Shape, Wording};
+use harbor_desktop::api::{Alert, AlertDraft, AlertState, Base64, CapOrder, Command, Shape, Wording};
 
 use super::{Exit, print};
 use crate::output::{complain, warn};
@@ -59,17 +59,30 @@ pub struct SendArgs {
 
 pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     session.me()?;
+    // The gateway may have a later plan, or a later version of an alert.
+    let is_caught_up =
+        session.wait_until(Some(Instant::now() + TIMEOUT / 6), |status| status.gateway_plan.is_some())?;
     let issued = match args {
-        Args::List => return list(session),
+        Args::List => return list(session, is_caught_up),
         Args::Send(args) => vec![session.call(&Command::IssueAlert { draft: draft(args) })?],
         Args::Cap { file, everywhere } => follow_cap(session, &file, everywhere)?,
         Args::Cancel { thread } => vec![session.call(&Command::CancelAlert { thread })?],
     };
-    let is_issued = |alert: &Alert| alert.is_own && issued.iter().any(|it: &Alert| it.thread == alert.thread);
+    let is_issued =
+        |alert: &&Alert| alert.is_own && issued.iter().any(|it: &Alert| it.thread == alert.thread);
     let is_saved = session.wait_until(Some(Instant::now() + TIMEOUT), |status| {
-        issued.iter().all(|it| status.alerts.iter().any(|alert| alert.id == it.id && !alert.is_waiting))
+        !status.alerts.iter().filter(is_issued).any(|alert| alert.is_waiting)
     })?;
-    print(session.status().alerts.iter().filter(|alert| is_issued(alert)))?;
+    let stands = Vec::from_iter(session.status().alerts.iter().filter(is_issued));
+    print(&stands)?;
+    for meant in &issued {
+        let says = |it: &Alert| (it.thread, it.state == AlertState::Cancelled, it.wordings.clone());
+        ensure!(
+            stands.iter().any(|alert| says(alert) == says(meant)),
+            "the network had a later version of alert {}, which stands; run the command again to replace it",
+            meant.thread
+        );
+    }
     if !is_saved {
         complain("Timed out: no gateway is in reach, or this key is past its allowance.");
         complain("The alert is kept, and goes whenever the app runs: don't send it again.");
@@ -77,9 +90,7 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     Ok(if is_saved { Exit::Done } else { Exit::TimedOut })
 }
 
-fn list(session: &mut Session) -> anyhow::Result<Exit> {
-    let is_attached =
-        session.wait_until(Some(Instant::now() + TIMEOUT / 6), |status| status.gateway_plan.is_some())?;
+fn list(session: &mut Session, is_attached: bool) -> anyhow::Result<Exit> {
     print(&session.status().alerts)?;
     if !is_attached {
         complain("No gateway is in reach, so there may be newer alerts.");

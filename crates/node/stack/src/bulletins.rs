@@ -122,7 +122,8 @@ impl Bulletins {
 
     fn send_alerts(&mut self, now: Instant, app: App) {
         let alerts = self.spread.get_mut().alerts(now);
-        self.outputs.extend(alerts.map(|alert| (app, Bulletin::Alert(alert.bytes().clone()))));
+        self.outputs
+            .extend(alerts.map(|(alert, age)| (app, Bulletin::Alert { signed: alert.bytes().clone(), age })));
     }
 
     fn answer(&mut self, now: Instant, app: App, key: &ResidentKey, request: &BulletinRequest) {
@@ -146,6 +147,8 @@ impl Bulletins {
                     let reached = harbor_region::delta::base_of(&delta).unwrap_or(u64::MAX);
                     self.plans_sent.insert(app.0, (reached, newest));
                     self.outputs.push_back((app, Bulletin::Plan { delta, newest }));
+                    // It may name an alerter whom the app didn't believe.
+                    self.send_alerts(now, app);
                 } else {
                     self.outputs.push_back((app, Bulletin::PlanSerial(newest)));
                 }
@@ -180,7 +183,7 @@ impl Bulletins {
                     self.unwritten.remove(&id);
                     self.outdated.extend(self.stored.remove(&id));
                 }
-                Change::Alert(alert) => tell_all(Bulletin::Alert(alert.bytes().clone())),
+                Change::Alert(alert, age) => tell_all(Bulletin::Alert { signed: alert.bytes().clone(), age }),
                 Change::Plan(signed, plan) => {
                     tell_all(Bulletin::PlanSerial(plan.serial));
                     newest = Some((signed, plan));

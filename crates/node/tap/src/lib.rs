@@ -50,6 +50,9 @@ pub trait Rider {
 
     fn handle_contact(&mut self, now: Instant, way: Way, state: ContactState);
 
+    /// Something has come from this neighbour.
+    fn handle_heard(&mut self, _now: Instant, _way: Way, _from: NodeId) {}
+
     /// Only one of a tap's riders may have any.
     fn express(&mut self) -> Option<&mut Express> {
         None
@@ -94,6 +97,14 @@ impl<C: Carrier> Carrier for Tapped<'_, C> {
         loop {
             let event = self.carrier.poll_event()?;
             let mut riders = self.riders.iter().map(|rider| rider.borrow_mut());
+            if let Event::News { from, .. }
+            | Event::Arrived { from, .. }
+            | Event::Changed(from, ContactState::Up) = event
+            {
+                riders
+                    .clone()
+                    .for_each(|mut it| it.handle_heard(self.now, (self.id, from.segment), from.peer));
+            }
             match &event {
                 Event::News { from, bytes } => {
                     // A malformed one goes on to the node, which counts it.

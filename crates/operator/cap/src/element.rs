@@ -55,9 +55,11 @@ impl<'a> Element<'a> {
     }
 
     pub fn unix_s(self) -> Result<i64, FileError> {
-        let time = OffsetDateTime::parse(&self.text(), &Rfc3339);
-        Ok(time
-            .map_err(|_| self.expected("a time with its zone, such as 2027-03-14T18:30:00-05:00"))?
-            .unix_timestamp())
+        unix_s(&self.text())
+            .ok_or_else(|| self.expected("a time with its zone, such as 2027-03-14T18:30:00-05:00"))
     }
+}
+
+pub fn unix_s(time: &str) -> Option<i64> {
+    OffsetDateTime::parse(time, &Rfc3339).ok().map(OffsetDateTime::unix_timestamp)
 }

@@ -5,60 +5,87 @@ use std::collections::HashSet;
 use harbor_region::FileError;
 
 use crate::element::Element;
-use crate::{Shape, Warning};
+use crate::{Info, Shape};
 
 /// As the standard says.
 const DEFAULT_LANGUAGE: &str = "en-US";
 /// The parameter that holds the text which was written for phones, of up to 360 characters.
 const PHONE_TEXT: &str = "CMAMlongtext";
+/// The same for older phones, of up to 90. It may be all that a file says, or leave most of it out.
+const SHORT_PHONE_TEXT: &str = "CMAMtext";
 /// An alert has one for each language and area.
 const MOST_INFOS: usize = 200;
 
-pub fn read_all(alert: Element, is_test: bool) -> Result<Warning, FileError> {
-    alert.require("info")?;
+pub fn read_all(alert: Element, is_cancellation: bool) -> Result<Vec<Info>, FileError> {
+    if !is_cancellation {
+        alert.require("info")?;
+    }
     if let Some(excess) = alert.children("info").nth(MOST_INFOS) {
         return Err(excess.error(format!("an alert may have at most {MOST_INFOS} <info> blocks")));
     }
-    let (mut warning, mut said, mut is_drawn) =
-        (Warning { is_test, ..Warning::default() }, HashSet::new(), true);
-    let mut starts = Vec::new();
-    for info in alert.children("info") {
-        let language =
-            info.child("language").map_or(DEFAULT_LANGUAGE.into(), |it| it.text().replace('_', "-"));
-        let is_new = |paragraph: &String| said.insert((language.to_lowercase(), paragraph.clone()));
-        let paragraphs = Vec::from_iter(paragraphs(info)?.into_iter().filter(is_new));
-        match warning.texts.iter_mut().find(|(other, _)| other.eq_ignore_ascii_case(&language)) {
-            Some((_, text)) => paragraphs.iter().for_each(|paragraph| text.extend(["\n\n", paragraph])),
-            None => warning.texts.push((language, paragraphs.join("\n\n"))),
+    let read = |info: Element| {
+        let (places, shapes) = areas(info)?;
+        if is_cancellation {
+            return Ok(Info { places, shapes, ..Info::default() });
         }
         let time = |name| info.child(name).map(Element::unix_s).transpose();
-        starts.push(time("effective")?);
-        warning.expires_s = warning.expires_s.max(time("expires")?);
-        is_drawn &= info.child("area").is_some();
-        for area in info.children("area") {
-            let before = warning.shapes.len();
-            for shape in area.children("polygon").map(polygon).chain(area.children("circle").map(circle)) {
-                warning.shapes.push(shape?);
-            }
-            is_drawn &= warning.shapes.len() > before;
+        Ok(Info {
+            language: info
+                .child("language")
+                .map_or(DEFAULT_LANGUAGE.into(), |it| it.text().replace('_', "-")),
+            paragraphs: paragraphs(info)?,
+            effective_s: time("effective")?,
+            expires_s: time("expires")?,
+            places,
+            shapes,
+        })
+    };
+    alert.children("info").map(read).collect()
+}
+
+/// A text for each language tag, in the blocks' order, with no paragraph twice.
+pub fn texts<'a>(infos: impl IntoIterator<Item = &'a Info>) -> Vec<(String, String)> {
+    let (mut texts, mut said) = (Vec::<(String, Vec<&str>)>::new(), HashSet::new());
+    for Info { language, paragraphs, .. } in infos {
+        let new =
+            paragraphs.iter().map(String::as_str).filter(|&it| said.insert((language.to_lowercase(), it)));
+        match texts.iter_mut().find(|(other, _)| other.eq_ignore_ascii_case(language)) {
+            Some((_, text)) => text.extend(new),
+            None => texts.push((language.clone(), new.collect())),
         }
     }
-    warning.effective_s = starts.into_iter().min().flatten();
-    warning.shapes.retain(|_| is_drawn);
-    warning.shapes.dedup();
-    Ok(warning)
+    texts.into_iter().map(|(language, text)| (language, text.join("\n\n"))).collect()
+}
+
+fn areas(info: Element) -> Result<(Vec<String>, Vec<Shape>), FileError> {
+    let (mut places, mut shapes, mut is_drawn) = (Vec::new(), Vec::new(), true);
+    for area in info.children("area") {
+        let codes = area.children("geocode").filter_map(|code| code.child("value"));
+        places.extend(area.children("areaDesc").chain(codes).map(Element::text));
+        let before = shapes.len();
+        for shape in area.children("polygon").map(polygon).chain(area.children("circle").map(circle)) {
+            shapes.push(shape?);
+        }
+        is_drawn &= shapes.len() > before;
+    }
+    shapes.retain(|_| is_drawn);
+    Ok((places, shapes))
 }
 
 fn paragraphs(info: Element) -> Result<Vec<String>, FileError> {
-    let is_phone_text =
-        |it: &Element| it.child("valueName").is_some_and(|name| name.text().eq_ignore_ascii_case(PHONE_TEXT));
-    let parts = match info.children("parameter").find(is_phone_text).and_then(|it| it.child("value")) {
+    let parameter = |wanted| {
+        let is_wanted =
+            |it: &Element| it.child("valueName").is_some_and(|name| name.text().eq_ignore_ascii_case(wanted));
+        info.children("parameter").find(is_wanted).and_then(|it| it.child("value"))
+    };
+    let parts = match parameter(PHONE_TEXT) {
         Some(text) => vec![text],
         None => {
             let title = info.child("headline").map_or_else(|| info.require("event"), Ok)?;
             let areas = info.children("area").filter_map(|area| area.child("areaDesc"));
             [title]
                 .into_iter()
+                .chain(parameter(SHORT_PHONE_TEXT))
                 .chain(info.child("description"))
                 .chain(info.child("instruction"))
                 .chain(areas)

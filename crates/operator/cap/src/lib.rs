@@ -8,8 +8,10 @@ use std::path::Path;
 
 use harbor_region::{FileError, input};
 use roxmltree::Document;
+use serde::{Deserialize, Serialize};
 
-use self::element::Element;
+use self::element::{Element, unix_s};
+pub use self::info::texts;
 
 const NAMESPACES: [&str; 2] =
     ["urn:oasis:names:tc:emergency:cap:1.2", "urn:oasis:names:tc:emergency:cap:1.1"];
@@ -18,28 +20,39 @@ const LARGEST_FILE_MIB: u64 = 16;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Message {
-    /// Its sender and identifier, with a comma between.
-    pub name: String,
-    /// The names of the messages that it updates or cancels.
-    pub references: Vec<String>,
-    /// `None` for a cancellation.
-    pub warning: Option<Warning>,
+    pub name: Name,
+    /// The messages that it updates or cancels.
+    pub references: Vec<Name>,
+    pub is_test: bool,
+    pub is_cancellation: bool,
+    /// Those of a cancellation have only their areas.
+    pub infos: Vec<Info>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Name {
+    /// A sender and an identifier, with a comma between.
+    pub id: String,
+    /// Unix time. A reference may have none that can be read.
+    pub sent_s: Option<i64>,
+}
+
+/// What a message says of one area in one language.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Warning {
-    pub is_test: bool,
-    /// A text for each language tag, in the file's order.
-    pub texts: Vec<(String, String)>,
-    /// The earliest and the latest of its parts, in Unix time.
+pub struct Info {
+    pub language: String,
+    pub paragraphs: Vec<String>,
+    /// Unix time.
     pub effective_s: Option<i64>,
     pub expires_s: Option<i64>,
-    /// Empty if any part gives its area only by a name or a code.
+    /// Its areas' descriptions and codes.
+    pub places: Vec<String>,
+    /// Empty if it gives any of its area only by a name or a code.
     pub shapes: Vec<Shape>,
 }
 
 /// Points are a latitude and a longitude.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub enum Shape {
     Circle { centre: [f64; 2], km: f64 },
     Polygon(Vec<[f64; 2]>),
@@ -85,18 +98,22 @@ impl Message {
         if cancels && references.is_empty() {
             return Err(alert.error("a cancellation needs <references>, to say what it cancels"));
         }
+        let id = format!("{},{}", alert.require("sender")?.text(), alert.require("identifier")?.text());
+        let name = Name { id, sent_s: Some(alert.require("sent")?.unix_s()?) };
         Ok(Self {
-            name: format!("{},{}", alert.require("sender")?.text(), alert.require("identifier")?.text()),
+            name,
             references,
-            warning: (!cancels).then(|| info::read_all(alert, is_test)).transpose()?,
+            is_test,
+            is_cancellation: cancels,
+            infos: info::read_all(alert, cancels)?,
         })
     }
 }
 
 /// Each is a sender, an identifier and a time.
-fn references(element: Element) -> Result<Vec<String>, FileError> {
+fn references(element: Element) -> Result<Vec<Name>, FileError> {
     let name = |reference: &str| match reference.rsplit_once(',') {
-        Some((name, _)) if name.contains(',') => Ok(name.to_owned()),
+        Some((id, sent)) if id.contains(',') => Ok(Name { id: id.to_owned(), sent_s: unix_s(sent) }),
         _ => Err(element
             .error("each of <references> must be a sender, an identifier and a time, with commas between")),
     };

@@ -1,11 +1,11 @@
 //! CAP files as tools write them.
 
-use harbor_cap::{Message, Shape, Warning};
+use harbor_cap::{Info, Message, Shape};
 
 const FLOOD: &str = include_str!("flood.xml");
 
-fn warning(text: &str) -> Warning {
-    Message::parse(text).expect("a sound file").warning.expect("no cancellation")
+fn infos(text: &str) -> Vec<Info> {
+    Message::parse(text).expect("a sound file").infos
 }
 
 #[test]
@@ -14,16 +14,23 @@ fn each_language_gets_its_text_and_the_area_is_all_the_shapes() {
         * WHEN...Now, until the tide turns.\n\nGo to the school <on foot>.\n\nLower town";
     let texts = [("en-US", english), ("es-US", "El malecón cedió. Vaya a pie a la escuela.")];
     let corners = vec![[41.5, -70.7], [41.5, -70.66], [41.53, -70.66], [41.5, -70.7]];
-    let expected = Warning {
-        is_test: false,
-        texts: texts.map(|(language, text)| (language.into(), text.into())).into(),
-        effective_s: None,
-        expires_s: Some(1_805_067_000),
-        shapes: vec![Shape::Polygon(corners), Shape::Circle { centre: [41.51, -70.68], km: 1.5 }],
-    };
-    assert_eq!(warning(FLOOD), expected);
-    assert!(warning(&FLOOD.replace("Actual", "Exercise")).is_test);
-    assert_eq!(warning(&FLOOD.replace("41.51,-70.68 1.5", "")).shapes, []);
+    let shapes = [Shape::Polygon(corners), Shape::Circle { centre: [41.51, -70.68], km: 1.5 }];
+    let flood = infos(FLOOD);
+    assert_eq!(harbor_cap::texts(&flood), texts.map(|(language, text)| (language.into(), text.into())));
+    assert_eq!(
+        flood.iter().map(|it| (it.effective_s, it.expires_s)).max(),
+        Some((None, Some(1_805_067_000)))
+    );
+    assert_eq!(Vec::from_iter(flood.into_iter().flat_map(|info| info.shapes)), shapes);
+    let is_test = |text: &str| Message::parse(text).unwrap().is_test;
+    assert_eq!([FLOOD, &FLOOD.replace("Actual", "Exercise")].map(is_test), [false, true]);
+    assert!(infos(&FLOOD.replace("41.51,-70.68 1.5", "")).iter().any(|info| info.shapes.is_empty()));
+}
+
+#[test]
+fn words_that_are_only_in_the_short_text_for_phones_are_kept() {
+    let short = infos(&FLOOD.replace("CMAMlongtext", "CMAMtext"));
+    assert!(harbor_cap::texts(&short)[1].1.contains("Vaya a pie a la escuela."));
 }
 
 #[test]
@@ -55,7 +62,10 @@ fn a_cancellation_names_what_it_cancels() {
     let references =
         "<references>warnings@cove.example,cove-2027-0042,2027-03-14T12:30:00-05:00</references><info>";
     let cancel = Message::parse(&cancel.replacen("<info>", references, 1)).unwrap();
-    assert_eq!((cancel.references, cancel.warning), (vec![Message::parse(FLOOD).unwrap().name], None));
+    assert_eq!(
+        (cancel.references, cancel.is_cancellation),
+        (vec![Message::parse(FLOOD).unwrap().name], true)
+    );
 }
 
 #[test]

@@ -23,10 +23,16 @@ pub enum Error {
     TooManyConversations,
     #[error("the region's plan doesn't name this app as an alerter")]
     NotAlerter,
-    #[error("this app has issued no such alert, or has issued {} others since", harbor_alert::THREADS_EACH)]
+    #[error("this app has issued no such alert, or has forgotten it")]
     UnknownAlert,
-    #[error("this would displace an older alert that is still current; update or cancel that one first")]
+    #[error("this app has {} alerts in force; update or cancel one of those", harbor_alert::MOST_CURRENT)]
     TooManyAlerts,
+    #[error("the network still keeps {} alerts of this app; update one of those", harbor_alert::THREADS_EACH)]
+    TooManyThreads,
+    #[error("that alert is a drill, so its update must be marked as one; a real warning is a new alert")]
+    AlertIsDrill,
+    #[error("that alert is real, so a drill can't take its place")]
+    AlertIsReal,
     #[error(transparent)]
     Alert(#[from] harbor_alert::AlertError),
     #[error("the region's plan has no desk that takes calls")]

@@ -74,6 +74,8 @@ test("an alert", { timeout: 900_000 }, async (context) => {
     await desk.press("Cancel the alert");
     await desk.press("Cancel the alert");
     await board(ana).getByRole("article", { name: "Cancelled by Village Dispatch" }).waitFor();
+    assert.ok(await ana.page.evaluate(() => document.hasFocus()));
+    await ana.isSignalled(/Cancelled by Village Dispatch: /);
     await ana.press("I have read this");
     await ana.page.getByRole("button", { name: "Alerts", exact: true }).waitFor();
     await desk.press("Close");

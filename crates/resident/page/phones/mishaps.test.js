@@ -136,6 +136,17 @@ test("an alert is read by a phone that comes later, and has no model", async (co
   await (await walkUp(phone)).isTold(/Boil all tap water until further notice/);
 });
 
+test("a tab that is taken over shows no alert, as it would never hear of its end", async (context) => {
+  const { thread } = JSON.parse(await county.script("desk", "alert", "send", "Keep away from the pier"));
+  context.after(() => county.script("desk", "alert", "cancel", String(thread)));
+  const { phone } = await newPhone();
+  const first = await walkUp(phone);
+  await first.isTold(/Keep away from the pier/);
+  await (await phone.open(WALK_UP)).isTold(/Keep away from the pier/);
+  await first.isTold(/open in another tab/);
+  await first.page.locator("#public-alerts").waitFor({ state: "hidden" });
+});
+
 test("a site whose host adds to its page, and changes its line ends, opens with no internet", async () => {
   alterSite(/index\.html$/, (text) => text.replace("</body>", "<!-- served by web3 --></body>"));
   alterSite(/\.(html|css|js|svg|json)$/, (text) => text.replaceAll("\n", "\r\n"));

@@ -40,9 +40,13 @@ wordings: Array<Wording>, is_test: boolean,
  */
 nodes: Array<string>,
 /**
- * Its area has the resident's home, or the node that they are attached to.
+ * Its area has the resident's home, or the node where they last attached.
  */
-is_here: boolean, is_read: boolean, is_own: boolean,
+is_here: boolean,
+/**
+ * The resident should be told of it, and has not yet put it away.
+ */
+is_news: boolean, is_read: boolean, is_own: boolean,
 /**
  * It is the resident's own, and no node has it yet.
  */
@@ -148,7 +152,11 @@ name: string,
 /**
  * What has become of it, if it has been issued before. It then does nothing.
  */
-issued: Alert | null, draft: AlertDraft | null, cancels: Array<Alert>,
+issued: Alert | null, draft: AlertDraft | null,
+/**
+ * For other areas that have their own words, and for earlier alerts that it lifts only in part.
+ */
+further_drafts: Array<AlertDraft>, cancels: Array<Alert>,
 /**
  * How the alert differs from what the file asks.
  */

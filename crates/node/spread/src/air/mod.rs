@@ -10,7 +10,7 @@ mod trickle;
 
 use std::cmp::Ordering;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -64,6 +64,8 @@ pub struct Air {
     /// Where the next page of this node's summary begins.
     page_after: Option<BulletinId>,
     provoked_at: BTreeMap<NodeId, Instant>,
+    /// The neighbours that have been heard since the last new bulletin.
+    heard: BTreeSet<NodeId>,
     /// A leaky bucket, as the time at which it is empty.
     rested_at: Instant,
 }
@@ -118,12 +120,24 @@ impl Air {
             trickle,
             page_after: None,
             provoked_at,
+            heard: BTreeSet::new(),
             rested_at: now,
         }
     }
 
     pub fn room_bytes(&self) -> usize {
         self.room_bytes
+    }
+
+    pub fn forget_who_was_heard(&mut self) {
+        self.heard.clear();
+    }
+
+    /// One who has been silent since before the news may have been cut off. True if that brings a summary forward.
+    pub fn hear_from(&mut self, cx: &mut Context, from: NodeId) -> bool {
+        self.heard.insert(from)
+            && cx.shelf.has_news(cx.now)
+            && self.trickle.hasten(cx.now, || cx.rng.random())
     }
 
     pub fn hear_summary(&mut self, cx: &mut Context, from: NodeId, summary: &Summary) {

@@ -13,6 +13,8 @@ const SOME_HIDDEN: [u32; 2] = [4, 2];
 const LONGEST: Duration = Duration::from_secs(1200);
 /// So many intervals follow every start and reset, in case one summary is lost.
 const EAGER_ROUNDS: u32 = 2;
+/// A neighbour who may have been away has a summary within this, if the channel allows.
+const HASTENED: Duration = Duration::from_secs(30);
 /// A silent node's summary rides on other traffic this often.
 const RIDE_EVERY: Duration = Duration::from_secs(3600);
 /// Where members are hidden from each other, it takes so many others' summaries to stand for this node's.
@@ -76,6 +78,18 @@ impl Trickle {
             self.begin(now, 0, luck);
         }
         self.agreements = 0;
+    }
+
+    /// Goes back to a shorter interval, unless that is nearly the present one.
+    pub fn hasten(&mut self, now: Instant, luck: impl FnOnce() -> f64) -> bool {
+        let is_slow = self.interval() > 2 * HASTENED.max(self.shortest);
+        if is_slow {
+            while self.round > 0 && self.interval() > HASTENED {
+                self.round -= 1;
+            }
+            self.begin(now, self.round, luck());
+        }
+        is_slow
     }
 
     /// An interval doesn't end before its summary has been said.

@@ -62,6 +62,10 @@ impl Alerts {
         self.ledger.admits(alert)
     }
 
+    pub fn has_thread_of(&self, alert: &Signed) -> bool {
+        self.ledger.get(alert.thread).is_some()
+    }
+
     pub fn get(&self, id: BulletinId) -> Option<&Held> {
         self.ledger.iter().find(|(alert, _)| alert.id == id).map(|(_, held)| held)
     }
@@ -70,8 +74,10 @@ impl Alerts {
         self.ledger.iter().map(|(_, held)| held).filter(move |held| now < held.expires_at)
     }
 
-    pub fn live_signed(&self, now: Instant) -> impl Iterator<Item = &Signed> {
-        self.ledger.iter().filter(move |(_, held)| now < held.expires_at).map(|(alert, _)| alert)
+    /// With their ages.
+    pub fn live_signed(&self, now: Instant) -> impl Iterator<Item = (&Signed, Duration)> {
+        let live = self.ledger.iter().filter(move |(_, held)| now < held.expires_at);
+        live.map(move |(alert, held)| (alert, held.bulletin.age(now)))
     }
 
     pub fn insert(

@@ -32,8 +32,8 @@ pub enum Change {
     /// In place of any record with that id.
     Keep(BulletinId, Record),
     Forget(BulletinId),
-    /// A live alert is new here.
-    Alert(Signed),
+    /// A live alert of this age is new here.
+    Alert(Signed, Duration),
     /// A plan outranks all that this node had.
     Plan(Bytes, Box<Plan>),
 }
@@ -46,6 +46,8 @@ pub enum Rejection {
     Forged,
     /// This node has it, or a later one.
     Stale,
+    /// Its key has too many threads that outlast it.
+    CrowdedOut,
     /// It is a difference from a plan that this node doesn't hold.
     OtherBase,
 }
@@ -112,7 +114,7 @@ impl Shelf {
         if self.airable(now, signed.id).is_none() {
             return Err(Rejection::Stale);
         }
-        self.changes.push_back(Change::Alert(signed));
+        self.changes.push_back(Change::Alert(signed, bulletin.age(now)));
         Ok(bulletin)
     }
 

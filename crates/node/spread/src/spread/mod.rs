@@ -185,7 +185,8 @@ impl Spread {
             .filter(|it| it.thread.key == *signer)
             .ok_or(Rejection::Forged)?;
         if !self.shelf.alerts.admits(&signed) {
-            return Err(Rejection::Stale);
+            let is_known = self.shelf.alerts.has_thread_of(&signed);
+            return Err(if is_known { Rejection::Stale } else { Rejection::CrowdedOut });
         }
         let wait = self.shelf.alerts.wait(now, signer, age);
         if !wait.is_zero() {
@@ -196,7 +197,8 @@ impl Spread {
         self.pass_on(now, taken, None).map(|()| None)
     }
 
-    pub fn alerts(&self, now: Instant) -> impl Iterator<Item = &Signed> {
+    /// The live ones, with their ages.
+    pub fn alerts(&self, now: Instant) -> impl Iterator<Item = (&Signed, Duration)> {
         self.shelf.alerts.live_signed(now)
     }
 
@@ -226,9 +228,9 @@ impl Spread {
         let entries: Vec<(BulletinId, u32, Bytes)> =
             postcard::from_bytes(file.strip_prefix(FILE_MAGIC)?).ok()?;
         let (mut new, mut is_whole) = (0, true);
-        for (id, age_s, packed) in entries {
-            let taken =
-                self.shelf.take(now, Bulletin::new(now, id, packed, Duration::from_secs(age_s.into())));
+        // No key vouches for an age here, and a false one would end the alert for good. Apps know its date.
+        for (id, _, packed) in entries {
+            let taken = self.shelf.take(now, Bulletin::new(now, id, packed, Duration::ZERO));
             match self.pass_on(now, taken, None) {
                 Ok(()) => new += 1,
                 outcome => is_whole &= outcome != Err(Rejection::Damaged),
@@ -271,6 +273,7 @@ impl Spread {
     fn review(&mut self, now: Instant) {
         self.shelf.alerts.drive(now, &mut self.shelf.changes);
         self.airs.values_mut().for_each(|(port, air)| air.drive(context!(self, now, *port)));
+        self.links.values_mut().for_each(|link| link.drive(now));
         let links =
             self.links.iter().filter(|(_, link)| link.is_due()).map(|(&way, _)| (way, Urgency::Routine));
         let airs =
@@ -283,6 +286,7 @@ impl Spread {
             .airs
             .values()
             .filter_map(|(_, air)| air.deadline(now))
+            .chain(self.links.values().filter_map(|link| link.repeats_at))
             .chain(self.shelf.alerts.deadline())
             .min();
     }
@@ -310,6 +314,7 @@ impl Spread {
                 air.note_sender(sender, bulletin.id);
             }
             let rivals = rivals(&self.graph, self.me, *port, heard_on);
+            air.forget_who_was_heard();
             air.push(context!(self, now, *port), bulletin.id, rivals);
         }
         self.send_over_borders(now, &bulletin);

@@ -98,16 +98,24 @@ impl Rider for Spread {
         }
     }
 
+    fn handle_heard(&mut self, now: Instant, way: Way, from: NodeId) {
+        if let Some((port, air)) = self.airs.get_mut(&way)
+            && air.hear_from(context!(self, now, *port), from)
+        {
+            self.deadline = Some(now);
+        }
+    }
+
     fn handle_contact(&mut self, now: Instant, way: Way, state: ContactState) {
         let Some(port) = self.graph.port_on(self.me, way.0, way.1) else { return };
         if self.graph.is_metered(port) {
             return self.answered.extend((state == ContactState::Up).then_some(way));
         }
         match state {
-            ContactState::Up | ContactState::Suspect => {
-                _ = self.links.entry(way).or_insert_with(Link::greeting)
+            ContactState::Up | ContactState::Suspect | ContactState::Foreign => {
+                self.links.entry(way).or_insert_with(|| Link::greeting(now, state == ContactState::Foreign));
             }
-            ContactState::Down | ContactState::Foreign => _ = self.links.remove(&way),
+            ContactState::Down => _ = self.links.remove(&way),
         }
         self.deadline = Some(now);
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_alert::{Alert, Area, Signed, Warning, Wording};
-use harbor_bundle::app::{Bulletin, BulletinRequest};
+use harbor_bundle::app::{Bulletin, BulletinId, BulletinRequest};
 use harbor_file::{Output, Request};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -32,10 +32,13 @@ pub fn issue(net: &mut Net, node: usize, alert: &Signed) {
 /// What an app that attaches there now is given.
 pub fn assert_holds(net: &mut Net, node: usize, alerts: &[&Signed]) {
     net.attach(node);
-    assert_eq!(
-        net.sites[node].told,
-        Vec::from_iter(alerts.iter().map(|it| Bulletin::Alert(it.bytes().clone())))
-    );
+    assert_eq!(alerts_told(net, node), Vec::from_iter(alerts.iter().map(|it| it.bytes().clone())));
+}
+
+fn alerts_told(net: &Net, node: usize) -> Vec<bytes::Bytes> {
+    let signed =
+        |told: &Bulletin| if let Bulletin::Alert { signed, .. } = told { Some(signed.clone()) } else { None };
+    net.sites[node].told.iter().filter_map(signed).collect()
 }
 
 #[test]
@@ -112,7 +115,7 @@ fn a_stolen_key_gets_little_air_delays_no_other_key_and_can_be_revoked() {
     let flood = alert(0, [1000, 0], Some("Leave the lower town"));
     issue(&mut net, 0, &flood);
     net.run(30);
-    assert!(net.sites[2].told.contains(&Bulletin::Alert(flood.bytes().clone())));
+    assert!(alerts_told(&net, 2).contains(flood.bytes()));
     region.alerters.pop();
     net.ask(0, BulletinRequest::Publish(sign(&region, 2)));
     net.run(120);
@@ -152,7 +155,7 @@ fn a_node_that_has_just_caught_up_passes_a_new_alert_on_at_once() {
     let flood = alert(0, [2000, 0], Some("Leave the lower town"));
     issue(&mut net, 0, &flood);
     net.run(30);
-    assert!(net.sites[2].told.contains(&Bulletin::Alert(flood.bytes().clone())));
+    assert!(alerts_told(&net, 2).contains(flood.bytes()));
 }
 
 /// The first node wrote both, when it had a second plan and one alert. They never change.
@@ -173,4 +176,28 @@ fn records_and_a_sticks_file_of_the_first_version_open() {
 
     let file = bytes::Bytes::from_static(include_bytes!("stick-1.bulletins"));
     assert_eq!(net.stick(1, Request::ImportBulletins(file)), Output::ImportedBulletins { new: 2 });
+}
+
+#[test]
+fn an_age_on_a_stick_ends_no_alert() {
+    let (mut net, flood) = (Net::new(&chain(2)), alert(0, [1000, 0], Some("Leave the lower town")));
+    let file = include_bytes!("stick-1.bulletins");
+    let mut entries: Vec<(BulletinId, u32, Vec<u8>)> = postcard::from_bytes(&file[8..]).unwrap();
+    entries.iter_mut().for_each(|entry| entry.1 = 1 << 20);
+    net.stick(1, Request::ImportBulletins(postcard::to_extend(&entries, file[..8].to_vec()).unwrap().into()));
+    assert_holds(&mut net, 1, &[&flood]);
+}
+
+#[test]
+fn a_neighbour_who_is_heard_again_after_an_outage_soon_has_the_alert() {
+    for outage_s in [280, 700, 1500, 2000] {
+        let (mut net, flood) = (Net::new(&chain(2)), alert(0, [1000, 0], Some("Leave the lower town")));
+        net.sites.iter_mut().for_each(|site| site.is_deaf = true);
+        issue(&mut net, 0, &flood);
+        net.run(outage_s);
+        net.sites.iter_mut().for_each(|site| site.is_deaf = false);
+        net.send_mail(1, 0);
+        net.run(45);
+        assert_holds(&mut net, 1, &[&flood]);
+    }
 }

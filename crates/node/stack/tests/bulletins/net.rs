@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
-use harbor_bundle::app::{Attach, Bulletin, BulletinRequest, ToApp, ToNode};
-use harbor_bundle::{Instant, ResidentKey};
+use harbor_bundle::app::{Attach, Bulletin, BulletinRequest, Submit, ToApp, ToNode};
+use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 use harbor_modem::{ModemCommand, ModemEvent};
 use harbor_region::{Alerter, ChannelId, NodeId, NodeKeys, OperatorKey, Plan, Region};
 use harbor_stack::{AppConnection, Atlas, Config, Input, Output, Stack, Status};
@@ -116,6 +116,16 @@ impl Net {
 
     pub fn ask(&mut self, node: usize, request: BulletinRequest) {
         self.give(node, Input::App(APP, ToNode::Bulletin(request).into()));
+    }
+
+    /// The app at one node submits an emergency for some resident of another.
+    pub fn send_mail(&mut self, from: usize, to: u16) {
+        let (to, lifetime) =
+            (Mailbox { home: NodeId(to), hint: 0 }, Lifetime::at_least(Duration::from_secs(3600)));
+        let envelope = Envelope { to, kind: Kind::Emergency, lifetime, sealed: vec![0; 40].into() };
+        let submit =
+            Submit { request: None, envelope, age: Duration::ZERO, again: false, seen_at: None, train: None };
+        self.give(from, Input::App(APP, ToNode::Submit(submit).into()));
     }
 
     pub fn status(&self, node: usize) -> Status {

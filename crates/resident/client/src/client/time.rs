@@ -57,6 +57,7 @@ impl<S: Storage> Client<S> {
         if !missed.is_zero() {
             self.spare_calls(missed);
         }
+        self.date_alerts(now, gateway, missed);
         now
     }
 

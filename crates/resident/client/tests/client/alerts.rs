@@ -3,18 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use harbor_alert::{Area, Signed, THREADS_EACH, Warning, Wording};
+use harbor_alert::{Area, MOST_CURRENT, Signed, Warning, Wording};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Bulletin, BulletinRequest, Challenge, ToApp, ToNode};
 use harbor_client::{AlertStanding, Client, Error, Event, Identity, MemoryStorage, Storage};
 use harbor_region::{Alerter, NodeId, Plan, Region};
 
-const START: Instant = Instant::from_micros(1_800_000_000_000_000);
-const HOUR: Duration = Duration::from_secs(3600);
-const DESK: u8 = 1;
+pub const START: Instant = Instant::from_micros(1_800_000_000_000_000);
+pub const HOUR: Duration = Duration::from_secs(3600);
+pub const DESK: u8 = 1;
 
 /// An app that is attached, with a plan that names these keys.
-fn app(secret: u8, storage: MemoryStorage, alerters: &[u8]) -> Client {
+pub fn app(secret: u8, storage: MemoryStorage, alerters: &[u8]) -> Client {
     let identity = |secret| Identity::new([secret; 32], NodeId(0));
     let alerters =
         alerters.iter().map(|&it| Alerter { name: "desk".into(), key: identity(it).card().key.0 }).collect();
@@ -27,25 +27,30 @@ fn app(secret: u8, storage: MemoryStorage, alerters: &[u8]) -> Client {
     client
 }
 
-fn warning(text: &str) -> Option<Warning> {
+pub fn warning(text: &str) -> Option<Warning> {
     let wordings = vec![Wording { language: "en".into(), text: text.into() }];
     Some(Warning { lifetime_s: 3600, is_test: false, area: Area::default(), wordings })
 }
 
 /// How many it shows.
-fn hand(client: &mut Client, now: Instant, alerts: &[&Signed]) -> usize {
+pub fn hand(client: &mut Client, now: Instant, alerts: &[&Signed]) -> usize {
     for alert in alerts {
-        client.handle_packet(now, ToApp::Bulletin(Bulletin::Alert(alert.bytes().clone()))).unwrap();
+        client
+            .handle_packet(
+                now,
+                ToApp::Bulletin(Bulletin::Alert { signed: alert.bytes().clone(), age: Duration::ZERO }),
+            )
+            .unwrap();
     }
     client.drive(now).unwrap();
     std::iter::from_fn(|| client.poll_event()).filter(|event| matches!(event, Event::Alert(_))).count()
 }
 
-fn standings(client: &Client, now: Instant) -> Vec<AlertStanding> {
+pub fn standings(client: &Client, now: Instant) -> Vec<AlertStanding> {
     client.alerts(now).map(|alert| alert.standing).collect()
 }
 
-fn offers(client: &mut Client, now: Instant) -> usize {
+pub fn offers(client: &mut Client, now: Instant) -> usize {
     client.drive(now).unwrap();
     let is_offer = |packet: &ToNode| matches!(packet, ToNode::Bulletin(BulletinRequest::Issue { .. }));
     std::iter::from_fn(|| client.poll_packet()).filter(is_offer).count()
@@ -83,7 +88,7 @@ fn an_alert_is_offered_until_it_ends_and_never_displaces_a_current_one() {
     let mut desk = app(DESK, desk.into_parts().1, &[DESK]);
     assert_eq!(offers(&mut desk, START), 1);
 
-    (1..THREADS_EACH).for_each(|_| _ = desk.issue_alert(START, None, warning("More")).unwrap());
+    (1..MOST_CURRENT).for_each(|_| _ = desk.issue_alert(START, None, warning("More")).unwrap());
     assert!(matches!(desk.issue_alert(START, None, warning("Too many")), Err(Error::TooManyAlerts)));
     desk.issue_alert(START + HOUR, None, warning("Later")).unwrap();
 }

@@ -1,6 +1,7 @@
 //! The client, driven through its public API against a stand-in for the network.
 #![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
 
+mod alert_threads;
 mod alerts;
 mod aliases;
 mod calls;

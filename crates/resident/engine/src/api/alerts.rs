@@ -21,8 +21,10 @@ pub struct Alert {
     pub is_test: bool,
     /// Empty for the whole region.
     pub nodes: Vec<String>,
-    /// Its area has the resident's home, or the node that they are attached to.
+    /// Its area has the resident's home, or the node where they last attached.
     pub is_here: bool,
+    /// The resident should be told of it, and has not yet put it away.
+    pub is_news: bool,
     pub is_read: bool,
     pub is_own: bool,
     /// It is the resident's own, and no node has it yet.
@@ -34,9 +36,10 @@ pub struct Alert {
 #[serde(rename_all = "snake_case")]
 pub enum AlertState {
     Current,
-    /// It has expired by this device's clock, which disagrees with the gateway's.
+    /// It has expired by this device's clock, which no gateway's bears out.
     Unsure,
     Expired,
+    /// Also where an update has left the resident out of its area.
     Cancelled,
     /// Its signer's key has been revoked.
     Withdrawn,
@@ -74,6 +77,8 @@ pub struct CapOrder {
     /// What has become of it, if it has been issued before. It then does nothing.
     pub issued: Option<Alert>,
     pub draft: Option<AlertDraft>,
+    /// For other areas that have their own words, and for earlier alerts that it lifts only in part.
+    pub further_drafts: Vec<AlertDraft>,
     pub cancels: Vec<Alert>,
     /// How the alert differs from what the file asks.
     pub cautions: Vec<String>,

@@ -61,6 +61,9 @@ impl From<harbor_client::Error> for Problem {
             }
             harbor_client::Error::NotAlerter
             | harbor_client::Error::TooManyAlerts
+            | harbor_client::Error::TooManyThreads
+            | harbor_client::Error::AlertIsDrill
+            | harbor_client::Error::AlertIsReal
             | harbor_client::Error::Alert(_) => Cause::Invalid,
             UnknownContact | UnknownAlert | UnknownCall => Cause::NotFound,
             _ => Cause::Storage,

@@ -1,29 +1,30 @@
 //! Showing alerts, and issuing them.
 
-use harbor_alert::{Signed, Warning};
+use harbor_alert::Warning;
 use harbor_bundle::Instant;
 use harbor_client::{AlertStanding, KnownAlert};
 
 use super::{Engine, area};
 use crate::api::{Alert, AlertDraft, AlertState, Cause, Problem, Wording};
 
-/// An alert that has ended is listed for this long after nodes have let it go.
+/// An alert that has ended is listed for this long after it would have expired.
 const LISTED_S: u64 = 86_400;
 /// A command whose answer was lost is asked again within this.
 const REPEAT_S: u64 = 60;
 
 impl Engine {
     pub(super) fn issue_alert(&mut self, draft: AlertDraft) -> Result<Option<Alert>, Problem> {
-        let AlertDraft { thread, wordings, lifetime_s, is_test, area } = draft;
+        self.sign_alert(draft.thread, Some(self.warning_of(draft)?))
+    }
+
+    pub(super) fn warning_of(&self, draft: AlertDraft) -> Result<Warning, Problem> {
+        let AlertDraft { wordings, lifetime_s, is_test, area, .. } = draft;
         let area = area::resolve(self.viewer()?.1, &area)?;
         let tidy = |Wording { language, text }| harbor_alert::Wording {
             language: language.trim().into(),
             text: text.trim().into(),
         };
-        self.sign_alert(
-            thread,
-            Some(Warning { lifetime_s, is_test, area, wordings: wordings.into_iter().map(tidy).collect() }),
-        )
+        Ok(Warning { lifetime_s, is_test, area, wordings: wordings.into_iter().map(tidy).collect() })
     }
 
     /// With no warning, it cancels the thread.
@@ -34,13 +35,15 @@ impl Engine {
     ) -> Result<Option<Alert>, Problem> {
         let now = self.now;
         let (wall_s, (client, _)) = ((self.reading.wall - Instant::ZERO).as_secs(), self.resident()?);
-        let is_same = |signed: &Signed| {
+        // The app's own time stands still while it is closed, and the wall clock may have been set, so both must agree.
+        let is_same = |KnownAlert { signed, standing, age, .. }: &KnownAlert| {
             signed.thread.key == client.card().key
                 && thread.is_none_or(|thread| thread == signed.thread.begun_s)
-                && wall_s < u64::from(signed.issued_s) + REPEAT_S
+                && wall_s.abs_diff(signed.issued_s.into()).max(age.as_secs()) < REPEAT_S
+                && *standing != AlertStanding::Expired
                 && signed.alert().warning == warning
         };
-        let repeated = client.alerts(now).map(|alert| alert.signed).find(is_same);
+        let repeated = client.alerts(now).find(is_same).map(|alert| alert.signed);
         let id = hex::encode(repeated.map_or_else(|| client.issue_alert(now, thread, warning), Ok)?.id.0);
         Ok(self.alerts().into_iter().find(|alert| alert.id == id))
     }
@@ -59,40 +62,42 @@ impl Engine {
             return self.status.alerts.clone();
         };
         let wall_s = (self.reading.wall - Instant::ZERO).as_secs();
-        let describe = |KnownAlert { signed, standing, last_warning, is_read, is_unsaved }| {
-            let state = match standing {
-                AlertStanding::Current => AlertState::Current,
-                AlertStanding::Unsure => AlertState::Unsure,
-                AlertStanding::Expired => AlertState::Expired,
-                AlertStanding::Cancelled => AlertState::Cancelled,
-                AlertStanding::Withdrawn => AlertState::Withdrawn,
+        let describe =
+            |KnownAlert { signed, standing, last_warning, is_here, is_news, is_read, is_unsaved, .. }| {
+                let state = match standing {
+                    AlertStanding::Current => AlertState::Current,
+                    AlertStanding::Unsure => AlertState::Unsure,
+                    AlertStanding::Expired => AlertState::Expired,
+                    AlertStanding::Cancelled => AlertState::Cancelled,
+                    AlertStanding::Withdrawn => AlertState::Withdrawn,
+                };
+                let Warning { lifetime_s, is_test, area, wordings } = last_warning?;
+                let is_recent = wall_s < u64::from(signed.issued_s) + u64::from(lifetime_s) + LISTED_S;
+                (is_recent || standing.is_in_force()).then_some(())?;
+                let signer =
+                    region.plan.region.alerters.iter().find(|alerter| alerter.key == signed.thread.key.0);
+                let nodes = region.homes().filter(|&node| !area.is_region() && area.contains(node));
+                Some(Alert {
+                    id: hex::encode(signed.id.0),
+                    thread: signed.thread.begun_s,
+                    from: signer.map(|alerter| alerter.name.clone()),
+                    state,
+                    issued_s: signed.issued_s,
+                    expires_s: (state != AlertState::Cancelled)
+                        .then(|| signed.issued_s.saturating_add(lifetime_s)),
+                    wordings: wordings
+                        .into_iter()
+                        .map(|it| Wording { language: it.language, text: it.text })
+                        .collect(),
+                    is_test,
+                    nodes: nodes.map(|node| region.node_name(node)).collect(),
+                    is_here,
+                    is_news,
+                    is_read,
+                    is_own: signed.thread.key == me.key,
+                    is_waiting: is_unsaved,
+                })
             };
-            let is_recent = wall_s < u64::from(signed.issued_s) + u64::from(signed.kept_s) + LISTED_S;
-            (is_recent || matches!(state, AlertState::Current | AlertState::Unsure)).then_some(())?;
-            let signer =
-                region.plan.region.alerters.iter().find(|alerter| alerter.key == signed.thread.key.0);
-            let Warning { lifetime_s, is_test, area, wordings } = last_warning?;
-            let nodes = region.homes().filter(|&node| !area.is_region() && area.contains(node));
-            Some(Alert {
-                id: hex::encode(signed.id.0),
-                thread: signed.thread.begun_s,
-                from: signer.map(|alerter| alerter.name.clone()),
-                state,
-                issued_s: signed.issued_s,
-                expires_s: (state != AlertState::Cancelled)
-                    .then(|| signed.issued_s.saturating_add(lifetime_s)),
-                wordings: wordings
-                    .into_iter()
-                    .map(|it| Wording { language: it.language, text: it.text })
-                    .collect(),
-                is_test,
-                nodes: nodes.map(|node| region.node_name(node)).collect(),
-                is_here: self.last_gateway.into_iter().chain([me.home]).any(|node| area.contains(node)),
-                is_read,
-                is_own: signed.thread.key == me.key,
-                is_waiting: is_unsaved,
-            })
-        };
         let mut alerts = Vec::from_iter(client.alerts(self.now).filter_map(describe));
         alerts.sort_by_key(|alert| std::cmp::Reverse(alert.issued_s));
         alerts

@@ -1,5 +1,7 @@
 //! From the shapes that an alerter draws to the nodes whose residents are warned.
 
+use std::collections::BTreeSet;
+
 use harbor_alert::Area;
 use harbor_region::{NodeId, Position};
 
@@ -8,8 +10,9 @@ use crate::api::{Problem, Shape};
 
 /// People inside a shape may use a node that is a walk outside it, and a needless warning is the lesser harm.
 const MARGIN_KM: f64 = 2.0;
-/// A county's outline, as surveyors draw it, has fewer.
-const MOST_POINTS: usize = 20_000;
+/// Of one area. A rocky coast's outline, as surveyors draw it, has fewer.
+const MOST_POINTS: usize = 1_000_000;
+pub(super) const NO_GATEWAY: &str = "this area is not near any gateway of the region";
 
 /// Kilometres east and north on the plan's grid.
 type Point = [f64; 2];
@@ -21,18 +24,20 @@ struct Zone {
 }
 
 pub(super) fn resolve(region: &Region, shapes: &[Shape]) -> Result<Area, Problem> {
-    let points = |shape: &Shape| if let Shape::Polygon(corners) = shape { corners.len() } else { 1 };
-    if shapes.iter().map(points).sum::<usize>() > MOST_POINTS {
-        return Err(Problem::invalid("this area has too many points"));
-    }
-    let zones = shapes.iter().map(|shape| zone(region, shape)).collect::<Result<Vec<_>, _>>()?;
-    let nodes = Vec::from_iter(
-        region.homes().filter(|&node| zones.iter().any(|zone| zone.contains(place(region, node)))),
-    );
+    let nodes = nodes_in(region, shapes)?;
     if nodes.is_empty() && !shapes.is_empty() {
-        return Err(Problem::invalid("this area is not near any gateway of the region"));
+        return Err(Problem::invalid(NO_GATEWAY));
     }
     Ok(if nodes.len() == region.homes().count() { Area::default() } else { Area::from_iter(nodes) })
+}
+
+pub(super) fn nodes_in(region: &Region, shapes: &[Shape]) -> Result<BTreeSet<NodeId>, Problem> {
+    let points = |shape: &Shape| if let Shape::Polygon(corners) = shape { corners.len() } else { 1 };
+    if shapes.iter().map(points).sum::<usize>() > MOST_POINTS {
+        return Err(Problem::invalid(format_args!("an area may have at most {MOST_POINTS} points")));
+    }
+    let zones = shapes.iter().map(|shape| zone(region, shape)).collect::<Result<Vec<_>, _>>()?;
+    Ok(region.homes().filter(|&node| zones.iter().any(|zone| zone.contains(place(region, node)))).collect())
 }
 
 fn place(region: &Region, node: NodeId) -> Point {
@@ -71,7 +76,9 @@ impl Zone {
                 .clamp(0.0, 1.0);
             (ax + along * dx - x).hypot(ay + along * dy - y) <= self.km
         };
-        edges().filter(is_crossed).count() % 2 == 1 || edges().any(is_near)
+        let is_level =
+            |&(&[_, ay], &[_, by]): &(&Point, &Point)| ay.min(by) - y <= self.km && y - ay.max(by) <= self.km;
+        edges().filter(is_crossed).count() % 2 == 1 || edges().filter(is_level).any(is_near)
     }
 }
 

@@ -79,8 +79,6 @@ pub struct Engine {
     network: Network,
     held: held::Held,
     shows_calls: bool,
-    /// Where the app was last attached in this run.
-    last_gateway: Option<harbor_region::NodeId>,
     handover: Option<Handover>,
     reading: Now,
     /// The client's own time, which no step of the wall clock moves.
@@ -113,7 +111,6 @@ impl Engine {
             network: Network::default(),
             held: held::Held::default(),
             shows_calls: true,
-            last_gateway: None,
             handover: None,
             reading: now,
             now: now.wall,
@@ -311,7 +308,6 @@ impl Engine {
             }
         }
         if has_attached {
-            self.last_gateway = self.network.gateway();
             self.ask_for_plan();
             self.ask_outlooks();
             return self.drive();

@@ -42,7 +42,12 @@ impl Engine {
         let Some(new) = delta::apply(Base { serial: region.plan.serial, signed: &signed }, delta) else {
             return Ok(());
         };
-        self.set_region(&new)
-            .or_else(|problem| if problem.cause == Cause::Storage { Err(problem) } else { Ok(()) })
+        match self.set_region(&new) {
+            // The app has asked for the next, and the answer comes behind the alerts that this plan lets it believe.
+            Ok(()) if new != signed => self.status.gateway_plan = None,
+            Err(problem) if problem.cause == Cause::Storage => return Err(problem),
+            _ => {}
+        }
+        Ok(())
     }
 }

@@ -19,11 +19,6 @@ document.body.prepend(board);
 const told = new Set();
 let shown = "";
 
-/** @param {Alert} alert */
-function isNews({ is_read, is_here, state }) {
-  return !is_read && is_here && state !== "expired";
-}
-
 export function refreshAlerts() {
   const { alerts, me } = status();
   // Drawing again would take the focus, and close the other languages.
@@ -31,7 +26,7 @@ export function refreshAlerts() {
   if (wanted === shown) return;
   shown = wanted;
 
-  const news = alerts.filter(isNews);
+  const news = alerts.filter((it) => it.is_news);
   const putAway = (/** @type {Alert} */ { id }) => button(t("I have read this"), () => ask("mark_alert_read", { id }));
   const count = alerts.filter((it) => isInForce(it) && (it.is_here || it.is_own)).length;
   const hasList = alerts.some((it) => !news.includes(it) && (isInForce(it) || it.is_here));
@@ -46,6 +41,12 @@ export function refreshAlerts() {
   [board.hidden, board.ariaLabel] = [!board.hasChildNodes(), t("Alerts")];
   fill(list, ...alerts.map((alert) => card(alert, ...(alert.is_own && isInForce(alert) ? ownActions(alert) : []))));
   news.forEach(tell);
+}
+
+/** Another tab has the app, and only that one will hear of an update. */
+export function hideAlerts() {
+  [board.hidden, shown] = [true, ""];
+  fill(list);
 }
 
 /** @param {Alert} alert */
@@ -68,6 +69,8 @@ function tell(alert) {
   if (isInForce(alert) && !alert.is_test) trySiren();
   else chime();
   announce(`${title}. ${body}`);
-  // An update takes the place of what it updates.
-  if (!document.hasFocus()) notify(title, { body, tag: `alert ${alert.thread}`, requireInteraction: true });
+  // A revision takes the place of what it revises, which may still be showing.
+  const isRevised = alert.issued_s > alert.thread || !isInForce(alert);
+  const details = { body, tag: `alert ${alert.thread}`, requireInteraction: isInForce(alert) };
+  if (isRevised || !document.hasFocus()) notify(title, details);
 }

@@ -6,7 +6,7 @@ import { el, fill } from "../dom.js";
 import { encode, pickFiles } from "../files.js";
 import { t } from "../language.js";
 import { clock, sentence } from "../words.js";
-import { card } from "./card.js";
+import { card, placesOf } from "./card.js";
 
 /** @import {AlertDraft, CapOrder} from "../types.js" */
 
@@ -45,9 +45,9 @@ async function showCapFile(blob, onIssued) {
 }
 
 /** @param {CapOrder} order */
-function describe({ draft, cancels, cautions }) {
+function describe({ draft, further_drafts, cancels, cautions }) {
   return [
-    ...(draft ? describeDraft(draft) : []),
+    ...(draft ? [draft, ...further_drafts].flatMap(describeDraft) : []),
     ...cautions.map((caution) => el("p", { className: "problem" }, sentence(caution))),
     cancels.length > 0 && el("p", {}, t("It cancels:")),
     ...cancels.map((alert) => card(alert)),
@@ -61,9 +61,10 @@ function describeDraft({ thread, wordings, lifetime_s, is_test, area }) {
     is_test && t("This is only a test"),
     t("Until {time}", { time: clock(Date.now() + 1000 * lifetime_s) }),
   ];
+  const nodes = area.flatMap((shape) => ("near" in shape ? [shape.near.node] : []));
   const whom =
     area.length > 0
-      ? t("This warns everyone near the file’s area.")
+      ? `${t("This warns everyone near the file’s area.")} ${placesOf(nodes)}`
       : t("This warns everyone in {region}.", { region: status().region ?? "" });
   return [
     ...wordings.map(({ language, text }) => el("p", { className: "words", lang: language, dir: "auto" }, text)),

@@ -22,9 +22,29 @@ export function isInForce({ state }) {
  * @param {Alert} alert
  */
 export function wordingOf({ wordings }) {
-  const base = (/** @type {string} */ tag) => tag.toLowerCase().split("-")[0];
   const wanted = [memo("language"), ...navigator.languages, language].filter(Boolean);
-  return wanted.map((tag) => wordings.find((it) => base(it.language) === base(tag))).find(Boolean) ?? wordings[0];
+  const closest = (/** @type {string} */ tag) => {
+    const best = Math.max(1, ...wordings.map((it) => likeness(it.language, tag)));
+    return wordings.find((it) => likeness(it.language, tag) === best);
+  };
+  return wanted.map(closest).find(Boolean) ?? wordings[0];
+}
+
+/**
+ * How many of their language, script and region two tags share, in that order.
+ * @param {string[]} tags
+ */
+function likeness(...tags) {
+  const [one, other] = tags.map((tag) => {
+    try {
+      const { language, script, region } = new Intl.Locale(tag).maximize();
+      return [language, script, region];
+    } catch {
+      return [tag.toLowerCase().split("-")[0]];
+    }
+  });
+  const first = one.findIndex((part, place) => part !== other[place]);
+  return first < 0 ? one.length : first;
 }
 
 /** @param {Alert} alert */
@@ -37,13 +57,18 @@ export function titleOf({ state, from, is_test, thread, issued_s }) {
   return issued_s > thread ? t("Updated alert from {name}", { name }) : t("Alert from {name}", { name });
 }
 
+/** @param {string[]} nodes */
+export function placesOf(nodes) {
+  const places = nodes.length > MOST_NAMED ? t("{count} gateways", { count: nodes.length }) : nodes.join(", ");
+  return t("Near {places}", { places });
+}
+
 /** @param {Alert} alert */
 function details({ issued_s, expires_s, nodes, is_here, is_waiting, state }) {
-  const places = nodes.length > MOST_NAMED ? t("{count} gateways", { count: nodes.length }) : nodes.join(", ");
   return [
     clock(1000 * issued_s),
     expires_s && state !== "withdrawn" && t("Until {time}", { time: clock(1000 * expires_s) }),
-    nodes.length > 0 && t("Near {places}", { places }),
+    nodes.length > 0 && placesOf(nodes),
     !is_here && t("Not for your area"),
     state === "unsure" && t("This may have expired. Check this device’s clock."),
     is_waiting && t("No gateway has it yet"),

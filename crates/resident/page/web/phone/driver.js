@@ -1,5 +1,6 @@
 // On a phone, the app is the engine in a worker of this page.
 
+import { hideAlerts } from "../alerts/board.js";
 import { listen, post, started } from "./engine.js";
 import { install } from "./install.js";
 import { explain, showNotes } from "./notes.js";
@@ -26,6 +27,7 @@ export async function attach(listener) {
     }
     if ("stop" in news) {
       note({ stop: news.stop, detail: news.detail });
+      if (news.stop === "elsewhere") hideAlerts();
       return listener.onLost(explain(news.stop));
     }
     /** @type {import("../types.js").Output} */

@@ -1,10 +1,12 @@
-//! Alerts: checking and keeping those that come, and signing this app's own.
+//! Alerts: checking and keeping those that come, and what each means for this resident.
+
+mod issuing;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_alert::{Alert, AlertError, Ledger, Signed, Thread, Warning};
+use harbor_alert::{Ledger, Signed, Warning};
 use harbor_bundle::app::{Bulletin, BulletinId, BulletinRequest, ToNode};
 use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::Plan;
@@ -23,17 +25,25 @@ pub struct Alerts {
     ledger: Ledger<Note>,
     /// When to offer this app's own alerts to the node again.
     pub retry_at: Option<Instant>,
+    /// When a gateway last gave its Unix time in this run, and that time.
+    gateway_clock: Option<(Instant, Instant)>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Note {
-    /// On the client's own time, which ends an alert even if the wall clock is far behind.
+    /// The latest that it can have been issued, on the client's own time. That ends an alert whatever the wall clocks say.
     heard: Instant,
     is_read: bool,
     /// It is this app's own, and no node has it on disk yet.
     is_unsaved: bool,
-    /// For a cancellation, what it ended.
+    /// What a cancellation ended, or the warning for this resident that an update replaced.
     ended: Option<Box<Warning>>,
+}
+
+impl Note {
+    fn own(heard: Instant) -> Self {
+        Self { heard, is_read: true, is_unsaved: true, ended: None }
+    }
 }
 
 /// The latest alert of one thread.
@@ -43,6 +53,12 @@ pub struct KnownAlert {
     pub standing: AlertStanding,
     /// Its own, or the one that it cancels if this app had that.
     pub last_warning: Option<Warning>,
+    /// It is at least this old.
+    pub age: Duration,
+    /// Its area has the resident's home, or the node where they last attached.
+    pub is_here: bool,
+    /// The resident has yet to be told of it. An expired one counts if it replaced a warning that they had.
+    pub is_news: bool,
     pub is_read: bool,
     pub is_unsaved: bool,
 }
@@ -50,12 +66,19 @@ pub struct KnownAlert {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AlertStanding {
     Current,
-    /// It had expired when it came, by this device's clock, but the gateway's disagrees with that clock.
+    /// It has expired by this device's clock, which no gateway's bears out.
     Unsure,
     Expired,
+    /// Also for a resident whom an update has left out of its area.
     Cancelled,
     /// The plan no longer names its key.
     Withdrawn,
+}
+
+impl AlertStanding {
+    pub fn is_in_force(self) -> bool {
+        matches!(self, Self::Current | Self::Unsure)
+    }
 }
 
 fn row(id: BulletinId) -> u64 {
@@ -68,6 +91,10 @@ fn last_warning(signed: &Signed, note: &Note) -> Option<Warning> {
 
 fn seconds(count: u32) -> Duration {
     Duration::from_secs(count.into())
+}
+
+fn unix(time_s: u32) -> Instant {
+    Instant::ZERO + seconds(time_s)
 }
 
 impl Alerts {
@@ -85,6 +112,10 @@ impl Alerts {
         Ok(alerts)
     }
 
+    fn gateway_time(&self, now: Instant) -> Option<Instant> {
+        self.gateway_clock.map(|(then, time)| time + (now - then))
+    }
+
     fn keys(&self) -> impl Iterator<Item = ResidentKey> {
         self.plan.iter().flat_map(|plan| &plan.region.alerters).map(|alerter| ResidentKey(alerter.key))
     }
@@ -93,8 +124,7 @@ impl Alerts {
 impl<S: Storage> Client<S> {
     /// Give it the plan after each start, and each new one. No alert is believed without it.
     pub fn set_alerters(&mut self, now: Instant, plan: Arc<Plan>) {
-        let was_current =
-            Vec::from_iter(self.alerts(now).filter(|alert| alert.standing == AlertStanding::Current));
+        let was_current = Vec::from_iter(self.alerts(now).filter(|alert| alert.standing.is_in_force()));
         let old = self.alerts.plan.replace(Arc::clone(&plan));
         if old.is_none_or(|old| old.region.alerters != plan.region.alerters) {
             self.tell_node(ToNode::Bulletin(BulletinRequest::Alerts));
@@ -112,61 +142,16 @@ impl<S: Storage> Client<S> {
     }
 
     pub fn alerts(&self, now: Instant) -> impl Iterator<Item = KnownAlert> {
-        self.alerts.ledger.iter().map(move |(signed, note)| KnownAlert {
-            signed: signed.clone(),
-            standing: self.standing(now, signed, note),
-            last_warning: last_warning(signed, note),
-            is_read: note.is_read,
-            is_unsaved: note.is_unsaved,
-        })
+        self.alerts.ledger.iter().map(move |(signed, note)| self.describe_alert(now, signed, note))
     }
 
     pub fn mark_alert_read(&mut self, id: BulletinId) {
         self.edit_alert(id, |note| note.is_read = true);
     }
 
-    /// Begins a thread, or revises the one that was begun at that time. With no warning, it cancels that thread.
-    pub fn issue_alert(
-        &mut self,
-        now: Instant,
-        begun_s: Option<u32>,
-        warning: Option<Warning>,
-    ) -> Result<Signed, Error> {
-        if !self.is_alerter() {
-            return Err(Error::NotAlerter);
-        }
-        let (key, wall_s) = (self.card().key, (self.wall(now) - Instant::ZERO).as_secs() as u32);
-        let own = self.alerts.ledger.iter().filter(|(signed, _)| signed.thread.key == key);
-        let issued_s = own.map(|(signed, _)| signed.issued_s.saturating_add(1)).fold(wall_s, u32::max);
-        let thread = Thread { key, begun_s: begun_s.unwrap_or(issued_s) };
-        let earlier = self.alerts.ledger.get(thread).map(|(signed, _)| signed);
-        if earlier.is_none() && (begun_s.is_some() || warning.is_none()) {
-            return Err(Error::UnknownAlert);
-        }
-        let left_s = |signed: &Signed| signed.issued_s.saturating_add(signed.kept_s).saturating_sub(issued_s);
-        // A cancellation may go, as the alert that it ended could no longer get back into any ledger.
-        let displaces =
-            |(rival, note): &(Signed, Note)| self.standing(now, rival, note) == AlertStanding::Current;
-        if earlier.is_none() && self.alerts.ledger.rival(thread).is_some_and(displaces) {
-            return Err(Error::TooManyAlerts);
-        }
-        let kept_s = earlier.map_or(0, left_s).max(warning.as_ref().map_or(0, |warning| warning.lifetime_s));
-        let alert = Alert { signer: [0; 2], issued_s, revises_s: issued_s - thread.begun_s, kept_s, warning };
-        let signed = Signed::new(&self.identity.signing, alert)?;
-        if !self.alerts.ledger.admits(&signed) {
-            return Err(AlertError::Malformed.into());
-        }
-        self.keep_alert(signed.clone(), Note { heard: now, is_read: true, is_unsaved: true, ended: None });
-        self.tell_node(ToNode::Bulletin(BulletinRequest::Issue {
-            alert: signed.bytes().clone(),
-            age: Duration::ZERO,
-        }));
-        Ok(signed)
-    }
-
     pub(super) fn handle_bulletin(&mut self, now: Instant, bulletin: Bulletin) {
         match bulletin {
-            Bulletin::Alert(bytes) => self.hear_alert(now, bytes),
+            Bulletin::Alert { signed, age } => self.hear_alert(now, signed, age),
             Bulletin::Saved(id) => self.edit_alert(id, |note| note.is_unsaved = false),
             Bulletin::Declined { retry_after, .. } => {
                 self.alerts.retry_at = Some(now + retry_after.unwrap_or(DECLINED_PAUSE))
@@ -176,40 +161,30 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    /// The node may have lost its disk, or be on an island that has never had them.
-    pub(super) fn offer_alerts(&mut self, now: Instant) {
-        self.alerts.retry_at = None;
-        let offer = |(signed, note): &(Signed, Note)| {
-            let age = (now - note.heard).max(
-                self.true_time(now)
-                    .map_or(Duration::ZERO, |wall| wall - (Instant::ZERO + seconds(signed.issued_s))),
-            );
-            let is_due = signed.thread.key == self.card().key
-                && self.is_alerter()
-                && (age < seconds(signed.kept_s) || note.is_unsaved);
-            is_due.then(|| BulletinRequest::Issue { alert: signed.bytes().clone(), age })
-        };
-        for request in Vec::from_iter(self.alerts.ledger.iter().filter_map(offer)) {
-            self.tell_node(ToNode::Bulletin(request));
-        }
-    }
-
-    fn hear_alert(&mut self, now: Instant, bytes: Bytes) {
+    fn hear_alert(&mut self, now: Instant, bytes: Bytes, age: Duration) {
         if self.alerts.ledger.iter().any(|(signed, _)| *signed.bytes() == bytes) {
             return;
         }
         let opened = Signed::open(bytes, self.alerts.keys()).ok();
         let Some(signed) = opened.filter(|signed| self.alerts.ledger.admits(signed)) else { return };
-        let note = Note { heard: now, ..Note::default() };
+        let note =
+            Note { heard: Instant::ZERO + (now - Instant::ZERO).saturating_sub(age), ..Note::default() };
         if self.standing(now, &signed, &note) == AlertStanding::Current {
             self.events.push(Event::Alert(signed.clone()));
         }
-        self.keep_alert(signed, note);
+        self.keep_alert(now, signed, note);
     }
 
-    fn keep_alert(&mut self, signed: Signed, mut note: Note) {
-        let earlier = self.alerts.ledger.get(signed.thread).filter(|_| signed.alert().warning.is_none());
-        note.ended = earlier.and_then(|(earlier, note)| last_warning(earlier, note)).map(Box::new);
+    fn keep_alert(&mut self, now: Instant, signed: Signed, mut note: Note) {
+        if let Some((earlier, earlier_note)) = self.alerts.ledger.get(signed.thread) {
+            let had = self.describe_alert(now, earlier, earlier_note);
+            let was_told = had.is_here && had.standing != AlertStanding::Expired;
+            note.ended =
+                had.last_warning.filter(|_| was_told || signed.alert().warning.is_none()).map(Box::new);
+            // Whoever has read that it is over for them needs no word of what is then said to others.
+            let is_over = self.describe_alert(now, &signed, &note).standing == AlertStanding::Cancelled;
+            note.is_read |= is_over && had.standing == AlertStanding::Cancelled && had.is_read;
+        }
         self.records.put(Table::Alert, row(signed.id), &(signed.thread.key, signed.bytes(), &note));
         if let Some((displaced, _)) = self.alerts.ledger.insert(signed, note) {
             self.records.remove(Table::Alert, row(displaced.id));
@@ -223,17 +198,42 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    fn describe_alert(&self, now: Instant, signed: &Signed, note: &Note) -> KnownAlert {
+        let (me, at) = (self.card(), self.away_at());
+        let is_for_me = |it: &Warning| at.into_iter().chain([me.home]).any(|node| it.area.contains(node));
+        let (mut standing, mut last_warning) = (self.standing(now, signed, note), last_warning(signed, note));
+        if let Some(ended) = note.ended.as_deref().filter(|ended| is_for_me(ended))
+            && !last_warning.as_ref().is_some_and(is_for_me)
+            && standing != AlertStanding::Withdrawn
+            && signed.thread.key != me.key
+        {
+            (standing, last_warning) = (AlertStanding::Cancelled, Some(ended.clone()));
+        }
+        let is_here = last_warning.as_ref().is_some_and(is_for_me);
+        KnownAlert {
+            signed: signed.clone(),
+            standing,
+            last_warning,
+            age: now - note.heard,
+            is_here,
+            is_news: is_here && !note.is_read && (standing != AlertStanding::Expired || note.ended.is_some()),
+            is_read: note.is_read,
+            is_unsaved: note.is_unsaved,
+        }
+    }
+
+    /// This device's clock alone ends no alert.
     fn standing(&self, now: Instant, signed: &Signed, note: &Note) -> AlertStanding {
         let Some(Warning { lifetime_s, .. }) = signed.alert().warning else {
             return AlertStanding::Cancelled;
         };
-        let expires = Instant::ZERO + seconds(signed.issued_s) + seconds(lifetime_s);
-        match self.wall_unless_doubted(now) {
+        let expires = unix(signed.issued_s) + seconds(lifetime_s);
+        match self.alerts.gateway_time(now).or(self.true_time(now)) {
             _ if !self.alerts.keys().any(|key| key == signed.thread.key) => AlertStanding::Withdrawn,
             _ if now >= note.heard + seconds(lifetime_s) => AlertStanding::Expired,
             _ if self.wall(now) < expires => AlertStanding::Current,
-            None if self.wall(now) >= expires + (now - note.heard) => AlertStanding::Unsure,
-            _ => AlertStanding::Expired,
+            Some(time) if time >= expires => AlertStanding::Expired,
+            _ => AlertStanding::Unsure,
         }
     }
 }

@@ -1,0 +1,41 @@
+"""While the alerter's app is closed, the operator adds a shelter's gateway 1 km from the hall, and every node has that plan.
+The alerter runs `alert send --near hall --km 3`, which exits with 0. People at the shelter are told "Not for your area", with no siren.
+Right: they are warned, or the command fails. (CONTROL: the alerter's app had that plan.)"""
+
+import os
+import time
+
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+
+
+def sign():
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+
+
+region(gateway("hall", 0), gateway("hill", 1, x_km=20), link("hall", "hill"))
+harbor("region", "alerter", "cove.toml", "County", resident("county", "hall")), sign()
+app("county", "--region", "cove/region.plan", "card")
+open("cove.toml", "a").write("\n" + gateway("shelter", 2, x_km=1) + link("hall", "shelter"))
+harbor("region", "keys", "cove.toml", "cove"), sign()
+if os.environ.get("CONTROL"):
+    app("county", "--region", "cove/region.plan", "card")
+resident("ana", "shelter")
+node("hall"), node("hill"), node("shelter")
+assert until(lambda: all(map(node_status, range(3))), 30)
+page("ana", 0)
+done = app(
+    "county", "alert", "send", "Gas leak at the hall, leave now", "--near", "hall", "--km", 3, must=False
+)
+
+
+def seen():
+    return [(alert["nodes"], alert["is_here"]) for alert in lines("ana", "alert", "list")]
+
+
+warned = done.returncode == 0 and until(lambda: any(is_here for _, is_here in seen()), 40)
+finish(
+    warned or done.returncode != 0,
+    "Ana, 1 km from the hall, is warned",
+    f"the command exits {done.returncode}, and her (area, is_here) are {seen()}",
+)

@@ -1,0 +1,122 @@
+//! Signing this app's own alerts, and offering them to its node.
+
+use std::time::Duration;
+
+use harbor_alert::{Alert, LONGEST_LIFETIME, MOST_CURRENT, Signed, Thread, Warning};
+use harbor_bundle::Instant;
+use harbor_bundle::app::{BulletinRequest, GatewayClock, ToNode};
+
+use super::{Note, last_warning, seconds, unix};
+use crate::client::Client;
+use crate::clock::TOLERANCE;
+use crate::{Error, Storage};
+
+impl<S: Storage> Client<S> {
+    /// Begins a thread, or revises the one that was begun at that time. With no warning, it cancels that thread.
+    pub fn issue_alert(
+        &mut self,
+        now: Instant,
+        begun_s: Option<u32>,
+        warning: Option<Warning>,
+    ) -> Result<Signed, Error> {
+        if !self.is_alerter() {
+            return Err(Error::NotAlerter);
+        }
+        let key = self.card().key;
+        let earlier = begun_s.and_then(|begun_s| self.alerts.ledger.get(Thread { key, begun_s }));
+        if earlier.is_none() && (begun_s.is_some() || warning.is_none()) {
+            return Err(Error::UnknownAlert);
+        }
+        if let Some(warning) = &warning {
+            let before = earlier.and_then(|(signed, note)| last_warning(signed, note));
+            if let Some(before) = before.filter(|before| before.is_test != warning.is_test) {
+                return Err(if before.is_test { Error::AlertIsDrill } else { Error::AlertIsReal });
+            }
+            let others = self.own_alerts_in_force(now).filter(|thread| Some(thread.begun_s) != begun_s);
+            if others.count() >= MOST_CURRENT {
+                return Err(Error::TooManyAlerts);
+            }
+        }
+        let date = self.wall(now) + self.lag_behind_gateway(now);
+        let signed = self.sign_alert(date, begun_s, warning)?;
+        self.keep_alert(now, signed.clone(), Note::own(now));
+        let alert = signed.bytes().clone();
+        self.tell_node(ToNode::Bulletin(BulletinRequest::Issue { alert, age: Duration::ZERO }));
+        Ok(signed)
+    }
+
+    pub fn own_alerts_in_force(&self, now: Instant) -> impl Iterator<Item = Thread> {
+        let own = self.alerts(now).filter(|alert| alert.signed.thread.key == self.card().key);
+        own.filter(|alert| alert.standing.is_in_force()).map(|alert| alert.signed.thread)
+    }
+
+    /// Readers take an alert that is dated too early for expired, while one that is dated too late ends by its age.
+    fn lag_behind_gateway(&self, now: Instant) -> Duration {
+        let lag = self.alerts.gateway_time(now).map(|time| time - self.wall(now));
+        lag.filter(|&lag| lag > TOLERANCE).unwrap_or_default()
+    }
+
+    /// Only a thread's own alerts are ranked by their dates, so one that a fast clock dated moves no other.
+    fn sign_alert(
+        &self,
+        date: Instant,
+        begun_s: Option<u32>,
+        warning: Option<Warning>,
+    ) -> Result<Signed, Error> {
+        let (key, ledger) = (self.card().key, &self.alerts.ledger);
+        let earlier = begun_s.and_then(|begun_s| ledger.get(Thread { key, begun_s }));
+        let date_s = (date - Instant::ZERO).as_secs() as u32;
+        let mut issued_s =
+            earlier.map_or(date_s, |(earlier, _)| date_s.max(earlier.issued_s.saturating_add(1)));
+        let own = ledger.iter().map(|(signed, _)| signed).filter(|signed| signed.thread.key == key);
+        while issued_s < u32::MAX
+            && own.clone().any(|it| [it.issued_s, it.thread.begun_s].contains(&issued_s))
+        {
+            issued_s += 1;
+        }
+        // This app may have forgotten a version that lasts longer, and its clock can't prove that any has ended.
+        let kept_s = match (&warning, begun_s) {
+            (Some(warning), None) => warning.lifetime_s,
+            _ => LONGEST_LIFETIME.as_secs() as u32,
+        };
+        let revises_s = begun_s.map_or(0, |begun_s| issued_s - begun_s);
+        let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s, warning };
+        let signed = Signed::new(&self.identity.signing, alert)?;
+        if ledger.admits(&signed) { Ok(signed) } else { Err(Error::TooManyThreads) }
+    }
+
+    /// A link has opened, and `missed` is the time for which that shows the app to have been closed.
+    pub(in crate::client) fn date_alerts(&mut self, now: Instant, gateway: GatewayClock, missed: Duration) {
+        self.alerts.gateway_clock = Some((now, gateway.unix));
+        let lag = self.lag_behind_gateway(now);
+        let unsaved = self.alerts.ledger.iter().filter(|(_, note)| note.is_unsaved);
+        for (signed, Note { heard, .. }) in Vec::from_iter(unsaved.cloned()) {
+            // It may have been issued after that time.
+            let (heard, issued) = (heard + missed, unix(signed.issued_s));
+            self.edit_alert(signed.id, |note| note.heard = heard);
+            if !lag.is_zero()
+                && issued <= self.wall(now) + TOLERANCE
+                && let Ok(again) =
+                    self.sign_alert(issued + lag, Some(signed.thread.begun_s), signed.alert().warning)
+            {
+                self.keep_alert(now, again, Note::own(heard));
+            }
+        }
+    }
+
+    /// The node may have lost its disk, or be on an island that has never had them.
+    pub(in crate::client) fn offer_alerts(&mut self, now: Instant) {
+        self.alerts.retry_at = None;
+        let offer = |(signed, note): &(Signed, Note)| {
+            let by_date = self.true_time(now).map_or(Duration::ZERO, |time| time - unix(signed.issued_s));
+            let age = (now - note.heard).max(by_date);
+            let is_due = signed.thread.key == self.card().key
+                && self.is_alerter()
+                && (age < seconds(signed.kept_s) || note.is_unsaved);
+            is_due.then(|| BulletinRequest::Issue { alert: signed.bytes().clone(), age })
+        };
+        for request in Vec::from_iter(self.alerts.ledger.iter().filter_map(offer)) {
+            self.tell_node(ToNode::Bulletin(request));
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Whoever was shown an alert hears of its update or its end, whatever the clocks say.
+
+use std::time::Duration;
+
+use harbor_alert::{Area, LONGEST_LIFETIME, Signed, Warning};
+use harbor_bundle::Instant;
+use harbor_bundle::app::{Bulletin, BulletinRequest, Challenge, GatewayClock, ToApp, ToNode};
+use harbor_client::AlertStanding::{Cancelled, Current, Expired, Unsure};
+use harbor_client::{AlertStanding, Client, Error, Identity, MemoryStorage, Now};
+use harbor_region::{Alerter, NodeId, Plan, Region};
+
+use crate::alerts::{DESK, HOUR, START, app, hand, standings, warning};
+
+const DAY: Duration = Duration::from_secs(86_400);
+
+fn near(nodes: &[u16], text: &str) -> Option<Warning> {
+    Some(Warning { area: Area::from_iter(nodes.iter().copied().map(NodeId)), ..warning(text)? })
+}
+
+fn news(client: &Client, now: Instant) -> Vec<(AlertStanding, String)> {
+    let told = client.alerts(now).filter(|alert| alert.is_news);
+    told.filter_map(|alert| Some((alert.standing, alert.last_warning?.wordings[0].text.clone()))).collect()
+}
+
+/// An app on a device whose wall clock reads this, and which has not attached.
+fn device(secret: u8, storage: MemoryStorage, wall: Instant) -> (Client, Instant) {
+    let (identity, reading) =
+        (|secret| Identity::new([secret; 32], NodeId(0)), Now { wall, steady: Instant::ZERO });
+    let mut client =
+        Client::open_on_device(identity(secret), storage, [secret; 32], reading).expect("it opens");
+    let alerters = vec![Alerter { name: "desk".into(), key: identity(DESK).card().key.0 }];
+    let now = client.read_clocks(reading);
+    client.set_alerters(now, Plan::unkeyed(Region { alerters, ..Region::default() }).into());
+    (client, now)
+}
+
+/// Returns the app's time, and the alerts that it offers with their ages.
+fn attach(client: &mut Client, now: Instant, node: u16, unix: Instant) -> (Instant, Vec<(Signed, Duration)>) {
+    let uptime = Instant::ZERO + (unix - START);
+    let now = client.handle_gateway_clock(now, GatewayClock { unix, uptime, run: Default::default() });
+    client.handle_link_opened();
+    for packet in [ToApp::Challenge(Challenge { node: NodeId(node), nonce: [0; 16] }), ToApp::Attached] {
+        client.handle_packet(now, packet).expect("it attaches");
+    }
+    client.drive(now).expect("a sound store");
+    let key = client.card().key;
+    let offer = |packet| match packet {
+        ToNode::Bulletin(BulletinRequest::Issue { alert, age }) => {
+            Some((Signed::open(alert, [key]).ok()?, age))
+        }
+        _ => None,
+    };
+    (now, std::iter::from_fn(|| client.poll_packet()).filter_map(offer).collect())
+}
+
+#[test]
+fn a_fast_clock_dates_no_later_alert_and_shortens_no_cancellation() {
+    let mut desk = app(DESK, Default::default(), &[DESK]);
+    let first = desk.issue_alert(START, None, warning("Leave")).unwrap();
+    desk.issue_alert(START + DAY, None, warning("Shelter")).unwrap();
+    let cancellation = desk.issue_alert(START, Some(first.issued_s), None).unwrap();
+    assert_eq!(
+        (cancellation.issued_s, cancellation.kept_s.into()),
+        (first.issued_s + 1, LONGEST_LIFETIME.as_secs())
+    );
+}
+
+#[test]
+fn only_alerts_in_force_count_against_the_limit() {
+    let mut desk = app(DESK, Default::default(), &[DESK]);
+    desk.issue_alert(START, None, warning("Boil your water")).unwrap();
+    for _ in 0..40 {
+        let road = desk.issue_alert(START, None, warning("A road is closed")).unwrap();
+        desk.issue_alert(START, Some(road.issued_s), None).unwrap();
+    }
+    assert_eq!(standings(&desk, START).iter().filter(|&&it| it == Current).count(), 1);
+}
+
+#[test]
+fn a_drill_and_a_real_alert_never_take_each_others_place() {
+    let mut desk = app(DESK, Default::default(), &[DESK]);
+    let drill = || Some(Warning { is_test: true, ..warning("Practise")? });
+    let [real, test] =
+        [warning("Leave"), drill()].map(|it| desk.issue_alert(START, None, it).unwrap().issued_s);
+    assert!(matches!(desk.issue_alert(START, Some(real), drill()), Err(Error::AlertIsReal)));
+    assert!(matches!(desk.issue_alert(START, Some(test), warning("Run")), Err(Error::AlertIsDrill)));
+}
+
+#[test]
+fn one_who_is_dropped_from_the_area_is_told_once_that_it_is_over() {
+    let (mut desk, mut ana) = (app(DESK, Default::default(), &[DESK]), app(2, Default::default(), &[DESK]));
+    let first = desk.issue_alert(START, None, near(&[0, 1], "Leave both towns")).unwrap();
+    let revisions = [near(&[1], "Leave the other town"), near(&[1], "Keep away"), None];
+    let [update, further, end] =
+        revisions.map(|it| desk.issue_alert(START, Some(first.issued_s), it).unwrap());
+    hand(&mut ana, START, &[&first]);
+    ana.mark_alert_read(first.id);
+    hand(&mut ana, START, &[&update, &further]);
+    assert_eq!(news(&ana, START), [(Cancelled, "Leave both towns".into())]);
+    ana.mark_alert_read(further.id);
+    hand(&mut ana, START, &[&end]);
+    assert_eq!(news(&ana, START), []);
+}
+
+#[test]
+fn an_update_that_expired_on_its_way_is_told_to_one_who_had_the_alert() {
+    let (mut desk, mut ana) = (app(DESK, Default::default(), &[DESK]), app(2, Default::default(), &[DESK]));
+    let first = desk.issue_alert(START, None, warning("Leave")).unwrap();
+    let brief = warning("All clear").map(|it| Warning { lifetime_s: 60, ..it });
+    let update = desk.issue_alert(START, Some(first.issued_s), brief).unwrap();
+    hand(&mut ana, START, &[&first]);
+    hand(&mut ana, START + HOUR / 2, &[&update]);
+    assert_eq!(news(&ana, START + HOUR / 2), [(Expired, "All clear".into())]);
+}
+
+#[test]
+fn a_visitors_alert_is_still_theirs_after_a_restart_with_no_gateway() {
+    let local = app(DESK, Default::default(), &[DESK]).issue_alert(START, None, near(&[5], "Leave")).unwrap();
+    let (mut ana, now) = device(2, Default::default(), START);
+    let (now, _) = attach(&mut ana, now, 5, START);
+    hand(&mut ana, now, &[&local]);
+    let (ana, now) = device(2, ana.into_parts().1, START);
+    assert_eq!(news(&ana, now), [(Current, "Leave".into())]);
+}
+
+#[test]
+fn a_readers_fast_clock_ends_no_alert_but_its_age_does() {
+    let alert = app(DESK, Default::default(), &[DESK]).issue_alert(START, None, warning("Leave")).unwrap();
+    for (age, later) in [(Duration::ZERO, Unsure), (HOUR * 3 / 4, Expired)] {
+        let (mut ana, now) = device(2, Default::default(), START + HOUR * 9 / 10);
+        let (now, _) = attach(&mut ana, now, 0, START);
+        ana.handle_packet(now, ToApp::Bulletin(Bulletin::Alert { signed: alert.bytes().clone(), age }))
+            .unwrap();
+        assert_eq!([now, now + HOUR / 2].map(|now| standings(&ana, now)), [[Current], [later]]);
+    }
+}
+
+#[test]
+fn an_issuers_slow_clock_is_made_good_by_the_gateways() {
+    let (mut desk, now) = device(DESK, Default::default(), START);
+    desk.issue_alert(now, None, warning("Before it attached")).unwrap();
+    let (now, offers) = attach(&mut desk, now, 0, START + DAY);
+    let later = desk.issue_alert(now, None, warning("Afterwards")).unwrap();
+    assert_eq!(hand(&mut app(2, Default::default(), &[DESK]), START + DAY, &[&offers[0].0, &later]), 2);
+}
+
+#[test]
+fn the_time_for_which_an_app_was_closed_ages_no_alert_that_it_issues_afterwards() {
+    let (mut desk, now) = device(DESK, Default::default(), START);
+    attach(&mut desk, now, 0, START);
+    let (mut desk, now) = device(DESK, desk.into_parts().1, START + DAY);
+    desk.issue_alert(now, None, warning("Leave")).unwrap();
+    let (now, offers) = attach(&mut desk, now, 0, START + DAY);
+    assert_eq!((offers[0].1, standings(&desk, now)), (Duration::ZERO, vec![Current]));
+}

@@ -1,0 +1,146 @@
+//! The CAP messages that this app has read, and what each leaves of the others, in whatever order they came.
+//!
+//! Messages that references join are one *incident*. An office may split one by sending an update for each part of its
+//! area, so a message replaces all that it refers to, but a sibling only where both speak of the same place.
+
+use std::collections::BTreeSet;
+
+use harbor_cap::Name;
+use harbor_region::NodeId;
+use serde::{Deserialize, Serialize};
+
+pub type Nodes = BTreeSet<NodeId>;
+pub type Digest = [u8; 8];
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Record {
+    pub name: Name,
+    pub references: Vec<Name>,
+    pub is_test: bool,
+    pub is_cancellation: bool,
+    /// `None` unless it draws its whole area.
+    pub nodes: Option<Nodes>,
+    /// Of its areas' names, of their shapes, and of its texts, if it has any.
+    pub places: Option<Digest>,
+    pub shapes: Option<Digest>,
+    pub texts: Option<Digest>,
+    /// The threads that carry its warnings, each with the date of the alert that was issued for it.
+    pub threads: Vec<(u32, u32)>,
+    /// One of the threads that it acted on, in the same form.
+    pub outcome: Option<(u32, u32)>,
+    /// When this app read it, in Unix time.
+    pub read_s: i64,
+}
+
+/// One incident's messages.
+pub struct Incident<'a>(Vec<&'a Record>);
+
+impl Record {
+    fn ids(&self) -> impl Iterator<Item = &String> {
+        [&self.name].into_iter().chain(&self.references).map(|name| &name.id)
+    }
+}
+
+impl<'a> Incident<'a> {
+    /// A drill and a real alert are never of one incident.
+    pub fn of(message: &'a Record, known: &'a [Record]) -> Self {
+        let (mut members, mut ids) = (vec![message], BTreeSet::from_iter(message.ids()));
+        let mut others = Vec::from_iter(known.iter().filter(|other| other.is_test == message.is_test));
+        while let Some(place) = others.iter().position(|other| other.ids().any(|id| ids.contains(id))) {
+            ids.extend(others[place].ids());
+            members.push(others.swap_remove(place));
+        }
+        Self(members)
+    }
+
+    /// Each thread, with the message that it carries now.
+    pub fn threads(&self) -> impl Iterator<Item = (u32, &'a Record)> {
+        let all = || self.0.iter().flat_map(|&record| record.threads.iter().map(move |&it| (it, record)));
+        let is_taken_over = move |(thread, issued_s)| all().any(|(it, _)| it.0 == thread && it.1 > issued_s);
+        all().filter(move |&(it, _)| !is_taken_over(it)).map(|((thread, _), record)| (thread, record))
+    }
+
+    /// Those of these nodes at which no other message has replaced this one.
+    pub fn remains(&self, message: &Record, mut nodes: Nodes) -> Nodes {
+        for later in self.0.iter().filter(|other| other.name != message.name) {
+            let is_sibling = later.name.sent_s > message.name.sent_s;
+            let is_same = |theirs: Option<Digest>, ours| theirs.is_none() || theirs == ours;
+            let speaks_of_it = is_same(later.places, message.places)
+                || later.shapes.is_some() && later.shapes == message.shapes;
+            let drawn = later.nodes.as_ref();
+            if self.refers(later, message) {
+                // A cancellation that draws a part of the area lifts the warning only there.
+                let part =
+                    drawn.filter(|part| later.is_cancellation && !part.is_disjoint(reach(message, &nodes)));
+                nodes.retain(|node| part.is_some_and(|part| !part.contains(node)));
+            } else if let Some(area) = drawn.filter(|_| is_sibling && (speaks_of_it || later.is_cancellation))
+            {
+                // Two shores may share the gateways between them.
+                let own = reach(message, &nodes);
+                if area.is_subset(own) || area.is_superset(own) {
+                    nodes.retain(|node| !area.contains(node));
+                }
+            } else if is_sibling && speaks_of_it {
+                nodes.clear();
+            }
+        }
+        nodes
+    }
+
+    /// Some tools give a reference the wrong time, so that counts only where it tells messages apart.
+    fn refers(&self, later: &Record, earlier: &Record) -> bool {
+        let is_exact =
+            |reference: &Name| self.0.iter().any(|it| it.name == *reference && it.name != later.name);
+        later.references.iter().filter(|reference| reference.id == earlier.name.id).any(|reference| {
+            *reference == earlier.name || !is_exact(reference) && earlier.name.sent_s <= later.name.sent_s
+        })
+    }
+}
+
+fn reach<'a>(message: &'a Record, otherwise: &'a Nodes) -> &'a Nodes {
+    message.nodes.as_ref().unwrap_or(otherwise)
+}
+
+pub fn digest(items: impl IntoIterator<Item = String>) -> Option<Digest> {
+    let items = Some(BTreeSet::from_iter(items)).filter(|items| !items.is_empty())?;
+    blake3::hash(Vec::from_iter(items).join("\0").as_bytes()).as_bytes().first_chunk().copied()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn nodes(numbers: &[u16]) -> Nodes {
+        numbers.iter().copied().map(NodeId).collect()
+    }
+
+    /// Message `n` is sent at `n`.
+    fn message(number: i64, references: &[i64], area: &[u16]) -> Record {
+        let name = |number| Name { id: format!("office,{number}"), sent_s: Some(number) };
+        let references = references.iter().copied().map(name).collect();
+        Record { name: name(number), references, nodes: Some(nodes(area)), ..Record::default() }
+    }
+
+    fn remains(message: &Record, others: &[Record]) -> Nodes {
+        Incident::of(message, others).remains(message, message.nodes.clone().unwrap_or_default())
+    }
+
+    #[test]
+    fn a_drill_ends_no_real_alert() {
+        let cancel = Record { is_cancellation: true, ..message(2, &[1], &[0]) };
+        assert_eq!(remains(&message(1, &[], &[0]), std::slice::from_ref(&cancel)), nodes(&[]));
+        assert_eq!(remains(&message(1, &[], &[0]), &[Record { is_test: true, ..cancel }]), nodes(&[0]));
+    }
+
+    #[test]
+    fn two_shores_that_share_a_gateway_keep_their_own_updates() {
+        assert_eq!(remains(&message(2, &[1], &[0, 1]), &[message(3, &[1], &[1, 2])]), nodes(&[0, 1]));
+        assert_eq!(remains(&message(2, &[1], &[0, 1]), &[message(3, &[1], &[0, 1])]), nodes(&[]));
+    }
+
+    #[test]
+    fn a_cancellation_for_a_part_leaves_the_rest() {
+        let cancel = Record { is_cancellation: true, ..message(2, &[1], &[1, 2]) };
+        assert_eq!(remains(&message(1, &[], &[0, 1]), &[cancel]), nodes(&[0]));
+    }
+}

@@ -1,0 +1,88 @@
+//! From a CAP message's `<info>` blocks to one alert for each part of the region that has its own words.
+
+use std::collections::BTreeMap;
+
+use harbor_cap::{Info, Message};
+
+use super::history::Nodes;
+use crate::api::{Problem, Shape, Wording};
+use crate::engine::{Region, area};
+
+/// For a block that has no `expires`.
+const DEFAULT_LIFETIME_S: i64 = 86_400;
+/// The clocks of the tool that wrote a file and of this device may differ by this much.
+const CLOCK_SLACK_S: i64 = 300;
+
+pub struct Part {
+    pub nodes: Nodes,
+    pub wordings: Vec<Wording>,
+    pub lifetime_s: u32,
+}
+
+/// The nodes of each block, if it draws its area.
+pub fn locate(region: &Region, infos: &[Info], everywhere: bool) -> Result<Vec<Option<Nodes>>, Problem> {
+    let mut areas: Vec<Option<Nodes>> = Vec::new();
+    for info in infos {
+        let shape = |shape| match shape {
+            harbor_cap::Shape::Circle { centre, km } => Shape::Circle { centre, km },
+            harbor_cap::Shape::Polygon(corners) => Shape::Polygon(corners),
+        };
+        // Each language repeats the outline.
+        let twin = infos.iter().zip(&areas).find(|(other, _)| other.shapes == info.shapes);
+        areas.push(match twin {
+            _ if everywhere => Some(region.homes().collect()),
+            Some((_, nodes)) => nodes.clone(),
+            None if info.shapes.is_empty() => None,
+            None => Some(area::nodes_in(region, &Vec::from_iter(info.shapes.iter().cloned().map(shape)))?),
+        });
+    }
+    Ok(areas)
+}
+
+pub fn ensure_effective(now_s: i64, infos: &[Info]) -> Result<(), Problem> {
+    let early_s = infos.iter().map(|info| info.effective_s.map_or(0, |at_s| at_s - now_s)).min();
+    match early_s.filter(|&early_s| early_s > CLOCK_SLACK_S).map(|early_s| early_s / 60) {
+        Some(minutes) => {
+            Err(Problem::invalid(format_args!("it takes effect only in {minutes} minutes; issue it then")))
+        }
+        None => Ok(()),
+    }
+}
+
+/// A block with no `expires` can be issued only for as long after it was sent as any alert can last.
+pub fn end_if_stale(now_s: i64, message: &mut Message) {
+    let end_s =
+        message.name.sent_s.map(|sent_s| sent_s + harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed());
+    for info in &mut message.infos {
+        info.expires_s = info.expires_s.or(end_s.filter(|&end_s| end_s < now_s));
+    }
+}
+
+pub fn left_s(now_s: i64, info: &Info) -> i64 {
+    info.expires_s.map_or(DEFAULT_LIFETIME_S, |expires_s| expires_s - now_s)
+}
+
+/// What the blocks that have not expired say to these nodes.
+pub fn divide(now_s: i64, infos: &[Info], areas: &[Option<Nodes>], nodes: Nodes) -> Vec<Part> {
+    let mut audiences = BTreeMap::<Vec<usize>, Nodes>::new();
+    for node in nodes {
+        let applies = |&place: &usize| {
+            left_s(now_s, &infos[place]) > 0 && areas[place].as_ref().is_none_or(|area| area.contains(&node))
+        };
+        audiences.entry((0..infos.len()).filter(applies).collect()).or_default().insert(node);
+    }
+    let mut parts: Vec<Part> = Vec::new();
+    for (places, nodes) in audiences {
+        let blocks = places.iter().map(|&place| &infos[place]);
+        let Some(longest) = blocks.clone().max_by_key(|info| info.expires_s) else { continue };
+        let lifetime_s =
+            left_s(now_s, longest).min(harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed()) as u32;
+        let texts = harbor_cap::texts(blocks).into_iter();
+        let wordings = Vec::from_iter(texts.map(|(language, text)| Wording { language, text }));
+        match parts.iter_mut().find(|part| (&part.wordings, part.lifetime_s) == (&wordings, lifetime_s)) {
+            Some(part) => part.nodes.extend(nodes),
+            None => parts.push(Part { nodes, wordings, lifetime_s }),
+        }
+    }
+    parts
+}
