@@ -8,6 +8,6 @@ Found by the tester `ledger`, a model.
 
 **Fix.** A node remembers such notes for a minute, and sends them by radio if their target turns out to be out of reach (`whereabouts/announcing.rs`).
 
-**Test.** `crates/lab/faults/tests/system/silent_cut.rs`, where the emergency took 1,705 s without the fix.
+**Test.** `crates/lab/faults/tests/system/silent_cut.rs`, where the emergency waits for the refresh without the fix.
 
 **Cost.** At a cut, the last minute's moves go on the air, at about 11 B each.

@@ -6,7 +6,7 @@
 
 use crate::{NodeId, NodeKind, Plan};
 
-/// A bundle's heir index has four bits.
+/// So many are worked out ahead, and kept.
 const MOST_HEIRS: usize = 16;
 /// Enough for a dead gateway or two. More would only delay leaving a flooded district.
 const FROM_OWN_ISLAND: usize = 2;
@@ -15,20 +15,26 @@ pub(crate) fn of(plan: &Plan, home: NodeId) -> Vec<NodeId> {
     let mut heirs = vec![home];
     extend(&mut heirs, plan);
     if heirs.len() < MOST_HEIRS {
-        fill(&mut heirs, plan);
+        // A region of few islands has places to spare.
+        let others = by_distance(plan, home, |node| !heirs.contains(&node));
+        heirs.extend(others.into_iter().take(MOST_HEIRS - heirs.len()));
     }
     heirs
 }
 
-/// A region of few islands has places to spare, and any node that stands is better than none.
-fn fill(heirs: &mut Vec<NodeId>, plan: &Plan) {
-    let (home, kind) = (heirs[0], |node| plan.region.node(node).kind);
+/// Any node that stands is better than none: gateways first, and the nearest first.
+pub(crate) fn by_distance(
+    plan: &Plan,
+    home: NodeId,
+    mut is_wanted: impl FnMut(NodeId) -> bool,
+) -> Vec<NodeId> {
+    let kind = |node| plan.region.node(node).kind;
     let is_fit =
-        |node: &NodeId| kind(*node) != NodeKind::Relay && plan.key(*node).is_some() && !heirs.contains(node);
+        |&node: &NodeId| kind(node) != NodeKind::Relay && plan.key(node).is_some() && is_wanted(node);
     let rank = |node| (kind(node) == NodeKind::Radio, squared_km(plan, home, node), node);
     let mut ranked: Vec<_> = plan.region.node_ids().filter(is_fit).map(rank).collect();
     ranked.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-    heirs.extend(ranked.iter().map(|(_, _, node)| *node).take(MOST_HEIRS - heirs.len()));
+    ranked.into_iter().map(|(_, _, node)| node).collect()
 }
 
 fn extend(heirs: &mut Vec<NodeId>, plan: &Plan) {

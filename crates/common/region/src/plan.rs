@@ -104,6 +104,13 @@ impl Plan {
         self.heirs.get(home.index()).map_or(&[], |heirs| heirs.get_or_init(|| heirs::of(self, home).into()))
     }
 
+    /// The first of [`Self::heirs`] that stands. Nodes that are cut off from all of those choose one of their own.
+    pub fn first_heir(&self, home: NodeId, mut stands: impl FnMut(NodeId) -> bool) -> Option<NodeId> {
+        let listed = Some(self.heirs(home)).filter(|heirs| !heirs.is_empty())?;
+        let first = listed.iter().copied().find(|&node| stands(node));
+        first.or_else(|| heirs::by_distance(self, home, stands).first().copied())
+    }
+
     pub fn island_of(&self, node: NodeId) -> IslandId {
         self.island_of[node.index()]
     }

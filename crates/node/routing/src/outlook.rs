@@ -97,7 +97,7 @@ impl Router {
     /// The home, or else its first heir that would take such a bundle.
     pub fn keeper_for(&mut self, now: Instant, home: NodeId, needs_disk: bool) -> Option<NodeId> {
         let graph = self.topology.graph.clone();
-        graph.plan.heirs(home).iter().copied().find(|&node| self.takes(now, node, needs_disk))
+        graph.plan.first_heir(home, |node| self.takes(now, node, needs_disk))
     }
 
     /// The expected wait, with backlogs and duty. `None` if no route can carry a bundle of that size.

@@ -1,4 +1,4 @@
-//! A move in the seconds before a cut is noticed.
+//! Mail for someone who moves just as a link is cut, or among nodes that are cut off.
 
 use std::time::Duration;
 
@@ -16,23 +16,49 @@ link = [{ name = "wifi", a = "quay", b = "hill", carrier = "wifi", rate_bps = 10
 channel = [{ name = "bay", members = ["quay", "hill"], rate_bps = 3000, frame_bytes = 200, overhead_ms = 40, duty = 0.1 }]
 "#;
 
-#[test]
-fn a_note_that_went_into_a_dead_link_goes_by_radio() {
-    let ([ana, ben], [quay, hill]) = ([0, 1].map(ResidentId), [0, 1].map(NodeId));
+const ANA: ResidentId = ResidentId(0);
+const BEN: ResidentId = ResidentId(1);
+
+/// How long an emergency from Ben to Ana takes to be delivered, a quarter of an hour after these steps.
+fn delivered_in_s(region: &str, homes: [u16; 2], steps: [Action; 2]) -> Option<u64> {
     let (id, lifetime) = (MessageId::Number(0), Message::DEFAULT_LIFETIME);
     let message =
-        Message { id, from: ben, to: ana, class: Class::Emergency, body: Body::Bytes(60), lifetime };
-    let steps = [
-        (100, Action::Cut { paths: Paths { links: vec![LinkId(0)], channels: Vec::new() }, from: None }),
-        (100, Action::Move { resident: ana, node: Some(hill) }),
-        (200, Action::Send(message)),
-        (3600, Action::End),
-    ];
-    let steps = steps.map(|(at_s, action)| Step { at: Duration::from_secs(at_s), action });
-    let residents = ["ana", "ben"].map(|name| Resident { name: name.into(), home: quay });
-    let scenario =
-        Scenario::new(Region::parse(REGION).unwrap(), residents.into(), vec![(ana, ben)], steps.into());
+        Message { id, from: BEN, to: ANA, class: Class::Emergency, body: Body::Bytes(60), lifetime };
+    let steps =
+        steps.map(|step| (100, step)).into_iter().chain([(1000, Action::Send(message)), (3600, Action::End)]);
+    let steps = steps.map(|(at_s, action)| Step { at: Duration::from_secs(at_s), action }).collect();
+    let residents = [0, 1].map(|n| Resident { name: format!("resident-{n}"), home: NodeId(homes[n]) });
+    let region = Region::parse(region).expect("a sound region");
+    let scenario = Scenario::new(region, residents.into(), vec![(ANA, BEN)], steps);
     let history = play_with(&scenario, &Options::default(), &mut (), false, &[]).0.history;
-    let delivered = history.iter().find(|event| matches!(event.what, What::Delivered { .. })).unwrap();
-    assert!(delivered.at.as_secs() < 260, "{delivered:?}");
+    history
+        .iter()
+        .find(|event| matches!(event.what, What::Delivered { .. }))
+        .map(|event| event.at.as_secs() - 1000)
+}
+
+#[test]
+fn a_note_that_went_into_a_dead_link_goes_by_radio() {
+    let cut = Action::Cut { paths: Paths { links: vec![LinkId(0)], channels: Vec::new() }, from: None };
+    let took_s = delivered_in_s(REGION, [0, 0], [cut, Action::Move { resident: ANA, node: Some(NodeId(1)) }]);
+    assert!(took_s.is_some_and(|took_s| took_s < 60), "{took_s:?}");
+}
+
+#[test]
+fn a_valley_that_is_cut_off_from_every_listed_heir_has_one_of_its_own() {
+    let towns = Vec::from_iter((0..20).map(|number| format!("town-{number}")));
+    let node = |name: &str, kind| format!("[[node]]\nname = '{name}'\nkind = '{kind}'\nstorage_mib = 16\n");
+    let channel = |name, members: Vec<&str>| {
+        format!(
+            "[[channel]]\nname = '{name}'\nmembers = {members:?}\nrate_bps = 3000\nframe_bytes = 200\noverhead_ms = 40\nduty = 0.1\n"
+        )
+    };
+    let valley = vec!["mast", "farm", "mill"];
+    let nodes =
+        valley.iter().map(|name| node(name, "radio")).chain(towns.iter().map(|name| node(name, "gateway")));
+    let trunk = ["mast"].into_iter().chain(towns.iter().map(String::as_str)).collect();
+    let region = String::from_iter(nodes) + &channel("valley", valley.clone()) + &channel("trunk", trunk);
+    let steps = [Action::Kill(vec![NodeId(0)]), Action::Move { resident: ANA, node: Some(NodeId(1)) }];
+    let took_s = delivered_in_s(&region, [0, 2], steps);
+    assert!(took_s.is_some_and(|took_s| took_s < 300), "{took_s:?}");
 }
