@@ -3,17 +3,20 @@
 //! Every stored time and every timer is on one *steady* line. While the app runs, that follows the
 //! device's monotonic clock. While it is closed or asleep only the wall clock goes on, and a leap of that
 //! looks just like a correction. So such time counts once a gateway has borne it out.
+//!
+//! The steady time errs low, so it proves that time has passed. A second line, the *utmost* time, goes as fast as any
+//! clock says, and so shows that no more has.
 
 use std::time::Duration;
 
-use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
+use harbor_bundle::{Instant, Lifetime};
 use serde::{Deserialize, Serialize};
 
 /// Two clocks that are this close agree.
 pub const TOLERANCE: Duration = Duration::from_secs(60);
 /// The two clocks are not read at the same moment, and a smaller difference may be no more than that.
-const LEAST_LEAP: Duration = Duration::from_secs(1);
+pub const LEAST_LEAP: Duration = Duration::from_secs(1);
 
 /// A reading of a device's two clocks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -26,7 +29,7 @@ pub struct Now {
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Faith {
-    /// No gateway has spoken for or against the wall clock.
+    /// No gateway has spoken for or against the wall clock since it may last have been set.
     Unchecked,
     Confirmed,
     Doubted,
@@ -40,10 +43,27 @@ pub struct Clock {
     pub faith: Faith,
     /// What the last gateway said, and our two times then.
     witness: Option<(GatewayClock, Now)>,
+    utmost: Utmost,
+    /// A Unix time that had passed by then, whatever any clock read.
+    passed: Instant,
     #[serde(skip)]
     last_reading: Instant,
     #[serde(skip)]
     stored_faith: Option<Faith>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Utmost {
+    now: Instant,
+    at_witness: Instant,
+    /// The wall clock has gone back while the app was closed, and so doesn't say for how long that was.
+    is_adrift: bool,
+}
+
+impl Utmost {
+    pub fn new(now: Instant) -> Self {
+        Self { now, at_witness: now, is_adrift: false }
+    }
 }
 
 impl Clock {
@@ -53,6 +73,8 @@ impl Clock {
             wall,
             faith: Faith::Unchecked,
             witness: None,
+            utmost: Utmost::new(now),
+            passed: Instant::ZERO,
             last_reading: Instant::ZERO,
             stored_faith: None,
         }
@@ -64,6 +86,8 @@ impl Clock {
         if self.wall - reading.wall > TOLERANCE {
             self.faith = Faith::Doubted;
         }
+        self.utmost.now += reading.wall - self.wall;
+        self.utmost.is_adrift |= self.wall - reading.wall > LEAST_LEAP;
         (self.wall, self.last_reading) = (reading.wall, reading.steady);
     }
 
@@ -80,11 +104,21 @@ impl Clock {
         self.wall + (now - self.now)
     }
 
+    pub fn utmost(&self, now: Instant) -> Instant {
+        self.utmost.now + (now - self.now)
+    }
+
     /// True if the wall clock has been set, so that what it read before is of no use.
     pub fn read(&mut self, reading: Now, is_attached: bool) -> bool {
         let elapsed = reading.steady - std::mem::replace(&mut self.last_reading, reading.steady);
         let expected = std::mem::replace(&mut self.wall, reading.wall) + elapsed;
         self.now += elapsed;
+        self.utmost.now += elapsed + leap(reading.wall - expected);
+        // A step back is no part of any time that passes. A step forward may be a sleep.
+        if let Some((_, then)) = &mut self.witness {
+            then.wall =
+                Instant::ZERO + (then.wall - Instant::ZERO).saturating_sub(leap(expected - reading.wall));
+        }
         // A clock that is right has no need to be set forward, so the device has slept.
         let has_slept = reading.wall > expected && self.faith == Faith::Confirmed && !is_attached;
         if agree(expected, reading.wall) || has_slept {
@@ -98,29 +132,54 @@ impl Clock {
 
     /// Returns how far the steady time has leapt, for the time that the app was closed or asleep.
     pub fn hear(&mut self, gateway: GatewayClock) -> Duration {
-        let mut has_stepped = false;
-        let missed = self.witness.map_or(Duration::ZERO, |(said, then)| {
-            let ours = self.wall - then.wall;
-            let elapsed = if said.run == gateway.run {
+        let (mut missed, mut was_set, mut may_be_set) = (Duration::ZERO, false, false);
+        if let Some((said, then)) = self.witness {
+            let (ours, ran) = (self.wall - then.wall, self.now - then.steady);
+            let theirs = if said.run == gateway.run {
                 let proven = gateway.uptime - said.uptime;
-                has_stepped = !agree(then.wall + proven, self.wall);
+                (missed, was_set) = (proven.saturating_sub(ran), !agree(then.wall + proven, self.wall));
+                self.utmost.is_adrift = false;
                 proven
             } else {
-                ours.min(gateway.unix - said.unix)
+                missed = self.missed_by_walls((said, then), gateway);
+                may_be_set = ours > ran + missed + TOLERANCE;
+                gateway.unix - said.unix
             };
-            elapsed.saturating_sub(self.now - then.steady)
-        });
-        let missed = if missed < LEAST_LEAP { Duration::ZERO } else { missed };
-        self.now += missed;
+            self.utmost.now = self.utmost.now.max(self.utmost.at_witness + theirs);
+        }
+        if std::mem::take(&mut self.utmost.is_adrift) {
+            self.utmost.now += Lifetime::LONGEST.duration();
+        }
+        self.now += leap(missed);
         if agree(gateway.unix, self.wall) {
             self.faith = Faith::Confirmed;
-        } else if has_stepped || gateway.unix > self.wall {
-            // A gateway that is behind has probably lost power, and is no reason for doubt.
+        } else if was_set || gateway.unix > self.wall {
             self.faith = Faith::Doubted;
+        } else if may_be_set && self.faith == Faith::Confirmed {
+            // A gateway that is behind has probably lost power. But that looks just the same as our clock set forward.
+            self.faith = Faith::Unchecked;
         }
         self.witness = Some((gateway, Now { wall: self.wall, steady: self.now }));
-        missed
+        self.utmost.at_witness = self.utmost.now;
+        leap(missed)
     }
+
+    /// With no uptime to prove it, the time since the last witness is the lesser advance of the two wall clocks.
+    fn missed_by_walls(&self, (said, then): (GatewayClock, Now), gateway: GatewayClock) -> Duration {
+        let (ours, theirs) = (self.wall - then.wall, gateway.unix - said.unix);
+        // A clock that has gone back to meet the other was fast, and says nothing of how long it has been.
+        let was_fast = then.wall > self.wall + TOLERANCE || said.unix > gateway.unix + TOLERANCE;
+        let was_one_fast = was_fast && agree(self.wall, gateway.unix) && !agree(then.wall, said.unix);
+        let elapsed = if was_one_fast { ours.max(theirs) } else { ours.min(theirs) };
+        let missed = elapsed.saturating_sub(self.now - then.steady);
+        // Two clocks that were slow together and have been put right leap as if time had passed.
+        let unix = self.wall.max(gateway.unix);
+        if self.passed <= unix + TOLERANCE { missed.min(unix - self.passed) } else { missed }
+    }
+}
+
+fn leap(difference: Duration) -> Duration {
+    if difference < LEAST_LEAP { Duration::ZERO } else { difference }
 }
 
 fn agree(a: Instant, b: Instant) -> bool {

@@ -116,6 +116,16 @@ pub enum Event {
         from: ResidentKey,
         positions: Range<u64>,
     },
+    /// Follows `Pending` in an app that was once restored, if its earlier life can't have receipted these.
+    Awaited {
+        from: ResidentKey,
+        positions: Range<u64>,
+    },
+    /// These gaps are messages that were written while their sender was blocked, and have been thrown away.
+    Discarded {
+        from: ResidentKey,
+        positions: Range<u64>,
+    },
 
     /// After a restore, this gap proved to be a copy of a message that is already shown. Remove it.
     Vacant {

@@ -23,6 +23,26 @@ impl<S: Storage> Client<S> {
         now: Instant,
         conversation: &mut Conversation,
     ) -> Result<(), Error> {
+        self.events.push(Event::Restored { contact: conversation.contact.card.key });
+        self.renumber(now, conversation)
+    }
+
+    /// A restore seals anew before any gateway has said how old the backup is. What then proves to have expired has
+    /// not left, and its new number would be a gap for a message that the recipient may well have.
+    pub(super) fn close_ranks(&mut self, now: Instant, handle: u32) -> Result<(), Error> {
+        self.with(handle, |client, conversation| {
+            let Sending { restored_ms, offer, is_confirmed, review_at, .. } = &conversation.sending;
+            if restored_ms.is_some() && offer.is_none() && !is_confirmed && !client.link.is_attached() {
+                let review_at = *review_at;
+                client.renumber(now, conversation)?;
+                conversation.sending.review_at = review_at;
+            }
+            Ok(())
+        })
+    }
+
+    /// Begins a series, and seals in it all that is unsettled and has not expired.
+    fn renumber(&mut self, now: Instant, conversation: &mut Conversation) -> Result<(), Error> {
         let old = std::mem::take(&mut conversation.sending);
         conversation.sending = Sending {
             series: self.fresh_series(now, old.series),
@@ -33,7 +53,6 @@ impl<S: Storage> Client<S> {
             ..Sending::default()
         };
         (conversation.they_know_our_handle, conversation.told_at) = (false, None);
-        self.events.push(Event::Restored { contact: conversation.contact.card.key });
         let unsettled: Vec<_> = self.outbox.all_of(conversation.handle).collect();
         unsettled.iter().for_each(|&(serial, ..)| self.outbox.withdraw(serial));
         for (serial, message, sealed) in unsettled {

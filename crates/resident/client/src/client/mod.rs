@@ -161,9 +161,7 @@ impl<S: Storage> Client<S> {
         if self.alerts.retry_at.is_some_and(|at| at <= now) {
             self.offer_alerts(now);
         }
-        while let Some((_, serial)) = self.outbox.deadline().filter(|&(at, _)| at <= now) {
-            self.expire(serial);
-        }
+        self.expire_due(now)?;
         for handle in std::mem::take(&mut self.prompt_receipts) {
             self.with(handle, |client, conversation| {
                 client.send_receipts(conversation, receipts::Path::Fast);

@@ -6,11 +6,15 @@ use harbor_bundle::app::{Delivery, ToNode};
 use harbor_bundle::{Class, Instant, Kind, Lifetime};
 
 use super::Client;
+use super::blocks::Ages;
 use super::open::OpenedWith;
 use crate::seal::{Print, TAG_BYTES, pair_secret};
 use crate::state::{Arrival, Conversation, Series};
 use crate::wire::{Extras, Form, GapExpiry, Header, Sender, Written};
 use crate::{Body, Card, Discard, Error, Event, Storage, Trust};
+
+/// A date that needs nodes to have been down for longer is more likely from a wrong clock, and makes no gap missing.
+const LONGEST_OUTAGE: Duration = Duration::from_secs(36 * 3600);
 
 /// Why the handling of a delivery stopped.
 #[derive(Debug, thiserror::Error)]
@@ -211,7 +215,8 @@ impl<S: Storage> Client<S> {
             written.unwrap_or(Written::Unknown).age(self.true_time(incoming.now), incoming.delivery.age);
         let extras_bytes = opened.plain.len() - packed.len();
         let body = Body { class, packed: Some(bytes::Bytes::from(opened.plain).slice(extras_bytes..)) };
-        if self.is_blocked(incoming.now, conversation, (opened.expected.series, number), age)? {
+        let ages = Ages { counted: incoming.delivery.age, dated: age };
+        if self.is_blocked(incoming.now, conversation, (opened.expected.series, number), ages)? {
             return Err(Discard::Blocked.into());
         }
         if harbor_text::awaits_model(body.packed()) {
@@ -254,7 +259,7 @@ impl<S: Storage> Client<S> {
             if begins_series && (!inbox.is_blank() || replaces.is_some()) {
                 self.events.push(Event::Restored { contact: from });
             }
-            let patience = self.patience_for_gaps(incoming, extras.gap_expiry, written.is_some(), age);
+            let patience = self.patience_for_gaps(incoming, extras.gap_expiry, written, age);
             let arrival = inbox.insert(index, number, print, incoming.now + patience, is_copy);
             let series = &mut inbox.series[index];
             let used = match opened.key {
@@ -274,9 +279,17 @@ impl<S: Storage> Client<S> {
         self.file_prints(conversation)?;
 
         let may_supersede = begins_series || is_superseded && !arrival.gap.is_empty();
-        self.events
-            .staged
-            .extend((!arrival.gap.is_empty()).then_some(Event::Pending { from, positions: arrival.gap }));
+        if !arrival.gap.is_empty() {
+            let first = number - (arrival.gap.end - arrival.gap.start) as u32;
+            self.events.push(Event::Pending { from, positions: arrival.gap.clone() });
+            // Who introduces themselves has had no receipt, and nor has one whom we first met after the restore.
+            let is_new = matches!(incoming.header.form, Form::Introduction { .. })
+                || conversation.sending.series == self.first_series;
+            if self.first_series != 0 && is_new {
+                self.events.push(Event::Awaited { from, positions: arrival.gap });
+            }
+            self.tell_of_discarded_among(conversation, opened.expected.series, first..number)?;
+        }
         if may_supersede {
             self.tell_of_superseded_gaps(conversation);
         }
@@ -292,10 +305,13 @@ impl<S: Storage> Client<S> {
         &self,
         incoming: &Incoming<'_>,
         code: Option<GapExpiry>,
-        is_dated: bool,
+        written: Option<Written>,
         age: Duration,
     ) -> Duration {
-        let lifetime = incoming.delivery.envelope.lifetime;
+        let (lifetime, counted, is_dated) =
+            (incoming.delivery.envelope.lifetime, incoming.delivery.age, written.is_some());
+        let is_believed = age < counted + LONGEST_OUTAGE || matches!(written, Some(Written::Whole(_)));
+        let age = if is_believed { age } else { counted };
         let patience = match code.zip(self.true_time(incoming.now)) {
             Some((code, unix)) if !is_dated => code.left_in_version_1(unix, lifetime),
             _ => GapExpiry::after_writing(code.filter(|_| is_dated), lifetime).saturating_sub(age),

@@ -1,5 +1,6 @@
 //! A message's way out: queued, admitted, given its position and sealed, accepted, and perhaps expired.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, Refusal, Submit, ToNode};
@@ -274,6 +275,7 @@ impl<S: Storage> Client<S> {
             self.ask_admission(serial, message, key.mailbox(message.to_home));
             return Ok(());
         };
+        self.cover_spared(message)?;
         let envelope = match self.records.find::<Recipe>(Table::Recipe, serial)? {
             Some(recipe) => recipe.envelope(self.records.get::<Body>(Table::Body, serial)?.packed()),
             None => self.records.get(Table::Envelope, serial)?,
@@ -283,6 +285,18 @@ impl<S: Storage> Client<S> {
         let (age, again) = (now - message.sent, message.is_accepted && !sealed.is_replacement());
         self.tell_node(ToNode::Submit(Submit { request: None, envelope, age, again, seen_at, train: None }));
         Ok(())
+    }
+
+    /// A message that was spared lives longer than the next one would tell its recipient to wait for it.
+    fn cover_spared(&mut self, message: &Outgoing) -> Result<(), Error> {
+        let is_covered = |known: &Conversation| known.sending.horizon.covers(message.expiry);
+        if message.is_accepted || self.book.read(&self.records, message.handle, is_covered)? {
+            return Ok(());
+        }
+        self.with(message.handle, |_, conversation| {
+            conversation.sending.horizon.cover(message.sent, message.expiry);
+            Ok(())
+        })
     }
 
     pub(super) fn accept(&mut self, serial: u64) {
@@ -315,11 +329,17 @@ impl<S: Storage> Client<S> {
         })
     }
 
-    pub(super) fn expire(&mut self, serial: u64) {
-        let Some(message) = self.outbox.get(serial) else { return };
-        let pos = message.sealed.filter(|_| !message.is_accepted).map(|sealed| sealed.pos);
-        self.events.push(Event::Expired { id: message.id, pos });
-        self.abandon(serial, message);
+    pub(super) fn expire_due(&mut self, now: Instant) -> Result<(), Error> {
+        let mut resealed = BTreeSet::new();
+        while let Some((_, serial)) = self.outbox.deadline().filter(|&(at, _)| at <= now)
+            && let Some(message) = self.outbox.get(serial)
+        {
+            let pos = message.sealed.filter(|_| !message.is_accepted).map(|sealed| sealed.pos);
+            self.events.push(Event::Expired { id: message.id, pos });
+            self.abandon(serial, message);
+            resealed.extend(message.sealed.filter(Sealed::is_replacement).map(|_| message.handle));
+        }
+        resealed.into_iter().try_for_each(|handle| self.close_ranks(now, handle))
     }
 
     fn abandon(&mut self, serial: u64, message: Outgoing) {

@@ -1,5 +1,6 @@
 //! What the client remembers. Storage holds it all; memory holds only indexes and what is in use.
 
+mod blocks;
 mod book;
 mod calls;
 mod conversation;
@@ -12,6 +13,7 @@ mod version_1;
 mod version_2;
 mod version_3;
 
+pub use blocks::{Block, BlockedRun};
 pub use book::Book;
 pub use calls::{
     CallCopy, Caller, Calls, Chore, DeskCall, HEARD_ROW, Heard, Letter, OUTSET_ROW, Outset, OwnCall, Pursuit,

@@ -148,6 +148,16 @@ impl Series {
         self.spans.iter().filter(|span| span.missing_at.is_some()).map(Span::gap_positions)
     }
 
+    /// The positions of those of these numbers that stand in gaps.
+    pub fn gaps_among(&self, numbers: Range<u32>) -> impl Iterator<Item = Range<u64>> {
+        let spans = self.spans[self.index_of(numbers.start)..].iter();
+        spans.take_while(move |span| span.gap_first < numbers.end).filter_map(move |span| {
+            let (first, end) = (numbers.start.max(span.gap_first), numbers.end.min(span.run.first));
+            let pos = |number: u32| span.gap_pos + u64::from(number - span.gap_first);
+            (first < end).then(|| pos(first)..pos(end))
+        })
+    }
+
     /// The gaps that have just become missing.
     pub fn give_up(&mut self, now: Instant) -> impl Iterator<Item = Range<u64>> {
         let expired =

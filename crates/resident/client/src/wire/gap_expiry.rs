@@ -33,6 +33,10 @@ impl Horizon {
         self.latest = self.latest.max(expiry + (expiry - sent) / 50);
     }
 
+    pub fn covers(&self, expiry: Instant) -> bool {
+        expiry <= self.earliest
+    }
+
     /// What a message of this age has to say.
     pub fn code(&self, now: Instant, age: Duration, lifetime: Lifetime) -> Option<GapExpiry> {
         let wanted = self.earliest + age - now;

@@ -18,6 +18,9 @@ const UNKNOWN: u8 = 255;
 const SECONDS: u64 = ((WHOLE - SLOTS) as u64) << 16;
 /// Allows for the two clocks' errors.
 const LEEWAY_S: u64 = 10 * 60;
+/// A date that would be this near to a whole period old is more likely ahead of us, by a clock that is hours fast.
+const SLOTS_AHEAD_S: u64 = 9 * 3600;
+const SECONDS_AHEAD_S: u64 = 14 * 3600;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Written {
@@ -77,14 +80,15 @@ impl Written {
 
     fn span_s(self, unix: Instant, counted: Duration) -> Option<Range<u64>> {
         let latest = (seconds(unix) + LEEWAY_S).saturating_sub(counted.as_secs());
-        let (code, unit_s, period) = match self {
-            Self::Slot(slot) => (slot.into(), SLOT_S, SLOTS.into()),
-            Self::Second(second) => (u64::from(second), 1, SECONDS),
+        let (code, unit_s, period, ahead_s) = match self {
+            Self::Slot(slot) => (slot.into(), SLOT_S, SLOTS.into(), SLOTS_AHEAD_S),
+            Self::Second(second) => (u64::from(second), 1, SECONDS, SECONDS_AHEAD_S),
             Self::Whole(second) => return Some(second..second.checked_add(1)?),
             Self::Unknown => return None,
         };
         let last = latest / unit_s;
-        let unit = last.checked_sub((last + period - code) % period)?;
+        let back = Some((last + period - code) % period).filter(|back| (period - back) * unit_s > ahead_s)?;
+        let unit = last.checked_sub(back)?;
         Some(unit * unit_s..(unit + 1) * unit_s)
     }
 }

@@ -55,6 +55,10 @@ impl Store {
             Event::Missing { from, positions } => {
                 self.close_gap(from, positions.clone(), State::Missing, revisions)
             }
+            Event::Awaited { from, positions } => {
+                self.change_gap(from, positions.clone(), (State::Elsewhere, State::Pending), revisions)
+            }
+            Event::Discarded { from, positions } => self.discard_gap(from, positions.clone(), revisions),
             Event::Vacant { from, pos } => self.put_theirs(from, *pos, State::Vacant, revisions).map(drop),
 
             Event::KeyChanged { name, old, new } => {
@@ -78,11 +82,9 @@ impl Store {
         }
     }
 
-    /// A gap that shows itself now may be one that a block made, or that the device before a restore had filled.
+    /// A gap that shows itself now may be one that the device before a restore had filled.
     fn kind_of_gap(&self, contact: &ResidentKey) -> rusqlite::Result<State> {
-        let sql =
-            "SELECT CASE WHEN was_blocked THEN 'discarded' WHEN restored_at_ms IS NOT NULL THEN 'elsewhere'
-            ELSE 'pending' END FROM contact WHERE key = ?";
+        let sql = "SELECT iif(restored_at_ms IS NULL, 'pending', 'elsewhere') FROM contact WHERE key = ?";
         Ok(self.value(sql, [hex::encode(contact.0)])?.map_or(State::Pending, |Spelt(state)| state))
     }
 
@@ -126,7 +128,7 @@ impl Store {
             sql,
             (id, self.now_ms.get(), travelled_s, body.class() == Class::Emergency, travelled.is_some()),
         )?;
-        let sql = "UPDATE contact SET activity = revision, was_blocked = was_blocked AND NOT is_unread,
+        let sql = "UPDATE contact SET activity = revision,
                 restored_at_ms = iif(is_unread AND written_at_ms >= restored_at_ms, NULL, restored_at_ms)
             FROM message WHERE id = ? AND key = message.contact";
         self.run(sql, [id])?;
@@ -176,7 +178,6 @@ impl Store {
             VALUES (?1, ?2, ?3, ?4, ?5, ?6, (SELECT restored_at_ms FROM profile))
             ON CONFLICT DO UPDATE SET home = ?2, name = ?3, trust = ?4, is_walk_up = ?6,
                 unblocked_trust = iif(trust = 'blocked', unblocked_trust, trust),
-                was_blocked = was_blocked OR trust = 'blocked',
                 former_name = iif(?3 = '', former_name, NULL)";
         self.run(sql, (hex::encode(card.key.0), card.home.0, name, Spelt(trust), revision, is_walk_up))
     }

@@ -38,8 +38,33 @@ impl Store {
         state: State,
         revisions: &mut Revisions,
     ) -> rusqlite::Result<()> {
-        let sql = "SELECT id FROM message WHERE contact = ? AND pos >= ? AND pos < ? AND state = 'pending'";
-        let params = (hex::encode(from.0), positions.start.cast_signed(), positions.end.cast_signed());
+        self.change_gap(from, positions, (State::Pending, state), revisions)
+    }
+
+    /// A block may have taken only a part of a gap, and it may be known only after the gap was given up.
+    pub(super) fn discard_gap(
+        &self,
+        from: &ResidentKey,
+        positions: Range<u64>,
+        revisions: &mut Revisions,
+    ) -> rusqlite::Result<()> {
+        self.split_gap(from, positions.start, &[positions.start - 1], revisions)?;
+        self.split_gap(from, positions.end - 1, &[positions.end - 1], revisions)?;
+        [State::Pending, State::Missing, State::Elsewhere, State::Superseded]
+            .into_iter()
+            .try_for_each(|old| self.change_gap(from, positions.clone(), (old, State::Discarded), revisions))
+    }
+
+    pub(super) fn change_gap(
+        &self,
+        from: &ResidentKey,
+        positions: Range<u64>,
+        (old, state): (State, State),
+        revisions: &mut Revisions,
+    ) -> rusqlite::Result<()> {
+        let sql = "SELECT id FROM message WHERE contact = ? AND pos >= ? AND pos < ? AND state = ?";
+        let params =
+            (hex::encode(from.0), positions.start.cast_signed(), positions.end.cast_signed(), Spelt(old));
         for id in self.rows(sql, params, |row| row.get::<_, i64>(0))? {
             self.run(
                 "UPDATE message SET state = ?, revision = ? WHERE id = ?",
@@ -56,6 +81,17 @@ impl Store {
         pos: u64,
         revisions: &mut Revisions,
     ) -> rusqlite::Result<()> {
+        self.split_gap(from, pos, &[pos - 1, pos], revisions)
+    }
+
+    /// Cuts the long gap that this position is in, if any, after each of these rising positions.
+    fn split_gap(
+        &self,
+        from: &ResidentKey,
+        pos: u64,
+        after: &[u64],
+        revisions: &mut Revisions,
+    ) -> rusqlite::Result<()> {
         let sql = "SELECT id, pos, count FROM message WHERE contact = ? AND pos >= ? ORDER BY pos LIMIT 1";
         let pos = pos.cast_signed();
         let read = |row: &rusqlite::Row<'_>| <(i64, i64, i64)>::try_from(row);
@@ -66,8 +102,10 @@ impl Store {
         let sql = "INSERT INTO message (id, contact, pos, count, state, at_ms, written_at_ms, revision)
             SELECT id - pos + ?2, contact, ?2, ?3, state, at_ms, written_at_ms, ?4 FROM message WHERE id = ?1
             ON CONFLICT DO UPDATE SET count = ?3, revision = ?4";
-        let parts = [(pos - 1, pos - 1 - (last - count)), (pos, 1), (last, last - pos)];
-        let mut parts = parts.into_iter().filter(|&(_, count)| count > 0);
+        let mut before = last - count;
+        let ends = after.iter().map(|end| end.cast_signed()).chain([last]);
+        let parts = ends.map(|end| (end, end - std::mem::replace(&mut before, end)));
+        let mut parts = parts.filter(|&(_, count)| count > 0);
         parts.try_for_each(|(last, count)| self.run(sql, (id, last, count, revisions.take())))
     }
 }
@@ -104,6 +142,24 @@ mod tests {
         let expected =
             [(Received, 1), (Missing, 1), (Received, 1), (Missing, 96), (Received, 1), (Pending, 65_435)];
         assert_eq!((&lines[..6], &lines[6..]), (&expected[..], &[(Received, 1); 2][..]));
+        Ok(())
+    }
+
+    #[test]
+    fn only_the_part_of_a_gap_that_a_block_took_is_discarded() -> Result<(), StorageError> {
+        use State::{Discarded, Missing};
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
+        let from = ResidentKey([1; 32]);
+        let events = [
+            Event::Pending { from, positions: 1..101 },
+            Event::Discarded { from, positions: 11..31 },
+            Event::Missing { from, positions: 1..101 },
+            Event::Discarded { from, positions: 61..101 },
+        ];
+        store.commit(Writes::new(), &events)?;
+        let lines =
+            Vec::from_iter(store.messages(&from, None, 100)?.iter().map(|line| (line.state, line.count)));
+        assert_eq!(lines, [(Missing, 10), (Discarded, 20), (Missing, 30), (Discarded, 40)]);
         Ok(())
     }
 }
