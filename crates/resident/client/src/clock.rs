@@ -130,8 +130,9 @@ impl Clock {
         true
     }
 
-    /// Returns how far the steady time has leapt, for the time that the app was closed or asleep.
-    pub fn hear(&mut self, gateway: GatewayClock) -> Duration {
+    /// Returns how far the steady time has leapt, for the time that the app was closed or asleep. `passed` is a Unix
+    /// time that is known to have passed.
+    pub fn hear(&mut self, gateway: GatewayClock, passed: Instant) -> Duration {
         let (mut missed, mut was_set, mut may_be_set) = (Duration::ZERO, false, false);
         if let Some((said, then)) = self.witness {
             let (ours, ran) = (self.wall - then.wall, self.now - then.steady);
@@ -160,7 +161,7 @@ impl Clock {
             self.faith = Faith::Unchecked;
         }
         self.witness = Some((gateway, Now { wall: self.wall, steady: self.now }));
-        self.utmost.at_witness = self.utmost.now;
+        (self.utmost.at_witness, self.passed) = (self.utmost.now, passed);
         leap(missed)
     }
 

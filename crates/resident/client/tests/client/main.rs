@@ -4,6 +4,7 @@
 mod alert_threads;
 mod alerts;
 mod aliases;
+mod blocks;
 mod calls;
 mod clocks;
 mod devices;
@@ -19,3 +20,4 @@ mod series;
 mod trains;
 mod version_1;
 mod world;
+mod wrong_clocks;

@@ -152,3 +152,23 @@ fn past_the_most_series_a_new_one_waits_and_its_sender_is_told() {
     world.calm(3);
     assert!(world.is_delivered(A, id));
 }
+
+#[test]
+fn a_restored_app_awaits_the_gaps_of_those_whom_its_earlier_life_never_answered() {
+    use harbor_client::Event;
+    for (from, we_write_first, is_awaited) in [(C, false, true), (C, true, true), (A, false, false)] {
+        let mut world = World::friends();
+        world.restore(B, world.backup(B), true);
+        world.take_air();
+        if we_write_first {
+            world.send(B, from, "hello");
+            world.flush();
+        }
+        world.send(from, B, "lost");
+        world.send(from, B, "prompt");
+        let prompt = world.take_air().pop().unwrap();
+        world.hand(B, &prompt);
+        let awaited = Event::Awaited { from: world.card(from).key, positions: 1..2 };
+        assert_eq!(world.history(B).contains(&awaited), is_awaited);
+    }
+}

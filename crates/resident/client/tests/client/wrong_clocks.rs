@@ -1,0 +1,142 @@
+//! Clocks that are wrong in ways that a gateway can't at once disprove, and time that is found out late.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use harbor_bundle::{Class, Instant};
+use harbor_client::{Draft, Event};
+use harbor_region::{Plan, Region};
+
+use crate::world::*;
+
+const DAY: i64 = 86_400;
+
+fn last_age(world: &World, who: usize) -> Duration {
+    let age = |event: &Event| if let Event::Shown { age, .. } = event { Some(*age) } else { None };
+    world.history(who).iter().rev().find_map(age).expect("something is shown")
+}
+
+/// A sends two messages, and the second overtakes the first. Returns how old it looks.
+fn overtake(world: &mut World) -> Duration {
+    world.send(A, B, "slow");
+    world.take_air();
+    world.send(A, B, "prompt");
+    world.flush();
+    world.wait(secs(5));
+    last_age(world, B)
+}
+
+/// Everything is switched off for this many days, and then the gateway starts.
+fn switch_off(world: &mut World, days: i64) {
+    world.now += secs((days * DAY) as u64);
+    world.gateway_started = world.now;
+}
+
+#[test]
+fn a_clock_that_is_set_forward_while_the_app_is_closed_and_its_gateway_restarts_dates_nothing() {
+    for (who, step_s) in [(A, 3600), (A, DAY), (A, 5 * DAY), (B, 3600), (B, 2 * DAY), (B, 5 * DAY)] {
+        let mut world = World::on_devices(0);
+        (world.wrong_s[who], world.gateway_started) = (step_s, world.now);
+        world.restart(who);
+        assert!(overtake(&mut world) < secs(2), "{who} {step_s}");
+        assert_eq!(world.screen(B, A), ["?", "prompt"]);
+    }
+}
+
+#[test]
+fn a_sender_whose_gateway_is_as_wrong_as_they_are_has_no_gap_called_missing_at_once() {
+    for outlook in [harbor_bundle::app::Outlook::Fast, BUSY] {
+        for wrong_s in [3600, 6 * 3600, 5 * DAY, -5 * DAY] {
+            let mut world = World::on_devices(0);
+            (world.wrong_s[A], world.gateway_wrong_s, world.outlook) = (wrong_s, wrong_s, outlook);
+            world.restart(A);
+            let age = overtake(&mut world);
+            assert!(age < secs(2) || wrong_s.abs() > DAY, "{wrong_s} {age:?}");
+            assert_eq!(world.screen(B, A), ["?", "prompt"], "{wrong_s}");
+        }
+    }
+}
+
+#[test]
+fn no_time_passes_before_the_plan_was_signed() {
+    for (is_closed, days_off) in [(true, 0), (false, 0), (true, 4)] {
+        let mut world = World::strangers(2);
+        let node = "node = [{ name = 'quay', kind = 'gateway', x_km = 0, y_km = 0, storage_mib = 16 }]";
+        let mut plan = Plan::unkeyed(Region::parse(node).unwrap());
+        plan.serial = (world.now - Instant::ZERO).as_secs();
+        (world.plan, world.wrong_s, world.gateway_wrong_s) =
+            (Some(Arc::new(plan)), vec![-5 * DAY; 2], -5 * DAY);
+        world.restart(A);
+        let id = world.send(A, B, "the road is open");
+        switch_off(&mut world, days_off);
+        (world.wrong_s[A], world.gateway_wrong_s) = (0, 0);
+        if is_closed {
+            world.restart(A)
+        } else {
+            world.move_to(A, Some(HOME))
+        }
+        assert_eq!(world.fate(A, id).contains(&"expired".into()), days_off > 0);
+    }
+}
+
+#[test]
+fn a_clock_that_was_once_fast_makes_no_expiry_later() {
+    for (fast_s, is_closed) in [(365 * DAY, false), (2 * DAY, false), (365 * DAY, true)] {
+        let mut world = World::on_devices(0);
+        world.wrong_s[A] = fast_s;
+        world.restart(A);
+        world.wrong_s[A] = if is_closed { fast_s } else { 0 };
+        let id = world.send(A, B, "are you there?");
+        switch_off(&mut world, 4);
+        world.wrong_s[A] = 0;
+        world.restart(A);
+        assert_eq!(world.fate(A, id), ["accepted 1", "expired"], "{fast_s} {is_closed}");
+    }
+}
+
+#[test]
+fn a_gateway_that_was_once_fast_makes_no_expiry_later() {
+    let mut world = World::on_devices(0);
+    world.gateway_wrong_s = 365 * DAY;
+    world.restart(A);
+    let id = world.send(A, B, "are you there?");
+    switch_off(&mut world, 4);
+    world.gateway_wrong_s = 0;
+    world.restart(A);
+    assert_eq!(world.fate(A, id), ["accepted 1", "expired"]);
+}
+
+#[test]
+fn a_message_that_was_spared_the_days_of_a_closed_app_is_awaited_as_long() {
+    let mut world = World::on_devices(0);
+    world.saves = false;
+    world.send_as(A, B, Class::Bulk, "photo", Draft::DEFAULT_LIFETIME);
+    world.saves = true;
+    switch_off(&mut world, 4);
+    [A, B].into_iter().for_each(|who| world.restart(who));
+    world.take_air();
+    world.send(A, B, "here is the roof");
+    world.flush();
+    world.wait(Draft::DEFAULT_LIFETIME - secs(60));
+    assert_eq!(world.screen(B, A), ["?", "here is the roof"]);
+    world.wait(secs(7200));
+    assert_eq!(world.screen(B, A), ["-", "here is the roof"]);
+}
+
+#[test]
+fn what_has_expired_in_an_old_backup_leaves_no_gap() {
+    let mut world = World::on_devices(0);
+    world.send(A, B, "one");
+    let lasting = world.send_as(A, B, Class::Normal, "two", secs(30 * DAY as u64));
+    world.send(A, B, "three");
+    let backup = world.backup(A);
+    world.flush();
+    switch_off(&mut world, 4);
+    world.restart(B);
+    world.restore(A, backup, true);
+    world.send(A, B, "my new laptop");
+    world.calm(3);
+    assert_eq!(world.screen(B, A), ["one", "two", "three", "my new laptop"]);
+    assert!(world.is_delivered(A, lasting));
+    assert_eq!(world.history(A).iter().filter(|event| matches!(event, Event::Restored { .. })).count(), 1);
+}
