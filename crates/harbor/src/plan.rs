@@ -44,9 +44,15 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u8).range(0..=20))]
     steps: Option<u8>,
     /// Add up to this many spare Wi-Fi links, which keep people connected when a site is lost
+    // In four counties, five spares cut the residents whom the worst loss of one site strands by 79% or more, for 14% to
+    // 35% on the price. It is off as no number is right for every county. Turn it on where the page's worst loss is more
+    // than the county can accept. See journal/network-design.md, "A valley and islands".
     #[arg(long, value_name = "LINKS", default_value_t = 0, conflicts_with = "budget")]
     spares: u8,
     /// Lay out the radio channels anew, as is done for a draft that has one channel for all
+    // It frees the search from the channels that the region has. That gain was not measured. It is off as a built region
+    // would have to retune its modems. Turn it on before anything is built, or when additions can't mend the layout. See
+    // journal/network-design.md, "Construct, and then simulate a few".
     #[arg(long, conflicts_with = "steps")]
     afresh: bool,
     /// The longest Wi-Fi link to plan; 0 plans none
@@ -59,6 +65,9 @@ pub struct Args {
     #[arg(long, value_name = "MHZ,MHZ", value_delimiter = ',', value_parser = megahertz)]
     frequencies: Vec<u32>,
     /// Let a channel run to the very edges of its sub-band, as 250 kHz at 869.525 MHz does
+    // In the one county measured it saved 3% of the price, which is within the search's roughness, and texts were slower.
+    // It is off as such a channel may spill over the band's edges. Turn it on only for modems that are certified for it,
+    // on hops of under 60% of their range. See journal/network-design.md, "250 kHz in Europe's 10% band".
     #[arg(long)]
     fill_band: bool,
     /// Give every channel this kind of modem [default: the channel's own, or else ideal]
