@@ -7,7 +7,7 @@ mod publish;
 mod send;
 
 use std::fs::File;
-use std::io::{IsTerminal, Read};
+use std::io::{ErrorKind, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -23,10 +23,11 @@ use crate::output::{complain, say};
 const EXIT_CODES: &str = "Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no such contact, file or identity, \
     4 refused, 5 expired, 6 timed out";
 
-/// What a script can tell apart, besides success, failure and clap's 2.
+/// What a script can tell apart, besides clap's 2.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Exit {
     Done = 0,
+    Failed = 1,
     NotFound = 3,
     Refused = 4,
     Expired = 5,
@@ -133,14 +134,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder =
         Folder::open(&args.folder.or_else(default).context("there is no home folder; pass --folder")?)?;
     let mut session = Session::open_for(&folder, args.script.as_ref().is_none_or(Script::prints_calls))?;
-    if let Some(path) = args.region {
+    let set_region = |path: PathBuf| {
         let set = session.call::<()>(&Command::SetRegion { plan: read(&path)? });
-        set.with_context(|| format!("cannot use {}", path.display()))?;
-    }
-    let outcome = match args.script {
+        set.with_context(|| format!("cannot use {}", path.display()))
+    };
+    let outcome = args.region.map_or(Ok(()), set_region).and_then(|()| match args.script {
         Some(script) => run_script(&mut session, script),
         None => serve(&mut session, &folder, args.port.unwrap_or(0)),
-    };
+    });
     let exit =
         outcome.or_else(|error| match error.downcast_ref::<Problem>().map(|problem| problem.cause) {
             Some(Cause::NotFound | Cause::NoIdentity) => {
@@ -171,7 +172,7 @@ fn run_script(session: &mut Session, script: Script) -> anyhow::Result<Exit> {
         Script::Mark(args) => calls::mark(session, args)?,
         Script::Follow(args) => return mail::follow(session, args),
         Script::Status => return mail::status(session),
-        Script::List { contact } => mail::list(session, contact)?,
+        Script::List { contact } => return mail::list(session, contact),
         Script::Init { name, home } => {
             session.call::<()>(&Command::CreateIdentity { name, home, is_walk_up: false })?;
             print_card(session)?;
@@ -231,6 +232,10 @@ fn read(path: &Path) -> anyhow::Result<Base64> {
     let mut bytes = Vec::new();
     let read =
         File::open(path).and_then(|file| file.take(LARGEST_BACKUP_BYTES as u64 + 1).read_to_end(&mut bytes));
+    let read = read.map_err(|error| match error.kind() {
+        ErrorKind::NotFound => Problem::new(Cause::NotFound, error).into(),
+        _ => anyhow::Error::from(error),
+    });
     let length = read.with_context(|| format!("cannot read {}", path.display()))?;
     ensure!(length <= LARGEST_BACKUP_BYTES, "{} is too large", path.display());
     Ok(Base64(bytes))

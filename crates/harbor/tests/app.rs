@@ -1,7 +1,9 @@
 //! `harbor app` from scripts: JSON and exit codes, with and without the page's process.
 
 use std::fs;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::unix::net::UnixStream;
 use std::process::{Child, Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
@@ -142,5 +144,100 @@ fn the_card_that_an_app_prints_lists_it_as_a_desk() -> Result<()> {
     // A script that still appends the output to the file must add nothing.
     assert_eq!(command.output()?.stdout, b"");
     assert_eq!(Region::load(&hamlet.folder.path().join("region.toml"))?.desks.len(), 1);
+    Ok(())
+}
+
+#[test]
+fn a_cancelled_send_fails_and_a_file_that_is_absent_is_not_found() -> Result<()> {
+    let hamlet = Hamlet::new()?;
+    let _app = serve(&hamlet)?;
+    let send = ["send", "--to", "Ben", "--to", "ben", "--timeout-s", "120", "Hello"];
+    let mut sender = Running(hamlet.app("Ana", &send).stdout(Stdio::null()).spawn()?);
+    let (_, line) = hamlet.run("Ana", &["follow", "--after", "0", "--count", "1"])?;
+    hamlet.json("Ana", &["cancel", &serde_json::from_str::<Value>(&line)?["id"].to_string()])?;
+    assert_eq!(sender.0.wait()?.code(), Some(1));
+    for words in [&["send", "--to", "Ben", "--file", "absent"][..], &["--region", "absent", "card"]] {
+        assert_eq!(hamlet.run("Ana", words)?.0, Some(3));
+    }
+    Ok(())
+}
+
+/// Starts Ana's app, and returns once it serves.
+fn serve(hamlet: &Hamlet) -> Result<Running> {
+    let mut app = Running(hamlet.app("Ana", &[]).stdout(Stdio::piped()).spawn()?);
+    let mut lines = BufReader::new(app.0.stdout.as_mut().context("it is piped")?).lines();
+    ensure!(lines.any(|line| line.is_ok_and(|line| line.contains("http"))));
+    Ok(app)
+}
+
+#[test]
+fn a_script_that_closes_its_sending_side_gets_every_answer() -> Result<()> {
+    let hamlet = Hamlet::new()?;
+    let _app = serve(&hamlet)?;
+    for label in 0..20 {
+        let mut line = UnixStream::connect(hamlet.folder.path().join("Ana/app.sock"))?;
+        writeln!(line, r#"{{"do":"send","contact":"Ben","label":{label},"content":{{"text":"Hello"}}}}"#)?;
+        line.shutdown(Shutdown::Write)?;
+        assert!(std::io::read_to_string(line)?.contains(r#"{"answer":"#));
+    }
+    Ok(())
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn the_app_takes_scripts_again_after_it_had_no_file_descriptor_to_spare() -> Result<()> {
+    let hamlet = Hamlet::new()?;
+    let app = serve(&hamlet)?;
+    let limit = |files: &str| {
+        let words = ["--pid", &app.0.id().to_string(), &format!("--nofile={files}:")].map(String::from);
+        ensure!(Command::new("prlimit").args(words).status()?.success());
+        Ok(())
+    };
+    limit("3")?;
+    let _waiting = UnixStream::connect(hamlet.folder.path().join("Ana/app.sock"))?;
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    limit("256")?;
+    assert_eq!(hamlet.run("Ana", &["card"])?.0, Some(0));
+    Ok(())
+}
+
+/// Passes bytes on in steps of 16 KB, with a pause after each.
+fn trickle(mut source: TcpStream, mut sink: TcpStream) {
+    std::thread::spawn(move || {
+        let mut bytes = [0; 16 << 10];
+        while let Ok(count @ 1..) = source.read(&mut bytes)
+            && sink.write_all(&bytes[..count]).is_ok()
+        {
+            std::thread::sleep(std::time::Duration::from_micros(2 * count as u64));
+        }
+        let _ = sink.shutdown(Shutdown::Write);
+    });
+}
+
+#[test]
+fn list_waits_for_a_photo_that_comes_slowly() -> Result<()> {
+    let mut hamlet = Hamlet::new()?;
+    let _node = hamlet.start_node()?;
+    let bytes: Vec<_> =
+        (0..125_000_u64).flat_map(|n| n.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()).collect();
+    hamlet.write("photo.jpg", bytes)?;
+
+    let wifi = TcpListener::bind("127.0.0.1:0")?;
+    let gateway = hamlet.plan.region.nodes[0].site.apps.replace(wifi.local_addr()?);
+    hamlet.plan.serial += 1;
+    hamlet.write("slow", hamlet.operator.sign(&hamlet.plan))?;
+    let gateway = gateway.context("the node has an address")?;
+    std::thread::spawn(move || -> std::io::Result<()> {
+        loop {
+            let (near, far) = (wifi.accept()?.0, TcpStream::connect(gateway)?);
+            trickle(near.try_clone()?, far.try_clone()?);
+            trickle(far, near);
+        }
+    });
+    // Cy has never known the gateway's own address.
+    let (_, cy) = hamlet.run("Cy", &["--region", "slow", "init", "Cy", "quay"])?;
+    hamlet.json("Ana", &["send", "--to", &cy, "--file", "photo.jpg"])?;
+    let (code, listed) = hamlet.run("Cy", &["list"])?;
+    assert!(code == Some(0) && listed.contains("photo.jpg"));
     Ok(())
 }

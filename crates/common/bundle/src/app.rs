@@ -70,6 +70,8 @@ pub enum ToNode {
     Reconsider,
     /// As `AskOutlook`, for the whole way to a resident, who may have left their home.
     AskWay(Mailbox),
+    /// Asks how much mail the node still has for the app.
+    AskBacklog,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -171,6 +173,11 @@ pub enum ToApp {
     /// As `LaterNote`, for a note that came by radio, and so without its signature.
     WordOfNote {
         stamp_ms: u64,
+    },
+    /// The deliveries that the node has sent and had no answer to, and those that it has yet to send.
+    Backlog {
+        unanswered: u32,
+        waiting: u32,
     },
 }
 

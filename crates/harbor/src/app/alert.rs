@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use harbor_desktop::Session;
-use harbor_desktop::api::{Alert, AlertDraft, AlertState, Base64, CapOrder, Command, Shape, Wording};
+use harbor_desktop::api::{Alert, AlertDraft, AlertState, CapOrder, Command, Shape, Wording};
 
 use super::{Exit, print};
 use crate::output::{complain, warn};
@@ -112,8 +112,10 @@ fn draft(args: SendArgs) -> AlertDraft {
 
 fn follow_cap(session: &mut Session, path: &Path, everywhere: bool) -> anyhow::Result<Vec<Alert>> {
     // This names the file beside the line of any fault, and keeps one that is too large out of memory.
-    harbor_cap::Message::load(path)?;
-    let file = Base64(std::fs::read(path)?);
+    if path.exists() {
+        harbor_cap::Message::load(path)?;
+    }
+    let file = super::read(path)?;
     let order: CapOrder = session
         .call(&Command::ReadCap { file: file.clone(), everywhere })
         .with_context(|| format!("cannot issue {}", path.display()))?;

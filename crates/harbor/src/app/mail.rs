@@ -6,13 +6,17 @@ use harbor_desktop::Session;
 use harbor_desktop::api::{Command, Conversation, Message, PAGE_ROWS, Pace, Status};
 
 use super::{Exit, print};
+use crate::output::complain;
 
 /// A gateway that is in reach takes the app well within this.
 const ATTACH_WAIT: Duration = Duration::from_secs(4);
-/// A gateway hands over waiting mail at once, so a lull this long means that there is no more.
+/// Mail that follows a resident from another gateway comes a moment after they attach.
 const LULL: Duration = Duration::from_millis(300);
 /// Mail may never stop coming.
 const LONGEST_FETCH: Duration = Duration::from_secs(10);
+/// The largest file takes this long at about 100 kbit/s.
+const LONGEST_COLLECTION: Duration = Duration::from_secs(600);
+const ASK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct FollowArgs {
@@ -47,12 +51,13 @@ pub(super) fn follow(session: &mut Session, args: FollowArgs) -> anyhow::Result<
     Ok(Exit::Done)
 }
 
-pub(super) fn list(session: &mut Session, contact: Option<String>) -> anyhow::Result<()> {
-    fetch(session)?;
+pub(super) fn list(session: &mut Session, contact: Option<String>) -> anyhow::Result<Exit> {
+    let exit = fetch(session)?;
     match contact {
-        Some(contact) => list_messages(session, &contact),
-        None => list_conversations(session),
+        Some(contact) => list_messages(session, &contact)?,
+        None => list_conversations(session)?,
     }
+    Ok(exit)
 }
 
 fn list_conversations(session: &mut Session) -> anyhow::Result<()> {
@@ -105,12 +110,21 @@ pub(super) fn await_plan(session: &mut Session) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Collects the mail that came while the app was not running.
-pub(super) fn fetch(session: &mut Session) -> anyhow::Result<()> {
+/// Collects the mail that came while the app was not running. It times out if a gateway has more than would come.
+pub(super) fn fetch(session: &mut Session) -> anyhow::Result<Exit> {
     session.me()?;
-    if session.is_host() && await_gateway(session)? {
-        let (mut seen, gives_up) = (session.status().revision, Instant::now() + LONGEST_FETCH);
-        while !session.next_changes(None, &mut seen, Some(gives_up.min(Instant::now() + LULL)))?.is_empty() {}
+    if !(session.is_host() && await_gateway(session)?) {
+        return Ok(Exit::Done);
     }
-    Ok(())
+    let (mut seen, gives_up) = (session.status().revision, Instant::now() + LONGEST_FETCH);
+    while !session.next_changes(None, &mut seen, Some(gives_up.min(Instant::now() + LULL)))?.is_empty() {}
+    let gives_up = Instant::now() + LONGEST_COLLECTION;
+    while !session.call::<bool>(&Command::Collect)? {
+        if Instant::now() > gives_up || !await_gateway(session)? {
+            complain("Timed out. More mail may be waiting at the gateway.");
+            return Ok(Exit::TimedOut);
+        }
+        std::thread::sleep(ASK_EVERY);
+    }
+    Ok(Exit::Done)
 }

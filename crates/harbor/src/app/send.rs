@@ -1,5 +1,6 @@
 //! `harbor app send`.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -63,8 +64,10 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
         ensure!(!contacts.is_empty(), "the region lists no dispatch desk; name a contact with --to");
     }
     // A mistyped name must stop the send before anyone has it, or a second try would repeat it.
-    for contact in &contacts {
+    let mut recipients = BTreeSet::new();
+    for contact in std::mem::take(&mut contacts) {
         let conversation: Conversation = session.call(&Command::Open { contact: contact.clone() })?;
+        contacts.extend(recipients.insert(conversation.key).then(|| contact.clone()));
         let is_call = conversation.is_desk && args.emergency;
         ensure!(conversation.trust != Trust::Blocked || is_call, "{contact:?} is blocked");
         if !args.emergency {
@@ -81,12 +84,23 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
             }
         }
     }
-    let send =
-        |contact| session.call(&Command::Send { contact, label: Label::random(), content: content.clone() });
-    let mut messages = contacts.into_iter().map(send).collect::<anyhow::Result<Vec<Message>>>()?;
+    let (mut messages, mut exit, count) = (Vec::<Message>::new(), Exit::Done, contacts.len());
+    for contact in contacts {
+        let send =
+            Command::Send { contact: contact.clone(), label: Label::random(), content: content.clone() };
+        // One that fails stops no other, and those that went are printed, so that nobody sends them again.
+        match session.call(&send) {
+            Ok(message) => messages.push(message),
+            Err(error) if count == 1 => return Err(error),
+            Err(error) => {
+                complain(format_args!("error: not sent to {contact:?}: {error:#}"));
+                exit = Exit::Failed;
+            }
+        }
+    }
 
     let deadline = Instant::now() + Duration::from_secs(args.timeout_s.into());
-    let mut seen = messages[0].revision;
+    let mut seen = messages.first().map_or(0, |first| first.revision);
     while messages.iter().any(|message| outcome(message, args.until) == Exit::TimedOut) {
         let changes = session.next_changes(None, &mut seen, Some(deadline))?;
         if changes.is_empty() {
@@ -103,7 +117,13 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
         complain(DEMOTED);
     }
     print(&messages)?;
-    Ok(messages.iter().map(|message| outcome(message, args.until)).max().unwrap_or(Exit::Done))
+    let outcomes: Vec<_> = messages.iter().map(|message| outcome(message, args.until)).collect();
+    if outcomes.contains(&Exit::Failed) {
+        complain("The message was cancelled. If a node had it, it may still arrive.");
+        exit = Exit::Failed;
+    }
+    // Any other code would hide that somebody will never get it.
+    Ok(if exit == Exit::Failed { exit } else { outcomes.into_iter().max().unwrap_or(exit) })
 }
 
 /// The app may not run again soon, so this waits until a gateway has the agreement.
@@ -145,6 +165,7 @@ fn outcome(message: &Message, goal: Goal) -> Exit {
     match (message.state, goal) {
         (State::Refused, _) => Exit::Refused,
         (State::Expired, _) => Exit::Expired,
+        (State::Cancelled | State::Withheld | State::Vacant, _) => Exit::Failed,
         (State::Delivered, _) | (State::Saved, Goal::Saved) | (_, Goal::Waiting) => Exit::Done,
         _ => Exit::TimedOut,
     }

@@ -35,5 +35,5 @@ pub use error::Error;
 pub use event::{Contact, Draft, Event, MessageId, Trust};
 pub use identity::Identity;
 pub use stats::{Discard, Purpose, Stats};
-pub use storage::{MemoryStorage, RecordKey, Storage, StorageError, Writes};
+pub use storage::{MemoryStorage, RecordKey, Storage, StorageError, Writes, file_records};
 pub use wire::check_parsers;

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::error::Error;
 
+use harbor_bundle::Class;
+
 use crate::Event;
+use crate::state::{Records, Table};
 
 /// Names a record. It is below 2^63, so it can be an SQLite row id.
 pub type RecordKey = u64;
@@ -52,4 +55,16 @@ impl Storage for MemoryStorage {
         }
         Ok(())
     }
+}
+
+/// The records that hold the files in an outbox. A backup may leave them out.
+pub fn file_records(storage: impl Storage) -> Result<Vec<RecordKey>, crate::Error> {
+    let (records, mut files) = (Records::new(storage), Vec::new());
+    for serial in Table::Body.rows(&records.storage.keys()?) {
+        // In every version, a body begins with its class.
+        if records.get::<Class>(Table::Body, serial)? == Class::Bulk {
+            files.extend([Table::Body, Table::Envelope, Table::Recipe].map(|table| table.key(serial)));
+        }
+    }
+    Ok(files)
 }

@@ -19,6 +19,7 @@ use crate::driver::{Driver, Request};
 const MOST_SESSIONS: usize = 256;
 /// How long the last packets may take to leave. Whatever doesn't is sent again at the next start.
 const FAREWELL: Duration = Duration::from_millis(500);
+const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
 
 /// The app runs for as long as this lives.
 pub struct Host {
@@ -79,12 +80,12 @@ async fn accept(listener: UnixListener, requests: mpsc::Sender<Request>, status:
     let mut sessions = JoinSet::new();
     loop {
         tokio::select! {
-            Ok((stream, _)) = listener.accept(), if sessions.len() < MOST_SESSIONS => {
-                sessions.spawn(serve(stream, requests.clone(), status.clone()));
-            }
+            accepted = listener.accept(), if sessions.len() < MOST_SESSIONS => match accepted {
+                Ok((stream, _)) => _ = sessions.spawn(serve(stream, requests.clone(), status.clone())),
+                // It fails while the process has no file descriptor to spare.
+                Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
+            },
             Some(_) = sessions.join_next() => {}
-            // Accepting fails while the process has no file descriptor to spare.
-            else => tokio::time::sleep(FAREWELL).await,
         }
     }
 }
@@ -102,11 +103,11 @@ async fn serve(
     let (mut writer, mut reader) = lines(stream).split();
     // Reading goes on while a write waits, or a caller in the middle of a long line would never read.
     let (outputs, mut answered) = mpsc::channel(1);
-    let read = async {
+    let read = async move {
         while let Some(Ok(line)) = reader.next().await {
             outputs.send(answer(&line, &requests).await?).await.ok()?;
         }
-        None
+        Some(())
     };
     let write = async {
         status.mark_changed();
@@ -123,7 +124,8 @@ async fn serve(
         }
     };
     tokio::select! {
-        ended = read => ended,
+        // A script that has closed its sending side is still owed its answers.
+        () = async { read.await; std::future::pending().await } => None,
         ended = write => ended,
     }
 }

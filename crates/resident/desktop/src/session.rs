@@ -122,8 +122,9 @@ impl Session {
                 *seen = last.revision;
                 return Ok(changes);
             }
-            *seen = asked_at.max(*seen);
-            self.wait_until(deadline, |status| status.revision > *seen)?;
+            // A revision that the app has not reached is from before a restore.
+            *seen = if *seen > self.status.revision { asked_at } else { asked_at.max(*seen) };
+            self.wait_until(deadline, |status| status.revision != *seen)?;
         }
         Ok(Vec::new())
     }

@@ -25,6 +25,8 @@ const TYPES = {
 export class Website {
   /** @type {string[]} The paths that were asked for. */
   requests = [];
+  /** It takes requests, and answers none. */
+  hangs = false;
   #county;
   #server;
 
@@ -40,6 +42,7 @@ export class Website {
       async ({ url = "" }, response) => {
         const path = new URL(url, PREPARED).pathname.replace(/\/$/, "/index.html");
         this.requests.push(path);
+        if (this.hangs) return;
         const bytes = await readFile(join(county.path("www"), path)).catch(() => undefined);
         if (path === "/evict") response.setHeader("clear-site-data", '"storage"');
         response.writeHead(bytes ? 200 : 404, { "content-type": TYPES[extname(path)] ?? "text/plain" });

@@ -71,7 +71,7 @@ export type AlertState = "current" | "unsure" | "expired" | "cancelled" | "withd
 /**
  * What each command answers. Those that are not here answer null.
  */
-export type Answers = { homes: Array<string>, backup: Base64, move_out: Base64, memos: { [key in string]: string }, card_qr: Array<string>, read_card: Offer, read_qr: string, add_contact: Conversation, conversations: Array<Conversation>, search: Array<Found>, emergencies: Array<Found>, open: Conversation, messages: Array<Message>, messages_from: Array<Message>, changes: Array<Message>, file: Base64, estimate: Estimate | null, decode_photo: Pixels, send: Message, send_again: Message, cancel: Message, call: Message, queue: Array<Conversation>, plot: Plot, issue_alert: Alert, cancel_alert: Alert, read_cap: CapOrder, issue_cap: Array<Alert>, };
+export type Answers = { homes: Array<string>, backup: Base64, move_out: Base64, memos: { [key in string]: string }, card_qr: Array<string>, read_card: Offer, read_qr: string, add_contact: Conversation, conversations: Array<Conversation>, search: Array<Found>, emergencies: Array<Found>, open: Conversation, messages: Array<Message>, messages_from: Array<Message>, changes: Array<Message>, file: Base64, estimate: Estimate | null, collect: boolean, decode_photo: Pixels, send: Message, send_again: Message, cancel: Message, call: Message, queue: Array<Conversation>, plot: Plot, issue_alert: Alert, cancel_alert: Alert, read_cap: CapOrder, issue_cap: Array<Alert>, };
 
 export type Attachment = { name: string, size_bytes: number,
 /**
@@ -171,7 +171,7 @@ export type Command = { "do": "set_region", plan: Base64, } | { "do": "add_gatew
 /**
  * The highest `marked_revision` of the calls as they were shown. No later mark is taken over.
  */
-seen: number | null, } | { "do": "show_calls" } | { "do": "attend" } | { "do": "plot" } | { "do": "send_again", message: number, } | { "do": "cancel", message: number, } | { "do": "use_here" } | { "do": "mark_read", contact: string, revision: number, in_sight: [number, number] | null, } | { "do": "mark_handled", contact: string, revision: number, } | { "do": "set_handled", message: number, is_handled: boolean, } | { "do": "clear", contact: string, revision: number | null, } | { "do": "erase", message: number, };
+seen: number | null, } | { "do": "show_calls" } | { "do": "attend" } | { "do": "plot" } | { "do": "send_again", message: number, } | { "do": "cancel", message: number, } | { "do": "collect" } | { "do": "use_here" } | { "do": "mark_read", contact: string, revision: number, in_sight: [number, number] | null, } | { "do": "mark_handled", contact: string, revision: number, } | { "do": "set_handled", message: number, is_handled: boolean, } | { "do": "clear", contact: string, revision: number | null, } | { "do": "erase", message: number, };
 
 /**
  * Whether private texts and files may be sent, where one of the two is a walk-up identity.

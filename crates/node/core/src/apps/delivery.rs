@@ -156,6 +156,15 @@ impl Apps {
         waiting.push_back(key);
     }
 
+    pub(super) fn tell_backlog(&mut self, app: AppId) {
+        let Some(Window { waiting, unanswered, .. }) = self.sessions.get_mut(app).map(|it| &it.window) else {
+            return;
+        };
+        let (unanswered, waiting) =
+            (unanswered.len() as u32, waiting.iter().map(|keys| keys.len() as u32).sum());
+        self.tell(app, ToApp::Backlog { unanswered, waiting });
+    }
+
     pub fn deliver<D: Disk>(&mut self, cx: &mut Context<D>) {
         while let Some((&number, &(_, until))) = self.deliveries.shared.first_key_value()
             && until <= cx.now

@@ -132,6 +132,7 @@ impl Apps {
                 cx.custody.offers_mut().reopen(resident);
                 cx.changes.mailboxes.extend(self.sessions.get_mut(app).map(|session| session.mailbox));
             }
+            (ToNode::AskBacklog, Some(_)) => self.tell_backlog(app),
             (ToNode::AskDesk, Some(_)) => self.name_desk(cx, app),
             (ToNode::AskWay(to), Some(_)) => {
                 let outlook = addressing::outlook(cx, to);

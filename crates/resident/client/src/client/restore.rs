@@ -1,10 +1,10 @@
 //! Carrying on from a backup, with no knowledge of what the app did after it was made.
 
-use harbor_bundle::Instant;
+use harbor_bundle::{Class, Instant};
 
 use super::Client;
 use crate::clock::Faith;
-use crate::state::{Conversation, Series};
+use crate::state::{Conversation, Series, Table};
 use crate::{Error, Event, Storage, Trust};
 
 impl<S: Storage> Client<S> {
@@ -14,7 +14,7 @@ impl<S: Storage> Client<S> {
         self.profile.is_displaced = false;
         // What a gateway confirmed was another device's clock.
         self.clock.iter_mut().for_each(|clock| clock.faith = Faith::Unchecked);
-        self.withhold_waiting();
+        self.withhold_waiting()?;
         self.withhold_about_calls()?;
         self.start_afresh(now)
     }
@@ -60,12 +60,14 @@ impl<S: Storage> Client<S> {
     }
 
     /// What was waiting may have been sent or cancelled since the backup, so the resident must decide.
-    fn withhold_waiting(&mut self) {
+    /// Nor can a file be sent that the backup has left out, though a node that has it goes on with it.
+    fn withhold_waiting(&mut self) -> Result<(), Error> {
         for (serial, message) in self.outbox.unexpired(Instant::ZERO) {
-            if !message.is_accepted {
+            if !message.is_accepted || self.records.find::<Class>(Table::Body, serial)?.is_none() {
                 self.outbox.remove(&mut self.records, serial);
                 self.events.push(Event::Withheld { id: message.id });
             }
         }
+        Ok(())
     }
 }

@@ -53,7 +53,7 @@ pub enum Table {
 }
 
 impl Table {
-    fn key(self, row: u64) -> RecordKey {
+    pub fn key(self, row: u64) -> RecordKey {
         (self as u64) << ROW_BITS | row
     }
 

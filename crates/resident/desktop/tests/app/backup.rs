@@ -169,3 +169,26 @@ fn a_newcomer_whose_card_is_added_again_after_a_restore_can_still_write() -> Res
     ana.deliver("Cai", text("I am back"))?;
     cai.deliver(&ana.card()?, text("four"))
 }
+
+#[test]
+fn a_backup_without_files_has_none_from_the_outbox_and_stops_none_that_is_saved() -> Result<()> {
+    let mut town = Town::new()?;
+    let (mut ana, ben) = town.friends()?;
+    drop(ben);
+    let bytes: Vec<_> =
+        (0..100_000_u64).flat_map(|n| n.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()).collect();
+    let photo = ana.send("Ben", crate::town::file("photo.jpg", &bytes))?.id;
+    ana.await_change(|message| message.id == photo && message.state == State::Saved)?;
+    let passphrase = String::from("seven wet gulls");
+    let backup: Base64 =
+        ana.0.call(&Command::Backup { passphrase: passphrase.clone(), with_files: false })?;
+    assert!(backup.0.len() < bytes.len() / 2);
+    drop(ana);
+
+    let mut ana = town.open("new phone")?;
+    ana.order(Command::Restore { backup, passphrase })?;
+    assert_eq!(ana.messages("Ben")?[0].state, State::Withheld);
+    let mut ben = town.open("Ben")?;
+    ana.deliver("Ben", text("From my new phone"))?;
+    ben.await_change(|message| message.file.is_some()).map(drop)
+}

@@ -138,3 +138,22 @@ fn a_change_after_the_move_needs_a_new_backup_before_this_copy_is_erased() -> Re
     }
     Ok(())
 }
+
+#[test]
+fn agreements_that_cross_are_each_shown_once() -> Result<()> {
+    let mut town = Town::dark()?;
+    let (mut ana, mut wu) = (town.settle("Ana", "east")?, walk_up(&mut town, "Wu")?);
+    let (to_ana, to_wu) = (ana.card()?, wu.card()?);
+    agree(&mut ana, &to_wu)?;
+    agree(&mut wu, &to_ana)?;
+    (0..2).try_for_each(|node| town.start(node))?;
+    // Ana has Wu's only once hers has left, and Wu has gone again before hers can come.
+    wu.order(town.update())?;
+    wu.await_change(|message| message.state == State::Saved)?;
+    drop(wu);
+    ana.order(town.update())?;
+    await_agreement(&mut ana)?;
+    ana.say(&to_wu, "after")?;
+    assert_eq!(ana.messages(&to_wu)?.iter().filter(|message| message.is_agreement).count(), 2);
+    town.open("Wu")?.await_change(|message| message.text.as_deref() == Some("after")).map(drop)
+}

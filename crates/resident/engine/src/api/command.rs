@@ -211,6 +211,9 @@ pub enum Command {
     Cancel {
         message: i64,
     },
+    /// Whether all the mail that the gateway had waiting has come. It is false until the gateway has said so, so ask
+    /// again.
+    Collect,
     /// Takes the identity back from another device.
     UseHere,
     /// The resident has seen this conversation as it was at `revision`: all of it, or down to the second

@@ -30,6 +30,7 @@ struct Answers {
     changes: Vec<Message>,
     file: Base64,
     estimate: Option<Estimate>,
+    collect: bool,
     decode_photo: Pixels,
     send: Message,
     send_again: Message,

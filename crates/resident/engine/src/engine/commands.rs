@@ -106,6 +106,7 @@ impl Engine {
             Command::Plot => answer(self.plot()?),
             Command::SendAgain { message } => answer(self.send_again(message)?),
             Command::Cancel { message } => answer(self.cancel(message)?),
+            Command::Collect => answer(self.collect()),
             Command::UseHere => self.take_back_identity().map(done),
 
             Command::MarkRead { contact, revision, in_sight } => {

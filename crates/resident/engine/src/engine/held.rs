@@ -9,6 +9,7 @@ use harbor_bundle::app::ToApp;
 use harbor_bundle::{Call, Instant};
 
 use super::Engine;
+use super::collecting::Collection;
 use crate::api::Problem;
 
 /// A gateway sends its plan at once. One that takes longer must not hold a call back.
@@ -19,6 +20,7 @@ const PLAN_WAIT: Duration = Duration::from_secs(3);
 pub(super) struct Held {
     awaits_plan_until: Option<Instant>,
     packets: Vec<ToApp>,
+    pub collection: Collection,
 }
 
 impl Held {
@@ -29,6 +31,10 @@ impl Held {
     /// The gateway has no newer plan to give.
     pub fn end_wait(&mut self) {
         self.awaits_plan_until = None;
+    }
+
+    pub fn deliveries(&self) -> usize {
+        self.packets.iter().filter(|packet| matches!(packet, ToApp::Deliver(_))).count()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -52,7 +58,9 @@ impl Engine {
         if packet == ToApp::Attached {
             self.held.await_plan(self.now);
         }
-        if self.must_hold(&packet) {
+        if let ToApp::Backlog { unanswered, waiting } = packet {
+            self.hear_backlog(unanswered, waiting);
+        } else if self.must_hold(&packet) {
             self.held.packets.push(packet);
         } else if let Some(client) = &mut self.client {
             client.handle_packet(self.now, packet)?;

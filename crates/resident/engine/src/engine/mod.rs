@@ -6,6 +6,7 @@ mod area;
 mod calls;
 #[cfg(feature = "cap")]
 mod cap;
+mod collecting;
 mod commands;
 mod contacts;
 mod conversations;

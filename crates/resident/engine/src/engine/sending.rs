@@ -87,6 +87,7 @@ impl Engine {
         if self.store.message(id)?.is_some_and(|message| message.call.is_some()) {
             return Err(Problem::invalid("a call can’t be taken back; write to the desk that all is well"));
         }
+        self.outdate_backup()?;
         let (label, now, (client, _)) = (self.store.label_of(id)?, self.now, self.resident()?);
         let label = label.ok_or_else(|| Problem::new(Cause::NotFound, "you have sent no such message"))?;
         client.cancel(now, label.into())?;

@@ -59,7 +59,12 @@ impl Engine {
     pub(super) fn answer_offers(&mut self) -> Result<(), Problem> {
         if self.network.gateway().is_some() {
             for known in self.store.contacts_owed_agreement()? {
-                self.send_agreement(known.card, known.is_walk_up, Agreement::Answer)?;
+                if self.store.is_agreement_under_way(&known.card.key)? {
+                    // The two have crossed, and ours is their answer.
+                    self.store.settle_agreement(&known.card.key)?;
+                } else {
+                    self.send_agreement(known.card, known.is_walk_up, Agreement::Answer)?;
+                }
             }
         }
         Ok(())

@@ -116,13 +116,17 @@ impl Store {
 
     /// Only rows are copied, so a backup can bring no schema of its own. A copy always knows that it is one.
     fn replace_with(&self, source: &Self, with_files: bool) -> Result<(), Problem> {
+        let left_out = if with_files { Vec::new() } else { harbor_client::file_records(source.clone())? };
+        let left_out = left_out.iter().map(u64::to_string).collect::<Vec<_>>().join(",");
         let transaction = self.db.unchecked_transaction()?;
         for table in ["profile", "record", "contact", "message", "memo", "erased_label"]
             .into_iter()
             .chain(with_files.then_some("attachment"))
         {
             self.db.execute(&format!("DELETE FROM {table}"), [])?;
-            let mut select = source.db.prepare(&format!("SELECT * FROM {table}"))?;
+            let clause =
+                if table == "record" { format!("WHERE key NOT IN ({left_out})") } else { String::new() };
+            let mut select = source.db.prepare(&format!("SELECT * FROM {table} {clause}"))?;
             let columns = select.column_count();
             let mut insert =
                 self.db.prepare(&format!("INSERT INTO {table} VALUES ({})", vec!["?"; columns].join(",")))?;

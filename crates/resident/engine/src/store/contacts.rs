@@ -83,6 +83,10 @@ impl Store {
         self.contacts_where("awaits_agreement AND we_agreed", [])
     }
 
+    pub fn settle_agreement(&self, key: &ResidentKey) -> rusqlite::Result<()> {
+        self.run("UPDATE contact SET awaits_agreement = 0 WHERE key = ?", [hex::encode(key.0)])
+    }
+
     fn contacts_where(&self, clause: &str, params: impl Params) -> rusqlite::Result<Vec<Known>> {
         let sql = format!(
             "SELECT key, home, name, former_name, trust, unblocked_trust, cleared, is_walk_up, we_agreed,

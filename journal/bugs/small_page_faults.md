@@ -1,0 +1,15 @@
+# Five small faults of the page
+
+**Found by** the tester `phones`, a model.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| **Use it here** did nothing while the older tab was suspended | A frozen tab holds the store's lock and files, and hears no other tab | A prepared tab ends its engine as it is frozen, and starts it again when it resumes |
+| It overwrote the other tab's draft | A tab saved what it had left unsaved, whatever had been written since | It remembers which texts it has seen in the app. If there is another, it keeps both |
+| Emergency opened nothing in the first moment of an update | The press waited in memory, and the update reloaded the page | The tab keeps the press |
+| Agreements that crossed were shown twice | Each app answered the other's offer | An app doesn't answer while its own agreement is on its way |
+| A stored app said "Storing" while its site hung | Registering the service worker again waits for the browser's look at the site | It asks whether one is active first |
+
+**Tests.** `crates/resident/page/phones/tabs.test.js`, the last step of `crates/resident/page/browser/drafts.test.js`, and `agreements_that_cross_are_each_shown_once`, in `crates/resident/desktop/tests/app/walk_up.rs`.
+
+**What remains.** Only Chromium tells a tab that it is being frozen. Elsewhere a suspended tab must be closed by hand, as no page can take files from another.
