@@ -138,8 +138,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         let set = session.call::<()>(&Command::SetRegion { plan: read(&path)? });
         set.with_context(|| format!("cannot use {}", path.display()))
     };
-    let outcome = args.region.map_or(Ok(()), set_region).and_then(|()| match args.script {
-        Some(script) => run_script(&mut session, script),
+    let outcome = args.region.clone().map_or(Ok(()), set_region).and_then(|()| match args.script {
+        Some(script) => run_script(&mut session, script, args.region.as_deref()),
         None => serve(&mut session, &folder, args.port.unwrap_or(0)),
     });
     let exit =
@@ -162,11 +162,11 @@ fn serve(session: &mut Session, folder: &Folder, port: u16) -> anyhow::Result<Ex
     Ok(Exit::Done)
 }
 
-fn run_script(session: &mut Session, script: Script) -> anyhow::Result<Exit> {
+fn run_script(session: &mut Session, script: Script, region: Option<&Path>) -> anyhow::Result<Exit> {
     match script {
         Script::Send(args) => return send::run(session, args),
         Script::Alert(args) => return alert::run(session, args),
-        Script::Publish => return publish::run(session),
+        Script::Publish => return publish::run(session, region),
         Script::Call(args) => return calls::call(session, args),
         Script::Calls { all } => calls::list(session, all)?,
         Script::Mark(args) => calls::mark(session, args)?,

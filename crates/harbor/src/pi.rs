@@ -76,7 +76,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             "the kit lacks the program: give --program, with the `harbor` from the aarch64 or armv7 archive",
         );
     }
-    say!("Wrote the kit for {:?}. It holds the node's key, so keep it private.", kit.node)?;
+    if kit.has_key() {
+        say!("Wrote the kit for {:?}. It holds the node's key, so keep it private.", kit.node)?;
+    } else {
+        say!("Wrote the kit for {:?}. It has no key, so it only updates the Pi that has that.", kit.node)?;
+    }
     say!("Copy {} to the Pi, and there run: sudo sh install.sh", args.kit.display())?;
     if let (Some(ip), None) = (kit.needed_address(), &choices.address) {
         say!(

@@ -14,6 +14,7 @@ use harbor_setup::{Audit, Deployment, RegionFile, SignOptions, audit};
 pub use self::convert::{kilometres, write_new};
 use crate::output::{self, complain, say, warn};
 
+pub const CATCH_UP: &str = "If the operator's folder is from a backup, copy DATA/spare/region.plan from a node into it, and sign again.";
 const SIGN_AGAIN: &str = "It takes effect once you sign, and publish the new plan.";
 
 #[derive(clap::Args)]
@@ -61,7 +62,7 @@ enum Command {
         /// Sign even though no link or channel reaches some nodes
         #[arg(long)]
         allow_unreachable: bool,
-        /// Sign even though links, channels or members changed places; every node must then restart
+        /// Sign even though links, channels or members changed places
         #[arg(long)]
         renumber: bool,
     },
@@ -100,6 +101,9 @@ enum Command {
         /// The spare key, if the region has one
         #[arg(long, value_name = "FILE")]
         spare: Option<PathBuf>,
+        /// Undo whatever a thief has revoked. The folder must have the newest plan that you signed yourself
+        #[arg(long)]
+        overrule: bool,
     },
     /// Mark a lost or stolen node as revoked in the region file
     Revoke {
@@ -164,12 +168,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 warn("there are single points of failure, which `harbor region validate` lists");
             }
             look_over(&audit, allow_unreachable)?;
-            let serial =
-                Deployment::open(&paths.folder)?.sign(region, SignOptions { least_serial, renumber })?;
+            let mut deployment = Deployment::open(&paths.folder)?;
+            RegionFile::open(&paths.region)?.check_cards(&deployment.founder())?;
+            let serial = deployment.sign(region, SignOptions { least_serial, renumber, overrule: false })?;
             say!("Signed plan {serial}. Each node's folder is in {}.", paths.folder.join("nodes").display())?;
         }
         Command::Desk { region, name, card } => {
-            let (_, card) = harbor_desktop::parse_card(&card)?;
+            let (_, card) = harbor_desktop::parse_card(&card, None)?;
             let mut file = RegionFile::open(&region)?;
             let did = if file.set_desk(&name, card)? { "Listed" } else { "Changed" };
             file.save()?;
@@ -178,7 +183,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Command::Alerter { region, name, card } => {
             let mut file = RegionFile::open(&region)?;
-            let did = if file.set_alerter(&name, harbor_desktop::parse_card(&card)?.1)? {
+            let did = if file.set_alerter(&name, harbor_desktop::parse_card(&card, None)?.1)? {
                 "Listed"
             } else {
                 "Changed"
@@ -190,8 +195,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let serial = Deployment::open(&folder)?.name_spare(&file, spare.as_deref(), least_serial)?;
             say!("Plan {serial} names the spare key. Publish it, and keep {} offline.", file.display())?;
         }
-        Command::ReplaceKey { folder, spare } => {
-            let serial = Deployment::replace_key(&folder, spare.as_deref(), least_serial)?;
+        Command::ReplaceKey { folder, spare, overrule } => {
+            let options = SignOptions { least_serial, renumber: false, overrule };
+            let serial = Deployment::replace_key(&folder, spare.as_deref(), options)?;
             say!("Signed plan {serial} with a new key. The old one is void wherever that plan arrives.")?;
         }
         Command::Revoke { region, name, desk, alerter } => {

@@ -10,7 +10,8 @@ use harbor_dashboard::{Pass, Watch};
 use harbor_region::{KeyFile, OperatorId, Plan};
 use harbor_setup::Deployment;
 
-use crate::output::{print, say};
+use crate::output::{print, say, warn};
+use crate::region::CATCH_UP;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,14 +31,20 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let config = if args.folder.is_file() { args.folder.clone() } else { args.folder.join("node.toml") };
     let (pass, plan, own) = if config.exists() { as_node(&config)? } else { as_operator(&args.folder)? };
+    let signed = Some(plan.serial).filter(|_| !config.exists());
     let runtime = harbor_daemon::runtime()?;
     let watch = runtime.block_on(Watch::start(pass, plan, args.gateway.or(own)));
     let watch = watch.context("cannot reach a gateway; name one's app port")?;
+    let (folder, newest) = (args.folder.display(), watch.plan_serial());
+    let behind = signed.filter(|&signed| signed < newest);
+    if let Some(signed) = behind {
+        warn(format_args!("the network has plan {newest}, and {folder} only plan {signed}. {CATCH_UP}"));
+    }
     if args.once {
         let survey = watch.survey();
         print(survey.to_string())?;
         runtime.shutdown_background();
-        return Ok(if survey.is_well() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+        return Ok(if survey.is_well() && behind.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
     }
     let server = harbor_dashboard::serve(watch, args.port)?;
     say!("Watch the network at {}\nPress Ctrl-C to stop.", server.link())?;

@@ -124,3 +124,17 @@ fn a_kit_sets_the_country_the_address_and_the_vlan() -> Result<()> {
     holds("etc/systemd/system/harbor-vlan.service", "link eth0 name eth0.10 type vlan id 10")?;
     holds("install.sh", "harbor-vlan.service")
 }
+
+#[test]
+fn a_kit_made_without_the_key_keeps_the_machines_own_and_names_whose_that_must_be() -> Result<()> {
+    let folder = deployed()?;
+    let (here, kit) = (folder.path(), folder.path().join("kit"));
+    ensure!(harbor(here, &["pi", "deploy/nodes/hall", "kit", "--no-wifi"])?.0);
+    let key = fs::read_to_string(here.join("deploy/nodes/mast/node.key"))?;
+    fs::remove_file(here.join("deploy/nodes/mast/node.key"))?;
+    let (succeeded, said) = harbor(here, &["pi", "deploy/nodes/mast", "kit"])?;
+    ensure!(succeeded && said.contains("has no key"), "{said}");
+    ensure!(!kit.join("node/node.key").exists() && kit.join("node/region.plan").exists());
+    ensure!(key.contains(&fs::read_to_string(kit.join("needs-key"))?));
+    Ok(())
+}

@@ -34,11 +34,16 @@ impl KeyFile {
         })
     }
 
+    /// The line of the file that says whose it is.
+    pub fn name_line(node: &str) -> String {
+        format!("node = {}\n", toml::Value::from(node))
+    }
+
     pub fn to_toml(&self) -> String {
         format!(
             "# One node's secret keys. Keep this file private.\n\
-             version = {VERSION}\nnode = {}\noperator = \"{}\"\nsecret = \"{}\"\ngossip = \"{}\"\n",
-            toml::Value::from(&*self.node),
+             version = {VERSION}\n{}operator = \"{}\"\nsecret = \"{}\"\ngossip = \"{}\"\n",
+            Self::name_line(&self.node),
             hex::encode(self.operator.0),
             hex::encode(self.keys.secret.as_bytes()),
             hex::encode(self.keys.gossip()),

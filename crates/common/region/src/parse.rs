@@ -199,7 +199,7 @@ fn window(fields: Fields) -> Result<Option<Window>, FileError> {
 }
 
 fn desk(table: &Value, names: &Names, nodes: &[Node]) -> Result<Desk, FileError> {
-    let fields = table.fields()?.only(&["name", "key", "home"])?;
+    let fields = table.fields()?.only(&["name", "key", "home", "card"])?;
     let home = node_id(fields.require("home")?, names)?;
     if nodes[home.index()].kind == NodeKind::Relay {
         return Err(fields.require("home")?.expected("a gateway or radio node"));
@@ -208,6 +208,6 @@ fn desk(table: &Value, names: &Names, nodes: &[Node]) -> Result<Desk, FileError>
 }
 
 fn alerter(table: &Value) -> Result<Alerter, FileError> {
-    let fields = table.fields()?.only(&["name", "key"])?;
+    let fields = table.fields()?.only(&["name", "key", "card"])?;
     Ok(Alerter { name: name(fields)?, key: desk_key::read(fields.require("key")?, "alerter")? })
 }

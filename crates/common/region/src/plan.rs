@@ -1,6 +1,7 @@
 //! What every node works out from the region alike.
 
 mod dispatch;
+mod past;
 
 use std::sync::OnceLock;
 
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::map::index_type;
 use crate::{Link, NodeId, NodeKeys, PublicKey, Region, Succession, heirs};
 pub(crate) use dispatch::Dispatch;
+pub(crate) use past::Past;
 
 index_type! {
     /// A set of nodes that reach each other without fiber, radio or windows. Most have one node.
@@ -24,6 +26,7 @@ pub struct Plan {
     pub serial: u64,
     pub succession: Succession,
     pub(crate) dispatch: Dispatch,
+    pub(crate) past: Past,
     pub(crate) keys: Vec<Option<PublicKey>>,
     /// Worked out on first use, as a node asks about few homes.
     heirs: Vec<OnceLock<Box<[NodeId]>>>,
@@ -71,8 +74,8 @@ impl Plan {
             region.components(|link| link.is_lasting() && is_live(link.a) && is_live(link.b));
         let island_of = island_of.into_iter().map(|island| IslandId(island as u16)).collect();
         let heirs = vec![OnceLock::new(); keys.len()];
-        let (succession, dispatch) = Default::default();
-        Self { region, serial: 0, succession, dispatch, keys, heirs, island_of, islands }
+        let (succession, dispatch, past) = Default::default();
+        Self { region, serial: 0, succession, dispatch, past, keys, heirs, island_of, islands }
     }
 
     /// A plan whose keys all come from a seed, for the lab and for tests.

@@ -1,7 +1,7 @@
 //! The signed plan: the compact file that every node loads in place of `region.toml`.
 //!
 //! It is `HARBORPL`, a version byte, the region's founding key, the postcard encoding of the handovers since, the serial,
-//! the region, the nodes' keys and the key for calls, and then the operator's Ed25519 signature over all of that.
+//! the region, the nodes' keys, the retired keys and the key for calls, and then the operator's Ed25519 signature over all of that.
 
 use std::fs::File;
 use std::io::Read;
@@ -9,12 +9,13 @@ use std::path::Path;
 
 use ed25519_dalek::{Signature, Signer, SigningKey};
 
-use crate::plan::Dispatch;
+use crate::plan::{Dispatch, Past};
 use crate::{Channel, FileError, NodeId, NodeKeys, Plan, Region, Succession, old_versions};
 
 const MAGIC: &[u8; 8] = b"HARBORPL";
-/// Version 2 added each channel's [`crate::Radio`], and version 3 handovers, alerters, the origin and calls. All are read.
-const VERSION: u8 = 3;
+/// Version 2 added each channel's [`crate::Radio`], version 3 handovers, alerters, the origin and calls, and version 4
+/// the [`Past`]. All are read.
+const VERSION: u8 = 4;
 /// No plan is larger than the largest region file and a key for each node.
 const LARGEST_BYTES: u64 = 40 << 20;
 
@@ -44,6 +45,10 @@ pub enum PlanError {
     NodeMoved(String),
     #[error("this is not the key that the plan allows to replace the operator's")]
     Handover,
+    #[error("it trusts a key of {0} that was revoked or replaced")]
+    Retired(String),
+    #[error("it was signed from a folder that lacked an earlier plan, and may undo what that one revoked")]
+    Behind,
 }
 
 impl OperatorId {
@@ -77,7 +82,7 @@ impl OperatorKey {
     pub fn sign(&self, plan: &Plan) -> Vec<u8> {
         let Succession { founder, handovers } = &plan.succession;
         let header = [&MAGIC[..], &[VERSION], &founder.unwrap_or(self.id()).0].concat();
-        let body = (handovers, plan.serial, &plan.region, &plan.keys, self.dispatch_for(plan));
+        let body = (handovers, plan.serial, &plan.region, &plan.keys, &plan.past, self.dispatch_for(plan));
         let mut bytes =
             postcard::to_extend(&body, header).expect("a plan holds only types that postcard encodes");
         bytes.extend(self.signing.sign(&bytes).to_bytes());
@@ -109,9 +114,11 @@ impl Plan {
         };
         let succession = Succession::check(*founder, handovers)?;
         succession.operator().unwrap_or(*founder).verify(signed, &Signature::from_bytes(signature))?;
-        let ((serial, region, keys), dispatch) = match version {
-            1 => old_versions::read::<old_versions::FirstChannel>(body).map(|old| (old, Dispatch::default())),
-            2 => old_versions::read::<Channel>(body).map(|old| (old, Dispatch::default())),
+        let with_defaults = |old| (old, Past::default(), Dispatch::default());
+        let ((serial, region, keys), past, dispatch) = match version {
+            1 => old_versions::read::<old_versions::FirstChannel>(body).map(with_defaults),
+            2 => old_versions::read::<Channel>(body).map(with_defaults),
+            3 => postcard::from_bytes(body).map(|(old, dispatch)| (old, Past::default(), dispatch)),
             _ => postcard::from_bytes(body),
         }
         .map_err(|_| PlanError::Malformed)?;
@@ -120,7 +127,7 @@ impl Plan {
             return Err(PlanError::Malformed);
         }
         let mut plan = Self::new(region, keys);
-        (plan.serial, plan.succession, plan.dispatch) = (serial, succession, dispatch);
+        (plan.serial, plan.succession, plan.past, plan.dispatch) = (serial, succession, past, dispatch);
         Ok(plan)
     }
 
@@ -132,17 +139,18 @@ impl Plan {
         self.succession.continues(&current.succession).then_some(()).ok_or(PlanError::Signature)
     }
 
-    /// Whether this plan may replace `current`: it outranks it, and every node has kept its number, which contact
-    /// cards and stored bundles hold. A new key may undo whatever a thief of the old one did to the nodes.
+    /// Whether this plan may replace `current`: it outranks it, undoes no revocation, and every node has kept its number,
+    /// which contact cards and stored bundles hold. A new key may drop the nodes that a thief of the old one added.
     pub fn succeeds(&self, current: &Self) -> Result<(), PlanError> {
         self.outranks(current)?;
-        let has_new_key = !self.succession.serials().contains(&current.serial);
+        let has_new_key = !self.succession.serials().contains(&current.serial)
+            && self.succession.operator() != current.succession.operator();
         for (index, old) in current.region.nodes.iter().enumerate() {
             if !has_new_key && self.region.nodes.get(index).is_none_or(|new| new.name != old.name) {
                 return Err(PlanError::NodeMoved(old.name.clone()));
             }
         }
-        Ok(())
+        self.remembers(current, has_new_key)
     }
 
     /// The node that holds these keys, unless it is revoked or unknown.

@@ -76,3 +76,14 @@ fn a_version_3_plan_and_both_versions_of_the_operators_key_open() {
     assert_eq!(new.region.alerters[0].name, "County warnings");
     assert_eq!(first.node_keys([1; 32]).gossip(), last.node_keys([1; 32]).gossip());
 }
+
+/// `version-4.plan` follows `version-3.plan`, without its alerter, and with a new key for its first node.
+#[test]
+fn a_version_4_plan_opens_with_the_keys_that_it_has_retired() {
+    let open = |signed| Plan::open(signed, &OperatorId::claimed_by(signed).unwrap()).unwrap();
+    let (old, new) = (open(include_bytes!("version-3.plan")), open(include_bytes!("version-4.plan")));
+    assert_eq!((include_bytes!("version-4.plan")[8], new.succeeds(&old)), (4, Ok(())));
+    let retired = old.region.node_ids().filter(|&node| old.key(node).is_some_and(|key| new.has_retired(key)));
+    assert_eq!(Vec::from_iter(retired), [harbor_region::NodeId(0)]);
+    assert!(matches!(old.respects(&new), Err(PlanError::Retired(_))));
+}

@@ -1,7 +1,5 @@
 //! The commands that make a region file out of something else, or something else out of one.
 
-use std::fs::File;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -127,7 +125,7 @@ pub fn write_new(path: &Path, text: &str, survey: &Survey) -> anyhow::Result<()>
         "{} exists, and is never overwritten; remove it or choose another name",
         path.display()
     );
-    let written = File::create_new(path).and_then(|mut file| file.write_all(text.as_bytes()));
+    let written = harbor_lasting::write_new(path, harbor_lasting::ORDINARY, text.as_bytes());
     written.with_context(|| format!("cannot write a new {}", path.display()))?;
     say!("Wrote {}. {}", path.display(), counts(&survey.region))?;
     Ok(())

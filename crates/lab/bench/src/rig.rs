@@ -85,6 +85,7 @@ impl Rig {
     pub fn start(&self, node: NodeId, adjust: impl FnOnce(&mut Config)) -> anyhow::Result<NodeProcess> {
         let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
         let mut config = Config {
+            for_plan: None,
             region: PLAN_FILE.into(),
             key: format!("{}.key", node.0).into(),
             data: node.0.to_string().into(),

@@ -91,8 +91,7 @@ impl DutyFile {
         let marks = [&self.channel_mark, &self.channel_mark.with_file_name(file_name(MARK, &port))];
         let missing = Vec::from_iter(marks.iter().filter(|mark| !mark.exists()));
         for mark in &missing {
-            File::create(mark)?.sync_all()?;
-            File::open(mark.with_file_name("."))?.sync_all()?;
+            harbor_lasting::replace(mark, harbor_lasting::PRIVATE, &[])?;
         }
         Ok(missing.len() == marks.len())
     }

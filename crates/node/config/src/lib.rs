@@ -23,6 +23,8 @@ const LARGEST_FILE_MIB: u64 = 4;
 pub struct Config {
     /// The signed region file. Relative paths start at the configuration's folder.
     pub region: PathBuf,
+    /// The serial of the plan that `dial`, `foreign` and `modem` were written for. Later plans may add to them.
+    pub for_plan: Option<u64>,
     /// This node's key file. It says which node this is, and who must have signed the region.
     pub key: PathBuf,
     /// The folder for the custody store.
@@ -87,6 +89,15 @@ pub struct Clock {
     pub shift_s: f64,
 }
 
+/// What the operator's folder calls a node's. Anything but letters, digits, `-` and `_` is escaped, so it is no path.
+pub fn folder_name(node: &str) -> String {
+    let escape = |c: char| match c {
+        _ if c.is_alphanumeric() || c == '-' || c == '_' => c.to_string(),
+        _ => format!("%{:02X}", u32::from(c)),
+    };
+    node.chars().map(escape).collect()
+}
+
 impl Modem {
     /// The channel as this node's driver sees it, which differs only if it has a dialect of its own.
     pub fn tuned(&self, channel: &Channel) -> Channel {
@@ -98,6 +109,18 @@ impl Modem {
             None => {}
         }
         own
+    }
+}
+
+impl From<&harbor_region::Modem> for Modem {
+    fn from(modem: &harbor_region::Modem) -> Self {
+        let dialect = match modem.dialect {
+            harbor_region::Dialect::Kiss => Some(Dialect::Kiss),
+            harbor_region::Dialect::KissAckmode => Some(Dialect::KissAckmode),
+            harbor_region::Dialect::RNode(tuning) => Some(Dialect::Rnode(tuning)),
+            harbor_region::Dialect::OfChannel => None,
+        };
+        Self { port: modem.port.clone(), dialect }
     }
 }
 

@@ -28,6 +28,10 @@ impl Opened {
         let (signed, plan) = Plan::load_signed(path, operator)?;
         Ok(Self { signed: signed.into(), plan: plan.into() })
     }
+
+    fn may_replace(&self, old: &Self) -> Result<(), PlanError> {
+        if self.signed == old.signed { Ok(()) } else { self.plan.succeeds(&old.plan) }
+    }
 }
 
 #[derive(Clone)]
@@ -52,7 +56,10 @@ pub(crate) fn at_start(config: &Config, operator: &OperatorId) -> anyhow::Result
         return installed(offered);
     };
     let fault = match offered {
-        Ok(offered) if offered.plan.serial >= kept.plan.serial => return installed(offered),
+        Ok(offered) if offered.plan.serial >= kept.plan.serial => match offered.may_replace(&kept) {
+            Ok(()) => return installed(offered),
+            Err(error) => format!("plan {} is refused: {error}", offered.plan.serial),
+        },
         Ok(offered) if recorded(&spare::superseded(&config.data)) == Some(offered.plan.serial) => {
             return Ok(Chosen { running: kept, installed: Some(offered), fault: None });
         }
@@ -76,10 +83,7 @@ impl Chosen {
     }
 
     pub fn successor(&self, new: Opened) -> anyhow::Result<Opened> {
-        let (old, plan) = (&self.running.plan, &new.plan);
-        if (old.serial, &old.region) != (plan.serial, &plan.region) {
-            plan.succeeds(old)?;
-        }
+        new.may_replace(&self.running)?;
         Ok(new)
     }
 

@@ -154,6 +154,9 @@ impl Board {
     pub fn handle_graph(&mut self, graph: Arc<Graph>) {
         (self.graph, self.links, self.airs, self.due) = (graph, BTreeMap::new(), Vec::new(), BTreeSet::new());
         self.next_record = self.next_record.map(|_| Instant::ZERO);
+        // The plan of a new operator's key may have fewer nodes.
+        let nodes = self.graph.plan().region.nodes.len();
+        self.entries.retain(|node, _| node.index() < nodes);
         for (&node, entry) in &mut self.entries {
             entry.overdue_after = overdue_after(&self.graph, node, entry);
         }

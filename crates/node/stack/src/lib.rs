@@ -238,7 +238,14 @@ impl<D: Disk> Stack<D> {
             radio,
             health: HealthStatus::default(),
             bulletins,
-            plan_problems: self.rollout.problems(),
+            plan_problems: self
+                .bulletins
+                .spread
+                .borrow()
+                .plan_refusal()
+                .into_iter()
+                .chain(self.rollout.problems())
+                .collect(),
         }
     }
 

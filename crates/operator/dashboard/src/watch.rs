@@ -57,6 +57,11 @@ impl Watch {
         Ok(watch)
     }
 
+    /// Of the newest plan that it has read or been sent.
+    pub fn plan_serial(&self) -> u64 {
+        self.plan.serial
+    }
+
     pub fn survey(&self) -> Survey<'_> {
         Survey::of(&self.plan, &self.answers)
     }

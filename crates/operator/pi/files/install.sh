@@ -17,6 +17,9 @@ fail() {
 
 [ "$(id -u)" = 0 ] || fail "Run this with sudo."
 [ -f harbor ] || fail "Put the program 'harbor' from this machine's release archive ($(uname -m)) beside this script."
+if [ -f needs-key ] && ! grep -qsxFf needs-key /var/lib/harbor/node.key; then
+    fail "This kit has no key, so it only updates the machine whose key has $(cat needs-key). For another, run 'harbor region keys --renew', sign, and make a new kit."
+fi
 # A copy from a USB stick has lost its permissions.
 install -m 755 harbor /usr/local/bin/harbor.new
 if ! /usr/local/bin/harbor.new --version >/dev/null 2>&1; then

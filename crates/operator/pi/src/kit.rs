@@ -1,21 +1,23 @@
 //! Which files a node needs, and writing them.
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, OpenOptions};
-use std::io::Write;
+use std::fs;
 use std::net::IpAddr;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use harbor_config::Config;
 use harbor_config::Port;
-use harbor_region::{KeyFile, Plan};
+use harbor_region::{KeyFile, OperatorId, Plan};
 
 use crate::lan::SHARED;
 use crate::{FixedAddress, Lan, program};
 
-const NODE_FILES: [&str; 3] = ["node.toml", "node.key", "region.plan"];
+const NODE_FILES: [&str; 2] = ["node.toml", "region.plan"];
+/// The operator may delete their copy once the node has it.
+const KEY_FILE: &str = "node.key";
+/// In a kit with no key: the line of a key file that names the node, which the machine's own must have.
+const KEY_LINE_FILE: &str = "needs-key";
 const NODE_UNIT: &str = "harbor-node.service";
 const SCRIPT: &str = "install.sh";
 /// The names that Raspberry Pi OS gives the serial port on its header.
@@ -47,6 +49,9 @@ impl Kit {
             );
         }
         let config = Config::load(&source.join(NODE_FILES[0]))?;
+        if !config.key.exists() {
+            return Ok(Self { node: node_of_folder(source, &config)?, config, source: source.into() });
+        }
         let key = KeyFile::load(&config.key)?;
         let is_member = Plan::load(&config.region, &key.operator)?.node_with(&key.keys).is_some();
         ensure!(
@@ -55,6 +60,11 @@ impl Kit {
             source.display()
         );
         Ok(Self { node: key.node, config, source: source.into() })
+    }
+
+    /// Without one, the kit only updates the machine that has it.
+    pub fn has_key(&self) -> bool {
+        self.config.key.exists()
     }
 
     /// The address that the machine must have, as the node listens there for its links.
@@ -66,21 +76,18 @@ impl Kit {
     pub fn write(&self, folder: &Path, choices: &Choices) -> anyhow::Result<()> {
         let files = self.files(choices)?;
         let is_empty = fs::read_dir(folder).map_or(true, |mut entries| entries.next().is_none());
-        let is_kit = folder.join(SCRIPT).is_file() && folder.join("node/node.key").is_file();
+        let is_kit = folder.join(SCRIPT).is_file() && folder.join("node/node.toml").is_file();
         ensure!(is_empty || is_kit, "{} holds other files; name a new folder", folder.display());
         let _ = (fs::remove_dir_all(folder.join("etc")), fs::remove_file(folder.join("poster.html")));
+        for name in [&format!("node/{KEY_FILE}"), KEY_LINE_FILE] {
+            harbor_lasting::remove(&folder.join(name))?;
+        }
         for (name, bytes) in files {
             let (path, mode) =
                 (folder.join(&name), if [SCRIPT, "harbor"].contains(&&*name) { 0o700 } else { 0o600 });
             let write = || {
-                DirBuilder::new().recursive(true).mode(0o700).create(path.parent().unwrap_or(folder))?;
-                OpenOptions::new()
-                    .write(true)
-                    .create(true)
-                    .truncate(true)
-                    .mode(mode)
-                    .open(&path)?
-                    .write_all(&bytes)
+                harbor_lasting::make_private_folder(path.parent().unwrap_or(folder))?;
+                harbor_lasting::replace(&path, mode, &bytes)
             };
             write().with_context(|| format!("cannot write {}", path.display()))?;
         }
@@ -95,6 +102,10 @@ impl Kit {
         for name in NODE_FILES {
             files.push((format!("node/{name}"), read(&self.source.join(name))?));
         }
+        files.push(match self.has_key() {
+            true => (format!("node/{KEY_FILE}"), read(&self.config.key)?),
+            false => (KEY_LINE_FILE.into(), KeyFile::name_line(&self.node).into()),
+        });
         if let Some(path) = &choices.program {
             let bytes = read(path)?;
             program::check(&bytes, choices.is_for_any_machine)
@@ -155,4 +166,16 @@ impl Kit {
         };
         self.config.modem.values().filter_map(|modem| bus(&modem.port)).collect()
     }
+}
+
+/// With no key file, only the folder's name says whose it is.
+fn node_of_folder(source: &Path, config: &Config) -> anyhow::Result<String> {
+    let plan = Plan::load(&config.region, &OperatorId::claimed_by(&fs::read(&config.region)?)?)?;
+    let (folder, shown) = (source.canonicalize()?, source.display());
+    let node =
+        plan.region.nodes.into_iter().find(|node| folder.ends_with(harbor_config::folder_name(&node.name)));
+    let node = node.filter(|node| !node.revoked).map(|node| node.name);
+    node.with_context(|| {
+        format!("{shown} has no {KEY_FILE}, and is not named for a live node; copy that file from the node")
+    })
 }

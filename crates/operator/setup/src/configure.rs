@@ -3,20 +3,22 @@
 use std::net::SocketAddr;
 
 use harbor_config::{self as config, Config, Listen};
-use harbor_region::{Dialect, Modem, NodeId, Port, Region, Site};
+use harbor_region::{Modem, NodeId, Plan, Site};
 
 pub(crate) const PLAN_FILE: &str = "region.plan";
 pub(crate) const KEY_FILE: &str = "node.key";
 
 /// Its paths are relative, so the node's folder may be put anywhere.
-pub(crate) fn configure(region: &Region, node: NodeId) -> Config {
+pub(crate) fn configure(plan: &Plan, node: NodeId) -> Config {
+    let region = &plan.region;
     let site = &region.node(node).site;
     let dialled = region.links.iter().filter(|link| link.a == node && !region.node(link.b).revoked);
     let dial =
         dialled.filter_map(|link| Some((link.name.clone(), region.node(link.b).site.address.clone()?)));
-    let named = |each: &Modem| (region.channels[each.channel.index()].name.clone(), modem(each));
+    let named = |each: &Modem| (region.channels[each.channel.index()].name.clone(), each.into());
     Config {
         region: PLAN_FILE.into(),
+        for_plan: Some(plan.serial),
         key: KEY_FILE.into(),
         data: "data".into(),
         listen: listeners(site),
@@ -40,20 +42,4 @@ fn links_listener(site: &Site) -> SocketAddr {
         let (default, port) = (Listen::default().links, address.rsplit_once(':'));
         SocketAddr::new(default.ip(), port.and_then(|(_, port)| port.parse().ok()).unwrap_or(default.port()))
     })
-}
-
-fn modem(modem: &Modem) -> config::Modem {
-    let port = match modem.port.clone() {
-        Port::Serial { device, baud } => config::Port::Serial { device, baud },
-        Port::Tcp(address) => config::Port::Tcp(address),
-        Port::Hat(hat) => config::Port::Hat(hat),
-        Port::Spi(wiring) => config::Port::Spi(wiring),
-    };
-    let dialect = match modem.dialect {
-        Dialect::Kiss => Some(config::Dialect::Kiss),
-        Dialect::KissAckmode => Some(config::Dialect::KissAckmode),
-        Dialect::RNode(tuning) => Some(config::Dialect::Rnode(tuning)),
-        Dialect::OfChannel => None,
-    };
-    config::Modem { port, dialect }
 }

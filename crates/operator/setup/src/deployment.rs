@@ -1,24 +1,27 @@
 //! The operator's private folder: the signing key, the latest plan, and a folder for each node.
 
+mod node_keys;
 mod replacement;
 
-use std::fs::{self, DirBuilder};
-use std::io::Write;
-use std::os::unix::fs::DirBuilderExt;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use harbor_region::input::{Names, quoted};
-use harbor_region::{KeyFile, NodeId, OperatorId, OperatorKey, Plan, PublicKey, Region};
-use tempfile::NamedTempFile;
+use harbor_region::input::quoted;
+use harbor_region::{NodeId, OperatorId, OperatorKey, Plan, Region};
 
-use crate::configure::{KEY_FILE, PLAN_FILE, configure};
+use crate::configure::{PLAN_FILE, configure};
 
 const OPERATOR_FILE: &str = "operator.key";
+/// The plan that this folder signed last, which differs from its latest once a newer one has been copied in.
+const SIGNED_HERE_FILE: &str = "signed-here.plan";
 const CONFIG_FILE: &str = "node.toml";
 const UNIT_FILE: &str = "harbor-node.service";
 const CONFIG_HEADER: &str =
     "# `harbor region sign` writes this file anew each time. Make changes in the region file.\n";
+
+const NEVER_AGAIN: &str =
+    "Such a key is never trusted again: take it off the list, or list the card of a new identity";
 
 pub struct Deployment {
     folder: PathBuf,
@@ -34,6 +37,8 @@ pub struct SignOptions {
     pub least_serial: u64,
     /// Accept that links, channels or members have changed places.
     pub renumber: bool,
+    /// Have nodes take the plan whatever the plans that they hold have revoked.
+    pub overrule: bool,
 }
 
 impl Deployment {
@@ -59,7 +64,7 @@ impl Deployment {
         Ok(Self { folder: folder.to_owned(), operator, latest })
     }
 
-    fn founder(&self) -> OperatorId {
+    pub fn founder(&self) -> OperatorId {
         self.latest.as_ref().and_then(|plan| plan.succession.founder()).unwrap_or(self.operator.id())
     }
 
@@ -69,62 +74,40 @@ impl Deployment {
         Ok((plan, self.operator.node_keys(fresh_secret()?)))
     }
 
-    /// Anything in a name but letters, digits, `-` and `_` is escaped, so it can't leave the folder.
     pub fn node_folder(&self, name: &str) -> PathBuf {
-        let escape = |c: char| match c {
-            _ if c.is_alphanumeric() || c == '-' || c == '_' => c.to_string(),
-            _ => format!("%{:02X}", u32::from(c)),
-        };
-        self.folder.join("nodes").join(name.chars().map(escape).collect::<String>())
-    }
-
-    /// Makes a key for each node that has none, and for those in `renew`. Returns how many it made.
-    pub fn make_keys(&self, region: &Region, renew: &[String]) -> anyhow::Result<usize> {
-        let names = Names::of("node", region.nodes.iter().map(|node| &*node.name));
-        let renew: Result<Vec<_>, _> = renew.iter().map(|name| names.find(name)).collect();
-        let (renew, mut made) = (renew.map_err(anyhow::Error::msg)?, 0);
-        for (id, node) in region.node_ids().zip(&region.nodes).filter(|(_, node)| !node.revoked) {
-            if renew.contains(&id.index()) || self.public_key(id, &node.name)?.is_none() {
-                let keys = self.operator.node_keys(fresh_secret()?);
-                let file = KeyFile { node: node.name.clone(), keys, operator: self.founder() };
-                write_private(&self.node_folder(&node.name).join(KEY_FILE), file.to_toml())?;
-                made += 1;
-            }
-        }
-        Ok(made)
-    }
-
-    /// A node's key file may be deleted here once it is installed, as the latest plan remembers it.
-    fn public_key(&self, id: NodeId, name: &str) -> anyhow::Result<Option<PublicKey>> {
-        let path = self.node_folder(name).join(KEY_FILE);
-        if !path.exists() {
-            let latest = self.latest.as_ref();
-            return Ok(
-                latest.and_then(|plan| plan.key(id).copied().filter(|_| plan.region.node(id).name == name))
-            );
-        }
-        let file = KeyFile::load(&path)?;
-        let is_ours = file.node == name && file.operator == self.founder();
-        ensure!(is_ours, "{} belongs to another node or another region", path.display());
-        Ok(Some(file.keys.public()))
+        self.folder.join("nodes").join(harbor_config::folder_name(name))
     }
 
     /// Signs the region, and brings every node's folder up to date. Returns the plan's serial.
     pub fn sign(&mut self, mut region: Region, options: SignOptions) -> anyhow::Result<u64> {
         self.latest.iter().for_each(|latest| keep_grid(&mut region, &latest.region));
-        let keys = region.node_ids().zip(&region.nodes).map(|(id, node)| self.public_key(id, &node.name));
+        let keys = region.node_ids().zip(&region.nodes).map(|(id, node)| self.public_key(id, node));
         let keys = keys.collect::<anyhow::Result<_>>()?;
         let mut plan = Plan::new(region, keys);
         plan.succession = self.latest.as_ref().map(|latest| latest.succession.clone()).unwrap_or_default();
         let least_serial = plan.succession.serials().start + options.least_serial;
-        plan.serial = self.latest.as_ref().map_or(1, |latest| latest.serial + 1).max(least_serial);
+        // Some nodes and apps may have taken that one, though the network as a whole refused it.
+        let signed_here = Plan::load(&self.folder.join(SIGNED_HERE_FILE), &self.founder()).ok();
+        let earlier = || self.latest.iter().chain(&signed_here);
+        let spent =
+            earlier().map(|it| it.serial).filter(|&serial| serial < plan.succession.serials().end).max();
+        plan.serial = (spent.unwrap_or(0) + 1).max(least_serial);
+        plan.follow(earlier());
+        if options.overrule {
+            plan.overrule();
+        }
+        plan.respects(&plan)
+            .map_err(|error| anyhow::anyhow!("the region can't be signed, as {error}. {NEVER_AGAIN}"))?;
+        let moved = earlier().find_map(|it| first_moved(&it.region, &plan.region));
+        if moved.is_some() {
+            plan.mark_renumbered();
+        }
         if let Some(latest) = &self.latest {
             plan.succeeds(latest)?;
-            plan.follow_desks_of(latest);
             if let Some(moved) = first_moved(&latest.region, &plan.region).filter(|_| !options.renumber) {
                 bail!(
                     "{moved} was moved or removed, so nodes with the old plan would misread those with the \
-                     new; add only at the end of each list, or pass --renumber and restart every node"
+                     new; add only at the end of each list, or pass --renumber"
                 );
             }
         }
@@ -135,25 +118,19 @@ impl Deployment {
         let signed = self.operator.sign(&plan);
         // The serial is spent before any node's folder holds it, so no two plans ever share one.
         write_private(&self.folder.join(PLAN_FILE), &signed)?;
-        plan.region.node_ids().try_for_each(|id| self.write_node(&plan.region, id, &signed))?;
+        write_private(&self.folder.join(SIGNED_HERE_FILE), &signed)?;
+        plan.region.node_ids().try_for_each(|id| self.write_node(&plan, id, &signed))?;
         Ok(self.latest.insert(plan).serial)
     }
 
-    fn write_node(&self, region: &Region, id: NodeId, signed: &[u8]) -> anyhow::Result<()> {
-        let folder = self.node_folder(&region.node(id).name);
-        if region.node(id).revoked {
-            // Set aside, so that a node that is later reinstated gets a new key.
-            let key = folder.join(KEY_FILE);
-            if key.exists() {
-                fs::rename(&key, key.with_extension("key.revoked"))?;
-            }
+    fn write_node(&self, plan: &Plan, id: NodeId, signed: &[u8]) -> anyhow::Result<()> {
+        let folder = self.node_folder(&plan.region.node(id).name);
+        node_keys::settle(&folder, plan.key(id))?;
+        if plan.region.node(id).revoked {
             return Ok(());
         }
         write_private(&folder.join(PLAN_FILE), signed)?;
-        write_private(
-            &folder.join(CONFIG_FILE),
-            CONFIG_HEADER.to_owned() + &configure(region, id).to_toml()?,
-        )?;
+        write_private(&folder.join(CONFIG_FILE), CONFIG_HEADER.to_owned() + &configure(plan, id).to_toml()?)?;
         write_private(&folder.join(UNIT_FILE), include_str!("../harbor-node.service"))
     }
 }
@@ -190,13 +167,8 @@ fn fresh_secret() -> anyhow::Result<[u8; 32]> {
 /// Replaces a file whole or not at all. Only its owner can read it, or any folder made for it.
 fn write_private(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
     let write = || {
-        let folder = path.parent().unwrap_or(Path::new("."));
-        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-        let mut draft = NamedTempFile::new_in(folder)?;
-        draft.write_all(contents.as_ref())?;
-        draft.as_file().sync_all()?;
-        draft.persist(path)?;
-        std::io::Result::Ok(())
+        path.parent().into_iter().try_for_each(harbor_lasting::make_private_folder)?;
+        harbor_lasting::replace(path, harbor_lasting::PRIVATE, contents.as_ref())
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }

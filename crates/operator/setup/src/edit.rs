@@ -1,14 +1,13 @@
 //! Changes the region file itself, and keeps its comments and layout.
 
 use std::fs;
-use std::io::Write;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use harbor_client::Card;
+use harbor_client::PrintedCard;
 use harbor_region::input::{self, Names, quoted, same_word};
-use harbor_region::{Alerter, Desk, LARGEST_REGION_MIB, Region};
-use tempfile::NamedTempFile;
+use harbor_region::{Alerter, Desk, LARGEST_REGION_MIB, OperatorId, Region};
 use toml_edit::{ArrayOfTables, DocumentMut, Item, Table, Value};
 
 pub struct RegionFile<'a> {
@@ -31,7 +30,8 @@ impl<'a> RegionFile<'a> {
     }
 
     /// A desk of this name gets the card's key and home. Returns whether the desk is new.
-    pub fn set_desk(&mut self, name: &str, card: Card) -> anyhow::Result<bool> {
+    pub fn set_desk(&mut self, name: &str, printed: PrintedCard) -> anyhow::Result<bool> {
+        let card = printed.card;
         let home = self
             .region
             .nodes
@@ -42,6 +42,7 @@ impl<'a> RegionFile<'a> {
         let table = self.table("desk", old, &desk.name)?;
         put(table, "key", desk.key_text());
         put(table, "home", home);
+        put(table, "card", printed.to_string());
         Ok(old.is_none())
     }
 
@@ -52,10 +53,12 @@ impl<'a> RegionFile<'a> {
     }
 
     /// An alerter of this name gets the card's key. Returns whether the alerter is new.
-    pub fn set_alerter(&mut self, name: &str, card: Card) -> anyhow::Result<bool> {
-        let alerter = Alerter { name: name.trim().to_owned(), key: card.key.0 };
+    pub fn set_alerter(&mut self, name: &str, printed: PrintedCard) -> anyhow::Result<bool> {
+        let alerter = Alerter { name: name.trim().to_owned(), key: printed.card.key.0 };
         let old = self.alerter_names().get(name);
-        put(self.table("alerter", old, &alerter.name)?, "key", alerter.key_text());
+        let table = self.table("alerter", old, &alerter.name)?;
+        put(table, "key", alerter.key_text());
+        put(table, "card", printed.to_string());
         Ok(old.is_none())
     }
 
@@ -72,6 +75,29 @@ impl<'a> RegionFile<'a> {
         Ok(())
     }
 
+    /// Fails for a desk or alerter whose app belongs to another region, and so could never attach. The file can't tell
+    /// by itself, as it doesn't know its region's key.
+    pub fn check_cards(mut self, founder: &OperatorId) -> anyhow::Result<()> {
+        let region = self.region.clone();
+        let desks = Vec::from_iter(region.desks.iter().map(|desk| (&desk.name, desk.key)));
+        let alerters = Vec::from_iter(region.alerters.iter().map(|alerter| (&alerter.name, alerter.key)));
+        for (kind, listed) in [("desk", desks), ("alerter", alerters)] {
+            for ((name, key), table) in listed.into_iter().zip(self.tables(kind).iter()) {
+                let card = table.get(&as_typed(table, "card")).and_then(Item::as_str);
+                // A key that was changed by hand has left its card behind.
+                let card =
+                    card.and_then(|text| text.parse::<PrintedCard>().ok()).filter(|it| it.card.key.0 == key);
+                ensure!(
+                    card.is_none_or(|card| card.check(founder, &region).is_ok()),
+                    "the card of the {kind} {} is from another region; make its app's folder with this region's \
+                     plan, and list the new card",
+                    quoted(name)
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Replaces the file whole or not at all, as UTF-8, and only with one that still reads.
     pub fn save(self) -> anyhow::Result<()> {
         let text = self.document.to_string();
@@ -79,14 +105,9 @@ impl<'a> RegionFile<'a> {
         let (path, shown) = (self.path.canonicalize()?, quoted(&self.path.to_string_lossy()));
         let permissions = fs::metadata(&path)?.permissions();
         ensure!(!permissions.readonly(), "{shown} is read-only");
-        let write = || {
-            let mut draft = NamedTempFile::new_in(path.parent().unwrap_or(Path::new("/")))?;
-            draft.write_all(if self.has_crlf { text.replace('\n', "\r\n") } else { text }.as_bytes())?;
-            draft.as_file().set_permissions(permissions)?;
-            draft.as_file().sync_all()?;
-            std::io::Result::Ok(draft.persist(&path).map(drop)?)
-        };
-        write().with_context(|| format!("cannot write {shown}"))
+        let text = if self.has_crlf { text.replace('\n', "\r\n") } else { text };
+        harbor_lasting::replace(&path, permissions.mode(), text.as_bytes())
+            .with_context(|| format!("cannot write {shown}"))
     }
 
     fn desk_names(&self) -> Names {

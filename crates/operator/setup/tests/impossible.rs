@@ -139,15 +139,17 @@ fn an_edit_keeps_comments_and_line_ends_in_a_file_saved_as_utf_16() {
     };
     let revoked = edit(&|open| open.revoke("HILL")).unwrap();
     assert_eq!(revoked, typed.replace("false # for now", "true # for now"));
-    assert!(edit(&|open| open.set_desk("County \"911\"", card(4)).map(drop)).unwrap().starts_with(&revoked));
-    edit(&|open| open.set_desk("dispatch", card(5)).map(drop)).unwrap();
+    assert!(
+        edit(&|open| open.set_desk("County \"911\"", printed(4)).map(drop)).unwrap().starts_with(&revoked)
+    );
+    edit(&|open| open.set_desk("dispatch", printed(5)).map(drop)).unwrap();
     let desks = || {
         Vec::from_iter(Region::load(file.path()).unwrap().desks.into_iter().map(|desk| (desk.name, desk.key)))
     };
     assert_eq!(desks(), [("Dispatch".into(), card(5).key.0), ("County \"911\"".into(), card(4).key.0)]);
 
     assert!(edit(&|open| open.revoke("hil")).unwrap_err().to_string().contains("did you mean"));
-    assert!(edit(&|open| open.set_desk("\u{1b}", card(6)).map(drop)).is_err());
+    assert!(edit(&|open| open.set_desk("\u{1b}", printed(6)).map(drop)).is_err());
     edit(&|open| open.remove_desk("Dispatch")).unwrap();
     assert_eq!(desks().len(), 1);
 }
@@ -158,7 +160,27 @@ fn lists_that_were_typed_inline_can_be_edited_too() {
     let nodes = "node = [{name = 'a', kind = 'radio', storage_mib = 9}, {name = 'b', kind = 'radio', storage_mib = 9}]";
     fs::write(&file, format!("{nodes}\ndesk = []\nname = 'cove'")).unwrap();
     let mut open = RegionFile::open(file.path()).unwrap();
-    open.revoke("a").and_then(|()| open.set_desk("Dispatch", card(3))).and_then(|_| open.save()).unwrap();
+    open.revoke("a").and_then(|()| open.set_desk("Dispatch", printed(3))).and_then(|_| open.save()).unwrap();
     let region = Region::load(file.path()).unwrap();
     assert!(region.nodes[0].revoked && region.desks.len() == 1 && region.name == "cove");
+}
+
+fn printed(number: u8) -> harbor_client::PrintedCard {
+    let region = Region::parse(&cove()).expect("a sound region");
+    harbor_client::PrintedCard::new(card(number), false, &harbor_region::OperatorId([1; 32]), &region)
+}
+
+#[test]
+fn a_card_of_another_region_is_found_once_the_regions_key_is_known() -> anyhow::Result<()> {
+    for is_desk in [true, false] {
+        let file = tempfile::NamedTempFile::new()?;
+        fs::write(&file, cove())?;
+        let mut open = RegionFile::open(file.path())?;
+        if is_desk { open.set_desk("Trial", printed(4)) } else { open.set_alerter("Trial", printed(4)) }?;
+        open.save()?;
+        let check = |key| RegionFile::open(file.path())?.check_cards(&harbor_region::OperatorId([key; 32]));
+        check(1)?;
+        assert!(check(2).unwrap_err().to_string().contains("\"Trial\" is from another region"));
+    }
+    Ok(())
 }

@@ -105,7 +105,10 @@ fn signing_refuses_what_running_nodes_would_misread() {
     let mut shorter = region(RING);
     shorter.links.remove(0);
     assert!(refusal(shorter.clone()).contains("--renumber"));
-    assert_eq!(deployment.sign(shorter, SignOptions { least_serial: 9, renumber: true }).unwrap(), 9);
+    assert_eq!(
+        deployment.sign(shorter, SignOptions { least_serial: 9, renumber: true, overrule: false }).unwrap(),
+        9
+    );
 }
 
 #[test]
@@ -114,10 +117,15 @@ fn a_lost_key_is_replaced_with_the_spare_and_nodes_keep_their_key_files() {
     let (mut deployment, spare) = (deploy(folder.path(), RING).unwrap(), safe.path().join("spare.key"));
     let (_, old_keys, first) = boot(&deployment, "school");
     deployment.name_spare(&spare, None, 100).unwrap();
-    assert!(Deployment::replace_key(folder.path(), None, 200).unwrap_err().to_string().contains("--spare"));
+    assert!(
+        Deployment::replace_key(folder.path(), None, SignOptions::default())
+            .unwrap_err()
+            .to_string()
+            .contains("--spare")
+    );
 
     fs::remove_file(folder.path().join("operator.key")).unwrap();
-    Deployment::replace_key(folder.path(), Some(&spare), 200).unwrap();
+    Deployment::replace_key(folder.path(), Some(&spare), SignOptions::default()).unwrap();
     let deployment = deploy(folder.path(), &format!("{RING}{FARM}")).unwrap();
     let (_, new_keys, last) = boot(&deployment, "../farm");
     assert_eq!((new_keys.operator, new_keys.keys.gossip()), (old_keys.operator, old_keys.keys.gossip()));

@@ -1,8 +1,8 @@
 //! The resident's private folder. Its mode is what keeps other users from the keys and from the socket.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -13,7 +13,7 @@ pub struct Folder(PathBuf);
 impl Folder {
     /// Makes it if need be. One that others can enter is refused, as it may be in use for something else.
     pub fn open(path: &Path) -> anyhow::Result<Self> {
-        let made = DirBuilder::new().recursive(true).mode(0o700).create(path).and_then(|()| path.metadata());
+        let made = harbor_lasting::make_private_folder(path).and_then(|()| path.metadata());
         let (shown, metadata) =
             (path.display(), made.with_context(|| format!("cannot make {}", path.display()))?);
         ensure!(metadata.uid() == rustix::process::geteuid().as_raw(), "{shown} belongs to another user");
@@ -41,7 +41,9 @@ impl Folder {
     /// Makes the file first, as SQLite would make it readable by all.
     pub(crate) fn database(&self) -> io::Result<PathBuf> {
         let path = self.0.join("app.db");
-        OpenOptions::new().append(true).create(true).mode(0o600).open(&path)?;
+        if !path.exists() {
+            harbor_lasting::write_new(&path, harbor_lasting::PRIVATE, &[])?;
+        }
         Ok(path)
     }
 

@@ -24,7 +24,7 @@ mod places;
 mod store;
 mod words;
 
-pub use card::parse as parse_card;
+pub use card::parse_other as parse_card;
 pub use engine::{Engine, Now, Order, Traffic};
 pub use rusqlite::Connection as Database;
 pub use store::Reserve;

@@ -64,9 +64,17 @@ impl Plan {
 
     /// Call before signing a plan that replaces `latest`, so that a dispatcher who has gone is shut out.
     pub fn follow_desks_of(&mut self, latest: &Self) {
+        self.dispatch.generation = self.dispatch.generation.max(self.least_generation_after(latest));
+    }
+
+    /// Whether calls would be sealed to a key that `earlier` had put out of use, or that a dispatcher of it who has gone holds.
+    pub(super) fn reuses_call_key_of(&self, earlier: &Self) -> bool {
+        self.dispatch.generation < self.least_generation_after(earlier)
+    }
+
+    fn least_generation_after(&self, earlier: &Self) -> u32 {
         let has_gone = |old: &Desk| self.region.desks.iter().all(|desk| desk.key != old.key);
-        let is_new = latest.region.desks.iter().any(has_gone);
-        self.dispatch.generation = latest.dispatch.generation.saturating_add(is_new.into());
+        earlier.dispatch.generation.saturating_add(earlier.region.desks.iter().any(has_gone).into())
     }
 }
 

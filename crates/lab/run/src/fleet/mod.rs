@@ -158,6 +158,7 @@ fn configure(region: &Region, layout: &Layout, id: NodeId) -> Config {
         Some((channel.name.clone(), Modem { port, dialect: None }))
     });
     Config {
+        for_plan: None,
         region: Path::new("..").join(PLAN_FILE),
         key: KEY_FILE.into(),
         data: DISK.into(),

@@ -1,12 +1,14 @@
 //! Small files in the data folder that the node can do without, and writes again if they are lost.
 
 use std::fs::{self, File};
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use crate::problems::Concern;
 
+/// None of them is a secret.
+const READABLE: u32 = 0o644;
 const REWRITE_PAUSE: Duration = Duration::from_secs(5);
 
 /// A copy of the newest signed plan that the node has used.
@@ -48,17 +50,15 @@ pub(crate) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     if fs::read(path).is_ok_and(|old| old == bytes) {
         return Ok(());
     }
-    let (folder, draft) = (path.parent().unwrap_or(path), path.with_extension("new"));
+    let folder = path.parent().unwrap_or(path);
     if folder.ends_with("spare") && !folder.is_dir() {
         let _ = fs::remove_file(folder);
+        // Not the folders above it, which may be a disk that is not mounted.
         fs::create_dir(folder)?;
+        harbor_lasting::sync_name(folder)?;
     }
-    let _ = (fs::remove_dir(path), fs::remove_dir(&draft));
-    let mut file = File::create(&draft)?;
-    file.write_all(bytes)?;
-    file.sync_all()?;
-    fs::rename(draft, path)?;
-    File::open(folder)?.sync_all()
+    let _ = fs::remove_dir(path);
+    harbor_lasting::replace(path, READABLE, bytes)
 }
 
 /// Tries `job`, which blocks, until it succeeds.

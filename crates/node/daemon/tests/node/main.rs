@@ -4,5 +4,6 @@ mod apps;
 mod disks;
 mod modems;
 mod operator;
+mod plans;
 mod problems;
 mod site;

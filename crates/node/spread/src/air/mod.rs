@@ -68,6 +68,7 @@ pub struct Air {
     heard: BTreeSet<NodeId>,
     /// A leaky bucket, as the time at which it is empty.
     rested_at: Instant,
+    rescues_at: Instant,
 }
 
 impl Context<'_> {
@@ -122,6 +123,7 @@ impl Air {
             provoked_at,
             heard: BTreeSet::new(),
             rested_at: now,
+            rescues_at: now,
         }
     }
 
@@ -144,6 +146,7 @@ impl Air {
         let unknown = Vec::from_iter(summary.alerts.iter().copied().filter(|&id| !cx.shelf.knows(id)));
         unknown.iter().for_each(|&id| self.ask_for_all(cx, from, Wanted::Bulletin(id)));
         self.ask_for_plan(cx, from, summary);
+        self.rescue_if_renumbered(cx, summary.plan);
         let plans =
             cx.shelf.plans.serial().zip(summary.plan).map_or(Ordering::Equal, |(own, other)| other.cmp(&own));
         let is_behind = plans.is_lt() || cx.listed().into_iter().any(|id| summary.lacks(id));

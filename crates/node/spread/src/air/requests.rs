@@ -15,6 +15,8 @@ use crate::wire::{Summary, Wanted};
 const PATIENCE_FRAMES: u32 = 3;
 /// A large bulletin goes as routine news, with long pauses.
 const LARGE_PATIENCE_FRAMES: u32 = 150;
+/// How often a node that can't say whom it asks is sent a plan.
+const RESCUE_EVERY: Duration = Duration::from_secs(30);
 const MOST_REQUESTS: usize = 32;
 
 pub(super) struct Request {
@@ -62,6 +64,10 @@ impl Air {
     pub fn ask_for_plan(&mut self, cx: &mut Context, holder: NodeId, summary: &Summary) {
         // What is on its way may be that plan.
         let is_receiving = self.requests.iter().any(|it| it.symbols > 0);
+        // A holder that this node's plan doesn't list can't be named, so that is the last resort.
+        if holder == cx.me && self.requests.iter().any(|it| matches!(it.wanted, Wanted::PlanAfter(_))) {
+            return;
+        }
         let is_newer = |&(own, other): &(u64, u64)| own < other && !cx.shelf.plans.is_barred(other);
         if let Some((own, _)) =
             cx.shelf.plans.serial().zip(summary.plan).filter(is_newer).filter(|_| !is_receiving)
@@ -70,8 +76,28 @@ impl Air {
         }
     }
 
+    /// Once members have changed places, the holder of an older plan takes one for another, and asks the wrong one.
+    pub fn rescue_if_renumbered(&mut self, cx: &mut Context, serial: Option<u64>) {
+        if let Some(serial) = serial.filter(|&serial| cx.shelf.plans.is_before_renumbering(serial)) {
+            self.rescue(cx, serial);
+        }
+    }
+
+    /// All who hear it answer, each a little later, and so they share the work.
+    pub fn rescue(&mut self, cx: &mut Context, serial: u64) {
+        let Some(step) = cx.shelf.plans.after(serial).filter(|_| self.rescues_at <= cx.now) else { return };
+        self.rescues_at = cx.now + RESCUE_EVERY;
+        if self.offers.iter().all(|offer| offer.fountain.bulletin.id != step.id) {
+            let at = cx.now + (self.frame + 4 * self.scatter).mul_f64(cx.rng.random());
+            self.offer(cx, step, at, 0, None);
+        }
+    }
+
     pub fn hear_request(&mut self, cx: &mut Context, holder: NodeId, wanted: Wanted, symbols: u16) {
         if holder != cx.me {
+            if let Wanted::PlanAfter(serial) = wanted {
+                self.rescue_if_renumbered(cx, Some(serial));
+            }
             let will_do = |it: &&mut Request| {
                 (it.wanted, it.holder) == (wanted, holder)
                     && (symbols == 0 || (1..=symbols).contains(&it.symbols))

@@ -50,6 +50,8 @@ pub enum Rejection {
     CrowdedOut,
     /// It is a difference from a plan that this node doesn't hold.
     OtherBase,
+    /// It is the operator's plan, and newer, but can't follow this node's.
+    Barred,
 }
 
 pub struct Shelf {

@@ -1,7 +1,7 @@
 //! The newest signed plan that this node knows, and the steps that led to it.
 //!
-//! It need not be the plan that the node runs. One that the node can't run is still passed on, and is still the base
-//! from which the next one is a small difference.
+//! It need not be the plan that the node runs. One that revokes the node is still passed on, and is still the base
+//! from which the next one is a small difference. One that would undo a revocation, or move a node, goes no further.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
 use harbor_region::delta::{self, Base};
-use harbor_region::{OperatorId, Plan, Succession};
+use harbor_region::{OperatorId, Plan, PlanError};
 
 use super::{Change, Record, Rejection};
 use crate::bulletin::{Bulletin, is_large};
@@ -29,15 +29,15 @@ pub struct Plans {
     /// The record that holds the newest plan whole, unless the node started on that plan.
     recorded: Option<BulletinId>,
     fresh_until: Instant,
-    /// A serial whose plan came from a branch of keys that this node does not follow.
-    barred: Option<u64>,
+    /// The last plan that was signed and newer, and yet could not follow the newest.
+    barred: Option<(u64, PlanError)>,
 }
 
 struct Newest {
     signed: Bytes,
     founder: OperatorId,
     serial: u64,
-    succession: Succession,
+    renumbered_at: u64,
     /// Made when it is first asked for.
     whole: Option<Bulletin>,
 }
@@ -51,9 +51,10 @@ impl Newest {
 impl Plans {
     /// `plan` is what `signed` opens to, which the driver has checked.
     pub fn begin(&mut self, signed: Bytes, plan: &Plan) {
-        let (serial, succession) = (plan.serial, plan.succession.clone());
+        let (serial, renumbered_at) = (plan.serial, plan.renumbered_at());
         let founder = OperatorId::claimed_by(&signed).ok();
-        self.newest = founder.map(|founder| Newest { signed, founder, serial, succession, whole: None });
+        self.newest = founder.map(|founder| Newest { signed, founder, serial, renumbered_at, whole: None });
+        self.barred = None;
     }
 
     pub fn serial(&self) -> Option<u64> {
@@ -69,7 +70,17 @@ impl Plans {
     }
 
     pub fn is_barred(&self, serial: u64) -> bool {
-        self.barred == Some(serial)
+        self.barred.as_ref().is_some_and(|barred| barred.0 == serial)
+    }
+
+    /// Why a newer plan has been refused, until another has been taken.
+    pub fn refusal(&self) -> Option<String> {
+        self.barred.as_ref().map(|(serial, error)| format!("plan {serial} has come, and is refused: {error}"))
+    }
+
+    /// Whether the holder of this serial may mistake who is who on a channel.
+    pub fn is_before_renumbering(&self, serial: u64) -> bool {
+        self.newest.as_ref().is_some_and(|newest| serial < newest.renumbered_at)
     }
 
     pub fn is_fresh(&self, now: Instant) -> bool {
@@ -119,9 +130,11 @@ impl Plans {
         if plan.serial <= newest.serial {
             return Err(Rejection::Stale);
         }
-        if !plan.succession.continues(&newest.succession) {
-            self.barred = Some(plan.serial);
-            return Err(Rejection::Forged);
+        // Opened again for this, as a small node has no memory to spare for a second plan.
+        if let Err(error) = Plan::open(&newest.signed, &newest.founder).and_then(|held| plan.succeeds(&held))
+        {
+            self.barred = Some((plan.serial, error));
+            return Err(Rejection::Barred);
         }
         let delta = delta::between(Some(newest.base()), &signed);
         let step = Bulletin::of_plan(&delta);

@@ -206,6 +206,10 @@ impl Spread {
         self.shelf.plans.serial()
     }
 
+    pub fn plan_refusal(&self) -> Option<String> {
+        self.shelf.plans.refusal()
+    }
+
     pub fn is_newest_plan(&self, signed: &[u8]) -> bool {
         self.shelf.plans.is_newest(signed)
     }

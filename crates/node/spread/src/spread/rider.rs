@@ -12,7 +12,7 @@ use crate::air::Context;
 use crate::fountain::Progress;
 use crate::link::Link;
 use crate::shelf::Rejection;
-use crate::wire::{Message, Symbol, TOPIC};
+use crate::wire::{Message, Symbol, TOPIC, Wanted};
 
 impl Rider for Spread {
     fn topic(&self) -> u8 {
@@ -72,6 +72,11 @@ impl Rider for Spread {
             (Some(Message::Summary(summary)), _, Some(link)) => {
                 link.hear_summary(now, &summary, &mut self.shelf)
             }
+            (
+                Some(Message::Request { holder, wanted: Wanted::PlanAfter(serial), .. }),
+                Some((port, air)),
+                _,
+            ) if holder == from => air.rescue(context!(self, now, *port), serial),
             (Some(Message::Request { holder, wanted, symbols }), Some((port, air)), _) => {
                 air.hear_request(context!(self, now, *port), holder, wanted, symbols)
             }
@@ -81,12 +86,17 @@ impl Rider for Spread {
     }
 
     /// The plan that revoked it may be a mistake, and the next may have no other way here. So a revoked node can
-    /// offer a plan, but can't ask for anything, or stand for another sender.
+    /// offer a plan, but can't ask for anything, or stand for another sender. It may also be a live node whose plan has
+    /// other numbers, and `from` is this node if it has none for the sender.
     fn handle_hearsay(&mut self, now: Instant, way: Way, from: NodeId, bytes: &[u8]) {
         self.deadline = Some(now);
         match (Message::decode(bytes), self.airs.get_mut(&way)) {
             (Some(Message::Summary(summary)), Some((port, air))) => {
-                air.ask_for_plan(context!(self, now, *port), from, &summary)
+                air.ask_for_plan(context!(self, now, *port), from, &summary);
+                air.rescue_if_renumbered(context!(self, now, *port), summary.plan);
+            }
+            (Some(Message::Request { wanted: Wanted::PlanAfter(serial), .. }), Some((port, air))) => {
+                air.rescue_if_renumbered(context!(self, now, *port), Some(serial))
             }
             (Some(Message::Symbol(symbol)), _) if !self.shelf.knows(symbol.id) => {
                 if let Progress::Whole(bulletin) = self.hearsay.add(now, symbol) {

@@ -4,3 +4,4 @@ mod alerts;
 mod durable;
 mod net;
 mod plans;
+mod restored;

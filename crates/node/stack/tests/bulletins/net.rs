@@ -161,7 +161,7 @@ impl Net {
         }
     }
 
-    fn give(&mut self, node: usize, input: Input) {
+    pub fn give(&mut self, node: usize, input: Input) {
         self.sites[node].stack.iter_mut().for_each(|stack| stack.handle(self.now, input.clone()));
         self.drive(node);
     }

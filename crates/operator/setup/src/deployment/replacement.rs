@@ -1,6 +1,5 @@
 //! Replacing the operator's key, and the spare key that can do so once that is lost or stolen.
 
-use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -25,26 +24,25 @@ impl Deployment {
             (signer(&self.folder, &plan, old_spare)?, self.operator.successor(fresh_secret()?));
         plan.succession.hand_over(&signer, self.operator.id(), Some(spare.id()))?;
         write_private(&std::path::absolute(file)?, spare.to_toml())?;
-        self.sign_again(plan, least_serial)
+        self.sign_again(plan, SignOptions { least_serial, ..SignOptions::default() })
     }
 
     /// Signs the latest plan again with a new key. With `spare`, the old key is not needed.
-    pub fn replace_key(folder: &Path, spare: Option<&Path>, least_serial: u64) -> anyhow::Result<u64> {
+    pub fn replace_key(folder: &Path, spare: Option<&Path>, options: SignOptions) -> anyhow::Result<u64> {
         let mut plan = latest_plan(folder)?.context(UNSIGNED)?;
         finish(folder, &plan)?;
         let signer = signer(folder, &plan, spare)?;
         let (operator, kept_spare) = (signer.successor(fresh_secret()?), plan.succession.spare());
         plan.succession.hand_over(&signer, operator.id(), kept_spare)?;
         write_private(&folder.join(NEXT_OPERATOR_FILE), operator.to_toml())?;
-        let serial =
-            Self { folder: folder.to_owned(), operator, latest: None }.sign_again(plan, least_serial)?;
+        let serial = Self { folder: folder.to_owned(), operator, latest: None }.sign_again(plan, options)?;
         Self::open(folder).map(|_| serial)
     }
 
-    fn sign_again(&mut self, plan: Plan, least_serial: u64) -> anyhow::Result<u64> {
+    fn sign_again(&mut self, plan: Plan, options: SignOptions) -> anyhow::Result<u64> {
         let region = plan.region.clone();
         self.latest = Some(plan);
-        self.sign(region, SignOptions { least_serial, renumber: false })
+        self.sign(region, options)
     }
 }
 
@@ -63,7 +61,7 @@ fn signer(folder: &Path, plan: &Plan, spare: Option<&Path>) -> anyhow::Result<Op
 pub(super) fn finish(folder: &Path, plan: &Plan) -> anyhow::Result<()> {
     let next = folder.join(NEXT_OPERATOR_FILE);
     if OperatorKey::load(&next).is_ok_and(|key| Some(key.id()) == plan.succession.operator()) {
-        fs::rename(next, folder.join(OPERATOR_FILE))?;
+        harbor_lasting::rename(&next, &folder.join(OPERATOR_FILE))?;
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 mod find;
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{Card, CardError, PrintedCard};
+use harbor_client::{CardError, PrintedCard};
 use qrcodegen::{QrCode, QrCodeEcc};
 
 use crate::api::Problem;
@@ -18,10 +18,6 @@ pub fn share(name: &str, card: PrintedCard) -> String {
 }
 
 /// The name, which is only the sender's claim and may be empty, and the card, of whatever region.
-pub fn parse(text: &str) -> Result<(String, Card), Problem> {
-    parse_other(text, None).map(|(name, printed)| (name, printed.card))
-}
-
 /// Passes over the resident's own card, unless it is the only one.
 pub fn parse_other(text: &str, own: Option<ResidentKey>) -> Result<(String, PrintedCard), Problem> {
     if text.len() > LONGEST_TEXT_BYTES {

@@ -1,0 +1,105 @@
+//! What a plan remembers of those before it. The operator's folder can be restored from a backup, so each node and app
+//! checks a new plan against its own, and a key that was revoked or replaced never comes back.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::Plan;
+use crate::input::quoted;
+use crate::{PlanError, PublicKey};
+
+/// A key in one role. A match only ever refuses, so eight bytes will do.
+type Print = [u8; 8];
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Past {
+    /// The plans from this serial on are accounted for. `None` in the formats that kept no account.
+    since: Option<u64>,
+    retired: BTreeSet<Print>,
+    /// The latest plan in which a link, a channel or a member changed places, or zero.
+    renumbered_at: u64,
+}
+
+const NODE: &str = "node";
+
+fn print(role: &str, key: &[u8; 32]) -> Print {
+    let hash = blake3::keyed_hash(key, role.as_bytes());
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+impl Plan {
+    /// Call before signing, with each plan that this one may replace, or with none.
+    pub fn follow<'a>(&mut self, earlier: impl IntoIterator<Item = &'a Self>) {
+        let kept = self.trusted_prints();
+        self.past.since.get_or_insert(0);
+        for earlier in earlier {
+            self.follow_desks_of(earlier);
+            let past = &mut self.past;
+            past.since = past.since.max(earlier.past.since.or(Some(earlier.serial)));
+            past.retired
+                .extend(earlier.past.retired.iter().chain(earlier.trusted_prints().difference(&kept)));
+            past.renumbered_at = past.renumbered_at.max(earlier.past.renumbered_at);
+        }
+    }
+
+    /// Has this plan taken whatever earlier ones have revoked, as a thief may have signed those. Its serial must be set.
+    pub fn overrule(&mut self) {
+        self.past.since = Some(self.serial);
+    }
+
+    /// Its serial must be set.
+    pub fn mark_renumbered(&mut self) {
+        self.past.renumbered_at = self.serial;
+    }
+
+    /// The holder of an older plan than this may mistake who is who on a channel.
+    pub fn renumbered_at(&self) -> u64 {
+        self.past.renumbered_at
+    }
+
+    pub fn has_retired(&self, key: &PublicKey) -> bool {
+        self.past.retired.contains(&print(NODE, &key.0))
+    }
+
+    /// Fails if this plan trusts a key that `other`, which may be itself, has retired.
+    pub fn respects(&self, other: &Self) -> Result<(), PlanError> {
+        let found = self.trusted().find(|(_, _, print)| other.past.retired.contains(print));
+        found
+            .map_or(Ok(()), |(role, name, _)| Err(PlanError::Retired(format!("the {role} {}", quoted(name)))))
+    }
+
+    /// A new operator's key need not account for what a thief of the old one has added.
+    pub(crate) fn remembers(&self, current: &Self, has_new_key: bool) -> Result<(), PlanError> {
+        if self.past.since > Some(current.serial) {
+            return Ok(());
+        }
+        self.respects(current)?;
+        let is_complete = match (self.past.since, current.past.since) {
+            (None, ours) => ours.is_none(),
+            // With no account to go by, only a plan that was signed from this very one is safe.
+            (Some(since), None) if since < current.serial => false,
+            _ if has_new_key => true,
+            _ => {
+                let (kept, had) = (self.trusted_prints(), current.trusted_prints());
+                let mut owed = current.past.retired.iter().chain(had.difference(&kept));
+                owed.all(|print| self.past.retired.contains(print)) && !self.reuses_call_key_of(current)
+            }
+        };
+        is_complete.then_some(()).ok_or(PlanError::Behind)
+    }
+
+    /// Each key's role, and its holder's name.
+    fn trusted(&self) -> impl Iterator<Item = (&'static str, &str, Print)> {
+        let region = &self.region;
+        let nodes = region.nodes.iter().zip(&self.keys);
+        let nodes = nodes.filter_map(|(node, key)| Some((NODE, &node.name, &key.as_ref()?.0)));
+        let desks = region.desks.iter().map(|desk| ("desk", &desk.name, &desk.key));
+        let alerters = region.alerters.iter().map(|alerter| ("alerter", &alerter.name, &alerter.key));
+        nodes.chain(desks).chain(alerters).map(|(role, name, key)| (role, &**name, print(role, key)))
+    }
+
+    fn trusted_prints(&self) -> BTreeSet<Print> {
+        self.trusted().map(|(_, _, print)| print).collect()
+    }
+}

@@ -1,0 +1,83 @@
+//! Which key each node has. The latest plan says so, and not a key file, which may have come back with a backup. Only a
+//! key that was made to replace the plan's does replace it.
+
+use std::fs;
+use std::path::Path;
+
+use anyhow::ensure;
+use harbor_region::input::{Names, quoted};
+use harbor_region::{KeyFile, Node, NodeId, PublicKey, Region};
+
+use super::{Deployment, fresh_secret, write_private};
+use crate::configure::KEY_FILE;
+
+/// Beside a key that no plan has yet: the public key that it is to replace, or nothing.
+const REPLACES_FILE: &str = "node.key.replaces";
+
+impl Deployment {
+    /// Makes a key for each node that has none, and for those in `renew`. Returns how many it made.
+    pub fn make_keys(&self, region: &Region, renew: &[String]) -> anyhow::Result<usize> {
+        let names = Names::of("node", region.nodes.iter().map(|node| &*node.name));
+        let renew: Result<Vec<_>, _> = renew.iter().map(|name| names.find(name)).collect();
+        let (renew, mut made) = (renew.map_err(anyhow::Error::msg)?, 0);
+        for (id, node) in region.node_ids().zip(&region.nodes).filter(|(_, node)| !node.revoked) {
+            if renew.contains(&id.index()) || self.public_key(id, node)?.is_none() {
+                let (keys, folder) = (self.operator.node_keys(fresh_secret()?), self.node_folder(&node.name));
+                let file = KeyFile { node: node.name.clone(), keys, operator: self.founder() };
+                // In this order, so that a crash can't vouch for the file that was there before.
+                write_private(&folder.join(KEY_FILE), file.to_toml())?;
+                if let Some(planned) = self.planned_key(id, node) {
+                    write_private(&folder.join(REPLACES_FILE), bytes_of(&planned))?;
+                }
+                made += 1;
+            }
+        }
+        Ok(made)
+    }
+
+    /// The key for the next plan. A node's key file may be deleted here once it is installed.
+    pub(super) fn public_key(&self, id: NodeId, node: &Node) -> anyhow::Result<Option<PublicKey>> {
+        let (folder, planned) = (self.node_folder(&node.name), self.planned_key(id, node));
+        let path = folder.join(KEY_FILE);
+        if node.revoked || !path.exists() {
+            return Ok(planned.flatten());
+        }
+        let file = KeyFile::load(&path)?;
+        let is_ours = file.node == node.name && file.operator == self.founder();
+        ensure!(is_ours, "{} belongs to another node or another region", path.display());
+        let filed = file.keys.public();
+        if self.latest.as_ref().is_some_and(|plan| plan.has_retired(&filed)) {
+            return Ok(planned.flatten());
+        }
+        let is_replaced =
+            |planned: &_| fs::read(folder.join(REPLACES_FILE)).is_ok_and(|it| it == bytes_of(planned));
+        let Some(planned) = planned.filter(|planned| !is_replaced(planned)) else { return Ok(Some(filed)) };
+        ensure!(
+            planned.is_none_or(|planned| planned == filed),
+            "{} is not the key that the latest plan has for {}, and may be one that was replaced. Delete it, and the \
+             node keeps its key, or make a new one with `harbor region keys --renew`",
+            path.display(),
+            quoted(&node.name)
+        );
+        Ok(planned)
+    }
+
+    /// `None` for a node that the latest plan lacks, and `Some(None)` for one that it revokes.
+    fn planned_key(&self, id: NodeId, node: &Node) -> Option<Option<PublicKey>> {
+        let plan = self.latest.as_ref()?;
+        plan.region.nodes.get(id.index()).filter(|it| it.name == node.name).map(|_| plan.key(id).copied())
+    }
+}
+
+fn bytes_of(key: &Option<PublicKey>) -> &[u8] {
+    key.as_ref().map_or(&[], |key| &key.0)
+}
+
+/// Once a plan is signed, sets aside a key file that it doesn't trust, so that nobody installs that.
+pub(super) fn settle(folder: &Path, planned: Option<&PublicKey>) -> anyhow::Result<()> {
+    let path = folder.join(KEY_FILE);
+    if path.exists() && KeyFile::load(&path).ok().is_none_or(|file| Some(&file.keys.public()) != planned) {
+        harbor_lasting::rename(&path, &path.with_extension("key.revoked"))?;
+    }
+    Ok(harbor_lasting::remove(&folder.join(REPLACES_FILE))?)
+}

@@ -1,0 +1,158 @@
+//! Signing from an operator's folder that has come back from a backup.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::Result;
+use ed25519_dalek::SigningKey;
+use harbor_region::{Alerter, Desk, NodeId, OperatorId, Plan, PlanError, Region};
+use harbor_setup::{Deployment, SignOptions};
+use tempfile::TempDir;
+
+const RING: &str = include_str!("../../../../docs/examples/three-nodes.toml");
+const CLINIC: NodeId = NodeId(2);
+
+/// Two folders, of which `backup` is a copy of `newest` after its first plan.
+struct Office {
+    _both: TempDir,
+    newest: PathBuf,
+    backup: PathBuf,
+    now_s: u64,
+}
+
+impl Office {
+    fn new(first: Region) -> Result<Self> {
+        let both = tempfile::tempdir()?;
+        let (newest, backup) = (both.path().join("newest"), both.path().join("backup"));
+        let mut office = Self { _both: both, newest, backup, now_s: 100 };
+        office.sign(false, first, &[])?;
+        anyhow::ensure!(
+            Command::new("cp").arg("-a").args([&office.newest, &office.backup]).status()?.success()
+        );
+        Ok(office)
+    }
+
+    fn options(&mut self) -> SignOptions {
+        self.now_s += 100;
+        SignOptions { least_serial: self.now_s, ..SignOptions::default() }
+    }
+
+    fn sign(&mut self, is_restored: bool, region: Region, renew: &[String]) -> Result<Plan> {
+        let (options, folder) = (self.options(), if is_restored { &self.backup } else { &self.newest });
+        let mut deployment = Deployment::create(folder)?;
+        deployment.make_keys(&region, renew)?;
+        deployment.sign(region, options)?;
+        plan_in(folder)
+    }
+
+    fn catch_up(&self) -> Result<u64> {
+        Ok(fs::copy(self.newest.join("region.plan"), self.backup.join("region.plan"))?)
+    }
+}
+
+fn plan_in(folder: &Path) -> Result<Plan> {
+    let signed = fs::read(folder.join("region.plan"))?;
+    Ok(Plan::open(&signed, &OperatorId::claimed_by(&signed)?)?)
+}
+
+/// With these residents as both desks and alerters.
+fn ring(residents: &[u8]) -> Result<Region> {
+    let key = |number| SigningKey::from_bytes(&[number; 32]).verifying_key().to_bytes();
+    let desks =
+        residents.iter().map(|&n| Desk { name: format!("d{n}"), key: key(n), home: NodeId(1) }).collect();
+    let alerters = residents.iter().map(|&n| Alerter { name: format!("a{n}"), key: key(n) }).collect();
+    Ok(Region { desks, alerters, ..Region::parse(RING)? })
+}
+
+fn without_clinic() -> Result<Region> {
+    let mut region = ring(&[])?;
+    region.nodes[CLINIC.index()].revoked = true;
+    Ok(region)
+}
+
+#[test]
+fn a_replaced_key_is_refused_by_nodes_and_stays_out_once_the_folder_has_caught_up() -> Result<()> {
+    let mut office = Office::new(ring(&[])?)?;
+    let running = office.sign(false, ring(&[])?, &["clinic".into()])?;
+    let stale = office.sign(true, ring(&[])?, &[])?;
+    assert!(matches!(stale.succeeds(&running), Err(PlanError::Retired(_))));
+
+    office.catch_up()?;
+    let mending = office.sign(true, ring(&[])?, &[])?;
+    assert_eq!((mending.succeeds(&running), mending.succeeds(&stale)), (Ok(()), Ok(())));
+    assert_eq!(mending.key(CLINIC), running.key(CLINIC));
+    assert!(!office.backup.join("nodes/clinic/node.key").exists());
+    Ok(())
+}
+
+#[test]
+fn a_node_that_is_reinstated_from_a_backup_gets_a_new_key() -> Result<()> {
+    let mut office = Office::new(ring(&[])?)?;
+    let (stolen, running) = (plan_in(&office.newest)?, office.sign(false, without_clinic()?, &[])?);
+    office.catch_up()?;
+    let reinstated = office.sign(true, ring(&[])?, &[])?;
+    assert!(reinstated.key(CLINIC).is_some() && reinstated.key(CLINIC) != stolen.key(CLINIC));
+    Ok(reinstated.succeeds(&running)?)
+}
+
+#[test]
+fn a_key_that_the_network_never_had_replaces_none() -> Result<()> {
+    let mut office = Office::new(without_clinic()?)?;
+    let running = office.sign(false, ring(&[])?, &[])?;
+    let stale = office.sign(true, ring(&[])?, &[])?;
+    assert_eq!(stale.succeeds(&running), Err(PlanError::Behind));
+
+    office.catch_up()?;
+    let refusal = office.sign(true, ring(&[])?, &[]).unwrap_err().to_string();
+    assert!(refusal.contains("\"clinic\"") && refusal.contains("Delete it"), "{refusal}");
+    fs::remove_file(office.backup.join("nodes/clinic/node.key"))?;
+    let mending = office.sign(true, ring(&[])?, &[])?;
+    assert_eq!((mending.succeeds(&running), mending.succeeds(&stale)), (Ok(()), Ok(())));
+    Ok(())
+}
+
+#[test]
+fn a_dispatcher_who_has_gone_never_holds_the_key_for_calls_again() -> Result<()> {
+    let mut office = Office::new(ring(&[1])?)?;
+    let listed = office.sign(false, ring(&[1, 2])?, &[])?;
+    let revoked = office.sign(false, ring(&[1])?, &[])?;
+    let stale = office.sign(true, ring(&[1])?, &[])?;
+    assert_eq!(stale.call_key(), listed.call_key());
+    assert_eq!([&listed, &revoked].map(|held| stale.succeeds(held)), [const { Err(PlanError::Behind) }; 2]);
+
+    office.catch_up()?;
+    assert!(office.sign(true, ring(&[1, 2])?, &[]).unwrap_err().to_string().contains("the desk \"d2\""));
+    let mending = office.sign(true, ring(&[1])?, &[])?;
+    assert_ne!(mending.call_key(), listed.call_key());
+    [listed, revoked, stale].iter().try_for_each(|held| Ok(mending.succeeds(held)?))
+}
+
+#[test]
+fn a_new_operators_key_undoes_a_revocation_only_when_told_to() -> Result<()> {
+    let mut office = Office::new(ring(&[])?)?;
+    let running = office.sign(false, without_clinic()?, &[])?;
+    for overrule in [false, true] {
+        let options = SignOptions { overrule, ..office.options() };
+        Deployment::replace_key(&office.backup, None, options)?;
+        assert_eq!(plan_in(&office.backup)?.succeeds(&running).is_ok(), overrule);
+    }
+    Ok(office.sign(true, ring(&[])?, &[])?.succeeds(&running)?)
+}
+
+#[test]
+fn a_folder_of_the_last_format_is_followed_unless_it_is_behind() -> Result<()> {
+    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../common/region/tests");
+    let open = |name| {
+        let signed = fs::read(samples.join(name))?;
+        anyhow::Ok(Plan::open(&signed, &OperatorId::claimed_by(&signed)?)?)
+    };
+    let (older, newer) = (open("version-2.plan")?, open("version-3.plan")?);
+    for (latest, expected) in [(&newer, Ok(())), (&older, Err(PlanError::Behind))] {
+        let mut next = newer.clone();
+        next.serial += 1;
+        next.follow([latest]);
+        assert_eq!((next.succeeds(&older), next.succeeds(&newer)), (Ok(()), expected));
+    }
+    Ok(())
+}
