@@ -27,6 +27,8 @@ pub struct Directory {
     residents: BTreeMap<Sender, Resident>,
     attached: usize,
     records_left: i64,
+    /// So many are not for other homes' residents.
+    own_records: i64,
     /// Equal on two nodes that know the same signed notes.
     digest: u128,
 }
@@ -98,7 +100,14 @@ impl Resident {
 impl Directory {
     pub fn new(me: NodeId, quota_bytes: u64) -> Self {
         let records_left = (quota_bytes / QUOTA_BYTES_EACH) as i64;
-        Self { me, residents: BTreeMap::new(), attached: 0, records_left, digest: 0 }
+        Self {
+            me,
+            residents: BTreeMap::new(),
+            attached: 0,
+            records_left,
+            own_records: records_left / 2,
+            digest: 0,
+        }
     }
 
     /// Takes up a record at the start. `None` if it is not a resident's. Otherwise, the key of a record
@@ -197,6 +206,17 @@ impl Directory {
                 self.records_left -= i64::from(resident.record.is_some());
             }
             _ => {}
+        }
+    }
+
+    /// Keeps a resident on disk although they are elsewhere, as their mail comes here if their home is lost. The link that
+    /// brought their note may be gone too by then.
+    pub fn keep_as_heir<D: Disk>(&mut self, store: &mut Store<D>, id: Sender) {
+        if let Some(resident) = self.residents.get_mut(&id).filter(|resident| resident.record.is_none())
+            && self.records_left > self.own_records
+        {
+            resident.record = store.put(&encode(id, resident)).ok();
+            self.records_left -= i64::from(resident.record.is_some());
         }
     }
 

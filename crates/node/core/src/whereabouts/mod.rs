@@ -119,6 +119,9 @@ impl Whereabouts {
         let app = known.and_then(|known| known.app);
         let superseded = app.filter(|_| note.at != cx.me);
         cx.directory.update(cx.custody.store_mut(), id, home, |known| known.note = Some(note));
+        if cx.routes.graph().plan().heirs(home).contains(&cx.me) {
+            cx.directory.keep_as_heir(cx.custody.store_mut(), id);
+        }
         cx.directory.set_app(cx.now, id, app.xor(superseded));
         self.superseded.extend(superseded);
         cx.changes.note_arrival(Mailbox { home, hint: u16::from_le_bytes([id.0[0], id.0[1]]) });

@@ -163,3 +163,22 @@ fn the_way_to_a_resident_is_judged_to_where_they_are() {
     rig.run_s(5);
     assert_eq!(way(&mut rig), Some(Outlook::Fast));
 }
+
+#[test]
+fn an_heir_that_restarts_still_knows_where_an_evacuee_is() {
+    let mut rig = Rig::new(region(&[64; 3], &[(0, 1, WIFI), (0, 2, WIFI), (1, 2, WIFI)]));
+    let bob = rig.resident(2);
+    let heir = rig.plan.heirs(rig.apps[bob].home)[1].index();
+    let (ann, shelter) = (rig.resident(heir), 1 - heir);
+    rig.attach(bob, shelter);
+    rig.run_s(1);
+    // Nobody else is left to tell it, as with a shelter that only radio reaches.
+    rig.kill(2);
+    rig.wipe(shelter);
+    rig.restart(heir);
+    rig.attach(ann, heir);
+    rig.run_s(60);
+    rig.post(ann, bob, Kind::Receipt);
+    rig.run_s(5);
+    assert_eq!(rig.status(shelter).in_mailboxes, 1);
+}
