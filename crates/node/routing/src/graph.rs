@@ -5,11 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use harbor_bundle::Instant;
+use harbor_bundle::{Instant, Kind};
 use harbor_carrier::{Capacity, Contact, Segment, SegmentId};
 use harbor_region::{NodeId, Plan, Window};
 
 use crate::backbone;
+
+/// The rest of a store is kept for compaction and for emergencies.
+const RELAYED_PERCENT: u64 = 85;
 
 const GRACE: Duration = Duration::from_secs(30);
 
@@ -62,7 +65,7 @@ pub struct Graph {
     pub(crate) twins: Vec<Vec<PortId>>,
     /// By node. A revoked one has none.
     ports_of: Vec<Vec<PortId>>,
-    /// The sizes at which some segment stops taking a bundle, in order.
+    /// The sizes at which some segment or node stops taking a bundle, in order.
     pub(crate) size_limits: Vec<u32>,
     pub(crate) has_windows: bool,
     pub(crate) fragile_ports: usize,
@@ -135,10 +138,18 @@ impl Graph {
         for (carrier, segments) in (0..).map(CarrierId).zip(carriers) {
             (0..=u16::MAX).map(SegmentId).zip(segments).for_each(|(id, spec)| graph.add(carrier, id, spec));
         }
+        let stores = Vec::from_iter(graph.plan.region.node_ids().map(|node| graph.largest_to_relay(node)));
+        graph.size_limits.extend(stores);
         graph.size_limits.sort_unstable();
         graph.size_limits.dedup();
         graph.find_twins();
         graph
+    }
+
+    /// The most sealed bytes that a node could take in passing, were its store empty.
+    pub(crate) fn largest_to_relay(&self, node: NodeId) -> u32 {
+        let bytes = self.plan.region.node(node).storage_bytes / 100 * RELAYED_PERCENT;
+        if bytes < Kind::Bulk.largest_sealed_bytes() as u64 { bytes as u32 } else { u32::MAX }
     }
 
     fn add(&mut self, carrier: CarrierId, id: SegmentId, spec: Segment) {

@@ -165,3 +165,22 @@ fn an_emergency_that_a_cut_off_node_keeps_as_heir_is_reported_too() {
     rig.run_s(35);
     assert_eq!(stuck(&mut rig), None);
 }
+
+#[test]
+fn a_photo_goes_round_a_relay_that_could_never_hold_it_or_is_refused() {
+    let links = [(0, 1, WIFI), (1, 4, WIFI), (0, 2, WIFI), (2, 3, WIFI), (3, 4, WIFI)];
+    let mut rig = Rig::new(region(&[64, 1, 64, 64, 64], &links));
+    let (ann, bob) = (rig.resident(0), rig.resident(4));
+    let photo = rig.send(ann, bob, Class::Bulk, 2 << 20).unwrap();
+    rig.run_s(9);
+    assert_eq!((rig.apps[bob].copies_of(&photo), rig.tally(1, "pushed_back")), (1, 0));
+
+    rig.kill(2);
+    rig.run_s(60);
+    let Err(Refusal::TooLarge { largest_bytes }) = rig.send(ann, bob, Class::Bulk, 2 << 20) else {
+        panic!("it is taken")
+    };
+    let smaller = rig.send(ann, bob, Class::Bulk, largest_bytes as usize).unwrap();
+    rig.run_s(9);
+    assert_eq!(rig.apps[bob].copies_of(&smaller), 1);
+}

@@ -61,7 +61,7 @@ pub struct Step {
 pub(crate) struct Class {
     pub tier: Tier,
     pub terms: Terms,
-    /// Only segments that take this much will do.
+    /// Only segments and relays that take this much will do.
     fits: u32,
     /// Bulk within a quarter in size shares a search, and the time of anything else is slight.
     timed_bytes: u32,
@@ -201,6 +201,9 @@ impl<'a> Search<'a> {
     }
 
     fn leave(&mut self, node: NodeId, mut label: Label) {
+        if node != self.view.me && self.view.graph.largest_to_relay(node) < self.class.fits {
+            return;
+        }
         if self.class.tier != Tier::Urgent && self.view.topology.is_ailing(node) {
             (label.cost, label.is_ailed) = (label.cost + AILING, true);
         }
