@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{BundleId, Deferral, Lane, Lifetime, Mailbox, Route, Standing};
+use harbor_bundle::{BundleId, Deferral, Kind, Lane, Lifetime, Mailbox, Route, Standing};
 use harbor_region::NodeId;
 
 use super::Second;
@@ -71,7 +71,7 @@ impl From<Packed> for Entry {
     }
 }
 
-/// Small facts in one byte. From the top: the record is of version 1, a spare bit, a spare copy has gone round a
+/// Small facts in one byte. From the top: the record is of version 1, it is an emergency, a spare copy has gone round a
 /// window, it is excess that has been let out, it last left by a link, standing, and overland.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Marks(u8);
@@ -82,10 +82,19 @@ impl Marks {
     const BY_LINK: u8 = 1 << 3;
     const LET_OUT: u8 = 1 << 4;
     const DETOURED: u8 = 1 << 5;
+    const EMERGENCY: u8 = 1 << 6;
     const FIRST_VERSION: u8 = 1 << 7;
 
-    pub fn of(route: &Route, is_first_version: bool) -> Self {
-        Self(u8::from(is_first_version) * Self::FIRST_VERSION).with_standing(route.standing).after(route)
+    pub fn of(kind: Kind, route: &Route, is_first_version: bool) -> Self {
+        let emergency = u8::from(kind == Kind::Emergency) * Self::EMERGENCY;
+        Self(emergency | (u8::from(is_first_version) * Self::FIRST_VERSION))
+            .with_standing(route.standing)
+            .after(route)
+    }
+
+    /// It was flagged as one, whatever its lane.
+    pub fn is_emergency(self) -> bool {
+        self.0 & Self::EMERGENCY != 0
     }
 
     pub fn with_standing(self, standing: Standing) -> Self {
@@ -254,7 +263,10 @@ impl Entry {
 
     /// False for emergencies, demoted ones too, and for their receipts, which pass a node whose disk is failing.
     pub fn needs_disk(&self) -> bool {
-        !self.lane.is_urgent() && self.standing() != Standing::Demoted && self.role != Role::Note
+        !self.lane.is_urgent()
+            && !self.marks.is_emergency()
+            && self.standing() != Standing::Demoted
+            && self.role != Role::Note
     }
 
     pub fn is_own(&self) -> bool {

@@ -142,7 +142,7 @@ impl Record {
             expires: Second::after(self.written + envelope.lifetime.duration().saturating_sub(*age)),
             role,
             course: Course::of(route),
-            marks: Marks::of(route, self.is_first_version),
+            marks: Marks::of(envelope.kind, route, self.is_first_version),
             deferral: route.deferral,
             tries: 0,
             place: Place::Queued,

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Lane, Mailbox};
+use harbor_bundle::{Instant, Lane, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_store::Key;
 use rustc_hash::FxHashMap;
@@ -23,9 +23,9 @@ const LONGEST_BY_AIR: Duration = Duration::from_secs(1800);
 /// Mail for any more is held back only by the carriers.
 const MAX_DESTINATIONS: usize = 4096;
 
-/// A mailbox and its target. Each lane has its own claim on room, and so has a demoted emergency. Repairs are
+/// A mailbox and its target. Each lane has its own claim on room, and so has an emergency in any. Repairs are
 /// kept apart, as a neighbour with no room still takes a second copy of what it holds.
-type Destination = (Mailbox, NodeId, Lane, u8);
+type Destination = (Mailbox, NodeId, Lane, [bool; 2]);
 
 #[derive(Default)]
 pub struct Refusals(FxHashMap<Destination, Refusal>);
@@ -94,6 +94,11 @@ impl Refusals {
 
 /// A note takes no room at its target, and may be what makes some.
 fn destination(entry: &Entry) -> Option<Destination> {
-    let destination = (entry.to, entry.course.target, entry.lane, entry.standing() as u8);
+    let destination = (
+        entry.to,
+        entry.course.target,
+        entry.lane,
+        [entry.marks.is_emergency(), entry.standing() == Standing::Repair],
+    );
     (entry.role != Role::Note).then_some(destination)
 }

@@ -233,3 +233,30 @@ fn a_sender_is_told_when_it_is_the_disk_that_holds_a_message_up() {
         sent.iter().all(|&id| rig.apps[ann].heard.contains(&ToApp::Postponed { id, cause: Obstacle::Disk }))
     );
 }
+
+#[test]
+fn emergencies_that_travel_as_bulk_wait_behind_no_refused_text_and_pass_a_failing_disk() {
+    for is_failing in [false, true] {
+        let mut rig = Rig::line(&[64, 1]);
+        let (ann, bob) = (rig.resident(0), rig.resident(1));
+        // Past a cut they might need the air, so the last of them are far over her share.
+        rig.cut(0);
+        rig.run_s(10);
+        if is_failing {
+            rig.node(1).disk_mut().set_faults(Faults { syncs: true, ..Faults::default() });
+            rig.post(bob, bob, Kind::Normal);
+        } else {
+            rig.detach(bob);
+            (0..300).for_each(|_| _ = rig.send(ann, bob, Class::Normal, 8000).unwrap());
+        }
+        let before = rig.tally(0, "submitted_excess");
+        let sent = Vec::from_iter((0..120).map(|_| rig.send(ann, bob, Class::Emergency, 199).unwrap()));
+        assert!(rig.tally(0, "submitted_excess") > before);
+        rig.restore(0);
+        rig.run_s(if is_failing { 8 } else { 120 });
+        rig.kill(0);
+        rig.attach(bob, 1);
+        rig.run_s(1);
+        assert!(sent.iter().all(|emergency| rig.apps[bob].copies_of(emergency) > 0), "{is_failing}");
+    }
+}
