@@ -12,7 +12,7 @@ Known before. Trials 20029807, 20302978 and 21081573 are the same bug.
 - Refusing it. It has a position by then, and an earlier submission may have been saved with its answer lost, so "refused" could be false.
 - Saving it in the reserve. Its copy for repair stays for days if its recipient is away, and receipts then have no room.
 
-**What failed.** At first a bundle for a dead home was never thought able to leave, as its way was judged to the home and not to the heir. Trial 20302978 showed that.
+**What failed.** At first a bundle for a dead home was never thought able to leave, as its way was judged to the home and not to the heir. Trial 20302978 showed that. And a sender who was over their share could not pass by radio at all, which stranded trial 3073283 once origins kept what a restored sender had forgotten. Such a sender may now have one message waiting there.
 
 **Test.** `room::a_sealed_text_passes_a_full_node_unsaved_and_its_sender_is_told_why` in `harbor-node`, the three trials in `crates/lab/faults/tests/stranded`, and the script of this name.
 

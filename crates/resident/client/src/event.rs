@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use harbor_bundle::app::{Outlook, Refusal};
+use harbor_bundle::app::{Obstacle, Outlook, Refusal};
 use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,11 @@ pub enum Event {
     /// This emergency is past an allowance, so the node sends it as an ordinary text.
     Demoted {
         id: MessageId,
+    },
+    /// Why the node can't save this message or call for now. It is `None` once that node is no longer there to say.
+    Postponed {
+        id: MessageId,
+        cause: Option<Obstacle>,
     },
     /// The message took no position, and will not be sent.
     Refused {

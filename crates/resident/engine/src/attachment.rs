@@ -11,7 +11,6 @@ const MARK: &[u8] = b"HRF\x01";
 const NAMELESS: &str = "file";
 /// What most file systems allow.
 const LONGEST_NAME_BYTES: usize = u8::MAX as usize;
-#[cfg(test)]
 pub const LONGEST_HEAD_BYTES: usize = MARK.len() + 1 + LONGEST_NAME_BYTES;
 /// More than a phone's camera makes. A larger picture is offered as a file, as drawing it could hang the page.
 pub const MOST_PIXELS: usize = 64 << 20;

@@ -621,6 +621,16 @@ export default {
     "网络太忙，暂时无法传送文件",
   ],
   "there is no room to store it": ["no hay espacio para guardarlo", "pa gen plas pou kenbe l", "没有空间存放它"],
+  "the gateway had no room to save it, and the app keeps trying": [
+    "el punto de acceso no tenía espacio para guardarlo, y la aplicación sigue intentándolo",
+    "pwen aksè a pa t gen plas pou sere l, epi aplikasyon an ap kontinye eseye",
+    "接入点没有空间保存它，应用会继续尝试",
+  ],
+  "the gateway's storage was failing, and the app keeps trying": [
+    "el almacenamiento del punto de acceso estaba fallando, y la aplicación sigue intentándolo",
+    "depo pwen aksè a te an pàn, epi aplikasyon an ap kontinye eseye",
+    "接入点的存储出现故障，应用会继续尝试",
+  ],
   "the gateway does not take this message or address": [
     "el punto de acceso no acepta este mensaje o esta dirección",
     "pwen aksè a pa pran mesaj sa a oswa adrès sa a",

@@ -308,7 +308,11 @@ is_resent: boolean,
 /**
  * It has no text, and says that its sender has agreed. See [`Consent`].
  */
-is_agreement: boolean, text: string | null, file: Attachment | null, refusal: Refusal | null,
+is_agreement: boolean, text: string | null, file: Attachment | null,
+/**
+ * Why it was refused, or while it is waiting, why the gateway can't save it.
+ */
+refusal: Refusal | null,
 /**
  * A call of ours, or any emergency of theirs.
  */
@@ -384,7 +388,7 @@ export type Refusal = {
  */
 reason: string, retry_at_ms: number | null,
 /**
- * If it was too large: what would have fitted.
+ * If it was too large: the size of a file that would have fitted, under any name.
  */
 largest_bytes: number | null, };
 

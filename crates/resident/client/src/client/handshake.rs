@@ -55,11 +55,10 @@ impl<S: Storage> Client<S> {
         (conversation.they_know_our_handle, conversation.told_at) = (false, None);
         let unsettled: Vec<_> = self.outbox.all_of(conversation.handle).collect();
         unsettled.iter().for_each(|&(serial, ..)| self.outbox.withdraw(serial));
-        for (serial, message, sealed) in unsettled {
+        for (serial, message, _) in unsettled {
             if message.is_expired {
                 self.outbox.remove(&mut self.records, serial);
             } else {
-                self.recall(sealed.bundle);
                 self.seal(now, conversation, serial, message)?;
             }
         }

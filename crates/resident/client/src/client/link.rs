@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use harbor_bundle::app::{Attach, Challenge, Delivery, Outlook, Submit, ToApp, ToNode};
+use harbor_bundle::app::{Attach, Challenge, Delivery, Obstacle, Outlook, Submit, ToApp, ToNode};
 use harbor_bundle::{BundleId, Envelope, Instant, Mailbox, Whereabouts};
 use harbor_region::NodeId;
 
@@ -24,6 +24,8 @@ pub struct Link {
     pub unsaved: VecDeque<(BundleId, Envelope, Option<NodeId>)>,
     /// Accepted messages that were submitted again on this attachment, and that this node has yet to save.
     pub repeated: BTreeSet<BundleId>,
+    /// The messages that it has said it can't save for now, and why.
+    pub postponed: BTreeMap<BundleId, Obstacle>,
     /// The node's latest word on any home.
     pub outlook: Option<(NodeId, Outlook)>,
     pub rivalry: Rivalry,
@@ -78,6 +80,9 @@ impl<S: Storage> Client<S> {
             self.events.push(Event::Detached);
         }
         (self.link.phase, self.link.outlook) = (Phase::Closed, None);
+        for bundle in std::mem::take(&mut self.link.postponed).into_keys() {
+            self.tell_of_obstacle(bundle, None);
+        }
         self.link.unread.clear();
         self.link.waiting.clear();
         self.packets = Outputs::new();
@@ -108,6 +113,7 @@ impl<S: Storage> Client<S> {
                 let message = self.outbox.unaccepted(&bundle).and_then(|serial| self.outbox.get(serial));
                 self.events.staged.extend(message.map(|message| Event::Demoted { id: message.id }));
             }
+            (Phase::Attached(_), ToApp::Postponed { id, cause }) => self.handle_postponed(id, cause),
             (Phase::Attached(_), ToApp::Deposit(sealed)) => self.handle_deposit(&sealed)?,
             (Phase::Attached(_), ToApp::Departed { to, last }) => self.handle_departed(to, last),
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
@@ -166,6 +172,7 @@ impl<S: Storage> Client<S> {
         self.link.phase = Phase::Attached(now);
         self.events.push(Event::Attached { node });
         self.offer_alerts(now);
+        self.repeat_releases()?;
         let unexpired = self.outbox.unexpired(now);
         let accepted = unexpired.iter().filter(|(_, message)| message.is_accepted);
         self.link.repeated = accepted.filter_map(|(_, message)| Some(message.sealed?.bundle)).collect();
@@ -200,8 +207,27 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    fn handle_postponed(&mut self, bundle: BundleId, cause: Obstacle) {
+        if self.link.postponed.get(&bundle) != Some(&cause) && self.tell_of_obstacle(bundle, Some(cause)) {
+            self.link.postponed.insert(bundle, cause);
+        }
+    }
+
+    /// False if that is no message of ours that waits to be saved.
+    fn tell_of_obstacle(&mut self, bundle: BundleId, cause: Option<Obstacle>) -> bool {
+        let message = self.outbox.unaccepted(&bundle).and_then(|serial| self.outbox.get(serial));
+        let id = message
+            .filter(|message| !message.is_expired)
+            .map(|message| message.id)
+            .or_else(|| self.unsaved_call(bundle));
+        self.events.staged.extend(id.map(|id| Event::Postponed { id, cause }));
+        id.is_some()
+    }
+
     fn handle_saved(&mut self, bundle: BundleId) {
         self.link.repeated.remove(&bundle);
+        self.link.postponed.remove(&bundle);
+        self.release_replaced(bundle);
         if let Some(serial) = self.outbox.unaccepted(&bundle) {
             self.accept(serial);
         } else {

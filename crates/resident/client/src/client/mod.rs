@@ -11,6 +11,7 @@ mod link;
 mod open;
 mod receipts;
 mod receive;
+mod releases;
 mod restore;
 mod review;
 mod roster;
@@ -52,6 +53,7 @@ pub struct Client<S = MemoryStorage> {
     first_series: u64,
     book: Book,
     outbox: Outbox,
+    releases: releases::Releases,
     plan: Option<Arc<Plan>>,
     calls: Calls,
     link: Link,
@@ -118,6 +120,7 @@ impl<S: Storage> Client<S> {
             records,
             book: Book::default(),
             outbox: Outbox::default(),
+            releases: Default::default(),
             plan: None,
             calls: Calls::default(),
             link: Link::default(),
@@ -130,6 +133,7 @@ impl<S: Storage> Client<S> {
         };
         let keys = client.records.storage.keys()?;
         client.alerts = Alerts::load(&client.records, &keys)?;
+        client.releases = releases::Releases::load(&client.records, &keys)?;
         client.calls = Calls::load(&client.records, &keys)?;
         for row in Table::Conversation.rows(&keys) {
             let conversation: Conversation = client.records.get(Table::Conversation, row)?;
@@ -176,6 +180,7 @@ impl<S: Storage> Client<S> {
         }
         self.drive_calls(now)?;
         self.deposit_new_contacts()?;
+        self.forget_heard_releases(now);
         self.book.save(&mut self.records);
         self.records.commit(self.clock.as_deref_mut(), &self.events.staged)?;
         self.events.release();

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::app::{Outlook, ToNode};
+use harbor_bundle::app::Outlook;
 use harbor_bundle::{BundleId, Instant, Kind};
 
 use super::Client;
@@ -203,7 +203,7 @@ impl<S: Storage> Client<S> {
             self.accept(serial);
             self.outbox.remove(&mut self.records, serial);
             self.events.push(Event::Delivered { id: message.id });
-            self.tell_node(ToNode::Release(sealed.bundle));
+            self.release(sealed.bundle);
         }
         conversation.sending.is_confirmed = true;
         self.note_progress(now, conversation);

@@ -141,6 +141,11 @@ impl<S: Storage> Client<S> {
         sending.last_pos += u64::from(message.sealed.is_none());
         let (pos, original) = message.sealed.map_or((sending.last_pos, print), |old| (old.pos, old.original));
         let sealed = Sealed { pos, number, bundle: envelope.id(), ratchet, digests, original };
+        match message.sealed {
+            Some(old) if message.is_accepted => self.release_once_saved(old.bundle, sealed.bundle),
+            Some(old) => self.release(old.bundle),
+            None => {}
+        }
         self.link.repeated.extend(message.is_accepted.then_some(sealed.bundle));
         if body.packed().len() < Recipe::SMALLEST_BODY_BYTES {
             self.records.put(Table::Envelope, serial, &envelope);
@@ -347,7 +352,7 @@ impl<S: Storage> Client<S> {
             return self.outbox.remove(&mut self.records, serial);
         };
         self.outbox.put(&mut self.records, serial, Outgoing { is_expired: true, ..message });
-        self.tell_node(ToNode::Release(sealed.bundle));
+        self.release(sealed.bundle);
         let distant = self.outbox.among(message.handle, 0..=sealed.number.saturating_sub(EXPIRED_REACH));
         let forgotten: Vec<_> =
             distant.filter(|(_, old, _)| old.is_expired).map(|(serial, ..)| serial).collect();

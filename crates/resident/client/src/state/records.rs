@@ -50,6 +50,8 @@ pub enum Table {
     SeriesBegun,
     /// By serial, in place of a large message's envelope.
     Recipe = 48,
+    /// In order of writing, the envelopes whose release a node has yet to hear.
+    Release = 56,
 }
 
 impl Table {

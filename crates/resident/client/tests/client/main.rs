@@ -13,6 +13,7 @@ mod order;
 mod people;
 mod random;
 mod receipts;
+mod releases;
 mod restore;
 mod roster;
 mod sending;

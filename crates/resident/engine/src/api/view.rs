@@ -221,6 +221,7 @@ pub struct Message {
     pub is_agreement: bool,
     pub text: Option<String>,
     pub file: Option<File>,
+    /// Why it was refused, or while it is waiting, why the gateway can't save it.
     pub refusal: Option<Refusal>,
     /// A call of ours, or any emergency of theirs.
     pub call: Option<Call>,
@@ -300,6 +301,6 @@ pub struct Refusal {
     /// One of a few fixed sentences, which the page translates.
     pub reason: String,
     pub retry_at_ms: Option<i64>,
-    /// If it was too large: what would have fitted.
+    /// If it was too large: the size of a file that would have fitted, under any name.
     pub largest_bytes: Option<u32>,
 }

@@ -38,6 +38,11 @@ impl Store {
             }
             Event::Cancelled { id } => self.advance(*id, State::Cancelled, None, revisions),
             Event::Withheld { id } => self.advance(*id, State::Withheld, None, revisions),
+            Event::Postponed { id, cause } => {
+                let sql = "UPDATE message SET refusal = ?, revision = ? WHERE label = ? AND state = ?";
+                let why = cause.map(explain_wait).map(Spelt);
+                self.run(sql, (why, revisions.take(), id.0.cast_signed(), Spelt(State::Waiting)))
+            }
             Event::Refused { id, refusal } => {
                 self.advance(*id, State::Refused, Some(explain(*refusal, self.now_ms.get())), revisions)
             }
@@ -183,6 +188,14 @@ impl Store {
     }
 }
 
+fn explain_wait(cause: app::Obstacle) -> Refusal {
+    let reason = match cause {
+        app::Obstacle::Room => "the gateway had no room to save it, and the app keeps trying",
+        app::Obstacle::Disk => "the gateway's storage was failing, and the app keeps trying",
+    };
+    Refusal { reason: reason.into(), retry_at_ms: None, largest_bytes: None }
+}
+
 fn explain(refusal: app::Refusal, now_ms: i64) -> Refusal {
     let (reason, retry_after) = match refusal {
         app::Refusal::Overload { retry_after } => ("the network is too busy for files", Some(retry_after)),
@@ -192,7 +205,10 @@ fn explain(refusal: app::Refusal, now_ms: i64) -> Refusal {
     };
     let after_ms = |wait: Duration| now_ms.saturating_add(wait.as_millis().try_into().unwrap_or(i64::MAX));
     let largest_bytes = match refusal {
-        app::Refusal::TooLarge { largest_bytes } => Some(largest_bytes),
+        // The node speaks of the packed body, which also has the file's name, and may be a byte longer for packing.
+        app::Refusal::TooLarge { largest_bytes } => {
+            Some(largest_bytes.saturating_sub(crate::attachment::LONGEST_HEAD_BYTES as u32 + 1))
+        }
         _ => None,
     };
     Refusal { reason: reason.into(), retry_at_ms: retry_after.map(after_ms), largest_bytes }
@@ -205,6 +221,33 @@ mod tests {
     use harbor_region::NodeId;
 
     use super::*;
+
+    #[test]
+    fn a_message_says_why_it_waits_only_while_it_does() -> Result<(), StorageError> {
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
+        let (to, id) = (Card { key: ResidentKey([1; 32]), home: NodeId(0) }, MessageId(1));
+        let draft =
+            Draft { id, to, body: Body::pack(Class::Normal, b"text"), lifetime: Draft::DEFAULT_LIFETIME };
+        let postponed = Event::Postponed { id, cause: Some(app::Obstacle::Room) };
+        for (event, state, says_why) in [
+            (Event::Queued { draft, at: Instant::ZERO }, State::Waiting, false),
+            (postponed.clone(), State::Waiting, true),
+            (Event::Accepted { id, pos: 1 }, State::Saved, false),
+            (postponed, State::Saved, false),
+        ] {
+            store.commit(Writes::new(), &[event])?;
+            let message = store.messages(&to.key, None, 1)?.remove(0);
+            assert_eq!((message.state, message.refusal.is_some()), (state, says_why));
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_file_of_the_largest_size_that_is_named_fits_under_any_name() {
+        let named = explain(app::Refusal::TooLarge { largest_bytes: 5000 }, 0).largest_bytes.unwrap();
+        let body = crate::attachment::wrap(&"n".repeat(300), &vec![0xFF; named as usize]).unwrap();
+        assert!((4999..=5000).contains(&Body::pack(Class::Bulk, &body).packed().len()));
+    }
 
     #[test]
     fn a_line_keeps_its_place_through_every_change_of_state() -> Result<(), StorageError> {

@@ -6,7 +6,7 @@ import { copyButton, showConfirm } from "../dialogs/dialog.js";
 import { button, el, icon } from "../dom.js";
 import { t } from "../language.js";
 import { toast } from "../views/toast.js";
-import { ago, summary } from "../words.js";
+import { ago, sentence, summary } from "../words.js";
 import { showPlotDialog } from "./plot.js";
 import { degrees, holders, located, progress, standing, whereabouts } from "./words.js";
 
@@ -24,7 +24,7 @@ export function callerPanel(calls) {
   const open = calls.filter(({ call }) => call?.stage !== "closed");
   const last = open.at(-1) ?? calls[calls.length - 1];
   const isTheirs = (/** @type {Message} */ { call }) => call?.stage === "taken" && call.by[0] === last.call?.by[0];
-  const { call, is_demoted, state } = (last.call?.stage === "shown" && open.findLast(isTheirs)) || last;
+  const { call, is_demoted, refusal, state } = (last.call?.stage === "shown" && open.findLast(isTheirs)) || last;
   if (!call) return { mood: "", parts: [] };
   const { text, meaning } = progress(call);
   const slow =
@@ -37,6 +37,7 @@ export function callerPanel(calls) {
     { role: "status" },
     el("strong", { className: "stage" }, text),
     el("span", {}, meaning),
+    state === "waiting" && refusal && el("span", {}, sentence(refusal.reason)),
     slow && el("span", {}, slow),
   );
   return { mood, parts: [line] };

@@ -72,6 +72,7 @@ export function bubble(message, setting) {
     file && state === "waiting" && el("progress", { max: 100, value: 0, ariaLabel: t("Sent to the gateway") }),
     facts(message, setting),
     file && state === "waiting" && button(t("Cancel"), () => ask("cancel", { message: id }), "inside"),
+    state === "waiting" && message.refusal && el("p", { className: "failure" }, sentence(message.refusal.reason)),
     message.is_demoted &&
       state === "saved" &&
       el(

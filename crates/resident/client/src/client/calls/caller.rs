@@ -144,6 +144,7 @@ impl<S: Storage> Client<S> {
             let since = if self.true_time(now).is_some() { sealed.at } else { call.pressed };
             let (envelope, age) = (sealed.envelope.clone(), (now - since).min(Draft::DEFAULT_LIFETIME / 2));
             let again = call.state.is_some();
+            self.forget_release(envelope.id());
             self.tell_node(ToNode::Submit(Submit {
                 request: None,
                 envelope,
@@ -170,9 +171,16 @@ impl<S: Storage> Client<S> {
         self.edit_calls(is_it, |client, call| client.advance(now, call, CallState::Saved));
     }
 
+    fn call_in(&self, bundle: BundleId) -> Option<&OwnCall> {
+        self.calls.own.values().find(|call| call.on_its_way().is_some_and(|it| it.envelope.id() == bundle))
+    }
+
+    pub(in crate::client) fn unsaved_call(&self, bundle: BundleId) -> Option<crate::MessageId> {
+        self.call_in(bundle).filter(|call| call.state.is_none()).map(|call| call.draft.id)
+    }
+
     pub(in crate::client) fn demote_call(&mut self, bundle: BundleId) {
-        let is_it = |call: &&OwnCall| call.on_its_way().is_some_and(|it| it.envelope.id() == bundle);
-        if let Some(id) = self.calls.own.values().find(is_it).map(|call| call.draft.id) {
+        if let Some(id) = self.call_in(bundle).map(|call| call.draft.id) {
             self.tell(CallEvent::Demoted { id });
         }
     }

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use harbor_bundle::app::ToNode;
 use harbor_bundle::{Instant, Kind, Mailbox, ResidentKey};
 
 use super::replies::Said;
@@ -66,7 +65,7 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn release_call(&mut self, call: &OwnCall) {
         let earlier = call.pursuit.earlier.iter();
-        earlier.chain(&call.sealed).for_each(|it| self.tell_node(ToNode::Release(it.envelope.id())));
+        earlier.chain(&call.sealed).for_each(|it| self.release(it.envelope.id()));
     }
 
     /// A call whose dispatcher the new plan has dropped goes again at once.

@@ -1,0 +1,83 @@
+"""Ana's photo is saved at hall, and waits for Ben at his home, quay. She opens her app again at hall, on a Wi-Fi too slow to upload it once more
+in 100 s, and closes it. Quay then gets a new card. Hall is sound, and should send its copy again. (CONTROL: she leaves her app closed.)"""
+
+import contextlib
+import json
+import os
+import shutil
+import socket
+import threading
+import time
+
+from rig import BASE, app, finish, gateway, lines, link, node, node_status, page, region, resident, until
+
+
+class Wifi:
+    """Stands between the apps and a gateway, which is told to listen on another port. It has a rate, and can be out of reach."""
+
+    def __init__(self, name, i):
+        self.is_up, self.bytes_per_s, self.port, path = (
+            True,
+            None,
+            BASE + 12 + i,
+            f"cove/nodes/{name}/node.toml",
+        )
+        config = open(path).read()
+        open(path, "w").write(config.replace(f":{BASE + 3 * i + 1}", f":{self.port}"))
+        server = socket.create_server(("127.0.0.1", BASE + 3 * i + 1))
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768)
+        threading.Thread(target=self.accept, args=[server], daemon=True).start()
+
+    def accept(self, server):
+        while near := server.accept()[0]:
+            far = socket.socket()
+            if not self.is_up or far.connect_ex(("127.0.0.1", self.port)):
+                near.close(), far.close()
+                continue
+            for ends in [(near, far), (far, near)]:
+                threading.Thread(target=self.carry, args=ends, daemon=True).start()
+
+    def carry(self, source, sink):
+        try:
+            while (data := source.recv(8192)) and self.is_up:
+                time.sleep(len(data) / self.bytes_per_s if self.bytes_per_s else 0)
+                sink.sendall(data)
+        except OSError:
+            pass
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+
+region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
+hall_wifi = Wifi("hall", 0)
+ana, ben = resident("ana", "hall"), resident("ben", "quay")
+app("ana", "add", ben), app("ben", "add", ana)
+node("hall")
+quay = node("quay")
+assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2, 30)
+assert lines("ben", "status")[0]["gateway"] == "quay"
+open("photo.jpg", "wb").write(os.urandom(3_000_000))
+app("ana", "send", "--to", "ben", "--file", "photo.jpg", "--until", "saved")
+
+
+def kept():
+    return node_status(0)["node"]["kept_for_repair"]
+
+
+assert until(lambda: kept() == 1, 30)
+hall_wifi.bytes_per_s = 25_000
+if not os.environ.get("CONTROL"):
+    phone = page("ana", 0)
+    assert until(lambda: lines("ana", "status")[0]["gateway"] == "hall", 30)
+    until(lambda: node_status(0)["node"]["counts"].get("disowned"), 100)
+    assert [m["state"] for m in lines("ana", "list", "ben")] == ["saved"]
+    phone.terminate(), phone.wait()
+copies = kept()
+quay.kill(), quay.wait(), shutil.rmtree("cove/nodes/quay/data")
+node("quay"), page("ben", 1)
+is_shown = until(lambda: "photo.jpg" in json.dumps(lines("ben", "list", "ana")) or time.sleep(2), 150)
+finish(
+    is_shown,
+    "Ben has the saved photo within 150 s",
+    f"shown={bool(is_shown)}; before quay lost its card, hall kept {copies} copies; hall counts {node_status(0)['node']['counts']}",
+)

@@ -1,0 +1,73 @@
+//! When a node is told that it may let go.
+
+use harbor_bundle::app::{Obstacle, ToApp};
+use harbor_client::Event;
+
+use crate::world::*;
+
+#[test]
+fn a_saved_envelope_is_released_only_once_its_replacement_is_saved() {
+    for is_settled_first in [false, true] {
+        let mut world = World::friends();
+        let backup = world.backup(B);
+        world.send(A, B, "the roof");
+        let first = world.take_one().envelope.id();
+        world.saves = false;
+        world.restore(B, backup, true);
+        for offer in world.take_air() {
+            world.hand(A, &offer);
+        }
+        assert_eq!(world.kept.len(), 2, "it has been sealed anew");
+        world.restart(A);
+        assert!(world.kept.contains_key(&first));
+
+        if is_settled_first {
+            world.flush();
+            assert!(world.kept.is_empty());
+        } else {
+            world.saves = true;
+            world.restart(A);
+            assert!(world.kept.len() == 1 && !world.kept.contains_key(&first));
+        }
+    }
+}
+
+#[test]
+fn a_release_that_may_not_have_been_heard_is_repeated() {
+    let mut world = World::friends();
+    world.send(A, B, "all well");
+    let copies = world.kept.clone();
+    world.flush();
+    assert!(world.kept.is_empty());
+    for is_repeated in [true, false] {
+        world.kept.clone_from(&copies);
+        world.restart(A);
+        assert_eq!(world.kept.is_empty(), is_repeated);
+    }
+
+    let id = world.send(A, B, "never mind");
+    world.kept.retain(|id, _| !copies.contains_key(id));
+    world.move_to(A, None);
+    let now = world.time(A);
+    assert!(world.apps[A].cancel(now, id).unwrap());
+    world.pump(A);
+    world.move_to(A, Some(HOME));
+    assert!(world.kept.is_empty(), "nor is one lost for want of a node");
+}
+
+#[test]
+fn the_sender_hears_why_a_message_waits_for_as_long_as_that_is_so() {
+    let mut world = World::friends();
+    world.saves = false;
+    let id = world.send(A, B, "the roof");
+    let bundle = world.take_one().envelope.id();
+    for cause in [Obstacle::Room, Obstacle::Room, Obstacle::Disk] {
+        world.tell(A, ToApp::Postponed { id: bundle, cause });
+    }
+    world.move_to(A, None);
+    let causes = world.history(A).iter().filter_map(|event| match *event {
+        Event::Postponed { id: told, cause } if told == id => Some(cause),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(causes), [Some(Obstacle::Room), Some(Obstacle::Disk), None]);
+}
