@@ -116,6 +116,16 @@ export default {
     "aplikasyon sa a pa ka ouvri foto HEIC",
     "此应用无法打开 HEIC 照片",
   ],
+  "this draft can't be kept: {error}": [
+    "este borrador no se puede guardar: {error}",
+    "nou pa ka sere bouyon sa a: {error}",
+    "无法保存此草稿：{error}",
+  ],
+  "{name} may be any of: {keys}; give the key, or rename the contact": [
+    "{name} puede ser cualquiera de estos: {keys}; indique la clave o cambie el nombre del contacto",
+    "{name} ka nenpòt nan sa yo: {keys}; bay kle a, oswa chanje non kontak la",
+    "{name} 可能是以下任何一个：{keys}；请给出密钥，或为联系人改名",
+  ],
   "this draft is too long to keep, or there are too many": [
     "este borrador es demasiado largo para guardarlo, o hay demasiados",
     "bouyon sa a twò long pou sere, oswa gen twòp",

@@ -54,9 +54,9 @@ impl Engine {
             (several, _) => {
                 let keys =
                     several.iter().map(|(what, card)| format!("the {what} {}", hex::encode(card.key.0)));
-                let keys = keys.collect::<Vec<_>>().join(" or ");
+                let keys = keys.collect::<Vec<_>>().join(", ");
                 Err(Problem::invalid(format_args!(
-                    "{name:?} may be {keys}; give the key, or rename the contact"
+                    "{name} may be any of: {keys}; give the key, or rename the contact"
                 )))
             }
         }
