@@ -112,7 +112,7 @@ pub(super) fn list(session: &mut Session, with_closed: bool) -> anyhow::Result<(
             break;
         }
     }
-    calls.sort_by_key(|call| call.written_at_ms);
+    calls.sort_by_key(|it| it.written_at_ms - it.call.as_ref().map_or(0, |call| call.clock_ahead_ms));
     print(calls).map(drop)
 }
 

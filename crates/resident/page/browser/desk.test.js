@@ -231,6 +231,50 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     assert.equal(await dev.row("Rosa Díaz").count(), 1);
   });
 
+  await step("a caller reads the stage of what is open, after a second press and after a reopening", async () => {
+    const press = async (/** @type {string} */ words) => {
+      await rosa.press("Emergency");
+      await rosa.dialog.getByLabel("Emergency text").fill(words);
+      await rosa.dialog.getByRole("button", { name: "Send emergency text" }).click();
+      await rosa.sees(words, "Shown at a desk");
+    };
+    const mark = (/** @type {string} */ to, /** @type {string} */ words) => {
+      const lines = cove.script("Maria", "calls", "--all").split("\n");
+      cove.script("Maria", "mark", to, String(JSON.parse(lines.find((line) => line.includes(words)) ?? "").id));
+    };
+    await press("The fire is back");
+    mark("taken", "The fire is back");
+    await rosaIsTold(/Maria has taken your call/);
+    await press("It has reached the barn");
+    await rosaIsTold(/Maria has taken your call/);
+    ["The fire is back", "It has reached the barn"].forEach((words) => mark("closed", words));
+    await rosaIsTold(/Maria has closed your call/);
+    mark("new", "The fire is back");
+    await rosaIsTold(/No person has taken it yet/);
+  });
+
+  await step("a question that has stood open takes over no later mark", async () => {
+    const [id] = cove
+      .script("Maria", "calls")
+      .split("\n")
+      .filter((line) => line.includes("The fire is back"))
+      .map((line) => String(JSON.parse(line).id));
+    cove.script("Maria", "mark", "taken", id);
+    await dev.screen.page.getByRole("searchbox").fill("");
+    await dev.show("Taken");
+    await dev.open("The fire is back");
+    await dev.button("Take over").click();
+    cove.script("Maria", "mark", "closed", id);
+    await dev.row("The fire is back").waitFor({ state: "detached" });
+    await dev.screen.dialog.getByRole("button", { name: "Take over" }).click();
+    await dev.screen.page
+      .getByText(/another dispatcher has this call now/i)
+      .first()
+      .waitFor();
+    await dev.screen.page.keyboard.press("Escape");
+    await rosaIsTold(/Maria has closed your call/);
+  });
+
   await step("a dispatcher is revoked alone", async () => {
     cove.run("region", "revoke", "cove.toml", "Dev", "--desk");
     cove.sign();

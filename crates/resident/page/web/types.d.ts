@@ -113,6 +113,10 @@ follows: number | null,
  */
 is_with_holder: boolean,
 /**
+ * How far this device's clock went back while it was open. Its place in the queue is that much before `written_at_ms`.
+ */
+clock_ahead_ms: number,
+/**
  * The store's revision when its marks last changed, or 0.
  */
 marked_revision: number,

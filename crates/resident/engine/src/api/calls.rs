@@ -33,6 +33,8 @@ pub struct Call {
     pub follows: Option<i64>,
     /// Nobody has taken these later words, but they have just come to the screen of the colleague who has the call.
     pub is_with_holder: bool,
+    /// How far this device's clock went back while it was open. Its place in the queue is that much before `written_at_ms`.
+    pub clock_ahead_ms: i64,
     /// The store's revision when its marks last changed, or 0.
     pub marked_revision: i64,
     /// The caller's own word, if they chose to give it.

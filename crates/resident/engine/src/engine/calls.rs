@@ -27,6 +27,8 @@ impl Engine {
         client.set_plan(self.now, plan)?;
         if self.is_desk() {
             self.store.reopen_merely_read(Draft::DEFAULT_LIFETIME)?;
+            // The clock may have been set while the app was closed.
+            self.store.note_clock_gone_back(Duration::ZERO)?;
         }
         self.forget_erased_calls()?;
         self.send_name_ahead()
@@ -140,6 +142,14 @@ impl Engine {
         later.into_iter().try_for_each(|call| client.take_if_unmarked(now, call))?;
         client.attend(now);
         Ok(client.drive(now)?)
+    }
+
+    /// The queue is in order of the wall clock, so later calls would pass those in it if it didn't allow for a step back.
+    pub(super) fn follow_clock(&self, stepped_back: Duration) {
+        if stepped_back >= Duration::from_secs(1) && self.is_desk() {
+            // If the store fails, the next start makes up for it.
+            let _ = self.store.note_clock_gone_back(stepped_back);
+        }
     }
 
     pub(super) fn review_later_words(&self) -> Result<(), Problem> {

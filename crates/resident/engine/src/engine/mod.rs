@@ -201,9 +201,10 @@ impl Engine {
     }
 
     fn set_clock(&mut self, now: Now) {
-        self.reading = now;
+        let last = std::mem::replace(&mut self.reading, now);
         self.now = self.client.as_mut().map_or(self.now, |client| client.read_clocks(now));
         self.store.set_clock(now.wall);
+        self.follow_clock(last.wall + (now.steady - last.steady) - now.wall);
     }
 
     fn tick(&mut self) -> Result<(), Problem> {

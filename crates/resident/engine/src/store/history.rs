@@ -101,12 +101,15 @@ impl Store {
                 (SELECT coalesce(given_name, name) FROM contact WHERE key = message.contact), ''),
                 state, at_ms, travelled_s, is_emergency, text, file, refusal, written_at_ms, is_open,
                 handled_at_ms, is_resent, count, is_demoted, is_agreement, call, author,
-                (SELECT home FROM contact WHERE key = message.contact) FROM message WHERE {clause}"
+                (SELECT home FROM contact WHERE key = message.contact), clock_ahead_ms FROM message WHERE {clause}"
         );
         self.rows(&sql, params, |row| {
             let mut message = read_message(row)?;
             if message.is_emergency && message.state == State::Received && message.call.is_none() {
                 message.call = Some(self.plain_call(message.is_open, row.get(20)?));
+            }
+            if let Some(call) = &mut message.call {
+                call.clock_ahead_ms = row.get("clock_ahead_ms")?;
             }
             Ok(message)
         })

@@ -1,5 +1,7 @@
 //! Reading a desk's queue. A caller has one place in it, however often they have called.
 
+use std::time::Duration;
+
 use harbor_bundle::ResidentKey;
 use harbor_client::{CallId, MessageId};
 
@@ -10,10 +12,13 @@ use crate::party;
 /// A dispatcher marks only the calls that are shown with the buttons, and then sees the next.
 const MOST_SHOWN: u32 = PAGE_ROWS as u32;
 
+/// The two clocks are not read at the same moment, and a call's time of writing is to the second.
+const LEAST_STEP_MS: i64 = 1000;
+
 /// Each caller with an open call, when they first wrote, and who has taken them. Any words that no colleague has
 /// make them new.
 pub(super) const CALLERS: &str =
-    "SELECT contact, min(written_at_ms) AS since_ms, min(id) AS first, iif(max(holder) = 2, 2, min(holder)) AS holder
+    "SELECT contact, min(written_at_ms - clock_ahead_ms) AS since_ms, min(id) AS first, iif(max(holder) = 2, 2, min(holder)) AS holder
     FROM message INDEXED BY message_open WHERE is_open GROUP BY contact";
 
 impl Store {
@@ -34,8 +39,8 @@ impl Store {
     pub fn open_calls(&self, key: &ResidentKey) -> rusqlite::Result<Vec<Message>> {
         let open = "SELECT id FROM message INDEXED BY message_open WHERE contact = ?1 AND is_open";
         let clause = format!(
-            "id IN ({open} ORDER BY written_at_ms, id LIMIT 1) OR id IN ({open} ORDER BY holder DESC, written_at_ms DESC LIMIT 1)
-                OR id IN ({open} ORDER BY written_at_ms DESC, id DESC LIMIT ?2) ORDER BY written_at_ms, id"
+            "id IN ({open} ORDER BY written_at_ms - clock_ahead_ms, id LIMIT 1) OR id IN ({open} ORDER BY holder DESC, written_at_ms - clock_ahead_ms DESC LIMIT 1)
+                OR id IN ({open} ORDER BY written_at_ms - clock_ahead_ms DESC, id DESC LIMIT ?2) ORDER BY written_at_ms - clock_ahead_ms, id"
         );
         self.messages_where(&clause, (hex::encode(key.0), MOST_SHOWN))
     }
@@ -51,6 +56,21 @@ impl Store {
                 ORDER BY call ->> 'stage' IN ('closed', 'expired'), id DESC LIMIT 1) ORDER BY id"
         );
         self.messages_where(&clause, [hex::encode(party::DISPATCH.0)])
+    }
+
+    /// The wall clock has gone back by at least this much, and by enough that no open call has come in the future.
+    pub fn note_clock_gone_back(&self, step: Duration) -> rusqlite::Result<()> {
+        let sql = "SELECT max(at_ms - clock_ahead_ms) FROM message INDEXED BY message_open WHERE is_open";
+        let Some(latest_ms): Option<i64> = self.value(sql, [])?.flatten() else { return Ok(()) };
+        let step_ms = (step.as_millis() as i64).max(latest_ms - self.now_ms.get());
+        if step_ms < LEAST_STEP_MS {
+            return Ok(());
+        }
+        let sql = "UPDATE message SET clock_ahead_ms = clock_ahead_ms + ?1 WHERE is_open";
+        self.revise(|revisions| {
+            revisions.take();
+            self.run(sql, [step_ms])
+        })
     }
 
     /// Those of the resident's own calls that have not been erased.
@@ -75,7 +95,7 @@ impl Store {
     }
 
     pub fn latest_call_from(&self, key: &ResidentKey) -> rusqlite::Result<Option<CallId>> {
-        let sql = "SELECT call_id FROM message WHERE contact = ? AND call_id IS NOT NULL ORDER BY written_at_ms DESC, id DESC LIMIT 1";
+        let sql = "SELECT call_id FROM message WHERE contact = ? AND call_id IS NOT NULL ORDER BY written_at_ms - clock_ahead_ms DESC, id DESC LIMIT 1";
         Ok(self.value(sql, [hex::encode(key.0)])?.map(|id: i64| CallId(id.cast_unsigned())))
     }
 
@@ -92,7 +112,7 @@ impl Store {
             "SELECT key, callers.holder, home, call ->> '$.position.east_km', call ->> '$.position.north_km'
             FROM ({CALLERS}) AS callers JOIN contact ON key = callers.contact
             LEFT JOIN message ON id = (SELECT id FROM message INDEXED BY message_open WHERE contact = key AND is_open
-                AND call ->> 'position' IS NOT NULL ORDER BY written_at_ms DESC LIMIT 1) ORDER BY since_ms"
+                AND call ->> 'position' IS NOT NULL ORDER BY written_at_ms - clock_ahead_ms DESC LIMIT 1) ORDER BY since_ms"
         );
         let pins = self.rows(&sql, [], |row| {
             let (contact, holder, home, east_km, north_km) =

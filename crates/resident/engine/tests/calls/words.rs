@@ -195,3 +195,20 @@ fn an_erased_call_leaves_no_words_behind_and_a_reply_to_it_still_comes() {
     county.reply(maria, WORDS, "She is safe");
     assert_eq!(county.replies(ana), ["She is safe"]);
 }
+
+#[test]
+fn a_desks_clock_that_is_put_right_leaves_its_queue_in_order() {
+    for is_running in [true, false] {
+        let (mut county, [maria, _, _, ana]) = County::staffed();
+        let ben = county.settle("Ben", QUAY);
+        county.apps[maria].wall_ahead = Duration::from_secs(3600);
+        county.call(ana, "first");
+        (!is_running).then(|| county.stop(maria));
+        county.run_s(5);
+        county.apps[maria].wall_ahead = Duration::ZERO;
+        [maria, ben].into_iter().for_each(|who| county.start(who));
+        county.run_s(2);
+        county.call(ben, "second");
+        assert_eq!(county.queue(maria, Section::New), [["first"], ["second"]]);
+    }
+}

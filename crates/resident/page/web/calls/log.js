@@ -29,7 +29,8 @@ export async function exportLog() {
   for (let skip = 0; calls.length === skip; skip += PAGE_ROWS) {
     calls.push(...(await ask("emergencies", { only_handled: false, skip })));
   }
-  calls.sort((a, b) => a.message.written_at_ms - b.message.written_at_ms);
+  const place = (/** @type {Found} */ { message }) => message.written_at_ms - (message.call?.clock_ahead_ms ?? 0);
+  calls.sort((a, b) => place(a) - place(b));
   const rows = [Object.keys(COLUMNS), ...calls.map((call) => Object.values(COLUMNS).map((read) => read(call)))];
   // Without the byte-order mark, Excel reads it in the machine's old code page.
   const text = "\ufeff" + rows.map((row) => row.map(cell).join(",") + "\r\n").join("");

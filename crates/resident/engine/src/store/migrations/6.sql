@@ -12,3 +12,8 @@ CREATE TABLE unwiped (zeros BLOB) STRICT;
 
 -- Where the revisions began when this copy last took over from another.
 ALTER TABLE profile ADD first_revision INTEGER NOT NULL DEFAULT 0;
+
+-- How far the wall clock went back while this emergency was open. The queue's order allows for that.
+ALTER TABLE message ADD clock_ahead_ms INTEGER NOT NULL DEFAULT 0;
+DROP INDEX message_open;
+CREATE INDEX message_open ON message (contact, written_at_ms, clock_ahead_ms, holder, is_unread, is_open) WHERE is_open;
