@@ -233,7 +233,7 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
 
   await step("a caller reads the stage of what is open, after a second press and after a reopening", async () => {
     const press = async (/** @type {string} */ words) => {
-      await rosa.press("Emergency");
+      await rosa.press("Send an emergency text");
       await rosa.dialog.getByLabel("Emergency text").fill(words);
       await rosa.dialog.getByRole("button", { name: "Send emergency text" }).click();
       await rosa.sees(words, "Shown at a desk");
@@ -273,6 +273,21 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
       .waitFor();
     await dev.screen.page.keyboard.press("Escape");
     await rosaIsTold(/Maria has closed your call/);
+  });
+
+  await step("words that can't reach whoever has the call are new, with the alarm", async () => {
+    await rosa.say("The roof has gone");
+    await maria.show("New");
+    await maria.open("The roof has gone");
+    await maria.button("Take the call").click();
+    await rosaIsTold(/Maria has taken your call/);
+    await maria.stopApp();
+    await maria.screen.page.close();
+    await dev.show("New");
+    await rosa.say("We are in the field");
+    await dev.row("New · Taken by Maria", "We are in the field").waitFor();
+    await dev.hearsAlarmGoOn();
+    maria = await Dispatcher.arrive(cove, browser, "Maria");
   });
 
   await step("a dispatcher is revoked alone", async () => {

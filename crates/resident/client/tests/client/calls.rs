@@ -478,3 +478,19 @@ fn any_sign_of_a_person_at_the_desk_keeps_all_its_calls_there() {
         assert!(passed_on(&mut world).is_empty());
     }
 }
+
+#[test]
+fn a_caller_whose_answer_was_lost_has_another_within_a_minute() {
+    let mut world = county(Outlook::Fast);
+    let call = press(&mut world, draft(1, "help"));
+    world.hand(FAR, &call);
+    world.take_air();
+    world.apps[FAR].attend(world.now);
+    world.wait(secs(60));
+    let reminder = world.take_one();
+    // Its node would only acknowledge the bundle that it has.
+    assert_ne!(reminder.envelope.id(), call.envelope.id());
+    world.hand(FAR, &reminder);
+    world.flush();
+    assert_eq!((states(&world), shown(&world, FAR).len()), (vec![Saved, NobodyYet, Shown], 1));
+}

@@ -74,7 +74,6 @@ export function dispatcherPanel({ key, calls, open_emergencies }, answer) {
   ];
   if (!isDesk) return { mood: "urgent", parts: [...parts, close(t("Mark as handled"), "primary")] };
 
-  const taken = calls.filter(({ call }) => call?.stage === "taken");
   // The dialog may stand open while a colleague marks the call.
   const seen = Math.max(...calls.map(({ call }) => call?.marked_revision ?? 0));
   const takeOver = () =>
@@ -96,7 +95,7 @@ export function dispatcherPanel({ key, calls, open_emergencies }, answer) {
       : names.length > 1
         ? [answer(t("Keep it as mine"), takeOver, "primary")]
         : [
-            answer(t("Put back"), () => mark(taken, "new", t("The call is back in the queue."))),
+            answer(t("Put back"), () => mark(calls, "new", t("The call is back in the queue."))),
             close(t("Close the call"), "primary"),
           ];
   return { mood, parts: [...parts, ...buttons] };
@@ -142,15 +141,9 @@ function warnings(messages, names) {
  * @param {string} outcome
  */
 async function mark(calls, to, outcome) {
-  const set = (/** @type {Message[]} */ some, /** @type {Mark} */ mark) =>
-    ask("mark_calls", { messages: some.map(({ id }) => id), mark, take_over: false, seen: null });
-  const wasTaken = (/** @type {Message} */ { call }) => call?.stage === "taken";
-  await set(calls, to);
-  toast(outcome, async () => {
-    await set(calls.filter(wasTaken), "taken");
-    await set(
-      calls.filter((each) => !wasTaken(each)),
-      "new",
-    );
-  });
+  const set = (/** @type {Mark} */ mark) =>
+    ask("mark_calls", { messages: calls.map(({ id }) => id), mark, take_over: false, seen: null });
+  await set(to);
+  // Later words are their holder's from the click that marked them.
+  toast(outcome, () => set(holders(calls).isTaken ? "taken" : "new"));
 }

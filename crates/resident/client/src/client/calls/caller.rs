@@ -6,7 +6,7 @@ use harbor_bundle::app::{Submit, ToNode};
 use harbor_bundle::{BundleId, Class, Instant};
 
 use super::Client;
-use crate::state::{OwnCall, Pursuit, Table};
+use crate::state::{OwnCall, Pursuit, SealedCall, Table};
 use crate::{CallDraft, CallEvent, CallState, Draft, Error, Event, MessageId, Storage};
 
 /// Longer than nearly every answer takes in a storm.
@@ -138,11 +138,15 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    /// With no time of writing, its age is all that says how long it has waited.
+    pub(super) fn age_of_call(&self, now: Instant, call: &OwnCall, sealed: &SealedCall) -> Duration {
+        let since = if self.true_time(now).is_some() { sealed.at } else { call.pressed };
+        (now - since).min(Draft::DEFAULT_LIFETIME / 2)
+    }
+
     pub(super) fn submit_call(&mut self, now: Instant, call: &OwnCall) {
         if let Some(sealed) = call.unanswered() {
-            // With no time of writing, the age is all that says how long it has waited.
-            let since = if self.true_time(now).is_some() { sealed.at } else { call.pressed };
-            let (envelope, age) = (sealed.envelope.clone(), (now - since).min(Draft::DEFAULT_LIFETIME / 2));
+            let (envelope, age) = (sealed.envelope.clone(), self.age_of_call(now, call, sealed));
             let again = call.state.is_some();
             self.forget_release(envelope.id());
             self.tell_node(ToNode::Submit(Submit {
@@ -188,6 +192,7 @@ impl<S: Storage> Client<S> {
     pub(super) fn advance(&mut self, now: Instant, call: &mut OwnCall, state: CallState) {
         let was_on_its_way = call.on_its_way().is_some();
         (call.state, call.since) = (Some(state), now);
+        Self::plan_reminder(now, call);
         if was_on_its_way && call.on_its_way().is_none() {
             self.release_call(call);
         }

@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Kind, Mailbox, ResidentKey};
+use harbor_bundle::app::{Submit, ToNode};
+use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 
 use super::replies::Said;
 use super::{Arrived, Client, Stop, TO_CALLER};
@@ -16,6 +17,11 @@ use crate::{CallEvent, CallId, CallState, Discard, Draft, Error, Mark, Storage};
 
 /// A call goes again after as long as it has had its stage, within these limits. The first leaves a desk its minute.
 const ASKING_GAPS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(3600)];
+/// A call that nobody has answered goes again at doubling times from its stage, within these limits. The answer may have
+/// been lost, and by radio its node would wait up to ten minutes. After the last, that node's repeats are as frequent.
+const REMINDERS: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(300)];
+/// Nodes have the call itself, so a reminder need not last.
+const REMINDER_LIFE: Duration = Duration::from_secs(60);
 
 impl<S: Storage> Client<S> {
     fn listed(&self, key: &ResidentKey) -> Option<Mailbox> {
@@ -79,10 +85,36 @@ impl<S: Storage> Client<S> {
         });
     }
 
+    pub(super) fn plan_reminder(now: Instant, call: &mut OwnCall) {
+        let waited = now - call.since;
+        let is_due = call.state == Some(CallState::NobodyYet) && waited < REMINDERS[1];
+        call.pursuit.ask_at = is_due.then_some(now + waited + REMINDERS[0]);
+    }
+
+    /// Its tag doesn't cover its lifetime, so with another it is a new bundle for nodes and the same call for desks.
+    fn remind(&mut self, now: Instant, call: &mut OwnCall) {
+        Self::plan_reminder(now, call);
+        let Some(sealed) = &call.sealed else { return };
+        let age = self.age_of_call(now, call, sealed);
+        let envelope =
+            Envelope { lifetime: Lifetime::at_least(age + REMINDER_LIFE), ..sealed.envelope.clone() };
+        self.tell_node(ToNode::Submit(Submit {
+            request: None,
+            envelope,
+            age,
+            again: true,
+            seen_at: None,
+            train: None,
+        }));
+    }
+
     pub(super) fn pursue_calls(&mut self, now: Instant) {
         let (is_due, mut has_asked) =
             (|call: &OwnCall| call.pursuit.ask_at.is_some_and(|at| at <= now), false);
         self.edit_calls(is_due, |client, call| {
+            if call.on_its_way().is_some() {
+                return client.remind(now, call);
+            }
             call.pursuit.is_asking = true;
             client.review_pursuit(now, call);
             if !client.wants_sealing(call) {
@@ -205,7 +237,6 @@ impl<S: Storage> Client<S> {
             // Those who showed it may have gone since.
             (call.pursuit.shown_by, call.pursuit.is_from_backup) = (Vec::new(), false);
         }
-        call.pursuit.ask_at = None;
         self.advance(now, call, state);
     }
 }

@@ -12,7 +12,7 @@ use super::{CALL, Client};
 use crate::seal::{Key, Secret};
 use crate::state::{OwnCall, SealedCall};
 use crate::wire::{self, CallHeader, CallText, Fix, Written};
-use crate::{CallEvent, CallId, CallState, Error, Purpose, Spot, Storage};
+use crate::{CallEvent, CallId, CallState, Draft, Error, Purpose, Spot, Storage};
 
 /// Each takes four bytes. Calls of earlier releases have lower numbers, which count repeats.
 pub(super) const NONCES: Range<u32> = 1 << 21..1 << 28;
@@ -48,7 +48,7 @@ impl<S: Storage> Client<S> {
         self.edit_calls(
             |call| waiting.contains(&call.draft.id),
             |client, call| {
-                let holder = client.holder_before(call).filter(|&holder| holder != client.card().key);
+                let holder = client.holder_before(now, call).filter(|&holder| holder != client.card().key);
                 let desk = client.desks().iter().find(|desk| Some(ResidentKey(desk.key)) == holder);
                 let to = desk.map_or(nearest, Mailbox::of);
                 let nonce = *call.pursuit.nonce.get_or_insert_with(|| client.draw_nonce());
@@ -74,11 +74,13 @@ impl<S: Storage> Client<S> {
     }
 
     /// Whoever has taken the call that these words follow, or any others that follow it, or else whoever shows it.
-    fn holder_before(&self, call: &OwnCall) -> Option<ResidentKey> {
+    fn holder_before(&self, now: Instant, call: &OwnCall) -> Option<ResidentKey> {
         let first = self.followed_by(call)?;
         let alike = |it: &&OwnCall| it.draft.id == first.draft.id || it.draft.follows == call.draft.follows;
         let taken = self.calls.own.values().filter(alike).filter(|it| it.state == Some(CallState::Taken));
-        taken.max_by_key(|it| it.since).unwrap_or(first).desk
+        let latest = taken.max_by_key(|it| it.since).unwrap_or(first);
+        // A call that was left open days ago says nothing of who should have this one.
+        latest.desk.filter(|_| now - latest.since < Draft::DEFAULT_LIFETIME)
     }
 
     /// A ticket from before a dispatcher's removal is not used, as they could read the call.
