@@ -104,4 +104,4 @@ A restored app could not read someone who first wrote after its backup, for 8 to
 
 The first version could revive a forgotten stand-in beside a newer conversation with the same person, and show a message in both. Fault seed 9102909 found it.
 
-On real processes with only a radio between them, the emergency is now delivered in 9 s, on a busy machine. The roster doesn't help an app that is restored at another node, or after its node has restarted. The sender's timer still covers those.
+On real processes with only a radio between them, the emergency is now delivered in 9 s, on a busy machine. The roster at first didn't help an app that was restored at another node, or after its node had restarted. [That was mended later](bugs/restored_elsewhere_cannot_read.md).

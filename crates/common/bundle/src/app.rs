@@ -18,6 +18,8 @@ use crate::{
 pub const LARGEST_PACKET_BYTES: usize = Kind::Bulk.largest_sealed_bytes() + 256;
 /// Room for an app's latest thousand conversations.
 pub const LARGEST_DEPOSIT_BYTES: usize = 96 << 10;
+/// Comes before a deposit that a node sends on to its resident as a text.
+pub const MAILED_DEPOSIT: [u8; 2] = [0xE0, 0x40];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Packet<T> {

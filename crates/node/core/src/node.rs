@@ -14,7 +14,7 @@ use harbor_store::{Disk, Key, Store};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::apps::Apps;
+use crate::apps::{Apps, Deposits};
 use crate::context::Context;
 use crate::custody::{Ack, Custody};
 use crate::status::{Status, Tally};
@@ -77,6 +77,7 @@ impl<D: Disk> Node<D> {
         let quota_bytes = graph.plan().region.node(id).storage_bytes;
         let (mut directory, mut tally) = (Directory::new(id, quota_bytes), Tally::default());
         let (mut needless, mut bulletin_records) = (Vec::new(), Vec::new());
+        let mut deposits = Deposits::new(quota_bytes);
         let store_config = harbor_store::Config { quota_bytes, seed: rng.random() };
         let mut custody =
             Custody::open(id, disk, store_config, now, |key, bytes| match directory.replay(key, bytes) {
@@ -84,6 +85,7 @@ impl<D: Disk> Node<D> {
                 None if bytes.first() == Some(&crate::BULLETIN_RECORD) => {
                     bulletin_records.push((key, bytes.to_vec()))
                 }
+                None if deposits.replay(key, bytes) => {}
                 // It may be a later version's, so it stays.
                 None => tally.drop("unknown_record"),
             })
@@ -95,7 +97,7 @@ impl<D: Disk> Node<D> {
             directory,
             changes: Changes::default(),
             whereabouts: Whereabouts::new(now),
-            apps: Apps::new(graph.plan(), rng.random()),
+            apps: Apps::new(graph.plan(), rng.random(), deposits),
             router: Router::new(now, graph, id, rng.random()),
             rng,
             transit: Transit::default(),

@@ -8,6 +8,7 @@ mod fairness;
 mod forgery;
 mod plaintext;
 mod radios;
+mod rosters;
 mod seeds;
 mod silent_cut;
 mod stories;

@@ -1,16 +1,21 @@
 //! Sealed bytes that an app leaves here, and gets back whenever it attaches. An app that was restored from a backup
-//! learns from them whom it has forgotten.
+//! learns from them whom it has forgotten, so they are mailed to one that takes the identity over at another node.
 //!
-//! They are only in memory. An app leaves them again each time, and their loss costs it only time.
+//! An app leaves them again each time, and their loss costs it only time.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use harbor_bundle::app::{LARGEST_DEPOSIT_BYTES, ToApp};
+use harbor_bundle::app::{LARGEST_DEPOSIT_BYTES, MAILED_DEPOSIT, ToApp};
+use harbor_bundle::{Bundle, Deferral, Envelope, Kind, Lifetime, Route};
+use harbor_store::{Disk, Key, Store};
 use rustc_hash::FxHashMap;
 
 use super::{AppId, Apps};
+use crate::context::Context;
 use crate::custody::Sender;
+use crate::custody::record::DEPOSIT_V1;
+use crate::whereabouts::addressing;
 
 /// Past this the residents who have been longest silent lose theirs. It holds a few thousand usual ones.
 const MOST_BYTES: usize = 2 << 20;
@@ -18,70 +23,175 @@ const MOST_BYTES: usize = 2 << 20;
 const MOST_BYTES_EACH: usize = 2 * LARGEST_DEPOSIT_BYTES;
 /// What a piece costs in the tables.
 const PIECE_BYTES: usize = 128;
+/// Pieces past this part of the quota are kept until the node restarts.
+const QUOTA_DIVISOR: u64 = 32;
 
-#[derive(Default)]
 pub struct Deposits {
     /// Each with the serial of its latest piece.
-    held: FxHashMap<Sender, (u64, VecDeque<Bytes>)>,
+    held: FxHashMap<Sender, (u64, VecDeque<Piece>)>,
     by_serial: BTreeMap<u64, Sender>,
     bytes: usize,
+    /// What more may go to the disk.
+    disk_bytes_left: i64,
 }
 
-fn cost(pieces: &VecDeque<Bytes>) -> usize {
-    pieces.iter().map(|piece| PIECE_BYTES + piece.len()).sum()
+struct Piece {
+    sealed: Bytes,
+    record: Option<Key>,
+}
+
+impl Piece {
+    fn cost(&self) -> usize {
+        PIECE_BYTES + self.sealed.len()
+    }
+}
+
+fn cost(pieces: &VecDeque<Piece>) -> usize {
+    pieces.iter().map(Piece::cost).sum()
 }
 
 impl Deposits {
-    pub fn add(&mut self, resident: Sender, piece: &[u8], replaces: bool) {
-        if piece.len() > LARGEST_DEPOSIT_BYTES {
+    pub fn new(quota_bytes: u64) -> Self {
+        let disk_bytes_left = (quota_bytes / QUOTA_DIVISOR).cast_signed();
+        Self { held: FxHashMap::default(), by_serial: BTreeMap::new(), bytes: 0, disk_bytes_left }
+    }
+
+    /// Takes up a record at the start. False if it is no deposit.
+    pub fn replay(&mut self, record: Key, bytes: &[u8]) -> bool {
+        let Some((id, sealed)) = bytes.strip_prefix(&[DEPOSIT_V1]).and_then(<[u8]>::split_first_chunk) else {
+            return false;
+        };
+        let piece = Piece { sealed: Bytes::copy_from_slice(sealed), record: Some(record) };
+        self.disk_bytes_left -= piece.cost() as i64;
+        let mut pieces = self.take(Sender(*id));
+        pieces.push_back(piece);
+        self.put(Sender(*id), pieces);
+        true
+    }
+
+    pub fn add<D: Disk>(&mut self, store: &mut Store<D>, resident: Sender, sealed: &[u8], replaces: bool) {
+        if sealed.len() > LARGEST_DEPOSIT_BYTES {
             return;
         }
-        let serial = self.by_serial.last_key_value().map_or(0, |(latest, _)| latest + 1);
-        let mut pieces = Some(self.take(resident)).filter(|_| !replaces).unwrap_or_default();
+        let mut pieces = self.take(resident);
+        // Most attachments leave what was here, and so write nothing.
+        let same =
+            pieces.iter().position(|piece| piece.sealed == sealed).and_then(|place| pieces.remove(place));
         // A copy, as the packet may be a slice of a large buffer.
-        pieces.push_back(Bytes::copy_from_slice(piece));
-        while cost(&pieces) > MOST_BYTES_EACH {
-            pieces.pop_front();
+        let mut piece =
+            same.unwrap_or_else(|| Piece { sealed: Bytes::copy_from_slice(sealed), record: None });
+        while (replaces || cost(&pieces) + piece.cost() > MOST_BYTES_EACH)
+            && let Some(oldest) = pieces.pop_front()
+        {
+            self.forget(store, oldest);
         }
+        if piece.record.is_none() && self.disk_bytes_left >= piece.cost() as i64 {
+            piece.record = store.put(&[&[DEPOSIT_V1], &resident.0[..], sealed].concat()).ok();
+            self.disk_bytes_left -= piece.record.map_or(0, |_| piece.cost() as i64);
+        }
+        pieces.push_back(piece);
+        self.put(resident, pieces);
+        while let Some(&oldest) = self.by_serial.values().next().filter(|_| self.bytes > MOST_BYTES) {
+            self.take(oldest).into_iter().for_each(|piece| self.forget(store, piece));
+        }
+    }
+
+    fn forget<D: Disk>(&mut self, store: &mut Store<D>, piece: Piece) {
+        if let Some(record) = piece.record {
+            store.remove(record);
+            self.disk_bytes_left += piece.cost() as i64;
+        }
+    }
+
+    fn put(&mut self, resident: Sender, mut pieces: VecDeque<Piece>) {
+        let serial = self.by_serial.last_key_value().map_or(0, |(latest, _)| latest + 1);
         pieces.shrink_to_fit();
         self.bytes += cost(&pieces);
         self.by_serial.insert(serial, resident);
         self.held.insert(resident, (serial, pieces));
-        while let Some(&oldest) = self.by_serial.values().next().filter(|_| self.bytes > MOST_BYTES) {
-            self.take(oldest);
-        }
     }
 
-    fn take(&mut self, resident: Sender) -> VecDeque<Bytes> {
+    fn take(&mut self, resident: Sender) -> VecDeque<Piece> {
         let Some((serial, pieces)) = self.held.remove(&resident) else { return VecDeque::new() };
         self.by_serial.remove(&serial);
         self.bytes -= cost(&pieces);
         pieces
+    }
+
+    fn of(&self, resident: Sender) -> Vec<Bytes> {
+        self.held
+            .get(&resident)
+            .iter()
+            .flat_map(|(_, pieces)| pieces)
+            .map(|piece| piece.sealed.clone())
+            .collect()
     }
 }
 
 impl Apps {
     /// They go before any mail, which the app may need them for.
     pub(super) fn hand_back(&mut self, app: AppId) {
-        let held = self.sessions.resident(app).and_then(|resident| self.deposits.held.get(&resident));
-        for piece in held.map(|(_, pieces)| pieces.clone()).unwrap_or_default() {
-            self.tell(app, ToApp::Deposit(piece));
+        for sealed in
+            self.sessions.resident(app).map(|resident| self.deposits.of(resident)).unwrap_or_default()
+        {
+            self.tell(app, ToApp::Deposit(sealed));
+        }
+    }
+
+    /// Each piece goes as a text of the resident's own would, within their share of the air. It goes only once, or
+    /// one who took their identity over again and again could fill the air from afar.
+    pub(super) fn mail_deposits<D: Disk>(&mut self, cx: &mut Context<D>) {
+        for (resident, to, at) in std::mem::take(&mut cx.changes.taken_over) {
+            for piece in self.deposits.take(resident) {
+                let sealed = [&MAILED_DEPOSIT, &piece.sealed[..]].concat().into();
+                self.deposits.forget(cx.custody.store_mut(), piece);
+                let envelope = Envelope { to, kind: Kind::Normal, lifetime: Lifetime::DEFAULT, sealed };
+                let course = addressing::address_new(cx, to, Some(at));
+                let mut ledger = self.ledger(cx, resident, to, course.target);
+                let (standing, wait) = ledger.charge(envelope.kind, envelope.sealed.len() as u64);
+                let route = Route { standing, deferral: Deferral::of(wait), ..course.route() };
+                let bundle = Bundle { envelope, route, age: Default::default() };
+                if bundle.envelope.is_within_limits() && cx.take_in(bundle).is_some() {
+                    self.shares.commit(&ledger);
+                    cx.tally.count("deposits_mailed");
+                }
+            }
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use harbor_store::{Config, MemoryDisk};
+
     use super::*;
 
     #[test]
     fn neither_one_resident_nor_many_outgrow_the_limits() {
-        let (mut deposits, key) = (Deposits::default(), |number: u64| Sender(number.to_be_bytes()));
-        (0..100).for_each(|_| deposits.add(key(0), &[0; 9000], false));
+        let config = Config { quota_bytes: 1 << 20, seed: 1 };
+        let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
+        let (mut deposits, key) = (Deposits::new(1 << 20), |number: u64| Sender(number.to_be_bytes()));
+        (0..100).for_each(|fill| deposits.add(&mut store, key(0), &[fill; 9000], false));
         assert!((MOST_BYTES_EACH / 2..=MOST_BYTES_EACH).contains(&deposits.bytes));
+        assert!(store.stats().live_bytes <= (1 << 20) / QUOTA_DIVISOR);
         (1..50_000).for_each(|number| {
-            deposits.add(key(number), &vec![0; [0, LARGEST_DEPOSIT_BYTES + 1][number as usize % 2]], true)
+            let sealed = vec![0; [0, LARGEST_DEPOSIT_BYTES + 1][number as usize % 2]];
+            deposits.add(&mut store, key(number), &sealed, true)
         });
         assert!(deposits.held.len() <= MOST_BYTES / PIECE_BYTES && !deposits.held.contains_key(&key(0)));
+        assert!(store.stats().live_bytes <= (1 << 20) / QUOTA_DIVISOR);
+    }
+
+    #[test]
+    fn a_record_of_version_1_is_read_and_is_not_written_again() {
+        const SAMPLE: &[u8] = b"\x08residentsealed bytes";
+        let config = Config { quota_bytes: 1 << 20, seed: 1 };
+        let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
+        let (mut deposits, resident) = (Deposits::new(1 << 20), Sender(*b"resident"));
+        assert!(deposits.replay(store.put(SAMPLE).unwrap(), SAMPLE));
+        assert_eq!(deposits.of(resident), [&b"sealed bytes"[..]]);
+        let mark = store.mark();
+        deposits.add(&mut store, resident, b"sealed bytes", true);
+        assert!(store.mark() == mark);
     }
 }

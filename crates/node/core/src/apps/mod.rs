@@ -37,7 +37,7 @@ use answers::Answers;
 use aside::Aside;
 use calls::Calls;
 use delivery::{Answer, Deliveries};
-use deposits::Deposits;
+pub use deposits::Deposits;
 use postponed::Postponed;
 use search::Searches;
 pub use search::is_spare;
@@ -70,7 +70,7 @@ pub struct Apps {
 }
 
 impl Apps {
-    pub fn new(plan: &Plan, seed: [u8; 32]) -> Self {
+    pub fn new(plan: &Plan, seed: [u8; 32], deposits: Deposits) -> Self {
         let mut apps = Self {
             rng: ChaCha20Rng::from_seed(seed),
             driven_at: Instant::ZERO,
@@ -84,7 +84,7 @@ impl Apps {
             aside: Aside::default(),
             calls: Calls::default(),
             answers: Answers::default(),
-            deposits: Deposits::default(),
+            deposits,
             outputs: VecDeque::new(),
         };
         apps.set_plan(plan);
@@ -126,7 +126,7 @@ impl Apps {
             // The stack answers these, and passes on only those of an app that it has yet to see attached.
             (ToNode::Bulletin(_), Some(_)) => cx.tally.drop("app_not_attached"),
             (ToNode::Deposit { sealed, replaces }, Some(sender)) => {
-                self.deposits.add(sender, &sealed, replaces)
+                self.deposits.add(cx.custody.store_mut(), sender, &sealed, replaces)
             }
             (ToNode::Reconsider, Some(resident)) => {
                 cx.custody.offers_mut().reopen(resident);
@@ -153,6 +153,7 @@ impl Apps {
         self.driven_at = cx.now;
         self.recall_postponed(cx);
         self.review_trains(cx);
+        self.mail_deposits(cx);
         self.recall_after_corruption(cx);
         self.trim_aside(cx);
         self.deliver(cx);

@@ -14,6 +14,8 @@ const BUNDLE_V1: u8 = 1;
 pub const RESIDENT_V1: u8 = 2;
 const BUNDLE_V2: u8 = 3;
 const READING_V1: u8 = 4;
+/// The start of a resident's key, and sealed bytes that their app has left here.
+pub const DEPOSIT_V1: u8 = 8;
 /// An alert or a step between plans, which the stack reads and writes.
 pub const BULLETIN_V1: u8 = 16;
 

@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::repair::Repair;
 use crate::apps::Apps;
 use crate::context::Context;
-use crate::custody::{Custody, Entry, Place, Second};
+use crate::custody::{Custody, Entry, Place, Second, Sender};
 use crate::transit::journey;
 use crate::whereabouts::{Whereabouts, detours};
 
@@ -38,6 +38,8 @@ pub struct Changes {
     pub receipted: Vec<Entry>,
     /// Nodes that had the first copies of messages whose senders have moved here.
     pub first_origins: Vec<NodeId>,
+    /// Residents who were last here, or live here, and whose identity another device has taken over at that node.
+    pub taken_over: Vec<(Sender, Mailbox, NodeId)>,
 }
 
 impl Changes {

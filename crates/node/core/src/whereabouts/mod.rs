@@ -118,13 +118,22 @@ impl Whereabouts {
         }
         let app = known.and_then(|known| known.app);
         let superseded = app.filter(|_| note.at != cx.me);
+        let mailbox = Mailbox { home, hint: u16::from_le_bytes([id.0[0], id.0[1]]) };
+        let (last_at, last_ms) =
+            known.and_then(|known| known.note.as_ref()).map_or((home, 0), |last| (last.at, last.stamp_ms));
+        if Signed::era_of(note.stamp_ms) > Signed::era_of(last_ms)
+            && note.at != cx.me
+            && [last_at, home].contains(&cx.me)
+        {
+            cx.changes.taken_over.push((id, mailbox, note.at));
+        }
         cx.directory.update(cx.custody.store_mut(), id, home, |known| known.note = Some(note));
         if cx.routes.graph().plan().heirs(home).contains(&cx.me) {
             cx.directory.keep_as_heir(cx.custody.store_mut(), id);
         }
         cx.directory.set_app(cx.now, id, app.xor(superseded));
         self.superseded.extend(superseded);
-        cx.changes.note_arrival(Mailbox { home, hint: u16::from_le_bytes([id.0[0], id.0[1]]) });
+        cx.changes.note_arrival(mailbox);
         true
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::app::{Delivery, ToNode};
+use harbor_bundle::app::{Delivery, MAILED_DEPOSIT, ToNode};
 use harbor_bundle::{Class, Instant, Kind, Lifetime};
 
 use super::Client;
@@ -103,6 +103,9 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn receive(&mut self, now: Instant, delivery: &Delivery) -> Result<(), Stop> {
+        if let Some(deposit) = delivery.envelope.sealed.strip_prefix(&MAILED_DEPOSIT) {
+            return self.receive_deposit(deposit);
+        }
         if let Some(result) = self.receive_about_calls(now, delivery) {
             return result;
         }

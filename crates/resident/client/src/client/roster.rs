@@ -1,7 +1,8 @@
 //! What a restored app does about mail that it can't open.
 //!
 //! An envelope names its sender only by a handle, so an app can't answer someone who first wrote after its backup.
-//! It therefore leaves a *roster* of its conversations with its node, sealed to itself, and gets it back on attaching.
+//! It therefore leaves a *roster* of its conversations with its node, sealed to itself, and gets it back on attaching, or by
+//! mail if it is restored at another node.
 
 use std::time::Duration;
 
@@ -15,8 +16,10 @@ use crate::seal::{Key, Secret, pair_secret};
 use crate::state::{Conversation, Sending, Table};
 use crate::{Card, Discard, Error, Event, Storage, Trust, wire};
 
-/// The latest conversations, which are the likeliest to be missing from a backup. They fit one deposit.
-const MOST_ENTRIES: u32 = 1024;
+/// The latest conversations, which are the likeliest to be missing from a backup.
+const MOST_ENTRIES: usize = 1024;
+/// So many always fit a text.
+const ENTRIES_A_PIECE: usize = 96;
 const VERSION: [u8; 1] = [1];
 /// An urgent offer is answered well within this. The next one would void it.
 const URGENT_GAP: Duration = Duration::from_secs(60);
@@ -58,28 +61,45 @@ impl<S: Storage> Client<S> {
     }
 
     fn deposit(&mut self, handles: Vec<u32>, replaces: bool) -> Result<(), Error> {
-        if self.link.is_attached() && !handles.is_empty() {
-            let latest = handles.into_iter().rev().take(MOST_ENTRIES as usize);
-            let entries: Vec<_> = latest
-                .map(|handle| self.book.read(&self.records, handle, Entry::of))
-                .collect::<Result<_, _>>()?;
+        if !self.link.is_attached() {
+            return Ok(());
+        }
+        let latest = &handles[handles.len().saturating_sub(MOST_ENTRIES)..];
+        for (place, handles) in latest.chunks(ENTRIES_A_PIECE).enumerate() {
+            let entries = handles.iter().map(|&handle| self.book.read(&self.records, handle, Entry::of));
+            let entries: Vec<_> = entries.collect::<Result<_, _>>()?;
             let sealed = self.roster_key().seal_loose(&VERSION, 0, &wire::encode(&entries));
-            self.tell_node(ToNode::Deposit { sealed, replaces });
+            self.tell_node(ToNode::Deposit { sealed, replaces: replaces && place == 0 });
         }
         Ok(())
     }
 
-    /// Keeps the entries of those whom we no longer know.
+    fn open_deposit(&self, sealed: &[u8]) -> Option<Vec<Entry>> {
+        wire::decode(&self.roster_key().open_loose(&VERSION, 0, sealed.strip_prefix(&VERSION)?)?).ok()
+    }
+
     pub(super) fn handle_deposit(&mut self, sealed: &[u8]) -> Result<(), Error> {
-        let plain = sealed
-            .strip_prefix(&VERSION)
-            .and_then(|sealed| self.roster_key().open_loose(&VERSION, 0, sealed));
-        for entry in plain.and_then(|plain| wire::decode::<Vec<Entry>>(&plain).ok()).unwrap_or_default() {
-            if self.handle_of_entry(&entry)? != Some(entry.handle) {
-                self.records.put(Table::Forgotten, entry.handle.into(), &entry);
-            }
+        self.keep_forgotten(self.open_deposit(sealed).unwrap_or_default()).map(drop)
+    }
+
+    /// It may come after the mail that needs it.
+    pub(super) fn receive_deposit(&mut self, sealed: &[u8]) -> Result<(), Stop> {
+        if self.keep_forgotten(self.open_deposit(sealed).ok_or(Discard::Unopened)?)? {
+            self.tell_node(ToNode::Reconsider);
         }
         Ok(())
+    }
+
+    /// Keeps the entries of those whom we no longer know. True if there are any.
+    fn keep_forgotten(&mut self, entries: Vec<Entry>) -> Result<bool, Error> {
+        let mut has_any = false;
+        for entry in entries {
+            if self.handle_of_entry(&entry)? != Some(entry.handle) {
+                self.records.put(Table::Forgotten, entry.handle.into(), &entry);
+                has_any = true;
+            }
+        }
+        Ok(has_any)
     }
 
     /// A stand-in may have been identified since, or we may have met its owner anew and never heard of the alias.

@@ -1,0 +1,42 @@
+//! A restored app reads those whom its backup lacks, without waiting hours for their own app to ask.
+
+use harbor_scenario::Action;
+
+use crate::story::*;
+
+/// Cai, whom only a radio reaches, first writes to Bob after his backup. Then Bob's device is lost.
+fn lost_device(links: &[(u16, u16, &str)], last_at: u16) -> Story {
+    let mut story = Story::new([0, 0], links, &[&[0, 1, 2, 3]]);
+    story.at(10, Action::BackupApp(BOB));
+    story.go(20, BOB, last_at);
+    story.send(100, [CAI, BOB], 40);
+    story.at(400, Action::Move { resident: BOB, node: None });
+    story
+}
+
+/// Her next text is sent after the restore, or is waiting by then.
+fn restored_at(mut story: Story, node: u16, sent_s: u64) {
+    story.at(700, Action::RestoreApp(BOB));
+    story.go(701, BOB, node);
+    story.send(sent_s, [CAI, BOB], 40);
+    story.play(1100, &["unshown=0"]);
+}
+
+#[test]
+fn a_roster_outlasts_a_restart_of_its_node() {
+    for sent_s in [600, 800] {
+        let mut story = lost_device(&[(0, 1, FIBER)], 0);
+        story.outage(0, [450, 460]);
+        restored_at(story, 0, sent_s);
+    }
+}
+
+#[test]
+fn a_roster_follows_an_app_that_is_restored_at_another_node() {
+    let wired = [(0, 1, FIBER), (1, 2, FIBER)];
+    for (links, last_at, node) in [(&wired[..], 0, 1), (&wired, 1, 0), (&wired, 1, 2), (&[], 0, 1)] {
+        for sent_s in [600, 800] {
+            restored_at(lost_device(links, last_at), node, sent_s);
+        }
+    }
+}
