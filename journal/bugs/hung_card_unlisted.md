@@ -8,10 +8,10 @@
 A card that hangs also blocks plain writes, which ran on the node's loop, and blocks a start.
 
 **Fix.** A sync that has taken 20 s, and 1 s more for each megabyte, makes the store failing until it ends, with all that follows from that. The folder is changed on a thread of its own
-(`daemon/data/writer.rs`): a change that takes over 100 ms is taken on trust, and the next sync answers for it. A start waits 10 s for the folder, and then runs without it until it answers.
+(`daemon/data/writer.rs`): a change that takes over 100 ms is taken on trust, and the next sync answers for it. A start waits 10 s for the folder, and then runs without it until it answers. The plan's copy and the socket for sticks get 2 s.
 A record of duty that takes over 5 s counts as failed (`modems/driver/src/recorder.rs`).
 
-**Tests.** `a_sync_that_hangs_counts_as_failing_until_it_ends` in the store, the tests in `writer.rs` and `recorder.rs`, and both scripts.
+**Tests.** `a_sync_that_hangs_counts_as_failing_until_it_ends` in the store, the tests in `writer.rs` and `recorder.rs`, both scripts, and `frozen_card`, which freezes a real file system.
 
 **Rejected.** Failing a slow write outright would have a slow card rewrite the same photo for ever.
 

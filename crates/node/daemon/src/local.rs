@@ -7,6 +7,7 @@ use std::fs::{self, Permissions};
 use std::io;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use tokio::net::{UnixListener, UnixStream};
@@ -15,6 +16,9 @@ use crate::Config;
 use crate::event::ACCEPT_PAUSE;
 use crate::listener::REBIND_PAUSE;
 use crate::problems::Concern;
+
+/// On a disk that has hung, the abstract name must do.
+const BIND_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(crate) struct LocalSocket {
     file: PathBuf,
@@ -88,9 +92,14 @@ impl LocalSocket {
 }
 
 fn bind_file(path: &Path) -> io::Result<UnixListener> {
-    // The store's lock says that no other node is using it.
-    let _ = fs::remove_file(path);
-    let listener = UnixListener::bind(path)?;
-    fs::set_permissions(path, Permissions::from_mode(0o600))?;
-    Ok(listener)
+    let path = path.to_owned();
+    let listener = crate::data::within(BIND_PATIENCE, move || {
+        // The store's lock says that no other node is using it.
+        let _ = fs::remove_file(&path);
+        let listener = std::os::unix::net::UnixListener::bind(&path)?;
+        fs::set_permissions(path, Permissions::from_mode(0o600))?;
+        Ok(listener)
+    })?;
+    listener.set_nonblocking(true)?;
+    UnixListener::from_std(listener)
 }

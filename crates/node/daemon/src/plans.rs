@@ -114,6 +114,13 @@ impl Keepsake {
         Self { data: data.into(), serial: plan.serial, superseded, signed, operator }
     }
 
+    /// A disk that has hung must hold up neither a start nor a new plan.
+    pub fn write_if_prompt(&self) -> std::io::Result<()> {
+        const PATIENCE: std::time::Duration = std::time::Duration::from_secs(2);
+        let keepsake = self.clone();
+        crate::data::within(PATIENCE, move || keepsake.write())
+    }
+
     pub fn write(&self) -> std::io::Result<()> {
         // A write that is being retried may meet that of a newer plan.
         static TURN: Mutex<()> = Mutex::new(());

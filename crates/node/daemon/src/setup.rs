@@ -56,7 +56,7 @@ impl Setup {
             "a change of `key`, `data`, `listen` or `foreign` needs a restart"
         );
         // A full disk is no reason to go on trusting a revoked node. `report_on` tries again.
-        let _ = new.keepsake.write();
+        let _ = new.keepsake.write_if_prompt();
         Ok(new)
     }
 
@@ -66,7 +66,7 @@ impl Setup {
             self.chosen.successor(Opened::new(adoption.signed.clone(), &self.files.key.operator)?)?;
         let chosen = Chosen { running, ..self.chosen.clone() };
         let new = Self::assemble(self.files.clone(), chosen, Some(adoption), Some(self))?;
-        let _ = new.keepsake.write();
+        let _ = new.keepsake.write_if_prompt();
         Ok(new)
     }
 
@@ -161,7 +161,7 @@ impl Setup {
     ///
     /// A link or channel without an address is not an error: its hardware may not be there yet.
     pub fn report_on(&self, problems: &Problems) -> Vec<Concern> {
-        if self.keepsake.write().is_err() {
+        if self.keepsake.write_if_prompt().is_err() {
             let keepsake = self.keepsake.clone();
             tokio::spawn(spare::insist(problems.concern("plan", "copy"), move || keepsake.write()));
         }

@@ -76,9 +76,11 @@ fn a_photo_that_does_not_fit_the_disk_keeps_out_no_emergency_nor_its_receipt() {
     rig.submit(ann, &photo, None, false);
     rig.run_s(5);
     assert!(rig.status(0).store.failing);
+    rig.detach(bob);
     let (call, repeated) = (rig.post(ann, bob, Kind::Emergency), rig.seal(ann, bob, Kind::Emergency, 100));
     rig.submit(ann, &repeated, None, true);
     rig.run_s(1);
+    rig.attach(bob, 0);
     assert_eq!([&call, &repeated].map(|it| rig.apps[bob].copies_of(it)), [1, 1]);
     assert!(!rig.apps[ann].has_saved(&call));
 

@@ -124,17 +124,26 @@ impl DataFolder {
 
 impl Opened {
     fn within_patience(path: &Path, mount: &MountNote) -> io::Result<(Self, Vec<FileId>)> {
-        let ((reply, outcome), path, mount) = (mpsc::channel(), Arc::<Path>::from(path), mount.clone());
-        let open = move || {
+        let (path, mount) = (Arc::<Path>::from(path), mount.clone());
+        within(OPENING_PATIENCE, move || {
             let (mut disk, strays) = survey(&path, &mount)?;
             let footing = Footing::of(&path)?;
             let (first_probe, reader) = (Some(disk.mend()), disk.reader());
             Ok((Self { path, reader, writer: Writer::spawn(disk)?, footing, first_probe }, strays))
-        };
-        std::thread::Builder::new().name("opening".into()).spawn(move || _ = reply.send(open()))?;
-        let silent = || io::Error::new(ErrorKind::TimedOut, "the disk does not answer");
-        outcome.recv_timeout(OPENING_PATIENCE).map_err(|_| silent())?
+        })
     }
+}
+
+/// Waits only so long for a job that uses the disk, which may have hung. The job goes on by itself.
+pub(crate) fn within<T: Send + 'static>(
+    patience: Duration,
+    job: impl FnOnce() -> io::Result<T> + Send + 'static,
+) -> io::Result<T> {
+    let (reply, outcome) = mpsc::channel();
+    std::thread::Builder::new().name("disk job".into()).spawn(move || _ = reply.send(job()))?;
+    outcome
+        .recv_timeout(patience)
+        .map_err(|_| io::Error::new(ErrorKind::TimedOut, "the disk does not answer"))?
 }
 
 impl Watch {

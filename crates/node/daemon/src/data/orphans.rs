@@ -9,7 +9,7 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 use std::time::Duration;
 
 use harbor_bundle::Bundle;
@@ -60,15 +60,15 @@ impl Footing {
 
 impl Drop for Footing {
     fn drop(&mut self) {
-        let (footing, (ending, ended)) = (self.0.clone(), mpsc::channel::<()>());
-        let _ = std::thread::Builder::new().name("orphans".into()).spawn(move || {
-            let (_ending, (data, handle)) = (ending, &*footing);
+        let footing = self.0.clone();
+        let _ = super::within(COPY_PATIENCE, move || {
+            let (data, handle) = &*footing;
             while let Some(Err(error)) = covered(data, handle).map(|old| copy(&old, data)) {
                 tracing::warn!(%error, "cannot copy the mail that a mount has covered");
                 std::thread::sleep(PAUSES[0]);
             }
+            Ok(())
         });
-        let _ = ended.recv_timeout(COPY_PATIENCE);
     }
 }
 
