@@ -67,13 +67,12 @@ struct Pass {
 }
 
 impl Need {
-    /// A message for someone who is attached here is receipted at once, and gives its room back. But it must
-    /// leave the reserve, which that receipt may need: it leaves at once too, and may be all that can empty the store.
+    /// A message for someone who is attached here is receipted at once, and gives its room back. So a file for
+    /// them may use the room of texts.
     pub fn has_room<D: Disk>(self, cx: &Context<D>) -> bool {
         let Self { sender, claim, bytes, to } = self;
         let room = match claim {
             Claim::Bulk if cx.directory.is_attended(to) => Claim::Text,
-            Claim::Relief | Claim::UrgentRelief if cx.directory.is_attended(to) => Claim::Emergency,
             _ => claim,
         };
         cx.custody.can_store(claim)
@@ -162,7 +161,13 @@ impl Apps {
         self.postponed.next_look.get_or_insert(cx.now + LOOK_FOR_ROOM_EVERY);
         self.postponed.apps.entry(app).or_default().add(need);
         self.preview(cx, &bundle);
+        let journey =
+            Journey { target: bundle.route.target, lane: bundle.lane(), sealed_bytes: need.bytes as u32 };
+        // No receipt is sent again on a timer. One that is lost is made again when its message is repaired.
         if matches!(bundle.envelope.kind, Kind::Receipt | Kind::UrgentReceipt) {
+            if !cx.directory.is_attended(need.to) && cx.can_leave(need.to, journey) {
+                cx.custody.take_in(cx.now, bundle, || true);
+            }
             return false;
         }
         let cause = if cx.custody.can_store(need.claim) { Obstacle::Room } else { Obstacle::Disk };
@@ -173,8 +178,6 @@ impl Apps {
             unsaved.has_more = true;
             return false;
         }
-        let journey =
-            Journey { target: bundle.route.target, lane: bundle.lane(), sealed_bytes: need.bytes as u32 };
         // The copy that another node has saved may be enough.
         let next_try = cx.now + FIRST_WAITS[0] * u32::from(again);
         let first = Pass { need, journey, next_try, wait: Duration::ZERO, is_called: false };

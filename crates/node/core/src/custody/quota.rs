@@ -22,6 +22,9 @@ const SEALED_SHARE_PERCENT: u64 = 60;
 /// all, and the largest then still leaves a usual gateway some room for texts.
 const PASSING_FILES_PERCENT: u64 = 62;
 
+/// Emergencies that hold this much have had more than any other mail leaves them.
+const FLOOD_PERCENT: u64 = 3;
+
 /// Each of the last claims leaves the next at least this much: the longest call, and the record of a new caller.
 const LEAST_RESERVE_BYTES: u64 = 768;
 
@@ -54,6 +57,8 @@ pub enum Claim {
 #[derive(Default)]
 pub struct Destinations {
     held: FxHashMap<(Mailbox, Holding), Held>,
+    /// Of all emergencies, the count and the bytes.
+    emergencies: (u64, u64),
     /// The last file that was let in to pass through a store with no room for it.
     pub(super) passing_file: Option<Fingerprint>,
 }
@@ -91,6 +96,9 @@ impl Destinations {
     }
 
     pub(super) fn add(&mut self, entry: &Entry, bytes: usize) {
+        if entry.marks.is_emergency() {
+            self.emergencies = (self.emergencies.0 + 1, self.emergencies.1 + bytes as u64);
+        }
         let held = self.held.entry(Self::of(entry)).or_default();
         held.count += 1;
         held.short_bytes = held.short_bytes.saturating_add(short_bytes(bytes));
@@ -99,6 +107,12 @@ impl Destinations {
 
     /// A corrupt record's size is lost, so it is the count that ends an entry.
     pub(super) fn subtract(&mut self, entry: &Entry, bytes: usize) {
+        if entry.marks.is_emergency() {
+            self.emergencies = match self.emergencies {
+                (count @ 2.., held_bytes) => (count - 1, held_bytes.saturating_sub(bytes as u64)),
+                _ => (0, 0),
+            };
+        }
         if let Some(held @ Held { count: 2.., .. }) = self.held.remove(&Self::of(entry)) {
             let rest = Held {
                 count: held.count - 1,
@@ -165,8 +179,8 @@ impl Claim {
     fn reserve_bytes(self, quota_bytes: u64) -> u64 {
         let (permille, stronger_claims) = match self {
             Self::Bulk | Self::Text => (40, 3),
-            Self::Relief | Self::UrgentRelief => (20, 3),
-            Self::FurtherEmergency => (10, 2),
+            Self::Relief | Self::UrgentRelief => (30, 3),
+            Self::FurtherEmergency => (15, 2),
             Self::Emergency => (5, 1),
             Self::FirstEmergency => (0, 0),
         };
@@ -210,6 +224,21 @@ impl<D: Disk> Custody<D> {
         let must_wait =
             self.passes_alone(sealed_bytes) && self.destinations.passing_file.is_some_and(is_here);
         !must_wait && !self.is_nearly_full() && self.leaves_free(sealed_bytes, Claim::Relief)
+            || !is_file(sealed_bytes) && self.has_room_past_flood(sealed_bytes)
+    }
+
+    /// One sender's emergencies may fill a store for days, and must not close the way through it. So what passes may
+    /// use most of what they leave to fresh ones, which is more than compaction lets go to waste.
+    fn has_room_past_flood(&self, sealed_bytes: u64) -> bool {
+        let (flood_bytes, percent) =
+            (self.destinations.emergencies.1, |bytes| bytes * 100 / self.quota_bytes.max(1));
+        let [further, fresh] =
+            [Claim::FurtherEmergency, Claim::Emergency].map(|it| it.reserve_bytes(self.quota_bytes));
+        percent(flood_bytes) >= FLOOD_PERCENT
+            && percent(self.store.stats().live_bytes.saturating_sub(flood_bytes))
+                < Claim::Relief.full_percent()
+            && self.percent_full_with(0) < Claim::FurtherEmergency.full_percent()
+            && self.store.room_bytes() >= sealed_bytes + OVERHEAD_BYTES + fresh + (further - fresh) / 4
     }
 
     pub(super) fn passes_alone(&self, sealed_bytes: u64) -> bool {

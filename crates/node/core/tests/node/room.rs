@@ -260,3 +260,42 @@ fn emergencies_that_travel_as_bulk_wait_behind_no_refused_text_and_pass_a_failin
         assert!(sent.iter().all(|emergency| rig.apps[bob].copies_of(emergency) > 0), "{is_failing}");
     }
 }
+
+#[test]
+fn a_node_that_a_flood_of_emergencies_has_filled_still_passes_texts_and_answers() {
+    let mut rig = Rig::line(&[64, 1, 64]);
+    let (ann, pest, desk, bob) = (rig.resident(0), rig.resident(1), rig.resident(1), rig.resident(2));
+    let gone = absent(&mut rig, 1);
+    (0..9000).for_each(|_| _ = rig.post(pest, gone, Kind::Emergency));
+    rig.run_s(5);
+    assert!(percent_full(&rig, 1) > 85);
+    for _ in 0..100 {
+        let sent = [(ann, bob, Kind::Normal), (bob, ann, Kind::Receipt), (desk, ann, Kind::UrgentReceipt)]
+            .map(|(from, to, kind)| (from, to, rig.post(from, to, kind)));
+        rig.run_s(5);
+        for (from, to, envelope) in sent {
+            assert!(rig.apps[to].copies_of(&envelope) > 0, "{:?}", envelope.kind);
+            rig.release(from, envelope.id());
+        }
+    }
+}
+
+#[test]
+fn texts_that_are_submitted_again_for_someone_present_take_no_room_from_emergencies() {
+    let mut rig = Rig::line(&[1]);
+    let ann = rig.resident(0);
+    for bytes in [[8000; 20], [100; 20]].concat() {
+        let (from, to) = (rig.resident(0), rig.resident(0));
+        for _ in 0..10 {
+            let text = rig.seal(from, to, Kind::Normal, bytes);
+            rig.submit(from, &text, None, true);
+        }
+        rig.run_s(1);
+    }
+    assert!(percent_full(&rig, 0) >= 80);
+    let bob = absent(&mut rig, 0);
+    for _ in 0..30 {
+        let emergency = rig.send(ann, bob, Class::Emergency, 199).unwrap();
+        assert!(rig.apps[ann].has_saved(&emergency));
+    }
+}
