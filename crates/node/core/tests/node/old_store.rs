@@ -7,10 +7,11 @@ use harbor_store::{Disk, FileDisk, MemoryDisk};
 
 use crate::rig::Rig;
 
-/// Named for the version of their bundles' records. The last is what this version writes.
-const SAMPLES: [&str; 2] = [
+/// Named for the version of their bundles' records, and the third for its record of the clock. The last is what this version writes.
+const SAMPLES: [&str; 3] = [
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stores/v1"),
     concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stores/v2"),
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stores/v2-clock"),
 ];
 
 /// The rig's keys and envelopes depend only on the order in which they are made, so every run has the same.
@@ -48,7 +49,10 @@ fn copy(from: &mut impl Disk, to: &mut impl Disk) {
 #[test]
 fn an_old_store_keeps_its_mail_its_kept_copy_and_its_note() {
     // In version 2 the dead node's bundle has also gone to its heir, which is this node.
-    SAMPLES.into_iter().zip([(3, 1), (4, 2)]).for_each(|(sample, held)| open_and_deliver(sample, held));
+    SAMPLES
+        .into_iter()
+        .zip([(3, 1), (4, 2), (4, 2)])
+        .for_each(|(sample, held)| open_and_deliver(sample, held));
 }
 
 fn open_and_deliver(sample: &str, held_and_kept: (u64, u64)) {
