@@ -10,6 +10,8 @@
 | Agreements that crossed were shown twice | Each app answered the other's offer | An app doesn't answer while its own agreement is on its way |
 | A stored app said "Storing" while its site hung | Registering the service worker again waits for the browser's look at the site | It asks whether one is active first |
 
+The first fix at first left a page dead. A command that was written while an engine restarted was written again once it was ready, and the second answer went to the next command. A full walk-up phone restarts its engine the same way. Commands now wait until it is ready.
+
 **Tests.** `crates/resident/page/phones/tabs.test.js`, the last step of `crates/resident/page/browser/drafts.test.js`, and `agreements_that_cross_are_each_shown_once`, in `crates/resident/desktop/tests/app/walk_up.rs`.
 
 **What remains.** Only Chromium tells a tab that it is being frozen. Elsewhere a suspended tab must be closed by hand, as no page can take files from another.

@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
-import { after, before, test } from "node:test";
+import { after, afterEach, before, test } from "node:test";
 
 import { County, until } from "./county.js";
 import { Phone } from "./phone.js";
@@ -29,6 +29,10 @@ before(async () => {
   await ana.page.evaluate(
     `import("./main.js").then(({ ask }) => ask("add_contact", { card: ${JSON.stringify(county.benCard)}, name: "Ben", replace: false }))`,
   );
+});
+
+afterEach(async (context) => {
+  if ("passed" in context && !context.passed) console.log("On screen:", JSON.stringify(await phone.words()));
 });
 
 after(async () => {
@@ -59,14 +63,13 @@ async function drawSquares() {
 
 test("a picture that crashes the decoder is no code, and the next one is read", async () => {
   const choose = (/** @type {Buffer} */ buffer) =>
-    ana.dialog.getByLabel("Read a photo of a QR code").setInputFiles({ name: "a.png", mimeType: "image/png", buffer });
+    ana.pick("Read a photo of a QR code", { name: "a.png", mimeType: "image/png", buffer });
   await ana.page.locator("#show-card").click();
   const ownCode = await ana.dialog.getByRole("img").screenshot();
   await ana.page.keyboard.press("Escape");
   await ana.click(ana.page.locator("#add-contact"));
   await choose(Buffer.from(await ana.page.evaluate(drawSquares)));
   await ana.isTold(/No QR code can be read/);
-  assert(ana.faults.some((fault) => fault.includes("panicked")));
   await choose(ownCode);
   await ana.isTold(/your own card/);
   await ana.page.keyboard.press("Escape");

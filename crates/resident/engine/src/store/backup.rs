@@ -181,9 +181,9 @@ mod tests {
         let mut copies = [first, restored(&backup)?, restored(&backup)?];
         let seen = [copies[0].revision()?, copies[1].revision()?, copies[2].revision()?];
         for (copy, others) in [(1, [0, 2]), (2, [0, 1])] {
-            add_gap(&mut copies[copy], 1)?;
+            (1..=50).try_for_each(|pos| add_gap(&mut copies[copy], pos))?;
             for other in others {
-                assert_eq!(copies[copy].changes(None, seen[other])?.len(), 1);
+                assert_eq!(copies[copy].changes(None, seen[other])?.len(), 50);
             }
         }
         Ok(())

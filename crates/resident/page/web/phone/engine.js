@@ -18,6 +18,7 @@ let tell = (news) => void early.push(news);
 let worker;
 /** @type {Promise<WebAssembly.Module | undefined> | undefined} */
 let compiled;
+let isReady = false;
 
 /** @param {(news: News) => void} listener */
 export function listen(listener) {
@@ -27,6 +28,8 @@ export function listen(listener) {
 
 /** @param {ToWorker} message */
 export function post(message) {
+  // The page writes all its unanswered commands again when a worker is ready, and each must have one answer.
+  if ("line" in message && !isReady) return;
   worker?.postMessage(message, "record" in message ? [message.record] : []);
 }
 
@@ -73,7 +76,7 @@ async function compile() {
 function end() {
   if (worker) worker.onmessage = null;
   worker?.terminate();
-  worker = undefined;
+  [worker, isReady] = [undefined, false];
   sockets.forEach((socket) => socket.close());
   sockets.clear();
 }
@@ -99,6 +102,7 @@ function obey(order) {
     start(order.restart.isReadOnly);
   } else {
     if ("stop" in order) end();
+    isReady ||= "ready" in order;
     tell(order);
   }
 }
