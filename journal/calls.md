@@ -169,4 +169,12 @@ Testers, all models, found about thirty ways in which an ordinary shift left a c
 
 The first design for later words made them new at every colleague until the holder's touch. That sounded every colleague's alarm for each answer to a dispatcher's question, so the holder's app now says that it shows them, and that counts for 75 s.
 
-None of this was measured in a storm. By the replay's 0.06 s a byte, the nonce should add about 0.25 s to a call's p99. The lab's dispatchers look at calls and never take them, so there every call is repeated.
+What it cost, on `calls` with `--modem sx1262` and seed 201, stopped at 600 to 700 s. It is one seed, and the later build has other fixes too. Calls that were still to come count as shown by no desk.
+
+| | `grid` at 85cb530 | now | `mesh` at 85cb530 | now |
+| --- | --- | --- | --- | --- |
+| `radio_call_p99_s` | 2.2 | 2.2 | 13 | 26 |
+| `radio_emergency_p99_s` | | | 20 | 27 |
+| `desks_each_call` | 0.89 | 1.06 | 0.86 | 0.92 |
+
+The lab's dispatchers look at calls and never take them, so there every call is repeated, and all those of a desk that goes dark move on. That is the likely cause of the rise in desks, which would put a whole run on `grid` over its target of 1.15. We did not trace the tail on `mesh`.

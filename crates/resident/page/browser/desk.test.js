@@ -1,10 +1,12 @@
 // Two dispatchers work one queue from their own devices, with hasty hands and through a restart.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { Cove, QUAY } from "./cove.js";
+import { HARBOR } from "./programs.js";
 import { LAPTOP, PHONE, Screen, launch } from "./screen.js";
 import { stepper } from "./story.js";
 
@@ -304,5 +306,18 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
       [maria, dev].flatMap(({ screen }) => screen.faults),
       [],
     );
+  });
+
+  await step("a call that was waiting in a backup says that it may not have been sent", async () => {
+    await cove.stopNodes();
+    cove.script("Cy", "call", "--until", "waiting", "The cellar is full");
+    for (const words of [
+      ["Cy", "backup"],
+      ["spare", "restore"],
+    ])
+      execFileSync(HARBOR, ["app", "--folder", ...words, "cy.backup"], { cwd: cove.folder, input: "correct horse" });
+    const spare = await Screen.open(browser, (await cove.startApp("spare")).link, LAPTOP);
+    await spare.click(spare.list.locator(".row").filter({ hasText: "The cellar is full" }));
+    await spare.sees("The cellar is full", "May not have been sent");
   });
 });

@@ -67,7 +67,7 @@ const NOTICES = {
 
 /** @param {Message} message */
 export function ownState({ state, call, author }) {
-  if (call && state !== "received" && state !== "vacant") return progress(call);
+  if (call && !["received", "vacant", "withheld"].includes(state)) return progress(call);
   if (state === "colleagues")
     return { icon: "person", text: author ?? t("Dispatch desk"), meaning: t("Another dispatcher sent it.") };
   return state in OWN_STATES ? OWN_STATES[/** @type {OwnState} */ (state)]() : undefined;

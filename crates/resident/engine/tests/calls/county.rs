@@ -247,6 +247,11 @@ impl County {
     }
 
     pub fn go(&mut self, who: usize, node: usize) {
+        self.connect(who, node);
+        self.run(50 * DELAY);
+    }
+
+    pub fn connect(&mut self, who: usize, node: usize) {
         self.open(who);
         self.leave(who);
         let (unix, run) = (self.now + (EPOCH - self.gateways_behind), self.nodes[node].boot);
@@ -254,7 +259,6 @@ impl County {
         self.apps[who].link = Some((node, AppConnection(self.number())));
         let gateway = Gateway { node: NodeId(node as u16), plan_serial: self.plan.serial, clock };
         self.tell(who, Traffic::Opened(gateway));
-        self.run(50 * DELAY);
     }
 
     pub fn leave(&mut self, who: usize) {
@@ -448,6 +452,13 @@ impl County {
 
     pub fn mark(&mut self, who: usize, call: &str, mark: Mark) {
         self.try_mark(who, call, mark, false).unwrap();
+    }
+
+    pub fn stop_once_saved(&mut self, who: usize, words: &str) {
+        while self.stage(who, words) == Some(Stage::Waiting) {
+            self.run(DELAY / 2);
+        }
+        self.stop(who);
     }
 
     pub fn touch(&mut self, who: usize) {

@@ -5,20 +5,27 @@ use harbor_region::Position;
 
 use crate::county::*;
 
+/// Lists Tom under a key for calls that is too many generations on to share a secret with the present one, as after
+/// a new operator's key.
+fn list_tom_under_new_key(county: &mut County) -> usize {
+    for _ in 0..33 {
+        let passing = county.settle("Passing", HILL);
+        county.list(passing);
+        county.publish();
+        county.revoke(passing);
+    }
+    let tom = county.settle("Tom", QUAY);
+    county.list(tom);
+    county.publish();
+    tom
+}
+
 #[test]
 fn one_that_no_dispatcher_can_open_is_sealed_anew_and_each_shows_it_once() {
     let (mut county, [maria, dev, pat, ana]) = County::staffed();
     [maria, dev, pat].into_iter().for_each(|who| county.stop(who));
     county.call(ana, "help");
-    // Generations this far apart share no secret, like those of two operator's keys.
-    let tom = county.settle("Tom", QUAY);
-    for _ in 0..33 {
-        county.list(tom);
-        county.publish();
-        county.revoke(tom);
-    }
-    county.list(tom);
-    county.publish();
+    let tom = list_tom_under_new_key(&mut county);
     county.start(tom);
     county.run_s(70);
     assert_eq!(county.standing(ana, "help"), by(Stage::Shown, "Tom"));
@@ -29,15 +36,17 @@ fn one_that_no_dispatcher_can_open_is_sealed_anew_and_each_shows_it_once() {
 
 #[test]
 fn an_app_that_was_closed_seals_its_call_under_its_gateways_plan() {
-    let (mut county, [maria, dev, _, ana]) = County::staffed();
-    [maria, ana].into_iter().for_each(|who| county.stop(who));
-    county.revoke(maria);
+    let (mut county, people @ [.., ana]) = County::staffed();
+    people.into_iter().for_each(|who| county.stop(who));
+    let tom = list_tom_under_new_key(&mut county);
+    county.run_s(5);
+    county.start(tom);
     county.open(ana);
     county.call(ana, "help");
-    county.start(ana);
-    county.run_s(1);
-    assert_eq!(county.standing(ana, "help"), by(Stage::Shown, "Dev"));
-    assert_eq!(county.log(dev).len(), 1);
+    county.connect(ana, QUAY);
+    county.stop_once_saved(ana, "help");
+    county.run_s(5);
+    assert_eq!(county.stage(tom, "help"), Some(Stage::Shown));
 }
 
 #[test]

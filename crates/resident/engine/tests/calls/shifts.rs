@@ -143,10 +143,7 @@ fn a_closed_one_is_not_new_at_the_next_desk_when_its_callers_node_repeats_it() {
         position: None,
     };
     county.ask::<serde_json::Value>(ana, call).unwrap();
-    while county.stage(ana, "help") != Some(Stage::Saved) {
-        county.run(std::time::Duration::from_millis(1));
-    }
-    county.stop(ana);
+    county.stop_once_saved(ana, "help");
     county.run_s(1);
     county.mark(maria, "help", Mark::Closed);
     county.run_s(20);

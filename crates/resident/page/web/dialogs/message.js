@@ -38,7 +38,6 @@ export async function showMessage(shown) {
         button(t("Open again"), () => ask("set_handled", { message: id, is_handled: false }).then(close)),
       isUnderWay(message) &&
         party !== "dispatch" &&
-        party !== "caller" &&
         button(t("Stop sending"), () => ask("cancel", { message: id }).then(close)),
       state === "cancelled" &&
         !message.is_resent &&
