@@ -177,6 +177,10 @@ function __wbg_get_imports() {
             const ret = Reflect.get(arg0, arg1);
             return ret;
         }, arguments); },
+        __wbg_left_9cdac0a71bcef541: function(arg0) {
+            const ret = arg0.left();
+            return ret;
+        },
         __wbg_length_6113f018ede03ea4: function(arg0) {
             const ret = arg0.length;
             return ret;
@@ -219,9 +223,9 @@ function __wbg_get_imports() {
             const ret = arg0.size();
             return ret;
         }, arguments); },
-        __wbg_spend_2816eae859c88bac: function(arg0) {
+        __wbg_spend_f43d68b742040a3d: function(arg0) {
             const ret = arg0.spend();
-            return isLikeNone(ret) ? Number.MAX_SAFE_INTEGER : Math.fround(ret);
+            return ret;
         },
         __wbg_static_accessor_GLOBAL_47606f218b307e03: function() {
             const ret = typeof global === 'undefined' ? undefined : global;
