@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Tuning;
+use crate::{Channel, Tuning};
 
 /// Whose rules a channel is checked against. The plan holds a band as its place here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,6 +115,20 @@ impl Band {
     fn part_for(self, tuning: &Tuning) -> Option<&'static SubBand> {
         let (low, high) = edges_hz(tuning);
         self.parts().iter().find(|part| part.low_hz <= low && high <= part.high_hz)
+    }
+}
+
+impl Channel {
+    /// The airtime that one modem may spend in any `duty_window`. It can spend all of that in a window that the hour's
+    /// end cuts short too, so where the law counts by the hour, an odd window has less than its `duty`.
+    pub fn allowance(&self) -> Duration {
+        let planned = self.duty_window.mul_f64(self.duty);
+        if self.radio.band != Some(Band::Eu868) {
+            return planned;
+        }
+        let most_duty = self.radio.tuning.and_then(|tuning| Band::Eu868.most_duty(&tuning));
+        let windows = HOUR.div_duration_f64(self.duty_window).ceil();
+        planned.min(HOUR.mul_f64(most_duty.unwrap_or(self.duty) / windows))
     }
 }
 

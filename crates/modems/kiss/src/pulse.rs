@@ -7,7 +7,8 @@ use harbor_bundle::Instant;
 /// Many boards restart when their port is opened, and miss what is sent meanwhile.
 const RETRY: Duration = Duration::from_secs(2);
 const START: Duration = Duration::from_secs(10);
-const REST: Duration = Duration::from_secs(10);
+/// An RNode on Wi-Fi hangs up, and turns its radio off, when its host has sent nothing for 6.5 s.
+const REST: Duration = Duration::from_secs(4);
 
 pub(crate) struct Pulse {
     pub due: Instant,
@@ -35,5 +36,17 @@ impl Pulse {
 
     pub fn handle_answer(&mut self, now: Instant) {
         (self.due, self.unanswered) = (now + REST, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_idle_modem_is_asked_before_an_rnode_on_wifi_would_hang_up() {
+        let mut pulse = Pulse::new(Instant::ZERO, Duration::ZERO);
+        pulse.handle_answer(Instant::ZERO);
+        assert!(matches!(pulse.poll(Instant::ZERO + Duration::from_secs(5)), Ok(true)));
     }
 }

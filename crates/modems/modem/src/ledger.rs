@@ -50,7 +50,7 @@ impl Ledger {
     pub fn new(channel: &Channel) -> Self {
         let unseen = UNSEEN_WAIT.min(channel.duty_window / UNSEEN_PART);
         Self {
-            allowance: (channel.duty < 1.0).then(|| channel.duty_window.mul_f64(channel.duty)),
+            allowance: (channel.duty < 1.0).then(|| channel.allowance()),
             window: channel.duty_window
                 + if Spec::of(channel).reports_end() { Duration::ZERO } else { unseen },
             lumps: VecDeque::new(),

@@ -226,3 +226,12 @@ fn crashes_cost_at_most_a_quarter_of_the_allowance_for_the_time_that_they_took()
         assert!(forfeit <= allowed / 4 + Duration::from_secs(5), "lives of {life_s} s forfeit {forfeit:?}");
     }
 }
+
+#[test]
+fn a_window_that_does_not_divide_the_hour_keeps_to_the_hours_limit() {
+    let mut channel = channel(ModemKind::Sx1262);
+    channel.duty_window = Duration::from_secs(3000);
+    channel.radio.band = Some(harbor_region::Band::Eu868);
+    let allowance = harbor_modem::Ledger::new(&channel).allowance();
+    assert_eq!(allowance, Some(LAWFUL / 2), "an hour holds the starts of two windows");
+}

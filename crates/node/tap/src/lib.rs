@@ -258,6 +258,10 @@ impl Backlog for WithRiders<'_> {
         }
     }
 
+    fn is_void(&self, ticket: Ticket) -> bool {
+        !Express::owns(ticket) && self.backlog.is_void(ticket)
+    }
+
     fn announcements(&self) -> &[(SegmentId, Urgency)] {
         if self.announcements.is_empty() { self.backlog.announcements() } else { &self.announcements }
     }

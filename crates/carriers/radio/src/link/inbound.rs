@@ -14,7 +14,7 @@ use crate::wire::keys::{Key, Nonce};
 /// The largest bundle fits, with room for others' texts.
 const MOST_BYTES: usize = 9 << 20;
 /// A sender that is short of duty may take hours between turns.
-const PARTIAL_LASTS: Duration = Duration::from_secs(12 * 3600);
+pub const PARTIAL_LASTS: Duration = Duration::from_secs(12 * 3600);
 /// So many whole batches are remembered, so that a lost acknowledgement costs no second copy.
 const MOST_WHOLE: usize = 256;
 

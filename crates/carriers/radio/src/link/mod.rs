@@ -4,6 +4,7 @@ pub mod inbound;
 pub mod neighbour;
 pub mod news;
 pub mod outbound;
+pub mod shelf;
 
 /// The most that an acknowledgement takes besides its bits for refused bundles.
 const ACK_BYTES: usize = 15;

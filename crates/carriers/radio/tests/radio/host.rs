@@ -88,6 +88,10 @@ impl Backlog for Queues {
         Some(Bundle { age: bundle.age + (now - *since), ..bundle.clone() })
     }
 
+    fn is_void(&self, ticket: Ticket) -> bool {
+        !self.held.contains_key(&ticket)
+    }
+
     fn announcements(&self) -> &[(SegmentId, Urgency)] {
         &self.announcements
     }

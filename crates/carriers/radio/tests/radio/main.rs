@@ -8,6 +8,7 @@ mod contacts;
 mod custody;
 mod delivery;
 mod deputies;
+mod files;
 mod forgery;
 mod host;
 mod modems;

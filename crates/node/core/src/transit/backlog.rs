@@ -55,6 +55,10 @@ impl<D: Disk> Backlog for CarrierBacklog<'_, '_, D> {
         Some(bundle)
     }
 
+    fn is_void(&self, ticket: Ticket) -> bool {
+        self.cx.custody.redeem(ticket).is_none()
+    }
+
     fn announcements(&self) -> &[(SegmentId, Urgency)] {
         self.cx.routes.announcements(self.carrier)
     }

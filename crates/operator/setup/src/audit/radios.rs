@@ -58,7 +58,7 @@ impl Auditor<'_> {
         let frame = channel.airtime(channel.frame_bytes);
         let takes =
             format!("{on} a full frame takes {:.1} s at {} bit/s", frame.as_secs_f64(), channel.rate_bps);
-        let allowance = channel.duty_window.mul_f64(channel.duty);
+        let allowance = channel.allowance();
         if frame > allowance {
             self.found.errors.push(format!(
                 "{takes}, and \"duty\" allows only {:.1} s in each window",

@@ -1,0 +1,80 @@
+"""A file of 15 KB needs about 50 s of air. The radio path fades for 25 s after each 35 s, and no node restarts. The file should go on from where it was,
+and arrive in the second or third spell. Needs unshare, ip and nft. (CONTROL: the path doesn't fade.)"""
+
+import os
+import subprocess
+import sys
+
+if not os.environ.get("HR_ISOLATED"):
+    os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
+subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+import json
+import time
+
+from rig import (
+    BASE,
+    Air,
+    app,
+    channel,
+    finish,
+    gateway,
+    lines,
+    modem,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    send,
+    until,
+)
+
+
+def keep_apps_where_they_are(*gateways):
+    ports = ", ".join(str(BASE + 3 * i + 1) for i in gateways)
+    rule = f"tcp dport {{ {ports} }} tcp flags syn reject with tcp reset"
+    subprocess.run(
+        ["nft", "-f", "-"],
+        input=f"table ip t {{\nchain c {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n",
+        text=True,
+        check=True,
+    )
+
+
+class Fading(Air):
+    is_faded = False
+
+    def write(self, fd, frame):
+        if not (self.is_faded and frame[:1] == b"\0"):
+            super().write(fd, frame)
+
+
+air, radio = Fading(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
+region(gateway("quay", 0) + radio, gateway("isle", 1, kind="radio") + radio, channel("quay", "isle"))
+ana, ben = resident("ana", "quay"), resident("ben", "isle")
+node("quay"), node("isle")
+assert until(lambda: node_status(0) and node_status(1) and len(air.modems) == 2, 30)
+page("ana", 0), page("ben", 1)
+assert send("ana", ben, "All well?", seconds=60)
+keep_apps_where_they_are(0, 1)
+open("map.bin", "wb").write(os.urandom(15_000))
+app("ana", "send", "--to", ben, "--file", "map.bin", "--until", "saved")
+
+
+def is_shown():
+    return "map.bin" in json.dumps(lines("ben", "list", ana)) or time.sleep(1)
+
+
+for spell in range(4):
+    air.is_faded = False
+    if shown := until(is_shown, 35):
+        break
+    air.is_faded = not os.environ.get("CONTROL")
+    if shown := spell < 3 and until(is_shown, 25):
+        break
+status = node_status(0)["node"]
+finish(
+    shown,
+    "the file is shown within four spells",
+    f"shown={bool(shown)}; quay has sent {status['radio']['air_bytes']}, and counts {status['counts']}",
+)
