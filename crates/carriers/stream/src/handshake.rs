@@ -14,19 +14,20 @@ use serde::{Deserialize, Serialize};
 use crate::link::Link;
 use crate::neighbour::Neighbour;
 use crate::outbox::Outbox;
-use crate::session::{self, HEARTBEAT, Peer, SEGMENT_MRU, Terms};
+use crate::session::{self, Peer, SEGMENT_MRU, Terms};
 use crate::wire::payload::Key;
 use crate::wire::tcpcl::{self, Init, Message};
 use crate::wire::{VERSION, bpv7};
-use crate::{Connection, Fault};
+use crate::{Connection, Fault, pace};
 
 /// The extension promises that a transfer is acknowledged only once it is on disk, and that custody
 /// marks vouch for the acknowledgements. Its layout is fixed, so that any two releases can tell each other's version.
 const LAYOUT: u8 = 2;
 /// The dialler's proof is an empty mark, of about 130 bytes.
 const LARGEST_PROOF_BYTES: u64 = 256;
-/// With smaller segments, a foreign peer would have us send mostly headers.
+/// With smaller segments or transfers, a foreign peer would have us send mostly headers.
 const SMALLEST_SEGMENT_MRU: u64 = 256;
+const SMALLEST_TRANSFER_MRU: u64 = 1024;
 
 type Nonce = [u8; 16];
 
@@ -210,7 +211,7 @@ impl Handshake {
         let custody = postcard::to_allocvec(&(custody, VERSION)).expect("a Vec takes any number of bytes");
         let node_id = bpv7::node_uri(neighbour.local);
         let init = Init {
-            keepalive_s: HEARTBEAT.as_secs() as u16,
+            keepalive_s: pace::heartbeat(&neighbour.spec).as_secs().try_into().unwrap_or(u16::MAX),
             segment_mru: SEGMENT_MRU,
             transfer_mru: session::transfer_mru(neighbour),
             node_id: node_id.as_bytes(),
@@ -243,7 +244,7 @@ fn own_terms(neighbour: &Neighbour, nonces: [Nonce; 2], credentials: &mut Creden
 
 /// The far end has its own session with the relay and may be away, so these keys have no nonces.
 fn foreign_terms(neighbour: &Neighbour, init: &Init, credentials: &mut Credentials) -> Result<Terms, Fault> {
-    if init.segment_mru < SMALLEST_SEGMENT_MRU {
+    if init.segment_mru < SMALLEST_SEGMENT_MRU || init.transfer_mru < SMALLEST_TRANSFER_MRU {
         return Err(Fault::Unexpected);
     }
     let size = |mru| usize::try_from(mru).unwrap_or(usize::MAX);

@@ -1,12 +1,7 @@
 //! What the carrier exchanges with its driver.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use harbor_region::LinkId;
-
-/// How long a driver keeps trying one [`Output::Dial`]: a few round trips by satellite.
-pub const DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// The size limit of one control message.
 pub const LARGEST_CONTROL_BYTES: usize = 60 << 10;
@@ -27,8 +22,8 @@ pub enum Input {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
-    /// Try once to connect to the other end. Report nothing if that fails: the carrier dials each
-    /// second until a session stands, so several dials of one link may be under way.
+    /// Try once to connect to the other end, for [`crate::dial_timeout`]. Report nothing if that fails: the carrier
+    /// dials again until a session stands, so several dials of one link may be under way.
     Dial(LinkId),
     /// The carrier bounds its bytes in flight, so the driver queues these without a limit.
     Write { connection: Connection, bytes: Bytes },

@@ -12,6 +12,7 @@ mod io;
 mod link;
 mod neighbour;
 mod outbox;
+mod pace;
 mod remnants;
 mod segments;
 mod session;
@@ -27,12 +28,14 @@ use rand_chacha::ChaCha20Rng;
 
 use fault::Fault;
 use handshake::{Credentials, Handshake};
-pub use io::{Connection, DIAL_TIMEOUT, Input, LARGEST_CONTROL_BYTES, Output};
+pub use io::{Connection, Input, LARGEST_CONTROL_BYTES, Output};
 use link::Link;
 use neighbour::Neighbour;
 use outbox::{Outbox, shrink_if_empty};
+use pace::TICK;
+pub use pace::dial_timeout;
 pub use segments::segments;
-use session::{HEARTBEAT, Session, Terms};
+use session::{Session, Terms};
 pub use wire::VERSION as WIRE_VERSION;
 
 /// Past this many accepted connections that have proven nothing, the oldest makes way.
@@ -196,24 +199,25 @@ impl Streams {
     }
 
     fn tick(&mut self, now: Instant, backlog: &mut dyn Backlog) {
-        self.next_tick = now + HEARTBEAT;
+        self.next_tick = now + TICK;
         shrink_if_empty(&mut self.outbox.events);
         shrink_if_empty(&mut self.outbox.outputs);
         if !self.handshakes.is_empty() {
-            let round_trip = self.links.iter().map(|link| link.neighbour.round_trip()).max();
-            let patience = DIAL_TIMEOUT + round_trip.unwrap_or_default();
+            let patience = |link: &Link| dial_timeout(&link.neighbour.spec) + link.neighbour.round_trip();
+            let patience = self.links.iter().map(patience).max().unwrap_or(TICK);
             self.fail_handshakes(Fault::HandshakeTimeout, |handshake| now - handshake.last_step >= patience);
         }
         for link in &mut self.links {
             link.remnants.expire(now);
             let is_answered = |handshake: &Handshake| {
-                let is_lively = now - handshake.last_step < HEARTBEAT + link.neighbour.round_trip();
+                let step = pace::dial_interval(&link.neighbour.spec) + link.neighbour.round_trip();
+                let is_lively = now - handshake.last_step < step;
                 handshake.link == Some(link.neighbour.link) && handshake.is_greeted() && is_lively
             };
             if link.session.is_some() {
                 link.beat(now, backlog, &mut self.outbox);
             } else if !self.handshakes.iter().any(is_answered) {
-                link.dial(now, &mut self.outbox);
+                link.redial(now, &mut self.outbox);
             }
         }
     }

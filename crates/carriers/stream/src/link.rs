@@ -7,6 +7,7 @@ use harbor_carrier::{Arrival, Backlog, ContactState, Event, Verdict};
 
 use crate::neighbour::Neighbour;
 use crate::outbox::Outbox;
+use crate::pace::{self, TICK};
 use crate::remnants::Remnants;
 use crate::session::Session;
 use crate::wire::tcpcl::KEEPALIVE_MESSAGE;
@@ -35,6 +36,9 @@ pub struct Link {
     /// How often in a row a new session has replaced a live one, and when last.
     takeovers: (u32, Instant),
     held_until: Instant,
+    /// No tick before these sends a dial, or a heartbeat.
+    next_dial: Instant,
+    next_beat: Instant,
 }
 
 impl Link {
@@ -50,6 +54,8 @@ impl Link {
             flaps: 0,
             takeovers: (0, Instant::ZERO),
             held_until,
+            next_dial: Instant::ZERO,
+            next_beat: Instant::ZERO,
         }
     }
 
@@ -59,7 +65,7 @@ impl Link {
         }
         self.end(now, Fault::Replaced, outbox);
         (self.session, self.up_since, self.due) = (Some(Box::new(session)), now, AT_ONCE);
-        self.change(ContactState::Up, outbox);
+        self.change(if self.neighbour.is_foreign { ContactState::Foreign } else { ContactState::Up }, outbox);
     }
 
     pub fn end(&mut self, now: Instant, fault: Fault, outbox: &mut Outbox) {
@@ -86,8 +92,15 @@ impl Link {
         if now - last <= RIVAL_PAUSE { count } else { 0 }
     }
 
-    pub fn dial(&self, now: Instant, outbox: &mut Outbox) {
+    pub fn redial(&mut self, now: Instant, outbox: &mut Outbox) {
+        if now >= self.next_dial {
+            self.dial(now, outbox);
+        }
+    }
+
+    fn dial(&mut self, now: Instant, outbox: &mut Outbox) {
         if self.neighbour.we_dial() && now >= self.held_until {
+            self.next_dial = tick_after(now, pace::dial_interval(&self.neighbour.spec));
             outbox.outputs.push_back(Output::Dial(self.neighbour.link));
         }
     }
@@ -109,7 +122,10 @@ impl Link {
         if let Some(session) = &mut self.session {
             session.sender.shrink();
             session.receiver.shrink();
-            outbox.write(session.connection, KEEPALIVE_MESSAGE);
+            if now >= self.next_beat {
+                self.next_beat = tick_after(now, pace::heartbeat(&self.neighbour.spec));
+                outbox.write(session.connection, KEEPALIVE_MESSAGE);
+            }
         }
     }
 
@@ -140,7 +156,11 @@ impl Link {
     }
 
     pub fn report(&self) -> Event {
-        let is_foreign = self.neighbour.is_foreign && self.state != ContactState::Down;
-        Event::Changed(self.neighbour.contact(), if is_foreign { ContactState::Foreign } else { self.state })
+        Event::Changed(self.neighbour.contact(), self.state)
     }
+}
+
+/// A moment shortly before the tick that comes `span` from now, as ticks are not exact.
+fn tick_after(now: Instant, span: Duration) -> Instant {
+    if span > TICK { now + (span - TICK / 2) } else { now }
 }

@@ -57,6 +57,6 @@ impl Neighbour {
     }
 
     pub fn sending_time(&self, bytes: usize) -> Duration {
-        Duration::from_micros(8_000_000 * bytes as u64 / self.spec.rate_bps.max(1))
+        crate::pace::sending_time(&self.spec, bytes)
     }
 }

@@ -86,6 +86,10 @@ impl Remnants {
         self.0.retain(|remnant| !matches!(remnant.stage, Stage::Marked(mark) if mark <= transfer));
     }
 
+    pub fn forget(&mut self, id: BundleId) {
+        self.take(id);
+    }
+
     /// The marks that are not known to have been read went with the session.
     pub fn end_session(&mut self) {
         self.0.iter_mut().for_each(|remnant| remnant.stage = Stage::Partial);

@@ -31,7 +31,7 @@ async fn start_hardy() -> Result<(Bpa, SocketAddr)> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn hardy_relays_messages_and_receipts_and_we_keep_our_copies() -> Result<()> {
+async fn hardy_relays_messages_and_receipts_and_the_far_end_releases_our_copies() -> Result<()> {
     let [origin_id, near_id, far_id] = [0, 1, 2].map(NodeId);
     let rig = rig(&["origin", "near", "far"], &[["origin", "near"], ["near", "far"]]);
     let (_hardy, address) = start_hardy().await?;
@@ -59,8 +59,12 @@ async fn hardy_relays_messages_and_receipts_and_we_keep_our_copies() -> Result<(
         }
     }
 
-    // `near` only carried them, and would have let go on the word of one of our own nodes.
-    let status = near.report()?.node;
-    ensure!(status.store.bundles >= 2 && status.store.live_bytes > 100_000, "{status:?}");
-    tap.check_with_tshark()
+    // `near` only carried them, and lets go on the word of `far`.
+    for _ in 0..3000 {
+        if near.report()?.node.store.live_bytes < 100_000 {
+            return tap.check_with_tshark();
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    Err(anyhow!("the photo is still kept: {:?}", near.report()?.node))
 }

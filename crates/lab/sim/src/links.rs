@@ -3,11 +3,13 @@
 //! A power loss is silent. The peer learns of it from the silence, or from the reset that its next
 //! bytes earn once the machine is back.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_physics::{End, Packet, Wire};
 use harbor_region::{Link, LinkId, NodeId};
-use harbor_stream::{Connection, DIAL_TIMEOUT, Input, Output};
+use harbor_stream::{Connection, Input, Output, dial_timeout};
 
 use crate::ZERO;
 
@@ -33,6 +35,7 @@ pub(crate) struct TcpLink {
     endpoints: [Endpoint; 2],
     wire: Wire<(Connection, Segment)>,
     dials: u64,
+    dial_timeout: Duration,
 }
 
 /// A connection's number holds its link's in the low 16 bits.
@@ -47,7 +50,14 @@ impl TcpLink {
     pub(crate) fn new(id: LinkId, link: &Link, seed: u64) -> Self {
         let mut wire = Wire::new(link, seed);
         wire.set_zero(ZERO);
-        Self { id, nodes: [link.a, link.b], endpoints: Default::default(), wire, dials: 0 }
+        Self {
+            id,
+            nodes: [link.a, link.b],
+            endpoints: Default::default(),
+            wire,
+            dials: 0,
+            dial_timeout: dial_timeout(link),
+        }
     }
 
     /// Does nothing if the node is at neither end.
@@ -80,7 +90,7 @@ impl TcpLink {
                 self.dials += 1;
                 let connection = Connection(self.dials << 16 | u64::from(self.id.0));
                 endpoint.dials.retain(|&(_, given_up)| given_up > now);
-                endpoint.dials.push((connection, now + DIAL_TIMEOUT));
+                endpoint.dials.push((connection, now + self.dial_timeout));
                 self.signal(now, end, connection, Segment::Dial);
             }
             Output::Write { connection, bytes } => {

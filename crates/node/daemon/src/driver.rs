@@ -288,7 +288,7 @@ impl Daemon {
                         let spec = &self.setup.plan.region.links[link.index()];
                         let is_due =
                             spec.window.is_none_or(|window| is_open(window, self.setup.config.clock));
-                        self.links.dial(link, &spec.name, address, is_due);
+                        self.links.dial(link, spec, address, is_due);
                     }
                 }
                 Output::Stream(harbor_stream::Output::Write { connection, bytes }) => {

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use harbor_region::LinkId;
+use harbor_region::{Link, LinkId};
 use harbor_stack::Input;
-use harbor_stream::{Connection, DIAL_TIMEOUT};
+use harbor_stream::{Connection, dial_timeout};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -57,11 +57,13 @@ impl Links {
     }
 
     /// A link is dialled outside its planned windows too, in case a clock is wrong, but a failure then is no problem.
-    pub fn dial(&mut self, link: LinkId, name: &str, address: String, is_due: bool) {
-        let concern = self.dials.entry(link).or_insert_with(|| Arc::new(self.problems.concern("link", name)));
+    pub fn dial(&mut self, link: LinkId, spec: &Link, address: String, is_due: bool) {
+        let concern =
+            self.dials.entry(link).or_insert_with(|| Arc::new(self.problems.concern("link", &spec.name)));
         let (events, names, concern) = (self.events.clone(), self.names.clone(), concern.clone());
+        let patience = dial_timeout(spec);
         tokio::spawn(async move {
-            match tokio::time::timeout(DIAL_TIMEOUT, names.connect(&address)).await {
+            match tokio::time::timeout(patience, names.connect(&address)).await {
                 Ok(Ok(stream)) => {
                     concern.clear();
                     let _ = events.send(Event::LinkOpened { stream, dialled: Some(link) }).await;

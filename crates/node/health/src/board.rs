@@ -271,7 +271,7 @@ impl Board {
                 let owed = || self.entries.keys().copied().collect();
                 self.links.entry(port).or_insert_with(|| Link { owed: owed(), ..Link::default() });
             }
-            ContactState::Down | ContactState::Foreign => {
+            ContactState::Down | ContactState::Foreign | ContactState::Unheard => {
                 self.links.remove(&port);
                 self.due.remove(&port);
             }

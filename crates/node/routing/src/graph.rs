@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Kind};
+use harbor_bundle::Kind;
 use harbor_carrier::{Capacity, Contact, Segment, SegmentId};
 use harbor_region::{NodeId, Plan, Window};
 
@@ -107,11 +107,6 @@ impl Layout {
     /// been missed may only be at another time than the clock says.
     pub fn grace(&self) -> Duration {
         GRACE + self.window().map_or(Duration::ZERO, |window| window.every)
-    }
-
-    pub fn end_of_grace(&self, down_since: i32) -> Instant {
-        let end_s = i64::from(down_since) + self.grace().as_secs() as i64;
-        Instant::ZERO + Duration::from_secs(end_s.try_into().unwrap_or(0))
     }
 
     pub fn window(&self) -> Option<Window> {

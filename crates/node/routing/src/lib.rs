@@ -17,6 +17,7 @@
 mod backbone;
 mod budget;
 mod calendar;
+mod calls;
 mod clock;
 mod fiber;
 mod gossip;

@@ -11,6 +11,7 @@ use harbor_carrier::Due;
 use harbor_region::NodeId;
 use rustc_hash::FxHashMap;
 
+use crate::calls::Calls;
 use crate::graph::{Graph, Hop, PortId};
 
 /// One node that gets no answer may be mute itself. After this many, the others don't each try in turn.
@@ -33,6 +34,8 @@ pub(crate) enum State {
     Down,
     /// Up, but this end's disk is failing, so it passes only emergencies. A modem's port says it of itself.
     Ailing,
+    /// Up as far as a foreign bundle node, beyond which nobody answers.
+    Unheard,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,11 +80,12 @@ pub(crate) struct Links {
     ailing: BTreeSet<(NodeId, Hop)>,
     /// By set of twins: the last time that one of their nodes went down or came back.
     losses: FxHashMap<usize, Loss>,
+    pub calls: Calls,
 }
 
 impl State {
     /// In the order of their numbers on the wire.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Up,
         Self::Survived,
         Self::Restored,
@@ -90,10 +94,11 @@ impl State {
         Self::Closed,
         Self::Down,
         Self::Ailing,
+        Self::Unheard,
     ];
 
     pub fn is_up(self) -> bool {
-        !matches!(self, Self::Closed | Self::Down)
+        !matches!(self, Self::Closed | Self::Down | Self::Unheard)
     }
 
     /// Whether it is the positive word that fiber needs after a cut.
@@ -161,6 +166,7 @@ impl Links {
     }
 
     pub fn set(&mut self, graph: &Graph, hop: Hop, fact: Fact) {
+        self.calls.note(graph, hop, self.state(hop), fact);
         let was_down = self.facts.insert(hop, fact).is_some_and(|old| old.state == State::Down);
         let is_down = fact.state == State::Down;
         let end = (graph.port(hop.from).node, hop);

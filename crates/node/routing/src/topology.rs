@@ -9,6 +9,7 @@ use harbor_bundle::Instant;
 use harbor_carrier::ContactState;
 use harbor_region::NodeId;
 
+use crate::calls;
 use crate::clock::PlanClock;
 use crate::fiber::Fiber;
 use crate::graph::{Graph, Hop, PortId};
@@ -176,7 +177,10 @@ impl Topology {
 
     fn learn(&mut self, now: Instant, hop: Hop, fact: Fact) {
         self.links.set(&self.graph, hop, fact);
-        self.reviews.extend(fact.down_since().map(|since| self.graph.layout(hop.from).end_of_grace(since)));
+        for hop in calls::voyage(&self.graph, hop).chain([hop]) {
+            let since = self.links.get(hop).and_then(Fact::down_since);
+            self.reviews.extend(since.map(|since| self.links.calls.end_of_grace(&self.graph, hop, since)));
+        }
         if !self.graph.is_metered(hop.from) {
             self.reach.take();
         }

@@ -20,7 +20,8 @@ const START_UP: Duration = Duration::from_secs(10);
 #[derive(Default)]
 struct Link {
     is_up: bool,
-    is_foreign: bool,
+    /// What to say of it while it is up to a foreign bundle node.
+    foreign: Option<State>,
     /// The peer has spoken since the link came up. Until then, what we hold of the far side dates
     /// from before the cut, and would draw the whole backlog toward paths that may not be there.
     is_heard: bool,
@@ -45,13 +46,18 @@ impl Watch {
         Self { links, started: now, is_ailing: false, deadline: None }
     }
 
-    /// True if a session has begun or ended.
+    /// True if a session has begun or ended, also one beyond a foreign bundle node.
     pub fn set(&mut self, now: Instant, hop: Hop, state: ContactState) -> bool {
         let is_up = state != ContactState::Down;
         let Some(link) = self.links.get_mut(&hop) else { return false };
-        link.is_foreign = state == ContactState::Foreign;
+        let foreign = match state {
+            ContactState::Foreign => Some(State::Foreign),
+            ContactState::Unheard => Some(State::Unheard),
+            _ => None,
+        };
+        let was_foreign = std::mem::replace(&mut link.foreign, foreign);
         if std::mem::replace(&mut link.is_up, is_up) == is_up {
-            return false;
+            return was_foreign != foreign;
         }
         if !is_up && link.last_drop.replace(now).is_some_and(|last| now - last < FLAP_MEMORY) {
             link.unstable_until = now + FLAP_MEMORY;
@@ -88,14 +94,13 @@ impl Watch {
                 None => link.last_drop.is_some() || now - self.started >= START_UP,
             };
             let state = match link.is_up && link.is_heard {
-                _ if link.is_foreign => State::Foreign,
                 true if self.is_ailing => State::Ailing,
                 true if now < link.unstable_until => State::Unstable,
                 true => word.filter(|_| layout.is_fragile()).unwrap_or(State::Up),
                 false if is_expected => State::Down,
                 false => State::Closed,
             };
-            (hop, state)
+            (hop, link.foreign.unwrap_or(state))
         });
         let states = states.collect();
         self.deadline = timers.into_iter().filter(|&at| at > now).min();

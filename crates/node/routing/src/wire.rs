@@ -48,7 +48,7 @@ pub(crate) struct Session {
 pub(crate) struct FactItem {
     from: NodeId,
     to: NodeId,
-    /// The state in three bits, under the hop's place among those between the two.
+    /// The state's low three bits, under the hop's place among those between the two. Its rare fourth is the top bit.
     which: u16,
     version: u32,
     age: u8,
@@ -93,15 +93,16 @@ impl FactItem {
     pub fn new(now: Instant, graph: &Graph, hop: Hop, fact: Fact) -> Self {
         let [from, to] = [hop.from, hop.to].map(|port| graph.port(port).node);
         let place = graph.hops_between(from, to).position(|other| other == hop).unwrap_or(0);
+        let state = fact.state as u16;
         let (which, age) =
-            ((place as u16) << 3 | fact.state as u16, steps(fact.age(now).as_secs_f64()) as u8);
+            (state >> 3 << 15 | (place as u16) << 3 | state & 7, steps(fact.age(now).as_secs_f64()) as u8);
         Self { from, to, which, version: fact.version, age }
     }
 
     /// `None` for a hop that this node's plan lacks.
     pub fn read(&self, now: Instant, graph: &Graph) -> Option<(Hop, Fact)> {
-        let hop = graph.hops_between(self.from, self.to).nth(usize::from(self.which >> 3))?;
-        let state = *State::ALL.get(usize::from(self.which & 7))?;
+        let hop = graph.hops_between(self.from, self.to).nth(usize::from(self.which >> 3 & 0xfff))?;
+        let state = *State::ALL.get(usize::from(self.which >> 15 << 3 | self.which & 7))?;
         Some((hop, Fact { version: self.version, state, since: second(now) - seconds(self.age) as i32 }))
     }
 }

@@ -49,7 +49,7 @@ impl Leaving {
     pub fn next_piece(&mut self, piece_bytes: usize, head_starts: &mut HeadStarts) -> Option<Payload> {
         let envelope = &self.bundle.envelope;
         self.offset = self.offset.max(head_starts.take(self.id)).min(envelope.sealed.len());
-        let (start, end) = (self.offset, self.offset + piece_bytes);
+        let (start, end) = (self.offset, self.offset.saturating_add(piece_bytes));
         (end < envelope.sealed.len()).then(|| {
             self.offset = end;
             let sealed = envelope.sealed.slice(start..end);

@@ -1,6 +1,7 @@
 //! An established session: the [`sender`] and the [`receiver`] of transfers, and the [`watchdog`]
 //! that says whether the peer is still there.
 
+mod beyond;
 mod lanes;
 mod leaving;
 mod receiver;
@@ -14,19 +15,19 @@ use harbor_carrier::{Backlog, ContactState};
 use crate::neighbour::Neighbour;
 use crate::outbox::Outbox;
 use crate::remnants::Remnants;
-use crate::wire::payload::Key;
+use crate::wire::payload::{Confirmation, Key};
 use crate::wire::tcpcl::{self, Message};
 use crate::{Connection, Fault};
+use beyond::Beyond;
 use receiver::{ForSender, Receiver, Segment};
 use sender::Sender;
-pub use watchdog::HEARTBEAT;
 use watchdog::Watchdog;
 use writer::Writer;
 
 /// Above any transfer between our own nodes: a control message, or a mark that refuses a whole window.
 pub const SEGMENT_MRU: u64 = 256 << 10;
 
-/// The largest transfer that we take. A foreign relay may reorder pieces, so bundles cross it whole.
+/// The largest transfer that we take. A bundle may cross a foreign relay whole.
 pub fn transfer_mru(neighbour: &Neighbour) -> u64 {
     SEGMENT_MRU + if neighbour.is_foreign { Kind::Bulk.largest_sealed_bytes() as u64 } else { 0 }
 }
@@ -56,6 +57,8 @@ pub struct Session {
     pub receiver: Receiver,
     pub watchdog: Watchdog,
     peer: Peer,
+    /// Where the peer is foreign.
+    beyond: Option<Beyond>,
     writer: Writer,
     /// The start of a message whose end has yet to come.
     unread: Vec<u8>,
@@ -76,6 +79,7 @@ impl Session {
             writer: Writer::new(neighbour, &terms),
             watchdog: Watchdog::new(now, neighbour, terms.peer),
             peer: terms.peer,
+            beyond: (terms.peer != Peer::Own).then(|| Beyond::new(now, neighbour, terms.sending_key.salt())),
             receiver: Receiver::new(serial, neighbour, terms),
             unread: Vec::new(),
         }
@@ -121,6 +125,13 @@ impl Session {
                     match self.receiver.receive(now, segment, neighbour, remnants, outbox)? {
                         Some(ForSender::Mark(mark)) => self.sender.handle_mark(now, mark, outbox),
                         Some(ForSender::Remnants(list)) => self.sender.head_starts.replace(list),
+                        Some(ForSender::Confirmed(list)) => {
+                            for Confirmation { salt, transfer, fate } in list {
+                                if self.beyond.as_mut().is_some_and(|it| it.hear(now, salt, transfer)) {
+                                    self.sender.handle_confirmation(now, transfer, fate, outbox);
+                                }
+                            }
+                        }
                         None => {}
                     }
                 }
@@ -151,11 +162,18 @@ impl Session {
         outbox: &mut Outbox,
     ) -> Result<(ContactState, Option<Instant>), Fault> {
         self.receiver.answer(now, remnants, &mut self.writer);
-        self.sender.send(now, &mut self.writer, backlog, outbox);
+        if let Some(beyond) = &mut self.beyond {
+            beyond.drive(now, neighbour, self.sender.awaited().bytes, &mut self.writer);
+            self.sender.review_relayed(now, neighbour, beyond.is_heard, outbox);
+        }
+        self.sender.send(now, &mut self.writer, backlog);
         if let Some(bytes) = self.writer.take() {
             outbox.write(self.connection, bytes);
         }
         let (state, watch_due) = self.watchdog.check(now, neighbour, self.sender.awaited())?;
+        let across =
+            |beyond: &Beyond| if beyond.is_heard { ContactState::Foreign } else { ContactState::Unheard };
+        let state = self.beyond.as_ref().map_or(state, across);
         Ok((state, [watch_due, self.sender.due(now), self.receiver.due()].into_iter().flatten().min()))
     }
 

@@ -17,13 +17,15 @@ use crate::neighbour::Neighbour;
 use crate::outbox::{Outbox, shrink_if_empty};
 use crate::remnants::{MOST_REMNANTS, Remnants};
 use crate::wire::bpv7;
-use crate::wire::payload::{Key, Payload};
+use crate::wire::payload::{Confirmation, Fate, Key, Payload, Salt};
 use crate::wire::tcpcl::{END, Message, NO_RESOURCES, NOT_ACCEPTABLE, RETRANSMIT, START};
 
 /// The peer's two windows, and as many marks again for ours.
 const MOST_UNANSWERED: usize = 4 * MOST_TRANSFERS;
 /// While an urgent bundle waits for a slow disk, a heartbeat this often keeps the link above suspicion.
 const REASSURANCE: Duration = Duration::from_millis(100);
+/// As many as fit the smallest transfer that a relay may take.
+const CONFIRMATIONS_AT_ONCE: usize = 24;
 /// An arrival holds the session's serial above this many bits, and a count of segments below.
 const COUNT_BITS: u32 = 48;
 
@@ -37,6 +39,7 @@ pub struct Segment<'a> {
 pub enum ForSender {
     Mark(Mark),
     Remnants(Vec<(BundleId, u32)>),
+    Confirmed(Vec<Confirmation>),
 }
 
 /// The peer's custody mark.
@@ -74,6 +77,8 @@ struct Unanswered {
     earns_mark: bool,
     /// The remnant that it is the rest of.
     completes: Option<BundleId>,
+    /// Across a foreign relay: the neighbour's own name for the transfer, if it is to be confirmed.
+    origin: Option<(Salt, u64)>,
 }
 
 pub struct Receiver {
@@ -136,6 +141,7 @@ impl Receiver {
             is_urgent: false,
             earns_mark: false,
             completes: None,
+            origin: None,
         };
         let is_whole = flags & (START | END) == START | END;
         if !is_whole {
@@ -179,13 +185,16 @@ impl Receiver {
             return Err(Fault::OutOfTurn);
         }
         self.next_transfer += 1;
-        segment.earns_mark = !matches!(payload, Payload::Mark { .. } | Payload::Remnants(_));
+        segment.earns_mark =
+            !matches!(payload, Payload::Mark { .. } | Payload::Remnants(_) | Payload::Confirmed(_));
+        segment.origin = (segment.earns_mark && !is_own).then(|| (self.key.salt(), number));
         match payload {
             Payload::Bundle(bundle) => self.hand_over(bundle, segment, neighbour, outbox)?,
             Payload::Control(message) => {
                 outbox.events.push_back(Event::News { from: neighbour.contact(), bytes: message });
             }
-            _ if !is_own => return Err(Fault::BadPayload),
+            Payload::Probe if !is_own => {}
+            Payload::Confirmed(list) if !is_own => return Ok(Some(ForSender::Confirmed(list))),
             Payload::Piece { id, lifetime, offset, sealed } => {
                 remnants.add(now, id, lifetime, offset, &sealed)?
             }
@@ -199,13 +208,17 @@ impl Receiver {
                     segment.answer = Some(Answer::Refuse(RETRANSMIT));
                 }
             }
-            Payload::Mark { answered, refused, passed } if refused.is_sorted() && passed.is_sorted() => {
+            Payload::Mark { answered, refused, passed }
+                if is_own && refused.is_sorted() && passed.is_sorted() =>
+            {
                 return Ok(Some(ForSender::Mark(Mark { answered, refused, passed })));
             }
-            Payload::Remnants(list) if list.len() <= MOST_REMNANTS => {
+            Payload::Remnants(list) if is_own && list.len() <= MOST_REMNANTS => {
                 return Ok(Some(ForSender::Remnants(list)));
             }
-            Payload::Mark { .. } | Payload::Remnants(_) => return Err(Fault::BadPayload),
+            Payload::Mark { .. } | Payload::Remnants(_) | Payload::Probe | Payload::Confirmed(_) => {
+                return Err(Fault::BadPayload);
+            }
         }
         Ok(None)
     }
@@ -240,13 +253,15 @@ impl Receiver {
 
     pub fn answer(&mut self, now: Instant, remnants: &mut Remnants, writer: &mut Writer) {
         let (mut refused, mut passed, mut completed) = (Vec::new(), Vec::new(), Vec::new());
+        let mut confirmed = Vec::new();
         while let Some(segment) = self.unanswered.pop_front_if(|segment| segment.answer.is_some()) {
             let Unanswered { flags, transfer, length, .. } = segment;
-            let refusal = match segment.answer {
-                Some(Answer::Refuse(reason)) => Some((reason, &mut refused)),
-                Some(Answer::Pass) => Some((NO_RESOURCES, &mut passed)),
-                Some(Answer::Ack) | None => None,
+            let (fate, refusal) = match segment.answer {
+                Some(Answer::Refuse(reason)) => (Fate::Refused, Some((reason, &mut refused))),
+                Some(Answer::Pass) => (Fate::Passed, Some((NO_RESOURCES, &mut passed))),
+                Some(Answer::Ack) | None => (Fate::Kept, None),
             };
+            confirmed.extend(segment.origin.map(|(salt, transfer)| Confirmation { salt, transfer, fate }));
             if let Some((reason, list)) = refusal {
                 writer.message(Message::Refuse { reason, transfer });
                 list.push(transfer);
@@ -260,12 +275,18 @@ impl Receiver {
             self.unanswered_urgent -= usize::from(segment.is_urgent);
             self.owes_mark |= segment.earns_mark;
         }
-        if std::mem::take(&mut self.owes_mark) && self.peer == Peer::Own {
+        if self.peer != Peer::Own {
+            for some in confirmed.chunks(CONFIRMATIONS_AT_ONCE) {
+                writer.transfer(&Payload::Confirmed(some.to_vec()));
+            }
+            completed.into_iter().for_each(|id| remnants.forget(id));
+        } else if std::mem::take(&mut self.owes_mark) {
             let (mark, _) =
                 writer.transfer(&Payload::Mark { answered: self.answered_transfers, refused, passed });
             completed.into_iter().for_each(|id| remnants.note_mark(id, mark));
         }
         if std::mem::take(&mut self.owes_remnants)
+            && self.peer == Peer::Own
             && let list = remnants.list()
             && !list.is_empty()
         {

@@ -13,12 +13,13 @@ use super::Peer;
 use super::lanes::LaneState;
 use super::leaving::{HeadStarts, Leaving};
 use super::receiver::Mark;
-use super::watchdog::Awaited;
+use super::watchdog::{ANSWER_TIMEOUT, Awaited};
 use super::writer::Writer;
+use crate::LARGEST_CONTROL_BYTES;
 use crate::neighbour::Neighbour;
 use crate::outbox::{Outbox, shrink_if_empty};
-use crate::wire::payload::Payload;
-use crate::{Fault, LARGEST_CONTROL_BYTES};
+use crate::pace::TICK;
+use crate::wire::payload::{Fate, Payload};
 
 /// Keeps the link busy while slow flash syncs, and is about what an emergency waits on a full link.
 const SYNC_ALLOWANCE: Duration = Duration::from_millis(100);
@@ -31,8 +32,12 @@ pub const MOST_TRANSFERS: usize = 8192;
 const PIECES_IN_WINDOW: usize = 8;
 const SMALLEST_PIECE_BYTES: usize = 1 << 10;
 const LARGEST_PIECE_BYTES: usize = 32 << 10;
+/// Across a foreign relay each piece takes a round trip.
+const SMALLEST_RELAYED_PIECE_BYTES: usize = 128 << 10;
 /// More than the payload's fields and BPv7 add to the sealed bytes.
 const WRAPPING_BYTES: usize = 256;
+/// While both wait, this many bytes of mail go for each byte of news.
+const MAIL_FOR_NEWS: usize = 3;
 
 /// A transfer that has had no answer yet.
 struct Flight {
@@ -40,6 +45,8 @@ struct Flight {
     bytes: usize,
     /// The bundle that it completes.
     cargo: Option<(Ticket, Lane)>,
+    /// When a foreign relay took it.
+    relayed_at: Option<Instant>,
 }
 
 /// The transfers in flight that count against one window.
@@ -61,6 +68,15 @@ pub struct Sender {
     window_bytes: usize,
     piece_bytes: usize,
     largest_sealed_bytes: usize,
+    /// How far news is ahead of its share.
+    news_lead_bytes: usize,
+    /// Across a foreign relay: whether the neighbour answers, so that transfers wait for its confirmation.
+    is_confirming: bool,
+    /// The piece that the next must wait for, as a foreign relay may reorder them.
+    awaited_piece: Option<u64>,
+    is_foreign: bool,
+    /// When a transfer that the neighbour has not confirmed is next looked for.
+    next_review: Instant,
 }
 
 impl Sender {
@@ -71,7 +87,10 @@ impl Sender {
         let piece_bytes = (window_bytes / PIECES_IN_WINDOW).clamp(SMALLEST_PIECE_BYTES, LARGEST_PIECE_BYTES);
         let (piece_bytes, largest_sealed_bytes) = match peer {
             Peer::Own => (piece_bytes, usize::MAX),
-            Peer::Foreign { transfer_mru, .. } => (usize::MAX, transfer_mru.saturating_sub(WRAPPING_BYTES)),
+            Peer::Foreign { transfer_mru, .. } => {
+                let largest = transfer_mru - WRAPPING_BYTES;
+                (window_bytes.max(SMALLEST_RELAYED_PIECE_BYTES).min(largest), largest)
+            }
         };
         Self {
             contact: neighbour.contact(),
@@ -83,30 +102,43 @@ impl Sender {
             window_bytes,
             piece_bytes,
             largest_sealed_bytes,
+            news_lead_bytes: 0,
+            is_confirming: true,
+            awaited_piece: None,
+            is_foreign: peer != Peer::Own,
+            next_review: Instant::ZERO,
         }
     }
 
-    pub fn send(
-        &mut self,
-        now: Instant,
-        writer: &mut Writer,
-        backlog: &mut dyn Backlog,
-        outbox: &mut Outbox,
-    ) {
+    pub fn send(&mut self, now: Instant, writer: &mut Writer, backlog: &mut dyn Backlog) {
         for lane in Lane::ALL {
-            // News goes behind the urgent lanes, and ahead of the rest.
-            while lane == Lane::Text
-                && self.has_window(false)
-                && let Some(message) = backlog.news(now, self.contact.segment, LARGEST_CONTROL_BYTES)
-            {
-                self.launch(now, &Payload::Control(message), None, writer);
-            }
-            while self.has_window(lane.is_urgent())
-                && let Some((payload, completed)) = self.next(now, lane, backlog, outbox)
-            {
-                self.launch(now, &payload, completed.map(|ticket| (ticket, lane)), writer);
+            while self.has_window(lane.is_urgent()) {
+                // News goes behind the urgent lanes, and ahead of the rest until it is a window ahead of its share.
+                let is_news_due = !lane.is_urgent() && self.news_lead_bytes < self.window_bytes;
+                if is_news_due && self.send_news(now, writer, backlog) {
+                    continue;
+                }
+                let Some((payload, completed)) = self.next(now, lane, backlog) else { break };
+                let bytes = self.launch(now, &payload, completed.map(|ticket| (ticket, lane)), writer);
+                self.news_lead_bytes = self.news_lead_bytes.saturating_sub(bytes / MAIL_FOR_NEWS);
             }
         }
+        // What no mail wants is free.
+        while self.has_window(false) {
+            self.news_lead_bytes = self.news_lead_bytes.min(self.window_bytes);
+            if !self.send_news(now, writer, backlog) {
+                self.news_lead_bytes = 0;
+                break;
+            }
+        }
+    }
+
+    fn send_news(&mut self, now: Instant, writer: &mut Writer, backlog: &mut dyn Backlog) -> bool {
+        let Some(message) = backlog.news(now, self.contact.segment, LARGEST_CONTROL_BYTES) else {
+            return false;
+        };
+        self.news_lead_bytes += self.launch(now, &Payload::Control(message), None, writer);
+        true
     }
 
     /// The lane's next transfer, with the ticket if that completes a bundle.
@@ -115,12 +147,16 @@ impl Sender {
         now: Instant,
         lane: Lane,
         backlog: &mut dyn Backlog,
-        outbox: &mut Outbox,
     ) -> Option<(Payload, Option<Ticket>)> {
+        // Pieces that nobody confirms may be reordered, so a bundle then goes whole if it can.
+        let piece_bytes = if self.is_confirming { self.piece_bytes } else { self.largest_sealed_bytes };
         let state = &mut self.lanes[lane as usize];
         loop {
+            if state.leaving.is_some() && self.awaited_piece.is_some() {
+                return None;
+            }
             if let Some(mut leaving) = state.leaving.take() {
-                if let Some(piece) = leaving.next_piece(self.piece_bytes, &mut self.head_starts) {
+                if let Some(piece) = leaving.next_piece(piece_bytes, &mut self.head_starts) {
                     state.leaving = Some(leaving);
                     return Some((piece, None));
                 }
@@ -134,11 +170,7 @@ impl Sender {
             }
             let ticket = backlog.take(now, self.contact, lane, u32::MAX)?.ticket;
             let Some(bundle) = backlog.load(now, ticket) else { continue };
-            if bundle.envelope.sealed.len() > self.largest_sealed_bytes {
-                outbox.count(Fault::TooLong);
-                outbox.events.push_back(Event::Returned(ticket));
-                state.note_refusal(now);
-            } else if bundle.envelope.sealed.len() > self.piece_bytes {
+            if bundle.envelope.sealed.len() > piece_bytes {
                 state.leaving = Some(Box::new(Leaving::new(now, ticket, bundle)));
             } else {
                 return Some((Payload::Bundle(bundle), Some(ticket)));
@@ -146,19 +178,24 @@ impl Sender {
         }
     }
 
+    /// Returns the transfer's size in bytes.
     fn launch(
         &mut self,
         now: Instant,
         payload: &Payload,
         cargo: Option<(Ticket, Lane)>,
         writer: &mut Writer,
-    ) {
+    ) -> usize {
         let (transfer, bytes) = writer.transfer(payload);
-        let flight = Flight { transfer, bytes, cargo };
+        if self.is_foreign && matches!(payload, Payload::Piece { .. }) {
+            self.awaited_piece = Some(transfer);
+        }
+        let flight = Flight { transfer, bytes, cargo, relayed_at: None };
         let load = self.load_of(&flight);
         let since = if load.transfers == 0 { now } else { load.since };
         *load = Load { bytes: load.bytes + bytes, transfers: load.transfers + 1, since };
         self.flights.push_back(flight);
+        bytes
     }
 
     fn load_of(&mut self, flight: &Flight) -> &mut Load {
@@ -188,10 +225,45 @@ impl Sender {
         is_taken: bool,
         outbox: &mut Outbox,
     ) {
-        let place = self.flights.binary_search_by_key(&transfer, |flight| flight.transfer);
-        if let Some(flight) = place.ok().and_then(|place| self.flights.remove(place)) {
+        let Some(place) = self.place(transfer) else { return };
+        if is_taken && self.is_confirming {
+            self.flights[place].relayed_at.get_or_insert(now);
+        } else if let Some(flight) = self.flights.remove(place) {
             self.land(now, flight, is_taken.then_some(Event::Relayed), outbox);
         }
+    }
+
+    pub fn handle_confirmation(&mut self, now: Instant, transfer: u64, fate: Fate, outbox: &mut Outbox) {
+        let Some(flight) = self.place(transfer).and_then(|place| self.flights.remove(place)) else { return };
+        let event = if fate == Fate::Passed { Event::Passed } else { Event::Handed };
+        self.land(now, flight, (fate != Fate::Refused).then_some(event), outbox);
+    }
+
+    /// Gives back what a foreign relay took, once the neighbour falls silent or has long been confirming only others.
+    pub fn review_relayed(
+        &mut self,
+        now: Instant,
+        neighbour: &Neighbour,
+        is_heard: bool,
+        outbox: &mut Outbox,
+    ) {
+        if std::mem::replace(&mut self.is_confirming, is_heard) == is_heard && now < self.next_review {
+            return;
+        }
+        self.next_review = now + TICK;
+        let patience =
+            ANSWER_TIMEOUT / 2 + neighbour.round_trip() + neighbour.sending_time(self.awaited().bytes);
+        for flight in std::mem::take(&mut self.flights) {
+            if flight.relayed_at.is_some_and(|at| !is_heard || now - at >= patience) {
+                self.land(now, flight, Some(Event::Returned), outbox);
+            } else {
+                self.flights.push_back(flight);
+            }
+        }
+    }
+
+    fn place(&self, transfer: u64) -> Option<usize> {
+        self.flights.binary_search_by_key(&transfer, |flight| flight.transfer).ok()
     }
 
     fn land(
@@ -203,6 +275,7 @@ impl Sender {
     ) {
         let load = self.load_of(&flight);
         *load = Load { bytes: load.bytes - flight.bytes, transfers: load.transfers - 1, since: now };
+        self.awaited_piece.take_if(|piece| *piece == flight.transfer);
         let Some((ticket, lane)) = flight.cargo else { return };
         let state = &mut self.lanes[lane as usize];
         match success {

@@ -6,16 +6,16 @@ use harbor_bundle::Instant;
 use harbor_carrier::ContactState;
 
 use super::Peer;
-use crate::Fault;
 use crate::neighbour::Neighbour;
+use crate::{Fault, pace};
 
-/// The shortest interval that TCPCL can negotiate. Urgent bundles don't wait for it: see [`OVERDUE`].
-pub const HEARTBEAT: Duration = Duration::from_secs(1);
-/// How late a heartbeat may be: on any link, for a busy machine's sake, and on the worst link.
+/// How late a heartbeat may be: on any link, for a busy machine's sake, and for loss on the worst link.
 const LEAST_LATENESS: Duration = Duration::from_secs(1);
 const MOST_LATENESS: Duration = Duration::from_secs(7);
 /// TCP resends a lone packet after this and a round trip, and doubles that at each further loss.
 const RESEND_TIMEOUT: Duration = Duration::from_millis(200);
+/// A full queue drops packets on any link, and TCP then hands over nothing for up to so many round trips.
+const RECOVERY_TRIPS: u32 = 3;
 /// The accepted chance that loss alone makes one heartbeat too late: once in 1.5 years for a link.
 const FALSE_ALARM_CHANCE: f64 = 2e-8;
 /// Nothing of a packet is heard until all of it has come, which on a slow link takes over a second.
@@ -23,7 +23,7 @@ const PACKET_BYTES: usize = 1500;
 /// How late the answer to an urgent bundle may be. It allows for one resent packet.
 const OVERDUE: Duration = Duration::from_millis(250);
 /// Heartbeats are not authenticated and say nothing of the peer's disk, so answers must come too.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(30);
 /// A timer that runs this late shows that we were not running, and may have bytes left to read.
 const OVERSLEPT: Duration = Duration::from_millis(50);
 
@@ -59,6 +59,8 @@ pub struct Watchdog {
     /// False for a foreign peer that has turned heartbeats off.
     has_heartbeat: bool,
     longest_silence: Duration,
+    /// How often a transfer is sent whole before it is answered.
+    legs: u32,
     silence: Alarm,
     suspicion: Alarm,
 }
@@ -71,12 +73,14 @@ impl Watchdog {
         while chance > FALSE_ALARM_CHANCE && stall < MOST_LATENESS {
             (stall, timeout, chance) = (stall + timeout, timeout * 2, chance * neighbour.spec.loss);
         }
+        let recovery = (neighbour.round_trip() + neighbour.sending_time(PACKET_BYTES)) * RECOVERY_TRIPS;
         Self {
             // The peer's session may begin a round trip after ours.
             last_heard: now + neighbour.round_trip(),
             has_heartbeat: !matches!(peer, Peer::Foreign { has_heartbeat: false, .. }),
             longest_silence: longest_gap(neighbour)
-                + (stall + OVERSLEPT).clamp(LEAST_LATENESS, MOST_LATENESS),
+                + (stall + OVERSLEPT).clamp(LEAST_LATENESS, MOST_LATENESS).max(recovery),
+            legs: if peer == Peer::Own { 1 } else { 2 },
             silence: Alarm::default(),
             suspicion: Alarm::default(),
         }
@@ -102,7 +106,7 @@ impl Watchdog {
         let Some(since) = awaited.since else { return Ok((ContactState::Up, due)) };
         let journey = neighbour.round_trip() + neighbour.sending_time(awaited.bytes);
         // The heartbeat's tick looks at this often enough.
-        if now >= since + journey + ANSWER_TIMEOUT {
+        if now >= since + journey * self.legs + ANSWER_TIMEOUT.max(self.longest_silence) {
             return Err(Fault::Stalled);
         }
         let Some(sent) = awaited.urgent_since else { return Ok((ContactState::Up, due)) };
@@ -120,5 +124,5 @@ impl Watchdog {
 
 /// The longest silence of a sound link that loses nothing: a full packet starts just as a heartbeat is due.
 fn longest_gap(neighbour: &Neighbour) -> Duration {
-    HEARTBEAT + neighbour.sending_time(PACKET_BYTES)
+    pace::heartbeat(&neighbour.spec) + neighbour.sending_time(PACKET_BYTES)
 }

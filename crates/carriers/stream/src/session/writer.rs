@@ -12,6 +12,8 @@ use crate::wire::tcpcl::{END, Message, START};
 
 /// How long a foreign relay may keep a control message for a neighbour that is away.
 const SIGNAL_LIFETIME: Duration = Duration::from_secs(3600);
+/// And a probe, of which it would otherwise gather thousands.
+const PROBE_LIFETIME: Duration = Duration::from_secs(120);
 /// Scratch space that has grown past a text's needs is given back.
 const KEPT_SCRATCH_BYTES: usize = 1024;
 
@@ -57,6 +59,7 @@ impl Writer {
             Payload::Bundle(bundle) | Payload::Rest { bundle, .. } => {
                 (bundle.envelope.lifetime.duration(), bundle.age)
             }
+            Payload::Probe => (PROBE_LIFETIME, Duration::ZERO),
             _ => (SIGNAL_LIFETIME, Duration::ZERO),
         };
         let (source, destination, sequence) = (self.source, self.destination, self.first_sequence + transfer);

@@ -42,6 +42,27 @@ pub enum Payload {
     },
     /// How many sealed bytes of each of these bundles need not be sent again. It releases no custody.
     Remnants(Vec<(BundleId, u32)>),
+    /// Across a foreign relay: it asks only to be confirmed.
+    Probe,
+    /// Across a foreign relay, in place of marks: what became of these transfers.
+    Confirmed(Vec<Confirmation>),
+}
+
+/// It names the transfer by its session's salt too, as the relay may hand on either one long after.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Confirmation {
+    pub salt: Salt,
+    pub transfer: u64,
+    pub fate: Fate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// A bundle is on disk.
+    Kept,
+    Refused,
+    /// It is passed on from memory alone.
+    Passed,
 }
 
 /// Seals one direction of one session with ChaCha20-Poly1305, which is quick on a Raspberry Pi too. The key
@@ -58,6 +79,11 @@ impl Key {
     pub fn new(secret: [u8; 32], salt: Salt) -> Self {
         let key = UnboundKey::new(&CHACHA20_POLY1305, blake3::keyed_hash(&secret, &salt).as_bytes());
         Self { secret, salt, cipher: Box::new(LessSafeKey::new(key.expect("a hash is as long as a key"))) }
+    }
+
+    /// Its own or, if it opens, that of the last transfer.
+    pub fn salt(&self) -> Salt {
+        self.salt
     }
 
     /// Replaces the contents of `out` with the payload, as transfer `number`. No number may be used twice.

@@ -2,8 +2,7 @@
 
 use bytes::Bytes;
 use harbor_bundle::Kind;
-use harbor_carrier::ContactState;
-use harbor_carrier::Event;
+use harbor_carrier::{ContactState, Event, Ticket, Verdict};
 use harbor_physics::End;
 use harbor_region::NodeKeys;
 use harbor_stream::{Connection, Input, Output};
@@ -11,12 +10,18 @@ use harbor_stream::{Connection, Input, Output};
 use crate::pair::*;
 
 const CONNECTION: Connection = Connection(1);
+const XFER_SEGMENT: u8 = 1;
 const XFER_ACK: u8 = 2;
 const XFER_REFUSE: u8 = 3;
+const KEEPALIVE: u8 = 4;
 
 /// Gives the side these bytes, and returns what it writes.
 fn converse(side: &mut Side, bytes: &[u8]) -> Vec<u8> {
-    let now = harbor_bundle::Instant::ZERO + seconds(1000);
+    converse_at(0, side, bytes)
+}
+
+fn converse_at(second: u64, side: &mut Side, bytes: &[u8]) -> Vec<u8> {
+    let now = harbor_bundle::Instant::ZERO + seconds(1000 + second);
     side.streams
         .handle(now, Input::Received { connection: CONNECTION, bytes: Bytes::copy_from_slice(bytes) });
     // The second drive sends the answers to what the first one settled.
@@ -46,17 +51,128 @@ fn a_plain_peer_is_refused_unless_the_operator_expects_it() {
     assert_eq!((side.state(), side.faults("stranger")), (ContactState::Down, 1));
 }
 
+/// What a relay answers to these bytes, and what it passes on: the segments.
+fn relay(mut bytes: &[u8]) -> (Vec<u8>, Vec<u8>) {
+    let (mut answers, mut segments) = (Vec::new(), Vec::new());
+    while let [kind, rest @ ..] = bytes {
+        let mut length = [0, 0, 18, 10, 1][usize::from(*kind)];
+        if *kind == XFER_SEGMENT {
+            let head = if rest[0] & 2 == 0 { 18 } else { 22 };
+            length =
+                head + u64::from_be_bytes(bytes[head - 8..head].try_into().expect("eight bytes")) as usize;
+            answers.extend([&[XFER_ACK], &rest[..9], &[0; 8]].concat());
+            segments.extend(&bytes[..length]);
+        }
+        bytes = &bytes[length..];
+    }
+    (answers, segments)
+}
+
+/// Two sides, and a relay that keeps what is for each until it is collected.
+struct Relayed {
+    second: u64,
+    sides: [Side; 2],
+    waiting: [Vec<u8>; 2],
+}
+
+impl Relayed {
+    fn new() -> Self {
+        let pair = Pair::new(FIBER);
+        Self {
+            second: 0,
+            sides: [pair.a, pair.b].map(|side| meet_relay(side, true)),
+            waiting: Default::default(),
+        }
+    }
+
+    fn send(&mut self, kind: Kind, bytes: usize) -> Ticket {
+        self.sides[0].offer(harbor_bundle::Instant::ZERO, bundle(kind, bytes))
+    }
+
+    /// Nothing crosses while the relay `is_holding`.
+    fn run(&mut self, seconds: u64, is_holding: bool) {
+        for end in (0..2 * seconds).map(|turn| (turn % 2) as usize) {
+            self.second += u64::from(end == 0);
+            let mut input = if is_holding { Vec::new() } else { std::mem::take(&mut self.waiting[end]) };
+            input.push(KEEPALIVE);
+            while !input.is_empty() {
+                let (answers, segments) = relay(&converse_at(self.second, &mut self.sides[end], &input));
+                self.waiting[1 - end].extend(segments);
+                input = answers;
+            }
+        }
+    }
+}
+
 #[test]
-fn a_plain_acknowledgement_only_says_relayed() {
+fn a_copy_is_released_by_the_neighbour_and_never_by_the_relay() {
+    let mut link = Relayed::new();
+    let ticket = link.send(Kind::Bulk, 5000);
+    link.run(2, true);
+    assert_eq!(link.sides[0].fates, []);
+    link.run(2, false);
+    assert_eq!(link.sides[1].arrived[0].1, link.sides[0].held.bundles[&ticket]);
+    assert_eq!(link.sides[0].fates, [Event::Handed(ticket)]);
+
+    link.sides[1].verdict = |_| Some(Verdict::Full);
+    let refused = link.send(Kind::Normal, 50);
+    link.run(60, false);
+    assert_eq!(link.sides[0].fates[1..], [Event::Refused(refused)]);
+    assert_eq!(link.sides[0].states.len(), 1);
+}
+
+#[test]
+fn a_silent_far_side_gives_back_what_went_in_and_leaves_a_last_resort() {
+    let mut link = Relayed::new();
+    link.run(10, false);
+    let swallowed = link.send(Kind::Emergency, 50);
+    link.run(8, true);
+    assert_eq!(link.sides[0].state(), ContactState::Unheard);
+    let left = link.send(Kind::Normal, 50);
+    link.run(1, true);
+    assert_eq!(link.sides[0].fates, [Event::Returned(swallowed), Event::Relayed(left)]);
+    link.run(3, false);
+    assert_eq!((link.sides[0].state(), link.sides[1].arrived.len()), (ContactState::Foreign, 2));
+}
+
+#[test]
+fn a_repeated_confirmation_neither_hides_a_cut_nor_releases_another_sessions_bundle() {
+    let mut link = Relayed::new();
+    link.send(Kind::Normal, 50);
+    link.run(1, false);
+    let recorded = link.waiting[0].clone();
+    for _ in 0..10 {
+        link.waiting = [recorded.clone(), Vec::new()];
+        link.run(1, false);
+        link.waiting[0].clear();
+    }
+    assert_eq!(link.sides[0].state(), ContactState::Unheard);
+
     let pair = Pair::new(FIBER);
-    let (mut a, mut b) = (meet_relay(pair.a, true), meet_relay(pair.b, true));
-    let ticket = a.offer(pair.now, bundle(Kind::Bulk, 5000));
-    let too_long = a.offer(pair.now, bundle(Kind::Bulk, 70_000));
-    let answers = converse(&mut b, &converse(&mut a, &[]));
-    assert_eq!((answers[0], answers.len()), (XFER_ACK, 6 * 18), "one for each segment, and no mark");
-    assert_eq!(b.arrived[0].1, a.held.bundles[&ticket]);
-    converse(&mut a, &answers);
-    assert_eq!(a.fates, [Event::Returned(too_long), Event::Relayed(ticket)]);
+    let mut rebooted = meet_relay(Side::new(&pair.plan, End::A, &pair.keys[0], 1, pair.now), true);
+    rebooted.offer(pair.now, bundle(Kind::Normal, 60));
+    converse(&mut rebooted, &[]);
+    converse(&mut rebooted, &recorded);
+    assert_eq!(rebooted.fates, []);
+}
+
+#[test]
+fn a_file_over_the_relays_limit_crosses_in_pieces() {
+    let mut link = Relayed::new();
+    let tickets = [200_000, 5000].map(|bytes| link.send(Kind::Bulk, bytes));
+    link.run(10, false);
+    assert_eq!(link.sides[0].fates, tickets.map(Event::Handed));
+    assert_eq!(link.sides[1].arrived[0].1, link.sides[0].held.bundles[&tickets[0]]);
+}
+
+#[test]
+fn a_bundle_that_the_relay_lost_is_given_back() {
+    let mut link = Relayed::new();
+    let ticket = link.send(Kind::Normal, 50);
+    link.run(1, true);
+    link.waiting[1].clear();
+    link.run(20, false);
+    assert_eq!(link.sides[0].fates, [Event::Returned(ticket)]);
 }
 
 #[test]
@@ -69,5 +185,5 @@ fn a_forged_or_reflected_bundle_is_refused_and_the_relay_is_not_blamed() {
         converse(side, &[])
     });
     assert!(transfers.iter().all(|transfer| converse(&mut b, transfer)[0] == XFER_REFUSE));
-    assert_eq!((b.arrived.len(), b.faults("forged"), b.state()), (0, 2, ContactState::Up));
+    assert_eq!((b.arrived.len(), b.faults("forged"), b.state()), (0, 2, ContactState::Foreign));
 }

@@ -6,3 +6,4 @@ mod forgery;
 mod liveness;
 mod pair;
 mod resuming;
+mod slow;

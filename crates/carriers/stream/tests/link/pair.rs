@@ -12,7 +12,7 @@ use harbor_carrier::{
 };
 use harbor_physics::{End, Wire};
 use harbor_region::{Link, LinkId, NodeId, NodeKeys, Plan, Region};
-use harbor_stream::{Connection, DIAL_TIMEOUT, Input, Output, Streams};
+use harbor_stream::{Connection, Input, Output, Streams, dial_timeout};
 
 pub const LINK: LinkId = LinkId(0);
 pub const FIBER: &str = "carrier = 'fiber'\nrate_bps = 100000000\ndelay_ms = 3\nloss = 0.0";
@@ -266,7 +266,7 @@ impl Pair {
         while let Some(packet) = self.wire.poll_from(now, end.other()) {
             let connection = packet.tag.0;
             let input = match packet.tag.1 {
-                Tcp::Syn(sent) if now - sent > DIAL_TIMEOUT => continue,
+                Tcp::Syn(sent) if now - sent > dial_timeout(&self.plan.region.links[0]) => continue,
                 Tcp::Syn(_) => {
                     self.wire.send(now, end, (connection, Tcp::SynAck), Bytes::new());
                     Input::Opened { connection, dialled: None }

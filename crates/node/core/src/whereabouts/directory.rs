@@ -15,6 +15,8 @@ use crate::apps::AppId;
 use crate::custody::Sender;
 use crate::custody::record::RESIDENT_V1;
 
+/// Nodes compare their notes in so many parts.
+pub const PARTS: usize = 256;
 /// Records may take about 7% of the quota. Residents past that are known until the node restarts.
 const QUOTA_BYTES_EACH: u64 = 2048;
 
@@ -168,6 +170,15 @@ impl Directory {
 
     pub fn digest(&self) -> u128 {
         self.digest
+    }
+
+    /// A digest for each first byte of a key.
+    pub fn part_digests(&self) -> Vec<u64> {
+        let mut parts = vec![0; PARTS];
+        self.residents
+            .iter()
+            .for_each(|(id, resident)| parts[usize::from(id.0[0])] ^= resident.digest() as u64);
+        parts
     }
 
     pub fn set_app(&mut self, now: Instant, id: Sender, app: Option<AppId>) {

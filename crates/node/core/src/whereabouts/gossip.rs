@@ -1,5 +1,5 @@
 //! Notes over IP links, where bytes are cheap: every new note floods, and two nodes that meet with
-//! different digests send each other all that they know.
+//! different digests send each other the parts in which they differ. So what one short call brought is not sent at the next.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,6 +10,7 @@ use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
 use super::Whereabouts;
+use super::directory::PARTS;
 use super::releases::Release;
 use crate::context::Context;
 use crate::custody::Sender;
@@ -28,19 +29,24 @@ pub(super) enum Message {
     Batch(NodeId, Vec<u8>),
     /// It goes only towards its node.
     Release(Release),
+    /// The answer to a digest that differs: that of each part that has notes.
+    Parts(Vec<(u8, [u8; 8])>),
 }
 
 #[derive(Default)]
 pub struct Gossip {
     /// New notes, each with the neighbour that it came by.
     fresh: Vec<(Signed, Option<NodeId>)>,
-    /// Every neighbour that has been up. Where the neighbour is being sent all notes: the last one sent.
+    /// Every neighbour that has been up. Where it is being sent notes to catch up: how far that has come.
     neighbours: BTreeMap<NodeId, Option<Cursor>>,
     next_batch: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
-struct Cursor(Option<Sender>);
+struct Cursor {
+    last: Option<Sender>,
+    differs: [bool; PARTS],
+}
 
 impl Message {
     /// False if no link to the neighbour is up.
@@ -69,7 +75,17 @@ impl Whereabouts {
         match postcard::from_bytes(bytes) {
             Ok(Message::Digest(digest)) if digest == cx.directory.digest() => {}
             Ok(Message::Digest(_)) => {
-                self.gossip.neighbours.insert(neighbour, Some(Cursor(None)));
+                let parts = (0..=u8::MAX).zip(cx.directory.part_digests()).filter(|&(_, digest)| digest != 0);
+                let parts = parts.map(|(part, digest)| (part, digest.to_le_bytes())).collect();
+                self.say(cx, neighbour, &Message::Parts(parts));
+            }
+            Ok(Message::Parts(theirs)) => {
+                let mut parts = cx.directory.part_digests();
+                theirs
+                    .into_iter()
+                    .for_each(|(part, digest)| parts[usize::from(part)] ^= u64::from_le_bytes(digest));
+                let differs = std::array::from_fn(|part| parts[part] != 0);
+                self.gossip.neighbours.insert(neighbour, Some(Cursor { last: None, differs }));
                 self.gossip.next_batch.get_or_insert(cx.now);
             }
             Ok(Message::Notes(notes)) if notes.len() <= BATCH => {
@@ -102,12 +118,12 @@ impl Whereabouts {
         }
     }
 
-    fn catch_up<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId, Cursor(last): Cursor) {
-        let notes: Vec<_> =
-            cx.directory.after(last).filter_map(|(_, known)| known.signed()).take(BATCH).copied().collect();
-        self.gossip
-            .neighbours
-            .insert(neighbour, notes.last().map(|note| Cursor(Some(Sender::of(&note.key)))));
+    fn catch_up<D: Disk>(&mut self, cx: &mut Context<D>, neighbour: NodeId, cursor: Cursor) {
+        let owed = cx.directory.after(cursor.last).filter(|(id, _)| cursor.differs[usize::from(id.0[0])]);
+        let notes: Vec<_> = owed.filter_map(|(_, known)| known.signed()).take(BATCH).copied().collect();
+        let rest =
+            notes.last().map(|note| Cursor { last: Some(Sender::of(&note.key)), differs: cursor.differs });
+        self.gossip.neighbours.insert(neighbour, rest);
         if !notes.is_empty() {
             self.say(cx, neighbour, &Message::Notes(notes));
             self.gossip.next_batch = Some(cx.now + PACE);

@@ -241,8 +241,10 @@ impl<'a> Search<'a> {
 
     /// What a hop adds if it has been down since then. `None` once it counts as gone.
     fn outage(&self, hop: Hop, since: Option<Since>) -> Option<u64> {
-        let (now, layout) = (self.view.now, self.view.graph.layout(hop.from));
-        since.map_or(Some(0), |since| (now < layout.end_of_grace(since)).then_some(BLOCKED))
+        let View { now, graph, topology, .. } = *self.view;
+        since.map_or(Some(0), |since| {
+            (now < topology.links.calls.end_of_grace(graph, hop, since)).then_some(BLOCKED)
+        })
     }
 
     fn relax(&mut self, hop: Hop, mut label: Label, is_blocked: bool) {

@@ -8,7 +8,7 @@ use crate::loads::Tier;
 
 /// Any steady path beats an unstable link, which still serves when it is the only way.
 const UNSTABLE: u64 = 2_000_000;
-/// Fiber that is probably cut. It is tried when nothing else is left.
+/// Fiber that is probably cut, or a link whose far side is. It is tried when nothing else is left.
 const DOUBTFUL: u64 = 1 << 52;
 /// Others' bookings of a window are old news, so a node leaves this margin on them.
 const BOOKING_MARGIN: f64 = 1.15;
@@ -27,7 +27,8 @@ impl Search<'_> {
         let word = label.word.or(links.state(hop).filter(|state| label.metered_hops == 1 && state.is_word()));
         let is_up = is_live || !is_seen && layout.is_fragile() && word == Some(State::Restored);
         let Some(mut penalty) = self.outage(hop, self.said_of(hop).0.filter(|_| !is_up)) else { return };
-        if is_seen && !is_live && layout.window().is_none() {
+        let is_unheard = links.state(hop) == Some(State::Unheard);
+        if is_seen && !is_live && !is_unheard && layout.window().is_none() {
             penalty = BLOCKED;
         }
         let is_blocked = penalty == BLOCKED;
@@ -35,7 +36,7 @@ impl Search<'_> {
         let is_doubted = layout.is_fragile()
             && (topology.fiber.is_in_doubt() && is_unproven
                 || is_fiber_failing && (is_unproven || is_urgent));
-        if is_doubted || is_urgent && suspects.contains_key(&hop) {
+        if is_doubted || is_unheard || is_urgent && suspects.contains_key(&hop) {
             penalty += DOUBTFUL;
         }
         if [hop, hop.reversed()]

@@ -143,6 +143,25 @@ fn routes_through_a_foreign_bundle_node() {
 }
 
 #[test]
+fn a_foreign_link_whose_far_side_is_silent_is_a_last_resort() {
+    let links = vec![link(0, 1, Fiber), link(1, 2, Fiber)];
+    for (channels, is_by_air) in [(vec![channel(&[1, 2])], true), (Vec::new(), false)] {
+        let mut net = Net::with_channels(links.clone(), channels);
+        net.restart(NodeId(2));
+        for state in [ContactState::Down, ContactState::Foreign, ContactState::Unheard] {
+            net.report(IP, 1, [1, 2], state);
+        }
+        net.run(1.0);
+        assert!(!net.routers[0].reaches(NodeId(2)) && net.step(0, 2, Text, 100).is_some());
+        let hop = net.step(1, 2, Text, 100).map(|step| step.hop);
+        assert_eq!(
+            hop,
+            Some(net.hop(if is_by_air { AIR } else { IP }, usize::from(!is_by_air), NodeId(1), NodeId(2)))
+        );
+    }
+}
+
+#[test]
 fn survives_arbitrary_and_mutated_messages() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut net = Net::with_channels([districts(2), vec![call(0, 9, 5)]].concat(), vec![channel(&[0, 3, 6])]);

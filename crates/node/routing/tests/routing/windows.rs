@@ -161,3 +161,21 @@ fn the_quickest_way_to_a_port_is_taken_though_all_catch_the_call() {
     let net = &mut Net::new(vec![link(0, 1, Wifi), link(1, 2, Wifi), slow, call(2, 3, 200)]);
     assert_eq!(net.walk(0, 3, Text), [0, 1, 2, 3]);
 }
+
+#[test]
+fn a_ferry_that_runs_late_is_boarded_until_it_is_overdue_by_its_own_pace() {
+    const HOUR: f64 = 3600.0;
+    let net = &mut harbor();
+    // A round takes it ten hours, and not one.
+    for (hour, port) in [(0.0, 1), (5.0, 2)] {
+        turn(net, hour * HOUR + 200.5, port, true);
+        turn(net, hour * HOUR + 250.0, port, false);
+    }
+    turn(net, 10.0 * HOUR + 200.5, 1, true);
+    assert_eq!([0, 1, 4].map(|at| step(net, at, 3).map(|(link, _)| link)), [Some(0), Some(1), Some(2)]);
+    turn(net, 10.0 * HOUR + 250.0, 1, false);
+    net.run_until(15.0 * HOUR);
+    assert!(step(net, 4, 3).is_some());
+    net.run_until(27.0 * HOUR);
+    assert_eq!(step(net, 4, 3), None);
+}

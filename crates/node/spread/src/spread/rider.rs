@@ -122,8 +122,10 @@ impl Rider for Spread {
             return self.answered.extend((state == ContactState::Up).then_some(way));
         }
         match state {
-            ContactState::Up | ContactState::Suspect | ContactState::Foreign => {
-                self.links.entry(way).or_insert_with(|| Link::greeting(now, state == ContactState::Foreign));
+            ContactState::Up | ContactState::Suspect | ContactState::Foreign | ContactState::Unheard => {
+                self.links.entry(way).or_insert_with(|| {
+                    Link::greeting(now, matches!(state, ContactState::Foreign | ContactState::Unheard))
+                });
             }
             ContactState::Down => _ = self.links.remove(&way),
         }

@@ -11,8 +11,10 @@ use super::Auditor;
 const COUNTY_DEGREES: f64 = 3.0;
 /// Mountain tops aside, the horizon is nearer.
 pub(super) const FARTHEST_HOP_KM: f64 = 300.0;
-/// A rate below this was more likely meant in Mbit/s.
+/// Below this TCP resends more than a link carries. Such a rate was more likely meant in Mbit/s.
 const SLOWEST_LINK_BPS: u64 = 1200;
+/// And beyond this it gives up on answers that are still on their way.
+const LONGEST_DELAY: Duration = Duration::from_secs(10);
 pub(super) const MOST_LOSS: f64 = 0.9;
 /// TCP's handshake, and those of the session inside it.
 const HANDSHAKE_DELAYS: u32 = 8;
@@ -43,12 +45,6 @@ impl Auditor<'_> {
             if link.medium == Medium::Wifi && link.window.is_none() && km > FARTHEST_HOP_KM {
                 warn(format!("is Wi-Fi over {km:.0} km; are its ends' places right?"));
             }
-            if link.rate_bps < SLOWEST_LINK_BPS {
-                warn(format!(
-                    "carries only {} bit/s; \"rate_bps\" is in bits, as in 10_000_000",
-                    link.rate_bps
-                ));
-            }
             if link.loss >= MOST_LOSS {
                 warn("loses nearly all that it sends; \"loss\" is a share, so 1% is 0.01".into());
             }
@@ -56,6 +52,21 @@ impl Auditor<'_> {
                 window.open < (HANDSHAKE_DELAYS * link.delay).max(Duration::from_secs(1))
             }) {
                 warn("has a window too short to connect in".into());
+            }
+            let mut refuse = |complaint: String| {
+                self.found.errors.push(format!("link {} {complaint}", quoted(&link.name)))
+            };
+            if link.rate_bps < SLOWEST_LINK_BPS {
+                refuse(format!(
+                    "carries only {} bit/s, and TCP needs {SLOWEST_LINK_BPS}; \"rate_bps\" is in bits, as in 10_000_000",
+                    link.rate_bps
+                ));
+            }
+            if link.delay > LONGEST_DELAY {
+                refuse(format!(
+                    "has a \"delay_ms\" over {}, which TCP can't cross",
+                    LONGEST_DELAY.as_millis()
+                ));
             }
         }
     }

@@ -1,0 +1,39 @@
+//! How often a link is dialled and spoken on, and how long an answer may take, by what the plan says of it.
+
+use std::time::Duration;
+
+use harbor_region::Link;
+
+/// The shortest heartbeat that TCPCL can negotiate, and the most often that a link is dialled.
+pub const TICK: Duration = Duration::from_secs(1);
+/// What a dial and its handshake send one way, with TCP's headers and acknowledgements.
+const HANDSHAKE_BYTES: usize = 600;
+/// A heartbeat's packet, and the acknowledgement of the peer's.
+const HEARTBEAT_BYTES: usize = 106;
+/// Heartbeats take at most one part in so many of a link, and dials one in so many while it is down.
+const HEARTBEAT_SHARE: u32 = 10;
+const DIAL_SHARE: u32 = 2;
+const SHORTEST_DIAL_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub fn sending_time(link: &Link, bytes: usize) -> Duration {
+    Duration::from_micros(8_000_000 * bytes as u64 / link.rate_bps.max(1))
+}
+
+/// Whole ticks.
+pub fn heartbeat(link: &Link) -> Duration {
+    in_ticks(sending_time(link, HEARTBEAT_BYTES) * HEARTBEAT_SHARE)
+}
+
+/// Whole ticks. Each dial that gets through starts a handshake, so more of them would only queue behind the first.
+pub fn dial_interval(link: &Link) -> Duration {
+    in_ticks((sending_time(link, HANDSHAKE_BYTES) * DIAL_SHARE).max(link.delay))
+}
+
+/// How long a driver keeps trying one [`crate::Output::Dial`] of this link: a few round trips.
+pub fn dial_timeout(link: &Link) -> Duration {
+    ((link.delay * 2 + sending_time(link, HANDSHAKE_BYTES)) * 3).max(SHORTEST_DIAL_TIMEOUT)
+}
+
+fn in_ticks(span: Duration) -> Duration {
+    TICK * span.div_duration_f64(TICK).ceil().max(1.0) as u32
+}
