@@ -21,6 +21,9 @@ pub trait Speech: Serialize + DeserializeOwned {
     /// A ping that has no answer for this long ends the link.
     const PATIENCE: Duration;
 
+    /// Whether any record puts that end off. On a crowded Wi-Fi the answer queues behind them.
+    const IS_TRUSTING: bool;
+
     /// False for emergencies, and for every packet on which one may depend.
     fn can_wait(&self) -> bool;
 
@@ -53,6 +56,7 @@ impl Speech for ToNode {
     type Reply = ToApp;
     const QUIET: Duration = Duration::from_secs(3);
     const PATIENCE: Duration = Duration::from_secs(8);
+    const IS_TRUSTING: bool = true;
 
     /// What undoes a submission stays behind it.
     fn can_wait(&self) -> bool {
@@ -80,6 +84,8 @@ impl Speech for ToApp {
     const QUIET: Duration = Duration::from_secs(15);
     /// A phone may be slow to commit, and a node loses little by waiting.
     const PATIENCE: Duration = Duration::from_secs(30);
+    /// Anyone may connect, and one that never reads must not keep its answers in memory.
+    const IS_TRUSTING: bool = false;
 
     fn can_wait(&self) -> bool {
         matches!(self, Self::Deliver(delivery) if !is_urgent(delivery.envelope.kind))

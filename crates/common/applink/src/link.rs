@@ -75,6 +75,8 @@ struct Incoming {
 
 /// It sends `T`. Time is any clock that never steps.
 pub struct Link<T: Speech> {
+    /// No file goes on while this is set. Other packets do.
+    pub holds_files: bool,
     phase: Phase,
     handshake: Option<Vec<u8>>,
     /// On an app's end, the node that the handshake proved.
@@ -107,6 +109,7 @@ impl Link<ToApp> {
 impl<T: Speech> Link<T> {
     fn new(now: Instant, phase: Phase) -> Self {
         Self {
+            holds_files: false,
             phase,
             handshake: None,
             node: None,
@@ -135,6 +138,16 @@ impl<T: Speech> Link<T> {
         self.lanes.prompt.len() >= MOST_PROMPT_PACKETS
     }
 
+    /// The memory that files take which have yet to leave.
+    pub fn unsent_file_bytes(&self) -> usize {
+        self.lanes.files.iter().map(|file| file.total_bytes).sum()
+    }
+
+    /// The size of the file that the other end has announced, and how much of it has come.
+    pub fn incoming_file_bytes(&self) -> (usize, usize) {
+        self.incoming.as_ref().map_or((0, 0), |incoming| (incoming.total_bytes, incoming.bytes.len()))
+    }
+
     pub fn grant_turn(&mut self) {
         if let Some(incoming) = self.incoming.as_mut().filter(|incoming| !incoming.is_granted) {
             incoming.bytes.reserve_exact(incoming.total_bytes);
@@ -148,6 +161,7 @@ impl<T: Speech> Link<T> {
 
     pub fn deadline(&self) -> Instant {
         match (&self.phase, self.window.waiting_since()) {
+            (Phase::Open(_), Some(since)) if T::IS_TRUSTING => since.max(self.last_heard) + T::PATIENCE,
             (Phase::Open(_), Some(since)) => since + T::PATIENCE,
             (Phase::Open(_), None) => self.last_heard + T::QUIET,
             _ => self.last_heard + T::PATIENCE,
@@ -299,7 +313,7 @@ impl<T: Speech> Link<T> {
         } else if file.turn == Turn::Granted && file.rest.is_empty() {
             put(plain, &Chunk::Abandon);
             self.lanes.files.pop_front();
-        } else if file.turn == Turn::Granted && self.window.has_room() {
+        } else if file.turn == Turn::Granted && self.window.has_room() && !self.holds_files {
             let room = ROOM_BYTES.saturating_sub(plain.len()).min(self.window.piece_bytes());
             let before = file.percent();
             let piece = file.rest.split_to(room.min(file.rest.len()));

@@ -299,3 +299,31 @@ fn a_file_that_is_released_stops_wherever_it_is_and_the_next_goes() -> Result<()
     }
     Ok(())
 }
+
+#[test]
+fn an_app_whose_answer_queues_behind_its_download_keeps_the_link() -> Result<(), LinkError> {
+    let mut pair = Pair::new();
+    pair.run(1.0)?;
+    // Its ping leaves after 3 s, and is answered behind two pieces of 6.5 s each.
+    pair.rate_bps = 5000;
+    pair.node.send(deliver(Kind::Bulk, 100_000));
+    pair.run(200.0)?;
+    assert!(pair.app.heard_at(deliver(Kind::Bulk, 100_000)).is_some());
+    Ok(())
+}
+
+#[test]
+fn a_file_that_is_held_lets_texts_pass_and_goes_on_from_where_it_was() -> Result<(), LinkError> {
+    let mut pair = Pair::new();
+    pair.node.send(deliver(Kind::Bulk, 1_000_000));
+    pair.run(2.0)?;
+    pair.node.end.holds_files = true;
+    pair.node.send(deliver(Kind::Normal, 100));
+    pair.run(100.0)?;
+    assert!(pair.app.heard_at(deliver(Kind::Normal, 100)).is_some() && pair.node.end.unsent_file_bytes() > 0);
+    pair.node.end.holds_files = false;
+    pair.run(5.0)?;
+    assert!(pair.app.heard_at(deliver(Kind::Bulk, 1_000_000)).is_some());
+    assert!(pair.node.written.len() < 1_100_000 && pair.node.end.unsent_file_bytes() == 0);
+    Ok(())
+}

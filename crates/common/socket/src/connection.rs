@@ -45,18 +45,19 @@ impl<T: Speech, P: Pipe> Connection<T, P> {
 
     /// Safe to cancel.
     pub async fn next(&mut self) -> Result<Event<T::Reply>, SocketError> {
-        poll_fn(|context| {
-            loop {
-                if let Some(event) = self.link.poll_event() {
-                    return Poll::Ready(Ok(event));
-                }
-                let _ = self.poll_write(context)?;
-                if self.poll_input(context)?.is_pending() {
-                    return self.link.poll_event().map_or(Poll::Pending, |event| Poll::Ready(Ok(event)));
-                }
+        poll_fn(|context| self.poll_next(context)).await
+    }
+
+    fn poll_next(&mut self, context: &mut Context) -> Poll<Result<Event<T::Reply>, SocketError>> {
+        loop {
+            if let Some(event) = self.link.poll_event() {
+                return Poll::Ready(Ok(event));
             }
-        })
-        .await
+            let _ = self.poll_write(context)?;
+            if self.poll_input(context)?.is_pending() {
+                return self.link.poll_event().map_or(Poll::Pending, |event| Poll::Ready(Ok(event)));
+            }
+        }
     }
 
     /// The same, sending what comes on a channel meanwhile. When that closes, so does the connection.
@@ -74,6 +75,29 @@ impl<T: Speech, P: Pipe> Connection<T, P> {
                 event = self.next() => return event,
             }
         }
+    }
+
+    /// For a node: it also ends, with `None`, when the link has gained or finished a file.
+    pub async fn exchange_files(
+        &mut self,
+        outgoing: &mut UnboundedReceiver<Packet<T>>,
+    ) -> Result<Option<Event<T::Reply>>, SocketError> {
+        let before = self.link.unsent_file_bytes();
+        while self.link.unsent_file_bytes() == before {
+            let next = poll_fn(|context| match self.poll_next(context) {
+                Poll::Pending if self.link.unsent_file_bytes() != before => Poll::Ready(Ok(None)),
+                other => other.map_ok(Some),
+            });
+            tokio::select! {
+                biased;
+                packet = outgoing.recv() => match packet {
+                    Some(packet) => self.link.send(&packet),
+                    None => return Err(SocketError::Closed),
+                },
+                event = next => return event,
+            }
+        }
+        Ok(None)
     }
 
     /// Writes every packet that was sent. What is heard meanwhile waits for [`Self::next`].

@@ -116,6 +116,11 @@ impl<D: Disk> Node<D> {
         self.apps.handle(context!(self, now), &mut self.whereabouts, connection, packet);
     }
 
+    /// How much memory the driver holds of files that have yet to reach their apps.
+    pub fn handle_unsent_bytes(&mut self, bytes: usize) {
+        self.apps.hear_unsent_bytes(bytes);
+    }
+
     pub fn handle_app_closed(&mut self, connection: AppConnection) {
         self.apps.handle_closed(&mut self.directory, connection);
     }

@@ -4,14 +4,12 @@
 //! and files take turns.
 
 use std::convert::Infallible;
-use std::future::pending;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::UNIX_EPOCH;
 
-use futures_util::future::{Fuse, FutureExt};
 use harbor_applink::{Event as Heard, Gateway, LinkError, NodeEnd};
 use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
@@ -20,20 +18,16 @@ use harbor_socket::{Connection, HANDSHAKE_TIMEOUT, Pipe, SocketError, WebSocket,
 use harbor_stack::{AppConnection, Input};
 use harbor_status::overview;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Semaphore, mpsc, watch};
-use tokio::time::{sleep_until, timeout};
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
 
 use crate::clock::Uptime;
+use crate::descriptors::Descriptors;
 use crate::event::{self, Event, Events};
 use crate::problems::Concern;
 use crate::setup::Setup;
+use crate::turns::{Taker, Turns};
 use crate::{Remote, phones};
-
-/// Twice what the busiest shelter is expected to bring.
-pub(crate) const MOST_CONNECTIONS: usize = 4096;
-const FILES_AT_ONCE: usize = 2;
-/// Enough for 8 MiB on poor Wi-Fi.
-const TURN_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// What all of the apps' connections share, whatever carries them.
 pub(crate) struct Door {
@@ -46,24 +40,25 @@ pub(crate) struct Door {
     uptime: Uptime,
     events: Events,
     seats: Seats,
-    turns: Arc<Semaphore>,
+    pub turns: Turns,
     connections: AtomicU64,
 }
 
 impl Door {
     pub fn new(setup: &Setup, events: Events) -> anyhow::Result<Arc<Self>> {
         let place = watch::Sender::new(phones::place(setup));
+        let descriptors = Descriptors::claim();
         Ok(Arc::new(Self {
             keys: setup.keys.clone(),
             node: setup.id,
             plan_serial: setup.plan.serial.into(),
-            pages: Pages::start(place.subscribe())?,
+            pages: Pages::start(place.subscribe(), descriptors.pages)?,
             place,
             run: getrandom::u64()?,
             uptime: Uptime::start(),
             events,
-            seats: Seats::new(MOST_CONNECTIONS),
-            turns: Arc::new(Semaphore::new(FILES_AT_ONCE)),
+            seats: Seats::new(descriptors.apps),
+            turns: Turns::new(),
             connections: 0.into(),
         }))
     }
@@ -126,35 +121,32 @@ impl Door {
             .await
             .map_err(|_| SocketError::Closed)?;
 
-        let (mut queued, mut turn) = (pin!(Fuse::terminated()), None);
+        let mut turns = Taker::new(&self.turns);
         loop {
-            let turn_ends = turn.as_ref().map(|&(_, ends)| ends);
+            turns.review(&mut connection.link);
             let heard = tokio::select! {
-                heard = connection.exchange(&mut outgoing) => heard?,
-                Ok(permit) = &mut queued => {
-                    turn = Some((permit, tokio::time::Instant::now() + TURN_TIMEOUT));
-                    connection.link.grant_turn();
+                heard = connection.exchange_files(&mut outgoing) => heard?,
+                change = turns.change() => {
+                    turns.handle(&change, &mut connection.link)?;
                     continue;
                 }
-                () = async { match turn_ends { Some(ends) => sleep_until(ends).await, None => pending().await } } => {
-                    return Err(SocketError::TimedOut);
-                }
             };
+            let Some(heard) = heard else { continue };
             let event = match heard {
                 Heard::Packet(packet) => {
                     seat.set_needed(true);
                     Event::Input(Input::App(id, packet))
                 }
                 Heard::File(packet) => {
-                    let (turn, _) = turn.take().expect("a file's pieces are taken only in its turn");
+                    let turn = turns.end_upload().expect("a file's pieces are taken only in its turn");
                     Event::LongPacket { connection: id, packet, turn }
                 }
                 Heard::WantsTurn => {
-                    queued.set(self.turns.clone().acquire_owned().fuse());
+                    turns.ask_to_upload(connection.link.incoming_file_bytes().0);
                     continue;
                 }
                 Heard::Abandoned => {
-                    turn = None;
+                    turns.end_upload();
                     continue;
                 }
                 Heard::Opened(_) | Heard::Progress { .. } => continue,

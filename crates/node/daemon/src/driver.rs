@@ -34,8 +34,6 @@ use crate::{apps, http, links, rounds, stick};
 
 /// The longest that one batch keeps taking inputs. Modems wait meanwhile, and their slots are 10 ms.
 const BATCH_TIME: Duration = Duration::from_millis(1);
-/// Descriptors for the store's files, the links, the modems and pages, on top of the apps' connections.
-const OTHER_FILES: u64 = 1024 + harbor_phone_access::MOST_DESCRIPTORS as u64;
 
 /// The runtime that a daemon is meant for: one thread, and a few more only while they block.
 pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
@@ -115,9 +113,6 @@ impl Daemon {
     /// It fails only without a configuration, a key and a plan, or if the node is already running.
     pub fn open(config: &Path) -> anyhow::Result<Self> {
         let setup = Setup::load(config)?;
-        if let Err(error) = rlimit::increase_nofile_limit(apps::MOST_CONNECTIONS as u64 + OTHER_FILES) {
-            tracing::warn!(%error, "cannot raise the limit on open files");
-        }
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
         let config = harbor_stack::Config {
@@ -274,6 +269,7 @@ impl Daemon {
         if let Some(plan_time) = self.plan_clock.poll(now, self.setup.config.clock) {
             self.node.handle(now, Input::PlanTime(plan_time));
         }
+        self.node.handle(now, Input::UnsentBytes(self.door.turns.unsent_bytes()));
         self.node.drive(now);
         self.logbook.look(now, || self.node.status(now).links);
         if let Some(answer) = self.node.poll_file_answer() {

@@ -16,6 +16,7 @@
 mod apps;
 mod clock;
 mod data;
+mod descriptors;
 mod driver;
 mod event;
 mod http;
@@ -32,6 +33,7 @@ mod problems;
 mod rounds;
 mod setup;
 mod stick;
+mod turns;
 
 pub use driver::{Daemon, Remote, runtime};
 pub use harbor_config::{self as config, Config};

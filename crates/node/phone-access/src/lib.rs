@@ -14,7 +14,7 @@ mod seats;
 
 use std::io;
 
-pub use pages::{MOST_DESCRIPTORS, Pages, Place, poster};
+pub use pages::{Pages, Place, poster};
 pub use seats::{Seat, Seats};
 
 fn on_own_thread<F: Future>(name: &str, work: impl FnOnce() -> F + Send + 'static) -> io::Result<()> {

@@ -20,8 +20,10 @@ impl Gateway {
     fn start() -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         let place = watch::Sender::new(Place { node_name: "quay".into(), signed_plan: "first".into() });
-        let (listener, pages) =
-            (runtime.block_on(TcpListener::bind("127.0.0.1:0"))?, Pages::start(place.subscribe())?);
+        let (listener, pages) = (
+            runtime.block_on(TcpListener::bind("127.0.0.1:0"))?,
+            Pages::start(place.subscribe(), Pages::MOST_DESCRIPTORS)?,
+        );
         let address = listener.local_addr()?;
         runtime.spawn(async move {
             while let Ok((stream, _)) = listener.accept().await {

@@ -128,6 +128,7 @@ impl<D: Disk> Stack<D> {
                 self.bulletins.handle_closed(connection);
                 self.node.handle_app_closed(connection);
             }
+            Input::UnsentBytes(bytes) => self.node.handle_unsent_bytes(bytes),
             Input::Malformed(reason) => self.node.handle_malformed(reason),
             Input::Synced { ok } => self.node.handle_synced(now, ok),
             Input::PlanTime(reading) => self.node.handle_plan_time(now, reading),

@@ -28,6 +28,12 @@ const SHARED_BYTES: u32 = 8 << 20;
 /// How long an app that doesn't answer can keep other apps' files waiting.
 const SHARED_TURN: Duration = Duration::from_secs(30);
 
+/// A file outlasts its turn in the driver's memory if its app is slow. No more are handed over while the driver has
+/// this much, but for small ones, which a few videos must not keep waiting.
+const UNSENT_BYTES: usize = 24 << 20;
+const SMALL_FILE_BYTES: u32 = 1 << 20;
+const UNSENT_WITH_SMALL_BYTES: usize = 32 << 20;
+
 /// A neighbour offers what was refused every few seconds. An app needs it again only if its receipt was lost.
 const PREVIEW_REST: Duration = Duration::from_secs(600);
 const MOST_PREVIEWS: usize = 256;
@@ -44,6 +50,7 @@ pub struct Window {
     waiting: [VecDeque<Key>; Lane::ALL.len()],
     unanswered: Vec<Offer>,
     is_queued: bool,
+    is_parked: bool,
     /// The messages that it was shown without custody, oldest first, and when each may be shown again.
     previewed: VecDeque<(Fingerprint, Instant)>,
 }
@@ -73,6 +80,10 @@ pub struct Deliveries {
     shared_bytes: u32,
     /// Apps whose next bundle waits for room there, in order of asking.
     queue: VecDeque<AppId>,
+    /// What the driver last said that it holds of files, and what it has been handed since.
+    unsent_bytes: Option<usize>,
+    /// Apps whose next bundle waits for that to fall, in order of asking.
+    parked: Vec<AppId>,
 }
 
 fn is_large(bytes: u32) -> bool {
@@ -125,6 +136,7 @@ impl Deliveries {
         if is_large(bytes) {
             self.shared.insert(self.count, (bytes, now + SHARED_TURN));
             self.shared_bytes += bytes;
+            self.unsent_bytes.iter_mut().for_each(|unsent| *unsent += bytes as usize);
         }
         self.count
     }
@@ -135,6 +147,11 @@ impl Deliveries {
 
     fn has_room(&self) -> bool {
         self.shared_bytes < SHARED_BYTES
+    }
+
+    fn has_memory(&self, bytes: u32) -> bool {
+        let most = if bytes > SMALL_FILE_BYTES { UNSENT_BYTES } else { UNSENT_WITH_SMALL_BYTES };
+        !is_large(bytes) || self.unsent_bytes.is_none_or(|unsent| unsent + bytes as usize <= most)
     }
 
     /// The next app to serve, and whether its turn at the shared window has come.
@@ -163,6 +180,16 @@ impl Apps {
         let (unanswered, waiting) =
             (unanswered.len() as u32, waiting.iter().map(|keys| keys.len() as u32).sum());
         self.tell(app, ToApp::Backlog { unanswered, waiting });
+    }
+
+    pub fn hear_unsent_bytes(&mut self, bytes: usize) {
+        if self.deliveries.unsent_bytes.replace(bytes).is_some_and(|before| bytes < before) {
+            for app in std::mem::take(&mut self.deliveries.parked) {
+                let Some(session) = self.sessions.get_mut(app) else { continue };
+                session.window.is_parked = false;
+                self.deliveries.due.push_back(app);
+            }
+        }
     }
 
     pub fn deliver<D: Disk>(&mut self, cx: &mut Context<D>) {
@@ -195,6 +222,10 @@ impl Apps {
         });
         let bytes = entry.map_or(0, |entry| cx.custody.sealed_bytes(key, &entry));
         if !window.has_room(lane, bytes) {
+            return None;
+        }
+        if !self.deliveries.has_memory(bytes) {
+            self.deliveries.parked.extend((!std::mem::replace(&mut window.is_parked, true)).then_some(app));
             return None;
         }
         if is_large(bytes) && !may_share {
@@ -238,6 +269,7 @@ impl Apps {
             let may_share = self.deliveries.has_room() && self.deliveries.queue.is_empty();
             if !window.has_room(if urgent { Lane::Emergency } else { Lane::Receipt }, bytes)
                 || is_large(bytes) && !may_share
+                || !self.deliveries.has_memory(bytes)
                 || !is_receipt(envelope.kind) && !window.note_preview(cx.now, fingerprint)
             {
                 continue;

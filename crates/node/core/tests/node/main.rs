@@ -13,3 +13,4 @@ mod old_store;
 mod paths;
 mod rig;
 mod room;
+mod slow;

@@ -50,6 +50,8 @@ pub struct Rig {
     /// Nodes whose syncs hang, and whether one is hanging.
     stalled: BTreeMap<usize, bool>,
     pub apps: Vec<App>,
+    /// All that nodes have written to links.
+    pub link_bytes: usize,
 }
 
 pub struct App {
@@ -114,6 +116,7 @@ impl Rig {
             mute: BTreeSet::new(),
             stalled: BTreeMap::new(),
             apps: Vec::new(),
+            link_bytes: 0,
         };
         (0..count).for_each(|node| rig.start(node, MemoryDisk::default()));
         rig.run_s(6);
@@ -250,6 +253,7 @@ impl Rig {
                 }
             }
             Output::Stream(stream::Output::Write { connection, bytes }) => {
+                self.link_bytes += bytes.len();
                 self.pipe(node, connection, stream::Input::Received { connection, bytes });
             }
             Output::Stream(stream::Output::Close { connection }) => {

@@ -27,8 +27,6 @@ use crate::Seats;
 const MOST_CONNECTIONS: usize = 2400;
 /// Connections on their way to the pages' thread: all that a listener's backlog can bring in one burst.
 const HANDED_OVER: usize = 4096;
-/// One that is being served has two.
-pub const MOST_DESCRIPTORS: usize = 2 * MOST_CONNECTIONS + HANDED_OVER;
 /// For a request's head, and so also for an idle connection.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// The least that hyper allows.
@@ -51,9 +49,16 @@ pub struct Place {
 pub struct Pages(mpsc::Sender<std::net::TcpStream>);
 
 impl Pages {
-    pub fn start(place: watch::Receiver<Place>) -> io::Result<Self> {
-        let (sender, streams) = mpsc::channel(HANDED_OVER);
-        crate::on_own_thread("pages", || serve(streams, Arc::new(Routes::new(place))))?;
+    /// A connection that is being served has two.
+    pub const MOST_DESCRIPTORS: usize = 2 * MOST_CONNECTIONS + HANDED_OVER;
+
+    /// It keeps no more than `descriptors` open.
+    pub fn start(place: watch::Receiver<Place>, descriptors: usize) -> io::Result<Self> {
+        let share =
+            |most: usize| (most * descriptors.min(Self::MOST_DESCRIPTORS) / Self::MOST_DESCRIPTORS).max(1);
+        let ((sender, streams), seats) =
+            (mpsc::channel(share(HANDED_OVER)), Seats::new(share(MOST_CONNECTIONS)));
+        crate::on_own_thread("pages", || serve(streams, seats, Arc::new(Routes::new(place))))?;
         Ok(Self(sender))
     }
 
@@ -86,8 +91,8 @@ async fn wants_page(stream: &TcpStream) -> io::Result<bool> {
     }
 }
 
-async fn serve(mut streams: mpsc::Receiver<std::net::TcpStream>, routes: Arc<Routes>) {
-    let (seats, pacer) = (Seats::new(MOST_CONNECTIONS), Pacer::new());
+async fn serve(mut streams: mpsc::Receiver<std::net::TcpStream>, seats: Seats, routes: Arc<Routes>) {
+    let pacer = Pacer::new();
     tokio::spawn(pacer.clone().run());
     tokio::spawn(async {
         loop {

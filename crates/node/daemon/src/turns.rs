@@ -1,0 +1,249 @@
+//! Files take turns, both ways: uploads for the node's memory, and downloads for the Wi-Fi that apps share.
+//!
+//! No turn's end throws work away, unless the app has stopped sending.
+
+use std::future::pending;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use harbor_applink::NodeEnd;
+use harbor_bundle::app::LARGEST_PACKET_BYTES;
+use harbor_socket::SocketError;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, Sleep, sleep};
+
+/// Uploads up to this size have turns of their own, so that no video keeps them waiting.
+const SMALL_BYTES: usize = 1 << 20;
+const SMALL_UPLOADS: usize = 4;
+/// Larger ones share this much memory, and so many turns at most.
+const UPLOAD_BYTES: usize = 3 * LARGEST_PACKET_BYTES;
+const LARGE_UPLOADS: usize = 8;
+/// An upload that brings less than this in so long has stalled. An app gives up on a link that slow by itself.
+const LEAST_PROGRESS_BYTES: usize = 4 << 10;
+const STALL: Duration = Duration::from_secs(20);
+/// Each keeps at least 8 KiB in the Wi-Fi's queue, behind which every app's answers wait.
+const DOWNLOADS: usize = 8;
+/// After this a download goes to the back of the queue, and later goes on from where it was.
+const DOWNLOAD_TURN: Duration = Duration::from_secs(20);
+
+/// What all connections share.
+pub(crate) struct Turns {
+    small_uploads: Arc<Semaphore>,
+    large_uploads: Arc<Semaphore>,
+    downloads: Arc<Semaphore>,
+    unsent_bytes: AtomicUsize,
+}
+
+impl Turns {
+    pub fn new() -> Self {
+        let [small_uploads, large_uploads, downloads] =
+            [SMALL_UPLOADS, UPLOAD_BYTES, DOWNLOADS].map(|permits| Arc::new(Semaphore::new(permits)));
+        Self { small_uploads, large_uploads, downloads, unsent_bytes: 0.into() }
+    }
+
+    /// The memory that files take on their way to apps.
+    pub fn unsent_bytes(&self) -> usize {
+        self.unsent_bytes.load(Ordering::Relaxed)
+    }
+}
+
+#[derive(Default)]
+enum Turn {
+    #[default]
+    Unwanted,
+    Queued(BoxFuture<'static, OwnedSemaphorePermit>),
+    Held(OwnedSemaphorePermit, Pin<Box<Sleep>>),
+}
+
+impl Turn {
+    fn queue(semaphore: &Arc<Semaphore>, permits: usize) -> Self {
+        let asked = semaphore.clone().acquire_many_owned(permits as u32);
+        Self::Queued(Box::pin(async { asked.await.expect("no semaphore is closed") }))
+    }
+
+    /// True when it has begun, and false when `span` has passed since. Safe to cancel.
+    async fn change(&mut self, span: Duration) -> bool {
+        match self {
+            Self::Unwanted => pending().await,
+            Self::Queued(asked) => {
+                *self = Self::Held(asked.await, Box::pin(sleep(span)));
+                true
+            }
+            Self::Held(_, timer) => {
+                timer.as_mut().await;
+                timer.as_mut().reset(Instant::now() + span);
+                false
+            }
+        }
+    }
+}
+
+pub(crate) enum Change {
+    Upload { has_begun: bool },
+    Download { has_begun: bool },
+}
+
+/// One connection's turns.
+pub(crate) struct Taker<'a> {
+    turns: &'a Turns,
+    upload: Turn,
+    /// How much of the upload had come at the last look.
+    uploaded_bytes: usize,
+    download: Turn,
+    unsent_bytes: usize,
+}
+
+impl<'a> Taker<'a> {
+    pub fn new(turns: &'a Turns) -> Self {
+        Self { turns, upload: Turn::Unwanted, uploaded_bytes: 0, download: Turn::Unwanted, unsent_bytes: 0 }
+    }
+
+    pub fn ask_to_upload(&mut self, bytes: usize) {
+        self.upload = match bytes {
+            ..=SMALL_BYTES => Turn::queue(&self.turns.small_uploads, 1),
+            _ => Turn::queue(&self.turns.large_uploads, bytes.max(UPLOAD_BYTES / LARGE_UPLOADS)),
+        };
+    }
+
+    /// The upload's memory counts as taken until the permit is dropped.
+    pub fn end_upload(&mut self) -> Option<OwnedSemaphorePermit> {
+        if let Turn::Held(permit, _) = std::mem::take(&mut self.upload) { Some(permit) } else { None }
+    }
+
+    /// Call it whenever the link has gained or finished a file.
+    pub fn review(&mut self, link: &mut NodeEnd) {
+        self.count(link.unsent_file_bytes());
+        if self.unsent_bytes == 0 {
+            self.download = Turn::Unwanted;
+        } else if matches!(self.download, Turn::Unwanted) {
+            self.download = Turn::queue(&self.turns.downloads, 1);
+        }
+        link.holds_files = !matches!(self.download, Turn::Held(..));
+    }
+
+    /// Safe to cancel.
+    pub async fn change(&mut self) -> Change {
+        tokio::select! {
+            has_begun = self.upload.change(STALL) => Change::Upload { has_begun },
+            has_begun = self.download.change(DOWNLOAD_TURN) => Change::Download { has_begun },
+        }
+    }
+
+    pub fn handle(&mut self, change: &Change, link: &mut NodeEnd) -> Result<(), SocketError> {
+        let (_, uploaded_bytes) = link.incoming_file_bytes();
+        match change {
+            Change::Upload { has_begun: true } => link.grant_turn(),
+            Change::Upload { .. } if uploaded_bytes < self.uploaded_bytes + LEAST_PROGRESS_BYTES => {
+                return Err(SocketError::TimedOut);
+            }
+            Change::Download { has_begun: false } => self.download = Turn::Unwanted,
+            _ => {}
+        }
+        if let Change::Upload { .. } = change {
+            self.uploaded_bytes = uploaded_bytes;
+        }
+        Ok(())
+    }
+
+    fn count(&mut self, bytes: usize) {
+        self.turns.unsent_bytes.fetch_add(bytes, Ordering::Relaxed);
+        self.turns
+            .unsent_bytes
+            .fetch_sub(std::mem::replace(&mut self.unsent_bytes, bytes), Ordering::Relaxed);
+    }
+}
+
+impl Drop for Taker<'_> {
+    fn drop(&mut self) {
+        self.count(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use harbor_applink::{AppEnd, Event, Gateway};
+    use harbor_bundle::app::{Delivery, GatewayClock, Packet, Submit, ToApp, ToNode};
+    use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox};
+    use harbor_region::{NodeId, Plan, Region};
+
+    use super::*;
+
+    fn link() -> (AppEnd, NodeEnd) {
+        let region = Region::parse("node = [{ name = 'quay', kind = 'gateway', storage_mib = 64 }]").unwrap();
+        let (plan, keys) = Plan::with_seeded_keys(region, 1);
+        let clock = GatewayClock { unix: Instant::ZERO, run: 0, uptime: Instant::ZERO };
+        let gateway = Gateway { node: NodeId(0), plan_serial: 0, clock };
+        (
+            AppEnd::dial(Instant::ZERO, [1; 32], plan.into()),
+            NodeEnd::answer(Instant::ZERO, [2; 32], &keys[0], gateway),
+        )
+    }
+
+    fn file(bytes: usize) -> Envelope {
+        let to = Mailbox { home: NodeId(0), hint: 0 };
+        Envelope { to, kind: Kind::Bulk, lifetime: Lifetime::DEFAULT, sealed: vec![0; bytes].into() }
+    }
+
+    /// One record each way.
+    fn exchange(app: &mut AppEnd, node: &mut NodeEnd) {
+        let now = Instant::ZERO;
+        app.poll_message(now).inspect(|record| node.handle_message(now, record).unwrap());
+        node.poll_message(now).inspect(|record| app.handle_message(now, record).unwrap());
+    }
+
+    fn take_changes(taker: &mut Taker, node: &mut NodeEnd) -> Result<(), SocketError> {
+        taker.review(node);
+        while let Some(change) = taker.change().now_or_never() {
+            taker.handle(&change, node)?;
+            taker.review(node);
+        }
+        Ok(())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_lasts_as_long_as_it_makes_progress() {
+        let (turns, (mut app, mut node)) = (Turns::new(), link());
+        let (envelope, age) = (file(8_000_000), Duration::ZERO);
+        let submit = Submit { request: None, envelope, age, again: false, seen_at: None, train: None };
+        app.send(&ToNode::Submit(submit).into());
+        while node.poll_event() != Some(Event::WantsTurn) {
+            exchange(&mut app, &mut node);
+        }
+        let mut taker = Taker::new(&turns);
+        taker.ask_to_upload(node.incoming_file_bytes().0);
+        for _ in 0..200 {
+            take_changes(&mut taker, &mut node).unwrap();
+            exchange(&mut app, &mut node);
+            sleep(Duration::from_secs(5)).await;
+        }
+        let mut outcome = Ok(());
+        for _ in 0..2 {
+            sleep(STALL).await;
+            outcome = outcome.and(take_changes(&mut taker, &mut node));
+        }
+        assert!(matches!(outcome, Err(SocketError::TimedOut)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_few_download_at_once_and_each_has_a_turn() {
+        let turns = Turns::new();
+        let delivery = Delivery { number: 0, envelope: file(100_000), age: Duration::ZERO, urgent: false };
+        let mut crowd = Vec::from_iter((0..2 * DOWNLOADS).map(|_| (Taker::new(&turns), link().1)));
+        crowd
+            .iter_mut()
+            .for_each(|(_, node)| node.send(&Packet { slot: 0, body: ToApp::Deliver(delivery.clone()) }));
+        for first in [0, DOWNLOADS] {
+            crowd.iter_mut().for_each(|(taker, node)| take_changes(taker, node).unwrap());
+            let going = Vec::from_iter((0..crowd.len()).filter(|&at| !crowd[at].1.holds_files));
+            assert_eq!(going, Vec::from_iter(first..first + DOWNLOADS));
+            sleep(DOWNLOAD_TURN + Duration::from_secs(1)).await;
+        }
+        assert!(turns.unsent_bytes() > 2 * DOWNLOADS * 100_000);
+        drop(crowd);
+        assert_eq!(turns.unsent_bytes(), 0);
+    }
+}
