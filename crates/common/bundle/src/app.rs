@@ -74,6 +74,8 @@ pub enum ToNode {
     AskWay(Mailbox),
     /// Asks how much mail the node still has for the app.
     AskBacklog,
+    /// Stands for submitting this envelope again, if the node has it. The answer is `Saved` or `Lacks`.
+    AskSaved(BundleId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,6 +183,8 @@ pub enum ToApp {
         unanswered: u32,
         waiting: u32,
     },
+    /// It has to be submitted.
+    Lacks(BundleId),
 }
 
 /// Why a node can't save a message.

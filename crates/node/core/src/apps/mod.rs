@@ -115,6 +115,11 @@ impl Apps {
                 self.admit(cx, app, sender, &Request { number: request, class, body_bytes, to, lifetime });
             }
             (ToNode::Submit(submit), Some(sender)) => self.submit(cx, app, sender, submit),
+            (ToNode::AskSaved(id), Some(_)) => {
+                if !self.save_again(cx, app, id) {
+                    self.tell(app, ToApp::Lacks(id));
+                }
+            }
             (ToNode::Release(id), Some(sender)) => self.release(cx, app, sender, id),
             (ToNode::Taken(number), Some(_)) => self.hear_answer(cx, app, number, Answer::Taken),
             (ToNode::Stale(number), Some(_)) => self.hear_answer(cx, app, number, Answer::Stale),

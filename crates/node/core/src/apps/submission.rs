@@ -46,20 +46,13 @@ impl Apps {
         let (id, kind, to, bytes) = (envelope.id(), envelope.kind, envelope.to, envelope.sealed.len() as u64);
         let Some(session) = self.sessions.get_mut(app) else { return };
         let has_leave = request.and_then(|request| session.leaves.redeem(request)) >= Some(bytes);
-        if cx.custody.can_acknowledge()
-            && let Some((key, _)) = cx.custody.find(id, Entry::is_own)
-        {
-            // Nothing repairs a receipt, so one that its recipient here has declined gets its next turn now.
-            let is_declined = |entry: &Entry| entry.role == Role::OwnReceipt && entry.place == Place::Mailbox;
-            if let Some(entry) = cx.custody.index.get(key).filter(is_declined) {
-                cx.custody.send_on(key, entry.course);
-            }
-            session.resubmitted.insert(key);
-            return cx.custody.acknowledge(Ack::ToApp(app, id));
+        let came_from = session.came_from;
+        if self.save_again(cx, app, id) {
+            return;
         }
         // A sender who has just moved left a copy with their last node, and only an emergency can't wait
         // to learn its fate. Otherwise this node has lost its own disk, and with it the first copy.
-        let left_at = session.came_from.filter(|_| again && matches!(kind, Kind::Normal | Kind::Bulk));
+        let left_at = came_from.filter(|_| again && matches!(kind, Kind::Normal | Kind::Bulk));
 
         let course = addressing::address_new(cx, to, seen_at);
         let mut ledger = self.ledger(cx, sender, to, course.target);
@@ -118,6 +111,20 @@ impl Apps {
         {
             self.couple(cx, app, key, id, train);
         }
+    }
+
+    /// Acknowledges an envelope that an app has submitted here before. False if the node doesn't have it.
+    pub(super) fn save_again<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, id: BundleId) -> bool {
+        let held = cx.custody.can_acknowledge().then(|| cx.custody.find(id, Entry::is_own)).flatten();
+        let Some(((key, _), session)) = held.zip(self.sessions.get_mut(app)) else { return false };
+        // Nothing repairs a receipt, so one that its recipient here has declined gets its next turn now.
+        let is_declined = |entry: &Entry| entry.role == Role::OwnReceipt && entry.place == Place::Mailbox;
+        if let Some(entry) = cx.custody.index.get(key).filter(is_declined) {
+            cx.custody.send_on(key, entry.course);
+        }
+        session.resubmitted.insert(key);
+        cx.custody.acknowledge(Ack::ToApp(app, id));
+        true
     }
 
     /// The clocks that a bundle for this mailbox is charged to, if it sets out for this target.

@@ -294,3 +294,22 @@ fn a_backlog_clears_the_disk_shrinks_and_the_idle_node_writes_nothing() {
         assert!(rig.status(node).peak_dedup_bytes < 1 << 10);
     }
 }
+
+#[test]
+fn an_app_that_asks_is_told_whether_its_envelope_is_still_saved() {
+    use harbor_bundle::app::{ToApp, ToNode};
+    let mut rig = Rig::line(&[64]);
+    let (ann, bob) = (rig.resident(0), rig.resident(0));
+    rig.detach(bob);
+    let id = rig.post(ann, bob, Kind::Bulk).id();
+    rig.run_s(1);
+    for (fault, answer) in
+        [(Rig::restart as fn(&mut Rig, usize), ToApp::Saved(id)), (Rig::wipe, ToApp::Lacks(id))]
+    {
+        fault(&mut rig, 0);
+        rig.attach(ann, 0);
+        rig.say(ann, ToNode::AskSaved(id));
+        rig.run_s(1);
+        assert_eq!(rig.apps[ann].heard.last(), Some(&answer));
+    }
+}

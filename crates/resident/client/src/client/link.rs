@@ -8,6 +8,7 @@ use harbor_bundle::{BundleId, Envelope, Instant, Mailbox, Whereabouts};
 use harbor_region::NodeId;
 
 use super::devices::Rivalry;
+use super::repeats::Repeats;
 use super::trains::Waiting;
 use super::{Client, Outputs};
 use crate::{Error, Event, Storage};
@@ -24,6 +25,7 @@ pub struct Link {
     pub unsaved: VecDeque<(BundleId, Envelope, Option<NodeId>)>,
     /// Accepted messages that were submitted again on this attachment, and that this node has yet to save.
     pub repeated: BTreeSet<BundleId>,
+    pub repeats: Repeats,
     /// The messages that it has said it can't save for now, and why.
     pub postponed: BTreeMap<BundleId, Obstacle>,
     /// The node's latest word on any home.
@@ -83,6 +85,7 @@ impl<S: Storage> Client<S> {
         for bundle in std::mem::take(&mut self.link.postponed).into_keys() {
             self.tell_of_obstacle(bundle, None);
         }
+        self.link.repeats = Repeats::default();
         self.link.unread.clear();
         self.link.waiting.clear();
         self.packets = Outputs::new();
@@ -114,6 +117,7 @@ impl<S: Storage> Client<S> {
                 self.events.staged.extend(message.map(|message| Event::Demoted { id: message.id }));
             }
             (Phase::Attached(_), ToApp::Postponed { id, cause }) => self.handle_postponed(id, cause),
+            (Phase::Attached(_), ToApp::Lacks(bundle)) => self.link.repeats.handle_lacks(bundle),
             (Phase::Attached(_), ToApp::Deposit(sealed)) => self.handle_deposit(&sealed)?,
             (Phase::Attached(_), ToApp::Departed { to, last }) => self.handle_departed(to, last),
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
@@ -177,7 +181,7 @@ impl<S: Storage> Client<S> {
         let accepted = unexpired.iter().filter(|(_, message)| message.is_accepted);
         self.link.repeated = accepted.filter_map(|(_, message)| Some(message.sealed?.bundle)).collect();
         for (serial, message) in unexpired {
-            self.resubmit(now, serial, &message)?;
+            self.repeat(now, serial, &message)?;
         }
         self.resubmit_controls();
         for (to, _) in self.asking.clone() {
@@ -194,7 +198,7 @@ impl<S: Storage> Client<S> {
                 .sealed
                 .is_some_and(|sealed| !message.is_accepted || self.link.repeated.contains(&sealed.bundle))
             {
-                self.resubmit(now, serial, &message)?;
+                self.repeat(now, serial, &message)?;
             }
         }
         self.resubmit_controls();
@@ -208,6 +212,7 @@ impl<S: Storage> Client<S> {
     }
 
     fn handle_postponed(&mut self, bundle: BundleId, cause: Obstacle) {
+        self.link.repeats.handle_answer(bundle);
         if self.link.postponed.get(&bundle) != Some(&cause) && self.tell_of_obstacle(bundle, Some(cause)) {
             self.link.postponed.insert(bundle, cause);
         }
@@ -226,6 +231,7 @@ impl<S: Storage> Client<S> {
 
     fn handle_saved(&mut self, bundle: BundleId) {
         self.link.repeated.remove(&bundle);
+        self.link.repeats.handle_answer(bundle);
         self.link.postponed.remove(&bundle);
         self.release_replaced(bundle);
         if let Some(serial) = self.outbox.unaccepted(&bundle) {

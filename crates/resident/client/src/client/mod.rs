@@ -12,6 +12,7 @@ mod open;
 mod receipts;
 mod receive;
 mod releases;
+mod repeats;
 mod restore;
 mod review;
 mod roster;
@@ -178,6 +179,7 @@ impl<S: Storage> Client<S> {
                 Ok(())
             })?;
         }
+        self.repeat_next_file(now)?;
         self.drive_calls(now)?;
         self.deposit_new_contacts()?;
         self.forget_heard_releases(now);

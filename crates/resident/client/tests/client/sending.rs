@@ -239,3 +239,26 @@ fn a_saved_that_crosses_a_cancel_or_an_expiry_changes_nothing() {
         assert_eq!(world.fate(A, id), [if is_cancelled { "cancelled" } else { "expired 1" }]);
     }
 }
+
+#[test]
+fn saved_files_go_up_again_only_if_the_node_lacks_them_and_behind_any_new_one() {
+    for is_wiped in [false, true] {
+        let mut world = World::friends();
+        let send = |world: &mut World, text| world.send_as(A, B, Class::Bulk, text, Draft::DEFAULT_LIFETIME);
+        ["one", "two", "three"].into_iter().for_each(|text| _ = send(&mut world, text));
+        let saved = Vec::from_iter(world.take_air().iter().map(|parcel| parcel.envelope.id()));
+        world.move_to(A, None);
+        world.kept.retain(|_, _| !is_wiped);
+        send(&mut world, "new");
+        world.saves = false;
+        world.move_to(A, Some(HOME));
+        let mut last = world.take_one().envelope.id();
+        assert!(!saved.contains(&last));
+        for next in saved.into_iter().filter(|_| is_wiped).map(Some).chain([None]) {
+            world.tell(A, harbor_bundle::app::ToApp::Saved(last));
+            world.pump(A);
+            assert!(world.take_air().iter().map(|parcel| parcel.envelope.id()).eq(next));
+            last = next.unwrap_or(last);
+        }
+    }
+}

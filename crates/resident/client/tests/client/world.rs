@@ -264,6 +264,8 @@ impl World {
                 self.air.push(parcel);
                 return self.saves.then_some(ToApp::Saved(id));
             }
+            ToNode::AskSaved(id) if self.kept.contains_key(&id) => return Some(ToApp::Saved(id)),
+            ToNode::AskSaved(id) => return Some(ToApp::Lacks(id)),
             ToNode::AskWay(to) => return Some(ToApp::Way { to, outlook: self.outlook }),
             ToNode::AskOutlook(to_home) => return Some(ToApp::Outlook { to_home, outlook: self.outlook }),
             ToNode::Deposit { sealed, replaces } => {
