@@ -1,12 +1,15 @@
 //! The one place where a node's parts say what is wrong with them. The log, the status and the
 //! metrics all show it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Display;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Instant;
 
 use harbor_status::Problem;
+
+/// A fault may take turns between so many causes, as a link does between its addresses, and each is logged once.
+const MOST_CAUSES: usize = 16;
 
 /// Clones share one list.
 #[derive(Clone, Default)]
@@ -15,7 +18,26 @@ pub(crate) struct Problems(Arc<Mutex<Board>>);
 #[derive(Default)]
 struct Board {
     concerns: u64,
-    open: BTreeMap<u64, (Problem, Instant)>,
+    open: BTreeMap<u64, Open>,
+}
+
+struct Open {
+    problem: Problem,
+    since: Instant,
+    logged: VecDeque<String>,
+}
+
+impl Open {
+    /// True if the cause is new.
+    fn note(&mut self, cause: &str) -> bool {
+        cause.clone_into(&mut self.problem.cause);
+        let is_new = !self.logged.iter().any(|logged| logged == cause);
+        if is_new {
+            self.logged.truncate(MOST_CAUSES - 1);
+            self.logged.push_front(cause.to_owned());
+        }
+        is_new
+    }
 }
 
 impl Problems {
@@ -27,7 +49,7 @@ impl Problems {
     }
 
     pub fn list(&self) -> Vec<Problem> {
-        let aged = |(problem, since): &(Problem, Instant)| Problem {
+        let aged = |Open { problem, since, .. }: &Open| Problem {
             for_s: since.elapsed().as_secs_f64(),
             ..problem.clone()
         };
@@ -52,15 +74,13 @@ impl Concern {
     pub fn raise(&self, cause: impl Display) {
         let (part, name, cause) = (self.part, &self.name, format!("{cause:#}"));
         let mut board = self.problems.board();
-        let (problem, _) = board.open.entry(self.id).or_insert_with(|| {
-            (
-                Problem { part: part.into(), name: name.clone(), cause: String::new(), for_s: 0.0 },
-                Instant::now(),
-            )
+        let open = board.open.entry(self.id).or_insert_with(|| Open {
+            problem: Problem { part: part.into(), name: name.clone(), cause: String::new(), for_s: 0.0 },
+            since: Instant::now(),
+            logged: VecDeque::new(),
         });
-        if problem.cause != cause {
+        if open.note(&cause) {
             tracing::warn!(part, name, cause, "problem");
-            problem.cause = cause;
         }
     }
 
@@ -75,5 +95,22 @@ impl Concern {
 impl Drop for Concern {
     fn drop(&mut self) {
         self.problems.board().open.remove(&self.id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn causes_that_take_turns_are_each_logged_once() {
+        let problems = Problems::default();
+        let concern = problems.concern("link", "bay");
+        concern.raise("the new address");
+        let mut board = problems.board();
+        let open = board.open.get_mut(&concern.id).unwrap();
+        let are_logged =
+            ["the old address", "the new address", "the old address"].map(|cause| open.note(cause));
+        assert_eq!((are_logged, &*open.problem.cause), ([true, false, false], "the old address"));
     }
 }
