@@ -41,6 +41,7 @@ pub struct Watch {
 pub(crate) struct Answer {
     pub address: String,
     pub key: PublicKey,
+    pub plan_serial: u64,
     pub heard: Vec<Heard>,
     pub at: Instant,
 }
@@ -129,7 +130,8 @@ impl Watch {
                     self.offer(
                         overview.signed_plan.and_then(|signed| Plan::open(&signed, &self.pass.operator).ok()),
                     );
-                    answers.push(Answer { address, key, heard: overview.heard, at: Instant::now() });
+                    let (plan_serial, heard) = (overview.plan_serial, overview.heard);
+                    answers.push(Answer { address, key, plan_serial, heard, at: Instant::now() });
                 }
                 (Err(error), _) => failure = error,
             }

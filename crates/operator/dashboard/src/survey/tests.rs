@@ -38,7 +38,13 @@ fn answer(plan: &Plan, from: u16, reports: [(u64, u64); 5]) -> Answer {
         record: Record { plan: plan.serial as u16, links_down, ..Record::default() }.encode().into(),
     });
     let key = *plan.key(NodeId(from)).expect("every node has a key");
-    Answer { address: String::new(), key, heard: heard.collect(), at: Instant::now() }
+    Answer {
+        address: String::new(),
+        key,
+        plan_serial: plan.serial,
+        heard: heard.collect(),
+        at: Instant::now(),
+    }
 }
 
 /// In the plan's order.
@@ -118,4 +124,14 @@ fn the_lines_for_a_terminal_keep_apostrophes_and_their_columns() {
     assert!(lines.contains("St Mary's Barn"), "{lines}");
     let columns = BTreeSet::from_iter(lines.lines().skip(1).map(|line| line.find(" up ")));
     assert_eq!(columns.len(), 1, "{lines}");
+}
+
+#[test]
+fn a_plan_whose_serial_ends_like_the_running_ones_is_not_taken_to_have_come() {
+    let mut plan = plan();
+    let hall = [answer(&plan, 0, [(0, 0); 5])];
+    assert!(Survey::of(&plan, &hall).is_well());
+    plan.serial += 1 << 16;
+    let survey = Survey::of(&plan, &hall);
+    assert!(!survey.is_well() && survey.nodes.iter().all(|node| !node.has_latest_plan));
 }
