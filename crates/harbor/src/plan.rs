@@ -204,7 +204,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     say!("That took {} s. The page is {}", began.elapsed().as_secs(), path.display())?;
     match &args.write {
         Some(path) => {
-            let planned = Survey { region: findings.region(), ..findings.ground.survey };
+            let region = findings.region();
+            let pairs = region.nodes.iter().zip(&findings.ground.survey.region.nodes);
+            let addressed = pairs.filter(|(new, old)| new.site.address != old.site.address).count();
+            if addressed > 0 {
+                say!(
+                    "It made up an address in 10.20.0.0/16 for {addressed} of the nodes, as their links need one."
+                )?;
+            }
+            let planned = Survey { region, ..findings.ground.survey };
             write_new(path, &(PLANNED_HEADER.to_owned() + &planned.to_toml()), &planned)?;
         }
         None if findings.planned.is_some() => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use harbor_draw::words::counted;
 use harbor_region::{Channel, NodeId, NodeKind, Region};
-use harbor_setup::{Isolation, fill_in, groups_without_fiber};
+use harbor_setup::{Isolation, add_addresses, add_modems, fill_in, groups_without_fiber};
 
 use crate::design::{Ladder, design};
 use crate::ground::Bridge;
@@ -79,10 +79,16 @@ impl Findings {
         self.planned.as_ref().map_or(&self.today, |planned| &planned.network)
     }
 
-    /// That network, with every modem and address.
+    /// That network, with every modem and address that it needs. Only a draft with no addresses counts as unbuilt.
     pub fn region(&self) -> Region {
         let mut region = self.best().region.clone();
-        fill_in(&mut region);
+        let given = self.ground.region();
+        if is_draft(&self.ground) && given.nodes.iter().all(|node| node.site.address.is_none()) {
+            fill_in(&mut region);
+        } else {
+            add_modems(&mut region);
+            add_addresses(&mut region, given.links.len());
+        }
         region
     }
 }

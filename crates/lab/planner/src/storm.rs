@@ -10,8 +10,19 @@ use harbor_scenario::{Action, Message, ResidentId, Scenario, Step};
 use harbor_setup::groups_without_fiber;
 use rustc_hash::FxHashSet;
 
-use crate::Ground;
+use crate::goal::TEXT_P99_S;
 use crate::losses::Outage;
+use crate::{Ground, Options};
+
+/// People write for this long after the cut.
+const WRITING: Duration = Duration::from_hours(1);
+
+impl Options {
+    /// The trial ends with the cut. So the last text must have had all the time that the test allows it by then.
+    pub(crate) fn played_cut(&self) -> Duration {
+        self.cut.max(self.cut.min(WRITING) + Duration::from_secs_f64(TEXT_P99_S))
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Way {
@@ -33,9 +44,11 @@ pub struct Storm {
 impl Storm {
     pub fn on(ground: &Ground) -> anyhow::Result<Self> {
         let (desks, Ground { residents, options, .. }) = (ground.survey.dispatch_sites(), ground);
-        let whole =
-            storm_on(ground.region().clone(), residents, &desks, options.cut, Duration::ZERO, options.seed)?;
-        Ok(Self { steps: whole.timeline()?.collect::<Result<_, _>>()?, whole, shortening: 1 })
+        let cut = options.played_cut();
+        let whole = storm_on(ground.region().clone(), residents, &desks, cut, Duration::ZERO, options.seed)?;
+        let mut steps: Vec<_> = whole.timeline()?.collect::<Result<_, _>>()?;
+        steps.retain(|step| !matches!(step.action, Action::Send(_)) || step.at < BURST.start + options.cut);
+        Ok(Self { steps, whole, shortening: 1 })
     }
 
     /// The storm at the same rates for a fraction of the time: one conversation in `times`, on a clock

@@ -91,7 +91,8 @@ impl Bench<'_> {
     /// `report` is told of progress, in steps of a thousandth.
     pub(crate) fn play(&self, variant: &Variant, report: &dyn Fn(u64)) -> anyhow::Result<Trial> {
         let scenario = self.storm.scenario(&variant.region, variant.outage);
-        let (cut_s, times) = (self.ground.options.cut.as_secs_f64(), f64::from(self.storm.shortening));
+        let (cut_s, times) =
+            (self.ground.options.played_cut().as_secs_f64(), f64::from(self.storm.shortening));
         let mut meter = Meter { end_s: cut_s / times, steps: 0, report };
         let (way, mut sent) = (self.storm.way(&variant.region, variant.outage), BTreeMap::new());
         self.storm

@@ -22,21 +22,16 @@ pub fn most_modems(kind: ModemKind) -> usize {
     if kind == ModemKind::Sx1262 { TWO_HATS.len() } else { USB_SOCKETS }
 }
 
-/// Gives each member of a channel a modem, each end of a link an address, and each home a place
-/// for apps. What the region already says is kept.
+/// For a region that is not built yet. Gives each member of a channel a modem, each end of a link an address, and each
+/// home a place for apps.
 pub fn fill_in(region: &mut Region) {
     add_modems(region);
-    let ports = Listen::default();
-    let hosts = region.nodes.iter().filter_map(|node| node.site.address.as_ref()?.parse().ok());
-    let taken: BTreeSet<_> = hosts.map(|address: SocketAddr| address.ip()).collect();
-    let [first, second] = LINK_NETWORK;
-    let all = (0..=u8::MAX).flat_map(|third| (1..u8::MAX).map(move |last| [first, second, third, last]));
-    let mut free = all.map(IpAddr::from).filter(|ip| !taken.contains(ip));
+    let (ports, mut free) = (Listen::default(), free_addresses(region));
     let linked: BTreeSet<_> = region.links.iter().flat_map(|link| [link.a, link.b]).collect();
     for (id, node) in region.node_ids().zip(&mut region.nodes).filter(|(_, node)| !node.revoked) {
         let (site, own) = (&mut node.site, SocketAddr::from((OWN_WIFI, ports.apps.port())));
         if site.address.is_none() && linked.contains(&id) {
-            site.address = free.next().map(|ip| SocketAddr::new(ip, ports.links.port()).to_string());
+            site.address = free.next();
             site.apps.take_if(|apps| *apps == own);
         }
         if node.kind != NodeKind::Relay {
@@ -46,8 +41,35 @@ pub fn fill_in(region: &mut Region) {
     }
 }
 
+/// For a built region, whose links from `first_new` on are not. Gives an address only to a node that has none, and that
+/// a link dials.
+pub fn add_addresses(region: &mut Region, first_new: usize) {
+    let mut free = free_addresses(region);
+    for (index, link) in region.links.iter_mut().enumerate() {
+        let [a, b] = [link.a, link.b].map(|end| &region.nodes[end.index()]);
+        if b.site.address.is_some() || a.revoked || b.revoked {
+            continue;
+        }
+        if a.site.address.is_some() && index >= first_new {
+            (link.a, link.b) = (link.b, link.a);
+        } else {
+            region.nodes[link.b.index()].site.address = free.next();
+        }
+    }
+}
+
+fn free_addresses(region: &Region) -> impl Iterator<Item = String> + use<> {
+    let hosts = region.nodes.iter().filter_map(|node| node.site.address.as_ref()?.parse().ok());
+    let taken: BTreeSet<_> = hosts.map(|address: SocketAddr| address.ip()).collect();
+    let ([first, second], port) = (LINK_NETWORK, Listen::default().links.port());
+    let all = (0..=u8::MAX).flat_map(move |third| (1..u8::MAX).map(move |last| [first, second, third, last]));
+    all.map(IpAddr::from)
+        .filter(move |ip| !taken.contains(ip))
+        .map(move |ip| SocketAddr::new(ip, port).to_string())
+}
+
 /// Only its builder knows the pins of a third SX1262, so that is left for the audit to ask for.
-pub(crate) fn add_modems(region: &mut Region) {
+pub fn add_modems(region: &mut Region) {
     for (id, channel) in (0..).map(ChannelId).zip(&region.channels) {
         for member in &channel.members {
             let modems = &mut region.nodes[member.index()].site.modems;

@@ -19,7 +19,7 @@ mod tunings;
 pub use audit::{Audit, audit};
 pub use deployment::{Deployment, SignOptions};
 pub use edit::RegionFile;
-pub use equip::{fill_in, most_modems};
+pub use equip::{add_addresses, add_modems, fill_in, most_modems};
 pub use export::to_geojson;
 pub use graph::{Isolation, groups_without_fiber};
 pub use import::{Encoding, ImportOptions, Imported, import};

@@ -1,7 +1,7 @@
 //! Chooses the Wi-Fi links of one design, and writes the design as a region.
 
 use harbor_region::{Link, Medium, NodeId, Region};
-use harbor_setup::fill_in;
+use harbor_setup::add_modems;
 
 use super::channels::Channels;
 use super::load::Net;
@@ -118,7 +118,7 @@ impl Layout {
             let name = region.unused_name([members[0], members[1]]);
             region.channels.push(sites.spectrum.channel(name, members, setting, net.longest_hop_km));
         }
-        fill_in(&mut region);
+        add_modems(&mut region);
         region
     }
 }

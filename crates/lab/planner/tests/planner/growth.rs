@@ -132,3 +132,25 @@ fn a_shortened_storm_finds_the_same_addition_and_promises_the_same_waits() {
     assert_eq!(additions(&whole).len(), 1, "{:?}", whole.today.waits());
     assert!(page(&short).contains("4 times shorter") && !page(&whole).contains("times shorter"));
 }
+
+#[test]
+fn a_cut_that_ends_as_people_still_write_is_judged_like_a_longer_one() {
+    let towns = region(&[0.0, 2.8, 5.6], &[(0.1, &[0, 1, 2])], "");
+    let short = Options { cut: std::time::Duration::from_hours(1), steps: Some(0), ..options(0.0, 0.0) };
+    let waits = findings(towns.clone(), &[400; 3], short).today.waits();
+    assert_eq!(waits.unshown_texts, 0);
+    assert_eq!(
+        waits,
+        findings(towns, &[400; 3], Options { steps: Some(0), ..options(0.0, 0.0) }).today.waits()
+    );
+}
+
+#[test]
+fn a_built_region_keeps_its_addresses_and_a_new_link_dials_the_end_that_has_one() {
+    let mut built = region(&[0.0, 1.0, 5.0], &[], &wifi(0, 1));
+    built.nodes[0].site.apps = "10.73.0.1:4557".parse().ok();
+    built.nodes[1].site.address = Some("192.168.1.9:4556".into());
+    let written = findings(built.clone(), &[60; 3], options(4.5, 0.0)).region();
+    assert_eq!(written.nodes, built.nodes);
+    assert_eq!(Vec::from_iter(written.links.iter().map(|link| (link.a.0, link.b.0))), [(0, 1), (2, 1)]);
+}
