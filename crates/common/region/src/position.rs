@@ -58,10 +58,19 @@ impl Position {
 
     /// A latitude and then a longitude in one piece of text, as online maps give them.
     pub fn parse(text: &str) -> Result<Self, String> {
+        Self::parse_by(text, |first, second| {
+            Some(Self {
+                latitude: Axis::Latitude.parse(first).ok()?,
+                longitude: Axis::Longitude.parse(second).ok()?,
+            })
+        })
+    }
+
+    /// The one way to cut the text in two that `read` can make sense of.
+    pub fn parse_by(text: &str, read: impl Fn(&str, &str) -> Option<Self>) -> Result<Self, String> {
         let inner = text.trim().trim_start_matches('(').trim_end_matches(')');
         let split_at = |(at, gap): (usize, &str)| {
-            let latitude = Axis::Latitude.parse(inner[..at].trim_end_matches([',', ';', ' '])).ok()?;
-            Some(Self { latitude, longitude: Axis::Longitude.parse(&inner[at + gap.len()..]).ok()? })
+            read(inner[..at].trim_end_matches([',', ';', ' ']), &inner[at + gap.len()..])
         };
         let mut readings: Vec<_> = inner.match_indices([',', ';', '/', ' ']).filter_map(split_at).collect();
         readings.dedup();

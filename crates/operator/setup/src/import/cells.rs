@@ -60,10 +60,13 @@ fn is_grouped(groups: &[&str]) -> bool {
 
 pub fn metres_in(unit: &str) -> Option<f64> {
     match unit {
-        "m" | "metres" | "meters" => Some(1.0),
-        "ft" | "feet" => Some(0.3048),
-        "km" | "kilometres" | "kilometers" => Some(1000.0),
-        "mi" | "miles" => Some(1609.344),
+        "cm" => Some(0.01),
+        "m" | "metre" | "metres" | "meter" | "meters" => Some(1.0),
+        "ft" | "foot" | "feet" | "'" => Some(0.3048),
+        "yd" | "yds" | "yards" => Some(0.9144),
+        "km" | "kilometre" | "kilometres" | "kilometer" | "kilometers" => Some(1000.0),
+        "mi" | "mile" | "miles" => Some(1609.344),
+        "nm" | "nmi" | "nautical" => Some(1852.0),
         _ => None,
     }
 }

@@ -1,14 +1,17 @@
 //! Recognises the header of a list of sites, under the names that people give its columns.
 
 use harbor_region::Axis;
-use harbor_region::input::{closest, quoted};
+use harbor_region::input::{closest, quoted, same_word};
 
 use super::cells::metres_in;
+use super::remarks;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Column {
     Name,
     Angle(Axis),
+    /// The minutes, the seconds or the point of the compass of the angle before it.
+    Part(Axis),
     /// Latitude and longitude in one cell.
     Position,
     Kind,
@@ -46,8 +49,6 @@ const HEADINGS: [(Column, &[&str]); 15] = [
     (Column::Elevation, &["elevation", "altitude", "elev"]),
     (Column::Range, &["radiorange", "range"]),
 ];
-/// Common headings that mean something else, though they are a letter or two from one above.
-const NOT_SLIPS: [&str; 4] = ["address", "addresses", "residence", "attitude"];
 /// Shorter headings are too like other words to call one a slip.
 const SHORTEST_MISSPELT: usize = 7;
 
@@ -91,10 +92,40 @@ impl Header {
         index.and_then(|index| row.get(index)).map_or("", |cell| cell.trim())
     }
 
-    /// The words of a column's heading, in lower case.
-    pub fn words(&self, column: Column) -> Vec<String> {
-        let words = self.cell(&self.headings, column).split(|c: char| !c.is_ascii_alphabetic());
-        words.map(str::to_lowercase).collect()
+    pub fn heading(&self, column: Column) -> &str {
+        self.cell(&self.headings, column)
+    }
+
+    pub fn column_at(&self, index: usize) -> Option<Column> {
+        *self.columns.get(index)?
+    }
+
+    /// A coordinate's cell, and those of its parts.
+    pub fn angle(&self, row: &[String], axis: Axis) -> String {
+        let is_wanted = |column| [Some(Column::Angle(axis)), Some(Column::Part(axis))].contains(column);
+        let cells = self.columns.iter().zip(row).filter(|(column, _)| is_wanted(*column));
+        Vec::from_iter(cells.map(|(_, cell)| cell.trim())).join(" ").trim().to_owned()
+    }
+
+    /// Gives every cell a column, and finds the coordinates that take several, as under a merged heading.
+    pub fn fit<'a>(&mut self, rows: impl Iterator<Item = &'a [String]> + Clone) {
+        let width = rows.clone().map(<[_]>::len).fold(self.headings.len(), usize::max);
+        self.headings.resize(width, String::new());
+        self.columns.resize(width, None);
+        for index in 1..width {
+            let Some(Column::Angle(axis) | Column::Part(axis)) = self.columns[index - 1] else { continue };
+            let continues = |row: &[String]| {
+                let part = row.get(index).map_or("", |part| part.trim());
+                let start = self.angle(row, axis);
+                !part.is_empty() && !start.is_empty() && axis.parse(&format!("{start} {part}")).is_ok()
+            };
+            if self.columns[index].is_none()
+                && remarks::is_part_of(&self.headings[index], axis)
+                && rows.clone().any(continues)
+            {
+                self.columns[index] = Some(Column::Part(axis));
+            }
+        }
     }
 
     /// From now on the column is one that means nothing here.
@@ -102,37 +133,68 @@ impl Header {
         self.columns.iter_mut().for_each(|one| _ = one.take_if(|one| *one == column));
     }
 
-    /// Whether the heading says that bare numbers are south or west, as "Longitude (W)" does.
-    pub fn is_negated(&self, axis: Axis) -> bool {
-        Vec::from_iter(self.words(Column::Angle(axis)).iter().filter_map(|word| axis.sign_of(word))) == [-1.0]
-    }
-
-    /// The headings that mean nothing here. One that is repeated, or looks misspelt, is an error.
-    pub fn ignored(&self) -> Result<Vec<String>, String> {
-        let absent = HEADINGS
-            .iter()
-            .filter(|(column, _)| !self.has(*column))
-            .flat_map(|(_, names)| names.iter().copied());
-        let absent = absent.filter(|name| name.len() >= SHORTEST_MISSPELT);
-        let of = |is_known: bool| {
-            self.headings.iter().zip(&self.columns).filter(move |one| one.1.is_some() == is_known)
-        };
-        let mut ignored = Vec::new();
-        for (heading, _) in of(false).filter(|(heading, _)| !heading.is_empty()) {
-            if of(true).any(|(known, _)| stem(known) == stem(heading)) {
-                return Err(format!("the column {} is given twice", quoted(heading)));
-            }
-            if let Some(meant) =
-                closest(&stem(heading), absent.clone()).filter(|_| !NOT_SLIPS.contains(&&*stem(heading)))
-            {
-                return Err(format!(
-                    "unknown column {}; did you mean {meant:?}? If not, give it another name",
+    /// Says what is passed over, of the headings and of these sites' cells. A heading that is repeated, is misspelt or
+    /// scales its numbers is an error.
+    pub fn check<'a>(&self, rows: impl Iterator<Item = &'a [String]> + Clone) -> Result<Vec<String>, String> {
+        let (mut notes, mut unused) = (Vec::new(), Vec::new());
+        for (index, (heading, column)) in self.headings.iter().zip(&self.columns).enumerate() {
+            let is_numeric = column.is_some_and(|column| {
+                use Column::*;
+                matches!(column, Angle(_) | Position | Residents | Height | Elevation | Range)
+            });
+            if is_numeric && remarks::is_scaled(heading) {
+                let wanted = "write them in full, as people, degrees or a length";
+                return Err(format!("the numbers under {} are in another scale; {wanted}", quoted(heading)));
+            } else if is_numeric && remarks::is_puzzling(heading) {
+                notes.push(format!(
+                    "part of the remark in {} is not understood, so check how its numbers are read",
                     quoted(heading)
                 ));
+            } else if column.is_none() && !heading.is_empty() {
+                unused.push(self.describe_unused(heading)?);
+            } else if column.is_none() {
+                let cell = rows.clone().find_map(|row| row.get(index).filter(|cell| !cell.is_empty()));
+                unused.extend(cell.map(|cell| format!("one with no heading that has {}", quoted(cell))));
             }
-            ignored.push(quoted(heading));
         }
-        Ok(ignored)
+        let unused =
+            (!unused.is_empty()).then(|| format!("these columns are not used: {}", unused.join(", ")));
+        Ok(unused.into_iter().chain(notes).collect())
+    }
+
+    /// Published lists have many columns, and some are bound to be like one of ours. Only a single slip is an error.
+    fn describe_unused(&self, heading: &str) -> Result<String, String> {
+        let own = stem(heading);
+        let is_repeat = |(known, column): (&String, &Option<Column>)| match column {
+            // Otherwise they may be degrees and minutes.
+            Some(Column::Angle(_))
+                if !remarks::names_notation(known) && !remarks::names_notation(heading) =>
+            {
+                stem(known) == own
+            }
+            column => column.is_some() && same_word(known, heading),
+        };
+        if self.headings.iter().zip(&self.columns).any(is_repeat) {
+            return Err(format!("the column {} is given twice", quoted(heading)));
+        }
+        let is_known = HEADINGS.iter().any(|(_, names)| names.contains(&&*own));
+        // A header has its coordinates in one form or the other.
+        let is_absent = |column| !self.has(column) && !matches!(column, Column::Angle(_) | Column::Position);
+        let absent = HEADINGS.iter().filter(|(column, _)| is_absent(*column) && !is_known);
+        let absent = absent.flat_map(|(_, names)| names.iter().copied());
+        match closest(
+            &own,
+            absent.filter(|name| name.len() >= SHORTEST_MISSPELT && own.get(..1) == name.get(..1)),
+        ) {
+            Some(meant) if strsim::osa_distance(&own, meant) == 1 && own.chars().all(char::is_alphabetic) => {
+                Err(format!(
+                    "unknown column {}; did you mean {meant:?}? If not, give it another name",
+                    quoted(heading)
+                ))
+            }
+            Some(meant) => Ok(format!("{} (did you mean {meant:?}?)", quoted(heading))),
+            None => Ok(quoted(heading)),
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A map's boundaries and roads are most of its file, so nothing is parsed before it is known to be wanted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harbor_region::input::{quoted, same_word};
 use harbor_region::{FileError, Medium, Position};
@@ -13,6 +13,7 @@ use super::columns::Header;
 use super::sheet::{Line, MOST_COLUMNS, MOST_SITES, Origin, Sheet, too_long};
 
 const MOST_LINES: usize = 4 * MOST_SITES;
+const LINE_PROPERTIES: [&str; 4] = ["carrier", "a", "b", "rate_bps"];
 
 /// A collection, a feature or a geometry.
 #[derive(Deserialize)]
@@ -38,12 +39,10 @@ pub fn sheet(text: &str) -> Result<Sheet, FileError> {
     };
     let mut headings = Vec::from(["latitude", "longitude"].map(String::from));
     let (mut rows, mut lines, mut skipped) = (Vec::new(), Vec::new(), 0);
+    let (mut by_radio, mut unused) = (0, BTreeSet::new());
     for (origin, feature) in (1..).map(Origin::Feature).zip(features) {
         let feature: Object = serde_json::from_str(feature).map_err(|cause| origin.error(cause))?;
         let carrier = feature.property("carrier");
-        if carrier.as_ref().is_some_and(|carrier| same_word(carrier, "radio")) {
-            continue;
-        }
         let position = |spot| position(spot).map_err(|cause| origin.error(cause));
         match (&feature.spots(carrier.is_some())[..], carrier) {
             ([_], _) if rows.len() == MOST_SITES => return Err(too_long()),
@@ -51,21 +50,39 @@ pub fn sheet(text: &str) -> Result<Sheet, FileError> {
                 let row = feature.row(position(spot)?, &mut headings);
                 rows.push((origin, row.map_err(|cause| origin.error(cause))?));
             }
+            (_, Some(carrier)) if same_word(&carrier, "radio") => by_radio += 1,
             ([_, .., _], Some(_)) if lines.len() == MOST_LINES => {
                 return Err(origin.error(format!("over the limit of {MOST_LINES} lines")));
             }
-            ([first, .., last], Some(carrier)) => lines.push(Line {
-                origin,
-                medium: medium(&carrier).map_err(|cause| origin.error(cause))?,
-                ends: [(position(first)?, feature.property("a")), (position(last)?, feature.property("b"))],
-                rate_bps: feature.property("rate_bps").and_then(|rate| rate.parse().ok()),
-            }),
+            ([first, .., last], Some(carrier)) => {
+                let rate_bps = feature.property("rate_bps").map(|text| rate_bps(&text)).transpose();
+                lines.push(Line {
+                    origin,
+                    medium: medium(&carrier).map_err(|cause| origin.error(cause))?,
+                    ends: [
+                        (position(first)?, feature.property("a")),
+                        (position(last)?, feature.property("b")),
+                    ],
+                    rate_bps: rate_bps.map_err(|cause| origin.error(cause))?,
+                });
+                let keys = feature.properties.iter().flatten().map(|(key, _)| key);
+                let others = keys.filter(|key| !LINE_PROPERTIES.iter().any(|known| same_word(key, known)));
+                unused.extend(others.map(|key| quoted(key)).take(MOST_COLUMNS.saturating_sub(unused.len())));
+            }
             _ => skipped += 1,
         }
     }
     let header = Header::of_any(&Vec::from_iter(headings.iter().map(String::as_str)));
-    let note = format!("skipped {skipped} features that are neither points nor lines with a \"carrier\"");
-    Ok(Sheet { header, rows, lines, notes: Vec::from_iter((skipped > 0).then_some(note)) })
+    let unused = Vec::from_iter(unused).join(", ");
+    let notes = [
+        (skipped > 0).then(|| {
+            format!("skipped {skipped} features that are neither points nor lines with a \"carrier\"")
+        }),
+        (by_radio > 0)
+            .then(|| format!("skipped {by_radio} radio lines, as a site's \"channels\" say what it is on")),
+        (!unused.is_empty()).then(|| format!("these properties of lines are not used: {unused}")),
+    ];
+    Ok(Sheet { header, rows, lines, notes: notes.into_iter().flatten().collect() })
 }
 
 impl<'a> Object<'a> {
@@ -119,6 +136,20 @@ fn position(spot: &RawValue) -> Result<Position, &'static str> {
         }
         _ => Err("its coordinates are not longitude and latitude; export as WGS 84 (EPSG:4326)"),
     }
+}
+
+/// Mapping programs write whole numbers as 64000.0 or 6.4e4.
+fn rate_bps(text: &str) -> Result<u64, String> {
+    // Nothing is that slow, so "64.000" must have meant thousands.
+    const SLOWEST_BPS: f64 = 1000.0;
+    let rate = text
+        .parse::<f64>()
+        .ok()
+        .filter(|&rate| rate.fract() == 0.0 && (rate >= SLOWEST_BPS || !text.contains('.')));
+    let rate = rate.filter(|&rate| rate >= 1.0).map(|rate| rate as u64);
+    rate.ok_or_else(|| {
+        format!("\"rate_bps\" must be a whole number of bits a second, such as 64000, not {}", quoted(text))
+    })
 }
 
 fn medium(carrier: &str) -> Result<Medium, String> {

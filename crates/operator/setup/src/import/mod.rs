@@ -3,6 +3,7 @@
 mod cells;
 mod columns;
 mod features;
+mod remarks;
 mod sheet;
 mod sites;
 mod ties;

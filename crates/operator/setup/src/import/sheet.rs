@@ -74,7 +74,8 @@ impl Sheet {
         })?
     }
 
-    pub fn new(header: Header, rows: Vec<(Origin, Vec<String>)>) -> Self {
+    pub fn new(mut header: Header, rows: Vec<(Origin, Vec<String>)>) -> Self {
+        header.fit(rows.iter().map(|(_, row)| &row[..]));
         Self { header, rows, lines: Vec::new(), notes: Vec::new() }
     }
 

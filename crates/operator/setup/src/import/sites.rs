@@ -5,6 +5,7 @@ use harbor_region::{Axis, Band, FileError, NodeKind, Position, Premises};
 
 use super::cells::{self, items};
 use super::columns::{Column, Header};
+use super::remarks::{self, Signs};
 use super::sheet::{MOST_SITES, Origin, Sheet};
 
 /// What a site's antenna is taken to add to its ground.
@@ -32,9 +33,8 @@ pub fn forget_other_kinds(sheet: &mut Sheet) {
 
 pub fn sites<'a>(sheet: &'a Sheet, notes: &mut Vec<String>) -> Result<Vec<Site<'a>>, FileError> {
     let (header, mut names, mut sites) = (&sheet.header, Names::new("site", MOST_SITES), Vec::new());
-    let ignored = header.ignored().map_err(FileError::new)?;
-    notes
-        .extend((!ignored.is_empty()).then(|| format!("these columns are not used: {}", ignored.join(", "))));
+    let rows = sheet.rows.iter().map(|(_, row)| &row[..]).filter(|row| !is_remark(header, row));
+    notes.extend(header.check(rows).map_err(FileError::new)?);
     if !header.has(Column::Name) {
         return Err(FileError::new("there is no column \"name\""));
     }
@@ -42,7 +42,7 @@ pub fn sites<'a>(sheet: &'a Sheet, notes: &mut Vec<String>) -> Result<Vec<Site<'
         if is_remark(header, row) {
             let text = row.iter().find(|cell| !cell.is_empty()).map_or("", String::as_str);
             notes.push(origin.error(format!("skipped {}, which is not a site", quoted(text))).to_string());
-        } else if row != header.headings() {
+        } else if !filled(row).eq(filled(header.headings())) {
             let site = site(header, *origin, row).map_err(|cause| origin.error(cause))?;
             let unique = names
                 .get(&site.name)
@@ -93,7 +93,7 @@ pub fn check_hemisphere(header: &Header, site: &Site, band: Band) -> Result<(), 
     // The Marianas, Wake and the last of the Aleutians do lie east.
     let is_pacific =
         longitude >= 165.0 || (144.0..147.0).contains(&longitude) && (13.0..21.0).contains(&latitude);
-    let is_meant = header.cell(site.row, Column::Angle(Axis::Longitude)).contains(['E', 'e', '+']);
+    let is_meant = header.angle(site.row, Axis::Longitude).contains(['E', 'e', '+']);
     if band != Band::Us915 || longitude <= 0.0 || is_pacific || is_meant {
         return Ok(());
     }
@@ -102,10 +102,13 @@ pub fn check_hemisphere(header: &Header, site: &Site, band: Band) -> Result<(), 
     )))
 }
 
+fn filled(row: &[String]) -> impl Iterator<Item = &String> {
+    row.iter().filter(|cell| !cell.is_empty())
+}
+
 /// A heading, a footnote, a total, or a row of units.
 fn is_remark(header: &Header, row: &[String]) -> bool {
-    let (name, filled) =
-        (header.cell(row, Column::Name), Vec::from_iter(row.iter().filter(|cell| !cell.is_empty())));
+    let (name, filled) = (header.cell(row, Column::Name), Vec::from_iter(filled(row)));
     let is_total = |cell: &str| {
         ["total", "totals", "sum"].iter().any(|word| same_word(cell.trim_end_matches(':'), word))
     };
@@ -118,22 +121,13 @@ fn is_remark(header: &Header, row: &[String]) -> bool {
 
 fn site<'a>(header: &Header, origin: Origin, row: &'a [String]) -> Result<Site<'a>, String> {
     let cell = |column| header.cell(row, column);
-    let angle = |axis| {
-        let text = cell(Column::Angle(axis));
-        let is_bare = !text.contains(char::is_alphabetic);
-        axis.parse(text)
-            .map(|degrees| if is_bare && header.is_negated(axis) { -degrees.abs() } else { degrees })
-    };
-    let position = match header.has(Column::Angle(Axis::Latitude)) {
-        true => Position { latitude: angle(Axis::Latitude)?, longitude: angle(Axis::Longitude)? },
-        false => Position::parse(cell(Column::Position))?,
-    };
-    let places = [Column::Angle(Axis::Latitude), Column::Angle(Axis::Longitude)].map(cell).concat();
+    let position = position(header, row)?;
+    let places = [Axis::Latitude, Axis::Longitude].map(|axis| header.angle(row, axis)).concat();
     let point = if places.contains(',') && !places.contains('.') { ',' } else { '.' };
     let (kind, residents) = (kind(cell(Column::Kind))?, cells::residents(cell(Column::Residents), point)?);
     let length = |column, unit, range| {
-        cells::length(cell(column), point, &header.words(column), unit, range)
-            .map_err(|cause| format!("{} {cause}", quoted(header.cell(header.headings(), column))))
+        cells::length(cell(column), point, &remarks::words(header.heading(column)), unit, range)
+            .map_err(|cause| format!("{} {cause}", quoted(header.heading(column))))
     };
     let dispatch = cell(Column::Dispatch);
     let premises = Premises {
@@ -150,6 +144,41 @@ fn site<'a>(header: &Header, origin: Origin, row: &'a [String]) -> Result<Site<'
     let name = Vec::from_iter(cell(Column::Name).split_whitespace()).join(" ");
     let (host, channels) = (cell(Column::Address), items(cell(Column::Channels)));
     Ok(Site { origin, row, name, position, kind, residents, premises, elevation_m, host, channels })
+}
+
+fn position(header: &Header, row: &[String]) -> Result<Position, String> {
+    if [Axis::Latitude, Axis::Longitude].into_iter().all(|axis| header.has(Column::Angle(axis))) {
+        let read = |axis| angle(&header.angle(row, axis), axis, header.heading(Column::Angle(axis)));
+        return Ok(Position { latitude: read(Axis::Latitude)?, longitude: read(Axis::Longitude)? });
+    }
+    let heading = header.heading(Column::Position);
+    Position::parse_by(header.cell(row, Column::Position), |first, second| {
+        let (latitude, longitude) =
+            if remarks::has_longitude_first(heading) { (second, first) } else { (first, second) };
+        let read = |text, axis| angle(text, axis, heading).ok();
+        Some(Position {
+            latitude: read(latitude, Axis::Latitude)?,
+            longitude: read(longitude, Axis::Longitude)?,
+        })
+    })
+}
+
+fn angle(text: &str, axis: Axis, heading: &str) -> Result<f64, String> {
+    let (degrees, [plus, minus]) =
+        (axis.parse(text)?, if axis == Axis::Latitude { ['N', 'S'] } else { ['E', 'W'] });
+    // Only one that has no point of the compass can take one.
+    let is_bare = axis.parse(&format!("{}{minus}", text.trim())).is_ok();
+    match remarks::signs(heading, axis) {
+        Signs::AllNegative if is_bare => Ok(-degrees.abs()),
+        Signs::Reversed if is_bare => Ok(-degrees),
+        Signs::Unclear if is_bare && degrees > 0.0 => Err(format!(
+            "under {}, {} could be {plus} or {minus}; head the column \"{word} ({plus})\" or \"{word} ({minus})\"",
+            quoted(heading),
+            quoted(text),
+            word = axis.word()
+        )),
+        _ => Ok(degrees),
+    }
 }
 
 fn named_kind(text: &str) -> Option<NodeKind> {

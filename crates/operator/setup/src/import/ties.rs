@@ -1,5 +1,7 @@
 //! The links that a sheet states, in its columns or as lines on a map.
 
+use std::collections::BTreeMap;
+
 use harbor_region::input::{Names, quoted};
 use harbor_region::{FileError, Medium, NodeId, Position};
 
@@ -25,7 +27,7 @@ pub fn ties(sheet: &Sheet, sites: &[Site], notes: &mut Vec<String>) -> Result<Ve
         ties.push(Tie { ends: ends.map(|end| NodeId(end as u16)), medium, rate_bps });
         if ends[0] == ends[1] { Err(origin.error("a site can't have a link to itself")) } else { Ok(()) }
     };
-    let heading = |column| quoted(sheet.header.cell(sheet.header.headings(), column));
+    let heading = |column| quoted(sheet.header.heading(column));
     let mut connected = LINK_COLUMNS.map(|_| Vec::new());
     for (here, site) in sites.iter().enumerate() {
         for ((column, medium), connected) in LINK_COLUMNS.into_iter().zip(&mut connected) {
@@ -81,5 +83,15 @@ pub fn ties(sheet: &Sheet, sites: &[Site], notes: &mut Vec<String>) -> Result<Ve
         });
         tie(line.origin, [a?, b?], line.medium, line.rate_bps)?;
     }
+    // A link may be stated twice, and is made once.
+    let mut rates = BTreeMap::new();
+    let link = |Tie { ends: [a, b], medium, .. }: &Tie| (*a.min(b), *a.max(b), *medium as u8);
+    for (tie, rate_bps) in ties.iter().filter_map(|tie| Some((tie, tie.rate_bps?))) {
+        if *rates.entry(link(tie)).or_insert(rate_bps) != rate_bps {
+            let [a, b] = tie.ends.map(|end| quoted(&sites[end.index()].name));
+            notes.push(format!("skipped a second line between {a} and {b}, with a rate_bps of {rate_bps}"));
+        }
+    }
+    ties.iter_mut().for_each(|tie| tie.rate_bps = rates.get(&link(tie)).copied());
     Ok(ties)
 }

@@ -1,0 +1,168 @@
+//! What a heading says of its numbers beside the column's name: their sign, order, unit or scale.
+
+use harbor_region::Axis;
+
+use super::cells::metres_in;
+
+const LATITUDE: [&str; 3] = ["lat", "latitude", "y"];
+const LONGITUDE: [&str; 5] = ["lon", "long", "lng", "longitude", "x"];
+const MINUTES: [&str; 5] = ["m", "mm", "min", "minutes", "'"];
+const SECONDS: [&str; 4] = ["s", "ss", "sec", "seconds"];
+/// These leave the numbers as they are.
+const PLAIN: [&str; 27] = [
+    "d",
+    "dd",
+    "ddd",
+    "deg",
+    "degree",
+    "degrees",
+    "dec",
+    "decimal",
+    "dms",
+    "dm",
+    "ddm",
+    "wgs",
+    "nad",
+    "epsg",
+    "gps",
+    "in",
+    "is",
+    "for",
+    "and",
+    "or",
+    "point",
+    "coord",
+    "coordinate",
+    "coordinates",
+    "position",
+    "agl",
+    "nautical",
+];
+/// These change what a number means, in a way that is not worked out here.
+const SCALES: [&str; 14] = [
+    "thousand",
+    "thousands",
+    "k",
+    "hundreds",
+    "million",
+    "millions",
+    "000",
+    "000s",
+    "1000",
+    "1000s",
+    "x1000",
+    "rad",
+    "radians",
+    "gon",
+];
+
+/// What a coordinate means that has no point of the compass of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Signs {
+    AsWritten,
+    /// As under "Longitude (W)".
+    AllNegative,
+    /// As under "Longitude (west positive)".
+    Reversed,
+    /// The heading names south or west, but maybe not for the numbers' sake.
+    Unclear,
+}
+
+/// In lower case, with each plus or minus sign that stands for itself.
+pub fn words(heading: &str) -> Vec<String> {
+    let (chars, mut spaced) = (Vec::from_iter(heading.to_lowercase().chars()), String::new());
+    for (place, &char) in chars.iter().enumerate() {
+        let sides = [place.checked_sub(1), Some(place + 1)].map(|side| side.and_then(|side| chars.get(side)));
+        let are_both = |is: fn(char) -> bool| sides.iter().all(|side| side.is_some_and(|&side| is(side)));
+        match char {
+            '-' | '−' | '–' if are_both(char::is_alphanumeric) => spaced += " ",
+            '-' | '−' | '–' if are_both(char::is_whitespace) => spaced += " dash ",
+            '-' | '−' | '–' | '<' => spaced += " minus ",
+            '+' | '>' => spaced += " plus ",
+            '\'' | '’' | '′' => spaced += "'",
+            char => spaced.push(if char.is_ascii_alphabetic() { char } else { ' ' }),
+        }
+    }
+    spaced.split_whitespace().map(String::from).collect()
+}
+
+fn polarity(word: &str) -> Option<f64> {
+    match word {
+        "plus" | "positive" | "pos" => Some(1.0),
+        "minus" | "negative" | "neg" => Some(-1.0),
+        _ => None,
+    }
+}
+
+fn axis_of(word: &str) -> Option<Axis> {
+    let names =
+        |axis: Axis, names: &[&str]| (names.contains(&word) || axis.sign_of(word).is_some()).then_some(axis);
+    names(Axis::Latitude, &LATITUDE).or(names(Axis::Longitude, &LONGITUDE))
+}
+
+fn is_known(word: &str) -> bool {
+    [&PLAIN[..], &MINUTES, &SECONDS].iter().any(|known| known.contains(&word))
+        || axis_of(word).is_some()
+        || polarity(word).or(metres_in(word)).is_some()
+}
+
+/// Without an S that follows the minutes, and so is for seconds.
+fn words_but_seconds(heading: &str) -> Vec<String> {
+    let mut words = words(heading);
+    if let Some(minutes) = words.windows(2).position(|pair| MINUTES.contains(&&*pair[0]) && pair[1] == "s") {
+        words.remove(minutes + 1);
+    }
+    words
+}
+
+pub fn signs(heading: &str, axis: Axis) -> Signs {
+    let words = words_but_seconds(heading);
+    let compass = Vec::from_iter(words.iter().filter_map(|word| axis.sign_of(word)));
+    let polarities = Vec::from_iter(words.iter().filter_map(|word| polarity(word)));
+    let is_plain = words.iter().all(|word| is_known(word));
+    let all_give = |sign| compass.iter().zip(&polarities).all(|(point, polarity)| point * polarity == sign);
+    match (&compass[..], polarities.len()) {
+        ([], _) | ([1.0], 0) | ([_, _], 0) => Signs::AsWritten,
+        (_, 0) if is_plain => Signs::AllNegative,
+        (_, count) if count == compass.len() && all_give(1.0) => Signs::AsWritten,
+        (_, count) if count == compass.len() && all_give(-1.0) && is_plain => Signs::Reversed,
+        _ => Signs::Unclear,
+    }
+}
+
+/// Of a column with both coordinates, such as "Coordinates (lon, lat)".
+pub fn has_longitude_first(heading: &str) -> bool {
+    words_but_seconds(heading)
+        .iter()
+        .filter_map(|word| axis_of(word))
+        .take(2)
+        .eq([Axis::Longitude, Axis::Latitude])
+}
+
+/// Whether a column that follows this coordinate's may hold its minutes, its seconds or its point of the compass.
+pub fn is_part_of(heading: &str, axis: Axis) -> bool {
+    let is_part = |word: &str| MINUTES.contains(&word) || SECONDS.contains(&word) || word == "hemisphere";
+    let words = words(heading);
+    let is_named = words.iter().any(|word| axis_of(word) == Some(axis));
+    words
+        .iter()
+        .all(|word| is_part(word) || axis_of(word) == Some(axis) || is_named && word.starts_with("dir"))
+}
+
+/// Whether it is a coordinate in one notation, so that another column may well have the same in another.
+pub fn names_notation(heading: &str) -> bool {
+    words(heading).iter().any(|word| ["dms", "ddm", "dd", "decimal"].contains(&&**word))
+}
+
+pub fn is_scaled(heading: &str) -> bool {
+    heading
+        .to_lowercase()
+        .replace(',', "")
+        .split(|c: char| !c.is_alphanumeric())
+        .any(|word| SCALES.contains(&word))
+}
+
+/// Whether its brackets hold a word that may be a unit, and is not known.
+pub fn is_puzzling(heading: &str) -> bool {
+    heading.find(['(', '[']).is_some_and(|start| !words(&heading[start..]).iter().all(|word| is_known(word)))
+}
