@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
+use harbor_bundle::Lane;
 use harbor_daemon::FilePort;
 use harbor_file::{Input, LARGEST_FILE_BYTES, Output, Refusal, Request};
 
@@ -16,10 +17,14 @@ const EXTENSION: &str = "bundles";
 /// For the newest plan and the live alerts.
 const BULLETINS_EXTENSION: &str = "bulletins";
 
+/// An export takes these lanes, with those before them, from every node in turn. So no node's photos hold up
+/// another's emergencies, on a slow link or a small stick.
+const ROUNDS: [Lane; 3] = [Lane::UrgentReceipt, Lane::Receipt, Lane::Bulk];
+
 #[derive(clap::Args)]
 #[command(
     after_help = "It takes the mail of every node that this one reaches over IP. They keep their own copies, so a lost \
-    stick loses nothing. The exit code is 1 if any node's mail was left out."
+    stick loses nothing. The exit code is 1 if any mail was left out."
 )]
 pub struct ExportArgs {
     /// The running node's configuration file
@@ -30,6 +35,9 @@ pub struct ExportArgs {
     #[arg(long, value_name = "NODE")]
     to: String,
     /// Also take bundles whose targets are no nearer to that node than to this one
+    // It gains the mail that only the importer's fiber can take on, which has not been measured. It is off
+    // because such a copy otherwise spends airtime on coming back. Use it when the importer has its fiber.
+    // See journal/bugs/stick_for_evacuee.md.
     #[arg(long)]
     all: bool,
 }
@@ -48,57 +56,112 @@ pub struct ImportArgs {
 pub fn export(args: ExportArgs) -> anyhow::Result<ExitCode> {
     harbor_daemon::runtime()?.block_on(async {
         // A stick that is not mounted must not be mistaken for a folder to make.
-        let mut numbers = unused_numbers(&files_in(&args.folder, EXTENSION)?);
+        let numbers = unused_numbers(&files_in(&args.folder, EXTENSION)?);
         let mut port = FilePort::connect(&args.config).await?;
         let Output::Nodes(others) = port.ask(&Request::Nodes).await? else {
             bail!("the node answered another question")
         };
-        let (mut written, mut left, mut files, mut is_complete) = (0, 0, 0, true);
-        for source in [None].into_iter().chain(others.iter().filter(|&name| *name != args.to).map(Some)) {
-            let mut input = Input::Export { to: args.to.clone(), all: args.all };
-            loop {
-                let request = match source {
-                    Some(name) => Request::At(name.clone(), input),
-                    None => Request::Here(input),
-                };
-                match (port.ask(&request).await?, source) {
-                    (Output::Started { bundles, passed_over }, _) => {
-                        left += passed_over;
-                        if bundles == 0 {
-                            break;
-                        }
-                    }
-                    (Output::File { bundles, contents }, _) => {
-                        let number = numbers.next().context("the folder has run out of file names")?;
-                        let path = args.folder.join(format!("{number:08}.{EXTENSION}"));
-                        files::write_new(&path, files::ORDINARY, &contents).with_context(|| {
-                            format!(
-                                "cannot write {}; the {written} bundles before it are safe",
-                                path.display()
-                            )
-                        })?;
-                        (written, files) = (written + bundles, files + 1);
-                    }
-                    (Output::Finished, _) => break,
-                    (Output::Refused(refusal), None) => bail!(refusal),
-                    (Output::Refused(refusal), Some(name)) => {
-                        complain(format_args!("mail at {name:?} is left out: {refusal}"));
-                        is_complete = false;
-                        break;
-                    }
-                    _ => bail!("the node answered another question"),
+        let mut export =
+            Export { args: &args, port, numbers, written: 0, files: 0, passed_over: 0, is_complete: true };
+        let others = others.iter().map(String::as_str).filter(|&name| name != args.to);
+        let mut sources = Vec::from_iter([None].into_iter().chain(others.map(Some)));
+        for lane in ROUNDS {
+            for source in std::mem::take(&mut sources) {
+                let has_mail = lane != ROUNDS[0] || export.start(source).await?;
+                if has_mail && export.take(source, lane).await? {
+                    sources.push(source);
                 }
-                input = Input::Next;
+            }
+            if lane == ROUNDS[0] {
+                export_bulletins(&mut export.port, &args.folder).await?;
             }
         }
-        export_bulletins(&mut port, &args.folder).await?;
         File::open(&args.folder)?.sync_all()?;
-        if left > 0 {
-            say!("Leaving {left} bundles that are bound the other way (--all takes them)")?;
+        let Export { written, files, passed_over, is_complete, .. } = export;
+        if passed_over > 0 {
+            say!("Leaving {passed_over} bundles that are bound the other way (--all takes them)")?;
         }
         say!("Exported {written} bundles for {} in {files} files", args.to)?;
         Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
+}
+
+/// Another node's name, or `None` for the one that the stick is at.
+type Source<'a> = Option<&'a str>;
+
+struct Export<'a, N> {
+    args: &'a ExportArgs,
+    port: FilePort,
+    numbers: N,
+    written: u64,
+    files: u64,
+    passed_over: u64,
+    is_complete: bool,
+}
+
+impl<N: Iterator<Item = u32>> Export<'_, N> {
+    /// True if there is mail to take.
+    async fn start(&mut self, source: Source<'_>) -> anyhow::Result<bool> {
+        match self.ask(source, Input::Export { to: self.args.to.clone(), all: self.args.all }).await? {
+            Some(Output::Started { bundles, passed_over }) => {
+                self.passed_over += passed_over;
+                Ok(bundles > 0)
+            }
+            Some(_) => bail!("the node answered another question"),
+            None => Ok(false),
+        }
+    }
+
+    /// False if the node can't be asked for more.
+    async fn take(&mut self, source: Source<'_>, lane: Lane) -> anyhow::Result<bool> {
+        while let Some(output) = self.ask(source, Input::Next(lane)).await? {
+            match output {
+                Output::File { bundles: 0, .. } => {}
+                Output::File { bundles, contents } => {
+                    let number = self.numbers.next().context("the folder has run out of file names")?;
+                    let path = self.args.folder.join(format!("{number:08}.{EXTENSION}"));
+                    files::write_new(&path, files::ORDINARY, &contents).with_context(|| {
+                        format!(
+                            "cannot write {}; the {} bundles before it are safe",
+                            path.display(),
+                            self.written
+                        )
+                    })?;
+                    (self.written, self.files) = (self.written + bundles, self.files + 1);
+                }
+                Output::Finished { unreadable } => {
+                    if unreadable > 0 {
+                        self.leave_out(source, format_args!("its disk cannot read {unreadable} bundles"));
+                    }
+                    return Ok(true);
+                }
+                _ => bail!("the node answered another question"),
+            }
+        }
+        Ok(false)
+    }
+
+    /// `None` if another node has refused, or is silent.
+    async fn ask(&mut self, source: Source<'_>, input: Input) -> anyhow::Result<Option<Output>> {
+        let request = match source {
+            Some(name) => Request::At(name.into(), input),
+            None => Request::Here(input),
+        };
+        match self.port.ask(&request).await? {
+            Output::Refused(refusal) if source.is_none() => bail!(refusal),
+            Output::Refused(refusal) => {
+                self.leave_out(source, refusal);
+                Ok(None)
+            }
+            output => Ok(Some(output)),
+        }
+    }
+
+    fn leave_out(&mut self, source: Source<'_>, why: impl std::fmt::Display) {
+        let node = source.map_or("this node".into(), |name| format!("{name:?}"));
+        complain(format_args!("mail at {node} is left out: {why}"));
+        self.is_complete = false;
+    }
 }
 
 pub fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
@@ -113,12 +176,13 @@ pub fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
             let problem = match read_bounded(&path) {
                 Err(error) => error.to_string(),
                 Ok(contents) => match port.ask(&Request::Here(Input::Import(contents.into()))).await? {
-                    Output::Imported { kept, full } => {
+                    Output::Imported { kept, left, is_failing } => {
                         (imported, files) = (imported + kept, files + 1);
-                        if full == 0 {
+                        if left.is_empty() {
                             continue;
                         }
-                        format!("the store has no room for {full} bundles: import it again later")
+                        let why = if is_failing { "is failing, and has not kept" } else { "has no room for" };
+                        format!("the store {why} {} bundles: import it again later", left.len())
                     }
                     // One stick may call at several nodes.
                     Output::Refused(refusal @ Refusal::ForAnother(_)) => {
@@ -132,6 +196,7 @@ pub fn import(args: ImportArgs) -> anyhow::Result<ExitCode> {
             complain(format_args!("{path:?}: {problem}"));
             is_complete = false;
         }
+        port.ask(&Request::EndImport).await?;
         say!("Imported {imported} bundles from {files} files")?;
         Ok(if is_complete { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     })
@@ -183,7 +248,8 @@ fn files_in(folder: &Path, extension: &str) -> anyhow::Result<Vec<PathBuf>> {
         let is_hidden = path.file_name().is_some_and(|name| name.as_encoded_bytes().starts_with(b"."));
         !is_hidden
             && path.extension().is_some_and(|found| found.eq_ignore_ascii_case(extension))
-            && path.is_file()
+            // One that can't be looked at must be named when it can't be read.
+            && fs::metadata(path).ok().is_none_or(|found| found.is_file())
     });
     paths.sort();
     Ok(paths)

@@ -11,7 +11,8 @@ use harbor_region::{NodeId, NodeKeys, Plan};
 use crate::Refusal;
 
 const MAGIC: &[u8] = b"HARBORB";
-const VERSION: u8 = b'2';
+const VERSION: u8 = b'3';
+const HEADER_BYTES: usize = MAGIC.len() + 5;
 /// A file is closed once it is this long, so that neither node stops for long over it.
 const FULL_BYTES: usize = 256 << 10;
 /// A file that was nearly full, and then took the largest bundle, with room for its fields and the tag.
@@ -23,6 +24,16 @@ pub fn key(plan: &Plan, keys: &NodeKeys, peer: NodeId) -> Result<[u8; 32], Refus
     Ok(keys.pair_with(public).derive("harbor file 1"))
 }
 
+fn header(version: u8, from: NodeId, to: NodeId) -> Vec<u8> {
+    [MAGIC, &[version], &from.0.to_be_bytes(), &to.0.to_be_bytes()].concat()
+}
+
+/// Only the node that a file is for can check its tag. This lets any other be sure that it is not that node.
+fn check(header: &[u8]) -> [u8; 4] {
+    let hash = blake3::hash(header);
+    std::array::from_fn(|place| hash.as_bytes()[place])
+}
+
 pub struct Writer {
     contents: Vec<u8>,
     pub bundles: u64,
@@ -30,10 +41,8 @@ pub struct Writer {
 
 impl Writer {
     pub fn new(from: NodeId, to: NodeId) -> Self {
-        Self {
-            contents: [MAGIC, &[VERSION], &from.0.to_be_bytes(), &to.0.to_be_bytes()].concat(),
-            bundles: 0,
-        }
+        let header = header(VERSION, from, to);
+        Self { contents: [&header[..], &check(&header)].concat(), bundles: 0 }
     }
 
     pub fn is_full(&self) -> bool {
@@ -67,21 +76,29 @@ pub fn read(
     let body = tagged.strip_prefix(MAGIC).filter(|_| contents.len() <= LARGEST_FILE_BYTES);
     let (&[version, a, b, c, d], mut rest) =
         body.and_then(<[u8]>::split_first_chunk).ok_or(Refusal::NotBundles)?;
-    if ![b'1', VERSION].contains(&version) {
-        return Err(Refusal::NotBundles);
+    match version {
+        b'1' | b'2' => {}
+        VERSION => rest = rest.strip_prefix(&check(&tagged[..HEADER_BYTES])).ok_or(Refusal::Forged)?,
+        _ => return Err(Refusal::NotBundles),
     }
     let (from, to) = (NodeId(u16::from_be_bytes([a, b])), NodeId(u16::from_be_bytes([c, d])));
-    if to != reader {
+    let was_for_reader = || {
+        let mut hasher = blake3::Hasher::new_keyed(&key(plan, keys, from)?);
+        hasher.update(&header(version, from, reader)).update(&tagged[HEADER_BYTES..]);
+        // Comparing a `blake3::Hash` takes constant time.
+        Ok(hasher.finalize() == *tag)
+    };
+    // The header of an earlier version has no check.
+    if to != reader && (version == VERSION || was_for_reader() != Ok(true)) {
         let name = plan.region.nodes.get(to.index()).ok_or(Refusal::Stranger(to))?.name.clone();
         return Err(Refusal::ForAnother(name));
     }
-    // Comparing a `blake3::Hash` takes constant time.
-    if blake3::keyed_hash(&key(plan, keys, from)?, tagged) != *tag {
+    if to != reader || !was_for_reader()? {
         return Err(Refusal::Forged);
     }
     let mut bundles = Vec::new();
     while !rest.is_empty() {
-        let taken = if version == VERSION { take(rest) } else { take_first_version(rest) };
+        let taken = if version == b'1' { take_first_version(rest) } else { take(rest) };
         let (bundle, after) =
             taken.filter(|taken| taken.0.envelope.is_within_limits()).ok_or(Refusal::NotBundles)?;
         bundles.push(bundle);

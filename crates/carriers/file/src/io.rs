@@ -2,6 +2,7 @@
 //! for it before it gives the next.
 
 use bytes::Bytes;
+use harbor_bundle::Lane;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,8 @@ pub enum Request {
     /// Its newest plan and its live alerts, as one file that any node of the region can import.
     ExportBulletins,
     ImportBulletins(Bytes),
+    /// The stick has no more files to import.
+    EndImport,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,10 +26,12 @@ pub enum Input {
     /// Starts an export for the node of this name, in place of any earlier one. Without `all`, it
     /// takes only bundles that the stick brings nearer to their targets.
     Export { to: String, all: bool },
-    /// Asks for the export's next file.
-    Next,
+    /// Asks for the export's next file, of this lane and those that are more urgent.
+    Next(Lane),
     /// The contents of one file.
     Import(Bytes),
+    /// The same, and the places in it of the only bundles that are wanted, in order.
+    ImportRest(Bytes, Vec<u32>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,16 +41,20 @@ pub enum Output {
         bundles: u64,
         passed_over: u64,
     },
+    /// It has no bundles if none of those that were tried could be read.
     File {
         bundles: u64,
         contents: Bytes,
     },
-    /// The export has no more files.
-    Finished,
-    /// The file's bundles are on disk, but for those that found the store full.
+    /// The export has no more files of those lanes. So many of their bundles are left out, as the disk failed.
+    Finished {
+        unreadable: u64,
+    },
+    /// The file's bundles are on disk, but for those at the places in `left`. The store is full, or else is failing.
     Imported {
         kept: u64,
-        full: u64,
+        left: Vec<u32>,
+        is_failing: bool,
     },
     Refused(Refusal),
     /// The answer to [`Request::Nodes`].
@@ -54,6 +63,10 @@ pub enum Output {
     ImportedBulletins {
         new: u64,
     },
+    /// The answer to [`Request::EndImport`].
+    Ended,
+    /// The answer is still to come.
+    Working,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -72,6 +85,8 @@ pub enum Refusal {
     Silent(String),
     #[error("another export has taken this one's place")]
     Interrupted,
+    #[error("the store is full or failing, and has not kept it: import it again later")]
+    NotStored,
 }
 
 impl Refusal {
@@ -85,6 +100,7 @@ impl Refusal {
             Self::Forged => "forged",
             Self::Silent(_) => "silent",
             Self::Interrupted => "interrupted",
+            Self::NotStored => "not_stored",
         }
     }
 }

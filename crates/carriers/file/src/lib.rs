@@ -7,7 +7,7 @@
 mod format;
 mod io;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use harbor_bundle::{Bundle, Instant, Lane};
@@ -17,26 +17,34 @@ use harbor_region::{NodeId, NodeKeys, Plan};
 pub use format::LARGEST_FILE_BYTES;
 pub use io::{Input, Output, Refusal, Request};
 
+/// A bad block can take seconds to fail, so the node gets on with its other work after this many.
+const MOST_FAILURES_AT_ONCE: u64 = 4;
+
 struct Export {
     to: NodeId,
     key: [u8; 32],
     all: bool,
     /// The most urgent leave first, in case the stick fills up.
     lanes: [VecDeque<Ticket>; Lane::ALL.len()],
+    /// These are in no store. They are small, and go first.
+    notes: Vec<Bundle>,
     passed_over: u64,
+    unreadable: u64,
 }
 
 #[derive(Default)]
 struct Import {
-    unsettled: BTreeSet<Arrival>,
+    /// Each with its place in the file.
+    unsettled: BTreeMap<Arrival, u32>,
     kept: u64,
-    full: u64,
+    left: Vec<u32>,
+    is_failing: bool,
 }
 
 /// The input that has yet to be answered.
 enum Asked {
     Export,
-    Next,
+    Next(Lane),
     Import(Import),
     Refused(Refusal),
 }
@@ -59,6 +67,10 @@ impl Files {
         Self { plan, id, keys, export: None, asked: None, arrivals: 0, events, output: None, faults }
     }
 
+    pub fn plan(&self) -> &Plan {
+        &self.plan
+    }
+
     pub fn set_plan(&mut self, plan: Arc<Plan>) {
         self.plan = plan;
     }
@@ -66,8 +78,11 @@ impl Files {
     pub fn handle(&mut self, input: Input) {
         let asked = match input {
             Input::Export { to, all } => self.start_export(to, all),
-            Input::Next => Ok(Asked::Next),
-            Input::Import(contents) => self.start_import(&contents),
+            Input::Next(lane) => Ok(Asked::Next(lane)),
+            Input::Import(contents) => self.start_import(&contents, |_| true),
+            Input::ImportRest(contents, places) => {
+                self.start_import(&contents, |place| places.binary_search(&place).is_ok())
+            }
         };
         self.asked = Some(asked.unwrap_or_else(Asked::Refused));
     }
@@ -78,26 +93,55 @@ impl Files {
         matches!(self.asked, Some(Asked::Export))
     }
 
-    pub fn offer(&mut self, ticket: Ticket, lane: Lane, target: NodeId) {
+    /// Whether the export takes copies for this target.
+    pub fn suits(&self, target: NodeId) -> bool {
+        self.export.as_ref().is_some_and(|it| it.all || brings_nearer(&self.plan, self.id, it.to, target))
+    }
+
+    /// The copies of one bundle. It has none if no target of it suits.
+    pub fn offer(&mut self, lane: Lane, tickets: &[Ticket]) {
         let Some(export) = &mut self.export else { return };
-        if export.all || brings_nearer(&self.plan, self.id, export.to, target) {
-            export.lanes[lane as usize].push_back(ticket);
-        } else {
-            export.passed_over += 1;
+        export.lanes[lane as usize].extend(tickets);
+        export.passed_over += u64::from(tickets.is_empty());
+    }
+
+    pub fn offer_note(&mut self, note: Bundle) {
+        if self.suits(note.route.target)
+            && let Some(export) = &mut self.export
+        {
+            export.notes.push(note);
         }
     }
 
-    /// Makes the answer to the last input, if that is ready. `load` gives the copy that a ticket was offered for.
-    pub fn answer(&mut self, load: impl FnMut(Ticket) -> Option<Bundle>) {
+    /// Stops waiting for the disk. What it has yet to confirm counts as left out.
+    pub fn give_up(&mut self) {
+        if let Some(Asked::Import(import)) = &mut self.asked {
+            import.is_failing |= !import.unsettled.is_empty();
+            import.left.extend(std::mem::take(&mut import.unsettled).into_values());
+        }
+    }
+
+    /// Nobody waits for the answer to the last input any more.
+    pub fn cancel(&mut self) {
+        (self.asked, self.output) = (None, None);
+    }
+
+    /// Makes the answer to the last input, if that is ready. `load` gives the copy that a ticket was offered for,
+    /// unless that bundle has left.
+    pub fn answer(&mut self, load: impl FnMut(Ticket) -> std::io::Result<Option<Bundle>>) {
         let can_answer = self.can_answer();
         let Some(asked) = self.asked.take_if(|_| can_answer) else { return };
         self.output = Some(match (asked, &self.export) {
-            (Asked::Export, Some(Export { lanes, passed_over, .. })) => {
-                let bundles = lanes.iter().map(|lane| lane.len() as u64).sum();
+            (Asked::Export, Some(Export { lanes, notes, passed_over, .. })) => {
+                let bundles = (notes.len() + lanes.iter().map(VecDeque::len).sum::<usize>()) as u64;
                 Output::Started { bundles, passed_over: *passed_over }
             }
-            (Asked::Export | Asked::Next, _) => self.next_file(load),
-            (Asked::Import(Import { kept, full, .. }), _) => Output::Imported { kept, full },
+            (Asked::Export, None) => Output::Refused(Refusal::Interrupted),
+            (Asked::Next(lane), _) => self.next_file(lane, load),
+            (Asked::Import(Import { kept, mut left, is_failing, .. }), _) => {
+                left.sort_unstable();
+                Output::Imported { kept, left, is_failing }
+            }
             (Asked::Refused(refusal), _) => {
                 *self.faults.entry(refusal.name()).or_default() += 1;
                 Output::Refused(refusal)
@@ -119,17 +163,18 @@ impl Files {
         let to = self.plan.region.find_node(&name).filter(|&to| to != self.id && self.plan.key(to).is_some());
         let to = to.ok_or(Refusal::NoSuchNode(name))?;
         let key = format::key(&self.plan, &self.keys, to)?;
-        self.export = Some(Export { to, key, all, lanes: Default::default(), passed_over: 0 });
+        let (lanes, notes) = Default::default();
+        self.export = Some(Export { to, key, all, lanes, notes, passed_over: 0, unreadable: 0 });
         Ok(Asked::Export)
     }
 
-    fn start_import(&mut self, contents: &[u8]) -> Result<Asked, Refusal> {
+    fn start_import(&mut self, contents: &[u8], wants: impl Fn(u32) -> bool) -> Result<Asked, Refusal> {
         let (from, bundles) = format::read(contents, &self.plan, self.id, &self.keys)?;
         let mut import = Import::default();
-        for bundle in bundles {
+        for (place, bundle) in (0..).zip(bundles).filter(|&(place, _)| wants(place)) {
             self.arrivals += 1;
             let arrival = Arrival(self.arrivals);
-            import.unsettled.insert(arrival);
+            import.unsettled.insert(arrival, place);
             self.events.push_back(Event::Arrived {
                 arrival,
                 from: Contact { segment: SegmentId(0), peer: from },
@@ -139,21 +184,34 @@ impl Files {
         Ok(Asked::Import(import))
     }
 
-    fn next_file(&mut self, mut load: impl FnMut(Ticket) -> Option<Bundle>) -> Output {
-        let Some(export) = &mut self.export else { return Output::Finished };
-        let mut file = format::Writer::new(self.id, export.to);
+    fn next_file(
+        &mut self,
+        last: Lane,
+        mut load: impl FnMut(Ticket) -> std::io::Result<Option<Bundle>>,
+    ) -> Output {
+        let Some(export) = &mut self.export else { return Output::Refused(Refusal::Interrupted) };
+        let (mut file, mut failures) = (format::Writer::new(self.id, export.to), 0);
         while !file.is_full()
-            && let Some(ticket) = export.lanes.iter_mut().find_map(VecDeque::pop_front)
+            && let Some(note) = export.notes.pop()
         {
-            if let Some(bundle) = load(ticket) {
-                file.push(&bundle);
+            file.push(&note);
+        }
+        while !file.is_full()
+            && failures < MOST_FAILURES_AT_ONCE
+            && let Some(ticket) = export.lanes[..=last as usize].iter_mut().find_map(VecDeque::pop_front)
+        {
+            match load(ticket) {
+                Ok(bundle) => bundle.iter().for_each(|bundle| file.push(bundle)),
+                Err(_) => failures += 1,
             }
         }
-        if file.bundles > 0 {
+        export.unreadable += failures;
+        if file.bundles + failures > 0 {
             return Output::File { bundles: file.bundles, contents: file.finish(&export.key) };
         }
-        self.export = None;
-        Output::Finished
+        let unreadable = std::mem::take(&mut export.unreadable);
+        self.export.take_if(|_| last == Lane::Bulk);
+        Output::Finished { unreadable }
     }
 
     fn can_answer(&self) -> bool {
@@ -175,11 +233,11 @@ fn brings_nearer(plan: &Plan, from: NodeId, to: NodeId, target: NodeId) -> bool 
 impl Carrier for Files {
     fn settle(&mut self, _now: Instant, arrival: Arrival, verdict: Verdict) {
         if let Some(Asked::Import(import)) = &mut self.asked
-            && import.unsettled.remove(&arrival)
+            && let Some(place) = import.unsettled.remove(&arrival)
         {
             match verdict {
                 Verdict::Kept => import.kept += 1,
-                Verdict::Full => import.full += 1,
+                Verdict::Full => import.left.push(place),
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lifetime, Mailbox, Route};
+use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lane, Lifetime, Mailbox, Route};
 use harbor_carrier::{Carrier, Contact, Event, Ticket, Verdict};
 use harbor_file::{Files, Input, LARGEST_FILE_BYTES, Output, Refusal};
 use harbor_region::{NodeId, NodeKeys, Plan, Region};
@@ -16,6 +16,7 @@ const NOW: Instant = Instant::ZERO;
 const NAMES: [&str; 4] = ["west", "here", "there", "east"];
 const HERE: NodeId = NodeId(1);
 const THERE: NodeId = NodeId(2);
+const SAMPLES: [&[u8]; 2] = [include_bytes!("stick-2.bundles"), include_bytes!("stick-3.bundles")];
 
 fn plan() -> (Plan, Vec<NodeKeys>) {
     let node = |(x_km, name)| {
@@ -37,7 +38,7 @@ fn bundle(target: u16, kind: Kind, sealed_bytes: usize) -> Bundle {
 }
 
 fn answer(files: &mut Files, bundles: &[Bundle]) -> Option<Output> {
-    files.answer(|ticket| bundles.get(ticket.0 as usize).cloned());
+    files.answer(|ticket| Ok(bundles.get(ticket.0 as usize).cloned()));
     files.poll_output()
 }
 
@@ -47,11 +48,11 @@ fn export(bundles: &[Bundle], all: bool) -> (Option<Output>, Vec<Bytes>, Vec<Eve
     files.handle(Input::Export { to: "there".into(), all });
     assert!(files.wants_offers());
     for (ticket, bundle) in (0..).map(Ticket).zip(bundles) {
-        files.offer(ticket, bundle.lane(), bundle.route.target);
+        files.offer(bundle.lane(), files.suits(bundle.route.target).then_some(ticket).as_slice());
     }
     let started = answer(&mut files, bundles);
     let next = || {
-        files.handle(Input::Next);
+        files.handle(Input::Next(Lane::Bulk));
         let Some(Output::File { contents, .. }) = answer(&mut files, bundles) else { return None };
         Some(contents)
     };
@@ -95,7 +96,7 @@ fn an_import_is_answered_only_once_every_bundle_is_settled() {
         let Some(Event::Arrived { arrival, .. }) = files.poll_event() else { panic!("no arrival") };
         files.settle(NOW, arrival, verdict);
     }
-    assert_eq!(answer(&mut files, &[]), Some(Output::Imported { kept: 1, full: 1 }));
+    assert_eq!(answer(&mut files, &[]), Some(Output::Imported { kept: 1, left: vec![1], is_failing: false }));
 }
 
 #[test]
@@ -135,6 +136,27 @@ fn altered_cut_and_arbitrary_files_are_refused() {
         }
     }
     assert_eq!(files.faults().map(|fault| fault.1).sum::<u64>(), 3 * file.len() as u64);
+}
+
+#[test]
+fn no_damage_to_the_header_passes_for_another_nodes_file() {
+    let newest = export(&[bundle(2, Kind::Normal, 40)], false).1.remove(0).to_vec();
+    let cut = newest[..newest.len() - 1].to_vec();
+    for mut file in [newest, cut, SAMPLES[0].to_vec()] {
+        file[11] ^= 1;
+        assert_eq!(refusal(&mut carrier(THERE), Input::Import(file.into())), Some(Refusal::Forged));
+    }
+}
+
+#[test]
+fn files_of_the_second_and_third_versions_are_read() {
+    for sample in SAMPLES {
+        let (import, mut files) = (Input::Import(Bytes::from_static(sample)), carrier(THERE));
+        assert_eq!(refusal(&mut carrier(HERE), import.clone()), Some(Refusal::ForAnother("there".into())));
+        files.handle(import);
+        let Some(Event::Arrived { bundle: read, .. }) = files.poll_event() else { panic!("no arrival") };
+        assert_eq!(read, bundle(2, Kind::Normal, 40));
+    }
 }
 
 #[test]

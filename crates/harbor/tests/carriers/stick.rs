@@ -93,6 +93,11 @@ async fn a_stick_takes_the_mail_of_every_node_that_its_own_reaches() -> Result<(
 
     let (code, said) = harbor("export", &rig.config_path(here_id), stick.path(), &["--to", "there"])?;
     ensure!(code == Some(0) && !said.contains("Exported 0"), "{said}");
+    // One node's photo is behind every other's emergencies.
+    let sizes =
+        (1..).map_while(|number| fs::metadata(stick.path().join(format!("{number:08}.bundles"))).ok());
+    let are_large = Vec::from_iter(sizes.map(|file| file.len() > 100_000));
+    ensure!(are_large.is_sorted() && !are_large[0], "{are_large:?}");
     let (code, said) = harbor("import", &rig.config_path(there_id), stick.path(), &[])?;
     ensure!(code == Some(0), "{said}");
     let mut recipient = attach(there_id, &there).await?;

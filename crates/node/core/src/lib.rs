@@ -12,12 +12,14 @@
 //! | `whereabouts` | Where its recipient has gone |
 //! | `transit` | Its place in the router's queues, its handover to a carrier, and its arrival at the next node |
 //! | `upkeep` | Its expiry, and its repair if no receipt comes |
+//! | `stranded` | Its copy for a USB stick, if no path can take it |
 
 mod apps;
 mod context;
 mod custody;
 mod node;
 mod status;
+mod stranded;
 mod transit;
 mod upkeep;
 mod whereabouts;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::app::{Packet, ToApp, ToNode};
-use harbor_bundle::{Bundle, Instant, Lane, Route};
+use harbor_bundle::{Bundle, Instant, Lane};
 use harbor_carrier::{Carrier, Ticket, Verdict};
 use harbor_region::NodeId;
 use harbor_routing::{CarrierId, Graph, Router};
@@ -18,6 +18,7 @@ use crate::apps::{Apps, Deposits};
 use crate::context::Context;
 use crate::custody::{Ack, Custody};
 use crate::status::{Status, Tally};
+use crate::stranded;
 use crate::transit::{Stuck, Transit};
 use crate::upkeep::{Changes, Sweep};
 use crate::whereabouts::{Directory, Whereabouts};
@@ -252,23 +253,27 @@ impl<D: Disk> Node<D> {
         self.transit.datagrams.pop_front()
     }
 
-    /// The bundles that no path which is up can take, each with its lane and target, for copying by hand.
-    pub fn stranded(&self) -> impl Iterator<Item = (Ticket, Lane, NodeId)> {
-        let (index, router) = (&self.custody.index, &self.router);
-        (0..index.end() as u32).filter_map(move |key| {
-            let entry = index.get(Key(key))?;
-            // Mail at an heir still belongs at its home.
-            let target = if entry.course.target == self.id { entry.to.home } else { entry.course.target };
-            (!router.reaches(target)).then_some((Ticket(key.into()), entry.lane, target))
+    /// The bundles that may be wanted where no IP path leads, for copying by hand. Each comes with its lane, and a
+    /// ticket for each such place that `suits`.
+    pub fn stranded(&self, suits: impl Fn(NodeId) -> bool) -> impl Iterator<Item = (Lane, Vec<Ticket>)> {
+        (0..self.custody.index.end() as u32).map(Key).filter_map(move |key| {
+            let entry = self.custody.index.get(key)?;
+            Some((
+                entry.lane,
+                stranded::copies((key, &entry), self.id, &self.router, &self.directory, &suits)?,
+            ))
         })
     }
 
-    /// A copy of one of those. If its key has passed to another bundle, that one is copied.
-    pub fn copy(&mut self, now: Instant, Ticket(key): Ticket) -> Option<Bundle> {
-        let bundle = self.custody.bundle(now, Key(key as u32))?;
-        let target =
-            Some(bundle.route.target).filter(|&target| target != self.id).unwrap_or(bundle.envelope.to.home);
-        Some(Bundle { route: Route { target, overland: false, ..bundle.route }, ..bundle })
+    /// The copy for one of those tickets, unless the bundle has left meanwhile. It fails if the disk does.
+    pub fn copy(&mut self, now: Instant, ticket: Ticket) -> io::Result<Option<Bundle>> {
+        stranded::copy(now, &mut self.custody, ticket)
+    }
+
+    /// Bundles that tell the homes which no IP path reaches who is staying here, for carrying by hand.
+    pub fn notes_by_hand(&mut self, now: Instant) -> Vec<Bundle> {
+        let cx = context!(self, now);
+        Whereabouts::notes_by_hand(cx)
     }
 
     /// The records that began with [`crate::BULLETIN_RECORD`] when the store was opened.

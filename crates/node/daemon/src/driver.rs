@@ -22,6 +22,7 @@ use crate::clock::{PlanClock, Uptime, is_open};
 use crate::config::Listen;
 use crate::data::{DataFolder, orphans, spare};
 use crate::event::{Event, Events, QUEUED_EVENTS};
+use crate::imports::Imports;
 use crate::links::Links;
 use crate::listener::Listener;
 use crate::local::LocalSocket;
@@ -141,6 +142,7 @@ impl Daemon {
         tokio::spawn(stick::serve(
             LocalSocket::of(&setup.config),
             problems.concern("listener", "files"),
+            Imports::open(spare::imports(data)),
             remote,
         ));
         tokio::spawn(rounds::make(Remote(events.0.clone()), problems.clone(), data.clone()));

@@ -9,7 +9,7 @@
 //! | `driver` | The loop that owns the node |
 //! | `data`, `listener`, `names` | The disk, ports and DNS, any of which a node can do without |
 //! | `links`, `modem`, `apps` | TCP to other nodes, KISS to modems, WebSocket from apps |
-//! | `stick`, `local` | The local socket for `harbor export` and `harbor import` |
+//! | `stick`, `imports`, `local` | The local socket for `harbor export` and `harbor import` |
 //! | `problems`, `metrics`, `http`, `logbook` | What the operator sees of this node |
 //! | `rounds` | Looks over the node and its machine, for its health |
 
@@ -20,6 +20,7 @@ mod descriptors;
 mod driver;
 mod event;
 mod http;
+mod imports;
 mod links;
 mod listener;
 mod local;

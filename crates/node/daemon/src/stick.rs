@@ -2,40 +2,62 @@
 //!
 //! The command reads and writes the stick, so the node needs no access to it and never waits for it.
 //! Each message is a version byte, a length of four bytes, and one request or output of the carrier.
+//! An answer may take as long as a slow link needs. Meanwhile the node says that it is working.
 
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use harbor_file::{LARGEST_FILE_BYTES, Output, Request};
+use harbor_file::{Input, LARGEST_FILE_BYTES, Output, Request};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
 
 use crate::event::Event;
+use crate::imports::Imports;
 use crate::local::LocalSocket;
 use crate::problems::Concern;
 use crate::{Config, Remote};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 /// A file, and the few fields beside it.
 const LARGEST_MESSAGE_BYTES: usize = LARGEST_FILE_BYTES + 64;
 /// Far longer than the slowest stick or flash card needs for one file.
 const PATIENCE: Duration = Duration::from_secs(120);
+/// It is also how the node learns that a command has gone.
+const WORKING_EVERY: Duration = Duration::from_secs(1);
 
 /// Serves one command at a time.
-pub(crate) async fn serve(mut socket: LocalSocket, concern: Concern, remote: Remote) {
+pub(crate) async fn serve(mut socket: LocalSocket, concern: Concern, mut imports: Imports, remote: Remote) {
     socket.bind(concern).await;
     loop {
         let mut stream = socket.accept().await;
-        while answer(&mut stream, &remote).await.is_ok() {}
+        while answer(&mut stream, &mut imports, &remote).await.is_ok() {}
+        imports.end(false).await;
     }
 }
 
-async fn answer(stream: &mut UnixStream, remote: &Remote) -> anyhow::Result<()> {
-    let input = receive(stream).await?;
-    send(stream, &remote.ask(|reply| Event::File(input, reply)).await?).await
+async fn answer(stream: &mut UnixStream, imports: &mut Imports, remote: &Remote) -> anyhow::Result<()> {
+    let (mut request, mut file) = (receive(stream).await?, None);
+    if let Request::Here(Input::Import(contents)) = &request
+        && let Some(left) = imports.left_of(file.insert(blake3::hash(contents).into()))
+    {
+        request = Request::Here(Input::ImportRest(contents.clone(), left));
+    }
+    let mut answer = std::pin::pin!(remote.ask(|reply| Event::File(request, reply)));
+    let output = loop {
+        match tokio::time::timeout(WORKING_EVERY, &mut answer).await {
+            Ok(output) => break output?,
+            Err(_) => send(stream, &Output::Working).await?,
+        }
+    };
+    match (&output, file) {
+        (Output::Imported { kept, left, .. }, Some(file)) => imports.note(file, *kept, left),
+        (Output::Ended, _) => imports.end(true).await,
+        _ => {}
+    }
+    send(stream, &output).await
 }
 
 /// The command's end of the socket.
@@ -50,7 +72,12 @@ impl FilePort {
     pub async fn ask(&mut self, request: &Request) -> anyhow::Result<Output> {
         let exchange = async {
             send(&mut self.0, request).await?;
-            receive(&mut self.0).await
+            loop {
+                match receive(&mut self.0).await? {
+                    Output::Working => {}
+                    output => return anyhow::Ok(output),
+                }
+            }
         };
         exchange.await.context("the node did not answer")
     }
@@ -73,3 +100,6 @@ async fn receive<T: DeserializeOwned>(stream: &mut UnixStream) -> anyhow::Result
     };
     tokio::time::timeout(PATIENCE, read).await?
 }
+
+#[cfg(test)]
+mod tests;

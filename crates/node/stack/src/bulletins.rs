@@ -10,7 +10,7 @@ use harbor_bundle::{Instant, ResidentKey};
 use harbor_node::{AppConnection, BULLETIN_RECORD, Node};
 use harbor_region::Plan;
 use harbor_spread::{Change, Record, Rejection, Spread, Stats};
-use harbor_store::{Disk, Key, Mark};
+use harbor_store::{Disk, Key, Mark, Store};
 
 /// A record that the store has refused is tried again this often.
 const WRITE_PAUSE: Duration = Duration::from_secs(10);
@@ -203,12 +203,16 @@ impl Bulletins {
             });
         }
         // An alert is only as safe as the plan that names its key, and as any later one that stands for it.
-        if self.unwritten.is_empty() && store.durable() >= self.stored_at {
+        if self.are_durable(store) {
             self.outdated.drain(..).for_each(|key| store.remove(key));
             let confirmed = std::mem::take(&mut self.unconfirmed).into_iter();
             self.outputs.extend(confirmed.map(|(id, app)| (app, Bulletin::Saved(id))));
         }
         newest
+    }
+
+    pub fn are_durable<D: Disk>(&self, store: &Store<D>) -> bool {
+        self.unwritten.is_empty() && store.durable() >= self.stored_at
     }
 
     /// The node's packets, and then these.

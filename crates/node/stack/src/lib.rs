@@ -156,7 +156,7 @@ impl<D: Disk> Stack<D> {
             let mut streams = Tapped { carrier: &mut self.streams, id: STREAMS, riders, now };
             let mut radio = Tapped { carrier: &mut self.radio, id: RADIO, riders, now };
             self.node.drive(now, &mut [&mut streams, &mut radio, &mut self.stick.files]);
-            if !(self.stick.drive(now, &mut self.node) | self.drive_bulletins(now)) {
+            if !(self.stick.drive(now, &mut self.node, &self.bulletins) | self.drive_bulletins(now)) {
                 return;
             }
         }
@@ -170,6 +170,7 @@ impl<D: Disk> Stack<D> {
         }
         if let Some((signed, plan)) = self.bulletins.drive(now, &mut self.node) {
             self.rollout.handle_newer(now, signed, &plan, &self.config.plan);
+            self.stick.handle_newer(*plan);
         }
         self.adoption = self.rollout.poll_adoption(now, || self.rng.random()).or(self.adoption.take());
         self.rollout

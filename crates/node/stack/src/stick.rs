@@ -16,9 +16,11 @@ use harbor_spread::Spread;
 use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
-/// Leaves room for the rest of a datagram in one control message.
-const PIECE_BYTES: usize = harbor_stream::LARGEST_CONTROL_BYTES - 64;
-/// How long another node may be silent. A piece crosses the slowest mesh in less.
+use crate::bulletins::Bulletins;
+
+/// A piece crosses a link of 2,400 bit/s in 7 s. Nothing overtakes it there, not even an emergency.
+const PIECE_BYTES: usize = 2 << 10;
+/// How long another node, or this one's disk, may be silent.
 const PATIENCE: Duration = Duration::from_secs(20);
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +51,13 @@ struct Pending {
     give_up_at: Instant,
 }
 
+/// An import that waits for the disk.
+struct Storing {
+    /// How many were new, if it is of bulletins.
+    bulletins: Option<u64>,
+    give_up_at: Instant,
+}
+
 pub(crate) struct Stick {
     pub files: Files,
     /// The export that another node has asked for, so that it never disturbs a command here.
@@ -59,38 +68,65 @@ pub(crate) struct Stick {
     serial: u32,
     request: Option<Request>,
     pending: Option<Pending>,
+    storing: Option<Storing>,
     output: Option<Output>,
 }
 
 impl Stick {
     pub fn new(plan: Arc<Plan>, id: NodeId, keys: NodeKeys, serial: u32) -> Self {
         let [files, lent] = [keys.clone(), keys].map(|keys| Files::new(plan.clone(), id, keys));
-        Self { files, lent, borrower: None, plan, id, serial, request: None, pending: None, output: None }
+        let (borrower, request, pending, storing, output) = Default::default();
+        Self { files, lent, borrower, plan, id, serial, request, pending, storing, output }
     }
 
     pub fn set_plan(&mut self, plan: Arc<Plan>) {
-        self.files.set_plan(plan.clone());
-        self.lent.set_plan(plan.clone());
+        if plan.serial >= self.files.plan().serial {
+            self.trust(plan.clone());
+        }
         self.plan = plan;
     }
 
+    /// A plan has come that the node will run only after a while. The stick that brought it may have mail from a node
+    /// that it adds or revokes.
+    pub fn handle_newer(&mut self, new: Plan) {
+        let current = self.files.plan();
+        if new.serial > current.serial
+            && new.succeeds(current).is_ok()
+            && new.key(self.id) == current.key(self.id)
+        {
+            self.trust(Arc::new(new));
+        }
+    }
+
+    fn trust(&mut self, plan: Arc<Plan>) {
+        self.files.set_plan(plan.clone());
+        self.lent.set_plan(plan);
+    }
+
     pub fn handle(&mut self, now: Instant, request: Request, spread: &mut Spread) {
-        self.pending = None;
+        (self.pending, self.storing, self.output) = (None, None, None);
+        self.files.cancel();
+        let give_up_at = now + PATIENCE;
         match request {
-            Request::Here(input) => self.files.handle(input),
-            Request::ExportBulletins => self.output = Some(Output::Bulletins(spread.export(now))),
-            Request::ImportBulletins(file) => {
-                let imported =
-                    spread.import(now, &file).map(|new| Output::ImportedBulletins { new: new as u64 });
-                self.output = Some(imported.unwrap_or(Output::Refused(Refusal::Forged)));
+            Request::Here(input) => {
+                self.storing = Some(Storing { bulletins: None, give_up_at });
+                self.files.handle(input);
             }
+            Request::ExportBulletins => self.output = Some(Output::Bulletins(spread.export(now))),
+            Request::ImportBulletins(file) => match spread.import(now, &file) {
+                Some(new) => self.storing = Some(Storing { bulletins: Some(new as u64), give_up_at }),
+                None => self.output = Some(Output::Refused(Refusal::Forged)),
+            },
+            Request::EndImport => self.output = Some(Output::Ended),
             request => self.request = Some(request),
         }
     }
 
     /// True if it has given the node something to send.
-    pub fn drive<D: Disk>(&mut self, now: Instant, node: &mut Node<D>) -> bool {
-        answer(now, node, &mut self.files);
+    pub fn drive<D: Disk>(&mut self, now: Instant, node: &mut Node<D>, bulletins: &Bulletins) -> bool {
+        if let Some(output) = self.answer_here(now, node, bulletins) {
+            (self.output, self.storing) = (Some(output), None);
+        }
         let mut has_sent = self.request.take().is_some_and(|request| self.ask(now, node, request));
         while let Some(bytes) = node.poll_datagram() {
             match postcard::from_bytes::<Datagram>(&bytes) {
@@ -109,11 +145,36 @@ impl Stick {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.output.take().or_else(|| self.files.poll_output())
+        self.output.take()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.files.deadline().or(self.pending.as_ref().map(|pending| pending.give_up_at))
+        let (pending, storing) = (self.pending.as_ref(), self.storing.as_ref());
+        self.files.deadline().or(pending.map(|it| it.give_up_at)).or(storing.map(|it| it.give_up_at))
+    }
+
+    fn answer_here<D: Disk>(
+        &mut self,
+        now: Instant,
+        node: &mut Node<D>,
+        bulletins: &Bulletins,
+    ) -> Option<Output> {
+        let storing = self.storing.as_ref()?;
+        let (is_late, is_failing) = (storing.give_up_at <= now, node.store_mut().stats().failing);
+        if let Some(new) = storing.bulletins {
+            let imported =
+                bulletins.are_durable(node.store_mut()).then_some(Output::ImportedBulletins { new });
+            return imported.or((is_late || is_failing).then_some(Output::Refused(Refusal::NotStored)));
+        }
+        if is_late {
+            self.files.give_up();
+        }
+        answer(now, node, &mut self.files);
+        let mut output = self.files.poll_output()?;
+        if let Output::Imported { is_failing: said, .. } = &mut output {
+            *said |= is_failing;
+        }
+        Some(output)
     }
 
     fn ask<D: Disk>(&mut self, now: Instant, node: &mut Node<D>, request: Request) -> bool {
@@ -145,6 +206,10 @@ impl Stick {
             }
             Part::Answer { total, offset, piece } => {
                 let Some(pending) = &mut self.pending else { return };
+                // What is left of an answer that nobody waits for any more may be ahead of this one.
+                if datagram.serial != self.serial {
+                    pending.give_up_at = now + PATIENCE;
+                }
                 let is_next = (datagram.from, datagram.serial, offset)
                     == (pending.node, self.serial, pending.answer.len());
                 if !is_next || total > LARGEST_FILE_BYTES + PIECE_BYTES {
@@ -171,8 +236,8 @@ impl Stick {
     ) -> Option<Output> {
         match input {
             Input::Export { .. } => self.borrower = Some(from),
-            Input::Next if self.borrower == Some(from) => {}
-            Input::Next | Input::Import(_) => return Some(Output::Refused(Refusal::Interrupted)),
+            Input::Next(_) if self.borrower == Some(from) => {}
+            _ => return Some(Output::Refused(Refusal::Interrupted)),
         }
         self.lent.handle(input);
         answer(now, node, &mut self.lent);
@@ -186,7 +251,9 @@ impl Stick {
 
 fn answer<D: Disk>(now: Instant, node: &mut Node<D>, files: &mut Files) {
     if files.wants_offers() {
-        node.stranded().for_each(|(ticket, lane, target)| files.offer(ticket, lane, target));
+        let offers = Vec::from_iter(node.stranded(|target| files.suits(target)));
+        offers.into_iter().for_each(|(lane, tickets)| files.offer(lane, &tickets));
+        node.notes_by_hand(now).into_iter().for_each(|note| files.offer_note(note));
     }
     files.answer(|ticket| node.copy(now, ticket));
 }

@@ -11,6 +11,7 @@ use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lifetime, Mailbox};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
+use super::directory::Resident;
 use super::{Directory, Note, WORD_LIFE, Whereabouts};
 use crate::context::Context;
 use crate::custody::{Course, Sender, Stage};
@@ -168,10 +169,7 @@ impl Announcements {
             due.insert(home, false);
         }
         for (&id, resident) in cx.directory.after(None).take_while(|_| !due.is_empty()).collect::<Vec<_>>() {
-            let is_recent = resident.app.is_some() || cx.now - resident.heard_of < WORD_LIFE;
-            if let Some(has_visitors) =
-                due.get_mut(&resident.home).filter(|_| is_recent && resident.place(cx.me) == cx.me)
-            {
+            if let Some(has_visitors) = due.get_mut(&resident.home).filter(|_| is_staying(cx, resident)) {
                 *has_visitors = true;
                 self.add(cx, id, resident.home, None);
             }
@@ -210,10 +208,20 @@ impl Announcements {
 
 /// False if there is no room for it.
 fn post<D: Disk>(cx: &mut Context<D>, to: Mailbox, target: NodeId, sealed: Vec<u8>) -> bool {
+    cx.custody
+        .take_in(cx.now, bundle(to, target, sealed), || true)
+        .inspect(|_| cx.tally.count("note_batches"))
+        .is_some()
+}
+
+fn bundle(to: Mailbox, target: NodeId, sealed: Vec<u8>) -> Bundle {
     let envelope =
         Envelope { to, kind: Kind::Note, lifetime: Lifetime::at_least(WORD_LIFE), sealed: sealed.into() };
-    let bundle = Bundle { envelope, route: Course::to(target, Stage::Open).route(), age: Duration::ZERO };
-    cx.custody.take_in(cx.now, bundle, || true).inspect(|_| cx.tally.count("note_batches")).is_some()
+    Bundle { envelope, route: Course::to(target, Stage::Open).route(), age: Duration::ZERO }
+}
+
+fn is_staying<D>(cx: &Context<D>, resident: &Resident) -> bool {
+    resident.place(cx.me) == cx.me && (resident.app.is_some() || cx.now - resident.heard_of < WORD_LIFE)
 }
 
 /// The batch of those who are at this place. `None` if none is.
@@ -228,6 +236,22 @@ fn encode(place: NodeId, directory: &Directory, ids: &[Sender]) -> Option<Vec<u8
 }
 
 impl Whereabouts {
+    /// Word of this node's visitors for each of their homes that no IP path reaches. No such bundle may be in the
+    /// store, as only a home's keeper is told, and that may be this very node.
+    pub fn notes_by_hand<D>(cx: &Context<D>) -> Vec<Bundle> {
+        let mut visitors = BTreeMap::<_, Vec<_>>::new();
+        for (&id, resident) in cx.directory.after(None) {
+            if is_staying(cx, resident) && !cx.routes.reaches(resident.home) {
+                visitors.entry(resident.home).or_default().push(id);
+            }
+        }
+        let batches =
+            visitors.iter().flat_map(|(&home, ids)| ids.chunks(SURE_TO_FIT).map(move |ids| (home, ids)));
+        let seal =
+            |(home, ids)| Some(bundle(Mailbox { home, hint: 0 }, home, encode(cx.me, cx.directory, ids)?));
+        batches.filter_map(seal).collect()
+    }
+
     /// Asks a visitor's keeper for any later note than the one known here.
     pub fn check_with_keeper<D>(&mut self, cx: &Context<D>, id: Sender, home: NodeId) {
         self.announcements.add_for(cx, id, (home, Hearer::KeeperToCheck));

@@ -14,3 +14,4 @@ mod paths;
 mod rig;
 mod room;
 mod slow;
+mod sticks;

@@ -31,6 +31,11 @@ pub(crate) fn addresses(data: &Path) -> PathBuf {
     data.join("spare/addresses")
 }
 
+/// What is left of the sticks that did not fit.
+pub(crate) fn imports(data: &Path) -> PathBuf {
+    data.join("spare/imports")
+}
+
 /// Room that the store gives up when the disk is full, to make more.
 pub(crate) fn set_reserve(data: &Path, bytes: u64) -> io::Result<()> {
     let path = data.join("spare/reserve");

@@ -227,17 +227,17 @@ impl Spread {
         postcard::to_extend(&entries, FILE_MAGIC.to_vec()).expect("a vector always has room").into()
     }
 
-    /// Returns how many were new, or `None` if it is no such file or a part of it is damaged.
+    /// Returns how many were new, or `None` if it is no such file or a part of it is damaged or forged.
     pub fn import(&mut self, now: Instant, file: &[u8]) -> Option<usize> {
-        let entries: Vec<(BulletinId, u32, Bytes)> =
-            postcard::from_bytes(file.strip_prefix(FILE_MAGIC)?).ok()?;
-        let (mut new, mut is_whole) = (0, true);
+        let (entries, rest): (Vec<(BulletinId, u32, Bytes)>, _) =
+            postcard::take_from_bytes(file.strip_prefix(FILE_MAGIC)?).ok()?;
+        let (mut new, mut is_whole) = (0, rest.is_empty());
         // No key vouches for an age here, and a false one would end the alert for good. Apps know its date.
         for (id, _, packed) in entries {
             let taken = self.shelf.take(now, Bulletin::new(now, id, packed, Duration::ZERO));
             match self.pass_on(now, taken, None) {
                 Ok(()) => new += 1,
-                outcome => is_whole &= outcome != Err(Rejection::Damaged),
+                Err(why) => is_whole &= !matches!(why, Rejection::Damaged | Rejection::Forged),
             }
         }
         is_whole.then_some(new)

@@ -5,3 +5,4 @@ mod durable;
 mod net;
 mod plans;
 mod restored;
+mod sticks;

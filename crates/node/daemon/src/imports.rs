@@ -1,0 +1,80 @@
+//! What imports have left out for lack of room.
+//!
+//! A node remembers nothing of mail that has been collected. If each import began at the start of the stick, the same
+//! bundles would fill the store every time. So until one leaves nothing out, each takes only what is left.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use crate::data::spare;
+
+const MAGIC: &[u8] = b"HARBORI1";
+/// Some 16 GiB of sticks that were never finished. Forgetting only brings duplicates.
+const MOST_FILES: usize = 1 << 16;
+/// A hung disk must not hold up the command.
+const WRITE_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The hash of a file's contents.
+pub(crate) type FileId = [u8; 32];
+
+pub(crate) struct Imports {
+    path: PathBuf,
+    /// For each file of which something is in, the places in it of the bundles that are not.
+    left: BTreeMap<FileId, Vec<u32>>,
+    /// The files of the import that is under way, and whether it has left anything out.
+    files: BTreeSet<FileId>,
+    is_partial: bool,
+}
+
+impl Imports {
+    pub fn open(path: PathBuf) -> Self {
+        let read = |bytes: Vec<u8>| postcard::from_bytes(bytes.strip_prefix(MAGIC)?).ok();
+        let left = std::fs::read(&path).ok().and_then(read).unwrap_or_default();
+        Self { path, left, files: BTreeSet::new(), is_partial: false }
+    }
+
+    /// `None` if all of it is wanted.
+    pub fn left_of(&self, file: &FileId) -> Option<Vec<u32>> {
+        self.left.get(file).cloned()
+    }
+
+    pub fn note(&mut self, file: FileId, kept: u64, left: &[u32]) {
+        self.files.insert(file);
+        self.is_partial |= !left.is_empty();
+        if kept > 0 {
+            self.left.insert(file, left.to_vec());
+        }
+    }
+
+    /// The command has been through the whole stick, or else has gone.
+    pub async fn end(&mut self, is_through: bool) {
+        let (files, is_partial) = (std::mem::take(&mut self.files), std::mem::take(&mut self.is_partial));
+        if files.is_empty() {
+            return;
+        }
+        if is_through && !is_partial {
+            self.left.retain(|file, _| !files.contains(file));
+        } else if self.left.len() > MOST_FILES {
+            self.left.retain(|file, _| files.contains(file));
+        }
+        let bytes = postcard::to_extend(&self.left, MAGIC.to_vec()).expect("a vector always has room");
+        let path = self.path.clone();
+        let write = tokio::task::spawn_blocking(move || spare::write(&path, &bytes));
+        if !matches!(tokio::time::timeout(WRITE_PATIENCE, write).await, Ok(Ok(Ok(())))) {
+            tracing::warn!("cannot note how far an import has come, so after a restart it would begin again");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_opens() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, [&b"HARBORI1"[..], &[1], &[7; 32], &[2, 4, 9]].concat()).unwrap();
+        assert_eq!(Imports::open(file.path().into()).left_of(&[7; 32]), Some(vec![4, 9]));
+    }
+}
