@@ -45,6 +45,8 @@ impl Driver {
         if !shows_calls {
             engine.hide_calls();
         }
+        // An app on a full disk must still open.
+        let _ = crate::copies::begin_run(folder, &mut engine, now());
         let app = App::new(engine, DIALS_AT_ONCE, now());
         let ((sender, news), status) =
             (mpsc::channel(BATCH_RECORDS), watch::Sender::new(app.status().clone()));

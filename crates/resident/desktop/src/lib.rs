@@ -11,6 +11,7 @@
 //! | `driver` | Runs the `harbor_engine::Engine` on this machine's clocks |
 //! | `link` | Its WebSockets to gateways, and look-ups of their names |
 
+mod copies;
 mod driver;
 mod folder;
 mod host;

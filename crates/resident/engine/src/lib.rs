@@ -28,6 +28,7 @@ pub use card::parse_other as parse_card;
 pub use engine::{Engine, Now, Order, Traffic};
 pub use rusqlite::Connection as Database;
 pub use store::Reserve;
+pub use store::Run;
 
 fn random<const N: usize>() -> [u8; N] {
     let mut bytes = [0; N];

@@ -3,6 +3,7 @@
 mod backup;
 mod calls;
 mod chat;
+mod copies;
 mod emergencies;
 mod full_device;
 mod gateways;

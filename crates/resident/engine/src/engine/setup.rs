@@ -4,9 +4,9 @@ use harbor_client::{Client, Identity, LONGEST_NAME_BYTES};
 
 use harbor_region::PlanError;
 
-use super::{Engine, Region};
+use super::{Engine, Now, Region};
 use crate::api::Problem;
-use crate::store::{Profile, Store};
+use crate::store::{Profile, Run, Store};
 
 impl Engine {
     pub(super) fn load(&mut self) -> Result<(), Problem> {
@@ -31,6 +31,22 @@ impl Engine {
         self.adopt_plan()?;
         self.failure = None;
         Ok(())
+    }
+
+    pub fn last_run(&self) -> Result<Option<Run>, Problem> {
+        Ok(self.store.last_run()?)
+    }
+
+    /// A store that is a copy goes on as a backup would. No reserve is spent on noting a run.
+    pub fn begin_run(&mut self, now: Now, run: &Run, is_copy: bool) -> Result<(), Problem> {
+        if !is_copy || self.me.is_none() {
+            return Ok(self.store.set_run(run, false)?);
+        }
+        self.step(now, |engine| {
+            engine.store.take_over()?;
+            engine.store.set_run(run, true)?;
+            engine.load()
+        })
     }
 
     pub(super) fn set_region(&mut self, signed: &[u8]) -> Result<(), Problem> {

@@ -23,7 +23,7 @@ use harbor_bundle::Instant;
 use harbor_client::{Event, RecordKey, Storage, StorageError, Writes};
 use harbor_region::Plan;
 pub use history::Waits;
-pub use profile::Profile;
+pub use profile::{Profile, Run};
 pub use room::Reserve;
 use room::{Need, Space};
 use rusqlite::config::DbConfig;

@@ -15,7 +15,25 @@ pub struct Profile {
     pub shares_name: Option<bool>,
 }
 
+/// One start of the app, and what marked its folder then.
+pub struct Run {
+    pub number: i64,
+    pub file: String,
+}
+
 impl Store {
+    pub fn last_run(&self) -> rusqlite::Result<Option<Run>> {
+        let read = |row: &rusqlite::Row<'_>| Ok(Run { number: row.get(0)?, file: row.get(1)? });
+        Ok(self.rows("SELECT number, file FROM run", [], read)?.pop())
+    }
+
+    pub fn set_run(&self, Run { number, file }: &Run, is_restored: bool) -> rusqlite::Result<()> {
+        self.revise(|_| {
+            self.run("REPLACE INTO run VALUES (1, ?, ?)", (number, file))?;
+            self.run("UPDATE profile SET is_restored = 1 WHERE ?", [is_restored])
+        })
+    }
+
     pub fn profile(&self) -> rusqlite::Result<Profile> {
         self.db.query_row(
             "SELECT plan, secret, home, name, is_restored, is_walk_up, is_moved_out, shares_name FROM profile",

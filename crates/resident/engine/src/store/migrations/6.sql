@@ -17,3 +17,9 @@ ALTER TABLE profile ADD first_revision INTEGER NOT NULL DEFAULT 0;
 ALTER TABLE message ADD clock_ahead_ms INTEGER NOT NULL DEFAULT 0;
 DROP INDEX message_open;
 CREATE INDEX message_open ON message (contact, written_at_ms, clock_ahead_ms, holder, is_unread, is_open) WHERE is_open;
+
+-- One row, by which a laptop's app knows its own folder from a copy. It is in no backup.
+CREATE TABLE run (id INTEGER PRIMARY KEY CHECK (id = 1), number INTEGER NOT NULL, file TEXT NOT NULL) STRICT;
+
+-- The client says which gaps a block made.
+ALTER TABLE contact DROP was_blocked;

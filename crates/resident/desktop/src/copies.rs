@@ -1,0 +1,61 @@
+//! Notices a folder that has been copied, or put back from a copy. The app may have gone on since, so that is a restore.
+//!
+//! The folder holds an empty file that is renamed for each run, and the database says which file and which run. In a
+//! copy it is another file. Under a copy that was laid over the folder, the file of a later run is still there.
+
+use std::fs::{self, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use harbor_engine::api::Problem;
+use harbor_engine::{Engine, Now, Run};
+
+use crate::Folder;
+
+const PREFIX: &str = "app.run-";
+
+/// Call once, before the engine has a link. If it fails or is cut short, the next start comes to the same verdict.
+pub fn begin_run(folder: &Folder, engine: &mut Engine, now: Now) -> Result<(), Problem> {
+    let database = folder.database().map_err(Problem::storage)?;
+    let folder = database.parent().expect("it is in the folder");
+    let mut marks = marks_in(folder).map_err(Problem::storage)?;
+    let (marked, mark) = match marks.pop() {
+        Some(latest) => latest,
+        None => (0, make_mark(folder).map_err(Problem::storage)?),
+    };
+    let (file, last) = (identity_of(&mark).map_err(Problem::storage)?, engine.last_run()?);
+    let is_copy = last.as_ref().is_some_and(|last| last.file != file || last.number < marked);
+    let number = last.map_or(marked, |last| last.number.max(marked)).saturating_add(1);
+    engine.begin_run(now, &Run { number, file }, is_copy)?;
+    fs::rename(mark, folder.join(format!("{PREFIX}{number}"))).map_err(Problem::storage)?;
+    marks.into_iter().try_for_each(|(_, older)| fs::remove_file(older)).map_err(Problem::storage)
+}
+
+/// In the order of their runs.
+fn marks_in(folder: &Path) -> io::Result<Vec<(i64, PathBuf)>> {
+    let mut marks = Vec::new();
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        let number = entry.file_name().to_str().and_then(|name| name.strip_prefix(PREFIX)?.parse().ok());
+        marks.extend(number.map(|number| (number, entry.path())));
+    }
+    marks.sort();
+    Ok(marks)
+}
+
+/// It must outlast any crash that the database's word of it does.
+fn make_mark(folder: &Path) -> io::Result<PathBuf> {
+    let path = folder.join(format!("{PREFIX}0"));
+    OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path)?.sync_all()?;
+    File::open(folder)?.sync_all()?;
+    Ok(path)
+}
+
+/// A renaming keeps both. A file's number is soon used again, and not every file system has a time of birth.
+fn identity_of(path: &Path) -> io::Result<String> {
+    let metadata = path.metadata()?;
+    let born = metadata.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
+    Ok(format!("{} {}", metadata.ino(), born.unwrap_or_default().as_nanos()))
+}
