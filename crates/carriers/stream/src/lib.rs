@@ -78,9 +78,12 @@ impl Streams {
         let mut old = std::mem::take(&mut self.links);
         for mut neighbour in Neighbour::all(&plan, self.id) {
             let same = old.iter().position(|link| link.neighbour.is_same(&neighbour));
-            neighbour.is_foreign = old
-                .iter()
-                .any(|link| link.neighbour.is_foreign && link.neighbour.spec.name == neighbour.spec.name);
+            let is_renamed = |old: &Neighbour| {
+                (old.link, old.node) == (neighbour.link, neighbour.node)
+                    && plan.region.links.iter().all(|link| link.name != old.spec.name)
+            };
+            let mut foreign = old.iter().map(|link| &link.neighbour).filter(|old| old.is_foreign);
+            neighbour.is_foreign = foreign.any(|old| old.spec.name == neighbour.spec.name || is_renamed(old));
             self.links.push(same.map_or_else(|| Link::new(neighbour), |place| old.remove(place)));
         }
         for link in &mut old {

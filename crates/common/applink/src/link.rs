@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_bundle::app::{LARGEST_PACKET_BYTES, Packet, ToApp, ToNode};
+use harbor_bundle::app::{Bulletin, BulletinRequest, LARGEST_PACKET_BYTES, Packet, ToApp, ToNode};
 use harbor_region::{NodeId, NodeKeys, Plan};
 use serde::{Deserialize, Serialize};
 use snow::{HandshakeState, TransportState};
@@ -81,6 +81,9 @@ pub struct Link<T: Speech> {
     handshake: Option<Vec<u8>>,
     /// On an app's end, the node that the handshake proved.
     node: Option<NodeId>,
+    /// All that an app will say to a stranger: one who proves no key of its plan, and claims to have a later plan.
+    for_stranger: Option<Packet<T>>,
+    is_stranger: bool,
     lanes: Lanes,
     window: Window,
     incoming: Option<Incoming>,
@@ -96,6 +99,25 @@ impl Link<ToNode> {
     pub fn dial(now: Instant, seed: [u8; 32], plan: Arc<Plan>) -> Self {
         let (handshake, record) = noise::dial(seed);
         Self { handshake: Some(record), ..Self::new(now, Phase::Dialling(Box::new(handshake), plan)) }
+    }
+
+    /// A gateway may have got its key from a plan that the app has missed. Then, in place of failing, the link asks it
+    /// for that plan, which proves itself. It never opens, and carries nothing else.
+    pub fn ask_strangers_for_plans(&mut self) {
+        self.for_stranger = Some(ToNode::Bulletin(BulletinRequest::PlanAfter(0)).into());
+    }
+
+    pub fn is_with_stranger(&self) -> bool {
+        self.is_stranger
+    }
+
+    /// A stranger's answer, as a [`harbor_region::delta`] that needs no base. The link is then of no more use.
+    pub fn poll_strangers_plan(&mut self) -> Option<Bytes> {
+        let mut answers = self.is_stranger.then(|| self.events.drain(..))?.filter_map(Event::into_packet);
+        answers.find_map(|packet| match packet.body {
+            ToApp::Bulletin(Bulletin::Plan { delta, .. }) => Some(delta),
+            _ => None,
+        })
     }
 }
 
@@ -113,6 +135,8 @@ impl<T: Speech> Link<T> {
             phase,
             handshake: None,
             node: None,
+            for_stranger: None,
+            is_stranger: false,
             lanes: Lanes::default(),
             window: Window::new(),
             incoming: None,
@@ -125,7 +149,9 @@ impl<T: Speech> Link<T> {
     }
 
     pub fn send(&mut self, packet: &Packet<T>) {
-        self.lanes.push(packet);
+        if !self.is_stranger {
+            self.lanes.push(packet);
+        }
     }
 
     /// Every packet has left in a record.
@@ -156,7 +182,7 @@ impl<T: Speech> Link<T> {
     }
 
     pub fn poll_event(&mut self) -> Option<Event<T::Reply>> {
-        self.events.pop_front()
+        self.events.pop_front_if(|_| !self.is_stranger)
     }
 
     pub fn deadline(&self) -> Instant {
@@ -190,8 +216,14 @@ impl<T: Speech> Link<T> {
         self.phase = Phase::Open(match std::mem::replace(&mut self.phase, Phase::Failed) {
             Phase::Dialling(handshake, plan) => {
                 let (keys, gateway) = noise::verify(*handshake, record, &plan)?;
-                self.node = Some(gateway.node);
-                self.events.push_back(Event::Opened(gateway));
+                if let Some(gateway) = gateway {
+                    self.node = Some(gateway.node);
+                    self.events.push_back(Event::Opened(gateway));
+                } else {
+                    let question = self.for_stranger.take().ok_or(LinkError::UnknownToOldPlan)?;
+                    (self.lanes, self.is_stranger) = (Lanes::default(), true);
+                    self.lanes.push(&question);
+                }
                 Box::new(keys)
             }
             Phase::Listening(handshake, gateway) => {
@@ -229,9 +261,9 @@ impl<T: Speech> Link<T> {
                 (is_long && self.incoming.is_none()).then_some(())?;
                 self.incoming = Some(Incoming { bytes: Vec::new(), total_bytes, is_granted: false });
                 // An app has one link, and so always has room.
-                match self.node {
-                    Some(_) => self.grant_turn(),
-                    None => self.events.push_back(Event::WantsTurn),
+                match self.node.is_some() || self.is_stranger {
+                    true => self.grant_turn(),
+                    false => self.events.push_back(Event::WantsTurn),
                 }
             }
             Chunk::Go => {

@@ -46,21 +46,20 @@ pub fn answer(
     Ok((handshake.into_transport_mode().map_err(|_| LinkError::Malformed)?, reply))
 }
 
+/// The gateway is `None` if the plan lacks its key, and it says that it has a later plan.
 pub fn verify(
     mut handshake: HandshakeState,
     record: &[u8],
     plan: &Plan,
-) -> Result<(TransportState, Gateway), LinkError> {
+) -> Result<(TransportState, Option<Gateway>), LinkError> {
     let payload =
         read(&mut handshake, LinkError::check_version(record, false)?).ok_or(LinkError::Impostor)?;
     let gateway: Gateway = postcard::from_bytes(&payload).map_err(|_| LinkError::Impostor)?;
-    match plan.key(gateway.node) {
-        Some(key) if handshake.get_remote_static() == Some(&key.0) => {
-            Ok((handshake.into_transport_mode().map_err(|_| LinkError::Malformed)?, gateway))
-        }
-        _ if gateway.plan_serial > plan.serial => Err(LinkError::UnknownToOldPlan),
-        _ => Err(LinkError::Impostor),
+    let is_proven = plan.key(gateway.node).is_some_and(|key| handshake.get_remote_static() == Some(&key.0));
+    if !is_proven && gateway.plan_serial <= plan.serial {
+        return Err(LinkError::Impostor);
     }
+    Ok((handshake.into_transport_mode().map_err(|_| LinkError::Malformed)?, is_proven.then_some(gateway)))
 }
 
 fn write(handshake: &mut HandshakeState, payload: &[u8]) -> Result<Vec<u8>, LinkError> {

@@ -13,6 +13,7 @@ mod heirs;
 pub mod input;
 mod key_file;
 mod keys;
+mod likeness;
 mod map;
 mod old_versions;
 mod parse;
@@ -33,6 +34,7 @@ pub use districts::Districts;
 pub use input::FileError;
 pub use key_file::KeyFile;
 pub use keys::{NodeKeys, PairKey, PublicKey};
+pub use likeness::{same_channel, same_link};
 pub use map::{
     Alerter, Channel, ChannelId, Desk, Link, LinkId, Medium, Node, NodeId, NodeKind, Region, Window,
 };

@@ -23,14 +23,14 @@ use crate::config::Listen;
 use crate::data::{DataFolder, orphans, spare};
 use crate::event::{Event, Events, QUEUED_EVENTS};
 use crate::imports::Imports;
-use crate::links::Links;
+use crate::links::{Courier, Links};
 use crate::listener::Listener;
 use crate::local::LocalSocket;
 use crate::logbook::Logbook;
 use crate::modem::ModemHandle;
 use crate::names::Names;
 use crate::problems::{Concern, Problems};
-use crate::setup::Setup;
+use crate::setup::{Setup, Worked};
 use crate::{apps, http, links, rounds, stick};
 
 /// The longest that one batch keeps taking inputs. Modems wait meanwhile, and their slots are 10 ms.
@@ -61,6 +61,7 @@ pub struct Daemon {
     uptime: Uptime,
     plan_clock: PlanClock,
     links: Links,
+    worked: Worked,
     logbook: Logbook,
     problems: Problems,
     apps: FxHashMap<AppConnection, mpsc::UnboundedSender<Packet<ToApp>>>,
@@ -148,6 +149,9 @@ impl Daemon {
         tokio::spawn(rounds::make(Remote(events.0.clone()), problems.clone(), data.clone()));
         tokio::spawn(orphans::take_in(Remote(events.0.clone()), data.clone()));
         let names = Names::open(spare::addresses(data), problems.clone());
+        let courier = Courier::new(Remote(events.0.clone()), setup.keys.clone(), names.clone());
+        tokio::spawn(courier.clone().make_rounds());
+        let worked = Worked::open(data);
 
         let mut daemon = Self {
             node,
@@ -158,7 +162,8 @@ impl Daemon {
             folder_replaced,
             uptime,
             plan_clock: PlanClock::default(),
-            links: Links::new(events.0.clone(), names, problems.clone()),
+            links: Links::new(events.0.clone(), names, courier, problems.clone()),
+            worked,
             logbook: Logbook::default(),
             problems,
             apps: FxHashMap::default(),
@@ -172,6 +177,8 @@ impl Daemon {
         };
         let (listen, setup) = (daemon.listen(), &daemon.setup);
         tracing::info!(node = setup.name(), serial = setup.plan.serial, %listen.links, %listen.apps, %listen.status, "started");
+        daemon.worked.add_addresses(&mut daemon.setup);
+        daemon.worked.channels().into_iter().for_each(|channels| daemon.node.restore_channels(channels));
         daemon.handle_input(daemon.setup.signed_plan(true));
         daemon.open_modems();
         Ok(daemon)
@@ -220,9 +227,10 @@ impl Daemon {
         match event {
             Event::Input(input) => self.handle_input(input),
             Event::LinkOpened { stream, dialled } => {
-                let connection = self.links.open(stream);
+                let link = dialled.as_ref().map(|(link, _)| *link);
+                let connection = self.links.open(stream, dialled);
                 self.logbook.stir(self.uptime.now());
-                self.handle_input(Input::Stream(harbor_stream::Input::Opened { connection, dialled }));
+                self.handle_input(Input::Stream(harbor_stream::Input::Opened { connection, dialled: link }));
             }
             Event::AppOpened { connection, writer } => drop(self.apps.insert(connection, writer)),
             Event::LongPacket { connection, packet, turn } => {
@@ -307,6 +315,10 @@ impl Daemon {
                 Output::Plan(adoption) => self.adopt(adoption),
             }
         }
+        for (link, address) in self.links.take_proven(|link| self.node.is_link_up(link)) {
+            self.worked.note_address(&self.setup, link, address);
+        }
+        self.node.poll_worked_channels().into_iter().for_each(|channels| self.worked.note_channels(channels));
     }
 
     fn sync(&mut self) {
@@ -337,6 +349,7 @@ impl Daemon {
             return;
         }
         let old = std::mem::replace(&mut self.setup, setup);
+        self.worked.add_addresses(&mut self.setup);
         self.gaps = self.setup.report_on(&self.problems);
         self.links.forget_problems();
         self.door.place.send_replace(crate::phones::place(&self.setup));

@@ -25,7 +25,8 @@ pub(crate) enum Event {
     Input(Input),
     LinkOpened {
         stream: TcpStream,
-        dialled: Option<LinkId>,
+        /// The link, and the address that answered.
+        dialled: Option<(LinkId, String)>,
     },
     AppOpened {
         connection: AppConnection,

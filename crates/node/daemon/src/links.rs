@@ -1,5 +1,7 @@
 //! The TCP connections of the stream carrier.
 
+mod courier;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -12,6 +14,7 @@ use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 
+pub(crate) use self::courier::Courier;
 use crate::event::{self, Event, Events};
 use crate::names::Names;
 use crate::problems::{Concern, Problems};
@@ -39,18 +42,23 @@ pub(crate) struct Links {
     sockets: FxHashMap<Connection, Socket>,
     opened: u64,
     names: Names,
+    courier: Courier,
+    /// Connections that were dialled, until their link comes up.
+    unproven: FxHashMap<Connection, (LinkId, String)>,
     problems: Problems,
     /// Why the last dial of a link failed.
     dials: FxHashMap<LinkId, Arc<Concern>>,
 }
 
 impl Links {
-    pub fn new(events: Events, names: Names, problems: Problems) -> Self {
+    pub fn new(events: Events, names: Names, courier: Courier, problems: Problems) -> Self {
         Self {
             events,
             sockets: FxHashMap::default(),
             opened: 0,
             names,
+            courier,
+            unproven: FxHashMap::default(),
             problems,
             dials: FxHashMap::default(),
         }
@@ -66,7 +74,7 @@ impl Links {
             match tokio::time::timeout(patience, names.connect(&address)).await {
                 Ok(Ok(stream)) => {
                     concern.clear();
-                    let _ = events.send(Event::LinkOpened { stream, dialled: Some(link) }).await;
+                    let _ = events.send(Event::LinkOpened { stream, dialled: Some((link, address)) }).await;
                 }
                 _ if !is_due => concern.clear(),
                 Ok(Err(error)) => concern.raise(format_args!("cannot dial {address}: {error}")),
@@ -78,27 +86,38 @@ impl Links {
     /// Links may have new numbers and addresses, or be gone.
     pub fn forget_problems(&mut self) {
         self.dials.clear();
+        self.unproven.clear();
         self.names.forget_problems();
     }
 
-    pub fn open(&mut self, mut stream: TcpStream) -> Connection {
+    pub fn open(&mut self, mut stream: TcpStream, dialled: Option<(LinkId, String)>) -> Connection {
         self.opened += 1;
         let connection = Connection(self.opened);
         let (writer, outgoing) = mpsc::unbounded_channel();
-        let (open, closed) = oneshot::channel();
+        let (open, mut closed) = oneshot::channel();
         self.sockets.insert(connection, Socket { writer, _open: open });
-        let events = self.events.clone();
+        let (events, courier, is_accepted) = (self.events.clone(), self.courier.clone(), dialled.is_none());
+        self.unproven.extend(dialled.map(|dialled| (connection, dialled)));
         tokio::spawn(async move {
-            if stream.set_nodelay(true).is_ok() {
-                let (reader, writer) = stream.split();
-                tokio::select! {
-                    biased;
-                    _ = write(writer, outgoing) => {}
-                    _ = closed => {}
-                    _ = read(reader, connection, &events) => {}
+            // The node says nothing on a connection that it has accepted until it has heard something.
+            let is_visit = tokio::select! {
+                is_visit = async { is_accepted && courier::is_visit(&stream).await } => Some(is_visit),
+                _ = &mut closed, if is_accepted => None,
+            };
+            if is_visit == Some(true) {
+                tokio::spawn(async move { courier.receive(stream).await });
+            } else {
+                if is_visit.is_some() && stream.set_nodelay(true).is_ok() {
+                    let (reader, writer) = stream.split();
+                    tokio::select! {
+                        biased;
+                        _ = write(writer, outgoing) => {}
+                        _ = closed => {}
+                        _ = read(reader, connection, &events) => {}
+                    }
                 }
+                drop(stream);
             }
-            drop(stream);
             let _ =
                 events.send(Event::Input(Input::Stream(harbor_stream::Input::Closed { connection }))).await;
         });
@@ -113,6 +132,12 @@ impl Links {
 
     pub fn close(&mut self, connection: Connection) {
         self.sockets.remove(&connection);
+        self.unproven.remove(&connection);
+    }
+
+    /// Where links have just come up. Once one has, the node closes its other connections, so call this after those outputs.
+    pub fn take_proven(&mut self, is_up: impl Fn(LinkId) -> bool) -> Vec<(LinkId, String)> {
+        self.unproven.extract_if(|_, (link, _)| is_up(*link)).map(|(_, dialled)| dialled).collect()
     }
 }
 

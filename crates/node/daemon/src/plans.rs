@@ -7,10 +7,11 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use harbor_region::{OperatorId, Plan, PlanError};
+use harbor_region::{KeyFile, OperatorId, Plan, PlanError};
 
 use crate::Config;
 use crate::data::spare;
+use crate::setup::unknown_name;
 
 /// A signed plan, and what it opens to.
 #[derive(Clone)]
@@ -43,12 +44,16 @@ pub(crate) struct Chosen {
     pub fault: Option<String>,
 }
 
-pub(crate) fn at_start(config: &Config, operator: &OperatorId) -> anyhow::Result<Chosen> {
+pub(crate) fn at_start(config: &Config, key: &KeyFile) -> anyhow::Result<Chosen> {
+    let operator = &key.operator;
     let offered = Opened::load(&config.region, operator);
     let installed = |running: Opened| Ok(Chosen { installed: Some(running.clone()), running, fault: None });
     // The copy is signed, so unlike the bare serial it can't be damaged into a lie.
     let Ok(kept) = Opened::load(&spare::plan(&config.data), operator) else {
-        let (offered, current) = (offered?, recorded(&spare::serial(&config.data)).unwrap_or(0));
+        // The serials of a region that has been founded anew owe nothing to the old one's.
+        let current =
+            recorded(&spare::serial(&config.data)).filter(|_| !is_of_another_region(&config.data, operator));
+        let (offered, current) = (offered?, current.unwrap_or(0));
         // Its neighbours will bring the newer one again, which a node that refused to start could never get.
         let is_superseded = recorded(&spare::superseded(&config.data)) == Some(offered.plan.serial);
         let stale = PlanError::Stale { offered: offered.plan.serial, current };
@@ -57,6 +62,10 @@ pub(crate) fn at_start(config: &Config, operator: &OperatorId) -> anyhow::Result
     };
     let fault = match offered {
         Ok(offered) if offered.plan.serial >= kept.plan.serial => match offered.may_replace(&kept) {
+            // As if it had been published. Its neighbours may not have it yet, and its key file may be on its way.
+            Ok(()) if awaits_key(&offered.plan, &kept.plan, key) => {
+                format!("plan {} gives this node a key that it doesn't have", offered.plan.serial)
+            }
             Ok(()) => return installed(offered),
             Err(error) => format!("plan {} is refused: {error}", offered.plan.serial),
         },
@@ -72,7 +81,31 @@ pub(crate) fn at_start(config: &Config, operator: &OperatorId) -> anyhow::Result
     Ok(Chosen { running: kept, installed: None, fault })
 }
 
+fn awaits_key(offered: &Plan, kept: &Plan, key: &KeyFile) -> bool {
+    offered.node_with(&key.keys).is_none()
+        && kept.node_with(&key.keys).is_some_and(|me| offered.key(me).is_some())
+}
+
 impl Chosen {
+    /// The plan that the configuration was written for, if the node has it. `last` is the answer before a reload.
+    pub fn basis(&self, config: &Config, key: &KeyFile, last: Option<&Opened>) -> Option<Opened> {
+        let held = || [self.installed.as_ref(), Some(&self.running)].into_iter().flatten();
+        let load = |path: PathBuf| {
+            let signed = fs::read(&path).ok()?;
+            held().find(|it| it.signed == signed).cloned().or_else(|| Opened::load(&path, &key.operator).ok())
+        };
+        let on_disk = [spare::basis(&config.data), config.region.clone()].into_iter().filter_map(load);
+        let mut candidates = last.cloned().into_iter().chain(on_disk).chain(held().cloned());
+        if let Some(serial) = config.for_plan {
+            return candidates.find(|it| it.plan.serial == serial);
+        }
+        let me = self.running.plan.node_with(&key.keys)?;
+        // It doesn't say, so it is taken to be as old as its names allow.
+        candidates
+            .find(|it| unknown_name(config, &it.plan.region, me).is_none())
+            .or_else(|| self.installed.clone())
+    }
+
     /// A file that has not changed leaves the node on whatever has spread to it since.
     pub fn at_reload(&self, config: &Config, operator: &OperatorId) -> anyhow::Result<Self> {
         let offered = Opened::load(&config.region, operator)?;
@@ -93,6 +126,13 @@ impl Chosen {
     }
 }
 
+/// Whether the node's own copy is whole, and has another founding key than its key file.
+fn is_of_another_region(data: &Path, operator: &OperatorId) -> bool {
+    let Ok(signed) = fs::read(spare::plan(data)) else { return false };
+    OperatorId::claimed_by(&signed)
+        .is_ok_and(|other| other != *operator && Plan::open(&signed, &other).is_ok())
+}
+
 fn recorded(serial: &Path) -> Option<u64> {
     fs::read_to_string(serial).ok()?.trim().parse().ok()
 }
@@ -103,15 +143,17 @@ pub(crate) struct Keepsake {
     data: PathBuf,
     serial: u64,
     superseded: Option<u64>,
+    basis: Option<Bytes>,
     pub signed: Bytes,
     operator: OperatorId,
 }
 
 impl Keepsake {
-    pub fn of(chosen: &Chosen, data: &Path, operator: OperatorId) -> Self {
+    pub fn of(chosen: &Chosen, basis: Option<&Opened>, data: &Path, operator: OperatorId) -> Self {
         let (Opened { signed, plan }, superseded) =
             (chosen.running.clone(), chosen.superseded().map(|it| it.plan.serial));
-        Self { data: data.into(), serial: plan.serial, superseded, signed, operator }
+        let basis = basis.map(|it| it.signed.clone());
+        Self { data: data.into(), serial: plan.serial, superseded, basis, signed, operator }
     }
 
     /// A disk that has hung must hold up neither a start nor a new plan.
@@ -135,6 +177,7 @@ impl Keepsake {
             }
             spare::write(&path, &self.signed)?;
         }
-        spare::write(&spare::serial(&self.data), format!("{}\n", self.serial).as_bytes())
+        spare::write(&spare::serial(&self.data), format!("{}\n", self.serial).as_bytes())?;
+        self.basis.iter().try_for_each(|basis| spare::write(&spare::basis(&self.data), basis))
     }
 }

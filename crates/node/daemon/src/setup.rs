@@ -1,13 +1,19 @@
 //! A configuration, checked against the keys and the signed plan that it names.
 
+mod fitting;
+mod worked;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use harbor_region::{ChannelId, KeyFile, LinkId, NodeId, NodeKeys, Plan};
 use harbor_stack::{Adoption, Atlas};
 
+use self::fitting::Fitting;
+pub(crate) use self::fitting::unknown_name;
+pub(crate) use self::worked::Worked;
 use crate::Config;
 use crate::config::Modem;
 use crate::data::spare;
@@ -21,6 +27,8 @@ struct Files {
     path: PathBuf,
     config: Config,
     key: KeyFile,
+    /// The plan that the configuration was written for.
+    basis: Option<Opened>,
 }
 
 #[derive(Clone)]
@@ -31,7 +39,7 @@ pub(crate) struct Setup {
     pub id: NodeId,
     pub plan: Arc<Plan>,
     pub atlas: Arc<Atlas>,
-    /// The configured address, and any other that a newer plan gives. They are tried in turn, as either may be wrong.
+    /// The configured address, any other that a newer plan gives, and the last that worked. They are tried in turn.
     pub dial: BTreeMap<LinkId, Vec<String>>,
     pub foreign: Vec<LinkId>,
     pub modems: BTreeMap<ChannelId, Modem>,
@@ -49,7 +57,8 @@ impl Setup {
     pub fn reload(&self) -> anyhow::Result<Self> {
         let new = Self::read(&self.files.path, Some(self))?;
         let fixed = |setup: &Self| {
-            (setup.keys.public(), setup.config.data.clone(), setup.config.listen, setup.foreign.clone())
+            let Config { data, listen, foreign, .. } = setup.config.clone();
+            (setup.keys.public(), setup.id, data, listen, foreign)
         };
         ensure!(
             fixed(self) == fixed(&new),
@@ -75,11 +84,12 @@ impl Setup {
         let key = KeyFile::load(&config.key)?;
         let chosen = match current {
             Some(current) => current.chosen.at_reload(&config, &key.operator)?,
-            None => plans::at_start(&config, &key.operator)?,
+            None => plans::at_start(&config, &key)?,
         };
         let adoption =
             current.and_then(|it| it.adoption.clone()).filter(|it| it.signed == chosen.running.signed);
-        Self::assemble(Files { path: path.into(), config, key }, chosen, adoption, current)
+        let basis = chosen.basis(&config, &key, current.and_then(|it| it.files.basis.as_ref()));
+        Self::assemble(Files { path: path.into(), config, key, basis }, chosen, adoption, current)
     }
 
     fn assemble(
@@ -94,7 +104,21 @@ impl Setup {
         let id = plan.node_with(&keys).with_context(|| {
             format!("{} has no node with the key of {node:?}, or has revoked it", config.region.display())
         })?;
+        let basis = files.basis.as_ref();
+        // Under any other plan, the name may have been right when it was written.
+        if basis.is_some_and(|basis| basis.signed == chosen.running.signed)
+            && let Some((what, name)) = unknown_name(&config, &plan.region, id)
+        {
+            bail!("{}: {node:?} has no {what} named {name:?}", path.display());
+        }
         adoption.iter().for_each(|adoption| adoption.apply(&mut plan));
+        let fitting =
+            Fitting { config: &config, me: id, basis: basis.map(|it| &it.plan.region), region: &plan.region };
+        let (dial, foreign, modems) = (fitting.dial(), fitting.foreign(), fitting.modems());
+        let named = |(id, modem): (&ChannelId, &Modem)| {
+            (plan.region.channels[id.index()].name.clone(), modem.clone())
+        };
+        config.modem = modems.iter().map(named).collect();
         modem::equip(&mut plan.region, &config, path)?;
         let (plan, atlas) = match current {
             Some(old) if old.plan.serial == plan.serial && old.plan.region == plan.region => {
@@ -105,38 +129,11 @@ impl Setup {
                 (plan.clone(), Arc::new(Atlas::new(&plan)))
             }
         };
-
-        let unknown = |what, name: &str| format!("{}: {node:?} has no {what} named {name:?}", path.display());
-        let link_id = |name: &String| {
-            let mut links = (0..).map(LinkId).zip(&plan.region.links);
-            let found = links.find(|(_, link)| link.name == *name && (link.a == id || link.b == id));
-            found.map(|(id, _)| id).with_context(|| unknown("link", name))
-        };
-        let channel_id = |name: &String| {
-            let mut channels = (0..).map(ChannelId).zip(&plan.region.channels);
-            let found = channels.find(|(_, channel)| channel.name == *name && channel.members.contains(&id));
-            found.map(|(id, _)| id).with_context(|| unknown("channel", name))
-        };
-        let is_installed = chosen.installed.is_some() && chosen.superseded().is_none();
-        if !is_installed {
-            // The configuration was written for the other plan.
-            config.dial.retain(|name, _| link_id(name).is_ok());
-            config.foreign.retain(|name| link_id(name).is_ok());
-            config.modem.retain(|name, _| channel_id(name).is_ok());
-        }
-        let dial = config.dial.iter().map(|(name, address)| Ok((link_id(name)?, vec![address.clone()])));
-        let mut dial: BTreeMap<_, Vec<_>> = dial.collect::<anyhow::Result<_>>()?;
-        for (link, address) in
-            chosen.superseded().map_or(Vec::new(), |old| new_addresses(&old.plan, &plan, id))
-        {
-            dial.entry(link).or_default().insert(0, address);
-        }
-        let modems = config.modem.iter().map(|(name, modem)| Ok((channel_id(name)?, modem.clone())));
         Ok(Self {
             dial,
-            keepsake: Keepsake::of(&chosen, &config.data, operator),
-            foreign: config.foreign.iter().map(link_id).collect::<anyhow::Result<_>>()?,
-            modems: modems.collect::<anyhow::Result<_>>()?,
+            keepsake: Keepsake::of(&chosen, basis, &config.data, operator),
+            foreign,
+            modems,
             config,
             keys,
             id,
@@ -151,6 +148,12 @@ impl Setup {
     pub fn signed_plan(&self, is_at_start: bool) -> harbor_stack::Input {
         let installed = self.chosen.superseded().filter(|_| is_at_start).map(|old| old.signed.clone());
         harbor_stack::Input::SignedPlan { signed: self.chosen.running.signed.clone(), installed }
+    }
+
+    /// The other end of one of this node's links.
+    pub fn peer(&self, link: LinkId) -> Option<NodeId> {
+        let link = self.plan.region.links.get(link.index())?;
+        [(link.a, link.b), (link.b, link.a)].into_iter().find(|ends| ends.0 == self.id).map(|ends| ends.1)
     }
 
     pub fn name(&self) -> &str {
@@ -183,16 +186,4 @@ impl Setup {
         };
         gaps.map(raise).collect()
     }
-}
-
-/// For the links that this node dials, the addresses that the plan of its configuration didn't have.
-fn new_addresses(old: &Plan, new: &Plan, me: NodeId) -> Vec<(LinkId, String)> {
-    let address = |plan: &Plan, id: LinkId| {
-        let link = plan.region.links.get(id.index()).filter(|link| link.a == me)?;
-        plan.region.node(link.b).site.address.clone()
-    };
-    let links = (0..new.region.links.len() as u16).map(LinkId);
-    links
-        .filter_map(|id| Some((id, address(new, id).filter(|it| address(old, id).as_ref() != Some(it))?)))
-        .collect()
 }

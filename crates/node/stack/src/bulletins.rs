@@ -87,6 +87,11 @@ impl Bulletins {
             ToNode::Attach(attach) if self.proving.len() < MOST_PROVING => {
                 _ = self.proving.entry(app).or_insert(attach.key)
             }
+            // An app whose plan lacks this node's key can't attach until it has a later one.
+            &ToNode::Bulletin(BulletinRequest::PlanAfter(serial)) if !self.attached.contains_key(&app) => {
+                self.send_plan(now, app, serial);
+                return None;
+            }
             ToNode::Bulletin(request) => {
                 // The node counts a packet from an app that is not attached.
                 let Some(&key) = self.attached.get(&app) else { return Some(packet) };
@@ -138,21 +143,7 @@ impl Bulletins {
                     Err(_) => self.outputs.push_back((app, Bulletin::Declined { id, retry_after: None })),
                 }
             }
-            &BulletinRequest::PlanAfter(serial) => {
-                let newest = spread.newest_plan().unwrap_or(0);
-                let last = self.plans_sent.get(&app.0).copied();
-                if last.is_none_or(|(last_serial, last_newest)| newest > last_newest || serial > last_serial)
-                    && let Some(delta) = spread.plan_after(serial)
-                {
-                    let reached = harbor_region::delta::base_of(&delta).unwrap_or(u64::MAX);
-                    self.plans_sent.insert(app.0, (reached, newest));
-                    self.outputs.push_back((app, Bulletin::Plan { delta, newest }));
-                    // It may name an alerter whom the app didn't believe.
-                    self.send_alerts(now, app);
-                } else {
-                    self.outputs.push_back((app, Bulletin::PlanSerial(newest)));
-                }
-            }
+            &BulletinRequest::PlanAfter(serial) => self.send_plan(now, app, serial),
             BulletinRequest::Publish(signed) => {
                 if !self.plans_refused.contains(&app.0)
                     && spread.publish(now, signed.clone()) == Err(Rejection::Forged)
@@ -166,6 +157,27 @@ impl Bulletins {
                     self.outputs.push_back((app, Bulletin::Declined { id, retry_after: None }));
                 }
             }
+        }
+    }
+
+    fn send_plan(&mut self, now: Instant, app: App, serial: u64) {
+        let spread = self.spread.get_mut();
+        let newest = spread.newest_plan().unwrap_or(0);
+        let last = self.plans_sent.get(&app.0).copied();
+        // An app that can't use a step asks for the whole, with no serial.
+        let wanted = if serial == 0 { u64::MAX } else { serial };
+        if last.is_none_or(|(last_serial, last_newest)| newest > last_newest || wanted > last_serial)
+            && let Some(delta) = spread.plan_after(serial)
+        {
+            let reached = harbor_region::delta::base_of(&delta).unwrap_or(u64::MAX);
+            self.plans_sent.insert(app.0, (reached, newest));
+            self.outputs.push_back((app, Bulletin::Plan { delta, newest }));
+            // It may name an alerter whom the app didn't believe.
+            if self.attached.contains_key(&app) {
+                self.send_alerts(now, app);
+            }
+        } else {
+            self.outputs.push_back((app, Bulletin::PlanSerial(newest)));
         }
     }
 

@@ -55,6 +55,8 @@ pub enum Input {
         /// At the start: an older plan that was installed by hand, whose radios are known to have worked.
         installed: Option<Bytes>,
     },
+    /// A signed plan that has come by a way of the driver's own. It is checked like any other.
+    OfferedPlan(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

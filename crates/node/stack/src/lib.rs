@@ -20,7 +20,7 @@ use harbor_health::{Board, Heard};
 use harbor_modem::ModemEvent;
 use harbor_node::Node;
 use harbor_radio::Radio;
-use harbor_region::{ChannelId, LinkId, Plan};
+use harbor_region::{Channel, ChannelId, LinkId, Plan};
 use harbor_routing::{CarrierId, Graph};
 use harbor_spread::Spread;
 use harbor_store::{Disk, Mark};
@@ -137,6 +137,7 @@ impl<D: Disk> Stack<D> {
                 self.publish_health(now);
             }
             Input::Plan(plan, atlas) => self.set_plan(now, plan, atlas),
+            Input::OfferedPlan(signed) => _ = self.bulletins.spread.get_mut().publish(now, signed),
             Input::SignedPlan { signed, installed } => {
                 self.bulletins.spread.get_mut().handle_running_plan(now, signed.clone());
                 self.rollout.handle_running(now, signed, installed);
@@ -191,6 +192,20 @@ impl<D: Disk> Stack<D> {
             .or_else(|| self.node.poll_sync().then_some(Output::Sync))
             .or_else(|| self.streams.poll_output().map(Output::Stream))
             .or_else(|| self.adoption.take().map(Output::Plan))
+    }
+
+    /// The channels as they last worked, whenever that changes. Keep them for [`Self::restore_channels`].
+    pub fn poll_worked_channels(&mut self) -> Option<Vec<Channel>> {
+        self.rollout.poll_worked()
+    }
+
+    /// Call it before the first [`Input::SignedPlan`]. A tuning that differs from these is then on trial.
+    pub fn restore_channels(&mut self, worked: Vec<Channel>) {
+        self.rollout.restore(worked);
+    }
+
+    pub fn is_link_up(&self, link: LinkId) -> bool {
+        self.streams.state(link) != ContactState::Down
     }
 
     /// The answer to the last [`Input::File`], once a drive has made it.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_carrier::{Contact, SegmentId};
-use harbor_region::{Channel, ChannelId, NodeId, OperatorId, Plan};
+use harbor_region::{Channel, ChannelId, NodeId, OperatorId, Plan, same_channel};
 
 /// A new plan restarts the radios, so they get this long to pass it on first.
 const PASS_ON: Duration = Duration::from_secs(15);
@@ -61,6 +61,15 @@ fn is_retuned(old: &Channel, new: &Channel) -> bool {
     tuning(old) != tuning(new)
 }
 
+/// Each new channel that is one of the old, with its number and that one.
+fn pairs<'a>(
+    old: &'a [Channel],
+    new: &'a [Channel],
+) -> impl Iterator<Item = (ChannelId, &'a Channel, &'a Channel)> {
+    let numbered = (0..).map(ChannelId).zip(new);
+    numbered.filter_map(|(id, channel)| Some((id, &old[same_channel(id, new, old)?.index()], channel)))
+}
+
 struct Trial {
     /// As it last worked.
     old: Channel,
@@ -77,6 +86,10 @@ pub(crate) struct Rollout {
     running: Option<Bytes>,
     waiting: Option<(Instant, Bytes)>,
     trials: BTreeMap<ChannelId, Trial>,
+    /// From before the start, until the first plan runs.
+    restored: Option<Vec<Channel>>,
+    /// Whether [`Self::worked`] may have changed since it was polled.
+    has_news: bool,
     next_probe: Instant,
     probes: usize,
     /// Why the newest plan is not the one that runs.
@@ -90,24 +103,39 @@ fn reopen(signed: &[u8]) -> Option<Plan> {
 
 impl Rollout {
     pub fn new(me: NodeId) -> Self {
-        let (running, waiting, trials, next_probe, probes, refusal) = Default::default();
-        Self { me, running, waiting, trials, next_probe, probes, refusal }
+        let (running, waiting, trials, restored, has_news, next_probe, probes, refusal) = Default::default();
+        Self { me, running, waiting, trials, restored, has_news, next_probe, probes, refusal }
     }
 
-    /// The node runs this plan now, where before it ran `earlier`, or else the last that was given here.
-    pub fn handle_running(&mut self, now: Instant, signed: Bytes, earlier: Option<Bytes>) {
-        let last = self.running.replace(signed.clone());
-        let earlier = earlier.or(last).filter(|earlier| *earlier != signed);
-        let Some((old, new)) = earlier.and_then(|earlier| reopen(&earlier).zip(reopen(&signed))) else {
+    pub fn restore(&mut self, worked: Vec<Channel>) {
+        self.restored = Some(worked);
+    }
+
+    pub fn poll_worked(&mut self) -> Option<Vec<Channel>> {
+        std::mem::take(&mut self.has_news).then(|| self.worked()).flatten()
+    }
+
+    /// The channels of the plan that runs, with those on trial as they were before.
+    fn worked(&self) -> Option<Vec<Channel>> {
+        let channels = (0..).map(ChannelId).zip(reopen(self.running.as_ref()?)?.region.channels);
+        Some(channels.map(|(id, new)| self.trials.get(&id).map_or(new, |trial| trial.old.clone())).collect())
+    }
+
+    /// The node runs this plan now. At a start with nothing restored, its radios are taken to have worked under `installed`.
+    pub fn handle_running(&mut self, now: Instant, signed: Bytes, installed: Option<Bytes>) {
+        if self.running.as_ref() == Some(&signed) {
             return;
-        };
+        }
+        let worked = self.restored.take().or_else(|| self.worked());
+        let worked = worked.or_else(|| Some(reopen(&installed?)?.region.channels));
+        (self.running, self.has_news) = (Some(signed.clone()), true);
+        let Some((worked, new)) = worked.and_then(|worked| Some((worked, reopen(&signed)?))) else { return };
         self.waiting
             .take_if(|(_, waiting)| reopen(waiting).is_none_or(|waiting| waiting.serial <= new.serial));
-        let mut trials = std::mem::take(&mut self.trials);
-        for (id, (old, new)) in (0..).map(ChannelId).zip(old.region.channels.iter().zip(&new.region.channels))
-        {
-            let old = trials.remove(&id).map_or_else(|| old.clone(), |trial| trial.old);
-            if new.members.contains(&self.me) && is_retuned(&old, new) {
+        self.trials.clear();
+        for (id, old, new) in pairs(&worked, &new.region.channels) {
+            if old.members.contains(&self.me) && new.members.contains(&self.me) && is_retuned(old, new) {
+                let old = old.clone();
                 let changes_at = Some(now + SPELL);
                 self.trials.insert(
                     id,
@@ -135,10 +163,8 @@ impl Rollout {
             return;
         }
         let old = self.running.as_deref().and_then(reopen).map_or(Vec::new(), |old| old.region.channels);
-        let retunes = old
-            .iter()
-            .zip(&new.region.channels)
-            .any(|(old, new)| old.members.contains(&self.me) && is_retuned(old, new));
+        let retunes = pairs(&old, &new.region.channels)
+            .any(|(_, old, new)| old.members.contains(&self.me) && is_retuned(old, new));
         self.waiting = Some((now + if retunes { PASS_ON_BEFORE_RETUNING } else { PASS_ON }, signed));
     }
 
@@ -209,7 +235,7 @@ impl Rollout {
                 trial.answers_on_old += u32::from(!std::mem::replace(&mut trial.is_answered, true));
                 trial.changes_at.take_if(|_| trial.answers_on_old >= ANSWERS_TO_STAY);
             }
-            _ => _ = self.trials.remove(&id),
+            _ => self.has_news |= self.trials.remove(&id).is_some(),
         }
     }
 }

@@ -25,8 +25,11 @@ const QUESTION_BYTES: usize = size_of::<PublicKey>() + size_of::<u64>() + TAG_BY
 /// Noise's limit.
 const LARGEST_MESSAGE_BYTES: usize = 65_535;
 /// Far more than the plan and the reports of the largest region.
-const LARGEST_ANSWER_BYTES: u64 = 32 << 20;
+const LARGEST_ANSWER_BYTES: usize = 32 << 20;
 const PATIENCE: Duration = Duration::from_secs(8);
+/// A plan may take many minutes over a slow link, so only a stall this long ends it.
+const LONGEST_STALL: Duration = Duration::from_secs(120);
+const PIECE_BYTES: usize = 4096;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Overview {
@@ -77,9 +80,12 @@ pub async fn answer(
             let length = noise.write_message(part, &mut message)?;
             append(&message[..length]);
         }
-        Ok(stream.write_all(&answer).await?)
+        anyhow::Ok(answer)
     };
-    timeout(PATIENCE, exchange).await?
+    for piece in timeout(PATIENCE, exchange).await??.chunks(PIECE_BYTES) {
+        timeout(LONGEST_STALL, stream.write_all(piece)).await??;
+    }
+    Ok(())
 }
 
 /// Asks the node whose app port is at `HOST:PORT`, and gives the key that it proved. `keys` may be those of
@@ -89,20 +95,30 @@ pub async fn fetch(
     keys: &NodeKeys,
     plan_serial: u64,
 ) -> anyhow::Result<(PublicKey, Overview)> {
-    let exchange = async {
-        let secret = shared_secret(keys);
-        let (mut question, mut noise) = ([0; QUESTION_BYTES], builder(&secret)?.build_initiator()?);
-        noise.write_message(&plan_serial.to_be_bytes(), &mut question)?;
-        let mut stream = TcpStream::connect(address).await?;
-        stream.write_all(&[&GREETING[..], &question].concat()).await?;
-        let mut answer = Vec::new();
-        // A node of another release hangs up on the question, and `open` then names that.
-        let _ = stream.take(LARGEST_ANSWER_BYTES).read_to_end(&mut answer).await;
-        open(noise, &answer).context("it is not the app port of a node of this region and release")
-    };
+    let exchange =
+        async { ask(TcpStream::connect(address).await?, keys, plan_serial, LARGEST_ANSWER_BYTES).await };
     let outcome =
         timeout(PATIENCE, exchange).await.unwrap_or_else(|_| Err(anyhow::anyhow!("it took too long")));
     outcome.with_context(|| format!("no answer from {address}"))
+}
+
+/// The same on any connection whose other end will [`answer`], for as long as that keeps coming.
+pub async fn ask(
+    mut stream: TcpStream,
+    keys: &NodeKeys,
+    plan_serial: u64,
+    most_bytes: usize,
+) -> anyhow::Result<(PublicKey, Overview)> {
+    let secret = shared_secret(keys);
+    let (mut question, mut noise) = ([0; QUESTION_BYTES], builder(&secret)?.build_initiator()?);
+    noise.write_message(&plan_serial.to_be_bytes(), &mut question)?;
+    stream.write_all(&[&GREETING[..], &question].concat()).await?;
+    let (mut answer, mut stream, mut patience) = (Vec::new(), stream.take(most_bytes as u64), PATIENCE);
+    // A node of another release hangs up on the question, and `open` then names that.
+    while let Ok(1..) = timeout(patience, stream.read_buf(&mut answer)).await? {
+        patience = LONGEST_STALL;
+    }
+    open(noise, &answer).context("it is not the app port of a node of this region and release")
 }
 
 fn open(mut noise: snow::HandshakeState, mut answer: &[u8]) -> Option<(PublicKey, Overview)> {

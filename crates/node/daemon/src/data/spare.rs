@@ -9,14 +9,19 @@ use crate::problems::Concern;
 
 /// None of them is a secret.
 const READABLE: u32 = 0o644;
-const REWRITE_PAUSE: Duration = Duration::from_secs(5);
+pub(crate) const REWRITE_PAUSE: Duration = Duration::from_secs(5);
 
 /// A copy of the newest signed plan that the node has used.
 pub(crate) fn plan(data: &Path) -> PathBuf {
     data.join("spare/region.plan")
 }
 
-/// That plan's serial, in decimal.
+/// A copy of the plan that the configuration was written for, as another may be copied over the installed one.
+pub(crate) fn basis(data: &Path) -> PathBuf {
+    data.join("spare/configured.plan")
+}
+
+/// The newest plan's serial, in decimal.
 pub(crate) fn serial(data: &Path) -> PathBuf {
     data.join("plan-serial")
 }

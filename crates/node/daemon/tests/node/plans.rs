@@ -1,8 +1,64 @@
 //! A node runs the same from a plan however that came, and keeps what last worked.
 
+use std::path::Path;
+use std::thread::JoinHandle;
+
+use harbor_daemon::{Daemon, Remote, Report};
 use harbor_region::{OperatorKey, Plan, Region};
 
-use crate::site::{REGION, Site};
+use crate::site::{REGION, Site, wait_until};
+
+/// A node with a runtime of its own, so that nothing of it is left once it is dropped.
+struct Life {
+    node: Remote,
+    end: Option<(tokio::sync::oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl Life {
+    fn begin(config: &Path) -> anyhow::Result<Self> {
+        let runtime = harbor_daemon::runtime()?;
+        let daemon = {
+            let _inside = runtime.enter();
+            Daemon::open(config)
+        };
+        let (node, (stop, stopped)) =
+            (daemon.as_ref().map(Daemon::remote).ok(), tokio::sync::oneshot::channel());
+        let (fault, daemon) = (daemon.as_ref().err().map(|error| format!("{error:#}")), daemon.ok());
+        let thread = std::thread::spawn(move || {
+            let Some(daemon) = daemon else { return };
+            runtime.block_on(async {
+                tokio::select! { _ = daemon.run() => {}, _ = stopped => {} }
+            })
+        });
+        Ok(Self { node: node.ok_or_else(|| anyhow::anyhow!("{fault:?}"))?, end: Some((stop, thread)) })
+    }
+}
+
+impl Drop for Life {
+    fn drop(&mut self) {
+        self.end.take().into_iter().for_each(|(stop, thread)| drop((stop.send(()), thread.join())));
+    }
+}
+
+fn is_linked(report: &Report) -> bool {
+    report.node.links.iter().any(|link| link.up)
+}
+
+fn with_west_at(address: impl std::fmt::Display) -> String {
+    REGION.replace(r#"name = "west","#, &format!(r#"name = "west", address = "{address}","#))
+}
+
+fn without_link(region: &str) -> String {
+    Vec::from_iter(region.lines().filter(|line| !line.starts_with("link"))).join("\n")
+}
+
+/// Each on a machine of its own, and the address of the one that runs.
+async fn east_and_west() -> anyhow::Result<(Site, Site, Life, std::net::SocketAddr)> {
+    let (east, west) = (Site::new()?, Site::new()?);
+    let life = Life::begin(&west.configure("west", "")?)?;
+    let address = life.node.report().await?.listen.links;
+    Ok((east, west, life, address))
+}
 
 #[tokio::test]
 async fn a_plan_that_a_reload_would_refuse_is_not_taken_at_a_restart() -> anyhow::Result<()> {
@@ -15,10 +71,92 @@ async fn a_plan_that_a_reload_would_refuse_is_not_taken_at_a_restart() -> anyhow
         anyhow::Ok(plan.serial)
     };
     let serial = sign_with_spare(8, 1)?;
-    drop(harbor_daemon::Daemon::open(&site.configure("east", "")?)?);
+    drop(Daemon::open(&site.configure("east", "")?)?);
     sign_with_spare(9, 2)?;
     let report = site.start("east", "")?.report().await?;
     assert_eq!(report.plan_serial, serial);
     assert!(report.problems.iter().any(|problem| problem.cause.contains("is refused")));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_link_and_a_channel_keep_their_settings_through_a_renaming_and_a_removal() -> anyhow::Result<()> {
+    for stated in ["", "for_plan = 1"] {
+        let (site, west_site, west, address) = east_and_west().await?;
+        let modem = "modem.air = { port.tcp = '127.0.0.1:0', dialect = 'kiss' }";
+        let config = site.configure("east", &format!("{stated}\ndial.cable = '{address}'\n{modem}"))?;
+        drop(Life::begin(&config)?);
+        let renamed = REGION.replace("cable", "causeway").replace("air", "sound");
+        [&site, &west_site].iter().try_for_each(|site| site.sign(&renamed, 2))?;
+        west.node.reload().await?;
+        let east = Life::begin(&config)?;
+        wait_until(&east.node, is_linked).await?;
+        assert_eq!(east.node.report().await?.modems[0].channel, "sound");
+
+        site.sign(&without_link(&renamed), 3)?;
+        east.node.reload().await?;
+        drop(east);
+        assert_eq!(Life::begin(&config)?.node.report().await?.plan_serial, 3);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_link_is_dialled_where_a_later_plan_says_and_then_where_it_last_came_up() -> anyhow::Result<()> {
+    let (site, _west_site, _west, address) = east_and_west().await?;
+    site.sign(&without_link(REGION), 1)?;
+    let config = site.configure("east", "for_plan = 1")?;
+    let east = Life::begin(&config)?;
+    site.sign(&with_west_at(address), 2)?;
+    east.node.reload().await?;
+    let worked = site.folder.path().join("east/spare/worked");
+    let is_kept = || {
+        String::from_utf8_lossy(&std::fs::read(&worked).unwrap_or_default()).contains(&address.to_string())
+    };
+    wait_until(&east.node, |report| is_linked(report) && is_kept()).await?;
+    drop(east);
+
+    site.sign(&with_west_at("127.0.0.1:0"), 3)?;
+    wait_until(&Life::begin(&config)?.node, is_linked).await
+}
+
+#[tokio::test]
+async fn files_that_are_a_plan_behind_lose_no_link_of_the_plan_that_runs() -> anyhow::Result<()> {
+    let (site, _west_site, _west, address) = east_and_west().await?;
+    site.sign(&with_west_at(address), 3)?;
+    drop(Life::begin(&site.configure("east", "for_plan = 3")?)?);
+    site.sign(&without_link(REGION), 2)?;
+    wait_until(&Life::begin(&site.configure("east", "for_plan = 2")?)?.node, is_linked).await
+}
+
+#[tokio::test]
+async fn a_plan_crosses_either_way_over_a_link_that_it_keeps_down() -> anyhow::Result<()> {
+    for is_dialler_behind in [true, false] {
+        let (east_site, west_site, west, address) = east_and_west().await?;
+        let config = east_site.configure("east", &format!("for_plan = 1\ndial.cable = '{address}'"))?;
+        drop(Life::begin(&config)?);
+        if is_dialler_behind { &west_site } else { &east_site }
+            .sign(&REGION.replace("cable", "causeway"), 2)?;
+        west.node.reload().await?;
+        let east = Life::begin(&config)?;
+        let behind = if is_dialler_behind { &east.node } else { &west.node };
+        wait_until(behind, |report| report.node.bulletins.newest_plan == Some(2)).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_region_that_is_founded_anew_may_begin_with_a_lower_serial() -> anyhow::Result<()> {
+    let site = Site::new()?;
+    site.sign(REGION, 9)?;
+    let config = site.configure("east", "")?;
+    drop(Life::begin(&config)?);
+    let (operator, (mut plan, keys)) =
+        (OperatorKey::new([8; 32]), Plan::with_seeded_keys(Region::parse(REGION)?, 2));
+    plan.serial = 1;
+    let key = harbor_region::KeyFile { node: "east".into(), keys: keys[0].clone(), operator: operator.id() };
+    std::fs::write(config.with_file_name("east.key"), key.to_toml())?;
+    std::fs::write(config.with_file_name("plan"), operator.sign(&plan))?;
+    assert_eq!(Life::begin(&config)?.node.report().await?.plan_serial, 1);
     Ok(())
 }

@@ -55,6 +55,7 @@ pub struct Site {
     /// What its app has been told.
     pub told: Vec<Bulletin>,
     pub is_deaf: bool,
+    worked: Option<Vec<harbor_region::Channel>>,
 }
 
 pub struct Net {
@@ -76,7 +77,7 @@ impl Net {
         let signed = sign(region, 1);
         let site = |keys| {
             let (plan, (stack, disk, told)) = (Arc::new(open(&signed)), Default::default());
-            Site { stack, disk, keys, signed: signed.clone(), plan, told, is_deaf: false }
+            Site { stack, disk, keys, signed: signed.clone(), plan, told, is_deaf: false, worked: None }
         };
         let sites = Plan::with_seeded_keys(region.clone(), 1).1.into_iter().map(site).collect();
         let mut net =
@@ -93,6 +94,10 @@ impl Net {
         let config = Config { plan, atlas, id, keys, seed: [self.boots; 32], foreign_links: Vec::new() };
         site.stack =
             Some(Stack::open(config, std::mem::take(&mut site.disk), self.now).expect("a sound disk"));
+        site.stack
+            .iter_mut()
+            .zip(site.worked.clone())
+            .for_each(|(stack, worked)| stack.restore_channels(worked));
         let signed = site.signed.clone();
         self.give(node, Input::SignedPlan { signed, installed: None });
         for channel in node.saturating_sub(1)..(node + 1).min(self.sites.len() - 1) {
@@ -167,8 +172,9 @@ impl Net {
     }
 
     fn drive(&mut self, node: usize) {
-        let Some(stack) = &mut self.sites[node].stack else { return };
+        let Site { stack: Some(stack), worked, .. } = &mut self.sites[node] else { return };
         stack.drive(self.now);
+        *worked = stack.poll_worked_channels().or(worked.take());
         for output in Vec::from_iter(std::iter::from_fn(|| stack.poll_output())) {
             self.carry_out(node, output);
         }

@@ -124,3 +124,20 @@ fn a_plan_that_was_installed_at_one_node_crosses_the_channel_once() {
     let [sent, asked] = [0, 1].map(|node| net.status(node).bulletins.other_air_bytes);
     assert!(sent < 2 * net.sites[0].signed.len() as u64 && asked - heard_before < 50, "{sent} {asked}");
 }
+
+#[test]
+fn a_node_that_restarts_on_a_dead_tuning_falls_back_to_the_last_that_worked() {
+    let (mut region, mut net) = (chain(2), Net::new(&chain(2)));
+    for (serial, rate_bps, seconds) in [(2, 4000, HOUR_S), (3, DEAF_BPS, 400)] {
+        region.channels[0].rate_bps = rate_bps;
+        net.ask(0, Publish(sign(&region, serial)));
+        net.run(seconds);
+        assert_eq!(net.serials(), [serial; 2]);
+    }
+    net.kill(1);
+    net.start(1);
+    region.channels[0].rate_bps = 4000;
+    net.ask(0, Publish(sign(&region, 4)));
+    net.run(3 * HOUR_S);
+    assert_eq!(net.serials(), [4; 2]);
+}

@@ -46,6 +46,8 @@ pub enum Traffic {
     Opened(Gateway),
     /// Why something that answered is of no use to the app.
     TurnedAway(String),
+    /// From something that has proved no key, and says that a later plan has it.
+    StrangersPlan(bytes::Bytes),
     Packet(ToApp),
     /// This much of a file has been written.
     Progress {
@@ -241,6 +243,7 @@ impl Engine {
                 client.handle_link_opened();
                 self.held = held::Held::default();
             }
+            Traffic::StrangersPlan(delta) => _ = self.apply_delta(&delta)?,
             Traffic::TurnedAway(why) => self.status.turned_away = Some(why),
             Traffic::Packet(ToApp::Challenge(challenge)) if !region.vouches_for(challenge.node) => {
                 self.close_link()

@@ -35,19 +35,38 @@ impl Engine {
         }
     }
 
-    /// One that is forged, or can't follow the app's own, is ignored.
     pub(super) fn take_plan(&mut self, delta: &[u8], newest: u64) -> Result<(), Problem> {
         self.status.gateway_plan = Some(newest);
-        let (Some(region), Some(signed)) = (&self.region, self.store.profile()?.plan) else { return Ok(()) };
-        let Some(new) = delta::apply(Base { serial: region.plan.serial, signed: &signed }, delta) else {
-            return Ok(());
-        };
-        match self.set_region(&new) {
+        match self.apply_delta(delta)? {
             // The app has asked for the next, and the answer comes behind the alerts that this plan lets it believe.
-            Ok(()) if new != signed => self.status.gateway_plan = None,
-            Err(problem) if problem.cause == Cause::Storage => return Err(problem),
-            _ => {}
+            Outcome::Taken => self.status.gateway_plan = None,
+            // The newest may do, where a plan on the way to it won't.
+            Outcome::Refused if delta::base_of(delta).is_some() => {
+                self.orders.push_back(Order::Send(ToNode::Bulletin(BulletinRequest::PlanAfter(0))))
+            }
+            Outcome::Refused | Outcome::Needless => {}
         }
         Ok(())
     }
+
+    pub(super) fn apply_delta(&mut self, delta: &[u8]) -> Result<Outcome, Problem> {
+        let new = self.region.as_ref().zip(self.store.profile()?.plan).and_then(|(region, signed)| {
+            delta::apply(Base { serial: region.plan.serial, signed: &signed }, delta)
+                .filter(|new| *new != signed)
+        });
+        match new.map(|new| self.set_region(&new)) {
+            None => Ok(Outcome::Needless),
+            Some(Ok(())) => Ok(Outcome::Taken),
+            Some(Err(problem)) if problem.cause == Cause::Storage => Err(problem),
+            Some(Err(_)) => Ok(Outcome::Refused),
+        }
+    }
+}
+
+pub(super) enum Outcome {
+    Taken,
+    /// It is forged, or can't follow the app's own.
+    Refused,
+    /// It is the app's own, or a step from another.
+    Needless,
 }

@@ -63,7 +63,9 @@ impl Engine {
         if self.network.gateway().is_some_and(|node| !region.vouches_for(node)) {
             self.close_link();
         }
-        self.region = Some(region);
+        if let Some(old) = self.region.replace(region) {
+            self.revise_book(|book, plan| book.add_former(&old.plan, plan));
+        }
         self.adopt_plan()?;
         self.ask_for_plan();
         Ok(())

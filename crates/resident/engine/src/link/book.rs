@@ -12,6 +12,7 @@ use crate::api::Problem;
 pub const SHARED_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 73, 0, 1);
 const DEFAULT_PORT: u16 = 4557;
 const MOST_TYPED: usize = 3;
+const MOST_FORMER_A_NODE: usize = 3;
 const MOST_ADDRESSES_A_NAME: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +33,9 @@ pub struct Book {
     typed: Vec<String>,
     pub last: Option<String>,
     resolved: BTreeMap<String, Vec<SocketAddr>>,
+    /// What earlier plans had for each node, the newest first. A plan may be mistaken, or its node may have yet to move.
+    #[serde(default)]
+    former: BTreeMap<NodeId, Vec<String>>,
 }
 
 impl Book {
@@ -68,6 +72,24 @@ impl Book {
         self.resolved.retain(|name, _| current.contains(name));
     }
 
+    /// The app has gone from one plan to another.
+    pub fn add_former(&mut self, old: &Plan, new: &Plan) {
+        let planned = |node: NodeId| new.region.nodes.get(node.index()).and_then(|it| app_address(&it.site));
+        for (node, site) in live_sites(old) {
+            let Some(address) = app_address(site).filter(|it| planned(node).as_ref() != Some(it)) else {
+                continue;
+            };
+            let former = self.former.entry(node).or_default();
+            former.retain(|other| *other != address);
+            former.insert(0, address);
+            // However many mistakes follow each other, the one that worked stays.
+            if former.len() > MOST_FORMER_A_NODE {
+                let unused = former.iter().rposition(|it| self.last.as_ref() != Some(it));
+                former.remove(unused.unwrap_or_default());
+            }
+        }
+    }
+
     pub fn knows(&self, name: &str) -> bool {
         self.resolved.contains_key(name)
     }
@@ -79,14 +101,14 @@ impl Book {
         nodes.sort_by_cached_key(|&(node, _)| {
             is_known(near).then(|| (plan.region.distance_km(near, node) * 1000.0) as u64)
         });
-        let of_site = |site| {
+        let of_site = |&(node, site): &(NodeId, &Site)| {
             let address = app_address(site);
             let known = address.iter().flat_map(|name| self.resolved.get(name)).flatten();
-            Vec::from_iter(known.map(SocketAddr::to_string).chain(address.clone()))
+            let former = self.former.get(&node).into_iter().flatten().cloned();
+            Vec::from_iter(known.map(SocketAddr::to_string).chain(address.clone()).chain(former))
         };
-        let at_home: Vec<_> =
-            nodes.iter().filter(|&&(node, _)| node == home).flat_map(|(_, site)| of_site(site)).collect();
-        let planned: Vec<_> = nodes.iter().flat_map(|(_, site)| of_site(site)).collect();
+        let at_home: Vec<_> = nodes.iter().filter(|&&(node, _)| node == home).flat_map(of_site).collect();
+        let planned: Vec<_> = nodes.iter().flat_map(of_site).collect();
         let on_every_interface = nodes.iter().filter_map(|(_, site)| site.apps);
         let on_every_interface =
             on_every_interface.filter(|apps| apps.ip().is_unspecified() || apps.ip() == SHARED_ADDRESS);
@@ -162,6 +184,25 @@ mod tests {
             ]
         );
         Ok(())
+    }
+
+    #[test]
+    fn the_address_that_worked_outlasts_any_number_of_mistaken_plans()
+    -> Result<(), Box<dyn std::error::Error>> {
+        let plan = |host: u8| {
+            Region::parse(&REGION.replace("192.0.2.2", &format!("192.0.2.{host}"))).map(Plan::unkeyed)
+        };
+        let mut book = Book { last: Some("192.0.2.10:4557".into()), ..Book::default() };
+        for host in 10..20 {
+            book.add_former(&plan(host)?, &plan(host + 1)?);
+        }
+        let book: Book = serde_json::from_str(&serde_json::to_string(&book)?)?;
+        let at_home = book.candidates(&plan(20)?, NodeId(1), NodeId(1)).into_iter().filter(|it| it.is_home);
+        assert_eq!(
+            Vec::from_iter(at_home.map(|it| it.address)),
+            [20, 19, 18, 10].map(|host| format!("192.0.2.{host}:4557"))
+        );
+        Ok(serde_json::from_str::<Book>(r#"{"typed":[],"last":null,"resolved":{}}"#).map(drop)?)
     }
 
     #[test]

@@ -105,6 +105,11 @@ impl Dialler {
         }
     }
 
+    /// A plan is coming from something that has proved no key yet.
+    pub fn handle_progress(&mut self, now: Instant, socket: Socket) {
+        self.tries.entry(socket).and_modify(|each| each.ends = now + TRY_TIMEOUT);
+    }
+
     pub fn handle_failed(&mut self, now: Instant, socket: Socket) {
         let Some(Try { address, is_outrun: false, .. }) = self.tries.remove(&socket) else { return };
         // A county's worth of absent gateways is tried at a rate that doesn't grow with it.

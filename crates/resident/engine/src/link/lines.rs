@@ -15,6 +15,8 @@ use crate::{Order, Traffic};
 
 /// A node that answers pings may still have stopped serving.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
+/// A gateway of another region claims a later plan at every try, and that may be large.
+const STRANGERS_PLAN_EVERY: Duration = Duration::from_secs(30);
 const REBUFFED: &str = "something answered, but not as a gateway does";
 const OTHER_VERSION: &str =
     "this app and the gateway are of different versions, so the older must be updated";
@@ -38,20 +40,30 @@ pub struct Lines {
     in_use: Option<InUse>,
     traffic: Vec<Traffic>,
     arrival: Option<(String, NodeId)>,
+    asks_strangers_at: Instant,
 }
 
 impl Lines {
     pub fn new(dials_at_once: usize) -> Self {
-        let (actions, open, in_use, traffic, arrival) = Default::default();
-        Self { dialler: Dialler::new(dials_at_once), actions, open, in_use, traffic, arrival }
+        let (actions, open, in_use, traffic, arrival, asks_strangers_at) = Default::default();
+        Self {
+            dialler: Dialler::new(dials_at_once),
+            actions,
+            open,
+            in_use,
+            traffic,
+            arrival,
+            asks_strangers_at,
+        }
     }
 
     pub fn handle_opened(&mut self, now: Instant, socket: Socket, plan: &Arc<Plan>) {
         if self.dialler.is_trying(socket) {
-            self.open.insert(
-                socket,
-                Line { link: AppEnd::dial(now, crate::random(), plan.clone()), gateway: None },
-            );
+            let mut link = AppEnd::dial(now, crate::random(), plan.clone());
+            if self.asks_strangers_at <= now {
+                link.ask_strangers_for_plans();
+            }
+            self.open.insert(socket, Line { link, gateway: None });
         }
     }
 
@@ -65,6 +77,14 @@ impl Lines {
     pub fn handle_record(&mut self, now: Instant, socket: Socket, record: &[u8]) {
         let Some(line) = self.open.get_mut(&socket) else { return };
         match line.link.handle_message(now, record) {
+            Ok(()) if line.link.is_with_stranger() => match line.link.poll_strangers_plan() {
+                Some(delta) => {
+                    self.asks_strangers_at = now + STRANGERS_PLAN_EVERY;
+                    self.fail(now, socket, LinkError::UnknownToOldPlan);
+                    self.traffic.push(Traffic::StrangersPlan(delta));
+                }
+                None => self.dialler.handle_progress(now, socket),
+            },
             Ok(()) => self.take_events(now, socket),
             Err(error) => self.fail(now, socket, error),
         }

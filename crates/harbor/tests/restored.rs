@@ -1,0 +1,95 @@
+//! Real processes whose plan is behind the network's: the operator's commands, and a resident's app.
+
+mod ports;
+
+use std::fs;
+use std::process::{Child, Command, Output, Stdio};
+
+use anyhow::{Result, ensure};
+use tempfile::TempDir;
+
+/// One gateway, which runs from a copy of its files, and the app `ana`, which has the first plan.
+struct Cove {
+    folder: TempDir,
+    node: Option<Child>,
+}
+
+impl Cove {
+    fn new() -> Result<Self> {
+        let cove = Self { folder: tempfile::tempdir()?, node: None };
+        let [links, apps, status] = [ports::free_port()?, ports::free_port()?, ports::free_port()?];
+        let node = format!("address = '{links}'\napps = '{apps}'\nstatus = '{status}'");
+        let region =
+            format!("name = 'cove'\n[[node]]\nname = 'isle'\nkind = 'gateway'\nstorage_mib = 64\n{node}");
+        fs::write(cove.folder.path().join("cove.toml"), region)?;
+        cove.must("region keys cove.toml cove")?;
+        cove.must("region sign cove.toml cove")?;
+        cove.must("app --folder ana --region cove/region.plan init Ana isle")?;
+        Ok(cove)
+    }
+
+    fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_harbor"));
+        command.current_dir(&self.folder).args(words.split(' '));
+        command
+    }
+
+    fn run(&self, words: &str) -> Result<(Option<i32>, String)> {
+        let Output { status, stdout, stderr } = self.command(words).output()?;
+        Ok((status.code(), String::from_utf8([stdout, stderr].concat())?))
+    }
+
+    fn must(&self, words: &str) -> Result<String> {
+        let (code, said) = self.run(words)?;
+        ensure!(code == Some(0), "{words}: {said}");
+        Ok(said)
+    }
+
+    fn copy(&self, from: &str, to: &str) -> Result<()> {
+        ensure!(Command::new("cp").current_dir(&self.folder).args(["-a", from, to]).status()?.success());
+        Ok(())
+    }
+
+    fn install_and_start(&mut self) -> Result<()> {
+        self.copy("cove/nodes/isle", "isle")?;
+        self.node = Some(self.command("node isle/node.toml").stderr(Stdio::null()).spawn()?);
+        Ok(())
+    }
+}
+
+impl Drop for Cove {
+    fn drop(&mut self) {
+        self.node.iter_mut().for_each(|child| _ = child.kill().and_then(|()| child.wait()));
+    }
+}
+
+#[test]
+fn publish_and_watch_fail_from_a_folder_that_is_behind_until_it_has_caught_up() -> Result<()> {
+    let mut cove = Cove::new()?;
+    cove.copy("cove", "backup")?;
+    cove.must("region spare-key cove spare.key")?;
+    cove.install_and_start()?;
+    cove.must("region sign cove.toml backup")?;
+    for words in ["app --folder ana --region backup/region.plan publish", "watch backup --once"] {
+        let (code, said) = cove.run(words)?;
+        ensure!(code == Some(1) && said.contains("from a backup"), "{words}: {said}");
+    }
+
+    cove.copy("isle/data/spare/region.plan", "backup")?;
+    cove.must("region sign cove.toml backup")?;
+    cove.must("app --folder ana --region backup/region.plan publish").map(drop)
+}
+
+#[test]
+fn an_app_that_missed_its_only_gateways_new_key_gets_the_plan_from_that_gateway() -> Result<()> {
+    let mut cove = Cove::new()?;
+    cove.must("region keys cove.toml cove --renew isle")?;
+    cove.must("region sign cove.toml cove")?;
+    cove.must("app --folder ben --region cove/region.plan init Ben isle")?;
+    cove.install_and_start()?;
+    let ben = cove.must("app --folder ben card")?;
+    let mut send = cove.command("app --folder ana send --until saved --timeout-s 60 Hello --to");
+    let sent = send.arg(ben.trim()).output()?;
+    ensure!(sent.status.success(), "{}", String::from_utf8_lossy(&sent.stderr));
+    Ok(())
+}

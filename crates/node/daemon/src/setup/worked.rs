@@ -1,0 +1,101 @@
+//! What last worked: the address at which each link came up, and the tuning on which each channel answered. A mistake in
+//! a plan then leaves a way for the next plan to come by, also after a restart.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use harbor_region::{Channel, LinkId, NodeId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::data::spare;
+use crate::setup::Setup;
+
+/// The last byte is the version. The rest of the file is a [`Record`] in postcard.
+const MAGIC: &[u8; 8] = b"HARBORW1";
+
+#[derive(Default, Serialize, Deserialize)]
+struct Record {
+    /// With the other end, as a link's number may pass to another.
+    addresses: BTreeMap<LinkId, (NodeId, String)>,
+    channels: Option<Vec<Channel>>,
+}
+
+pub(crate) struct Worked {
+    record: Record,
+    file: watch::Sender<Vec<u8>>,
+}
+
+impl Record {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        postcard::from_bytes(bytes.strip_prefix(MAGIC)?).ok()
+    }
+}
+
+impl Worked {
+    /// The file only gives a node more to try, so a damaged one counts as empty.
+    pub fn open(data: &Path) -> Self {
+        let path = data.join("spare/worked");
+        let record = fs::read(&path).ok().and_then(|bytes| Record::decode(&bytes)).unwrap_or_default();
+        let (file, mut wanted) = watch::channel(Vec::new());
+        tokio::spawn(async move {
+            while wanted.changed().await.is_ok() {
+                let (path, bytes) = (path.clone(), wanted.borrow_and_update().clone());
+                // The store reports a disk that takes no writes.
+                if let Ok(Err(_)) = tokio::task::spawn_blocking(move || spare::write(&path, &bytes)).await {
+                    tokio::time::sleep(spare::REWRITE_PAUSE).await;
+                    wanted.mark_changed();
+                }
+            }
+        });
+        Self { record, file }
+    }
+
+    pub fn channels(&self) -> Option<Vec<Channel>> {
+        self.record.channels.clone()
+    }
+
+    pub fn note_channels(&mut self, channels: Vec<Channel>) {
+        self.record.channels = Some(channels);
+        self.save();
+    }
+
+    /// The neighbour has proved its key there.
+    pub fn note_address(&mut self, setup: &Setup, link: LinkId, address: String) {
+        let Some(peer) = setup.peer(link) else { return };
+        let new = (peer, address);
+        if self.record.addresses.insert(link, new.clone()) != Some(new) {
+            self.save();
+        }
+    }
+
+    /// Has each link that the node dials also dialled where it last came up.
+    pub fn add_addresses(&self, setup: &mut Setup) {
+        for (&link, (peer, address)) in &self.record.addresses {
+            if setup.peer(link) == Some(*peer)
+                && let Some(addresses) = setup.dial.get_mut(&link).filter(|it| !it.contains(address))
+            {
+                addresses.push(address.clone());
+            }
+        }
+    }
+
+    fn save(&self) {
+        self.file.send_replace(
+            postcard::to_extend(&self.record, MAGIC.to_vec()).expect("a vector always has room"),
+        );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn version_1_opens() {
+        let record = Record::decode(include_bytes!("../../tests/worked-1")).expect("a sound sample");
+        assert_eq!(record.addresses[&LinkId(0)], (NodeId(1), "127.0.0.1:27003".into()));
+        assert_eq!(record.channels.map(|channels| channels[0].rate_bps), Some(3000));
+    }
+}
