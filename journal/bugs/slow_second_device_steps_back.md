@@ -11,11 +11,13 @@
 | the note | the app |
 | --- | --- |
 | The node knew it before the app attached | Is the later device, and outbids it. Unless it has just been restored, it catches up |
-| It comes later, in the run in which the app took over | Outbids it, once |
+| It comes later, in the run in which the app took over, and before IP has joined it to its home | Outbids it, once |
 | It comes later, signed, and of a higher era | Steps back |
 | Any other that comes later | Outbids it by exactly one era, once, and catches up. A device that is in use knows that stamp and outbids again, and the app then steps back |
 
 The last row is for notes by radio, which have no signature and may be days old: a lost phone must not displace the only one that is left. The holder of the highest note never steps back, so both can't.
+
+On real processes, with a third device at a radio shelter, the first version had two faults. The second device still held its right to outbid once, and so won. And its new note went only to the keeper, so the shelter went on saying "connected". That right now ends once the app is in touch with its home, and an outbidding note also goes to the node of the one that it beats.
 
 **Tests.** `the_first_device_steps_back_whatever_the_clock_of_the_second_says` and the two after it, in `crates/resident/client/tests/client/devices.rs`. They replace one that pinned the rule by clocks. A node's test now expects the note before `Attached`, and not after.
 

@@ -176,6 +176,7 @@ pub enum ToApp {
     Failing,
     /// As `LaterNote`, for a note that came by radio, and so without its signature.
     WordOfNote {
+        at: NodeId,
         stamp_ms: u64,
     },
     /// The deliveries that the node has sent and had no answer to, and those that it has yet to send.

@@ -135,7 +135,7 @@ impl Apps {
         if let Some(&signed) = resident.and_then(|resident| resident.signed()) {
             self.tell(app, ToApp::LaterNote(Box::new(signed)));
         } else if let Some(note) = resident.and_then(|resident| resident.note.as_ref()) {
-            self.tell(app, ToApp::WordOfNote { stamp_ms: note.stamp_ms });
+            self.tell(app, ToApp::WordOfNote { at: note.at, stamp_ms: note.stamp_ms });
         }
     }
 

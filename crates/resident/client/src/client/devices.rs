@@ -5,6 +5,7 @@
 //! didn't sign. No clock decides between them: a device that takes over signs its notes in a new era.
 
 use harbor_bundle::{Instant, Whereabouts};
+use harbor_region::NodeId;
 
 use super::Client;
 use crate::{Error, Event, Storage};
@@ -26,11 +27,23 @@ pub struct Rivalry {
     has_tested: bool,
     /// The least stamp for the next proof.
     outbid_ms: Option<u64>,
+    /// Where the note that it beats was signed.
+    outbid_node: Option<NodeId>,
 }
 
 impl Rivalry {
     pub fn is_outbidding(&self) -> bool {
         self.outbid_ms.is_some()
+    }
+
+    /// It must hear of our note, which by radio goes only to the keeper and to the node that we name.
+    pub fn take_outbid_node(&mut self) -> Option<NodeId> {
+        self.outbid_node.take()
+    }
+
+    /// IP joins our node to our home, so it had the notes of any device before us.
+    pub fn settle_claim(&mut self) {
+        self.has_claim = false;
     }
 }
 
@@ -76,17 +89,26 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn handle_note(&mut self, now: Instant, note: &Whereabouts) -> Result<(), Error> {
         let is_another = note.key == self.card().key && self.profile.note.as_deref() != Some(note);
-        if is_another && note.is_authentic() { self.meet_rival(now, note.stamp_ms, true) } else { Ok(()) }
+        if is_another && note.is_authentic() {
+            self.meet_rival(now, note.at, note.stamp_ms, true)
+        } else {
+            Ok(())
+        }
     }
 
-    pub(super) fn handle_word_of_note(&mut self, now: Instant, stamp_ms: u64) -> Result<(), Error> {
+    pub(super) fn handle_word_of_note(
+        &mut self,
+        now: Instant,
+        at: NodeId,
+        stamp_ms: u64,
+    ) -> Result<(), Error> {
         let own_ms = self.own_stamp_ms();
         let is_likely = Whereabouts::era_of(stamp_ms) <= Whereabouts::era_of(own_ms) + MOST_ERAS_BY_WORD;
-        if is_likely && stamp_ms != own_ms { self.meet_rival(now, stamp_ms, false) } else { Ok(()) }
+        if is_likely && stamp_ms != own_ms { self.meet_rival(now, at, stamp_ms, false) } else { Ok(()) }
     }
 
     /// Another copy of the app may have signed a note with this stamp.
-    fn meet_rival(&mut self, now: Instant, their_ms: u64, is_signed: bool) -> Result<(), Error> {
+    fn meet_rival(&mut self, now: Instant, at: NodeId, their_ms: u64, is_signed: bool) -> Result<(), Error> {
         let (own_ms, is_attached) = (self.own_stamp_ms(), self.link.is_attached());
         let (own_era, their_era) = (Whereabouts::era_of(own_ms), Whereabouts::era_of(their_ms));
         // A test adds exactly one era, by which the other device knows it.
@@ -113,7 +135,7 @@ impl<S: Storage> Client<S> {
             rivalry.has_tested = true;
             (test_ms, true)
         };
-        rivalry.outbid_ms = Some(outbid_ms);
+        (rivalry.outbid_ms, rivalry.outbid_node) = (Some(outbid_ms), Some(at));
         self.handle_link_opened();
         if has_missed {
             self.events.push(Event::Returned);

@@ -124,6 +124,9 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Deliver(delivery)) => self.handle_delivery(now, &delivery)?,
             (Phase::Attached(_), ToApp::Failing) => self.events.push(Event::GatewayFailing),
             (Phase::Attached(_), ToApp::Outlook { to_home, outlook }) => {
+                if (to_home, outlook) == (self.card().home, Outlook::Fast) {
+                    self.link.rivalry.settle_claim();
+                }
                 self.events.push(Event::Outlook { to_home, outlook });
                 self.link.outlook = Some((to_home, outlook));
             }
@@ -133,8 +136,8 @@ impl<S: Storage> Client<S> {
             (Phase::Proving(_) | Phase::Attached(_), ToApp::LaterNote(note)) => {
                 self.handle_note(now, &note)?
             }
-            (Phase::Proving(_) | Phase::Attached(_), ToApp::WordOfNote { stamp_ms }) => {
-                self.handle_word_of_note(now, stamp_ms)?
+            (Phase::Proving(_) | Phase::Attached(_), ToApp::WordOfNote { at, stamp_ms }) => {
+                self.handle_word_of_note(now, at, stamp_ms)?
             }
             _ => {}
         }
@@ -158,7 +161,8 @@ impl<S: Storage> Client<S> {
             let note = Whereabouts::sign(&self.identity.signing, card.home, challenge.node, stamp_ms);
             self.profile.note = Some(Box::new(note));
             self.profile.note_is_doubtful = false;
-            self.profile.previous = Some(last).filter(|&last| last != challenge.node);
+            let left = [self.link.rivalry.take_outbid_node(), Some(last)];
+            self.profile.previous = left.into_iter().flatten().find(|&node| node != challenge.node);
             self.records.put_profile(&self.profile);
         }
         self.link.phase = Phase::Proving(challenge.node);

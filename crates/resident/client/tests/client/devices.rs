@@ -53,7 +53,7 @@ fn note(world: &World) -> Whereabouts {
 
 /// As a node does when a later note reaches it, with its signature or by radio.
 fn supersede(world: &mut World, note: Whereabouts, is_signed: bool) {
-    let word = ToApp::WordOfNote { stamp_ms: note.stamp_ms };
+    let word = ToApp::WordOfNote { at: note.at, stamp_ms: note.stamp_ms };
     world.tell(A, if is_signed { ToApp::LaterNote(Box::new(note)) } else { word });
     world.tell(A, ToApp::Detached);
     world.pump(A);
@@ -84,6 +84,17 @@ fn the_first_device_steps_back_whatever_the_clock_of_the_second_says() {
 }
 
 #[test]
+fn a_spare_that_has_been_in_touch_with_home_gives_way_to_a_later_one_with_an_older_backup() {
+    for is_signed in [true, false] {
+        let ((_, mut first), (_, mut second)) = (phone_and_spare(86_400), phone_and_spare(-86_400));
+        first.apps[A].ask_outlook(HOME);
+        first.pump(A);
+        contend(&mut first, &mut second, is_signed);
+        assert!(first.apps[A].is_displaced() && !second.apps[A].is_displaced());
+    }
+}
+
+#[test]
 fn a_false_or_older_note_displaces_nobody() {
     let (mut phone, mut spare) = phone_and_spare(0);
     spare.restore(B, spare.backup(B), true);
@@ -94,7 +105,7 @@ fn a_false_or_older_note_displaces_nobody() {
     for note in [older, anothers, altered] {
         phone.tell(A, ToApp::LaterNote(Box::new(note)));
     }
-    phone.tell(A, ToApp::WordOfNote { stamp_ms: u64::MAX });
+    phone.tell(A, ToApp::WordOfNote { at: NodeId(9), stamp_ms: u64::MAX });
     phone.pump(A);
     assert!(!phone.apps[A].is_displaced() && note(&phone) == own);
 }
@@ -104,6 +115,7 @@ fn word_of_a_device_that_is_gone_is_outbid() {
     let (mut phone, spare) = phone_and_spare(86_400);
     supersede(&mut phone, note(&spare), false);
     assert!(!phone.apps[A].is_displaced() && note(&phone).stamp_ms > note(&spare).stamp_ms);
+    assert_eq!(phone.attaches.last().unwrap().previous, Some(note(&spare).at), "that node is told");
     let id = phone.send(A, B, "still here");
     phone.calm(2);
     assert!(phone.is_delivered(A, id));
