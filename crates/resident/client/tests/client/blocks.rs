@@ -1,6 +1,8 @@
 //! What was written in a block stays away, and nothing else does, whatever the clocks say.
 
-use harbor_client::{Event, Trust};
+use harbor_bundle::Instant;
+use harbor_bundle::app::GatewayClock;
+use harbor_client::{Event, Now, Storage, Trust};
 
 use crate::world::*;
 
@@ -103,4 +105,25 @@ fn a_gap_is_called_discarded_only_where_a_message_was() {
     world.hand(B, &unwanted);
     assert_eq!(discarded(&world), [1, 2]);
     assert_eq!(world.screen(B, A)[2..], ["?", "prompt"]);
+}
+
+#[test]
+fn a_block_that_version_3_recorded_still_holds() {
+    let mut world = World::on_devices(0);
+    let (start, mut phone) = (world.now, world.backup(B));
+    world.wait(secs(10));
+    world.send(A, B, "during");
+    world.wait(secs(10));
+    // It had only each block's two ends, and its clock's record ended after the witness.
+    let [mut profile, clock] = [0, 2].map(|key| phone.get(key).unwrap().unwrap());
+    type Clock = (Instant, Instant, u8, Option<(GatewayClock, Now)>);
+    let clock = postcard::to_allocvec(&postcard::from_bytes::<Clock>(&clock).unwrap()).unwrap();
+    let blocks = postcard::to_allocvec(&vec![(start, world.now)]).unwrap();
+    profile[0] = 3;
+    phone.commit([(0, Some(profile)), (2, Some(clock)), (5 << 56, Some(blocks))].into(), &[]).unwrap();
+    world.wait(secs(10));
+    world.restore(B, phone, false);
+    world.send(A, B, "after");
+    world.flush();
+    assert_eq!(shown(&world), ["after"]);
 }
