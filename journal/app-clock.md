@@ -38,3 +38,19 @@ A node that holds a later note shows it to the app, which signs a higher one.
 
 The clock's record was at first written only beside other records, so that an idle app writes nothing. An app that had only ever read then forgot that its clock was confirmed,
 and misdated what a gateway with a stopped clock gave it. A change of faith is now a write of its own.
+
+## What each discard rests on
+
+Several bugs came from a guess at time that decided something for good, so every place where the client drops, expires or merges a message was read again.
+
+| it | on this proof | found |
+| --- | --- | --- |
+| Expires a message | Its own running time, a gateway's uptime, or two wall clocks and the plan's date | [Two corrected clocks](bugs/corrected_clocks_expire_text.md), [a fast one](bugs/fast_clock_corrected.md) |
+| Discards one after a block | The nodes' count of its age, against the most that any clock allows | [It was a date and a low estimate](bugs/slow_sender_after_unblock.md) |
+| Deletes a ratchet | A later offer of the same series, by stamps that are only compared with each other | [A clock judged them](bugs/old_offer_deletes_key.md) |
+| Forgets a series | The longest lifetime on its own steady time | [It was a count](bugs/forgotten_series.md) |
+| Takes one for a duplicate | Its number and a keyed hash of its bytes. Without the hash it claims nothing, and sends no receipt | [Two lives had one series](bugs/same_backup_slow_clock.md) |
+| Takes one for a copy | The print that it names | [Prints were forgotten](bugs/restore_repeats_from_513.md) |
+| Calls a gap missing | The sender's word and the message's age. That is a label, and the message is still shown if it comes | [Dates](bugs/fast_clock_ten_days_old.md), [closed time](bugs/spared_photo_called_missing.md) |
+| Drops an unsaved receipt or handshake | None is needed, as a duplicate makes it again | Nothing |
+| Declines one that is past a limit | None is needed, as its sender keeps it and reports its expiry | Nothing |
