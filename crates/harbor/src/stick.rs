@@ -76,7 +76,6 @@ pub fn export(args: ExportArgs) -> anyhow::Result<ExitCode> {
                 export_bulletins(&mut export.port, &args.folder).await?;
             }
         }
-        File::open(&args.folder)?.sync_all()?;
         let Export { written, files, passed_over, is_complete, .. } = export;
         if passed_over > 0 {
             say!("Leaving {passed_over} bundles that are bound the other way (--all takes them)")?;
