@@ -1,5 +1,5 @@
 """The operator's key is lost with no spare, and plans.md's last remedy is followed: new keys, the same order of nodes, and every node's files anew.
-Nodes must start, and a resident who is given the new plan must get her saved mail. If that can't be, the document must say so, and this script go."""
+Nodes must start, and a resident who is given the new plan, and says that she trusts it, must get her saved mail."""
 
 import os
 import shutil
@@ -27,7 +27,9 @@ for name, was_replaced in ("cove", False), ("bight", True):
     shutil.copytree(f"{name}/nodes", f"{name}-sites/nodes", dirs_exist_ok=True)
     town = node("town", name + "-sites")
     is_running = bool(until(lambda: node_status(0), 10))
-    taken = app(ben, "--region", f"{name}/region.plan", "card", must=False)
+    plan = "--region", f"{name}/region.plan"
+    assert CONTROL or app(ben, *plan, "card", must=False).returncode == 1, "it trusts a new key unasked"
+    taken = app(ben, *plan, *([] if CONTROL else ["--trust-new-operator"]), "card", must=False)
     is_shown = bool(until(lambda: lines(ben, "list"), 15))
     said = taken.stderr if is_running else open("town.log").read().splitlines()[-1]
     results.append(

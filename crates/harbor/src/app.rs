@@ -43,6 +43,9 @@ pub struct Args {
     /// The region's signed plan, from its operator. Give it once, and again when there is a new one
     #[arg(long, global = true, value_name = "PLAN")]
     region: Option<PathBuf>,
+    /// The operator has lost the region's key, and made that plan with a new one. Be sure that it is theirs
+    #[arg(long, global = true, requires = "region")]
+    trust_new_operator: bool,
     /// With no command, serve the page on this loopback port [default: any that is free]
     #[arg(long)]
     port: Option<u16>,
@@ -135,7 +138,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Folder::open(&args.folder.or_else(default).context("there is no home folder; pass --folder")?)?;
     let mut session = Session::open_for(&folder, args.script.as_ref().is_none_or(Script::prints_calls))?;
     let set_region = |path: PathBuf| {
-        let set = session.call::<()>(&Command::SetRegion { plan: read(&path)? });
+        let plan = read(&path)?;
+        let set = session.call::<()>(&match args.trust_new_operator {
+            true => Command::TrustNewOperator { plan },
+            false => Command::SetRegion { plan },
+        });
         set.with_context(|| format!("cannot use {}", path.display()))
     };
     let outcome = args.region.clone().map_or(Ok(()), set_region).and_then(|()| match args.script {

@@ -93,3 +93,14 @@ fn an_app_that_missed_its_only_gateways_new_key_gets_the_plan_from_that_gateway(
     ensure!(sent.status.success(), "{}", String::from_utf8_lossy(&sent.stderr));
     Ok(())
 }
+
+#[test]
+fn an_app_follows_a_region_that_is_founded_anew_only_when_told_to() -> Result<()> {
+    let mut cove = Cove::new()?;
+    fs::remove_dir_all(cove.folder.path().join("cove"))?;
+    cove.must("region keys cove.toml cove")?;
+    cove.must("region sign cove.toml cove")?;
+    cove.install_and_start()?;
+    ensure!(cove.run("app --folder ana --region cove/region.plan card")?.0 == Some(1));
+    cove.must("app --folder ana --region cove/region.plan --trust-new-operator publish").map(drop)
+}

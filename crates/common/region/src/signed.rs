@@ -145,12 +145,19 @@ impl Plan {
         self.outranks(current)?;
         let has_new_key = !self.succession.serials().contains(&current.serial)
             && self.succession.operator() != current.succession.operator();
-        for (index, old) in current.region.nodes.iter().enumerate() {
-            if !has_new_key && self.region.nodes.get(index).is_none_or(|new| new.name != old.name) {
+        if !has_new_key {
+            self.keeps_nodes_of(current)?;
+        }
+        self.remembers(current, has_new_key)
+    }
+
+    pub fn keeps_nodes_of(&self, earlier: &Self) -> Result<(), PlanError> {
+        for (index, old) in earlier.region.nodes.iter().enumerate() {
+            if self.region.nodes.get(index).is_none_or(|new| new.name != old.name) {
                 return Err(PlanError::NodeMoved(old.name.clone()));
             }
         }
-        self.remembers(current, has_new_key)
+        Ok(())
     }
 
     /// The node that holds these keys, unless it is revoked or unknown.

@@ -245,7 +245,11 @@ impl Daemon {
                 drop(reply.send(self.node.take_orphans(self.uptime.now(), bundles)))
             }
             Event::Durable(reply) => drop(reply.send(self.node.durable())),
-            Event::Report(reply) => drop(reply.send(self.report(self.uptime.now()))),
+            Event::Report(reply) => {
+                // The node's own rounds ask often enough for this.
+                self.worked.note_dialled(&self.setup, |link| self.node.is_link_up(link));
+                drop(reply.send(self.report(self.uptime.now())))
+            }
             Event::Overview(reply) => {
                 let (Setup { plan, keepsake, .. }, heard) = (&self.setup, self.node.heard(self.uptime.now()));
                 let plan_serial = plan.serial;

@@ -41,6 +41,8 @@ pub(crate) struct Setup {
     pub atlas: Arc<Atlas>,
     /// The configured address, any other that a newer plan gives, and the last that worked. They are tried in turn.
     pub dial: BTreeMap<LinkId, Vec<String>>,
+    /// The other ends of links that were last up before this node moved. They may still be dialling where it was.
+    pub left_behind: BTreeMap<LinkId, Vec<String>>,
     pub foreign: Vec<LinkId>,
     pub modems: BTreeMap<ChannelId, Modem>,
     pub keepsake: Keepsake,
@@ -131,6 +133,7 @@ impl Setup {
         };
         Ok(Self {
             dial,
+            left_behind: BTreeMap::new(),
             keepsake: Keepsake::of(&chosen, basis, &config.data, operator),
             foreign,
             modems,

@@ -1,7 +1,7 @@
 //! Carries plans over a link that won't come up, as its ends' plans may be why: one of them was off while a key was
-//! replaced, or the link was renamed or added.
+//! replaced, or the link was renamed, added or moved.
 //!
-//! The end that dials opens connections of its own to the other's port for links. They speak as `harbor watch` does, under
+//! The end that dials, or the one that has moved, opens connections of its own to the other's port for links. They speak as `harbor watch` does, under
 //! the key that all nodes share. A plan proves itself, so neither end need trust the other.
 
 use std::collections::BTreeMap;
@@ -75,17 +75,20 @@ impl Courier {
         sleep(FIRST_PAUSE).await;
         loop {
             let setup = self.remote.ask(Event::Setup).await?;
-            if !setup.dial.is_empty() {
+            let known = BTreeMap::from_iter(setup.dial.iter().chain(&setup.left_behind));
+            if !known.is_empty() {
                 let status = self.remote.report().await?.node;
                 let newest = status.bulletins.newest_plan.unwrap_or(setup.plan.serial);
                 let is_down = |link: &LinkId| {
                     let name = &setup.plan.region.links[link.index()].name;
                     !setup.foreign.contains(link) && status.links.iter().any(|it| it.name == *name && !it.up)
                 };
-                setup.dial.keys().for_each(|&link| _ = carried.entry(link).or_default());
-                let down =
-                    carried.iter_mut().filter(|(link, _)| setup.dial.contains_key(link) && is_down(link));
-                join_all(down.map(|(&link, carried)| self.call_on(&setup, link, newest, carried))).await;
+                known.keys().for_each(|&&link| _ = carried.entry(link).or_default());
+                let down = carried.iter_mut().filter(|(link, _)| known.contains_key(link) && is_down(link));
+                join_all(
+                    down.map(|(&link, carried)| self.call_on(&setup, (link, known[&link]), newest, carried)),
+                )
+                .await;
             }
             drop(setup);
             sleep(PAUSE).await;
@@ -93,10 +96,16 @@ impl Courier {
     }
 
     /// `newest` is the latest plan that this node holds, which it may not run.
-    async fn call_on(&self, setup: &Setup, link: LinkId, newest: u64, carried: &mut Carried) {
+    async fn call_on(
+        &self,
+        setup: &Setup,
+        (link, addresses): (LinkId, &[String]),
+        newest: u64,
+        carried: &mut Carried,
+    ) {
         // A revoked neighbour may have been reinstated by a plan that this node has missed. It is given nothing.
         let is_trusted = setup.peer(link).is_some_and(|peer| setup.plan.key(peer).is_some());
-        for address in &setup.dial[&link] {
+        for address in addresses {
             let visit = async {
                 let (_, asked) =
                     overview::ask(self.connect(address).await?, &self.keys, u64::MAX, 1 << 10).await?;

@@ -49,7 +49,13 @@ impl Fitting<'_> {
         let (mut dial, foreign) = (BTreeMap::<_, Vec<_>>::new(), self.foreign());
         for (id, link) in (0..).map(LinkId).zip(&self.region.links) {
             let Some(address) = self.region.node(link.b).site.address.as_ref() else { continue };
-            if link.a == self.me && !foreign.contains(&id) && self.earlier_address(id) != Some(address) {
+            // A configuration that was written by hand may be for another network, as the lab's are.
+            let is_wanted = self.config.for_plan.is_some() || !self.region.node(link.b).revoked;
+            if link.a == self.me
+                && is_wanted
+                && !foreign.contains(&id)
+                && self.earlier_address(id) != Some(address)
+            {
                 dial.entry(id).or_default().push(address.clone());
             }
         }

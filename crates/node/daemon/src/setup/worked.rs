@@ -17,7 +17,7 @@ const MAGIC: &[u8; 8] = b"HARBORW1";
 
 #[derive(Default, Serialize, Deserialize)]
 struct Record {
-    /// With the other end, as a link's number may pass to another.
+    /// Of end `b`, which may be this node. With the other end, as a link's number may pass to another.
     addresses: BTreeMap<LinkId, (NodeId, String)>,
     channels: Option<Vec<Channel>>,
 }
@@ -70,13 +70,30 @@ impl Worked {
         }
     }
 
-    /// Has each link that the node dials also dialled where it last came up.
+    /// Notes this node's own address for each link that is up, and that the other end dials.
+    pub fn note_dialled(&mut self, setup: &Setup, is_up: impl Fn(LinkId) -> bool) {
+        let Some(own) = &setup.plan.region.node(setup.id).site.address else { return };
+        for (id, link) in (0..).map(LinkId).zip(&setup.plan.region.links) {
+            if link.b == setup.id && !setup.foreign.contains(&id) && is_up(id) {
+                self.note_address(setup, id, own.clone());
+            }
+        }
+    }
+
+    /// Has each link that the node dials also dialled where it last came up, and finds those that it has moved away from.
     pub fn add_addresses(&self, setup: &mut Setup) {
+        let plan = setup.plan.clone();
+        let planned = |node| plan.region.node(node).site.address.as_ref();
         for (&link, (peer, address)) in &self.record.addresses {
-            if setup.peer(link) == Some(*peer)
-                && let Some(addresses) = setup.dial.get_mut(&link).filter(|it| !it.contains(address))
-            {
-                addresses.push(address.clone());
+            if setup.peer(link) != Some(*peer) {
+                continue;
+            }
+            match setup.dial.get_mut(&link) {
+                Some(addresses) if addresses.contains(address) => {}
+                Some(addresses) => addresses.push(address.clone()),
+                None if plan.region.links[link.index()].a == setup.id
+                    || planned(setup.id) == Some(address) => {}
+                None => setup.left_behind.extend(planned(*peer).map(|it| (link, vec![it.clone()]))),
             }
         }
     }

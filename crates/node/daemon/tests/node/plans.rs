@@ -160,3 +160,22 @@ async fn a_region_that_is_founded_anew_may_begin_with_a_lower_serial() -> anyhow
     assert_eq!(Life::begin(&config)?.node.report().await?.plan_serial, 1);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_node_that_has_moved_takes_the_plan_to_a_neighbour_that_was_off() -> anyhow::Result<()> {
+    let (east_site, west_site, west, old) = east_and_west().await?;
+    [&east_site, &west_site].iter().try_for_each(|site| site.sign(&with_west_at(old), 2))?;
+    west.node.reload().await?;
+    let config = east_site.configure("east", &format!("dial.cable = '{old}'"))?;
+    let east = Life::begin(&config)?;
+    let worked = west_site.folder.path().join("west/spare/worked");
+    let is_kept =
+        || String::from_utf8_lossy(&std::fs::read(&worked).unwrap_or_default()).contains(&old.to_string());
+    wait_until(&west.node, |_| is_kept()).await?;
+    drop(west);
+
+    let east_at = format!(r#"name = "east", address = "{}","#, east.node.report().await?.listen.links);
+    west_site.sign(&with_west_at("127.0.0.1:0").replace(r#"name = "east","#, &east_at), 3)?;
+    let _west = Life::begin(&west_site.configure("west", "")?)?;
+    wait_until(&east.node, |report| report.node.bulletins.newest_plan == Some(3)).await
+}

@@ -14,6 +14,11 @@ pub enum Command {
     SetRegion {
         plan: Base64,
     },
+    /// Takes a plan of the same region under an unrelated key, as after the operator has lost theirs. Only the user can
+    /// tell that it is the operator's.
+    TrustNewOperator {
+        plan: Base64,
+    },
     /// Another place to look for a gateway: `HOST`, `HOST:PORT`, or the link on its poster.
     AddGateway {
         address: String,

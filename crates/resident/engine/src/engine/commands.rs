@@ -14,6 +14,9 @@ impl Engine {
         let store = self.store.clone();
         match command {
             Command::SetRegion { plan } => self.set_region(&plan.0).map(done),
+            Command::TrustNewOperator { plan } => {
+                self.take_region(&plan.0, super::Region::founded_anew).map(done)
+            }
             Command::AddGateway { address } => self.add_gateway(&address).map(done),
             Command::Homes => answer(self.homes()?),
             Command::CreateIdentity { name, home, is_walk_up } => {

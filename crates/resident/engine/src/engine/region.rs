@@ -35,6 +35,16 @@ impl Region {
         Ok(Self { plan: plan.into(), operator: self.operator })
     }
 
+    /// Trusts another founding key. Nodes must have kept their places, as mail and contacts hold those.
+    pub fn founded_anew(&self, signed: &[u8]) -> Result<Self, PlanError> {
+        let new = Self::open(signed)?;
+        if new.operator == self.operator {
+            return self.successor(signed);
+        }
+        new.plan.keeps_nodes_of(&self.plan)?;
+        Ok(new)
+    }
+
     pub fn name(&self) -> &str {
         &self.plan.region.name
     }

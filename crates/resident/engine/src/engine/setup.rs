@@ -50,12 +50,21 @@ impl Engine {
     }
 
     pub(super) fn set_region(&mut self, signed: &[u8]) -> Result<(), Problem> {
+        self.take_region(signed, Region::successor)
+    }
+
+    /// Once there is an identity, `follow` says whether the plan may replace the present one.
+    pub(super) fn take_region(
+        &mut self,
+        signed: &[u8],
+        follow: fn(&Region, &[u8]) -> Result<Region, PlanError>,
+    ) -> Result<(), Problem> {
         let Profile { plan, identity, .. } = self.store.profile()?;
         if plan.as_deref() == Some(signed) {
             return Ok(());
         }
         let region = match self.region.as_ref().filter(|_| identity.is_some()) {
-            Some(current) => current.successor(signed),
+            Some(current) => follow(current, signed),
             None => Region::open(signed),
         };
         let region = region.map_err(unusable_plan)?;
