@@ -1314,11 +1314,6 @@ export default {
     "fichye a bay yon zòn san poligòn ni sèk, kidonk tout rejyon an ap resevwa alèt la",
     "文件中的区域没有多边形或圆形，因此将向整个地区发出警报",
   ],
-  "this app has issued none of the alerts that the file cancels": [
-    "esta aplicación no emitió ninguna de las alertas que el archivo cancela",
-    "aplikasyon sa a pa t pibliye okenn nan alèt fichye a anile yo",
-    "文件要取消的警报均非本应用发布",
-  ],
   "Send the alert?": ["¿Enviar la alerta?", "Voye alèt la?", "发送警报？"],
   "Send the alert": ["Enviar la alerta", "Voye alèt la", "发送警报"],
   "Add a language": ["Agregar un idioma", "Ajoute yon lang", "添加语言"],
@@ -1342,7 +1337,47 @@ export default {
     "Pou yon pati nan rejyon an sèlman",
     "仅针对部分区域",
   ],
-  "this area has too many points": ["esta zona tiene demasiados puntos", "zòn sa a gen twòp pwen", "此区域的点过多"],
+  "an area may have at most {MOST_POINTS} points": [
+    "una zona puede tener como máximo {MOST_POINTS} puntos",
+    "yon zòn ka gen {MOST_POINTS} pwen pou pi plis",
+    "一个区域最多只能有 {MOST_POINTS} 个点",
+  ],
+  "it has been issued already, and that alert has ended": [
+    "ya se emitió, y esa alerta terminó",
+    "yo pibliye l deja, epi alèt sa a fini",
+    "它已发布过，且该警报已结束",
+  ],
+  "a file with this identifier and <sent>, but other words, has been issued; a correction needs a later <sent>": [
+    "ya se emitió un archivo con este identificador y este <sent>, pero con otro texto; una corrección necesita un <sent> posterior",
+    "yo deja pibliye yon fichye ak menm idantifyan ak menm <sent>, men ak lòt mo; yon koreksyon bezwen yon <sent> ki pi ta",
+    "已发布过标识符和 <sent> 相同但内容不同的文件；更正需要更晚的 <sent>",
+  ],
+  "it would leave {in_force} alerts in force, with one for each area that has its own words, and an app may have {MOST_CURRENT}":
+    [
+      "dejaría {in_force} alertas vigentes, una por cada zona con texto propio, y una aplicación puede tener {MOST_CURRENT}",
+      "li ta kite {in_force} alèt an vigè, youn pou chak zòn ki gen pwòp mo pa li, epi yon aplikasyon ka gen {MOST_CURRENT}",
+      "这会使 {in_force} 条警报同时生效（每个内容不同的区域一条），而一个应用最多只能有 {MOST_CURRENT} 条",
+    ],
+  "a later file has replaced it, or what it says of this region has expired": [
+    "un archivo posterior lo reemplazó, o lo que dice de esta región ya venció",
+    "yon fichye ki pi resan ranplase l, oswa sa li di sou rejyon sa a ekspire",
+    "较新的文件已取代它，或其中关于本地区的内容已过期",
+  ],
+  "the file cancels nothing that this app has in force, and a drill cancels only drills": [
+    "el archivo no cancela nada que esta aplicación tenga vigente, y un simulacro solo cancela simulacros",
+    "fichye a pa anile anyen aplikasyon sa a gen an vigè, epi yon egzèsis anile sèlman egzèsis",
+    "该文件未取消本应用任何生效中的警报，且演习只能取消演习",
+  ],
+  "that alert is a drill, so its update must be marked as one; a real warning is a new alert": [
+    "esa alerta es un simulacro, así que su actualización debe marcarse como tal; un aviso real es una alerta nueva",
+    "alèt sa a se yon egzèsis, kidonk fòk mizajou li make konsa tou; yon vrè avètisman se yon nouvo alèt",
+    "该警报是演习，其更新也必须标为演习；真实警告须发布新警报",
+  ],
+  "that alert is real, so a drill can't take its place": [
+    "esa alerta es real, así que un simulacro no puede reemplazarla",
+    "alèt sa a se yon vrè alèt, kidonk yon egzèsis pa ka ranplase l",
+    "该警报是真实警报，演习不能取代它",
+  ],
   "this area is not near any gateway of the region": [
     "esta zona no está cerca de ningún punto de acceso de la región",
     "zòn sa a pa toupre okenn pwen aksè nan rejyon an",

@@ -223,13 +223,13 @@ fn draft(region: &Region, thread: Option<u32>, part: Part, is_test: bool) -> Ale
 fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem {
     let left_s = message.infos.iter().map(|info| parts::left_s(now_s, info)).max().unwrap_or(0);
     if message.is_cancellation {
-        let kind = if message.is_test { "drills" } else { "alerts" };
         Problem::new(
             Cause::NotFound,
-            format_args!("this app has in force none of the {kind} that the file cancels"),
+            "the file cancels nothing that this app has in force, and a drill cancels only drills",
         )
     } else if left_s <= 0 {
-        Problem::invalid(format_args!("it expired {} minutes ago, by this machine’s clock", -left_s / 60))
+        let minutes = -left_s / 60;
+        Problem::invalid(format_args!("it expired {minutes} minutes ago, by this machine’s clock"))
     } else if record.nodes.as_ref().is_some_and(Nodes::is_empty) {
         Problem::invalid(area::NO_GATEWAY)
     } else {
