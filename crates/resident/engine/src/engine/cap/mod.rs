@@ -54,7 +54,7 @@ impl Engine {
         let (_, region) = self.viewer()?;
         let now_s = (self.reading.wall - Instant::ZERO).as_secs().cast_signed();
         let mut message = Message::read(file).map_err(Problem::invalid)?;
-        parts::end_if_stale(now_s, &mut message);
+        parts::fill_in_expiry(now_s, &mut message);
         let own = Vec::from_iter(self.alerts().into_iter().filter(|alert| alert.is_own));
         let mut known = memos::load(&self.store, now_s, &own)?;
         let areas = parts::locate(region, &message.infos, everywhere)?;
@@ -240,7 +240,8 @@ fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem {
 fn cautions(now_s: i64, message: &Message, record: &Record) -> impl Iterator<Item = String> {
     let longest_s = LONGEST_LIFETIME.as_secs().cast_signed();
     let is_cut_short = message.infos.iter().any(|info| parts::left_s(now_s, info) > longest_s);
-    let cut_short = format!("an alert lasts at most {} days; update it before then", longest_s / 86_400);
+    let days = longest_s / 86_400;
+    let cut_short = format!("an alert lasts at most {days} days; update it before then");
     let undrawn =
         "the file gives an area with no polygon or circle, so the whole region is warned".to_owned();
     [is_cut_short.then_some(cut_short), record.nodes.is_none().then_some(undrawn)].into_iter().flatten()

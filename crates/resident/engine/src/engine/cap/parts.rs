@@ -49,12 +49,14 @@ pub fn ensure_effective(now_s: i64, infos: &[Info]) -> Result<(), Problem> {
     }
 }
 
-/// A block with no `expires` can be issued only for as long after it was sent as any alert can last.
-pub fn end_if_stale(now_s: i64, message: &mut Message) {
+/// A block with no `expires` lasts as long as any other. If none has one, the message can be issued only for as long
+/// after it was sent as any alert can last.
+pub fn fill_in_expiry(now_s: i64, message: &mut Message) {
     let end_s =
         message.name.sent_s.map(|sent_s| sent_s + harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed());
+    let latest_s = message.infos.iter().filter_map(|info| info.expires_s).max();
     for info in &mut message.infos {
-        info.expires_s = info.expires_s.or(end_s.filter(|&end_s| end_s < now_s));
+        info.expires_s = info.expires_s.or(latest_s).or(end_s.filter(|&end_s| end_s < now_s));
     }
 }
 
