@@ -139,3 +139,9 @@ fn a_caller_hears_within_a_minute_although_emergencies_leave_no_lull() {
     assert!(last(|what| matches!(what, What::Shown { .. })) > Some(200));
     assert!(matches!(last(|what| matches!(what, What::Answered { .. })), Some(..120)));
 }
+
+/// Four of its five dispatchers never look, two of them call, and the radios have 1% of the air.
+#[test]
+fn calls_that_nobody_takes_leave_air_for_receipts() {
+    harbor_faults::Trial::draw(31_000_321).play().unwrap();
+}

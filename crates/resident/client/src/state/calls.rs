@@ -113,6 +113,8 @@ pub struct CallCopy {
     pub may_be_elsewhere: bool,
     /// Where it was made, while the plan lacks that gateway.
     pub unplaced: Option<(NodeId, Option<Fix>)>,
+    /// When it last went on for want of a person, unless it has been marked since.
+    pub passed: Option<Instant>,
 }
 
 /// What a dispatcher's queue was last put right for.

@@ -80,17 +80,17 @@ impl<S: Storage> Client<S> {
             self.tell_if_holder(now, id, opened.text.follows)?;
         } else {
             self.send_marks_to_caller(now, id, &record);
-            if record.marks.mark() == Mark::New {
+            if record.marks.mark() == Mark::New && !self.calls.chores.contains_key(&id) {
                 self.tell_dispatchers(now, Audience::Colleagues, Kind::Emergency, &ToDispatcher::Unseen(id));
             }
         }
         let keeps = ToDispatcher::Keeps { call: id, tried: tried.clone() };
-        self.tell_dispatchers(now, Audience::Among(&tried), Kind::Normal, &keeps);
+        self.tell_dispatchers(now, Audience::Among(&tried), Kind::Emergency, &keeps);
         if is_spread {
             self.spread(now, id, is_new, &keeps)?;
         }
         let is_own = self.calls.own.values().filter_map(|own| own.sealed.as_ref()).any(|own| own.call == id);
-        Ok(match is_own && record.marks.mark() == Mark::New {
+        Ok(match is_own && is_new && record.marks.mark() == Mark::New {
             true => self.hand_over(now, id, &tried),
             false => self.await_person(now, id, tried),
         }?)
@@ -172,6 +172,7 @@ impl<S: Storage> Client<S> {
             caller,
             may_be_elsewhere: way.may_be_elsewhere,
             unplaced: self.node(gateway).is_none().then_some((gateway, text.position)),
+            passed: None,
         };
         self.records.put(Table::CallCopy, id.0, &copy);
         let mut calls: Vec<CallId> = self.records.get_or_default(Table::CallsOf, row_of(mailbox))?;

@@ -15,8 +15,8 @@ use crate::state::OwnCall;
 use crate::wire::{self, ToCaller};
 use crate::{CallEvent, CallId, CallState, Discard, Draft, Error, Mark, Storage};
 
-/// A call goes again after as long as it has had its stage, within these limits. The first leaves a desk its minute.
-const ASKING_GAPS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(3600)];
+/// A call goes again after as long as it has had its stage. This is the least, and leaves a desk its minute.
+const FIRST_ASKING: Duration = Duration::from_secs(120);
 /// A call that nobody has answered goes again at doubling times from its stage, within these limits. The answer may have
 /// been lost, and by radio its node would wait up to ten minutes. After the last, that node's repeats are as frequent.
 const REMINDERS: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(300)];
@@ -39,8 +39,8 @@ impl<S: Storage> Client<S> {
             // Once every desk has it, and more than one device, there is nowhere left for it to go.
             Some(CallState::Shown) => {
                 let showing = self.showing(call);
-                showing.len() < 2
-                    || self.desks().iter().any(|desk| showing.iter().all(|it| it.home != desk.home))
+                let mut others = self.desks().iter().filter(|desk| desk.key != self.card().key.0);
+                showing.len() < 2 || others.any(|desk| showing.iter().all(|it| it.home != desk.home))
             }
             Some(CallState::Taken) => call.desk.is_none_or(|holder| self.listed(&holder).is_none()),
             _ => false,
@@ -58,7 +58,7 @@ impl<S: Storage> Client<S> {
         } else if call.pursuit.is_asking {
             call.pursuit.ask_at = Some(end);
         } else {
-            call.pursuit.ask_at.get_or_insert(now + (now - call.since).clamp(ASKING_GAPS[0], ASKING_GAPS[1]));
+            call.pursuit.ask_at.get_or_insert(now + (now - call.since).max(FIRST_ASKING));
         }
     }
 
@@ -114,6 +114,10 @@ impl<S: Storage> Client<S> {
         self.edit_calls(is_due, |client, call| {
             if call.on_its_way().is_some() {
                 return client.remind(now, call);
+            }
+            // The desk that answered last is the one that must be alive. Those before it have passed the call on.
+            if let Some(last) = client.showing(call).pop().filter(|_| !call.pursuit.is_asking) {
+                call.sealed.iter_mut().for_each(|sealed| sealed.envelope.to = last);
             }
             call.pursuit.is_asking = true;
             client.review_pursuit(now, call);

@@ -93,6 +93,7 @@ impl<S: Storage> Client<S> {
 
     /// Sends the call to the closest desk that it has not been to.
     fn pass_on(&mut self, now: Instant, id: CallId, tried: &[u8]) -> Result<(), Error> {
+        self.note_passed(id, Some(now))?;
         let colleagues = self.places_of(|desk| self.is_colleague(desk));
         self.send_on(now, id, &[tried, &colleagues].concat())
     }
@@ -109,7 +110,7 @@ impl<S: Storage> Client<S> {
 
     fn send_on(&mut self, now: Instant, id: CallId, tried: &[u8]) -> Result<(), Error> {
         let record = self.shown_call(id)?;
-        self.stop_passing_on(id, &record)?;
+        self.drop_onward(id, &record)?;
         let copy: Option<CallCopy> = self.records.find(Table::CallCopy, id.0)?;
         let (Some(copy), Some((_, secret))) = (copy, record.caller) else { return Ok(()) };
         let desks = self.desks().iter().enumerate().take(MOST_DISPATCHERS);
@@ -162,7 +163,28 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    /// The call has been marked.
     pub(super) fn stop_passing_on(&mut self, id: CallId, record: &DeskCall) -> Result<(), Error> {
+        self.note_passed(id, None)?;
+        self.drop_onward(id, record)
+    }
+
+    fn note_passed(&mut self, id: CallId, passed: Option<Instant>) -> Result<(), Error> {
+        if let Some(copy) =
+            self.records.find(Table::CallCopy, id.0)?.filter(|it: &CallCopy| it.passed != passed)
+        {
+            self.records.put(Table::CallCopy, id.0, &CallCopy { passed, ..copy });
+        }
+        Ok(())
+    }
+
+    /// A call goes on again only once its age has doubled. On slow radios each repeat of it would otherwise make more.
+    fn rest_until(&self, id: CallId) -> Result<Option<Instant>, Error> {
+        let copy: Option<CallCopy> = self.records.find(Table::CallCopy, id.0)?;
+        Ok(copy.and_then(|copy| copy.passed.map(|passed| passed + (passed - copy.sent).max(ALARM_TIME))))
+    }
+
+    fn drop_onward(&mut self, id: CallId, record: &DeskCall) -> Result<(), Error> {
         self.end_minute(id);
         self.onward_letter(id, record)?.map_or(Ok(()), |(row, _)| self.drop_letter(row))
     }
@@ -197,6 +219,11 @@ impl<S: Storage> Client<S> {
             let (_, chore) = self.calls.chores[&call].clone();
             self.drop_chore(call);
             match chore {
+                Chore::PassOn { .. }
+                    if let Some(until) = self.rest_until(call)?.filter(|&until| until > now) =>
+                {
+                    self.set_chore(call, until, chore)
+                }
                 Chore::PassOn { tried } => {
                     self.calls.is_unattended = true;
                     self.pass_on(now, call, &tried)?;
