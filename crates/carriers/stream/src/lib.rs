@@ -9,6 +9,7 @@
 mod fault;
 mod handshake;
 mod io;
+mod keeping;
 mod link;
 mod neighbour;
 mod outbox;
@@ -29,6 +30,7 @@ use rand_chacha::ChaCha20Rng;
 use fault::Fault;
 use handshake::{Credentials, Handshake};
 pub use io::{Connection, Input, LARGEST_CONTROL_BYTES, Output};
+use keeping::Keeping;
 use link::Link;
 use neighbour::Neighbour;
 use outbox::{Outbox, shrink_if_empty};
@@ -54,6 +56,7 @@ pub struct Streams {
     /// The backlog's revision when it was last looked over.
     revision: Option<u64>,
     outbox: Outbox,
+    keeping: Keeping,
 }
 
 impl Streams {
@@ -68,6 +71,7 @@ impl Streams {
             last_serial: 0,
             revision: None,
             outbox: Outbox::default(),
+            keeping: Keeping::default(),
         }
     }
 
@@ -101,6 +105,16 @@ impl Streams {
         if let Some(place) = self.place(link) {
             self.links[place].neighbour.is_foreign = true;
         }
+    }
+
+    /// Takes up what [`Self::poll_remnants`] last gave before a restart. Call it before the first drive.
+    pub fn restore_remnants(&mut self, now: Instant, file: &[u8]) {
+        self.keeping.restore(now, file, &mut self.links);
+    }
+
+    /// The parts of large bundles that have come, when it is time to keep them for the next start. A driver need not.
+    pub fn poll_remnants(&mut self, now: Instant) -> Option<Vec<u8>> {
+        self.keeping.poll(now, &self.links)
     }
 
     pub fn handle(&mut self, now: Instant, input: Input) {

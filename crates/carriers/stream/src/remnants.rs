@@ -1,7 +1,7 @@
 //! What has come of the bundles that a neighbour sends in pieces. It outlasts the session, so that a
 //! bundle goes on from where a cut or a closing window stopped it.
 //!
-//! It is in memory only and promises nothing. The sender keeps custody until the whole bundle is on
+//! It promises nothing. The sender keeps custody until the whole bundle is on
 //! our disk, so losing a remnant costs only time.
 
 use bytes::Bytes;
@@ -11,13 +11,13 @@ use crate::Fault;
 
 /// A text and a photo under way, and room for those that they overtook or that went another way.
 pub const MOST_REMNANTS: usize = 8;
-const MOST_BYTES: usize = 2 * Kind::Bulk.largest_sealed_bytes();
+pub const MOST_BYTES: usize = 2 * Kind::Bulk.largest_sealed_bytes();
 
-struct Remnant {
-    id: BundleId,
+pub struct Remnant {
+    pub id: BundleId,
     /// The start of the bundle's sealed bytes.
-    sealed: Bytes,
-    expires: Instant,
+    pub sealed: Bytes,
+    pub expires: Instant,
     stage: Stage,
 }
 
@@ -56,12 +56,19 @@ impl Remnants {
         if let Some(overlap) = sealed.len().checked_sub(offset as usize) {
             sealed.extend_from_slice(piece.get(overlap..).unwrap_or_default());
         }
-        if !sealed.is_empty() {
+        self.put(id, sealed.into(), now + lifetime.duration());
+        Ok(())
+    }
+
+    pub fn put(&mut self, id: BundleId, sealed: Bytes, expires: Instant) {
+        if (1..=MOST_BYTES).contains(&sealed.len()) {
             self.make_room(sealed.len());
-            let (sealed, expires) = (sealed.into(), now + lifetime.duration());
             self.0.push(Remnant { id, sealed, expires, stage: Stage::Partial });
         }
-        Ok(())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Remnant> {
+        self.0.iter()
     }
 
     /// Gives the envelope its sealed bytes. False unless it is then the very one that `id` names.

@@ -20,6 +20,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::clock::{PlanClock, Uptime, is_open};
 use crate::config::Listen;
+use crate::data::remnants::RemnantsFile;
 use crate::data::{DataFolder, orphans, spare};
 use crate::event::{Event, Events, QUEUED_EVENTS};
 use crate::imports::Imports;
@@ -62,6 +63,7 @@ pub struct Daemon {
     plan_clock: PlanClock,
     links: Links,
     worked: Worked,
+    remnants: RemnantsFile,
     logbook: Logbook,
     problems: Problems,
     apps: FxHashMap<AppConnection, mpsc::UnboundedSender<Packet<ToApp>>>,
@@ -128,7 +130,9 @@ impl Daemon {
         let uptime = Uptime::start();
         let (problems, folder_replaced, data) = (Problems::default(), Arc::default(), &setup.config.data);
         let open = |folder| Stack::open(config.clone(), folder, uptime.now());
-        let node = DataFolder::open(&setup.config, &problems, &folder_replaced, open)?;
+        let mut node = DataFolder::open(&setup.config, &problems, &folder_replaced, open)?;
+        let (remnants, held) = RemnantsFile::open(data);
+        node.restore_remnants(uptime.now(), &held);
 
         let events = mpsc::channel(QUEUED_EVENTS);
         let (wanted, remote) = (setup.config.listen, Remote(events.0.clone()));
@@ -164,6 +168,7 @@ impl Daemon {
             plan_clock: PlanClock::default(),
             links: Links::new(events.0.clone(), names, courier, problems.clone()),
             worked,
+            remnants,
             logbook: Logbook::default(),
             problems,
             apps: FxHashMap::default(),
@@ -285,6 +290,9 @@ impl Daemon {
         }
         self.node.handle(now, Input::UnsentBytes(self.door.turns.unsent_bytes()));
         self.node.drive(now);
+        if let Some(bytes) = self.node.poll_remnants(now) {
+            self.remnants.replace(bytes);
+        }
         self.logbook.look(now, || self.node.status(now).links);
         if let Some(answer) = self.node.poll_file_answer() {
             let _ = self.file_reply.take().map(|reply| reply.send(answer));

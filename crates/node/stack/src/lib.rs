@@ -266,6 +266,16 @@ impl<D: Disk> Stack<D> {
         }
     }
 
+    /// See [`Streams::restore_remnants`].
+    pub fn restore_remnants(&mut self, now: Instant, file: &[u8]) {
+        self.streams.restore_remnants(now, file);
+    }
+
+    /// See [`Streams::poll_remnants`].
+    pub fn poll_remnants(&mut self, now: Instant) -> Option<Vec<u8>> {
+        self.streams.poll_remnants(now)
+    }
+
     /// The latest health record that this node holds of each.
     pub fn heard(&self, now: Instant) -> Vec<Heard> {
         self.board.borrow().heard(now)

@@ -163,3 +163,39 @@ fn a_remnant_that_expires_after_it_was_announced_spoils_one_try() {
     assert_eq!(pair.a.fates, [Event::Refused(tickets[0]), Event::Handed(tickets[1])]);
     assert_eq!((pair.b.faults("bad_pieces"), pair.b.arrived.len()), (1, 1));
 }
+
+#[test]
+fn a_receiver_that_restarts_goes_on_from_its_file_and_is_not_misled_by_a_damaged_one() {
+    for is_damaged in [false, true] {
+        let mut pair = partway();
+        assert_eq!(pair.b.streams.poll_remnants(pair.now), None, "the link is still up");
+        interrupt(&mut pair, |pair| {
+            let mut file = pair.b.streams.poll_remnants(pair.now).unwrap();
+            assert_eq!(pair.b.streams.poll_remnants(pair.now), None);
+            file[1000] ^= u8::from(is_damaged);
+            restart(pair, End::B);
+            pair.b.streams.restore_remnants(pair.now, &file);
+        });
+        pair.a.offer(pair.now, photo());
+        pair.run(seconds(50));
+        assert_eq!(is_handed(&pair), !is_damaged);
+        if is_damaged {
+            pair.a.offer(pair.now, photo());
+            pair.run(seconds(200));
+        }
+        assert_eq!(pair.b.arrived[0].1.envelope, photo().envelope);
+        assert_eq!(pair.b.streams.poll_remnants(pair.now).unwrap(), b"HARBORR1\0");
+    }
+}
+
+#[test]
+fn a_file_of_remnants_of_version_1_is_read() {
+    let mut pair = Pair::new(SLOW);
+    let (link, photo) = (blake3::hash(b"a-b"), photo().envelope);
+    // One remnant, with 100 s left and 2^16 bytes.
+    let head = [b"HARBORR1\x01", &link.as_bytes()[..8], &photo.id().0, b"\x64\x80\x80\x04"].concat();
+    pair.b.streams.restore_remnants(pair.now, &[&head, &photo.sealed[..1 << 16]].concat());
+    pair.send(Kind::Bulk, PHOTO_BYTES);
+    pair.run_until(seconds(200), is_handed).unwrap();
+    assert!(written(&pair) < PHOTO_BYTES / 2);
+}

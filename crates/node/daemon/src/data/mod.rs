@@ -5,6 +5,7 @@
 
 mod mount;
 pub(crate) mod orphans;
+pub(crate) mod remnants;
 mod salvage;
 pub(crate) mod spare;
 mod writer;

@@ -41,6 +41,11 @@ pub(crate) fn imports(data: &Path) -> PathBuf {
     data.join("spare/imports")
 }
 
+/// The parts of large bundles that links have brought.
+pub(crate) fn remnants(data: &Path) -> PathBuf {
+    data.join("spare/remnants")
+}
+
 /// Room that the store gives up when the disk is full, to make more.
 pub(crate) fn set_reserve(data: &Path, bytes: u64) -> io::Result<()> {
     let path = data.join("spare/reserve");
