@@ -44,7 +44,10 @@ fn a_way_that_passes_only_short_frames_stays_down_for_longer_each_time() {
     let mut rig = Rig::pair(1, |channel| (channel.duty, channel.loss) = (1.0, 0.0));
     rig.meddler = Some(Box::new(|_, frame, _| if frame.len() > 40 { Vec::new() } else { vec![frame] }));
     rig.send(0, 1, Kind::Emergency, 100);
-    rig.run(secs(300));
+    for _ in 0..60 {
+        rig.send(1, 0, Kind::Receipt, 16);
+        rig.run(secs(5));
+    }
     let downs = rig.hosts[0].changes.iter().filter(|change| change.2 == Down).count();
     assert!((2..=8).contains(&downs), "{downs}");
     rig.meddler = None;
