@@ -3,9 +3,9 @@
 //! The folder holds an empty file that is renamed for each run, and the database says which file and which run. In a
 //! copy it is another file. Under a copy that was laid over the folder, the file of a later run is still there.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs;
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -29,7 +29,7 @@ pub fn begin_run(folder: &Folder, engine: &mut Engine, now: Now) -> Result<(), P
     let is_copy = last.as_ref().is_some_and(|last| last.file != file || last.number < marked);
     let number = last.map_or(marked, |last| last.number.max(marked)).saturating_add(1);
     engine.begin_run(now, &Run { number, file }, is_copy)?;
-    fs::rename(mark, folder.join(format!("{PREFIX}{number}"))).map_err(Problem::storage)?;
+    harbor_lasting::rename(&mark, &folder.join(format!("{PREFIX}{number}"))).map_err(Problem::storage)?;
     marks.into_iter().try_for_each(|(_, older)| fs::remove_file(older)).map_err(Problem::storage)
 }
 
@@ -48,8 +48,7 @@ fn marks_in(folder: &Path) -> io::Result<Vec<(i64, PathBuf)>> {
 /// It must outlast any crash that the database's word of it does.
 fn make_mark(folder: &Path) -> io::Result<PathBuf> {
     let path = folder.join(format!("{PREFIX}0"));
-    OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path)?.sync_all()?;
-    File::open(folder)?.sync_all()?;
+    harbor_lasting::write_new(&path, harbor_lasting::PRIVATE, &[])?;
     Ok(path)
 }
 
