@@ -25,7 +25,7 @@ const board = (screen) => screen.page.locator("#public-alerts");
 test("an alert", { timeout: 900_000 }, async (context) => {
   const { village, browser, step, settle, open } = await begin(context);
   const desk = await Screen.open(browser, village.desk.link, LAPTOP);
-  const ana = await Screen.open(browser, village.ana.link, PHONE);
+  const ana = await Screen.open(browser, village.ana.link, { ...PHONE, permissions: ["notifications"] });
   const ben = await Screen.open(browser, village.ben.link, { ...PHONE, locale: "es-MX" });
   const send = async () => {
     await desk.press("Continue");
