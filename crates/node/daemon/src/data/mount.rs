@@ -1,7 +1,7 @@
-//! Tells a data folder whose disk has yet to be mounted from one that was wiped.
+//! Tells a data folder whose disk has yet to be mounted from one that was wiped or moved.
 //!
-//! Both are empty, and only the first must not be used: the mount would hide all that was saved. So where the folder
-//! is on another mount than the node's key, a note beside the key says so.
+//! Either may be empty or hold a log, and only the first must not be used: the mount would hide all that was saved. So
+//! where the folder is on another mount than the node's key, a note beside the key says so.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -29,9 +29,9 @@ impl MountNote {
         }
     }
 
-    /// Fails if the folder has no log, and the disk that it was last on is not mounted.
+    /// Fails if the disk that the folder was last on is not mounted.
     pub fn check(&self) -> io::Result<()> {
-        let Some(point) = self.read().filter(|point| !is_mount_point(point) && !has_log(&self.data)) else {
+        let Some(point) = self.read().filter(|point| !is_mount_point(point)) else {
             return Ok(());
         };
         let (point, note) = (point.display(), self.file.display());
@@ -59,11 +59,6 @@ impl MountNote {
 
 fn bytes(path: &Path) -> &[u8] {
     path.as_os_str().as_bytes()
-}
-
-fn has_log(folder: &Path) -> bool {
-    let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.any(|entry| harbor_store::FileId::parse(&entry.file_name()).is_some())
 }
 
 fn mount_point(folder: &Path) -> Option<PathBuf> {

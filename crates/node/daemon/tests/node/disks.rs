@@ -1,6 +1,7 @@
 //! A data folder whose disk is late or full, and logs that have been out of reach.
 
 use std::fs;
+use std::path::Path;
 
 use harbor_daemon::Daemon;
 use harbor_store::{Config, FileDisk, Store};
@@ -15,13 +16,14 @@ async fn waits_for(
 ) -> anyhow::Result<()> {
     let config = site.configure("east", "")?;
     fs::write(&config, fs::read_to_string(&config)?.replace("data = 'east'", &format!("data = '{data}'")))?;
+    let existed = site.folder.path().join(data).exists();
     let daemon = Daemon::open(&config)?;
     let (node, replaced) = (daemon.remote(), daemon.folder_replaced());
     tokio::spawn(daemon.run());
     let report = node.report().await?;
     assert!(report.node.store.failing);
     assert!(report.problems.iter().any(|it| it.part == "store" && it.cause.contains("mount its disk")));
-    assert!(!site.folder.path().join(data).exists());
+    assert_eq!(site.folder.path().join(data).exists(), existed);
     mend()?;
     Ok(tokio::time::timeout(PATIENCE, replaced).await?)
 }
@@ -42,14 +44,28 @@ async fn a_folder_that_was_on_a_mount_waits_for_it() -> anyhow::Result<()> {
 }
 
 #[tokio::test]
-async fn the_mail_of_a_log_that_was_out_of_reach_is_taken_in() -> anyhow::Result<()> {
+async fn an_old_log_under_the_mount_point_does_not_end_that_wait() -> anyhow::Result<()> {
     let site = Site::new()?;
-    let folder = site.folder.path().join("east/orphans/old");
-    fs::create_dir_all(&folder)?;
+    let (card, note) = (site.folder.path().join("card"), site.folder.path().join("east.mount"));
+    copy_sample(&card)?;
+    fs::write(&note, format!("{0}\n{0}", card.display()))?;
+    waits_for(&site, "card", || fs::remove_file(&note)).await
+}
+
+fn copy_sample(folder: &Path) -> anyhow::Result<()> {
+    fs::create_dir_all(folder)?;
     for file in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../core/tests/stores/v2"))? {
         let file = file?;
         fs::copy(file.path(), folder.join(file.file_name()))?;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_mail_of_a_log_that_was_out_of_reach_is_taken_in() -> anyhow::Result<()> {
+    let site = Site::new()?;
+    let folder = site.folder.path().join("east/orphans/old");
+    copy_sample(&folder)?;
     let node = site.start("east", "")?;
     wait_until(&node, |report| report.node.store.bundles > 0 && !folder.exists()).await
 }
