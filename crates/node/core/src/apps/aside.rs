@@ -13,7 +13,7 @@ use super::Apps;
 use crate::context::Context;
 use crate::custody::{Course, Entry, Place, Role, Second, Stage};
 
-/// Shares begin to bind at 40%, and the largest file is 13% of a usual gateway.
+/// A file may fill 55% beside this before any of it has to go.
 const FULLEST_PERCENT: u64 = 25;
 /// About 10 MiB of memory.
 const MOST_BUNDLES: usize = 1 << 16;
@@ -79,8 +79,8 @@ impl Apps {
         while let Some(&(since, key)) = self.aside.0.first() {
             let is_there = (cx.custody.index.get(key))
                 .is_some_and(|entry| (entry.role, entry.place) == (Role::Transit, Place::Kept(since)));
-            let has_room =
-                cx.custody.store_stats().live_bytes < cx.custody.quota_bytes() / 100 * FULLEST_PERCENT;
+            let has_room = !cx.custody.needs_room_of_aside()
+                && cx.custody.store_stats().live_bytes < cx.custody.quota_bytes() / 100 * FULLEST_PERCENT;
             if is_there && has_room && self.aside.0.len() <= MOST_BUNDLES {
                 return;
             }

@@ -4,6 +4,7 @@
 //! as it may rightly come back, so the only duplicates that a node knows are those that it holds.
 
 mod acks;
+mod aside;
 mod chains;
 mod clock;
 mod entry;
@@ -27,6 +28,7 @@ use harbor_store::{Disk, Error, Key, Mark, Stats, Store};
 use rustc_hash::FxHashMap;
 
 pub use acks::Ack;
+use aside::Aside;
 pub use clock::{Clock, Second};
 pub use entry::{Course, Entry, Fingerprint, Marks, Place, Role, Serial, Stage};
 pub use index::Index;
@@ -57,6 +59,7 @@ pub struct Custody<D> {
     /// The size of each sender's own records.
     held_bytes: FxHashMap<Sender, u64>,
     destinations: Destinations,
+    aside: Aside,
     serial: u32,
     /// The earliest second at which some entry needs another look.
     next_review: Second,
@@ -98,7 +101,7 @@ impl<D: Disk> Custody<D> {
             index.update(key, |entry| entry.place = if store.is_flagged(key) { kept } else { parked });
         }
         let quota_bytes = config.quota_bytes;
-        Ok(Self {
+        let mut custody = Self {
             me,
             unrouted: Default::default(),
             watched,
@@ -113,15 +116,24 @@ impl<D: Disk> Custody<D> {
             quota_bytes,
             held_bytes,
             destinations,
+            aside: Aside::default(),
             serial: 0,
             next_review: Second::default(),
-        })
+        };
+        for key in (0..custody.index.end() as u32).map(Key) {
+            if custody.store.is_flagged(key) {
+                custody.stop_counting(key);
+            }
+        }
+        Ok(custody)
     }
 
     /// The bundle can be sent on at once, but is safe only when the store says that it is durable.
     fn insert(&mut self, record: &Record) -> Result<Key, Error> {
         let (bytes, entry) = (record.encode(), record.entry());
-        let key = self.store.put(&bytes)?;
+        let key = self.store.put(&bytes).inspect_err(|error| {
+            self.aside.is_in_the_way |= matches!(error, Error::Quota) && self.aside.bytes > 0;
+        })?;
         self.timekeeper.note_bundle();
         if let Some(sender) = record.sender {
             *self.held_bytes.entry(sender).or_default() += bytes.len() as u64;
@@ -137,6 +149,7 @@ impl<D: Disk> Custody<D> {
         let (bytes, old_len) = (record.encode(), self.store.record_len(key).unwrap_or(0));
         let entry = self.index.get(key).ok_or(Error::NoSuchKey)?;
         self.store.replace(key, &bytes)?;
+        self.count_again(key);
         // A record of version 1 becomes shorter.
         if let Some(held) = record.sender.and_then(|sender| self.held_bytes.get_mut(&sender)) {
             *held -= (old_len - bytes.len()) as u64;
@@ -154,6 +167,7 @@ impl<D: Disk> Custody<D> {
     }
 
     pub fn discard(&mut self, key: Key) {
+        self.count_again(key);
         if self.index.get(key).is_some_and(|entry| entry.is_own())
             && let Some(Record { sender: Some(sender), .. }) = self.read(key).ok()
             && let hash_map::Entry::Occupied(mut held) = self.held_bytes.entry(sender)
@@ -209,6 +223,7 @@ impl<D: Disk> Custody<D> {
         self.acks.shrink_to(2 * self.acks.len());
         self.unrouted.iter_mut().filter(|keys| keys.is_empty()).for_each(VecDeque::shrink_to_fit);
         self.destinations.shrink();
+        self.aside.shrink();
         self.held_bytes.shrink_to(2 * self.held_bytes.len());
     }
 
@@ -216,6 +231,7 @@ impl<D: Disk> Custody<D> {
         self.index.memory_bytes()
             + self.unrouted.iter().map(VecDeque::capacity).sum::<usize>() * size_of::<Key>()
             + self.destinations.memory_bytes()
+            + self.aside.memory_bytes()
             + self.held_bytes.capacity() * size_of::<(Sender, u64)>()
     }
 
@@ -259,6 +275,7 @@ impl<D: Disk> Custody<D> {
             (entry.place, entry.marks) = (Place::Kept(since), entry.marks.with_overland(false))
         });
         self.store.flag(key);
+        self.stop_counting(key);
     }
 
     pub fn sealed_bytes(&self, key: Key, entry: &Entry) -> u32 {
@@ -267,10 +284,12 @@ impl<D: Disk> Custody<D> {
 
     /// Also voids any handover that is under way.
     pub fn set_place(&mut self, key: Key, place: Place) {
+        self.count_again(key);
         self.index.update(key, |entry| entry.place = place);
     }
 
     pub fn set_course(&mut self, key: Key, course: Course) {
+        self.count_again(key);
         if let Some(entry) = self.index.get(key).filter(|entry| entry.course.target != course.target) {
             let bytes = self.store.record_len(key).unwrap_or(0);
             self.destinations.subtract(&entry, bytes);

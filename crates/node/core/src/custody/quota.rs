@@ -246,7 +246,8 @@ impl<D: Disk> Custody<D> {
     }
 
     fn leaves_free(&self, sealed_bytes: u64, claim: Claim) -> bool {
-        self.store.room_bytes() >= sealed_bytes + OVERHEAD_BYTES + claim.reserve_bytes(self.quota_bytes)
+        self.store.room_bytes() + self.aside.bytes
+            >= sealed_bytes + OVERHEAD_BYTES + claim.reserve_bytes(self.quota_bytes)
     }
 
     /// The bytes of a sender's own bundles.
@@ -294,7 +295,8 @@ impl<D: Disk> Custody<D> {
     }
 
     fn percent_full_with(&self, sealed_bytes: u64) -> u64 {
-        let bytes = self.store.stats().live_bytes + sealed_bytes + OVERHEAD_BYTES;
+        let bytes =
+            self.store.stats().live_bytes.saturating_sub(self.aside.bytes) + sealed_bytes + OVERHEAD_BYTES;
         (bytes * 100 / self.quota_bytes.max(1)).max(self.index.len() as u64 * 100 / MAX_BUNDLES)
     }
 }

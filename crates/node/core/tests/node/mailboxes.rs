@@ -237,6 +237,43 @@ fn what_an_heir_sets_aside_gives_way_to_other_mail() {
 }
 
 #[test]
+fn what_is_set_aside_shuts_out_no_file() {
+    // The larger is for someone who is attached, and fits only once all that is aside has gone.
+    for (mib, bytes, restarts) in [(16, 6_000_000, false), (16, 8_000_000, true), (4, 2_900_000, false)] {
+        let mut rig = Rig::line(&[mib; 3]);
+        let heir = rig.plan.heirs(NodeId(2))[1].index();
+        let (ann, bob, cyd) = (rig.resident(1 - heir), rig.resident(2), rig.resident(heir));
+        rig.kill(2);
+        rig.attach(bob, heir);
+        rig.run_s(60);
+        for _ in 0..2 {
+            let photo = rig.send(ann, bob, Class::Bulk, mib as usize * 125_000).unwrap();
+            rig.run_s(40);
+            rig.release(ann, photo.id());
+        }
+        if restarts {
+            rig.restart(heir);
+            [bob, cyd].into_iter().for_each(|app| rig.attach(app, heir));
+            rig.run_s(5);
+        }
+        assert!(rig.status(heir).store.live_bytes > u64::from(mib) * 250_000);
+        let photo = rig.seal(bob, cyd, Kind::Bulk, bytes);
+        if mib > 4 {
+            assert!(rig.send(bob, cyd, Class::Bulk, bytes).is_ok_and(|photo| {
+                rig.run_s(10);
+                rig.apps[bob].has_saved(&photo)
+            }));
+            continue;
+        }
+        for _ in 0..2 {
+            rig.submit(bob, &photo, None, false);
+            rig.run_s(10);
+        }
+        assert!(rig.apps[bob].has_saved(&photo));
+    }
+}
+
+#[test]
 fn a_copy_for_a_shelter_that_has_died_is_not_ended_by_a_twin_at_home() {
     let mut rig = Rig::line(&[64; 3]);
     let (ann, (bob, _)) = (rig.resident(0), rig.twins(1));

@@ -1,0 +1,50 @@
+//! Bundles that have been taken, and are kept only in case. They give way to all else, so they count against nobody.
+
+use harbor_store::{Disk, Key};
+use rustc_hash::FxHashMap;
+
+use super::{Custody, Role};
+
+#[derive(Default)]
+pub struct Aside {
+    sizes: FxHashMap<Key, u32>,
+    pub bytes: u64,
+    /// The store had no room for a bundle that was promised theirs.
+    pub is_in_the_way: bool,
+}
+
+impl Aside {
+    pub fn shrink(&mut self) {
+        self.sizes.shrink_to(2 * self.sizes.len());
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.sizes.capacity() * size_of::<(Key, u32)>()
+    }
+}
+
+impl<D: Disk> Custody<D> {
+    /// For a bundle that is now kept. A resident's own goes on counting.
+    pub(super) fn stop_counting(&mut self, key: Key) {
+        let Some(entry) = self.index.get(key).filter(|entry| entry.role == Role::Transit) else { return };
+        let bytes = self.store.record_len(key).unwrap_or(0);
+        if self.aside.sizes.insert(key, bytes as u32).is_none() {
+            self.aside.bytes += bytes as u64;
+            self.destinations.subtract(&entry, bytes);
+        }
+    }
+
+    /// Call it before any change to a bundle that may be aside.
+    pub(super) fn count_again(&mut self, key: Key) {
+        if let Some((bytes, entry)) = self.aside.sizes.remove(&key).zip(self.index.get(key)) {
+            self.aside.bytes -= u64::from(bytes);
+            self.aside.is_in_the_way &= self.aside.bytes > 0;
+            self.destinations.add(&entry, bytes as usize);
+        }
+    }
+
+    /// Whether all that is aside must go, however empty the store is.
+    pub fn needs_room_of_aside(&self) -> bool {
+        self.aside.is_in_the_way
+    }
+}
