@@ -7,7 +7,7 @@
 **Cause.** A full disk only deleted files with nothing live. Compaction could free the rest, but it stopped while writes failed, and its copies would have queued behind the write that didn't fit.
 
 **Fix.** The store sets aside up to 256 KiB in `spare/reserve`. When the disk is full it gives that up, copies the last live records of its emptiest file to a new one, syncs only that, and cuts the old file
-back (`store/rescue.rs`). Each step frees at least what it took, so a small reserve serves for any amount of waste. Records that wait for the disk and have since been removed are never written.
+back (`store/rescue.rs`). Each step frees at least what it took, so a small reserve serves for any amount of waste, if no record is too large to move (see `big_photos_keep_disk_full`). Records that wait for the disk and have since been removed are never written.
 
 **Tests.** `node/store/tests/store/failing.rs`, which also cuts the power at each step, and the script of this name. The store's random trials passed 6,000 seeds.
 

@@ -6,7 +6,7 @@ mod memory;
 use std::ffi::OsStr;
 use std::{fmt, io};
 
-pub use file::{FileDisk, SyncJob};
+pub use file::{FileDisk, Settled, SyncJob};
 pub use memory::{Faults, MemoryDisk};
 
 /// A file's name. It means nothing to the disk.
@@ -53,7 +53,7 @@ pub trait Disk {
         Ok(())
     }
 
-    /// Sets this much room aside, if there is that much, so that neither appends nor other programs take it.
-    /// Zero gives it up.
+    /// Sets this much room aside, so that neither appends nor other programs take it. If there is less, it takes
+    /// all that there is, unless that is under half. Zero gives it up.
     fn set_reserve(&mut self, _bytes: u64) {}
 }

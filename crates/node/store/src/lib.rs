@@ -35,7 +35,7 @@ mod index;
 mod log;
 mod store;
 
-pub use disk::{Disk, Faults, FileDisk, FileId, MemoryDisk, SyncJob};
+pub use disk::{Disk, Faults, FileDisk, FileId, MemoryDisk, Settled, SyncJob};
 pub use format::{MAX_RECORD_BYTES, MAX_RECORDS, RECORD_OVERHEAD_BYTES};
 pub use index::Key;
 pub use store::{Config, Error, Mark, Stats, Store, foreign_files};

@@ -11,6 +11,19 @@ use crate::Disk;
 use crate::format::{FileName, Frame, RECORD_OVERHEAD_BYTES};
 use crate::index::Place;
 
+/// Less waste than a block frees nothing.
+pub const BLOCK_BYTES: u32 = 4096;
+
+/// What is set aside on the disk. The quota keeps back more than that.
+pub fn reserve_bytes(segment_bytes: u64) -> u64 {
+    (segment_bytes / 4).min(256 << 10)
+}
+
+/// The largest record that a full disk has room to move. A larger one begins a segment, so that no waste lies before it.
+pub fn movable_bytes(segment_bytes: u64) -> u64 {
+    (reserve_bytes(segment_bytes) * 3 / 4).max(BLOCK_BYTES.into())
+}
+
 #[derive(Debug)]
 pub struct Segment {
     pub name: FileName,
@@ -117,7 +130,10 @@ impl<D: Disk> Log<D> {
     pub fn append(&mut self, frame: Frame) -> Place {
         let len = frame.encoded_len() as u32;
         let active = self.active.and_then(|number| self.segments.get_mut(&number));
-        let segment = match active.filter(|segment| u64::from(segment.len() + len) <= self.segment_bytes) {
+        let leads =
+            matches!(frame, Frame::Record { .. }) && u64::from(len) > movable_bytes(self.segment_bytes);
+        let fits = |segment: &&mut Segment| !leads && u64::from(segment.len() + len) <= self.segment_bytes;
+        let segment = match active.filter(fits) {
             Some(segment) => segment,
             None => {
                 self.last_number += 1;

@@ -112,6 +112,7 @@ pub struct Store<D> {
     hangs_at_ms: Option<u64>,
     retry: Option<Retry>,
     rescue: Option<Rescue>,
+    jotted: Option<Key>,
     /// What was unsynced when the tail was last tidied.
     tidy_bytes: u64,
     /// Whether `drive` may have anything to do.
@@ -148,6 +149,7 @@ impl<D: Disk> Store<D> {
             hangs_at_ms: None,
             retry: None,
             rescue: None,
+            jotted: None,
             tidy_bytes: 0,
             changed: true,
         };
@@ -178,9 +180,9 @@ impl<D: Disk> Store<D> {
     }
 
     /// Puts or replaces a record of a few bytes that even a full store must take. It may use the room that is kept
-    /// for removals.
+    /// for removals. On a disk that is really full, the latest one passes whatever does not fit.
     pub fn jot(&mut self, key: Option<Key>, record: &[u8]) -> Result<Key, Error> {
-        self.write(key, record, self.room_for_lazy_changes())
+        self.write(key, record, self.room_for_lazy_changes()).inspect(|&key| self.jotted = Some(key))
     }
 
     /// Reads a record, durable or not. A corrupt record keeps its key until it is removed.
@@ -211,6 +213,7 @@ impl<D: Disk> Store<D> {
         if let Some(place) = self.index.remove(key) {
             self.log.release(place);
             self.compaction.unpin(key);
+            self.jotted.take_if(|jotted| *jotted == key);
             self.lazy.removed.push(key);
             self.changed = true;
         }
@@ -388,7 +391,7 @@ impl<D: Disk> Store<D> {
         place
     }
 
-    fn append_record(&mut self, key: Key, record: &[u8]) {
+    fn append_record(&mut self, key: Key, record: &[u8]) -> Place {
         let place = self.append(Frame::Record { key, flagged: self.index.is_flagged(key), body: record });
         self.log.hold(place);
         self.raise_mark();
@@ -397,6 +400,7 @@ impl<D: Disk> Store<D> {
             self.log.release(previous);
             self.compaction.pin(key, previous, self.mark);
         }
+        place
     }
 
     fn lose(&mut self, key: Key) {

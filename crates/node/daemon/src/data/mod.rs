@@ -10,14 +10,15 @@ mod salvage;
 pub(crate) mod spare;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
 use anyhow::Context;
-use harbor_store::{Disk, FileDisk, FileId};
+use harbor_store::{Disk, FileDisk, FileId, Settled};
 use tokio::sync::Notify;
 
 use crate::Config;
@@ -30,6 +31,13 @@ use writer::Writer;
 const REOPEN_PAUSE: Duration = Duration::from_secs(2);
 /// A start waits this long for a disk that does not answer, and then goes on without it until it does.
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Folders that were settled, and have not been used since. On a slow card that may take longer than any start waits,
+/// so it must count for the node's next life.
+fn settled_folders() -> MutexGuard<'static, BTreeMap<PathBuf, Settled>> {
+    static FOLDERS: Mutex<BTreeMap<PathBuf, Settled>> = Mutex::new(BTreeMap::new());
+    FOLDERS.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 pub(crate) struct DataFolder {
     disk: Option<Opened>,
@@ -76,6 +84,7 @@ impl DataFolder {
             Err(error) if error.kind() == ErrorKind::ResourceBusy => return Err(error.into()),
             Err(error) => (error, true),
             Ok((disk, strays)) => {
+                settled_folders().remove(path);
                 let was_writable = matches!(disk.first_probe, Some(Ok(())));
                 disk.footing.watch(replaced.clone());
                 let folder = folder(Some(disk));
@@ -90,7 +99,8 @@ impl DataFolder {
         };
         watch.concern.raise(format_args!("cannot open it, so only emergencies pass, unsaved: {error}"));
         if may_mend {
-            tokio::spawn(await_return(path.into(), mount, replaced.clone()));
+            let was_late = error.kind() == ErrorKind::TimedOut;
+            tokio::spawn(await_return(path.into(), mount, was_late, replaced.clone()));
         }
         open(folder(None)).context("cannot start without a store")
     }
@@ -218,6 +228,10 @@ fn survey(path: &Path, mount: &MountNote) -> io::Result<(FileDisk, Vec<FileId>)>
     mount.update();
     let strays = harbor_store::foreign_files(disk.list()?).map_err(io::Error::other)?;
     strays.iter().for_each(|stray| disk.ignore(*stray));
+    let earlier = settled_folders().remove(path);
+    if let Some(settled) = disk.settle_after(earlier) {
+        settled_folders().insert(path.into(), settled);
+    }
     for (file, _) in disk.list()? {
         // Mail that is only locked away is whole again once the operator has put that right.
         if let Err(error) = disk.read_at(file, 0, &mut [])
@@ -229,11 +243,17 @@ fn survey(path: &Path, mount: &MountNote) -> io::Result<(FileDisk, Vec<FileId>)>
     Ok((disk, strays))
 }
 
-async fn await_return(path: PathBuf, mount: MountNote, replaced: Arc<Notify>) {
+/// A folder that was only late is worth a new start even if it takes no writes, as its mail can still be sent.
+async fn await_return(path: PathBuf, mount: MountNote, was_late: bool, replaced: Arc<Notify>) {
     loop {
         tokio::time::sleep(REOPEN_PAUSE).await;
         let (path, mount) = (path.clone(), mount.clone());
-        if let Ok(Ok(())) = tokio::task::spawn_blocking(move || survey(&path, &mount)?.0.mend()).await {
+        let is_back = move || {
+            survey(&path, &mount).is_ok_and(|(mut disk, _)| {
+                was_late && settled_folders().contains_key(&path) || disk.mend().is_ok()
+            })
+        };
+        if let Ok(true) = tokio::task::spawn_blocking(is_back).await {
             return replaced.notify_one();
         }
     }

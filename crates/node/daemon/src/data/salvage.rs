@@ -5,7 +5,7 @@ use std::io;
 use harbor_store::{Disk, FileId};
 
 /// The page cache fails a page at a time.
-const BLOCK_BYTES: usize = 4096;
+pub(super) const BLOCK_BYTES: usize = 4096;
 
 /// Fills what can't be read with zeros, which the store skips like any damage.
 ///

@@ -5,6 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use super::salvage::BLOCK_BYTES;
 use crate::problems::Concern;
 
 /// None of them is a secret.
@@ -49,12 +50,13 @@ pub(crate) fn remnants(data: &Path) -> PathBuf {
 /// Room that the store gives up when the disk is full, to make more.
 pub(crate) fn set_reserve(data: &Path, bytes: u64) -> io::Result<()> {
     let path = data.join("spare/reserve");
-    let allocate = || {
+    let allocate = |bytes| {
         let _ = fs::create_dir(data.join("spare"));
         let file = File::options().append(true).create(true).open(&path)?;
         io::Result::Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, bytes)?)
     };
-    if bytes == 0 || allocate().is_err() {
+    let mut sizes = (bytes / 2..=bytes).rev().step_by(BLOCK_BYTES);
+    if bytes == 0 || !sizes.any(|bytes| allocate(bytes).is_ok()) {
         return fs::remove_file(path);
     }
     Ok(())

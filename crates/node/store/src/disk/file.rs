@@ -32,6 +32,13 @@ pub struct FileDisk {
     is_settled: Option<bool>,
 }
 
+/// Says that a folder with these files was durable. Finding that out takes a sync of each.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settled {
+    folder: (u64, u64),
+    lengths: BTreeMap<FileId, u64>,
+}
+
 #[derive(Debug)]
 struct Folder {
     path: PathBuf,
@@ -123,6 +130,16 @@ impl FileDisk {
             folder_changed: false,
             is_settled: None,
         })
+    }
+
+    /// Settles the folder, unless it is just as `earlier` says. Nothing may have been written to it since that.
+    pub fn settle_after(&mut self, earlier: Option<Settled>) -> Option<Settled> {
+        let found = self.folder.handle.metadata().ok()?;
+        let settled = Settled { folder: (found.dev(), found.ino()), lengths: self.lengths.clone() };
+        if earlier.as_ref() == Some(&settled) {
+            self.is_settled = Some(true);
+        }
+        self.is_settled().then_some(settled)
     }
 
     /// Settles the folder before its first use. The first try may only report an earlier process's failure.

@@ -246,8 +246,8 @@ impl Disk for MemoryDisk {
 
     fn set_reserve(&mut self, bytes: u64) {
         let whole = self.capacity_bytes.map(|capacity| capacity + self.reserve_bytes);
-        self.reserve_bytes =
-            if whole.is_none_or(|whole| self.size_bytes + bytes <= whole) { bytes } else { 0 };
+        let room = whole.map_or(bytes, |whole| whole.saturating_sub(self.size_bytes));
+        self.reserve_bytes = if room >= bytes / 2 { room.min(bytes) } else { 0 };
         self.capacity_bytes = whole.map(|whole| whole - self.reserve_bytes);
     }
 }

@@ -31,6 +31,8 @@ pub(super) struct Compaction {
     phase: Phase,
     /// What may be a key's last durable version, until its newer one reaches the mark.
     pins: BTreeMap<(Key, Place), Mark>,
+    /// Copies that are not yet durable, and where each came from.
+    origins: BTreeMap<Place, (Key, Place)>,
     /// The active segment, and when it will have been worth compacting for long enough.
     settling: Option<(u32, u64)>,
     /// When a segment that is waiting becomes due.
@@ -71,6 +73,7 @@ impl Compaction {
 
     pub fn handle_durable(&mut self, durable: Mark) {
         self.pins.retain(|_, until| *until > durable);
+        self.origins.retain(|_, origin| self.pins.contains_key(origin));
     }
 }
 
@@ -101,6 +104,21 @@ impl<D: Disk> Store<D> {
             phase => phase,
         };
         Ok(())
+    }
+
+    /// Takes back the copies that wait for the disk, where the originals are on it. Nothing else then waits behind them.
+    pub(super) fn undo_copies(&mut self) {
+        for (copy, (key, origin)) in std::mem::take(&mut self.compaction.origins) {
+            if self.index.get(key) == Some(copy)
+                && self.log.is_unsynced(copy)
+                && !self.log.is_unsynced(origin)
+                && self.compaction.pins.remove(&(key, origin)).is_some()
+            {
+                self.index.insert(key, origin);
+                self.log.release(copy);
+                self.log.hold(origin);
+            }
+        }
     }
 
     pub(super) fn dead_segments(&self) -> Vec<u32> {
@@ -203,7 +221,8 @@ impl<D: Disk> Store<D> {
             }
             match Frame::decode(file, place.offset, &bytes[(place.offset - span.offset) as usize..]) {
                 Some(Frame::Record { body, .. }) => {
-                    self.append_record(key, body);
+                    let copy = self.append_record(key, body);
+                    self.compaction.origins.insert(copy, (key, place));
                     self.counts.copied_bytes += u64::from(place.len);
                 }
                 _ => self.lose(key),

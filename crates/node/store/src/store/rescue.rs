@@ -3,7 +3,7 @@
 //! What passes through memory must not pile up there, so the unsynced end of the log is laid out again without its
 //! waste. And a disk that is really full has no room for compaction, which copies a whole segment behind all that waits.
 //! So a rescue spends the disk's reserve on the last few records of a segment, syncs only those, and cuts the segment
-//! back. Each step frees at least what it took.
+//! back. Each step frees at least what it took. A jotted record passes what waits in the same way.
 //!
 //! Segments are cut and deleted here before a census stands in for their lists, at the risk that a crash brings back
 //! some removed records.
@@ -14,14 +14,8 @@ use std::io;
 use super::Store;
 use crate::format::Frame;
 use crate::index::Place;
-use crate::log::Segment;
+use crate::log::{BLOCK_BYTES, Segment, movable_bytes, reserve_bytes};
 use crate::{Disk, Key};
-
-/// A quarter of a segment, but no more than this, is set aside on the disk. The quota keeps back more than that.
-const MAX_RESERVE_BYTES: u64 = 256 << 10;
-
-/// Less waste than a block frees nothing.
-const BLOCK_BYTES: u32 = 4096;
 
 /// A segment whose last record found no room waits this long, so that others get their turn.
 const FAILED_REST_MS: u64 = 20_000;
@@ -29,9 +23,8 @@ const FAILED_REST_MS: u64 = 20_000;
 /// A step whose sync is running.
 #[derive(Debug)]
 pub(super) struct Rescue {
-    victim: u32,
-    /// The victim's length once the copies are durable.
-    cut: u32,
+    /// The victim, and its length once the copies are durable. A jotted record has none.
+    cut: Option<(u32, u32)>,
     copies: Vec<Copy>,
 }
 
@@ -47,20 +40,16 @@ impl<D: Disk> Store<D> {
     pub(super) fn make_room(&mut self, now_ms: u64) -> bool {
         self.tidy_tail();
         self.shed_dead_segments();
-        self.begin_rescue(now_ms)
+        self.begin_rescue(now_ms) || self.pass_jotted(now_ms)
     }
 
     pub(super) fn keep_reserve(&mut self) {
-        let bytes = self.reserve_bytes();
-        self.log.disk.set_reserve(bytes);
-    }
-
-    fn reserve_bytes(&self) -> u64 {
-        (self.log.segment_bytes / 4).min(MAX_RESERVE_BYTES)
+        self.log.disk.set_reserve(reserve_bytes(self.log.segment_bytes));
     }
 
     /// Moves the live records that are not yet durable to new segments, and forgets all else that is not.
     pub(super) fn tidy_tail(&mut self) {
+        self.undo_copies();
         let mut waiting = Vec::from_iter(self.index.iter().filter(|(_, place)| self.log.is_unsynced(*place)));
         waiting.sort_unstable_by_key(|&(_, place)| place);
         waiting.iter().for_each(|&(_, place)| self.log.release(place));
@@ -93,11 +82,36 @@ impl<D: Disk> Store<D> {
         let live = self.index.iter().filter(|(_, place)| place.segment == victim);
         let mut needed = Vec::from_iter(live.chain(self.compaction.pins_in(victim)));
         needed.sort_unstable_by_key(|&(_, place)| place);
-        let mut rescue = Rescue { victim, cut: 0, copies: Vec::new() };
+        let len = self.log.segments[&victim].len();
+        let is_stuck =
+            |&(_, last): &(Key, Place)| u64::from(last.len) > movable_bytes(self.log.segment_bytes);
+        if let Some((_, last)) = needed.last().filter(|it| is_stuck(it) && len - it.1.end() >= BLOCK_BYTES) {
+            let rescue = Rescue { cut: Some((victim, last.end())), copies: Vec::new() };
+            return self.write_rescue(now_ms, rescue, Ok(()));
+        }
+        let mut copies = Vec::new();
+        let copied = self.copy_apart(&mut needed, &mut copies);
+        let cut = Some((victim, needed.last().map_or(0, |(_, place)| place.end())));
+        self.write_rescue(now_ms, Rescue { cut, copies }, copied)
+    }
+
+    fn pass_jotted(&mut self, now_ms: u64) -> bool {
+        let jotted = self.jotted.and_then(|key| Some((key, self.index.get(key)?)));
+        let Some(jotted) = jotted.filter(|&(_, place)| self.log.is_unsynced(place)) else { return false };
+        let mut copies = Vec::new();
+        let copied = self.copy_apart(&mut vec![jotted], &mut copies);
+        self.write_rescue(now_ms, Rescue { cut: None, copies }, copied)
+    }
+
+    /// The copies get segments of their own, which can be written ahead of all that waits.
+    fn copy_apart(&mut self, needed: &mut Vec<(Key, Place)>, copies: &mut Vec<Copy>) -> io::Result<()> {
         self.log.active = None;
-        let copied = self.copy_last(&mut needed, &mut rescue.copies);
+        let copied = self.copy_last(needed, copies);
         self.log.active = None;
-        rescue.cut = needed.last().map_or(0, |(_, place)| place.end());
+        copied
+    }
+
+    fn write_rescue(&mut self, now_ms: u64, rescue: Rescue, copied: io::Result<()>) -> bool {
         self.log.disk.set_reserve(0);
         let first = rescue.copies.first().map_or(u32::MAX, |copy| copy.to.segment);
         if copied.and_then(|()| self.log.write_from(first)).is_err() {
@@ -110,7 +124,7 @@ impl<D: Disk> Store<D> {
 
     /// True if it has made room.
     pub(super) fn end_rescue(&mut self, now_ms: u64, rescue: Rescue, is_synced: bool) -> bool {
-        let Rescue { victim, cut, copies } = rescue;
+        let Rescue { cut, copies } = rescue;
         if !is_synced {
             self.log.abandon(copies.iter().map(|copy| copy.to.segment));
         }
@@ -120,11 +134,18 @@ impl<D: Disk> Store<D> {
                     self.index.insert(key, to);
                     self.log.release(from);
                     self.log.hold(to);
+                    self.compaction.unpin(key);
                 }
                 Some(_) => self.compaction.pin(key, to, self.mark),
                 None => {}
             }
         }
+        let Some((victim, cut)) = cut else {
+            // The last jotted record's file goes back to the reserve.
+            self.shed_dead_segments();
+            self.keep_reserve();
+            return false;
+        };
         let is_cut = is_synced && {
             self.compaction.unpin_where(|place| place.segment == victim && place.offset >= cut);
             self.lazy.census_owed = true;
@@ -159,7 +180,7 @@ impl<D: Disk> Store<D> {
         while let Some(&(key, _)) = needed.last() {
             let from = self.index.get(key).unwrap_or(Place::LOST);
             copied_bytes += u64::from(from.len);
-            if !copies.is_empty() && copied_bytes > self.reserve_bytes() / 2 {
+            if !copies.is_empty() && copied_bytes > reserve_bytes(self.log.segment_bytes) / 2 {
                 break;
             }
             if self.log.size_bytes + self.log.freed_bytes + u64::from(from.len) > self.quota_bytes {

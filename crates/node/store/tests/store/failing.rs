@@ -105,3 +105,56 @@ fn a_sync_that_hangs_counts_as_failing_until_it_ends() {
     rig.finish_sync();
     assert!(!rig.store.stats().failing && rig.store.durable() == rig.store.mark());
 }
+
+#[test]
+fn a_full_disk_recovers_though_what_is_left_is_larger_than_the_reserve() {
+    let (mut rig, mut records, mut passing) = (Rig::new(QUOTA), Records::new(), Vec::new());
+    for number in 0..4 {
+        passing.extend((0..3).map(|_| rig.store.put(&record(number, 90_000)).unwrap()));
+        records.insert(rig.store.put(&record(number, 200_000)).unwrap(), record(number, 200_000));
+        rig.settle();
+    }
+    let disk = rig.store.disk_mut();
+    disk.set_capacity(Some(disk.size_bytes()));
+    passing.into_iter().for_each(|key| rig.store.remove(key));
+    rig.run(5);
+    records.insert(rig.store.put(&record(9, 600_000)).unwrap(), record(9, 600_000));
+    rig.settle();
+    assert!(rig.survivors(1) == records);
+}
+
+#[test]
+fn a_copy_that_does_not_fit_holds_up_nothing() {
+    // Under a larger quota the photo is not too large to follow another record.
+    let mut rig = Rig::new(4 * QUOTA);
+    let [gone, photo] = [400_000, 150_000].map(|len| rig.store.put(&record(1, len)).unwrap());
+    rig.settle();
+    let (mut rig, _) = Rig::open(rig.store.disk().as_synced(), QUOTA / 4, 2);
+    let disk = rig.store.disk_mut();
+    disk.set_capacity(Some(disk.size_bytes() + 10_000));
+    rig.store.remove(gone);
+    rig.run(5);
+    let (text, mark) = (rig.store.put(b"a text").unwrap(), rig.store.mark());
+    rig.run(10);
+    assert!(rig.store.durable() >= mark);
+    assert_eq!(rig.survivors(1), Records::from([(text, b"a text".to_vec()), (photo, record(1, 150_000))]));
+}
+
+#[test]
+fn a_jotted_record_passes_what_does_not_fit_and_uses_up_no_room() {
+    let mut rig = Rig::new(QUOTA);
+    let photo = rig.store.put(&record(1, 300_000)).unwrap();
+    let key = rig.store.jot(None, &record(0, 8)).unwrap();
+    rig.settle();
+    let full_bytes = rig.store.disk().size_bytes();
+    rig.store.disk_mut().set_capacity(Some(full_bytes));
+    rig.store.put(&record(2, 300_000)).unwrap();
+    let mark = rig.store.mark();
+    for number in 1..50 {
+        rig.store.jot(Some(key), &record(number, 8)).unwrap();
+        rig.run(3);
+        let saved = Records::from([(photo, record(1, 300_000)), (key, record(number, 8))]);
+        assert!(rig.survivors(number) == saved && rig.store.durable() < mark);
+    }
+    assert!(rig.store.disk().size_bytes() < full_bytes + 100);
+}
