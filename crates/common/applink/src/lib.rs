@@ -24,7 +24,7 @@ pub use link::{Event, Link};
 pub use noise::Gateway;
 
 /// The first byte of each side's first record. It covers the packets too.
-pub const VERSION: u8 = 3;
+pub const VERSION: u8 = 4;
 /// What every browser's data channel takes as one message.
 pub const LARGEST_RECORD_BYTES: usize = 16 << 10;
 
