@@ -24,8 +24,10 @@ pub fn read_all(alert: Element, is_cancellation: bool) -> Result<Vec<Info>, File
         return Err(excess.error(format!("an alert may have at most {MOST_INFOS} <info> blocks")));
     }
     let read = |info: Element| {
-        let (places, shapes) = areas(info)?;
+        let (places, mut shapes) = areas(info)?;
         if is_cancellation {
+            // A point, such as an earthquake's, is no part of an area.
+            shapes.retain(|shape| !matches!(shape, Shape::Circle { km: 0.0, .. }));
             return Ok(Info { places, shapes, ..Info::default() });
         }
         let time = |name| info.child(name).map(Element::unix_s).transpose();

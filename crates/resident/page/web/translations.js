@@ -1373,6 +1373,17 @@ export default {
     "alèt sa a se yon egzèsis, kidonk fòk mizajou li make konsa tou; yon vrè avètisman se yon nouvo alèt",
     "该警报是演习，其更新也必须标为演习；真实警告须发布新警报",
   ],
+  "this app has nothing that the file cancels in force inside its area; to cancel it elsewhere too, apply the file to the whole region":
+    [
+      "esta aplicación no tiene vigente dentro del área del archivo nada de lo que este cancela; para cancelarlo también en otras partes, aplique el archivo a toda la región",
+      "aplikasyon sa a pa gen anyen fichye a anile ki an vigè nan zòn li an; pou anile l lòt kote tou, aplike fichye a pou tout rejyon an",
+      "在该文件的区域内，本应用没有它要取消的生效警报；若要在其他地方也取消，请将文件应用于整个地区",
+    ],
+  "a part of it takes effect only in {minutes} minutes; issue it again then": [
+    "una parte entra en vigor solo en {minutes} minutos; vuelva a emitirlo entonces",
+    "yon pati ladan l ap antre an vigè sèlman nan {minutes} minit; pibliye l ankò lè sa a",
+    "其中一部分要在 {minutes} 分钟后才生效；请届时再次发布",
+  ],
   "that alert is real, so a drill can't take its place": [
     "esa alerta es real, así que un simulacro no puede reemplazarla",
     "alèt sa a se yon vrè alèt, kidonk yon egzèsis pa ka ranplase l",

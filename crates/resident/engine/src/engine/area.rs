@@ -9,7 +9,7 @@ use super::Region;
 use crate::api::{Problem, Shape};
 
 /// People inside a shape may use a node that is a walk outside it, and a needless warning is the lesser harm.
-const MARGIN_KM: f64 = 2.0;
+pub(super) const MARGIN_KM: f64 = 2.0;
 /// Of one area. A rocky coast's outline, as surveyors draw it, has fewer.
 const MOST_POINTS: usize = 1_000_000;
 pub(super) const NO_GATEWAY: &str = "this area is not near any gateway of the region";
@@ -24,19 +24,23 @@ struct Zone {
 }
 
 pub(super) fn resolve(region: &Region, shapes: &[Shape]) -> Result<Area, Problem> {
-    let nodes = nodes_in(region, shapes)?;
+    let nodes = nodes_in(region, shapes, MARGIN_KM)?;
     if nodes.is_empty() && !shapes.is_empty() {
         return Err(Problem::invalid(NO_GATEWAY));
     }
     Ok(if nodes.len() == region.homes().count() { Area::default() } else { Area::from_iter(nodes) })
 }
 
-pub(super) fn nodes_in(region: &Region, shapes: &[Shape]) -> Result<BTreeSet<NodeId>, Problem> {
+pub(super) fn nodes_in(
+    region: &Region,
+    shapes: &[Shape],
+    margin_km: f64,
+) -> Result<BTreeSet<NodeId>, Problem> {
     let points = |shape: &Shape| if let Shape::Polygon(corners) = shape { corners.len() } else { 1 };
     if shapes.iter().map(points).sum::<usize>() > MOST_POINTS {
         return Err(Problem::invalid(format_args!("an area may have at most {MOST_POINTS} points")));
     }
-    let zones = shapes.iter().map(|shape| zone(region, shape)).collect::<Result<Vec<_>, _>>()?;
+    let zones = shapes.iter().map(|shape| zone(region, shape, margin_km)).collect::<Result<Vec<_>, _>>()?;
     Ok(region.homes().filter(|&node| zones.iter().any(|zone| zone.contains(place(region, node)))).collect())
 }
 
@@ -45,7 +49,7 @@ fn place(region: &Region, node: NodeId) -> Point {
     [node.x_km, node.y_km]
 }
 
-fn zone(region: &Region, shape: &Shape) -> Result<Zone, Problem> {
+fn zone(region: &Region, shape: &Shape, margin_km: f64) -> Result<Zone, Problem> {
     let on_grid = |&[latitude, longitude]: &[f64; 2]| match region.plan.region.origin {
         Some(origin) => Ok(Position { latitude, longitude }.on_grid(origin)),
         None => Err(Problem::invalid(
@@ -56,9 +60,9 @@ fn zone(region: &Region, shape: &Shape) -> Result<Zone, Problem> {
         Shape::Near { node, km } => {
             Zone { corners: vec![place(region, region.home_named(node)?)], km: km.max(0.0) }
         }
-        Shape::Circle { centre, km } => Zone { corners: vec![on_grid(centre)?], km: km + MARGIN_KM },
+        Shape::Circle { centre, km } => Zone { corners: vec![on_grid(centre)?], km: km + margin_km },
         Shape::Polygon(corners) => {
-            Zone { corners: corners.iter().map(on_grid).collect::<Result<_, _>>()?, km: MARGIN_KM }
+            Zone { corners: corners.iter().map(on_grid).collect::<Result<_, _>>()?, km: margin_km }
         }
     })
 }

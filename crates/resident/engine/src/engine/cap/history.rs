@@ -20,6 +20,10 @@ pub struct Record {
     pub is_cancellation: bool,
     /// `None` unless it draws its whole area.
     pub nodes: Option<Nodes>,
+    /// Those of them that are inside it, and not only near.
+    pub inner: Option<Nodes>,
+    /// How many of its blocks had yet to take effect.
+    pub early_blocks: usize,
     /// Of its areas' names, of their shapes, and of its texts, if it has any.
     pub places: Option<Digest>,
     pub shapes: Option<Digest>,
@@ -36,6 +40,12 @@ pub struct Record {
 pub struct Incident<'a>(Vec<&'a Record>);
 
 impl Record {
+    /// A margin widens a warning, and must not widen its lifting into the part that stays warned.
+    fn lifts(&self, warning: &Self, node: &NodeId) -> bool {
+        let has = |nodes: &Option<Nodes>| nodes.as_ref().is_none_or(|nodes| nodes.contains(node));
+        has(&self.inner) || has(&self.nodes) && !has(&warning.inner)
+    }
+
     fn ids(&self) -> impl Iterator<Item = &String> {
         [&self.name].into_iter().chain(&self.references).map(|name| &name.id)
     }
@@ -69,16 +79,15 @@ impl<'a> Incident<'a> {
                 || later.shapes.is_some() && later.shapes == message.shapes;
             let drawn = later.nodes.as_ref();
             if self.refers(later, message) {
-                // A cancellation that draws a part of the area lifts the warning only there.
-                let part =
-                    drawn.filter(|part| later.is_cancellation && !part.is_disjoint(reach(message, &nodes)));
-                nodes.retain(|node| part.is_some_and(|part| !part.contains(node)));
+                nodes.retain(|node| later.is_cancellation && !later.lifts(message, node));
             } else if let Some(area) = drawn.filter(|_| is_sibling && (speaks_of_it || later.is_cancellation))
             {
                 // Two shores may share the gateways between them.
-                let own = reach(message, &nodes);
+                let own = message.nodes.as_ref().unwrap_or(&nodes);
                 if area.is_subset(own) || area.is_superset(own) {
-                    nodes.retain(|node| !area.contains(node));
+                    nodes.retain(|node| {
+                        if later.is_cancellation { !later.lifts(message, node) } else { !area.contains(node) }
+                    });
                 }
             } else if is_sibling && speaks_of_it {
                 nodes.clear();
@@ -95,10 +104,6 @@ impl<'a> Incident<'a> {
             *reference == earlier.name || !is_exact(reference) && earlier.name.sent_s <= later.name.sent_s
         })
     }
-}
-
-fn reach<'a>(message: &'a Record, otherwise: &'a Nodes) -> &'a Nodes {
-    message.nodes.as_ref().unwrap_or(otherwise)
 }
 
 pub fn digest(items: impl IntoIterator<Item = String>) -> Option<Digest> {
@@ -118,7 +123,13 @@ mod tests {
     fn message(number: i64, references: &[i64], area: &[u16]) -> Record {
         let name = |number| Name { id: format!("office,{number}"), sent_s: Some(number) };
         let references = references.iter().copied().map(name).collect();
-        Record { name: name(number), references, nodes: Some(nodes(area)), ..Record::default() }
+        Record {
+            name: name(number),
+            references,
+            nodes: Some(nodes(area)),
+            inner: Some(nodes(area)),
+            ..Record::default()
+        }
     }
 
     fn remains(message: &Record, others: &[Record]) -> Nodes {

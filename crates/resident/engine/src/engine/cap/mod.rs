@@ -57,8 +57,11 @@ impl Engine {
         parts::fill_in_expiry(now_s, &mut message);
         let own = Vec::from_iter(self.alerts().into_iter().filter(|alert| alert.is_own));
         let mut known = memos::load(&self.store, now_s, &own)?;
-        let areas = parts::locate(region, &message.infos, everywhere)?;
-        let mut record = record_of(now_s, &message, &areas, everywhere.then(|| region.homes().collect()));
+        let areas = parts::locate(region, &message.infos, everywhere, area::MARGIN_KM)?;
+        let inner = parts::locate(region, &message.infos, everywhere, 0.0)?;
+        let [nodes, inner] =
+            [&areas, &inner].map(|areas| everywhere.then(|| region.homes().collect()).or(union(areas)));
+        let mut record = Record { nodes, inner, ..record_of(now_s, &message) };
         let mut order = CapOrder { name: message.name.id.clone(), ..CapOrder::default() };
 
         let is_revision_of_itself = message.references.iter().any(|it| it.id == message.name.id);
@@ -77,7 +80,7 @@ impl Engine {
                 "a file with this identifier and <sent>, but other words, has been issued; a correction needs a later <sent>",
             ));
         }
-        if issued.is_some() && !message.is_cancellation {
+        if issued.is_some() && !message.is_cancellation && record.early_blocks >= before.early_blocks {
             return Ok(Reading { order: CapOrder { issued, ..order }, record, own_drafts: 0 });
         }
 
@@ -159,16 +162,21 @@ fn is_in_force(alert: &Alert) -> bool {
     matches!(alert.state, AlertState::Current | AlertState::Unsure)
 }
 
-fn record_of(now_s: i64, message: &Message, areas: &[Option<Nodes>], everywhere: Option<Nodes>) -> Record {
+/// `None` unless every block draws its area.
+fn union(areas: &[Option<Nodes>]) -> Option<Nodes> {
+    let drawn = areas.iter().cloned().collect::<Option<Vec<_>>>().filter(|areas| !areas.is_empty())?;
+    Some(drawn.into_iter().flatten().collect())
+}
+
+fn record_of(now_s: i64, message: &Message) -> Record {
     let infos = || message.infos.iter();
-    let drawn = areas.iter().cloned().collect::<Option<Vec<_>>>().filter(|areas| !areas.is_empty());
     let shapes = infos().flat_map(|info| &info.shapes);
     Record {
         name: message.name.clone(),
         references: message.references.clone(),
         is_test: message.is_test,
         is_cancellation: message.is_cancellation,
-        nodes: everywhere.or(drawn.map(|areas| areas.into_iter().flatten().collect())),
+        early_blocks: infos().filter_map(|info| parts::early_minutes(now_s, info)).count(),
         places: digest(infos().flat_map(|info| info.places.clone())),
         shapes: digest(shapes.map(|shape| serde_json::to_string(shape).expect("a shape has no map"))),
         texts: digest(infos().flat_map(|info| info.paragraphs.clone())),
@@ -222,7 +230,12 @@ fn draft(region: &Region, thread: Option<u32>, part: Part, is_test: bool) -> Ale
 
 fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem {
     let left_s = message.infos.iter().map(|info| parts::left_s(now_s, info)).max().unwrap_or(0);
-    if message.is_cancellation {
+    if message.is_cancellation && record.nodes.is_some() {
+        Problem::new(
+            Cause::NotFound,
+            "this app has nothing that the file cancels in force inside its area; to cancel it elsewhere too, apply the file to the whole region",
+        )
+    } else if message.is_cancellation {
         Problem::new(
             Cause::NotFound,
             "the file cancels nothing that this app has in force, and a drill cancels only drills",
@@ -244,5 +257,10 @@ fn cautions(now_s: i64, message: &Message, record: &Record) -> impl Iterator<Ite
     let cut_short = format!("an alert lasts at most {days} days; update it before then");
     let undrawn =
         "the file gives an area with no polygon or circle, so the whole region is warned".to_owned();
-    [is_cut_short.then_some(cut_short), record.nodes.is_none().then_some(undrawn)].into_iter().flatten()
+    let early = message.infos.iter().filter_map(|info| parts::early_minutes(now_s, info)).min();
+    let early = early
+        .map(|minutes| format!("a part of it takes effect only in {minutes} minutes; issue it again then"));
+    [early, is_cut_short.then_some(cut_short), record.nodes.is_none().then_some(undrawn)]
+        .into_iter()
+        .flatten()
 }

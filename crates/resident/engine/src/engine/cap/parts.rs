@@ -20,7 +20,12 @@ pub struct Part {
 }
 
 /// The nodes of each block, if it draws its area.
-pub fn locate(region: &Region, infos: &[Info], everywhere: bool) -> Result<Vec<Option<Nodes>>, Problem> {
+pub fn locate(
+    region: &Region,
+    infos: &[Info],
+    everywhere: bool,
+    margin_km: f64,
+) -> Result<Vec<Option<Nodes>>, Problem> {
     let mut areas: Vec<Option<Nodes>> = Vec::new();
     for info in infos {
         let shape = |shape| match shape {
@@ -33,15 +38,26 @@ pub fn locate(region: &Region, infos: &[Info], everywhere: bool) -> Result<Vec<O
             _ if everywhere => Some(region.homes().collect()),
             Some((_, nodes)) => nodes.clone(),
             None if info.shapes.is_empty() => None,
-            None => Some(area::nodes_in(region, &Vec::from_iter(info.shapes.iter().cloned().map(shape)))?),
+            None => Some(area::nodes_in(
+                region,
+                &Vec::from_iter(info.shapes.iter().cloned().map(shape)),
+                margin_km,
+            )?),
         });
     }
     Ok(areas)
 }
 
+/// In how many minutes the block takes effect, unless it has.
+pub fn early_minutes(now_s: i64, info: &Info) -> Option<i64> {
+    info.effective_s
+        .map(|at_s| at_s - now_s)
+        .filter(|&early_s| early_s > CLOCK_SLACK_S)
+        .map(|early_s| early_s / 60)
+}
+
 pub fn ensure_effective(now_s: i64, infos: &[Info]) -> Result<(), Problem> {
-    let early_s = infos.iter().map(|info| info.effective_s.map_or(0, |at_s| at_s - now_s)).min();
-    match early_s.filter(|&early_s| early_s > CLOCK_SLACK_S).map(|early_s| early_s / 60) {
+    match infos.iter().map(|info| early_minutes(now_s, info)).min().flatten() {
         Some(minutes) => {
             Err(Problem::invalid(format_args!("it takes effect only in {minutes} minutes; issue it then")))
         }
@@ -64,12 +80,14 @@ pub fn left_s(now_s: i64, info: &Info) -> i64 {
     info.expires_s.map_or(DEFAULT_LIFETIME_S, |expires_s| expires_s - now_s)
 }
 
-/// What the blocks that have not expired say to these nodes.
+/// What the blocks that are in effect say to these nodes.
 pub fn divide(now_s: i64, infos: &[Info], areas: &[Option<Nodes>], nodes: Nodes) -> Vec<Part> {
     let mut audiences = BTreeMap::<Vec<usize>, Nodes>::new();
     for node in nodes {
         let applies = |&place: &usize| {
-            left_s(now_s, &infos[place]) > 0 && areas[place].as_ref().is_none_or(|area| area.contains(&node))
+            left_s(now_s, &infos[place]) > 0
+                && early_minutes(now_s, &infos[place]).is_none()
+                && areas[place].as_ref().is_none_or(|area| area.contains(&node))
         };
         audiences.entry((0..infos.len()).filter(applies).collect()).or_default().insert(node);
     }
