@@ -16,3 +16,5 @@ file. Under a copy that was laid over the folder, the file of a later run is sti
 **Left.** A snapshot of a whole disk or machine, a copy of a browser's profile, and a copy that was taken during the last run and laid over the folder, leave no trace on the device. Those still recover only by the next handshake.
 
 **Tests.** `a_folder_that_is_put_back_repeats_no_draft_and_swallows_no_text` and `a_folder_that_is_renamed_keeps_its_drafts`, in the desktop's `copies.rs`.
+
+**What is still open** is shown by the script `copy_from_last_run`: a text is "Delivered" and never shown.

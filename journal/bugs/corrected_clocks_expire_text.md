@@ -17,3 +17,5 @@ The message is then reported expired early.
 **Cost.** If the operator's clock was fast at the signing, expiries after an outage may be late by that much, for the first days after the true time passes it.
 
 **Test.** `no_time_passes_before_the_plan_was_signed`, in the client's `wrong_clocks.rs`.
+
+**What is still open** is shown by the script `clocks_slow_together`.

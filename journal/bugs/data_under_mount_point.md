@@ -17,3 +17,5 @@ Only a mount that comes while such a node is not running still hides mail.
 **Rejected.** Device numbers don't tell a bind mount from its parent. Refusing any empty folder after a first start would stop a node whose disk really was wiped.
 
 **Cost.** An operator must make the folder above a new data folder. One who gives up a separate disk for good must delete `node.mount`. The status says so in both cases.
+
+**What is still open** is shown by the script `mounted_while_stopped`.

@@ -11,3 +11,5 @@
 **Not changed.** A gap that really is from before a restore, or is superseded, never turns to missing. Its message may well have been shown, on the other device or further down, so "never arrived" could be false.
 
 **Test.** `a_restored_app_awaits_the_gaps_of_those_whom_its_earlier_life_never_answered` in the client's `series.rs`, and the script of this name.
+
+**What is still open** is shown by the scripts `elsewhere_gap_never_missing` and `superseded_gap_never_missing`.

@@ -11,3 +11,5 @@ Found by the tester `desk`, a model.
 **Test.** `a_restored_caller_gets_replies_to_a_call_that_she_has_forgotten_and_learns_what_became_of_the_others` in `crates/resident/engine/tests/calls/restores.rs`.
 
 **Cost.** About 13 bytes on a mark. The words of a call that the backup lacks are gone, like all that came after it, so its stage is not shown. Enrolling waits for a cheap way to the desks.
+
+**What is still open** is shown by `known_issue_a_restored_caller_sees_the_stage_of_a_call_that_her_backup_lacks` in `restores.rs`.

@@ -19,3 +19,5 @@ within the resident's own share of the air. A node mails a roster only once, so 
 **Left.** The sender's timer still covers a roster whose node has lost its disk or is cut off, or was not the resident's home and is reached only by radio, as no note then tells it of the restore. A mailed roster waits among the texts.
 
 **Tests.** `a_roster_outlasts_a_restart_of_its_node` and `a_roster_follows_an_app_that_is_restored_at_another_node`, in the fault tests' `rosters.rs`.
+
+**What is still open** is shown by the two `known_issue_a_restored_app_reads_a_newer_contact_although_` tests in `rosters.rs`.

@@ -21,3 +21,5 @@ and still lost mail where a device and its gateway are slow together.
 **Left.** A clock that is fast only during the offline run in which the block is lifted, and by less than the app then stays closed, looks just like a right one. What is written in that much time after the unblock is discarded, if it comes only later.
 
 **Tests.** `what_is_written_after_an_unblock_is_shown_whatever_the_two_clocks_say` and `what_is_written_after_an_unblock_is_shown_though_the_app_was_closed_and_clocks_lost_time`, in the client's `blocks.rs`.
+
+**What is still open** is shown by the script `fast_clock_at_offline_unblock`.

@@ -17,3 +17,5 @@ No node can check a claim to an envelope, as that would take a mark by which nod
 **Test.** `mailboxes::nothing_that_a_twin_says_at_an_heir_or_a_shelter_destroys_a_message` and `mailboxes::what_an_heir_sets_aside_gives_way_to_other_mail` in `harbor-node`, and both scripts.
 
 **Cost.** When a home returns, what was delivered in its absence is delivered once more, in the lane of repairs. A duplicate train that no longer opens waits until it expires. `storm` with seed 1 on `sx1262` leaves about 4,000 such bundles over its 750 nodes.
+
+**What is still open** is shown by the two `known_issue_a_lying_twin_destroys_no_message_` tests in `mailboxes.rs`.

@@ -13,3 +13,5 @@ Found by the tester `tools`, a model.
 **Test.** `a_plan_whose_serial_ends_like_the_running_ones_is_not_taken_to_have_come` in `harbor-dashboard`, and the script.
 
 **Cost.** None.
+
+**What is still open** is shown by the script `watch_one_node_same_low_bits`.

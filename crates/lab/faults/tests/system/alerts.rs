@@ -1,7 +1,8 @@
 //! Alerts on one frequency, where each island hears only the next.
 
+use harbor_bundle::Class;
 use harbor_region::NodeId;
-use harbor_scenario::{Action, MessageId, Notice, What};
+use harbor_scenario::{Action, MessageId, Notice, ResidentId, What};
 
 use crate::story::*;
 
@@ -45,4 +46,19 @@ fn an_alert_goes_round_a_border_whose_pair_is_dead() {
         let waits = waits_s(story);
         assert!(waits.len() == 10 && waits.iter().all(|&wait| wait < 40), "{waits:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the alert has not crossed")]
+fn known_issue_an_alert_crosses_a_modem_whose_duty_emergencies_have_spent() {
+    let mut story = Story::new([0, 1], &[], &[&[0, 1]]);
+    story.region.channels[0].duty = 0.01;
+    (story.desks, story.crowd) = (vec![ANN], vec![0; 200]);
+    // Over three times what the modem may send in an hour.
+    (0..200).for_each(|who| _ = story.send_as(Class::Emergency, 60, [ResidentId(3 + who), BOB], 199));
+    let text = "The sea wall has failed, so go to the school. ".repeat(7);
+    story.at(600, Action::Alert(Notice { id: MessageId::Text("wall".into()), from: ANN, text }));
+    let history = story.play(1200, &[]).history;
+    let has_crossed = history.iter().any(|event| matches!(event.what, What::Alerted { resident: CAI, .. }));
+    assert!(has_crossed, "the alert has not crossed in 10 minutes");
 }

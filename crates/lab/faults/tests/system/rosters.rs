@@ -1,6 +1,7 @@
 //! A restored app reads those whom its backup lacks, without waiting hours for their own app to ask.
 
-use harbor_scenario::Action;
+use harbor_region::NodeId;
+use harbor_scenario::{Action, StartDisk, What};
 
 use crate::story::*;
 
@@ -39,4 +40,31 @@ fn a_roster_follows_an_app_that_is_restored_at_another_node() {
             restored_at(lost_device(links, last_at), node, sent_s);
         }
     }
+}
+
+/// The same, with no limit for the checker, so that a broken promise fails with other words.
+fn reads_soon_at(mut story: Story, node: u16) {
+    story.at(700, Action::RestoreApp(BOB));
+    story.go(701, BOB, node);
+    story.send(800, [CAI, BOB], 40);
+    let history = story.play(1700, &[]).history;
+    let is_shown = history.iter().any(|it| it.at.as_secs() >= 800 && matches!(it.what, What::Shown { .. }));
+    assert!(is_shown, "the restored app has not read her text in 15 minutes");
+}
+
+#[test]
+#[should_panic(expected = "the restored app has not read her text")]
+fn known_issue_a_restored_app_reads_a_newer_contact_although_its_last_node_was_wiped() {
+    let mut story = lost_device(&[(0, 1, FIBER)], 0);
+    story.at(450, Action::Kill(vec![NodeId(0)]));
+    story.at(460, Action::Start { nodes: vec![NodeId(0)], disk: StartDisk::Empty });
+    reads_soon_at(story, 0);
+}
+
+#[test]
+#[should_panic(expected = "the restored app has not read her text")]
+fn known_issue_a_restored_app_reads_a_newer_contact_although_its_last_node_is_out_of_reach() {
+    let mut story = lost_device(&[(0, 1, FIBER)], 0);
+    story.at(450, Action::Kill(vec![NodeId(0)]));
+    reads_soon_at(story, 1);
 }

@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use harbor_faults::Script;
+use harbor_faults::{Failure, Script};
 
 fn folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stranded")
@@ -26,4 +26,14 @@ fn the_trials_that_once_stranded_mail_pass() {
 fn a_text_that_needs_many_allowances_is_sent_once() {
     let pass = Script::load(&folder().join("12000382")).unwrap().play().unwrap();
     assert!(pass.settled.as_secs() < 6 * 3600, "{pass:?}");
+}
+
+/// Any change to the protocol moves a trial's history, so a pass is no proof of a fix, and is only printed.
+#[test]
+fn known_issue_a_trial_settles_only_after_more_than_a_day() {
+    match Script::load(&folder().with_file_name("late").join("21051351")).unwrap().play() {
+        Err(late @ Failure::Late { .. }) => println!("as expected: {late}"),
+        Err(worse) => panic!("{worse}"),
+        Ok(pass) => println!("it passes now, and belongs in tests/stranded: {pass:?}"),
+    }
 }

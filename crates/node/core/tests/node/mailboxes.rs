@@ -310,3 +310,48 @@ fn a_copy_follows_its_owner_from_a_shelter_where_their_twin_has_stayed() {
         assert!(rig.apps[bob].copies_of(&text) > 0);
     }
 }
+
+#[test]
+#[should_panic(expected = "its owner never got it")]
+fn known_issue_a_lying_twin_destroys_no_message_at_an_heir_that_is_over_a_quarter_full() {
+    let mut rig = Rig::new(region(&[4; 3], &[(0, 1, WIFI), (0, 2, WIFI), (1, 2, WIFI)]));
+    let heir = rig.plan.heirs(NodeId(2))[1].index();
+    let (ann, absent, (bob, ben)) = (rig.resident(1 - heir), rig.resident(heir), rig.twins(2));
+    rig.detach(absent);
+    for _ in 0..4 {
+        let neighbour = rig.resident(heir);
+        rig.send(neighbour, absent, Class::Bulk, 300_000).unwrap();
+        rig.run_s(5);
+    }
+    assert!(rig.status(heir).store.live_bytes > 1 << 20);
+    let home = rig.kill(2);
+    rig.apps[ben].manner = Manner::Greedy;
+    rig.attach(ben, heir);
+    rig.run_s(60);
+    let text = rig.post(ann, bob, Kind::Normal);
+    rig.run_s(60);
+    assert!(rig.apps[ben].copies_of(&text) > 0);
+    rig.kill(1 - heir);
+    rig.start(2, home);
+    rig.attach(bob, 2);
+    rig.run_s(2 * 3600);
+    assert!(rig.apps[bob].copies_of(&text) > 0, "its owner never got it");
+}
+
+#[test]
+#[should_panic(expected = "its owner never got it")]
+fn known_issue_a_lying_twin_destroys_no_message_at_a_home_that_was_wiped() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, (bob, ben)) = (rig.resident(0), rig.twins(1));
+    rig.wipe(1);
+    rig.apps[ben].manner = Manner::Greedy;
+    rig.attach(ben, 1);
+    rig.run_s(60);
+    let text = rig.post(ann, bob, Kind::Normal);
+    rig.run_s(60);
+    assert!(rig.apps[ben].copies_of(&text) > 0);
+    rig.kill(0);
+    rig.attach(bob, 1);
+    rig.run_s(2 * 3600);
+    assert!(rig.apps[bob].copies_of(&text) > 0, "its owner never got it");
+}

@@ -9,6 +9,7 @@ mod calls;
 mod clocks;
 mod devices;
 mod forgery;
+mod gap_times;
 mod order;
 mod people;
 mod random;

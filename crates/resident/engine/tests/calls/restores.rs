@@ -88,3 +88,19 @@ fn a_restored_dispatcher_catches_up_with_her_colleagues() {
     assert_eq!(county.standing(maria, "old"), by(Stage::Closed, "Maria"));
     assert_eq!(county.try_mark(maria, "later", Mark::Taken, false).unwrap_err().cause, Cause::CallHeld);
 }
+
+#[test]
+#[should_panic(expected = "she is not told that it is taken")]
+fn known_issue_a_restored_caller_sees_the_stage_of_a_call_that_her_backup_lacks() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    let backup = county.back_up(ana);
+    county.call(ana, "forgotten");
+    county.restore(ana, backup);
+    county.start(ana);
+    county.mark(maria, "forgotten", Mark::Taken);
+    county.reply(maria, "forgotten", "We are coming");
+    county.run_s(60);
+    assert_eq!(county.replies(ana), ["We are coming"]);
+    let mut calls = county.own_lines(ana).into_iter().filter_map(|line| line.call);
+    assert!(calls.any(|call| call.stage == Stage::Taken), "she is not told that it is taken");
+}

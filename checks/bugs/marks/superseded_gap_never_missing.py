@@ -1,0 +1,67 @@
+"""Both copies of Ben's text are lost with their gateways, and his next comes. He is then restored from an earlier backup, and writes again. The
+first never comes, so its gap must be missing four days later. Needs libfaketime. (CONTROL: he never comes back.)"""
+
+import os
+import shutil
+
+from rig import (
+    app,
+    finish,
+    gateway,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    send,
+    spawn,
+    until,
+    wrong_clock,
+)
+
+PASSPHRASE = "a long passphrase\n"
+
+
+def leave_at_quay(text):
+    held = until(lambda: node_status(0), 20)["node"]["in_mailboxes"]
+    assert send("ben", "ana", text, "saved", 60)
+    assert until(lambda: node_status(0)["node"]["in_mailboxes"] > held, 60)
+
+
+def gap():
+    return [m["state"] for m in lines("ana", "list", "ben") if not m["text"] and m["state"] != "restored"]
+
+
+def stop(*children):
+    for child in children:
+        child.kill(), child.wait()
+
+
+region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))
+ana, ben = resident("ana", "quay"), resident("ben", "hill")
+app("ana", "add", ben), app("ben", "add", ana)
+quay, hill, running = node("quay"), node("hill"), page("ana", 0)
+assert send("ben", "ana", "Hello", "delivered", 60)
+stop(running)
+app("ben", "backup", "backup", input=PASSPHRASE)
+leave_at_quay("Take the north road")
+stop(quay), shutil.rmtree("cove/nodes/quay/data")
+quay = node("quay")
+leave_at_quay("I am at the school")
+stop(hill)
+running = page("ana", 1)
+assert until(lambda: gap() == ["pending"], 20), lines("ana", "list", "ben")
+if not os.environ.get("CONTROL"):
+    app("new", "restore", "backup", input=PASSPHRASE)
+    assert send("new", "ana", "This is my new laptop", "delivered", 90)
+early = gap()
+stop(quay, running)
+env = wrong_clock("+4d")
+spawn("quay", "node", "cove/nodes/quay/node.toml", env=env), page("ana", 3, env=env)
+finish(
+    until(lambda: gap() == ["missing"], 30),
+    "a gap that turns missing",
+    f"it is {early} at first, and {gap()} four days later",
+)
