@@ -12,3 +12,5 @@
 whose gateway was slow and has been corrected, where the longer time would expire fresh mail.
 
 **Tests.** `a_clock_that_was_once_fast_makes_no_expiry_later` and `a_gateway_that_was_once_fast_makes_no_expiry_later`, in the client's `wrong_clocks.rs`.
+
+**What is still open** is shown by `known_issue_a_clock_that_is_put_back_two_days_while_the_app_is_closed_makes_no_expiry_later` in the same file.

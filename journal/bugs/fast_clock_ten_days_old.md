@@ -19,3 +19,5 @@
 **Left.** A device and its gateway that are wrong together, by more than those margins or in the slow direction, still misdate a message. A gap may then be missing up to 36 hours early, and is filled if its message comes.
 
 **Tests.** `a_clock_that_is_set_forward_while_the_app_is_closed_and_its_gateway_restarts_dates_nothing` and `a_sender_whose_gateway_is_as_wrong_as_they_are_has_no_gap_called_missing_at_once`, in the client's `wrong_clocks.rs`.
+
+**What is still open** is shown by `known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early` in `gap_times.rs`.

@@ -49,3 +49,15 @@ fn a_gap_turns_missing_on_time_after_an_outage_of_hours() {
 fn known_issue_a_gap_turns_missing_on_time_after_an_outage_of_two_days() {
     turns_missing_on_time_after(48 * HOUR);
 }
+
+#[test]
+#[should_panic(expected = "it is missing early")]
+fn known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early() {
+    let mut world = World::on_devices(0);
+    (world.wrong_s[A], world.gateway_wrong_s) = (-86_400, -86_400);
+    world.restart(A);
+    let next = after_a_loss(&mut world);
+    assert!(world.hand(B, &next));
+    world.wait(60 * HOUR);
+    assert_ne!(world.screen(B, A), ["-", "next"], "it is missing early");
+}

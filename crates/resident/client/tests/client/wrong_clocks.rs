@@ -140,3 +140,16 @@ fn what_has_expired_in_an_old_backup_leaves_no_gap() {
     assert!(world.is_delivered(A, lasting));
     assert_eq!(world.history(A).iter().filter(|event| matches!(event, Event::Restored { .. })).count(), 1);
 }
+
+#[test]
+#[should_panic(expected = "it is not reported expired")]
+fn known_issue_a_clock_that_is_put_back_two_days_while_the_app_is_closed_makes_no_expiry_later() {
+    let mut world = World::on_devices(0);
+    world.wrong_s[A] = 2 * DAY;
+    world.restart(A);
+    let id = world.send(A, B, "are you there?");
+    switch_off(&mut world, 4);
+    world.wrong_s[A] = 0;
+    world.restart(A);
+    assert_eq!(world.fate(A, id), ["accepted 1", "expired"], "it is not reported expired");
+}
