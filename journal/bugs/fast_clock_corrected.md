@@ -6,11 +6,13 @@
 
 **Cause.** With no uptime to go by, closed time is the lesser advance of the two wall clocks since the last attachment. The device's had gone back by a year.
 
-**Fix.** A step back that the app sees is taken out of that advance. And if the two clocks disagreed then, agree now, and one has gone back to get there, only the other's advance counts. That holds for a gateway that was fast too.
+**Fix.** A step back that the app sees is taken out of that advance, if it is just the lead that the clock had over the gateway's.
 
-**Left.** A clock that is put right while the app is closed, by less than the time that it stays closed, puts expiries off by that much if the gateway has also restarted. The readings are exactly those of a right device
-whose gateway was slow and has been corrected, where the longer time would expire fresh mail.
+**Tried, and taken out.** Counting only the other clock's advance where one had gone back to meet it, and taking out every step back. Both expired fresh mail: see [one_fast_one_slow_expire_text](one_fast_one_slow_expire_text.md).
 
-**Tests.** `a_clock_that_was_once_fast_makes_no_expiry_later` and `a_gateway_that_was_once_fast_makes_no_expiry_later`, in the client's `wrong_clocks.rs`.
+**Left.** If the gateway restarts, and its clock or a closed app's is put back meanwhile, that one stretch of closed time counts for less or for nothing, and expiries are late by as much. The readings are exactly those of
+a fast clock and a slow one that were both put right a moment ago, where the longer time would expire fresh mail.
+
+**Test.** `a_clock_that_was_once_fast_makes_no_expiry_later`, in the client's `wrong_clocks.rs`.
 
 **What is still open** is shown by `known_issue_a_clock_that_is_put_back_two_days_while_the_app_is_closed_makes_no_expiry_later` in the same file.

@@ -114,10 +114,14 @@ impl Clock {
         let expected = std::mem::replace(&mut self.wall, reading.wall) + elapsed;
         self.now += elapsed;
         self.utmost.now += elapsed + leap(reading.wall - expected);
-        // A step back is no part of any time that passes. A step forward may be a sleep.
-        if let Some((_, then)) = &mut self.witness {
-            then.wall =
+        // A step back by just the lead that the clock had over the gateway's is a correction, and no part of any time
+        // that passes. Any other may be a mistake that is undone later.
+        if let Some((said, then)) = &mut self.witness {
+            let corrected =
                 Instant::ZERO + (then.wall - Instant::ZERO).saturating_sub(leap(expected - reading.wall));
+            if agree(corrected, said.unix) {
+                then.wall = corrected;
+            }
         }
         // A clock that is right has no need to be set forward, so the device has slept.
         let has_slept = reading.wall > expected && self.faith == Faith::Confirmed && !is_attached;
@@ -167,11 +171,8 @@ impl Clock {
 
     /// With no uptime to prove it, the time since the last witness is the lesser advance of the two wall clocks.
     fn missed_by_walls(&self, (said, then): (GatewayClock, Now), gateway: GatewayClock) -> Duration {
-        let (ours, theirs) = (self.wall - then.wall, gateway.unix - said.unix);
-        // A clock that has gone back to meet the other was fast, and says nothing of how long it has been.
-        let was_fast = then.wall > self.wall + TOLERANCE || said.unix > gateway.unix + TOLERANCE;
-        let was_one_fast = was_fast && agree(self.wall, gateway.unix) && !agree(then.wall, said.unix);
-        let elapsed = if was_one_fast { ours.max(theirs) } else { ours.min(theirs) };
+        // That one clock has gone back shows nothing about the other, which may have been slow.
+        let elapsed = (self.wall - then.wall).min(gateway.unix - said.unix);
         let missed = elapsed.saturating_sub(self.now - then.steady);
         // Two clocks that were slow together and have been put right leap as if time had passed.
         let unix = self.wall.max(gateway.unix);

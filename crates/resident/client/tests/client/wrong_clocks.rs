@@ -81,29 +81,45 @@ fn no_time_passes_before_the_plan_was_signed() {
 
 #[test]
 fn a_clock_that_was_once_fast_makes_no_expiry_later() {
-    for (fast_s, is_closed) in [(365 * DAY, false), (2 * DAY, false), (365 * DAY, true)] {
+    for fast_s in [365 * DAY, 2 * DAY] {
         let mut world = World::on_devices(0);
         world.wrong_s[A] = fast_s;
         world.restart(A);
-        world.wrong_s[A] = if is_closed { fast_s } else { 0 };
+        world.wrong_s[A] = 0;
         let id = world.send(A, B, "are you there?");
         switch_off(&mut world, 4);
-        world.wrong_s[A] = 0;
         world.restart(A);
-        assert_eq!(world.fate(A, id), ["accepted 1", "expired"], "{fast_s} {is_closed}");
+        assert_eq!(world.fate(A, id), ["accepted 1", "expired"], "{fast_s}");
     }
 }
 
 #[test]
-fn a_gateway_that_was_once_fast_makes_no_expiry_later() {
+fn a_fast_clock_and_a_slow_one_that_are_put_right_expire_nothing() {
+    for fast_s in [3600, 365 * DAY] {
+        for wrong_s in [(fast_s, -5 * DAY), (-5 * DAY, fast_s)] {
+            let mut world = World::on_devices(0);
+            (world.wrong_s[A], world.gateway_wrong_s) = wrong_s;
+            world.restart(A);
+            let id = world.send(A, B, "are you there?");
+            (world.wrong_s[A], world.gateway_wrong_s, world.gateway_started) = (0, 0, world.now);
+            world.restart(A);
+            assert_eq!(world.fate(A, id), ["accepted 1"], "{wrong_s:?}");
+            world.wait(Draft::DEFAULT_LIFETIME + secs(60));
+            assert_eq!(world.fate(A, id).last().map(String::as_str), Some("expired"), "{wrong_s:?}");
+        }
+    }
+}
+
+#[test]
+fn a_step_back_that_no_gateway_bears_out_expires_nothing_when_it_is_undone() {
     let mut world = World::on_devices(0);
-    world.gateway_wrong_s = 365 * DAY;
+    world.gateway_wrong_s = -5 * DAY;
     world.restart(A);
+    world.wrong_s[A] = -4 * DAY;
     let id = world.send(A, B, "are you there?");
-    switch_off(&mut world, 4);
-    world.gateway_wrong_s = 0;
+    (world.wrong_s[A], world.gateway_wrong_s, world.gateway_started) = (0, 0, world.now);
     world.restart(A);
-    assert_eq!(world.fate(A, id), ["accepted 1", "expired"]);
+    assert_eq!(world.fate(A, id), ["accepted 1"]);
 }
 
 #[test]
