@@ -61,8 +61,8 @@ pub struct Utmost {
 }
 
 impl Utmost {
-    pub fn new(now: Instant) -> Self {
-        Self { now, at_witness: now, is_adrift: false }
+    pub fn new(now: Instant, at_witness: Instant) -> Self {
+        Self { now, at_witness, is_adrift: false }
     }
 }
 
@@ -73,7 +73,7 @@ impl Clock {
             wall,
             faith: Faith::Unchecked,
             witness: None,
-            utmost: Utmost::new(now),
+            utmost: Utmost::new(now, now),
             passed: Instant::ZERO,
             last_reading: Instant::ZERO,
             stored_faith: None,

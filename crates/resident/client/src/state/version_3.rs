@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use harbor_bundle::Instant;
+use harbor_bundle::app::GatewayClock;
 
 use super::{Block, Profile, Pursuit, Records, Table};
-use crate::clock::Utmost;
+use crate::clock::{Faith, Now, Utmost};
 use crate::{Error, Storage, wire};
 
 /// The writes join the next commit, so a crash leaves one version or the other.
@@ -20,12 +21,14 @@ pub fn upgrade<S: Storage>(records: &mut Records<S>) -> Result<(), Error> {
 }
 
 const CLOCK_ROW: u64 = 2;
+/// The steady time, the wall clock, the faith in it, and the witness.
+type OldClock = (Instant, Instant, Faith, Option<(GatewayClock, Now)>);
 
 /// The utmost time begins at the steady time, in which blocks were kept.
 fn upgrade_times<S: Storage>(records: &mut Records<S>) -> Result<(), Error> {
-    // A clock's record begins with its steady time.
-    if let Some(now) = records.find::<Instant>(Table::Profile, CLOCK_ROW)? {
-        records.append(Table::Profile, CLOCK_ROW, &wire::encode(&(Utmost::new(now), Instant::ZERO)))?;
+    if let Some((now, _, _, witness)) = records.find::<OldClock>(Table::Profile, CLOCK_ROW)? {
+        let utmost = Utmost::new(now, witness.map_or(now, |(_, then)| then.steady));
+        records.append(Table::Profile, CLOCK_ROW, &wire::encode(&(utmost, Instant::ZERO)))?;
     }
     for row in Table::Blocks.rows(&records.storage.keys()?) {
         let spans: Vec<Range<Instant>> = records.get(Table::Blocks, row)?;

@@ -109,21 +109,29 @@ fn a_gap_is_called_discarded_only_where_a_message_was() {
 
 #[test]
 fn a_block_that_version_3_recorded_still_holds() {
-    let mut world = World::on_devices(0);
-    let (start, mut phone) = (world.now, world.backup(B));
-    world.wait(secs(10));
-    world.send(A, B, "during");
-    world.wait(secs(10));
-    // It had only each block's two ends, and its clock's record ended after the witness.
-    let [mut profile, clock] = [0, 2].map(|key| phone.get(key).unwrap().unwrap());
-    type Clock = (Instant, Instant, u8, Option<(GatewayClock, Now)>);
-    let clock = postcard::to_allocvec(&postcard::from_bytes::<Clock>(&clock).unwrap()).unwrap();
-    let blocks = postcard::to_allocvec(&vec![(start, world.now)]).unwrap();
-    profile[0] = 3;
-    phone.commit([(0, Some(profile)), (2, Some(clock)), (5 << 56, Some(blocks))].into(), &[]).unwrap();
-    world.wait(secs(10));
-    world.restore(B, phone, false);
-    world.send(A, B, "after");
-    world.flush();
-    assert_eq!(shown(&world), ["after"]);
+    for (attached_s, is_written_last) in [(0, false), (0, true), (3600, true)] {
+        let mut world = World::on_devices(0);
+        let mut phone = world.backup(B);
+        world.wait(secs(attached_s));
+        let start = world.now;
+        world.wait(secs(10));
+        world.send(A, B, "during");
+        world.wait(secs(10));
+        // It had only each block's two ends, and its clock's record ended after the witness.
+        let [mut profile, clock] = [0, 2].map(|key| phone.get(key).unwrap().unwrap());
+        type Clock = (Instant, Instant, u8, Option<(GatewayClock, Now)>);
+        let mut clock: Clock = postcard::from_bytes(&clock).unwrap();
+        if is_written_last {
+            (clock.0, clock.1) = (world.now, world.now);
+        }
+        let clock = postcard::to_allocvec(&clock).unwrap();
+        let blocks = postcard::to_allocvec(&vec![(start, world.now)]).unwrap();
+        profile[0] = 3;
+        phone.commit([(0, Some(profile)), (2, Some(clock)), (5 << 56, Some(blocks))].into(), &[]).unwrap();
+        world.wait(secs(10));
+        world.restore(B, phone, false);
+        world.send(A, B, "after");
+        world.flush();
+        assert_eq!(shown(&world), ["after"], "{attached_s} {is_written_last}");
+    }
 }
