@@ -50,6 +50,14 @@ impl Cove {
         Ok(())
     }
 
+    /// Gives `name` an app, and lists it as a dispatcher in the region's file.
+    fn appoint(&self, name: &str) -> Result<()> {
+        let card = self.must(&format!("app --folder {name} --region cove/region.plan init {name} isle"))?;
+        let mut desk = self.command(&format!("region desk cove.toml {name}"));
+        ensure!(desk.arg(card.trim()).output()?.status.success());
+        Ok(())
+    }
+
     fn install_and_start(&mut self) -> Result<()> {
         self.copy("cove/nodes/isle", "isle")?;
         self.node = Some(self.command("node isle/node.toml").stderr(Stdio::null()).spawn()?);
@@ -103,4 +111,22 @@ fn an_app_follows_a_region_that_is_founded_anew_only_when_told_to() -> Result<()
     cove.install_and_start()?;
     ensure!(cove.run("app --folder ana --region cove/region.plan card")?.0 == Some(1));
     cove.must("app --folder ana --region cove/region.plan --trust-new-operator publish").map(drop)
+}
+
+#[test]
+fn an_emergency_text_goes_to_the_dispatchers_of_the_gateways_plan() -> Result<()> {
+    let mut cove = Cove::new()?;
+    cove.appoint("Maria")?;
+    cove.must("region sign cove.toml cove")?;
+    cove.must("app --folder ana --region cove/region.plan card")?;
+    cove.appoint("Luis")?;
+    cove.must("region revoke --desk cove.toml Maria")?;
+    cove.must("region sign cove.toml cove")?;
+    cove.install_and_start()?;
+    cove.must("app --folder Luis --region cove/region.plan publish")?;
+    let sent = cove.must("app --folder ana send --emergency --timeout-s 60 Flood")?;
+    ensure!(sent.lines().count() == 1, "{sent}");
+    let got = cove.must("app --folder Luis follow --after 0 --count 1 --timeout-s 60")?;
+    ensure!(got.contains("Flood"), "{got}");
+    Ok(())
 }

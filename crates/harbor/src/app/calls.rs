@@ -59,7 +59,7 @@ pub(super) fn call(session: &mut Session, args: CallArgs) -> anyhow::Result<Exit
     let has_declined = session.me()?.shares_name == Some(false);
     let with_name = args.with_name || !(args.without_name || has_declined);
     if !session.status().can_call {
-        super::mail::await_plan(session)?;
+        super::mail::await_plan(session, false)?;
     }
     anyhow::ensure!(
         session.status().can_call,

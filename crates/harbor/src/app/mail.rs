@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use harbor_desktop::Session;
-use harbor_desktop::api::{Command, Conversation, Message, PAGE_ROWS, Pace, Status};
+use harbor_desktop::api::{Command, Conversation, Message, PAGE_ROWS, PLAN_WAIT, Pace, Status};
 
 use super::{Exit, print};
 use crate::output::complain;
@@ -92,20 +92,24 @@ pub(super) fn status(session: &mut Session) -> anyhow::Result<Exit> {
 }
 
 /// An app that was running already has been looking for a gateway, so there is nothing to wait for.
-fn await_gateway(session: &mut Session) -> anyhow::Result<bool> {
+fn await_attachment(session: &mut Session, is_enough: fn(&Status) -> bool) -> anyhow::Result<bool> {
     let wait = if session.is_host() { ATTACH_WAIT } else { Duration::ZERO };
-    session.wait_until(Some(Instant::now() + wait), |status| {
-        !matches!(status.network.pace, Pace::Offline | Pace::Unknown)
-    })?;
+    session.wait_until(Some(Instant::now() + wait), is_enough)?;
     Ok(session.status().gateway.is_some())
 }
 
-/// Takes the newer plan that a gateway in reach may have.
-pub(super) fn await_plan(session: &mut Session) -> anyhow::Result<()> {
-    if await_gateway(session)? {
+/// Waits for the gateway's word on the network too.
+fn await_gateway(session: &mut Session) -> anyhow::Result<bool> {
+    await_attachment(session, |status| !matches!(status.network.pace, Pace::Offline | Pace::Unknown))
+}
+
+/// Takes the newer plan that a gateway in reach may have. It waits longer if the app's own plan has no desk to send to.
+pub(super) fn await_plan(session: &mut Session, has_desk: bool) -> anyhow::Result<()> {
+    if await_attachment(session, |status| status.gateway.is_some())? {
         let is_current =
             |status: &Status| status.gateway_plan.is_some() && status.plan >= status.gateway_plan;
-        session.wait_until(Some(Instant::now() + LONGEST_FETCH), is_current)?;
+        let wait = if has_desk { PLAN_WAIT } else { LONGEST_FETCH };
+        session.wait_until(Some(Instant::now() + wait), is_current)?;
     }
     Ok(())
 }

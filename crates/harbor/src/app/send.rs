@@ -55,9 +55,9 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     session.me()?;
     let (content, mut contacts) = (content(&args)?, args.to);
     if contacts.is_empty() {
-        if session.status().desks.is_empty() {
-            super::mail::await_plan(session)?;
-        }
+        // An emergency text stays with its recipients, so they are chosen by the newest plan in reach.
+        let has_desk = !session.status().desks.is_empty();
+        super::mail::await_plan(session, has_desk)?;
         contacts.extend(
             session.status().desks.iter().filter(|desk| desk.is_default).map(|desk| desk.key.clone()),
         );

@@ -26,6 +26,8 @@ pub const LARGEST_BACKUP_BYTES: usize = 256 << 20;
 pub const LONGEST_LINE_BYTES: usize = LARGEST_BACKUP_BYTES / 3 * 4 + (1 << 20);
 /// The most rows in one answer.
 pub const PAGE_ROWS: usize = 200;
+/// A gateway sends its plan at once. One that takes longer must not hold an emergency back.
+pub const PLAN_WAIT: std::time::Duration = std::time::Duration::from_secs(3);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]

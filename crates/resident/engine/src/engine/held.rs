@@ -3,17 +3,12 @@
 //! The plan has the key for calls, the dispatchers and the gateways' places, so an app that has just attached takes its
 //! gateway's newer one first. And a desk's app must not answer a call that it will show to nobody.
 
-use std::time::Duration;
-
 use harbor_bundle::app::ToApp;
 use harbor_bundle::{Call, Instant};
 
 use super::Engine;
 use super::collecting::Collection;
-use crate::api::Problem;
-
-/// A gateway sends its plan at once. One that takes longer must not hold a call back.
-const PLAN_WAIT: Duration = Duration::from_secs(3);
+use crate::api::{PLAN_WAIT, Problem};
 
 /// On this attachment. The gateway keeps whatever goes unanswered, and its window bounds the packets.
 #[derive(Default)]
