@@ -104,7 +104,16 @@ impl Header {
     pub fn angle(&self, row: &[String], axis: Axis) -> String {
         let is_wanted = |column| [Some(Column::Angle(axis)), Some(Column::Part(axis))].contains(column);
         let cells = self.columns.iter().zip(row).filter(|(column, _)| is_wanted(*column));
-        Vec::from_iter(cells.map(|(_, cell)| cell.trim())).join(" ").trim().to_owned()
+        let mut parts = Vec::from_iter(cells.map(|(_, cell)| cell.trim()));
+        // Otherwise the seconds would move up to the place of blank minutes.
+        let last_number =
+            parts.iter().rposition(|part| part.starts_with(|first: char| first.is_ascii_digit()));
+        parts[..last_number.unwrap_or(0)]
+            .iter_mut()
+            .skip(1)
+            .filter(|part| part.is_empty())
+            .for_each(|part| *part = "0");
+        parts.join(" ").trim().to_owned()
     }
 
     /// Gives every cell a column, and finds the coordinates that take several, as under a merged heading.

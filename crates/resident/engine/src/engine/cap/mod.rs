@@ -54,10 +54,10 @@ impl Engine {
         let (_, region) = self.viewer()?;
         let now_s = (self.reading.wall - Instant::ZERO).as_secs().cast_signed();
         let mut message = Message::read(file).map_err(Problem::invalid)?;
-        parts::fill_in_expiry(now_s, &mut message);
         let own = Vec::from_iter(self.alerts().into_iter().filter(|alert| alert.is_own));
         let mut known = memos::load(&self.store, now_s, &own)?;
         let areas = parts::locate(region, &message.infos, everywhere, area::MARGIN_KM)?;
+        parts::fill_in_expiry(now_s, &mut message, &areas);
         let inner = parts::locate(region, &message.infos, everywhere, 0.0)?;
         let [nodes, inner] =
             [&areas, &inner].map(|areas| everywhere.then(|| region.homes().collect()).or(union(areas)));
@@ -97,6 +97,14 @@ impl Engine {
             // An update takes the place of what it replaces, if it can for the same residents.
             let shared = |place: &usize| ended[*place].1.intersection(&part.nodes).count();
             let replaced = (0..ended.len()).rev().max_by_key(shared).map(|place| ended.remove(place).0);
+            // After a restore the app may have this alert, and no memo of the file.
+            let is_orphan = |alert: &&Alert| {
+                (&alert.wordings, alert.is_test) == (&part.wordings, record.is_test)
+                    && is_in_force(alert)
+                    && nodes_of(region, alert).is_ok_and(|nodes| nodes == part.nodes)
+                    && known.iter().flat_map(|it| &it.threads).all(|&(thread, _)| thread != alert.thread)
+            };
+            let replaced = replaced.or_else(|| own.iter().find(is_orphan));
             drafts.push(draft(region, replaced.map(|alert| alert.thread), part, record.is_test));
         }
         for (alert, nodes) in narrowed {
@@ -162,6 +170,11 @@ fn is_in_force(alert: &Alert) -> bool {
     matches!(alert.state, AlertState::Current | AlertState::Unsure)
 }
 
+fn nodes_of(region: &Region, alert: &Alert) -> Result<Nodes, Problem> {
+    let named = alert.nodes.iter().map(|name| region.home_named(name)).collect::<Result<Nodes, _>>()?;
+    Ok(if named.is_empty() { region.homes().collect() } else { named })
+}
+
 /// `None` unless every block draws its area.
 fn union(areas: &[Option<Nodes>]) -> Option<Nodes> {
     let drawn = areas.iter().cloned().collect::<Option<Vec<_>>>().filter(|areas| !areas.is_empty())?;
@@ -200,8 +213,7 @@ fn review<'a>(
         let Some(alert) = own.iter().find(|alert| alert.thread == thread && is_in_force(alert)) else {
             continue;
         };
-        let named = alert.nodes.iter().map(|name| region.home_named(name)).collect::<Result<Nodes, _>>()?;
-        let had = if named.is_empty() { region.homes().collect() } else { named };
+        let had = nodes_of(region, alert)?;
         let (_, _, left) = threads.entry(thread).or_insert((alert, had.clone(), had));
         *left =
             if record.name == message.name { Nodes::new() } else { incident.remains(record, left.clone()) };

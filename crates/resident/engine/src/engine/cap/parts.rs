@@ -65,15 +65,22 @@ pub fn ensure_effective(now_s: i64, infos: &[Info]) -> Result<(), Problem> {
     }
 }
 
-/// A block with no `expires` lasts as long as any other. If none has one, the message can be issued only for as long
-/// after it was sent as any alert can last.
-pub fn fill_in_expiry(now_s: i64, message: &mut Message) {
+/// A translation that gives no `expires` anywhere lasts as long as the blocks for its area. Any other block with none
+/// can be issued only for as long after it was sent as any alert can last.
+pub fn fill_in_expiry(now_s: i64, message: &mut Message, areas: &[Option<Nodes>]) {
     let end_s =
         message.name.sent_s.map(|sent_s| sent_s + harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed());
-    let latest_s = message.infos.iter().filter_map(|info| info.expires_s).max();
-    for info in &mut message.infos {
-        info.expires_s = info.expires_s.or(latest_s).or(end_s.filter(|&end_s| end_s < now_s));
-    }
+    let blocks = || message.infos.iter().zip(areas);
+    let expiry = |(info, area): (&Info, &Option<Nodes>)| {
+        let is_dated = |it: &Info| it.language.eq_ignore_ascii_case(&info.language) && it.expires_s.is_some();
+        let meets =
+            |other: &Option<Nodes>| area.as_ref().zip(other.as_ref()).is_none_or(|(a, b)| !a.is_disjoint(b));
+        let originals = blocks().filter(|(_, other)| meets(other) && !message.infos.iter().any(is_dated));
+        let inherited_s = originals.filter_map(|(other, _)| other.expires_s).max();
+        info.expires_s.or(inherited_s).or(end_s.filter(|&end_s| end_s < now_s))
+    };
+    let expiries = Vec::from_iter(blocks().map(expiry));
+    message.infos.iter_mut().zip(expiries).for_each(|(info, expires_s)| info.expires_s = expires_s);
 }
 
 pub fn left_s(now_s: i64, info: &Info) -> i64 {
