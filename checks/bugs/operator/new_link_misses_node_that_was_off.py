@@ -1,0 +1,42 @@
+"""A farm's only link is dialled by a hub. While the farm is off, the hub is stolen and revoked, and the farm gets a new link, which it dials, to the town.
+Once back, it must get the plan, as the town has its address. In the control the town is the end that dials."""
+
+import os
+import shutil
+import time
+
+from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def sign(*more, must=True):
+    time.sleep(1.1)
+    return harbor("region", "sign", "cove.toml", "cove", *more, must=must)
+
+
+def publish(who):
+    return app(who, "--region", "cove/region.plan", "publish", must=False)
+
+
+def runs_newest(i):
+    return (
+        open(f"sites/nodes/{i}/data/spare/region.plan", "rb").read() == open("cove/region.plan", "rb").read()
+    )
+
+
+region(gateway("town", 0), gateway("hub", 1), gateway("farm", 2), link("hub", "town"), link("hub", "farm"))
+shutil.copytree("cove/nodes", "sites/nodes")
+resident("operator", "town")
+node("town", "sites")
+assert until(lambda: node_status(0), 30)
+harbor("region", "revoke", "cove.toml", "hub")
+open("cove.toml", "a").write(link("town", "farm") if CONTROL else link("farm", "town")), sign()
+assert publish("operator").returncode == 0 and until(lambda: runs_newest("town"), 60)
+node("farm", "sites")
+assert until(lambda: node_status(2), 30)
+finish(
+    until(lambda: runs_newest("farm"), 75),
+    "the farm gets the plan",
+    f"it has it: {runs_newest('farm')}; the town lists {node_status(0)['problems']}, and the farm {node_status(2)['problems']}",
+)

@@ -1,0 +1,55 @@
+"""From a folder that lacks a revocation, the operator makes a spare key. Its plan is refused, and they follow the remedy that publish and plans.md give:
+copy the newest plan in, sign and publish. Either that must say that the spare on the stick is void, or the spare must work when the key is lost.
+The app that published must also still take plans. In the control the folder is up to date."""
+
+import os
+import shutil
+import time
+
+from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def sign(*more, must=True):
+    time.sleep(1.1)
+    return harbor("region", "sign", "cove.toml", "cove", *more, must=must)
+
+
+def publish(who):
+    return app(who, "--region", "cove/region.plan", "publish", must=False)
+
+
+def runs_newest(i):
+    return (
+        open(f"sites/nodes/{i}/data/spare/region.plan", "rb").read() == open("cove/region.plan", "rb").read()
+    )
+
+
+region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
+shutil.copytree("cove", "backup")
+resident("operator", "town")
+harbor("region", "revoke", "cove.toml", "isle"), sign()
+shutil.copytree("cove/nodes", "sites/nodes")
+node("town", "sites")
+assert until(lambda: node_status(0), 30)
+
+if not CONTROL:
+    shutil.rmtree("cove"), os.rename("backup", "cove")
+harbor("region", "spare-key", "cove", "spare.key")
+if publish("operator").returncode != 0:
+    shutil.copy("sites/nodes/town/data/spare/region.plan", "cove/region.plan")
+signed = sign(must=False)
+again = publish("operator")
+if again.returncode != 0:
+    resident("other", "town")
+    assert publish("other").returncode == 0
+os.remove("cove/operator.key")
+rescue = harbor("region", "replace-key", "cove", "--spare", "spare.key", must=False)
+is_told = "spare" in signed.stdout + signed.stderr
+finish(
+    again.returncode == 0 and (is_told or rescue.returncode == 0),
+    "the remedy works, and the spare either works or is called void",
+    f"sign said {signed.stdout + signed.stderr!r}; publish from the same app said {again.stdout + again.stderr!r}; "
+    f"with the key lost, replace-key --spare says {rescue.stdout + rescue.stderr!r}",
+)

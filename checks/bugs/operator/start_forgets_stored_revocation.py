@@ -1,0 +1,52 @@
+"""A revocation is published, and the gateway is stopped before it runs that plan (15 s, or 5 minutes with a new tuning). Its files are then installed from a folder
+that lacks the revocation, and was signed later. The stolen node must stay out. The control installs no files."""
+
+import os
+import shutil
+import time
+
+from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def sign(*more, must=True):
+    time.sleep(1.1)
+    return harbor("region", "sign", "cove.toml", "cove", *more, must=must)
+
+
+def publish(who):
+    return app(who, "--region", "cove/region.plan", "publish", must=False)
+
+
+def runs_newest(i):
+    return (
+        open(f"sites/nodes/{i}/data/spare/region.plan", "rb").read() == open("cove/region.plan", "rb").read()
+    )
+
+
+region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
+(
+    shutil.copytree("cove", "backup"),
+    shutil.copy("cove.toml", "old.toml"),
+    shutil.copytree("cove/nodes", "sites/nodes"),
+)
+resident("operator", "town")
+town, _ = node("town", "sites"), node("isle", "sites")
+assert until(lambda: node_status(0), 30)
+harbor("region", "revoke", "cove.toml", "isle"), sign()
+time.sleep(1.1), harbor("region", "sign", "old.toml", "backup")
+assert publish("operator").returncode == 0
+town.terminate(), town.wait()
+if not CONTROL:
+    shutil.copytree("backup/nodes/town", "sites/nodes/town", dirs_exist_ok=True)
+node("town", "sites")
+is_back = until(lambda: runs_newest("town"), 45)
+time.sleep(5)
+status = node_status(0)
+is_up = status["node"]["links"][0]["up"]
+finish(
+    is_back and not is_up,
+    "the gateway runs the revocation that it confirmed",
+    f"it does: {is_back}; the stolen node's link is up: {is_up}; problems: {status['problems']}",
+)

@@ -1,0 +1,9 @@
+# A backup from before the upgrade trusts a stolen node again
+
+Found by the tester `plans`, a model.
+
+**How it showed.** A node was revoked under 85cb530. The network was upgraded and signed again. From a backup older than the revocation, `sign` and `publish` exit with 0, and the stolen node's link comes up. Every backup that exists on the day of the upgrade is of this kind.
+
+**Cause.** `common/region/src/plan/past.rs` compares `since` with the serial only where the node's plan is of format 3. A plan whose `since` is below the node's own `since` has missed a plan that nothing accounts for, and could be refused.
+
+**Open.** Its script needs the program of 85cb530, so it is not among the checks.

@@ -1,0 +1,9 @@
+# After a refused `replace-key` from a backup, the remedy fails, and whoever took the refused plan can never follow again
+
+Found by the tester `plans`, a model.
+
+**How it showed.** A backup lacks a revocation. Its `replace-key --spare` plan is taken by a shelter that also missed the revocation, and refused by the rest. The remedy's `sign` fails with "the plan was not signed by operator.key". A second `replace-key` makes another branch of handovers, which the shelter refuses for good, as "damaged, or not signed by this region's operator". The app that published the first holds that branch too.
+
+**Cause.** `operator/setup/src/deployment.rs` takes the succession from the copied plan alone, and ignores the further handovers of `signed-here.plan`, although those continue it, and the folder holds their key.
+
+**Open.** `checks/bugs/operator/replace_key_from_backup_splits.py` shows it.
