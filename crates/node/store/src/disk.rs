@@ -44,6 +44,11 @@ pub trait Disk {
     /// Cuts a file down to this length.
     fn truncate(&mut self, file: FileId, len: u64) -> io::Result<()>;
 
+    /// Whether another name keeps this file for bytes that the store takes for waste. It must then not be cut.
+    fn is_shared(&self, _file: FileId) -> bool {
+        false
+    }
+
     /// Deletes a file. One that does not exist is no error.
     fn remove(&mut self, file: FileId) -> io::Result<()>;
 

@@ -198,6 +198,10 @@ impl Disk for DataFolder {
         self.write(move |disk| disk.truncate(file, len))
     }
 
+    fn is_shared(&self, file: FileId) -> bool {
+        self.disk.as_ref().is_some_and(|disk| orphans::is_kept(&disk.path, file))
+    }
+
     fn remove(&mut self, file: FileId) -> io::Result<()> {
         // An open file keeps its room.
         self.disk.iter_mut().for_each(|disk| disk.reader.ignore(file));

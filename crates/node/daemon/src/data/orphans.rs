@@ -31,10 +31,18 @@ const COPY_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Keeps a file from being deleted with the store's copy. A file system with no hard links can't.
 pub(super) fn keep(data: &Path, file: FileId) -> io::Result<()> {
-    let folder = data.join("orphans").join(format!("{:032x}", file.0));
+    let folder = folder_for(data, file);
     fs::create_dir_all(&folder)?;
     fs::hard_link(data.join(file.to_string()), folder.join(file.to_string()))?;
     folder.ancestors().take(3).try_for_each(|it| File::open(it)?.sync_all())
+}
+
+pub(super) fn is_kept(data: &Path, file: FileId) -> bool {
+    folder_for(data, file).exists()
+}
+
+fn folder_for(data: &Path, file: FileId) -> PathBuf {
+    data.join("orphans").join(format!("{:032x}", file.0))
 }
 
 /// The data folder as it was opened. Dropping it copies its log to whatever has been mounted over it.

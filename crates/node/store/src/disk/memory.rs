@@ -29,6 +29,7 @@ pub struct MemoryDisk {
     /// What is left for the files beside the reserve.
     capacity_bytes: Option<u64>,
     reserve_bytes: u64,
+    shared: Vec<FileId>,
     faults: Faults,
     size_bytes: u64,
     peak_bytes: u64,
@@ -166,6 +167,11 @@ impl MemoryDisk {
         self.capacity_bytes = capacity_bytes;
     }
 
+    /// See [`Disk::is_shared`].
+    pub fn share(&mut self, file: FileId) {
+        self.shared.push(file);
+    }
+
     pub fn set_faults(&mut self, faults: Faults) {
         self.faults = faults;
     }
@@ -231,6 +237,10 @@ impl Disk for MemoryDisk {
             range.start < range.end
         });
         Ok(())
+    }
+
+    fn is_shared(&self, file: FileId) -> bool {
+        self.shared.contains(&file)
     }
 
     fn remove(&mut self, id: FileId) -> io::Result<()> {

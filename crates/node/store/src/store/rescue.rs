@@ -168,6 +168,7 @@ impl<D: Disk> Store<D> {
         rested
             .map(|segment| (segment, kept(segment)))
             .filter(|&(segment, kept)| segment.len() - kept >= BLOCK_BYTES.max(kept / 8))
+            .filter(|(segment, _)| !self.log.disk.is_shared(segment.name.id()))
             .min_by_key(|&(segment, kept)| {
                 (u64::from(kept) * 1000 / u64::from(segment.len()), Reverse(segment.len()))
             })

@@ -1,6 +1,6 @@
 //! A disk that is really full, read-only or hung.
 
-use harbor_store::{Faults, Key};
+use harbor_store::{Disk, Faults, Key};
 
 use crate::{Records, Rig, record};
 
@@ -157,4 +157,19 @@ fn a_jotted_record_passes_what_does_not_fit_and_uses_up_no_room() {
         assert!(rig.survivors(number) == saved && rig.store.durable() < mark);
     }
     assert!(rig.store.disk().size_bytes() < full_bytes + 100);
+}
+
+#[test]
+fn a_full_disk_cuts_no_file_that_is_kept_under_another_name() {
+    let mut rig = Rig::new(QUOTA);
+    let [_, unread] = [200_000, 50_000].map(|len| rig.store.put(&record(1, len)).unwrap());
+    rig.settle();
+    let disk = rig.store.disk_mut();
+    let (file, len) = disk.list().unwrap()[0];
+    disk.share(file);
+    disk.set_capacity(Some(len));
+    rig.store.remove(unread);
+    rig.store.put(&record(2, 300_000)).unwrap();
+    assert!(!rig.run(20));
+    assert!(rig.store.disk_mut().list().unwrap().contains(&(file, len)));
 }
