@@ -90,7 +90,12 @@ impl Apps {
                 !cx.custody.is_nearly_full()
                     || cx.custody.has_room(ledger.claim(Kind::Emergency, standing), sealed_bytes)
             }
-            Class::Normal => has_room(Claim::Text),
+            // It then waits in its app, and passes unsaved as soon as it has a way.
+            Class::Normal => {
+                has_room(Claim::Text)
+                    || cx.custody.is_shut_out_by_flood(sealed_bytes + leaves)
+                        && cx.custody.is_within_share(sender, Claim::Text, sealed_bytes + leaves)
+            }
             Class::Bulk => has_room(Claim::Bulk),
         };
         // The size is that of the packed body, and packing may add a byte.

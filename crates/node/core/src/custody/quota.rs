@@ -227,16 +227,26 @@ impl<D: Disk> Custody<D> {
             || !is_file(sealed_bytes) && self.has_room_past_flood(sealed_bytes)
     }
 
+    /// Whether a text would have room, were it not for a flood of emergencies.
+    pub fn is_shut_out_by_flood(&self, sealed_bytes: u64) -> bool {
+        self.percent_full_beside_flood(sealed_bytes)
+            .is_some_and(|percent| percent < Claim::Text.full_percent())
+    }
+
+    /// `None` if there is no flood.
+    fn percent_full_beside_flood(&self, more_bytes: u64) -> Option<u64> {
+        let (flood_bytes, percent) =
+            (self.destinations.emergencies.1, |bytes| bytes * 100 / self.quota_bytes.max(1));
+        (percent(flood_bytes) >= FLOOD_PERCENT)
+            .then(|| percent(self.store.stats().live_bytes.saturating_sub(flood_bytes) + more_bytes))
+    }
+
     /// One sender's emergencies may fill a store for days, and must not close the way through it. So what passes may
     /// use most of what they leave to fresh ones, which is more than compaction lets go to waste.
     fn has_room_past_flood(&self, sealed_bytes: u64) -> bool {
-        let (flood_bytes, percent) =
-            (self.destinations.emergencies.1, |bytes| bytes * 100 / self.quota_bytes.max(1));
         let [further, fresh] =
             [Claim::FurtherEmergency, Claim::Emergency].map(|it| it.reserve_bytes(self.quota_bytes));
-        percent(flood_bytes) >= FLOOD_PERCENT
-            && percent(self.store.stats().live_bytes.saturating_sub(flood_bytes))
-                < Claim::Relief.full_percent()
+        self.percent_full_beside_flood(0).is_some_and(|percent| percent < Claim::Relief.full_percent())
             && self.percent_full_with(0) < Claim::FurtherEmergency.full_percent()
             && self.store.room_bytes() >= sealed_bytes + OVERHEAD_BYTES + fresh + (further - fresh) / 4
     }

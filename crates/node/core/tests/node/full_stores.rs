@@ -62,6 +62,20 @@ fn one_sender_cannot_use_up_a_node() {
         let call = rig.send(ann, bob, Class::Emergency, 199).unwrap();
         assert!(rig.apps[ann].has_saved(&call));
     }
+
+    // Another's texts are still taken, and arrive when their recipients are here.
+    let cai = rig.resident(0);
+    let [near, far] = [cai, bob].map(|to| rig.send(ann, to, Class::Normal, 8000).unwrap());
+    assert!(rig.apps[cai].copies_of(&near) > 0);
+    assert!(matches!(rig.send(hog, cai, Class::Normal, 8000), Err(Refusal::Quota { .. })));
+    rig.release(ann, near.id());
+    rig.apps[ann].heard.clear();
+    rig.attach(bob, 0);
+    rig.run_s(5);
+    assert!(rig.apps[ann].heard.contains(&ToApp::Resubmit));
+    rig.submit(ann, &far, None, false);
+    rig.run_s(1);
+    assert!(rig.apps[bob].copies_of(&far) > 0);
 }
 
 #[test]
@@ -250,13 +264,17 @@ fn a_bundle_that_cannot_be_read_now_is_not_dropped() {
 
 #[test]
 fn a_store_that_is_full_of_emergencies_still_shows_their_receipts() {
+    [100, 200].into_iter().for_each(shows_receipts_when_full_of_calls);
+}
+
+fn shows_receipts_when_full_of_calls(call_bytes: usize) {
     let mut rig = Rig::line(&[1, 64]);
     let (ann, bob, cai) = (rig.resident(0), rig.resident(0), rig.resident(1));
     rig.detach(bob);
     fill(&mut rig, 0, bob);
     while rig.tally(0, "submission_postponed") == 0 {
         let caller = rig.resident(0);
-        let call = rig.seal(caller, bob, Kind::Emergency, 100);
+        let call = rig.seal(caller, bob, Kind::Emergency, call_bytes);
         rig.submit(caller, &call, None, false);
         rig.run_ms(10);
     }
