@@ -26,7 +26,8 @@ pub fn begin_run(folder: &Folder, engine: &mut Engine, now: Now) -> Result<(), P
         None => (0, make_mark(folder).map_err(Problem::storage)?),
     };
     let (file, last) = (identity_of(&mark).map_err(Problem::storage)?, engine.last_run()?);
-    let is_copy = last.as_ref().is_some_and(|last| last.file != file || last.number < marked);
+    // The database is written before the renaming, so one that knows of no run is older than any renamed mark.
+    let is_copy = last.as_ref().map_or(marked > 0, |last| last.file != file || last.number < marked);
     let number = last.map_or(marked, |last| last.number.max(marked)).saturating_add(1);
     engine.begin_run(now, &Run { number, file }, is_copy)?;
     harbor_lasting::rename(&mark, &folder.join(format!("{PREFIX}{number}"))).map_err(Problem::storage)?;

@@ -22,12 +22,15 @@ fn copy(from: &Path, to: &Path) -> Result<()> {
 
 #[test]
 fn a_folder_that_is_put_back_repeats_no_draft_and_swallows_no_text() -> Result<()> {
-    for is_removed_first in [true, false] {
+    for (is_removed_first, is_from_before_runs) in [(true, false), (false, false), (false, true)] {
         let mut town = Town::dark()?;
         let (mut ana, mut ben) = town.friends()?;
         let draft = ana.say("Ben", "draft")?;
         drop(ana);
         copy(&town.path("Ana"), &town.path("copy"))?;
+        if is_from_before_runs {
+            harbor_engine::Database::open(town.path("copy/app.db"))?.execute("DELETE FROM run", [])?;
+        }
 
         town.start_with_desks()?;
         let mut ana = town.open("Ana")?;
