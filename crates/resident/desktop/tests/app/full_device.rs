@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command as Program;
 
 use anyhow::{Result, ensure};
-use harbor_desktop::api::{Cause, Command, Content, Room, State};
+use harbor_desktop::api::{Cause, Command, Content, Message, Room, State};
 
 use crate::town::{Town, cause, emergency, file, text};
 
@@ -149,6 +149,30 @@ fn files_texts_drafts_and_restarts_leave_the_room_for_emergencies() -> Result<()
 }
 
 #[test]
+fn a_receipt_with_no_room_keeps_no_emergency_from_being_confirmed() -> Result<()> {
+    with_own_mounts("full_device::a_receipt_with_no_room_keeps_no_emergency_from_being_confirmed", || {
+        let mut town = Town::new()?;
+        let device = Device::mount(&town, 32)?;
+        let (mut ana, ben) = town.friends()?;
+        drop(ben);
+        let chat = ana.say("Ben", "All well")?.id;
+        let help = ana.send("Ben", emergency("The roof is off"))?.id;
+        for id in [chat, help] {
+            ana.await_change(|message| message.id == id && message.state == State::Saved)?;
+        }
+        // Another program has had some of each loan.
+        File::options().write(true).open(device.0.join("app.reserve"))?.set_len(3 << 19)?;
+        device.fill()?;
+        let mut ben = town.open("Ben")?;
+        ben.await_text("All well")?;
+        ana.await_change(|message| message.id == help && message.state == State::Delivered)?;
+        ana.deliver("Ben", emergency("Hurry"))?;
+        fs::remove_file(device.0.join("videos"))?;
+        ana.await_change(|message| message.id == chat && message.state == State::Delivered).map(drop)
+    })
+}
+
+#[test]
 fn a_full_device_reads_and_calls_for_help_and_loses_nothing() -> Result<()> {
     with_own_mounts("full_device::a_full_device_reads_and_calls_for_help_and_loses_nothing", play)
 }
@@ -194,10 +218,17 @@ fn play() -> Result<()> {
     let mut ana = town.open("Ana")?;
     assert_eq!(cause(ana.send("Ben", emergency("Lost"))), Some(Cause::Storage));
     assert_eq!(ana.texts("Ben")?.pop().as_deref(), Some("Hurry"));
-    for id in [map, unstored] {
-        let state = ben.await_change(|message| message.id == id)?.state;
-        assert!(matches!(state, State::Waiting | State::Saved));
+    let (mut unconfirmed, mut before) = (Vec::new(), None);
+    loop {
+        let page: Vec<Message> = ben.0.call(&Command::Messages { contact: "Ana".into(), before })?;
+        let Some(oldest) = page.first() else { break };
+        before = Some(oldest.id);
+        unconfirmed.extend(
+            page.iter().filter(|it| matches!(it.state, State::Waiting | State::Saved)).map(|it| it.id),
+        );
     }
+    unconfirmed.sort();
+    assert_eq!(unconfirmed, [map, unstored]);
 
     fs::remove_file(&hog)?;
     ben.await_change(|message| message.id == map && message.state == State::Delivered)?;

@@ -184,7 +184,7 @@ impl Engine {
         work: impl FnOnce(&mut Self) -> Result<T, Problem>,
     ) -> Result<T, Problem> {
         self.set_clock(now);
-        let room = self.store.room();
+        let shortage = self.store.shortage();
         let outcome = match work(self) {
             Err(problem) if problem.cause == Cause::Storage => Err(problem),
             outcome => self.drive().and(outcome),
@@ -194,7 +194,7 @@ impl Engine {
             (self.client, self.failure) = (None, Some(problem.clone()));
             self.close_link();
             // What failed is kept out now. Any other failure waits for the next tick.
-            if self.store.room() != room {
+            if self.store.shortage() != shortage {
                 let _ = self.load();
             }
             let _ = self.publish();
@@ -251,9 +251,7 @@ impl Engine {
             Traffic::Packet(ToApp::Estimate { to_home, bytes, wait }) => {
                 self.network.hear_estimate(to_home, bytes, wait)
             }
-            Traffic::Packet(ToApp::Deliver(delivery))
-                if !self.store.room().lets_in(delivery.envelope.kind) =>
-            {
+            Traffic::Packet(ToApp::Deliver(delivery)) if !self.store.admit(delivery.envelope.kind) => {
                 self.left_file_at.get_or_insert(self.now);
             }
             Traffic::Packet(ToApp::Bulletin(Bulletin::PlanSerial(serial))) => self.hear_of_plan(serial),

@@ -1,6 +1,6 @@
 //! What is let in and out when the device is full. The store decides which writes may spend its reserve.
 
-use harbor_bundle::{Class, Kind};
+use harbor_bundle::Class;
 
 use super::Engine;
 use crate::api::{Command, Content, Party, Room};
@@ -9,15 +9,6 @@ use crate::party;
 impl Room {
     pub(super) fn lets_out(self, class: Class) -> bool {
         class == Class::Emergency || self == Self::Ample || (self, class) == (Self::NoFiles, Class::Normal)
-    }
-
-    /// The rest is left with the node.
-    pub(super) fn lets_in(self, kind: Kind) -> bool {
-        match kind {
-            Kind::Bulk => self == Self::Ample,
-            Kind::Normal => self != Self::OnlyEmergencies,
-            _ => true,
-        }
     }
 }
 

@@ -174,7 +174,7 @@ impl Storage for Store {
     }
 
     fn commit(&mut self, writes: Writes, events: &[Event]) -> Result<(), StorageError> {
-        Ok(self.revise_for(Need::of(events), |revisions| {
+        Ok(self.revise_for(self.take_need(events), |revisions| {
             for (key, value) in &writes {
                 match value {
                     Some(value) => {

@@ -3,7 +3,7 @@
 
 use std::cell::{Cell, RefCell};
 
-use harbor_bundle::Class;
+use harbor_bundle::{Class, Kind};
 use harbor_client::{CallEvent, Event};
 use rusqlite::ErrorCode::{CannotOpen, DiskFull, SystemIoFailure};
 
@@ -53,12 +53,14 @@ pub(super) enum Need {
     /// Receipts, marks and the like, which need room for their journal, and keep next to none.
     Upkeep,
     TheirEmergency,
+    /// The word that our emergency has arrived.
+    Answer,
     OurEmergency,
 }
 
 impl Need {
     /// The least of those in the commit, so that no photo rides on a call.
-    pub(super) fn of(events: &[Event]) -> Self {
+    fn of(events: &[Event]) -> Option<Self> {
         let of_body = |class, emergency| match class {
             Class::Bulk => Self::File,
             Class::Normal => Self::Text,
@@ -68,10 +70,11 @@ impl Need {
             Event::Queued { draft, .. } => Some(of_body(draft.body.class(), Self::OurEmergency)),
             Event::Shown { body, .. } => Some(of_body(body.class(), Self::TheirEmergency)),
             Event::Call(CallEvent::Queued { .. }) => Some(Self::OurEmergency),
+            Event::Call(CallEvent::Progress { .. } | CallEvent::ShownElsewhere { .. }) => Some(Self::Answer),
             Event::Call(_) | Event::Alert(_) => Some(Self::TheirEmergency),
             _ => None,
         });
-        needs.min().unwrap_or(Self::Upkeep)
+        needs.min()
     }
 
     /// The share of the reserve that it must leave.
@@ -81,6 +84,7 @@ impl Need {
             Self::Text => 0.5,
             Self::Upkeep => 0.375,
             Self::TheirEmergency => 0.25,
+            Self::Answer => 0.125,
             Self::OurEmergency => f32::NEG_INFINITY,
         }
     }
@@ -88,11 +92,17 @@ impl Need {
 
 /// Texts go again once the reserve is back at this share, which is well above where they stop.
 const RECOVERED_SHARE: f32 = 0.75;
+/// Receipts that found no room are taken again once they may borrow this much, which is several commits' worth.
+const RECEIPTS_SHARE: f32 = 0.125;
 
 pub(super) struct Space {
     reserve: RefCell<Box<dyn Reserve>>,
     room: Cell<Room>,
     is_for_emergency: Cell<bool>,
+    /// An emergency's receipt has come since the last commit.
+    has_answer: Cell<bool>,
+    /// The greatest need that has found no room, until the reserve has recovered.
+    unmet: Cell<Option<Need>>,
 }
 
 impl Space {
@@ -106,7 +116,13 @@ impl Space {
             let is_low = reserve.left() > 0.0 && reserve.left() <= Need::Text.floor();
             if is_low { Room::OnlyEmergencies } else { Room::NoFiles }
         };
-        Self { reserve: RefCell::new(reserve), room: Cell::new(room), is_for_emergency: Cell::new(false) }
+        Self {
+            reserve: RefCell::new(reserve),
+            room: Cell::new(room),
+            is_for_emergency: Cell::new(false),
+            has_answer: Cell::new(false),
+            unmet: Cell::new(None),
+        }
     }
 }
 
@@ -127,6 +143,39 @@ impl Store {
         self.space.is_for_emergency.set(is_for_emergency);
     }
 
+    /// Changes whenever a failed write has shut out more.
+    pub fn shortage(&self) -> impl PartialEq + use<> {
+        (self.room(), self.space.unmet.get())
+    }
+
+    /// Whether to take an envelope of this kind now. The rest is left with the node: a write that fails ends the link,
+    /// and the same envelope would end the next.
+    pub fn admit(&self, kind: Kind) -> bool {
+        let can_meet = |need: Need| {
+            self.space.unmet.get() < Some(need)
+                || self.space.reserve.borrow().left() >= need.floor() + RECEIPTS_SHARE
+                // It may need a handshake, and lends it the room.
+                || self.has_waiting_emergency()
+        };
+        match kind {
+            Kind::Bulk => self.room() == Room::Ample,
+            Kind::Normal => self.room() != Room::OnlyEmergencies,
+            Kind::Receipt => can_meet(Need::Upkeep),
+            Kind::UrgentReceipt => {
+                let is_admitted = can_meet(Need::Answer);
+                self.space.has_answer.set(is_admitted);
+                is_admitted
+            }
+            Kind::Emergency | Kind::Note => true,
+        }
+    }
+
+    /// What the client's commit of these events is for.
+    pub(super) fn take_need(&self, events: &[Event]) -> Need {
+        let otherwise = if self.space.has_answer.take() { Need::Answer } else { Need::Upkeep };
+        Need::of(events).unwrap_or(otherwise)
+    }
+
     /// Looks whether room has been freed.
     pub fn review_room(&self) {
         if self.room() != Room::Ample {
@@ -139,6 +188,9 @@ impl Store {
                     self.space.room.set(Room::NoFiles);
                 }
             }
+        }
+        if self.room() != Room::OnlyEmergencies {
+            self.space.unmet.set(None);
         }
         if self.room() == Room::Ample {
             let _ = self.wipe();
@@ -169,6 +221,7 @@ impl Store {
         }
         if lacks_room(&outcome) && need != Need::File {
             self.space.room.set(Room::OnlyEmergencies);
+            self.space.unmet.set(self.space.unmet.get().max(Some(need)));
         }
         self.space.reserve.borrow_mut().take_back();
         outcome
