@@ -10,4 +10,4 @@ Found by the tester `apps`, a model.
 
 **Test.** `an_erased_call_leaves_no_words_behind_and_a_reply_to_it_still_comes` in `crates/resident/engine/tests/calls/words.rs`.
 
-**Cost.** A reply to an erased call doesn't open if the key for calls has changed since.
+**Cost.** A reply to an erased call didn't open once the key for calls had changed, until [a later fix](restored_caller_after_revocation.md).

@@ -125,6 +125,10 @@ pub enum CallEvent {
     ReplyMissing {
         pos: u64,
     },
+    /// Its dispatcher has cancelled it.
+    ReplyVacant {
+        pos: u64,
+    },
 
     /// This and the rest are for dispatchers. No event about a call comes before this one.
     Shown(Box<ShownCall>),

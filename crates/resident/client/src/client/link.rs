@@ -121,7 +121,13 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Deposit(sealed)) => self.handle_deposit(&sealed)?,
             (Phase::Attached(_), ToApp::Departed { to, last }) => self.handle_departed(to, last),
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
-            (Phase::Attached(_), ToApp::Deliver(delivery)) => self.handle_delivery(now, &delivery)?,
+            (Phase::Attached(_), ToApp::Deliver(delivery)) => {
+                self.handle_delivery(now, &delivery)?;
+                self.ask_if_collected(now);
+            }
+            (Phase::Attached(_), ToApp::Backlog { unanswered: 0, waiting: 0 }) => {
+                self.calls.collects_until = None
+            }
             (Phase::Attached(_), ToApp::Failing) => self.events.push(Event::GatewayFailing),
             (Phase::Attached(_), ToApp::Outlook { to_home, outlook }) => {
                 if (to_home, outlook) == (self.card().home, Outlook::Fast) {

@@ -17,6 +17,7 @@ pub const REGISTRATION_ROW: u64 = 0;
 pub const ROLES_ROW: u64 = 1;
 pub const HEARD_ROW: u64 = 2;
 pub const OUTSET_ROW: u64 = 3;
+pub const FORMER_ROW: u64 = 4;
 
 /// The part that is in memory. A dispatcher's calls and callers are read when they are used.
 #[derive(Default)]
@@ -33,6 +34,8 @@ pub struct Calls {
     /// All of [`Table::Chore`], and the same by time.
     pub chores: BTreeMap<CallId, (Instant, Chore)>,
     pub chore_times: BTreeSet<(Instant, CallId)>,
+    /// No chore is done before this, as the mail that waited at the node may settle it.
+    pub collects_until: Option<Instant>,
     /// A call's minute has passed since the last sign of a person at this dispatcher's desk.
     pub is_unattended: bool,
     /// Only a dispatcher has any. The latest comes first.

@@ -61,6 +61,13 @@ impl Marks {
         self.0.iter().filter_map(|entry| entry.mark).max().unwrap_or(Mark::New)
     }
 
+    /// The mark that stands if only these dispatchers can hold a call. Anyone's close stands.
+    pub fn mark_among(&self, keys: impl Iterator<Item = [u8; 32]> + Clone) -> Mark {
+        let is_listed = |by| keys.clone().any(|key| initials(&ResidentKey(key)) == by);
+        let standing = self.0.iter().filter(|entry| entry.mark != Some(Mark::Taken) || is_listed(entry.by));
+        standing.filter_map(|entry| entry.mark).max().unwrap_or(Mark::New)
+    }
+
     /// Those whose mark of taken or closed stands.
     pub fn holders(&self) -> impl Iterator<Item = Initials> {
         self.0.iter().filter(|entry| entry.mark > Some(Mark::New)).map(|entry| entry.by)

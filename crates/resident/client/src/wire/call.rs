@@ -105,6 +105,12 @@ pub enum ToCaller {
         written: Bytes,
         words: Bytes,
     },
+    /// A reply that later ones list has been cancelled.
+    Unsaid {
+        home: NodeId,
+        call: CallId,
+        nonce: [u8; 4],
+    },
 }
 
 /// What a dispatcher says with a call that they share. The first two are their mailbox.
@@ -174,7 +180,10 @@ pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Discard> {
 
 impl ToCaller {
     pub fn call(&self) -> Option<CallId> {
-        if let Self::Marks { call, .. } | Self::Said { call, .. } = self { Some(*call) } else { None }
+        match self {
+            Self::Marks { call, .. } | Self::Said { call, .. } | Self::Unsaid { call, .. } => Some(*call),
+            _ => None,
+        }
     }
 }
 

@@ -266,6 +266,7 @@ impl World {
             }
             ToNode::AskSaved(id) if self.kept.contains_key(&id) => return Some(ToApp::Saved(id)),
             ToNode::AskSaved(id) => return Some(ToApp::Lacks(id)),
+            ToNode::AskBacklog => return Some(ToApp::Backlog { unanswered: 0, waiting: 0 }),
             ToNode::AskWay(to) => return Some(ToApp::Way { to, outlook: self.outlook }),
             ToNode::AskOutlook(to_home) => return Some(ToApp::Outlook { to_home, outlook: self.outlook }),
             ToNode::Deposit { sealed, replaces } => {

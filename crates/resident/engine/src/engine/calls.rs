@@ -131,7 +131,8 @@ impl Engine {
         if party::of(&caller) == Party::Caller
             && let Some(call) = self.store.latest_call_from(&caller)?
         {
-            self.resident()?.0.cancel_reply(call, label.into())?;
+            let (now, (client, _)) = (self.now, self.resident()?);
+            client.cancel_reply(now, call, label.into())?;
         }
         Ok(())
     }
@@ -183,6 +184,12 @@ impl Engine {
                 return Err(Problem::new(Cause::CallHeld, "another dispatcher has this call now"));
             }
             changes.extend((!is_no_change).then_some((id, withdraws)));
+        }
+        // A caller's later words were with whoever had the call, taken or not, so they go back with it.
+        for (id, _) in changes.clone().into_iter().filter(|&(_, withdraws)| mark == Mark::New && !withdraws) {
+            for later in self.store.untaken_beside(id)? {
+                changes.extend((!changes.contains(&(later, false))).then_some((later, false)));
+            }
         }
         changes.into_iter().try_for_each(|(id, withdraws)| self.mark_call(id, mark, me, withdraws))
     }

@@ -26,6 +26,10 @@ impl Engine {
 
     /// What the app leaves unanswered on purpose stays with the gateway, and so may what is behind it.
     pub(super) fn hear_backlog(&mut self, unanswered: u32, waiting: u32) {
+        // The client asks too.
+        if self.held.collection != Collection::Asked {
+            return;
+        }
         let is_all_here = unanswered as usize <= self.held.deliveries() && (waiting == 0 || unanswered > 0);
         let is_done = is_all_here && self.held.deadline().is_none() || self.left_file_at.is_some();
         self.held.collection = if is_done { Collection::Done } else { Collection::Open };

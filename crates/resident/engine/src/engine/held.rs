@@ -55,7 +55,8 @@ impl Engine {
         }
         if let ToApp::Backlog { unanswered, waiting } = packet {
             self.hear_backlog(unanswered, waiting);
-        } else if self.must_hold(&packet) {
+        }
+        if self.must_hold(&packet) {
             self.held.packets.push(packet);
         } else if let Some(client) = &mut self.client {
             client.handle_packet(self.now, packet)?;

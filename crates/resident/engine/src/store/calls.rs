@@ -29,6 +29,11 @@ impl Store {
             &CallEvent::ReplyMissing { pos } => {
                 self.close_gap(&party::DISPATCH, pos..pos + 1, State::Missing, revisions)
             }
+            &CallEvent::ReplyVacant { pos } => {
+                [State::Pending, State::Missing].into_iter().try_for_each(|old| {
+                    self.change_gap(&party::DISPATCH, pos..pos + 1, (old, State::Vacant), revisions)
+                })
+            }
 
             CallEvent::Shown(shown) => self.put_shown_call(shown, revisions),
             CallEvent::Named { caller, name } => {

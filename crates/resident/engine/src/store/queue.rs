@@ -88,6 +88,13 @@ impl Store {
         self.rows(&sql, [], |row| row.get(0).map(|id: i64| CallId(id.cast_unsigned())))
     }
 
+    /// The open calls that nobody has taken, of this message's caller.
+    pub fn untaken_beside(&self, message: i64) -> rusqlite::Result<Vec<i64>> {
+        let sql = "SELECT id FROM message INDEXED BY message_open WHERE is_open AND call_id IS NOT NULL
+            AND call ->> 'stage' = 'shown' AND contact = (SELECT contact FROM message WHERE id = ?) ORDER BY id";
+        self.rows(sql, [message], |row| row.get(0))
+    }
+
     /// `None` for an emergency text.
     pub fn call_id(&self, message: i64) -> rusqlite::Result<Option<CallId>> {
         let id: Option<Option<i64>> = self.value("SELECT call_id FROM message WHERE id = ?", [message])?;

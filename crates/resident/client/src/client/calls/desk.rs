@@ -80,7 +80,7 @@ impl<S: Storage> Client<S> {
             self.tell_if_holder(now, id, opened.text.follows)?;
         } else {
             self.send_marks_to_caller(now, id, &record);
-            if record.marks.mark() == Mark::New && !self.calls.chores.contains_key(&id) {
+            if self.mark_of(&record.marks) == Mark::New && !self.calls.chores.contains_key(&id) {
                 self.tell_dispatchers(now, Audience::Colleagues, Kind::Emergency, &ToDispatcher::Unseen(id));
             }
         }
@@ -90,7 +90,7 @@ impl<S: Storage> Client<S> {
             self.spread(now, id, is_new, &keeps)?;
         }
         let is_own = self.calls.own.values().filter_map(|own| own.sealed.as_ref()).any(|own| own.call == id);
-        Ok(match is_own && is_new && record.marks.mark() == Mark::New {
+        Ok(match is_own && is_new && self.mark_of(&record.marks) == Mark::New {
             true => self.hand_over(now, id, &tried),
             false => self.await_person(now, id, tried),
         }?)
@@ -131,6 +131,10 @@ impl<S: Storage> Client<S> {
             };
             let text = CallText::decode(rest)?;
             let (id, whole) = (CallId::of(mailbox, &text, sealed), Bytes::copy_from_slice(whole));
+            // An earlier release may have shown it here, by its tag.
+            let is_shown =
+                |&id: &CallId| matches!(self.stored_desk_call(id), Ok(Some(it)) if it.caller.is_some());
+            let id = [id, CallId::starting(sealed)].into_iter().find(is_shown).unwrap_or(id);
             return Ok(Opened { id, whole, role: index, secret, mailbox, ticket, keyed, text });
         }
         Err(Discard::Unopened)

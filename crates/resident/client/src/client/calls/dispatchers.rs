@@ -64,7 +64,7 @@ impl<S: Storage> Client<S> {
         let mut record = self.shown_call(call)?;
         let unix_s = (self.fresh_stamp_ms(now, 0) / 1000).try_into().unwrap_or(u32::MAX);
         change(&mut record.marks, initials(&self.card().key), unix_s);
-        let is_put_back = record.marks.mark() == Mark::New;
+        let is_put_back = self.mark_of(&record.marks) == Mark::New;
         self.stop_passing_on(call, &record)?;
         self.tell_marks(call, &record);
         let letter = self.send_marks_to_caller(now, call, &record);
@@ -109,7 +109,7 @@ impl<S: Storage> Client<S> {
         else {
             return Ok(());
         };
-        if marks.mark() == Mark::Taken && self.holders(&marks).contains(&self.card().key) {
+        if self.mark_of(&marks) == Mark::Taken && self.holders(&marks).contains(&self.card().key) {
             self.tell_dispatchers(now, Audience::Colleagues, Kind::Emergency, &ToDispatcher::Holds(call));
         }
         Ok(())
@@ -126,6 +126,11 @@ impl<S: Storage> Client<S> {
         self.desks().iter().any(|mine| mine.key == me && mine.home == desk.home)
     }
 
+    /// A take counts only while the plan lists its dispatcher. It is kept, as our plan may be the older one.
+    pub(super) fn mark_of(&self, marks: &Marks) -> Mark {
+        marks.mark_among(self.desks().iter().map(|desk| desk.key))
+    }
+
     /// Those of them whom the plan lists.
     pub(super) fn holders(&self, marks: &Marks) -> Vec<ResidentKey> {
         let keys = || self.desks().iter().map(|desk| ResidentKey(desk.key));
@@ -135,7 +140,7 @@ impl<S: Storage> Client<S> {
     pub(super) fn tell_marks(&mut self, call: CallId, DeskCall { marks, .. }: &DeskCall) {
         self.tell(CallEvent::Marked {
             call,
-            mark: marks.mark(),
+            mark: self.mark_of(marks),
             by: self.holders(marks),
             unix_s: marks.unix_s(),
         });
@@ -244,7 +249,7 @@ impl<S: Storage> Client<S> {
             }
             ToDispatcher::Unseen(call) if arrived.delivery.age < ALARM_TIME => {
                 let is_untaken =
-                    |record: DeskCall| record.caller.is_some() && record.marks.mark() == Mark::New;
+                    |record: DeskCall| record.caller.is_some() && self.mark_of(&record.marks) == Mark::New;
                 self.stored_desk_call(call)?
                     .is_some_and(is_untaken)
                     .then(|| self.back_colleague_up(now, call));
@@ -282,10 +287,10 @@ impl<S: Storage> Client<S> {
         }
         if is_shown && record.marks != before {
             self.tell_marks(call, &record);
-            if record.marks.mark() == Mark::New && before.mark() != Mark::New {
+            if self.mark_of(&record.marks) == Mark::New && self.mark_of(&before) != Mark::New {
                 self.tell(CallEvent::PutBack { call });
             }
-            match record.marks.mark() {
+            match self.mark_of(&record.marks) {
                 Mark::New if !is_far => self.back_colleague_up(now, call),
                 Mark::New => {}
                 Mark::Taken | Mark::Closed => self.stop_passing_on(call, &record)?,

@@ -9,7 +9,7 @@ use harbor_region::NodeKind;
 
 use super::{Arrived, Client, ENROLMENT, Stop, TO_CALLER};
 use crate::seal::{Alias, Grant, Key, Secret, pair_secret};
-use crate::state::{REGISTRATION_ROW, Registration, Table};
+use crate::state::{FORMER_ROW, REGISTRATION_ROW, Registration, Table};
 use crate::wire::{self, CallHeader, Enrolled, Enrolment, ReturnAddress};
 use crate::{CallEvent, Discard, Error, LONGEST_CALLER_NAME_BYTES, Purpose, Storage};
 
@@ -19,6 +19,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(2 * 3600);
 const REPEAT_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// With a longer wait than this the radios have better things to carry.
 const CALM_WAIT: Duration = Duration::from_secs(10);
+/// Two for each key for calls. Each costs a forged reply one decryption.
+const MOST_FORMER: usize = 64;
 
 pub(super) fn cut_short(name: &str) -> &str {
     let ends = (0..=LONGEST_CALLER_NAME_BYTES.min(name.len())).rev();
@@ -59,8 +61,43 @@ impl<S: Storage> Client<S> {
 
     /// It is the same for all desks, and tells them nothing of our key.
     pub(super) fn alias_for_desks(&self) -> Option<Alias> {
-        let desks = ResidentKey(self.call_key()?);
+        self.alias_under(self.call_key()?)
+    }
+
+    fn alias_under(&self, call_key: [u8; 32]) -> Option<Alias> {
+        let desks = ResidentKey(call_key);
         Some(Alias::between(&pair_secret(&self.identity, &desks)?, &self.card().key, &desks))
+    }
+
+    /// What calls were sealed with under earlier keys for calls, each with the time until which replies are heard.
+    pub(super) fn former_secrets(&self, now: Instant) -> Result<Vec<(Instant, Secret)>, Error> {
+        let former: Vec<(Instant, Secret)> = self.records.get_or_default(Table::Dispatch, FORMER_ROW)?;
+        Ok(former.into_iter().filter(|&(until, _)| until > now).collect())
+    }
+
+    /// Desks go on replying under the old key, also to a call that this app has erased, or lost in a restore.
+    pub(super) fn keep_former_secrets(
+        &mut self,
+        now: Instant,
+        former_key: Option<[u8; 32]>,
+    ) -> Result<(), Error> {
+        let (mut former, grant) = (self.former_secrets(now)?, self.registration()?.grant);
+        let is_former = |key: &[u8; 32]| Some(*key) != self.call_key();
+        let keys = former_key.into_iter().chain(grant.map(|(key, _)| key)).filter(is_former);
+        let aliases = keys.filter_map(|key| self.alias_under(key)).map(|alias| alias.secret);
+        let ticket = grant.filter(|(key, _)| is_former(key)).map(|(_, grant)| grant.secret());
+        for secret in aliases.chain(ticket) {
+            let print = |secret: &Secret| -> [u8; 16] { secret.tag(b"print", &[]) };
+            if former.iter().all(|(_, it)| print(it) != print(&secret)) {
+                former.push((now + super::caller::MEMORY, secret));
+            }
+        }
+        former.drain(..former.len().saturating_sub(MOST_FORMER));
+        let stored: Vec<(Instant, Secret)> = self.records.get_or_default(Table::Dispatch, FORMER_ROW)?;
+        if wire::encode(&former) != wire::encode(&stored) {
+            self.records.put(Table::Dispatch, FORMER_ROW, &former);
+        }
+        Ok(())
     }
 
     pub(super) fn return_address(&self) -> Vec<u8> {

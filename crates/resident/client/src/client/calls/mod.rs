@@ -7,6 +7,8 @@
 mod caller;
 mod desk;
 mod dispatchers;
+#[cfg(test)]
+mod earlier_desk;
 mod enrolment;
 mod letters;
 mod pursuit;
@@ -84,7 +86,9 @@ impl<S: Storage> Client<S> {
         }
         self.calls.roles = secrets.into_iter().map(Role::new).collect();
         self.set_alerters(now, Arc::clone(&plan));
+        let former_key = self.call_key();
         self.plan = Some(plan);
+        self.keep_former_secrets(now, former_key)?;
         self.review_enrolment(now)?;
         self.review_pursuits(now);
         self.ask_desk_for_calls();
@@ -170,6 +174,8 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn resume_calls(&mut self, now: Instant) -> Result<(), Error> {
+        self.calls.collects_until = Some(now + unseen::COLLECTING_TIME);
+        self.ask_if_collected(now);
         self.resubmit_calls(now);
         self.resubmit_letters(now, self.calls.letters.iter().map(|&(_, row)| row).collect())?;
         self.review_enrolment(now)

@@ -11,7 +11,7 @@ use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 use super::replies::Said;
 use super::{Arrived, Client, Stop, TO_CALLER};
 use crate::seal::{Key, Print, Secret};
-use crate::state::OwnCall;
+use crate::state::{OwnCall, SealedCall};
 use crate::wire::{self, ToCaller};
 use crate::{CallEvent, CallId, CallState, Discard, Draft, Error, Mark, Storage};
 
@@ -22,6 +22,14 @@ const FIRST_ASKING: Duration = Duration::from_secs(120);
 const REMINDERS: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(300)];
 /// Nodes have the call itself, so a reminder need not last.
 const REMINDER_LIFE: Duration = Duration::from_secs(60);
+
+fn state_of(mark: Mark) -> CallState {
+    match mark {
+        Mark::New => CallState::Shown,
+        Mark::Taken => CallState::Taken,
+        Mark::Closed => CallState::Closed,
+    }
+}
 
 impl<S: Storage> Client<S> {
     fn listed(&self, key: &ResidentKey) -> Option<Mailbox> {
@@ -78,11 +86,30 @@ impl<S: Storage> Client<S> {
     pub(super) fn review_pursuits(&mut self, now: Instant) {
         let is_open = |call: &OwnCall| matches!(call.state, Some(CallState::Shown | CallState::Taken));
         self.edit_calls(is_open, |client, call| {
+            client.review_holder(now, call);
             client.review_pursuit(now, call);
             if !call.pursuit.is_asking && call.desk.is_some_and(|desk| client.listed(&desk).is_none()) {
                 call.pursuit.ask_at = call.pursuit.ask_at.map(|_| now);
             }
         });
+    }
+
+    /// A take counts only while the plan lists its dispatcher.
+    fn review_holder(&mut self, now: Instant, call: &mut OwnCall) {
+        let (marks, before) = (&call.pursuit.marks, (call.state, call.desk));
+        // An earlier release kept only who spoke last.
+        let is_dropped = call.desk.is_some_and(|desk| self.listed(&desk).is_none());
+        if marks.is_empty() && !is_dropped {
+            return;
+        }
+        let mark = self.mark_of(marks);
+        if mark != Mark::New {
+            call.desk = self.holders(marks).first().copied();
+        }
+        if before != (Some(state_of(mark)), call.desk) {
+            call.pursuit.shown_by.clear();
+            self.advance(now, call, state_of(mark));
+        }
     }
 
     pub(super) fn plan_reminder(now: Instant, call: &mut OwnCall) {
@@ -141,7 +168,9 @@ impl<S: Storage> Client<S> {
         let grant = self.registration()?.grant.map(|(_, grant)| grant.secret());
         let (mut tried, alias) =
             (Vec::new(), std::iter::once_with(|| self.alias_for_desks().map(|it| it.secret)));
-        for secret in sealings().map(|it| it.secret.clone()).chain(grant).chain(alias.flatten()) {
+        let former = self.former_secrets(arrived.now)?.into_iter().map(|(_, secret)| secret);
+        for secret in sealings().map(|it| it.secret.clone()).chain(grant).chain(alias.flatten()).chain(former)
+        {
             let print: [u8; 16] = secret.tag(b"print", &[]);
             if !tried.contains(&print) {
                 tried.push(print);
@@ -151,7 +180,7 @@ impl<S: Storage> Client<S> {
             }
         }
         Ok(sealings().find_map(|it| {
-            let plain = open(&it.secret, it.call.0)?;
+            let plain = it.ids().find_map(|id| open(&it.secret, id.0))?;
             Some(FromDesk { sealing: Some((it.call, it.call_key)), secret: it.secret.clone(), plain })
         }))
     }
@@ -160,7 +189,9 @@ impl<S: Storage> Client<S> {
         let FromDesk { sealing, secret, plain } = self.open_from_desk(arrived)?.ok_or(Discard::Unopened)?;
         let (hint, word): ([u8; 2], ToCaller) = wire::decode(&plain)?;
         let id = word.call().or(sealing.map(|(id, _)| id)).ok_or(Discard::Malformed)?;
-        let is_it = |call: &OwnCall| call.sealed.iter().chain(&call.pursuit.earlier).any(|it| it.call == id);
+        let is_it = |call: &OwnCall| {
+            call.sealed.iter().chain(&call.pursuit.earlier).flat_map(SealedCall::ids).any(|it| it == id)
+        };
         let (now, hint) = (arrived.now, u16::from_be_bytes(hint));
         let listed = self.desks().iter().find(|desk| Mailbox::of(desk).hint == hint);
         let (desk, listed) = (listed.map(|desk| ResidentKey(desk.key)), listed.map(Mailbox::of));
@@ -186,6 +217,10 @@ impl<S: Storage> Client<S> {
             | ToCaller::Reply { home, .. }
             | ToCaller::Marks { home, .. }
             | ToCaller::Said { home, .. } => self.acknowledge(arrived, Mailbox { home, hint }, &secret),
+            ToCaller::Unsaid { home, nonce, .. } => {
+                self.acknowledge(arrived, Mailbox { home, hint }, &secret);
+                self.vacate_reply(hint, nonce)?;
+            }
         }
         self.edit_calls(is_it, |client, call| {
             client.note_shown(now, call, desk);
@@ -226,22 +261,17 @@ impl<S: Storage> Client<S> {
                 if *marks == before {
                     return;
                 }
-                call.desk =
-                    if marks.mark() == Mark::New { from } else { self.holders(marks).first().copied() };
-                marks.mark()
+                let mark = self.mark_of(marks);
+                call.desk = if mark == Mark::New { from } else { self.holders(marks).first().copied() };
+                mark
             }
             _ => return,
-        };
-        let state = match mark {
-            Mark::New => CallState::Shown,
-            Mark::Taken => CallState::Taken,
-            Mark::Closed => CallState::Closed,
         };
         if mark == Mark::New {
             // Those who showed it may have gone since.
             (call.pursuit.shown_by, call.pursuit.is_from_backup) = (Vec::new(), false);
         }
-        self.advance(now, call, state);
+        self.advance(now, call, state_of(mark));
     }
 }
 

@@ -29,6 +29,10 @@ pub(super) struct Said<'a> {
     pub words: &'a Bytes,
 }
 
+fn pos_of(hint: u16, nonce: u32) -> u64 {
+    u64::from(hint) << 32 | u64::from(nonce)
+}
+
 impl<S: Storage> Client<S> {
     /// Writes to a call's caller, as an emergency. `label` comes back in events.
     pub fn reply(&mut self, now: Instant, call: CallId, label: MessageId, words: Body) -> Result<(), Error> {
@@ -57,9 +61,18 @@ impl<S: Storage> Client<S> {
     }
 
     /// Stops sending a reply to this call's caller. False if it is settled already.
-    pub fn cancel_reply(&mut self, call: CallId, label: MessageId) -> Result<bool, Error> {
-        let (_, sent) = self.unconfirmed_replies(call)?;
+    pub fn cancel_reply(&mut self, now: Instant, call: CallId, label: MessageId) -> Result<bool, Error> {
+        let (row, sent) = self.unconfirmed_replies(call)?;
         let Some(reply) = sent.into_iter().find(|reply| reply.label == label) else { return Ok(false) };
+        // Later replies hold a place for it.
+        let all: Vec<SentReply> = self.records.get(Table::SentReplies, row)?;
+        if all.last().is_some_and(|last| last.label != label)
+            && let Some((to, secret)) = self.stored_desk_call(call)?.and_then(|record| record.caller)
+        {
+            let word = ToCaller::Unsaid { home: self.card().home, call, nonce: reply.nonce };
+            let envelope = self.seal_to_caller(call, (to, &secret), Kind::Emergency, &word);
+            self.send_letter(now, envelope, &secret, None);
+        }
         self.drop_reply(reply)?;
         self.events.push(crate::Event::Cancelled { id: label });
         Ok(true)
@@ -127,13 +140,12 @@ impl<S: Storage> Client<S> {
     /// Shows a reply once, after a line for each that it has overtaken.
     pub(super) fn show_reply(&mut self, arrived: Arrived<'_>, said: &Said<'_>) -> Result<(), Error> {
         let (now, age) = (arrived.now, arrived.delivery.age);
-        let pos_of = |nonce: u32| u64::from(said.hint) << 32 | u64::from(nonce);
-        let (pos, mut heard) = (pos_of(said.nonce), self.heard()?);
+        let (pos, mut heard) = (pos_of(said.hint, said.nonce), self.heard()?);
         if heard.contains(&Heard::Shown(pos)) {
             return Ok(());
         }
         let until = now + crate::Draft::DEFAULT_LIFETIME.saturating_sub(age);
-        for pos in said.after.iter().map(|&nonce| pos_of(u32::from_be_bytes(nonce))) {
+        for pos in said.after.iter().map(|&nonce| pos_of(said.hint, u32::from_be_bytes(nonce))) {
             if heard.iter().all(|it| it.pos() != pos) {
                 heard.push(Heard::Pending(pos, until));
                 self.tell(CallEvent::ReplyPending { pos });
@@ -144,11 +156,19 @@ impl<S: Storage> Client<S> {
         let written = Written::take(&mut &said.written[..]).unwrap_or(Written::Unknown);
         let (words, age) = (wire::words_of(said.words.clone()), written.age(self.true_time(now), age));
         self.tell(CallEvent::Reply { pos, desk: said.desk, words, age });
-        let forgotten = Vec::from_iter(heard.drain(..heard.len().saturating_sub(MOST_HEARD)));
-        for pos in forgotten.iter().filter(|it| it.until().is_some()).map(Heard::pos) {
-            self.tell(CallEvent::ReplyMissing { pos });
+        self.put_heard(heard);
+        Ok(())
+    }
+
+    /// Holds no place for a cancelled reply. It is still shown if it comes.
+    pub(super) fn vacate_reply(&mut self, hint: u16, nonce: [u8; 4]) -> Result<(), Error> {
+        let (pos, mut heard) = (pos_of(hint, u32::from_be_bytes(nonce)), self.heard()?);
+        if !heard.contains(&Heard::Shown(pos)) {
+            heard.retain(|it| it.pos() != pos);
+            heard.push(Heard::Missing(pos));
+            self.tell(CallEvent::ReplyVacant { pos });
+            self.put_heard(heard);
         }
-        self.put_heard(&heard);
         Ok(())
     }
 
@@ -159,7 +179,7 @@ impl<S: Storage> Client<S> {
                 *gap = Heard::Missing(gap.pos());
                 self.tell(CallEvent::ReplyMissing { pos: gap.pos() });
             }
-            self.put_heard(&heard);
+            self.put_heard(heard);
         }
         Ok(())
     }
@@ -168,8 +188,12 @@ impl<S: Storage> Client<S> {
         self.records.get_or_default(Table::Dispatch, HEARD_ROW)
     }
 
-    fn put_heard(&mut self, heard: &Vec<Heard>) {
+    fn put_heard(&mut self, mut heard: Vec<Heard>) {
+        let forgotten = Vec::from_iter(heard.drain(..heard.len().saturating_sub(MOST_HEARD)));
+        for pos in forgotten.iter().filter(|it| it.until().is_some()).map(Heard::pos) {
+            self.tell(CallEvent::ReplyMissing { pos });
+        }
         self.calls.gap_expiry = heard.iter().filter_map(Heard::until).min();
-        self.records.put(Table::Dispatch, HEARD_ROW, heard);
+        self.records.put(Table::Dispatch, HEARD_ROW, &heard);
     }
 }

@@ -149,13 +149,25 @@ impl<S: Storage> Client<S> {
     }
 }
 
+impl SealedCall {
+    /// A desk that showed it under an earlier release knows it by its tag.
+    pub(super) fn ids(&self) -> impl Iterator<Item = CallId> {
+        let mut sealed = &self.envelope.sealed[..];
+        let by_tag = CallHeader::take_call(&mut sealed).ok().map(|_| CallId::starting(sealed));
+        std::iter::once(self.call).chain(by_tag.filter(|&id| id != self.call))
+    }
+}
+
 impl CallId {
     /// It is the same under any key, and only those who can read the call can work it out. A call of an earlier
     /// release goes by its tag, with which `sealed` begins.
     pub(super) fn of(caller: Mailbox, text: &CallText, sealed: &[u8]) -> Self {
         let named = wire::encode(&(caller.home, caller.hint, text.nonce, text.words.packed()));
         let hash = blake3::derive_key("harbor call id 1", &named);
-        let bytes = if NONCES.contains(&text.nonce) { &hash[..] } else { sealed };
+        Self::starting(if NONCES.contains(&text.nonce) { &hash[..] } else { sealed })
+    }
+
+    pub(super) fn starting(bytes: &[u8]) -> Self {
         Self(u64::from_be_bytes(bytes.first_chunk().copied().unwrap_or_default()) >> 8)
     }
 }

@@ -9,7 +9,7 @@ use super::desk::{Opened, Way};
 use super::dispatchers::Audience;
 use super::{Arrived, Client, Stop};
 use crate::seal::{Key, TAG_BYTES};
-use crate::state::{CallCopy, DeskCall, OUTSET_ROW, Outset, Table, initials};
+use crate::state::{CallCopy, DeskCall, OUTSET_ROW, Outset, Table};
 use crate::wire::{self, CallHeader, Sharing, ToCaller, ToDispatcher};
 use crate::{CallEvent, CallId, Discard, Draft, Error, Mark, Purpose, Storage};
 
@@ -69,7 +69,7 @@ impl<S: Storage> Client<S> {
         if answer == ToCaller::ShownUnnamed {
             self.answer_call(arrived.delivery, opened, &answer);
         }
-        if is_new && self.shown_call(opened.id)?.marks.mark() == Mark::New {
+        if is_new && self.mark_of(&self.shown_call(opened.id)?.marks) == Mark::New {
             self.back_colleague_up(arrived.now, opened.id);
             self.tell_if_holder(arrived.now, opened.id, opened.text.follows)?;
         }
@@ -91,7 +91,7 @@ impl<S: Storage> Client<S> {
         let mut calls = Vec::new();
         for (call, record) in self.shown_calls()? {
             let copy = self.records.find(Table::CallCopy, call.0)?.filter(|copy: &CallCopy| {
-                record.marks.mark() != Mark::Closed || now - copy.sent < Draft::DEFAULT_LIFETIME
+                self.mark_of(&record.marks) != Mark::Closed || now - copy.sent < Draft::DEFAULT_LIFETIME
             });
             calls.extend(copy.map(|copy| (call, record, copy)));
         }
@@ -103,16 +103,18 @@ impl<S: Storage> Client<S> {
     pub(super) fn brief(&mut self, now: Instant, desk: &Desk, with_closed: bool) -> Result<(), Error> {
         let (to, is_colleague) = (Audience::Only(desk.key), self.is_colleague(desk));
         for (call, record, copy) in self.current_calls(now)? {
-            let is_closed = record.marks.mark() == Mark::Closed;
-            let kind = if is_closed || !is_colleague { Kind::Normal } else { Kind::Emergency };
-            if is_colleague || record.is_spread {
+            let is_closed = self.mark_of(&record.marks) == Mark::Closed;
+            let is_theirs =
+                is_colleague || !is_closed && self.holders(&record.marks).contains(&ResidentKey(desk.key));
+            let kind = if is_closed || !is_theirs { Kind::Normal } else { Kind::Emergency };
+            if is_theirs || record.is_spread {
                 let word = match record.marks.is_empty() {
                     true => (!is_colleague).then_some(ToDispatcher::Has(call)),
                     false => Some(ToDispatcher::Marks(call, record.marks.clone())),
                 };
                 word.iter().for_each(|word| _ = self.tell_dispatchers(now, to, kind, word));
             }
-            if is_colleague && (with_closed || !is_closed) {
+            if is_theirs && (with_closed || !is_closed) {
                 self.share_call(now, (to, kind), &record, &copy);
             }
         }
@@ -137,21 +139,16 @@ impl<S: Storage> Client<S> {
             return Ok(());
         }
         self.records.put(Table::Dispatch, OUTSET_ROW, &new);
+        if new.dispatchers != old.dispatchers {
+            self.review_holders(now, &old)?;
+        }
         if old.is_behind {
             return self.catch_up(now);
         }
         if old.dispatchers.is_empty() {
             return Ok(());
         }
-        let gone = old.dispatchers.iter().filter(|key| !new.dispatchers.contains(key));
-        let gone = Vec::from_iter(gone.map(|&key| initials(&ResidentKey(key))));
-        for (call, DeskCall { marks, .. }, copy) in self.current_calls(now)? {
-            if marks.mark() == Mark::Taken && marks.holders().all(|holder| gone.contains(&holder)) {
-                self.change_marks(now, call, |marks, me, unix_s| marks.set(me, Mark::New, unix_s))?;
-                self.tell(CallEvent::PutBack { call });
-            } else if marks.mark() == Mark::Taken && new.dispatchers != old.dispatchers {
-                self.tell_marks(call, &self.shown_call(call)?);
-            }
+        for (call, _, copy) in self.current_calls(now)? {
             if let Some((gateway, fix)) = copy.unplaced.filter(|(gateway, _)| gateway.index() < nodes) {
                 let position = fix.and_then(|fix| fix.spot(self.node(gateway)));
                 self.tell(CallEvent::Placed { call, gateway, position });
@@ -160,6 +157,32 @@ impl<S: Storage> Client<S> {
         }
         let mut newcomers = desks.iter().filter(|desk| !old.dispatchers.contains(&desk.key));
         newcomers.try_for_each(|desk| self.brief(now, desk, false))
+    }
+
+    /// The plan's dispatchers have changed, and with them the takes that count.
+    fn review_holders(&mut self, now: Instant, old: &Outset) -> Result<(), Error> {
+        for (call, record) in self.shown_calls()? {
+            if record.marks.mark() != Mark::Taken {
+                continue;
+            }
+            let was_held = old.dispatchers.is_empty()
+                || record.marks.mark_among(old.dispatchers.iter().copied()) != Mark::New;
+            self.tell_marks(call, &record);
+            match self.mark_of(&record.marks) {
+                Mark::New if was_held => {
+                    // A restored desk first gives the others time to say what became of the call.
+                    match old.is_behind {
+                        true => self.back_colleague_up(now, call),
+                        false => self
+                            .change_marks(now, call, |marks, me, unix_s| marks.set(me, Mark::New, unix_s))?,
+                    }
+                    self.tell(CallEvent::PutBack { call });
+                }
+                Mark::New => {}
+                Mark::Taken | Mark::Closed => self.stop_passing_on(call, &record)?,
+            }
+        }
+        Ok(())
     }
 
     /// Whoever knows later marks than these answers with them.

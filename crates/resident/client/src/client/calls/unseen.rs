@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use harbor_bundle::app::ToNode;
 use harbor_bundle::{Call, Envelope, Instant, Kind, Lifetime, MOST_DISPATCHERS, Mailbox};
 use harbor_region::Desk;
 
@@ -21,6 +22,8 @@ use crate::{CallEvent, CallId, Error, Mark, Storage};
 pub(super) const ALARM_TIME: Duration = Duration::from_secs(60);
 /// The colleague who got the call goes first, so that as a rule only one of them passes it on.
 const COLLEAGUES_TIME: Duration = Duration::from_secs(75);
+/// Longer than an app waits for its gateway's plan, after which it reads the marks that waited.
+pub(super) const COLLECTING_TIME: Duration = Duration::from_secs(5);
 /// As many as fit an emergency.
 const MOST_SEEN: usize = 40;
 
@@ -63,7 +66,7 @@ impl<S: Storage> Client<S> {
     /// A node has brought the call, for the first time or again, so it is this desk's to see to.
     pub(super) fn await_person(&mut self, now: Instant, id: CallId, mut tried: Vec<u8>) -> Result<(), Error> {
         let record = self.shown_call(id)?;
-        if record.marks.mark() != Mark::New {
+        if self.mark_of(&record.marks) != Mark::New {
             return Ok(());
         }
         if let Some((_, onward)) = self.onward_letter(id, &record)? {
@@ -209,9 +212,19 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    /// They wait for the plan, which says who the desks are.
+    /// An app that runs only for moments must get to its chores too, so it asks whether all its mail has come.
+    pub(in crate::client) fn ask_if_collected(&mut self, now: Instant) {
+        let until = self.calls.collects_until.filter(|&until| until > now);
+        if self.calls.chore_times.first().zip(until).is_some_and(|(&(due, _), until)| due < until) {
+            self.tell_node(ToNode::AskBacklog);
+        }
+    }
+
+    /// They wait for the plan, which says who the desks are, and for the marks that came while the app was away.
     pub(super) fn next_chore(&self) -> Option<(Instant, CallId)> {
-        self.calls.chore_times.first().copied().filter(|_| self.is_dispatcher())
+        let &(due, call) =
+            self.calls.chore_times.first().filter(|_| self.is_dispatcher() && self.link.is_attached())?;
+        Some((self.calls.collects_until.map_or(due, |until| due.max(until)), call))
     }
 
     pub(super) fn do_chores(&mut self, now: Instant) -> Result<(), Error> {

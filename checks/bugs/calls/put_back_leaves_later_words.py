@@ -1,0 +1,55 @@
+"""Maria takes a call with `mark`, and its caller adds words. At the end of her shift she puts both back with `mark new`, which exits with 0. Only the first goes to the next desk, and the minute of the later words is cancelled.
+Right: both reach it. (Control: she marks the later words as taken first.)"""
+
+import os
+import time
+
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+
+CONTROL = os.environ.get("CONTROL")
+
+
+def sign():
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+
+
+def stop(child):
+    child.terminate(), child.wait()
+
+
+def stages(who):
+    """What a caller sees."""
+    said = [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
+    return [(line["call"]["stage"], line["call"]["by"]) for line in said if line["call"]]
+
+
+def queue(who):
+    return [
+        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
+    ]
+
+
+region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
+for name, home in (("maria", "hall"), ("tom", "hill")):
+    harbor("region", "desk", "cove.toml", name, resident(name, home))
+sign()
+for name, _ in (("maria", "hall"), ("tom", "hill")):
+    app(name, "--region", "cove/region.plan", "card")
+resident("ana", "hall")
+nodes = [node("hall"), node("hill")]
+assert until(lambda: node_status(0) and node_status(1), 60)
+maria, _ = page("maria", 0), page("tom", 1)
+time.sleep(4)
+app("ana", "call", "The water is in the house")
+app("maria", "mark", "taken", lines("maria", "calls")[0]["id"])
+app("ana", "call", "He has stopped breathing")
+calls = [it["id"] for it in lines("maria", "calls")]
+assert len(calls) == 2
+if CONTROL:
+    app("maria", "mark", "taken", *calls)
+app("maria", "mark", "new", *calls), time.sleep(5)
+if not os.environ.get("STAY"):
+    stop(maria)
+until(lambda: len(queue("tom")) == 2, 120)
+finish(len(queue("tom")) == 2, "the staffed desk has the call and its later words", f"it has {queue('tom')}")

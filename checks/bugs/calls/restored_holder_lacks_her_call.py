@@ -1,0 +1,60 @@
+"""A call is at two desks, and Maria takes it. Her laptop dies, and she restores a backup from before the call. Tom's app catches her up, but not with the call. He and the caller read that she has it.
+Right: she gets it again, or it is new for Tom. (Control: the backup is from after she took it.)"""
+
+import os
+import time
+
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+
+CONTROL = os.environ.get("CONTROL")
+
+
+def sign():
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+
+
+def stop(child):
+    child.terminate(), child.wait()
+
+
+def stages(who):
+    """What a caller sees."""
+    said = [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
+    return [(line["call"]["stage"], line["call"]["by"]) for line in said if line["call"]]
+
+
+def queue(who):
+    return [
+        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
+    ]
+
+
+region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
+for name, home in (("maria", "hall"), ("tom", "hill")):
+    harbor("region", "desk", "cove.toml", name, resident(name, home))
+sign()
+for name, _ in (("maria", "hall"), ("tom", "hill")):
+    app(name, "--region", "cove/region.plan", "card")
+resident("ana", "hall")
+nodes = [node("hall"), node("hill")]
+assert until(lambda: node_status(0) and node_status(1), 60)
+maria, tom, ana = page("maria", 0), page("tom", 1), page("ana", 2)
+if not CONTROL:
+    app("maria", "backup", "maria.backup", input="correct horse battery\n")
+time.sleep(4)
+app("ana", "call", "The water is in the house")
+assert until(lambda: queue("maria") and queue("tom"), 100)  # Nobody touches it for a minute.
+app("maria", "mark", "taken", lines("maria", "calls")[0]["id"])
+assert until(lambda: stages("ana") == [("taken", ["maria"])] and queue("tom")[0][1] == "taken", 30)
+if CONTROL:
+    app("maria", "backup", "maria.backup", input="correct horse battery\n")
+maria.kill(), maria.wait()
+app("spare", "restore", "maria.backup", input="correct horse battery\n")
+page("spare", 3)
+until(lambda: queue("spare") or queue("tom")[0][1] == "shown", 70)
+finish(
+    bool(queue("spare")) or queue("tom")[0][1] == "shown",
+    "Maria has her call again, or it is new at Tom's desk",
+    f"Maria has {queue('spare')}, Tom has {queue('tom')}, and the caller sees {stages('ana')}",
+)

@@ -1,0 +1,85 @@
+"""Dev stops his app just after a call comes. Maria takes it, closes it and leaves. When Dev next runs `calls`, his app passes the call on before it reads her marks, and the next desk has it as new.
+Right: a closed call is new nowhere. (Control: Dev stops after she has closed it. With STAY=1 his app stays running.)"""
+
+import json
+import os
+import time
+
+from rig import (
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    spawn,
+    until,
+)
+
+CONTROL = os.environ.get("CONTROL")
+
+
+def sign():
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+
+
+def stop(child):
+    child.terminate(), child.wait()
+
+
+def stages(who):
+    """What a caller sees."""
+    said = [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
+    return [(line["call"]["stage"], line["call"]["by"]) for line in said if line["call"]]
+
+
+def queue(who):
+    return [
+        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
+    ]
+
+
+region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
+for name, home in (("maria", "hall"), ("dev", "hall"), ("tom", "hill")):
+    harbor("region", "desk", "cove.toml", name, resident(name, home))
+sign()
+for name, _ in (("maria", "hall"), ("dev", "hall"), ("tom", "hill")):
+    app(name, "--region", "cove/region.plan", "card")
+resident("ana", "hall")
+nodes = [node("hall"), node("hill")]
+assert until(lambda: node_status(0) and node_status(1), 60)
+maria, dev, _, _ = page("maria", 0), page("dev", 1), page("tom", 2), page("ana", 3)
+time.sleep(4)
+app("ana", "call", "The water is in the house")
+assert until(lambda: queue("maria") and queue("dev"), 30)
+if not CONTROL:
+    stop(dev)
+call = lines("maria", "calls")[0]["id"]
+app("maria", "mark", "taken", call), time.sleep(2), app("maria", "mark", "closed", call)
+assert until(lambda: stages("ana") == [("closed", ["maria"])], 30)
+if CONTROL:
+    assert until(lambda: queue("dev")[0][1] == "closed", 30)
+    stop(dev)
+time.sleep(20)
+stop(maria)
+time.sleep(60)
+assert not queue("tom")
+spawn("pager", "app", "--folder", "tom", "follow")
+time.sleep(2)
+if os.environ.get("STAY"):
+    page("dev", 4)
+else:
+    app("dev", "calls")
+time.sleep(25)
+paged = [json.loads(line)["call"]["stage"] for line in open("pager.log") if "The water" in line]
+finish(
+    "shown" not in paged and not lines("tom", "calls"),
+    "the closed call is new nowhere",
+    f"Tom's desk has {queue('tom')}, its `follow` printed {paged}, and the caller sees {stages('ana')}",
+)

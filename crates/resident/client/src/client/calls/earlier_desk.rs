@@ -1,0 +1,63 @@
+//! Tests a call between this release's caller and a desk that showed it under the last, which knew it by its tag.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use harbor_bundle::app::Delivery;
+use harbor_bundle::{Class, Envelope, Instant, Kind};
+use harbor_region::{Desk, NodeId, OperatorKey, Plan, Region};
+
+use super::Client;
+use super::desk::Way;
+use crate::wire::{CallHeader, ToCaller};
+use crate::{Body, CallDraft, CallId, CallState, Error, Identity, Mark, MemoryStorage, MessageId};
+
+const NOW: Instant = Instant::ZERO;
+const HOME: NodeId = NodeId(0);
+
+fn delivery(envelope: Envelope) -> Delivery {
+    Delivery { number: 0, envelope, age: Duration::ZERO, urgent: true }
+}
+
+#[test]
+fn the_caller_hears_that_desk_and_it_shows_the_call_once() -> Result<(), Error> {
+    let open = |key| Client::open(Identity::new([key; 32], HOME), MemoryStorage::default(), [key; 32], NOW);
+    let (mut caller, mut desk) = (open(1)?, open(2)?);
+    let node = "node = [{ name = 'hall', kind = 'gateway', x_km = 0.0, y_km = 0.0, storage_mib = 16 }]";
+    let mut region = Region::parse(node).expect("a region");
+    region.desks = vec![Desk { name: "Maria".into(), key: desk.card().key.0, home: HOME }];
+    let mut plan = Plan::unkeyed(region);
+    OperatorKey::new([7; 32]).entrust(&mut plan);
+    caller.set_plan(NOW, Arc::new(plan.clone()))?;
+    desk.set_plan(NOW, Arc::new(plan))?;
+
+    let words = Body::pack(Class::Emergency, b"help");
+    caller.call(
+        NOW,
+        CallDraft { id: MessageId(1), words, name: "Ana".into(), position: None, follows: None },
+    )?;
+    caller.seal_calls(NOW, desk.card().mailbox())?;
+    let call = delivery(caller.calls.own[&0].sealed.as_ref().expect("it is sealed").envelope.clone());
+    let mut tag = &call.envelope.sealed[..];
+    CallHeader::take_call(&mut tag).expect("a call");
+    let by_tag = CallId::starting(tag);
+
+    let mut opened = desk.open_call(NOW, &call, &call.envelope.sealed).expect("it opens");
+    opened.id = by_tag;
+    let way = Way { age: Duration::ZERO, is_spread: false, may_be_elsewhere: false };
+    assert!(matches!(desk.show_call(NOW, &opened, way), Ok((_, true))));
+    let to = (caller.card().mailbox(), &opened.secret);
+    let taken = ToCaller::Marked { home: HOME, mark: Mark::Taken, stamp: 1 };
+    let taken = delivery(desk.seal_to_caller(by_tag, to, Kind::Emergency, &taken));
+    assert!(matches!(caller.receive_about_calls(NOW, &taken), Some(Ok(()))));
+    assert_eq!(caller.calls.own[&0].state, Some(CallState::Taken));
+
+    let again = desk.open_call(NOW, &call, &call.envelope.sealed).expect("it opens");
+    assert!(matches!(desk.show_call(NOW, &again, way), Ok((_, false))));
+    desk.mark(NOW, by_tag, Mark::Closed)?;
+    let closed = ToCaller::Marks { home: HOME, call: by_tag, marks: desk.shown_call(by_tag)?.marks };
+    let closed = delivery(desk.seal_to_caller(by_tag, to, Kind::Emergency, &closed));
+    assert!(matches!(caller.receive_about_calls(NOW, &closed), Some(Ok(()))));
+    assert_eq!(caller.calls.own[&0].state, Some(CallState::Closed));
+    Ok(())
+}

@@ -1,0 +1,133 @@
+//! A call whose dispatcher leaves, is revoked or is restored, and replies across such changes.
+
+use harbor_engine::api::{Command, Mark, Section, Stage};
+
+use crate::county::*;
+
+/// Maria is alone at the hall, and has taken Ana's call.
+fn with_maria() -> (County, [usize; 3]) {
+    let (mut county, people) = two_desks();
+    county.call(people[2], "help");
+    county.mark(people[0], "help", Mark::Taken);
+    (county, people)
+}
+
+fn two_desks() -> (County, [usize; 3]) {
+    let mut county = County::new(REGION);
+    let people =
+        [("Maria", HALL), ("Pat", HILL), ("Ana", HALL)].map(|(name, home)| county.settle(name, home));
+    people[..2].iter().for_each(|&who| county.list(who));
+    county.begin();
+    (county, people)
+}
+
+#[test]
+fn later_words_go_back_with_their_call() {
+    for listed in [&["help"][..], &["help", "more"]] {
+        let (mut county, [maria, pat, ana]) = with_maria();
+        county.say(ana, DISPATCH, "more");
+        county.stop(ana);
+        let messages = listed.iter().map(|words| county.shown(maria, words).unwrap().id).collect();
+        county.order(maria, Command::MarkCalls { messages, mark: Mark::New, take_over: false, seen: None });
+        county.run_s(2);
+        assert_eq!(county.queue(pat, Section::New), [["help", "more"]]);
+    }
+}
+
+#[test]
+fn a_take_that_a_desk_heard_of_before_the_call_falls_with_its_dispatcher() {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    county.call(ana, "help");
+    county.stop(ana);
+    county.mark(maria, "help", Mark::Taken);
+    county.run_s(25);
+    county.start(ana);
+    county.run_s(2);
+    county.stop(maria);
+    county.revoke(maria);
+    county.run_s(30);
+    assert_eq!(county.queue(pat, Section::New), [["help"]]);
+}
+
+#[test]
+fn a_restored_desk_finds_a_revoked_colleagues_call_new() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Taken);
+    let backup = county.back_up(dev);
+    [maria, dev, ana].into_iter().for_each(|who| county.stop(who));
+    county.revoke(maria);
+    county.restore(dev, backup);
+    county.hand_plan_to(dev);
+    county.start(dev);
+    county.run_s(5);
+    assert_eq!(county.queue(dev, Section::New), [["help"]]);
+}
+
+#[test]
+fn a_caller_reads_each_stage_after_her_dispatcher_is_revoked() {
+    let (mut county, [maria, pat, ana]) = with_maria();
+    county.stop(maria);
+    county.revoke(maria);
+    county.run_s(30);
+    assert_eq!(county.standing(ana, "help"), by(Stage::Shown, "Pat"));
+    for mark in [Mark::Taken, Mark::New, Mark::Closed] {
+        county.mark(pat, "help", mark);
+        assert_eq!(county.standing(ana, "help"), by(mark.into(), "Pat"));
+    }
+}
+
+#[test]
+fn a_restored_dispatcher_gets_her_call_from_another_desk() {
+    let (mut county, [maria, _, ana]) = two_desks();
+    let backup = county.back_up(maria);
+    county.call(ana, "help");
+    county.run_s(65);
+    county.mark(maria, "help", Mark::Taken);
+    county.restore(maria, backup);
+    county.start(maria);
+    county.run_s(5);
+    assert_eq!(county.queue(maria, Section::Mine), [["help"]]);
+}
+
+#[test]
+fn a_returning_colleague_reads_the_marks_before_he_passes_a_call_on() {
+    for is_closed in [true, false] {
+        let (mut county, [maria, dev, pat, ana]) = County::staffed();
+        county.call(ana, "help");
+        county.stop(dev);
+        if is_closed {
+            county.mark(maria, "help", Mark::Closed);
+        }
+        [maria, ana].into_iter().for_each(|who| county.stop(who));
+        county.run_s(100);
+        county.start(dev);
+        county.run_s(10);
+        assert_eq!(county.shown(pat, "help").is_none(), is_closed);
+    }
+}
+
+#[test]
+fn a_cancelled_reply_leaves_no_gap() {
+    let (mut county, [maria, _, ana]) = with_maria();
+    county.leave(maria);
+    let message = county.reply(maria, "help", "stay").id;
+    county.reply(maria, "help", "leave");
+    county.ask::<serde_json::Value>(maria, Command::Cancel { message }).unwrap();
+    county.start(maria);
+    county.run_s(5);
+    assert_eq!(county.replies(ana), ["leave"]);
+}
+
+#[test]
+fn a_restored_caller_gets_replies_after_the_key_for_calls_has_changed() {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    let backup = county.back_up(ana);
+    county.call(ana, "help");
+    county.restore(ana, backup);
+    county.start(ana);
+    county.revoke(pat);
+    county.run_s(15);
+    county.reply(maria, "help", "We are coming");
+    assert_eq!(county.replies(ana), ["We are coming"]);
+}

@@ -1,0 +1,13 @@
+# An upgraded caller heard nothing from a desk that was not upgraded yet
+
+Found by the tester `desks`, a model.
+
+**How it showed.** A desk of 0.3.0 took a call and replied, and the caller read that nobody was reached. Once upgraded, the desk showed the call again.
+
+**Cause.** That release knows a call by its tag, and this one by a hash.
+
+**Fix.** A caller answers to both ids, and a desk that has shown a call by its tag keeps that id. The two releases no longer share an app link, but mail that waited still brings them together.
+
+**Test.** `the_caller_hears_that_desk_and_it_shows_the_call_once` in `crates/resident/client/src/client/calls/earlier_desk.rs`.
+
+**Cost.** A forged answer costs two decryptions for each call. Two desks that showed one call under different releases don't see each other's marks on it. Its caller sees both.
