@@ -7,7 +7,7 @@ use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use harbor_engine::api::Problem;
 use harbor_engine::{Engine, Now, Run};
@@ -15,6 +15,8 @@ use harbor_engine::{Engine, Now, Run};
 use crate::Folder;
 
 const PREFIX: &str = "app.run-";
+/// Linux's magic numbers for FUSE, CIFS and SMB2, which may number their files afresh at each mount.
+const RENUMBERING: [u32; 3] = [0x6573_5546, 0xff53_4d42, 0xfe53_4d42];
 
 /// Call once, before the engine has a link. If it fails or is cut short, the next start comes to the same verdict.
 pub fn begin_run(folder: &Folder, engine: &mut Engine, now: Now) -> Result<(), Problem> {
@@ -57,5 +59,26 @@ fn make_mark(folder: &Path) -> io::Result<PathBuf> {
 fn identity_of(path: &Path) -> io::Result<String> {
     let metadata = path.metadata()?;
     let born = metadata.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok());
-    Ok(format!("{} {}", metadata.ino(), born.unwrap_or_default().as_nanos()))
+    // Its width differs among systems, and the magic numbers have 32 bits.
+    let file_system = rustix::fs::statfs(path)?.f_type as u32;
+    Ok(identity(file_system, metadata.ino(), born.unwrap_or_default()))
+}
+
+fn identity(file_system: u32, number: u64, born: Duration) -> String {
+    let number = if RENUMBERING.contains(&file_system) { 0 } else { number };
+    format!("{number} {}", born.as_nanos())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_number_is_another_file_only_where_numbers_last() {
+        let [ext4, fuse] = [0xef53, 0x6573_5546];
+        let (born, later) = (Duration::ZERO, Duration::from_secs(1));
+        assert_ne!(identity(ext4, 6, born), identity(ext4, 3, born));
+        assert_eq!(identity(fuse, 6, born), identity(fuse, 3, born));
+        assert_ne!(identity(fuse, 6, born), identity(fuse, 6, later));
+    }
 }
