@@ -10,4 +10,4 @@ Found by the tester `operator`, a model.
 
 **Test.** The second test of `stick` in `harbor-daemon`, the order of the files in `a_stick_takes_the_mail_of_every_node_that_its_own_reaches`, and the script.
 
-**Cost.** A node with mail is asked up to three times more, and may fill three small files in place of one. A file that is on its way still goes ahead of texts on its links.
+**Cost.** A node with mail is asked up to three times more, and may fill three small files in place of one. An export goes ahead of files on its links, and has a quarter of one while texts wait.

@@ -113,7 +113,11 @@ impl Sender {
     pub fn send(&mut self, now: Instant, writer: &mut Writer, backlog: &mut dyn Backlog) {
         for lane in Lane::ALL {
             while self.has_window(lane.is_urgent()) {
-                // News goes behind the urgent lanes, and ahead of the rest until it is a window ahead of its share.
+                // News goes behind the urgent lanes, and ahead of texts and receipts until it is a window ahead of its
+                // share. Ahead of a file it is free, as it may be a stick's export that somebody is waiting for.
+                if lane == Lane::Bulk {
+                    self.news_lead_bytes = self.news_lead_bytes.min(self.window_bytes - 1);
+                }
                 let is_news_due = !lane.is_urgent() && self.news_lead_bytes < self.window_bytes;
                 if is_news_due && self.send_news(now, writer, backlog) {
                     continue;
