@@ -11,9 +11,9 @@ CONTROL = os.environ.get("CONTROL") == "1"
 
 def site(i, apps):
     return (
-        dict(address=f"192.168.1.{i}:4556", apps=apps or "127.0.0.1:4557")
+        {"address": f"192.168.1.{i}:4556", "apps": apps or "127.0.0.1:4557"}
         if CONTROL
-        else dict(address=None, apps=apps)
+        else {"address": None, "apps": apps}
     )
 
 
