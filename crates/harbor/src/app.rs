@@ -5,6 +5,7 @@ mod calls;
 mod mail;
 mod publish;
 mod send;
+mod shift;
 
 use std::fs::File;
 use std::io::{ErrorKind, IsTerminal, Read};
@@ -160,9 +161,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::from(exit as u8))
 }
 
-/// Every change is on disk before it is shown, so Ctrl-C needs no handling.
 fn serve(session: &mut Session, folder: &Folder, port: u16) -> anyhow::Result<Exit> {
     let page = Page::serve(folder, port)?;
+    shift::end_when_stopped(folder)?;
     say!("Open this link, and keep it to yourself. It works until you stop the app with Ctrl-C.\n")?;
     say!("  {}", page.link())?;
     session.wait_until(None, |_| false)?;

@@ -18,6 +18,11 @@ pub fn caller(number: u64) -> ResidentKey {
     ResidentKey(key)
 }
 
+/// Undoes [`caller`], by its factor's inverse.
+pub fn number_of(&ResidentKey([a, b, c, d, e, f, g, h, ..]): &ResidentKey) -> u64 {
+    u64::from_be_bytes([a, b, c, d, e, f, g, h]).wrapping_mul(0xf1de_83e1_9937_733d)
+}
+
 pub fn of(key: &ResidentKey) -> Party {
     match key {
         &DISPATCH => Party::Dispatch,

@@ -18,6 +18,11 @@ pub fn of_spot(region: &Region, Spot { east_m, north_m }: Spot) -> Place {
     place(region, [east_m, north_m].map(|metres| f64::from(metres) / METRES_A_KM))
 }
 
+pub fn spot_of(Place { east_km, north_km, .. }: Place) -> Spot {
+    let [east_m, north_m] = [east_km, north_km].map(|km| (km * METRES_A_KM).round() as i32);
+    Spot { east_m, north_m }
+}
+
 pub fn of_node(region: &Region, node: NodeId) -> Option<(String, Place)> {
     region.nodes.get(node.index()).map(|node| (node.name.clone(), place(region, [node.x_km, node.y_km])))
 }

@@ -43,6 +43,8 @@ pub enum Table {
     Chore,
     SentReplies,
     CallsOf,
+    /// By a caller's number, the times and nonces of colleagues' latest replies.
+    HeardReplies,
     /// By its id. The number leaves room for the tables above to grow.
     Alert = 32,
     /// These two go by handle: the prints that have left a conversation's record, and when its latest series began.

@@ -153,6 +153,22 @@ pub enum ToDispatcher {
     Holds(CallId),
     /// For colleagues: it has come again, and needs a person within a minute.
     Unseen(CallId),
+    Retold(Box<Retold>),
+}
+
+/// A call that is put back, and that an earlier release showed and kept no copy of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retold {
+    pub call: CallId,
+    /// The caller's mailbox, and the call's secret.
+    pub answer_to: Bytes,
+    pub caller: u64,
+    pub name: Option<String>,
+    pub position: Option<Spot>,
+    pub gateway: NodeId,
+    pub words: Bytes,
+    pub age_s: u32,
+    pub is_walk_up: bool,
 }
 
 /// After a [`super::ReturnAddress`].

@@ -16,7 +16,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use call::{
-    CallHeader, CallText, Enrolled, Enrolment, Fix, Sharing, ToCaller, ToDispatcher, decode, encode, words_of,
+    CallHeader, CallText, Enrolled, Enrolment, Fix, Retold, Sharing, ToCaller, ToDispatcher, decode, encode,
+    words_of,
 };
 pub use extras::{Extras, Run};
 pub use gap_expiry::{GapExpiry, Horizon};

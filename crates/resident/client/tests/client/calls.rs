@@ -1,5 +1,6 @@
 //! Calls, between a caller and three dispatchers at two desks.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use harbor_bundle::app::Outlook;
@@ -424,11 +425,11 @@ fn calls_by_radio_keep_their_order_to_the_second_after_hours_on_a_node_that_was_
 
 /// The calls that a dispatcher has put on the air for another desk.
 fn passed_on(world: &mut World) -> Vec<Parcel> {
-    world
-        .take_air()
-        .into_iter()
-        .filter(|parcel| Call::of(&parcel.envelope).is_some_and(|call| call.has_tried(0)))
-        .collect()
+    let calls = world.take_air().into_iter().filter(|parcel| Call::of(&parcel.envelope).is_some());
+    let (repeats, onward): (Vec<_>, Vec<_>) = calls.partition(|parcel| parcel.sender == Some(A));
+    let distinct = BTreeSet::from_iter(repeats.iter().map(|parcel| &parcel.envelope.sealed));
+    assert_eq!(distinct.len(), repeats.len(), "a caller has one repeat of a call on its way");
+    onward
 }
 
 #[test]

@@ -24,6 +24,7 @@ pub fn load(mut world: World, sample: &[u8]) -> World {
         world.restore(who, phone, false);
     }
     world.air = Vec::from_iter(air.into_iter().map(|(envelope, written)| Parcel {
+        sender: None,
         envelope,
         written,
         seen_at: None,

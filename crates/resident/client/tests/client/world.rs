@@ -57,6 +57,8 @@ pub struct Parcel {
     pub written: Instant,
     pub seen_at: Option<NodeId>,
     pub again: bool,
+    /// The app that submitted it, unless a sample has it.
+    pub sender: Option<usize>,
 }
 
 pub struct World {
@@ -250,7 +252,7 @@ impl World {
                 assert!(submit.envelope.is_within_limits());
                 let written = Instant::ZERO + ((self.now - Instant::ZERO) - submit.age);
                 let Submit { envelope, seen_at, again, train, .. } = submit;
-                let parcel = Parcel { envelope, written, seen_at, again };
+                let parcel = Parcel { envelope, written, seen_at, again, sender: Some(who) };
                 self.trains.extend(train.filter(|train| !train.earlier.is_empty()).map(
                     |Train { sealed, .. }| Parcel {
                         envelope: Envelope { sealed, ..parcel.envelope },

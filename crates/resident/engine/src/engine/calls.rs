@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{Body, CallDraft, Draft, MessageId};
+use harbor_client::{Body, CallDraft, CallId, Draft, MessageId, ShownCall};
 use harbor_region::NodeId;
 
 use super::Engine;
@@ -145,6 +145,10 @@ impl Engine {
         Ok(client.drive(now)?)
     }
 
+    pub(super) fn end_shift(&mut self) -> Result<usize, Problem> {
+        Ok(self.client.as_mut().map_or(Ok(0), |client| client.end_shift(self.now))?)
+    }
+
     /// The queue is in order of the wall clock, so later calls would pass those in it if it didn't allow for a step back.
     pub(super) fn follow_clock(&self, stepped_back: Duration) {
         if stepped_back >= Duration::from_secs(1) && self.is_desk() {
@@ -217,7 +221,34 @@ impl Engine {
             Mark::Closed => harbor_client::Mark::Closed,
         };
         let (now, (client, _)) = (self.now, self.resident()?);
-        Ok(if withdraws { client.withdraw_mark(now, call) } else { client.mark(now, call, mark) }?)
+        if withdraws { client.withdraw_mark(now, call) } else { client.mark(now, call, mark) }?;
+        if client.must_retell(call)? { self.retell(id, call) } else { Ok(()) }
+    }
+
+    /// Only the history has the words of a call that an earlier release showed.
+    fn retell(&mut self, id: i64, call: CallId) -> Result<(), Problem> {
+        let Some(Message { contact, text: Some(text), call: Some(shown), written_at_ms, .. }) =
+            self.store.message(id)?
+        else {
+            return Ok(());
+        };
+        let Some(Known { card, is_walk_up, .. }) = self.store.contact(&self.find(&contact)?.key)? else {
+            return Ok(());
+        };
+        let shown = ShownCall {
+            call,
+            follows: None,
+            caller: party::number_of(&card.key),
+            name: shown.name,
+            position: shown.position.map(places::spot_of),
+            gateway: card.home,
+            words: pack(&Content::Emergency(text), false)?,
+            age: self.store.time_since(written_at_ms),
+            is_walk_up,
+            may_be_elsewhere: true,
+        };
+        let (now, (client, _)) = (self.now, self.resident()?);
+        Ok(client.retell(now, shown)?)
     }
 
     pub(super) fn plot(&self) -> Result<Plot, Problem> {

@@ -22,6 +22,7 @@ impl Engine {
             | Command::MarkHandled { .. }
             | Command::SetHandled { .. }
             | Command::Attend
+            | Command::EndShift
             | Command::IssueAlert { .. }
             | Command::IssueCap { .. }
             | Command::CancelAlert { .. } => true,

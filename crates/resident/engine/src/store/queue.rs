@@ -73,6 +73,10 @@ impl Store {
         })
     }
 
+    pub fn time_since(&self, unix_ms: i64) -> Duration {
+        Duration::from_millis((self.now_ms.get() - unix_ms).try_into().unwrap_or(0))
+    }
+
     /// Those of the resident's own calls that have not been erased.
     pub fn labels_of_calls(&self) -> rusqlite::Result<Vec<MessageId>> {
         let sql = "SELECT label FROM message WHERE contact = ? AND call IS NOT NULL AND label IS NOT NULL";

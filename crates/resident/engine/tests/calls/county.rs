@@ -279,6 +279,13 @@ impl County {
         self.apps[who].database.1.query_row(sql, [bytes], |row| row.get(0)).unwrap()
     }
 
+    /// Restarts the app without its calls' copies and its lists of replies, which 0.3.0 did not write.
+    pub fn forget_what_is_new(&mut self, who: usize) {
+        self.stop(who);
+        self.apps[who].database.1.execute("DELETE FROM record WHERE key >> 56 IN (24, 26)", []).unwrap();
+        self.open(who);
+    }
+
     pub fn back_up(&mut self, who: usize) -> Base64 {
         self.ask(who, Command::Backup { passphrase: "correct horse".into(), with_files: true }).unwrap()
     }

@@ -131,3 +131,81 @@ fn a_restored_caller_gets_replies_after_the_key_for_calls_has_changed() {
     county.reply(maria, "help", "We are coming");
     assert_eq!(county.replies(ana), ["We are coming"]);
 }
+
+#[test]
+fn the_end_of_a_shift_passes_on_the_calls_that_nobody_took() {
+    let (mut county, [maria, pat, ana]) = with_maria();
+    county.call_as(ana, "untaken", false);
+    county.stop(ana);
+    county.touch(maria);
+    assert_eq!(county.ask::<usize>(maria, Command::EndShift).unwrap(), 1);
+    county.stop(maria);
+    county.run_s(5);
+    assert_eq!(county.queue(pat, Section::New), [["untaken"]]);
+}
+
+#[test]
+fn a_call_goes_on_again_when_the_desk_that_it_went_to_dies() {
+    let mut county = County::new(REGION);
+    let people = [("Maria", HALL), ("Tom", QUAY), ("Pat", HILL), ("Ana", HALL)];
+    let [maria, tom, pat, ana] = people.map(|(name, home)| county.settle(name, home));
+    [maria, tom, pat].into_iter().for_each(|who| county.list(who));
+    county.begin();
+    county.call(ana, "help");
+    county.stop(ana);
+    county.run_s(65);
+    assert!(county.shown(tom, "help").is_some() && county.log(pat).is_empty());
+    county.stop(tom);
+    county.run_s(90);
+    assert_eq!(county.stage(pat, "help"), Some(Stage::Shown));
+}
+
+#[test]
+fn a_reply_holds_the_place_of_a_colleagues_that_it_overtakes() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    county.go(ana, HALL);
+    county.call(ana, "help");
+    county.stop(ana);
+    county.reply(maria, "help", "stay");
+    county.stop(maria);
+    county.kill_node(HALL);
+    county.kill_node(QUAY);
+    [dev, ana].into_iter().for_each(|who| county.go(who, HILL));
+    county.run_s(10);
+    county.reply(dev, "help", "leave");
+    assert_eq!(county.replies(ana), ["?", "leave"]);
+    [HALL, QUAY].into_iter().for_each(|node| county.start_node(node));
+    county.run_s(120);
+    assert_eq!(county.replies(ana), ["stay", "leave"]);
+}
+
+#[test]
+fn a_reply_that_waited_in_an_earlier_releases_backup_is_withheld() {
+    let (mut county, [maria, _, ana]) = with_maria();
+    county.leave(maria);
+    county.reply(maria, "help", "stay");
+    county.forget_what_is_new(maria);
+    let backup = county.back_up(maria);
+    county.restore(maria, backup);
+    county.start(maria);
+    county.run_s(10);
+    assert!(county.replies(ana).is_empty());
+}
+
+#[test]
+fn a_call_that_an_earlier_release_showed_can_be_put_back() {
+    let (mut county, [maria, pat, ana]) = with_maria();
+    county.stop(ana);
+    county.forget_what_is_new(maria);
+    county.start(maria);
+    county.mark(maria, "help", Mark::New);
+    let [here, there] = [maria, pat].map(|who| county.shown(who, "help").unwrap());
+    assert_eq!((there.contact, there.call.unwrap().name), (here.contact, Some("Ana".into())));
+    county.stop(maria);
+    county.mark(pat, "help", Mark::Taken);
+    county.reply(pat, "help", "We are coming");
+    county.start(ana);
+    county.run_s(5);
+    assert_eq!(county.standing(ana, "help"), by(Stage::Taken, "Pat"));
+    assert_eq!((county.replies(ana), county.log(pat).len()), (vec!["We are coming".into()], 1));
+}

@@ -238,10 +238,13 @@ impl<S: Storage> Client<S> {
             ToDispatcher::Has(call) => self.hear_of(now, &desk, call, None)?,
             ToDispatcher::Keeps { call, tried } => {
                 self.hear_of(now, &desk, call, None)?;
-                self.hear_kept(call, &desk, &tried)?;
+                self.hear_kept(now, call, &desk, &tried)?;
             }
             ToDispatcher::Marks(call, marks) => self.hear_of(now, &desk, call, Some(&marks))?,
-            ToDispatcher::Replied { call, words, .. } => self.hear_of_reply(arrived, &desk, call, words)?,
+            ToDispatcher::Replied { call, nonce, words } => {
+                self.hear_of_reply(arrived, &desk, call, nonce, words)?
+            }
+            ToDispatcher::Retold(retold) => self.hear_retold(arrived, *retold)?,
             ToDispatcher::Seen(calls) => self.hear_of_person(&calls, arrived.delivery.age),
             ToDispatcher::Holds(call) if arrived.delivery.age < ALARM_TIME => {
                 let is_shown = self.stored_desk_call(call)?.is_some_and(|record| record.caller.is_some());

@@ -13,6 +13,7 @@ mod enrolment;
 mod letters;
 mod pursuit;
 mod replies;
+mod retelling;
 mod sealing;
 mod sharing;
 mod unseen;

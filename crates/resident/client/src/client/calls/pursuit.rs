@@ -197,12 +197,12 @@ impl<S: Storage> Client<S> {
         let (desk, listed) = (listed.map(|desk| ResidentKey(desk.key)), listed.map(Mailbox::of));
         let said = match &word {
             ToCaller::Said { nonce, after, written, words, .. } => {
-                Some(Said { hint, desk, nonce: u32::from_be_bytes(*nonce), after, written, words })
+                Some(Said { desk, nonce: u32::from_be_bytes(*nonce), after, written, words })
             }
             ToCaller::Reply { nonce, written, words, .. } => {
                 let was_shown =
                     self.calls.own.values().any(|it| it.replies.contains(&Print::of(arrived.tag)));
-                (!was_shown).then_some(Said { hint, desk, nonce: *nonce, after: &[], written, words })
+                (!was_shown).then_some(Said { desk, nonce: *nonce, after: &[], written, words })
             }
             _ => None,
         };
@@ -219,7 +219,7 @@ impl<S: Storage> Client<S> {
             | ToCaller::Said { home, .. } => self.acknowledge(arrived, Mailbox { home, hint }, &secret),
             ToCaller::Unsaid { home, nonce, .. } => {
                 self.acknowledge(arrived, Mailbox { home, hint }, &secret);
-                self.vacate_reply(hint, nonce)?;
+                self.vacate_reply(nonce)?;
             }
         }
         self.edit_calls(is_it, |client, call| {

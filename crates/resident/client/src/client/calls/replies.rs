@@ -1,6 +1,6 @@
 //! A dispatcher's words to a caller, at both ends.
 //!
-//! Each reply has a random number, and lists those of its dispatcher's earlier replies that are not confirmed yet. So
+//! Each reply has a random number, and lists its dispatcher's unconfirmed replies and their colleagues' latest. So
 //! the caller can hold their places, with no count that a restore at either end could upset.
 
 use bytes::Bytes;
@@ -16,12 +16,13 @@ use crate::{Body, CallEvent, CallId, Discard, Error, MessageId, Storage};
 
 /// As many as fit an emergency beside the longest words.
 const MOST_LISTED: usize = 32;
+/// Each adds four bytes to a reply.
+const MOST_OF_COLLEAGUES: usize = 8;
 /// Far more than one caller gets in a reply's lifetime, after which it can't come again.
 const MOST_HEARD: usize = 4096;
 
 /// A reply as its caller has opened it.
 pub(super) struct Said<'a> {
-    pub hint: u16,
     pub desk: Option<ResidentKey>,
     pub nonce: u32,
     pub after: &'a [[u8; 4]],
@@ -29,8 +30,8 @@ pub(super) struct Said<'a> {
     pub words: &'a Bytes,
 }
 
-fn pos_of(hint: u16, nonce: u32) -> u64 {
-    u64::from(hint) << 32 | u64::from(nonce)
+fn pos_of(nonce: u32) -> u64 {
+    1 << 32 | u64::from(nonce)
 }
 
 impl<S: Storage> Client<S> {
@@ -46,7 +47,7 @@ impl<S: Storage> Client<S> {
             home: self.card().home,
             call,
             nonce,
-            after: sent[sent.len().saturating_sub(MOST_LISTED)..].iter().map(|it| it.nonce).collect(),
+            after: self.replies_before(now, row, &sent)?,
             written: self.true_time(now).map_or(Written::Unknown, Written::second).encode().into(),
             words: packed.clone(),
         };
@@ -60,13 +61,35 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    /// The nonces of those that the caller may lack, oldest first. Only its author knows whether one has arrived.
+    fn replies_before(&self, now: Instant, row: u64, sent: &[SentReply]) -> Result<Vec<[u8; 4]>, Error> {
+        let mut earlier: Vec<(Instant, [u8; 4])> = self.records.get_or_default(Table::HeardReplies, row)?;
+        earlier.retain(|&(at, _)| now - at < crate::Draft::DEFAULT_LIFETIME);
+        let mut latest = Instant::ZERO;
+        for reply in sent {
+            // Our own keep their order, whatever the clock has done.
+            latest = latest.max(self.records.get::<Letter>(Table::Letter, reply.letter)?.sent);
+            earlier.push((latest, reply.nonce));
+        }
+        earlier.sort_by_key(|&(at, _)| at);
+        Ok(earlier[earlier.len().saturating_sub(MOST_LISTED)..].iter().map(|&(_, nonce)| nonce).collect())
+    }
+
     /// Stops sending a reply to this call's caller. False if it is settled already.
     pub fn cancel_reply(&mut self, now: Instant, call: CallId, label: MessageId) -> Result<bool, Error> {
         let (row, sent) = self.unconfirmed_replies(call)?;
-        let Some(reply) = sent.into_iter().find(|reply| reply.label == label) else { return Ok(false) };
-        // Later replies hold a place for it.
+        let Some(reply) = sent.into_iter().find(|reply| reply.label == label) else {
+            // An earlier release listed none of its replies.
+            let unlisted = self.reply_letters()?.into_iter().find(|(_, letter)| letter.label == Some(label));
+            let Some((row, _)) = unlisted else { return Ok(false) };
+            self.drop_letter(row)?;
+            self.events.push(crate::Event::Cancelled { id: label });
+            return Ok(true);
+        };
+        // Our later replies hold a place for it, and so may those of colleagues who have heard of it.
+        let Letter { is_saved, .. } = self.records.get(Table::Letter, reply.letter)?;
         let all: Vec<SentReply> = self.records.get(Table::SentReplies, row)?;
-        if all.last().is_some_and(|last| last.label != label)
+        if (is_saved && !reply.copies.is_empty() || all.last().is_some_and(|last| last.label != label))
             && let Some((to, secret)) = self.stored_desk_call(call)?.and_then(|record| record.caller)
         {
             let word = ToCaller::Unsaid { home: self.card().home, call, nonce: reply.nonce };
@@ -90,7 +113,21 @@ impl<S: Storage> Client<S> {
                 }
             }
         }
+        // An earlier release listed none of its replies.
+        for (row, Letter { label, .. }) in self.reply_letters()?.into_iter().filter(|(_, it)| !it.is_saved) {
+            self.events.staged.extend(label.map(|id| crate::Event::Withheld { id }));
+            self.drop_letter(row)?;
+        }
         Ok(())
+    }
+
+    fn reply_letters(&self) -> Result<Vec<(u64, Letter)>, Error> {
+        let mut replies = Vec::new();
+        for &(_, row) in &self.calls.letters {
+            let letter: Letter = self.records.get(Table::Letter, row)?;
+            replies.extend(letter.label.is_some().then_some((row, letter)));
+        }
+        Ok(replies)
     }
 
     /// Colleagues must still learn of one that a node has, as it may arrive.
@@ -106,7 +143,7 @@ impl<S: Storage> Client<S> {
 
     /// To this call's caller, oldest first, with the row that lists them.
     fn unconfirmed_replies(&self, call: CallId) -> Result<(u64, Vec<SentReply>), Error> {
-        let row = self.records.find(Table::CallCopy, call.0)?.map_or(call.0, |copy: CallCopy| copy.caller);
+        let row = self.row_of_caller(call)?;
         let mut unconfirmed = Vec::new();
         for reply in self.records.get_or_default::<Vec<SentReply>>(Table::SentReplies, row)? {
             if self.has_letter(reply.letter)? {
@@ -116,12 +153,17 @@ impl<S: Storage> Client<S> {
         Ok((row, unconfirmed))
     }
 
+    fn row_of_caller(&self, call: CallId) -> Result<u64, Error> {
+        Ok(self.records.find(Table::CallCopy, call.0)?.map_or(call.0, |copy: CallCopy| copy.caller))
+    }
+
     /// A colleague has replied.
     pub(super) fn hear_of_reply(
         &mut self,
         arrived: Arrived<'_>,
         from: &Desk,
         call: CallId,
+        nonce: u32,
         words: Bytes,
     ) -> Result<(), Stop> {
         super::await_model(&words)?;
@@ -131,6 +173,15 @@ impl<S: Storage> Client<S> {
         if !record.replies.contains(&Print::of(arrived.tag)) {
             record.replies.push(Print::of(arrived.tag));
             self.records.put(Table::DeskCall, call.0, &record);
+            let row = self.row_of_caller(call)?;
+            let mut heard: Vec<(Instant, [u8; 4])> = self.records.get_or_default(Table::HeardReplies, row)?;
+            let at = Instant::ZERO + (arrived.now - Instant::ZERO).saturating_sub(arrived.delivery.age);
+            heard.push((at, nonce.to_be_bytes()));
+            self.records.put(
+                Table::HeardReplies,
+                row,
+                &&heard[heard.len().saturating_sub(MOST_OF_COLLEAGUES)..],
+            );
             let (by, words) = (ResidentKey(from.key), wire::words_of(words));
             self.tell(CallEvent::Replied { call, by, words, label: None });
         }
@@ -140,12 +191,12 @@ impl<S: Storage> Client<S> {
     /// Shows a reply once, after a line for each that it has overtaken.
     pub(super) fn show_reply(&mut self, arrived: Arrived<'_>, said: &Said<'_>) -> Result<(), Error> {
         let (now, age) = (arrived.now, arrived.delivery.age);
-        let (pos, mut heard) = (pos_of(said.hint, said.nonce), self.heard()?);
+        let (pos, mut heard) = (pos_of(said.nonce), self.heard()?);
         if heard.contains(&Heard::Shown(pos)) {
             return Ok(());
         }
         let until = now + crate::Draft::DEFAULT_LIFETIME.saturating_sub(age);
-        for pos in said.after.iter().map(|&nonce| pos_of(said.hint, u32::from_be_bytes(nonce))) {
+        for pos in said.after.iter().map(|&nonce| pos_of(u32::from_be_bytes(nonce))) {
             if heard.iter().all(|it| it.pos() != pos) {
                 heard.push(Heard::Pending(pos, until));
                 self.tell(CallEvent::ReplyPending { pos });
@@ -161,8 +212,8 @@ impl<S: Storage> Client<S> {
     }
 
     /// Holds no place for a cancelled reply. It is still shown if it comes.
-    pub(super) fn vacate_reply(&mut self, hint: u16, nonce: [u8; 4]) -> Result<(), Error> {
-        let (pos, mut heard) = (pos_of(hint, u32::from_be_bytes(nonce)), self.heard()?);
+    pub(super) fn vacate_reply(&mut self, nonce: [u8; 4]) -> Result<(), Error> {
+        let (pos, mut heard) = (pos_of(u32::from_be_bytes(nonce)), self.heard()?);
         if !heard.contains(&Heard::Shown(pos)) {
             heard.retain(|it| it.pos() != pos);
             heard.push(Heard::Missing(pos));

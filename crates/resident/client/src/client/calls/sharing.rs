@@ -87,7 +87,7 @@ impl<S: Storage> Client<S> {
     }
 
     /// Those that are open, and those of the last days. The oldest comes first.
-    fn current_calls(&self, now: Instant) -> Result<Vec<(CallId, DeskCall, CallCopy)>, Error> {
+    pub(super) fn current_calls(&self, now: Instant) -> Result<Vec<(CallId, DeskCall, CallCopy)>, Error> {
         let mut calls = Vec::new();
         for (call, record) in self.shown_calls()? {
             let copy = self.records.find(Table::CallCopy, call.0)?.filter(|copy: &CallCopy| {

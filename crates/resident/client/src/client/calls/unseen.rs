@@ -107,6 +107,15 @@ impl<S: Storage> Client<S> {
         self.send_on(now, id, &[tried, &self.places_of(|desk| desk.key == me)].concat())
     }
 
+    /// This dispatcher is leaving, so every call that nobody has taken goes on. Returns how many there are.
+    pub fn end_shift(&mut self, now: Instant) -> Result<usize, Error> {
+        let mut calls = if self.is_dispatcher() { self.current_calls(now)? } else { Vec::new() };
+        calls.retain(|(_, record, _)| self.mark_of(&record.marks) == Mark::New);
+        calls.iter().try_for_each(|&(call, ..)| self.hand_over(now, call, &[]))?;
+        self.drive(now)?;
+        Ok(calls.len())
+    }
+
     fn places_of(&self, is_it: impl Fn(&Desk) -> bool) -> Vec<u8> {
         (0..=u8::MAX).zip(self.desks()).filter(|(_, desk)| is_it(desk)).map(|(index, _)| index).collect()
     }
@@ -148,20 +157,55 @@ impl<S: Storage> Client<S> {
 
     /// Another dispatcher has the call by way of all these. That relieves us only if it went on from here, or two
     /// desks could each leave it to the other.
-    pub(super) fn hear_kept(&mut self, id: CallId, from: &Desk, theirs: &[u8]) -> Result<(), Error> {
+    pub(super) fn hear_kept(
+        &mut self,
+        now: Instant,
+        id: CallId,
+        from: &Desk,
+        theirs: &[u8],
+    ) -> Result<(), Error> {
         let record = self.stored_desk_call(id)?.unwrap_or_default();
         let is_among_theirs = |ours: &[u8]| ours.iter().all(|index| theirs.contains(index));
         if let Some((row, ours)) = self.onward_letter(id, &record)?
             && is_among_theirs(&ours)
         {
             self.drop_letter(row)?;
+            return self.back_next_desk_up(now, id, from, theirs, ours);
         }
+        // It has gone on from the next desk too, which backs that one up.
+        let has_gone_further = record.elsewhere.is_some_and(|next| next.0 != from.key)
+            && !self.is_colleague(from)
+            && matches!(self.calls.chores.get(&id), Some((_, Chore::PassOn { tried }))
+                if is_among_theirs(tried) && theirs.len() > tried.len())
+            && self.records.find(Table::CallCopy, id.0)?.is_some_and(|copy: CallCopy| copy.passed.is_some());
         // A colleague has passed it on before our own time was up.
         let is_relieved = matches!(self.calls.chores.get(&id), Some((_, Chore::PassOn { tried })) if tried.is_empty())
             && !self.is_colleague(from)
             && is_among_theirs(&self.places_of(|desk| self.is_colleague(desk)));
-        if is_relieved {
+        if is_relieved || has_gone_further {
             self.drop_chore(id);
+        }
+        Ok(())
+    }
+
+    /// The device that has it now may die. So it goes again while some desk has not had it, and nodes take it past
+    /// one that has gone dark.
+    fn back_next_desk_up(
+        &mut self,
+        now: Instant,
+        id: CallId,
+        next: &Desk,
+        theirs: &[u8],
+        tried: Vec<u8>,
+    ) -> Result<(), Error> {
+        let been_to = theirs
+            .iter()
+            .filter_map(|&place| self.desks().get(usize::from(place)))
+            .chain(std::iter::once(next));
+        let has_more = self.desks().iter().any(|desk| been_to.clone().all(|it| it.home != desk.home));
+        let copy: CallCopy = self.records.get(Table::CallCopy, id.0)?;
+        if has_more && !self.is_colleague(next) && now - copy.sent < Lifetime::DEFAULT.duration() {
+            self.set_chore(id, now + COLLEAGUES_TIME, Chore::PassOn { tried });
         }
         Ok(())
     }
