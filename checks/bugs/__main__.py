@@ -25,6 +25,7 @@ class Verdict(Enum):
     FAILED = "FAIL"
     BROKE = "BROKE"
     STILL_OPEN = "open"
+    OPEN_BUT_BROKE = "BROKE?"
     MARKED_BUT_PASSED = "MENDED?"
 
 
@@ -43,7 +44,8 @@ class Run:
         last = output.strip().rsplit("\n", 1)[-1]
         has_verdict = last.startswith("expected:") and "the script itself broke" not in last
         if script.stem in self.open_bugs:
-            verdict = Verdict.MARKED_BUT_PASSED if has_passed else Verdict.STILL_OPEN
+            failure = Verdict.STILL_OPEN if has_verdict else Verdict.OPEN_BUT_BROKE
+            verdict = Verdict.MARKED_BUT_PASSED if has_passed else failure
         else:
             verdict = Verdict.PASSED if has_passed else Verdict.FAILED if has_verdict else Verdict.BROKE
         name = f"{script.parent.name}/{script.stem} ({time.monotonic() - start:.0f} s)"
@@ -115,6 +117,8 @@ def main() -> int:
     failed = named(Verdict.FAILED, Verdict.BROKE)
     if mended := named(Verdict.MARKED_BUT_PASSED):
         print(f"These passed, so if they are mended take them out of open.txt: {', '.join(mended)}")
+    if unsure := named(Verdict.OPEN_BUT_BROKE):
+        print(f"These are expected to fail, but reached no verdict: {', '.join(unsure)}")
     if failed:
         print(f"These failed: {', '.join(failed)}")
     print(f"{len(named(Verdict.STILL_OPEN))} failed as expected")

@@ -74,6 +74,16 @@ impl Shelf {
         self.alerts.get(id).is_some() || self.plans.get(id).is_some() || self.declined.contains(&id)
     }
 
+    /// Whether it is an update that has expired at this age, and would replace nothing here.
+    pub fn is_needless_at(&self, bulletin: &Bulletin, age_s: u32) -> bool {
+        let Some(Content::Alert(bytes)) = bulletin.unpack() else { return false };
+        self.alerts.open(bytes).is_ok_and(|signed| {
+            signed.issued_s > signed.thread.begun_s
+                && !self.alerts.has_thread_of(&signed)
+                && signed.alert().warning.is_some_and(|warning| warning.lifetime_s <= age_s)
+        })
+    }
+
     /// A bulletin to send on the air, and from when that is allowed.
     pub fn airable(&self, now: Instant, id: BulletinId) -> Option<(Bulletin, Instant)> {
         let alert = self.alerts.get(id).filter(|held| now < held.expires_at);

@@ -232,9 +232,13 @@ impl Spread {
         let (entries, rest): (Vec<(BulletinId, u32, Bytes)>, _) =
             postcard::take_from_bytes(file.strip_prefix(FILE_MAGIC)?).ok()?;
         let (mut new, mut is_whole) = (0, rest.is_empty());
-        // No key vouches for an age here, and a false one would end the alert for good. Apps know its date.
-        for (id, _, packed) in entries {
-            let taken = self.shelf.take(now, Bulletin::new(now, id, packed, Duration::ZERO));
+        // No key vouches for an age here, and a false one would end the alert for good. So it can only put one off.
+        for (id, age_s, packed) in entries {
+            let bulletin = Bulletin::new(now, id, packed, Duration::ZERO);
+            if self.shelf.is_needless_at(&bulletin, age_s) {
+                continue;
+            }
+            let taken = self.shelf.take(now, bulletin);
             match self.pass_on(now, taken, None) {
                 Ok(()) => new += 1,
                 Err(why) => is_whole &= !matches!(why, Rejection::Damaged | Rejection::Forged),

@@ -2,6 +2,7 @@
 
 use harbor_alert::Warning;
 use harbor_bundle::Instant;
+use harbor_bundle::app::BulletinId;
 use harbor_client::{AlertStanding, KnownAlert};
 
 use super::{Engine, area};
@@ -27,7 +28,7 @@ impl Engine {
         Ok(Warning { lifetime_s, is_test, area, wordings: wordings.into_iter().map(tidy).collect() })
     }
 
-    /// With no warning, it cancels the thread.
+    /// With no warning, it cancels the thread. A command that is repeated does nothing more.
     pub(super) fn sign_alert(
         &mut self,
         thread: Option<u32>,
@@ -43,9 +44,25 @@ impl Engine {
                 && *standing != AlertStanding::Expired
                 && signed.alert().warning == warning
         };
-        let repeated = client.alerts(now).find(is_same).map(|alert| alert.signed);
-        let id = hex::encode(repeated.map_or_else(|| client.issue_alert(now, thread, warning), Ok)?.id.0);
-        Ok(self.alerts().into_iter().find(|alert| alert.id == id))
+        let repeated = client.alerts(now).find(is_same).map(|alert| alert.signed.id);
+        match repeated {
+            Some(id) => Ok(self.alert_with(id)),
+            None => self.sign_new_alert(thread, warning),
+        }
+    }
+
+    pub(super) fn sign_new_alert(
+        &mut self,
+        thread: Option<u32>,
+        warning: Option<Warning>,
+    ) -> Result<Option<Alert>, Problem> {
+        let now = self.now;
+        let id = self.resident()?.0.issue_alert(now, thread, warning)?.id;
+        Ok(self.alert_with(id))
+    }
+
+    fn alert_with(&self, id: BulletinId) -> Option<Alert> {
+        self.alerts().into_iter().find(|alert| alert.id == hex::encode(id.0))
     }
 
     pub(super) fn mark_alert_read(&mut self, id: &str) -> Result<(), Problem> {

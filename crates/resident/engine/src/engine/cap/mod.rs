@@ -41,7 +41,8 @@ impl Engine {
             cancelled.extend(self.sign_alert(Some(alert.thread), None)?);
         }
         for draft in order.draft.into_iter().chain(order.further_drafts) {
-            alerts.extend(self.issue_alert(draft)?);
+            // Two files may have the same words, and the memos tell a repeat.
+            alerts.extend(self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?))?);
         }
         alerts.extend(cancelled);
         let mut threads = alerts.iter().map(|alert| (alert.thread, alert.issued_s));
