@@ -6,4 +6,6 @@ Found by the tester `plans`, a model.
 
 **Cause.** `node/daemon/src/setup.rs` fails the reload, and `plans.rs` sets the plan aside. Neither offers it to the spread.
 
-**Open.** `checks/bugs/operator/copied_plan_not_passed_on.py` shows it.
+**Fix.** At a reload or a start, such a plan is listed as a problem and offered to the spread, as if it had been published.
+
+**Tests.** `a_copied_plan_that_renews_the_nodes_own_key_is_held_and_no_stale_one_undoes_it` in `crates/node/daemon/tests/node/plans.rs`, and the script.

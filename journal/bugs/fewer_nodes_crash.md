@@ -8,4 +8,4 @@ Found by the tester `tools`, a model.
 
 **Fix.** It forgets those that the plan lacks.
 
-**Tests.** `a_new_operators_key_may_drop_a_node_whose_health_others_hold`, and the script.
+**Tests.** `a_new_operators_key_may_drop_a_node_whose_health_others_hold`, and the script, which passes `--overrule` since [replace_key_from_backup_drops_node](replace_key_from_backup_drops_node.md).

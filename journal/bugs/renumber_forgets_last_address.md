@@ -6,4 +6,6 @@ Found by the tester `plans`, a model.
 
 **Cause.** `node/daemon/src/setup/worked.rs` keeps addresses by link number, and drops one whose number has passed to another link.
 
-**Open.** `checks/bugs/operator/renumber_forgets_last_address.py` shows it.
+**Fix.** With each plan, an address whose number has passed to another link moves to a link with the same other end. The file's format is the same.
+
+**Tests.** `the_address_that_last_worked_follows_its_link_to_a_new_number` in `crates/node/daemon/tests/node/plans.rs`, and the script.

@@ -6,4 +6,10 @@ Found by the tester `plans`, a model.
 
 **Cause.** `common/region/src/plan/past.rs`: `_ if has_new_key => true` skips the check that nothing retired was lost.
 
-**Open.** `checks/bugs/operator/replace_key_forgets_revoked_desk.py` shows it.
+**Fix.** A plan with a new operator's key owes the same account of retired keys as any other, unless it overrules.
+
+**Tests.** `a_new_operators_key_forgets_no_desk_that_was_listed_or_revoked_since` in `crates/operator/setup/tests/restored.rs`, and the script.
+
+**Cost.** Undoing a thief's additions now takes `--overrule` too.
+
+**Not looked into.** Whether a plan that follows another within 15 s can still be confirmed and not taken up. This sequence no longer gets that far.

@@ -6,4 +6,8 @@ Found by the tester `plans`, a model.
 
 **Cause.** `operator/setup/src/deployment.rs` takes the succession from the copied plan alone, and ignores the further handovers of `signed-here.plan`, although those continue it, and the folder holds their key.
 
-**Open.** `checks/bugs/operator/replace_key_from_backup_splits.py` shows it.
+**Fix.** Every command takes the folder's plan with any further handovers of `signed-here.plan`, so the mending plan continues both lines.
+
+**Tests.** `the_mending_plan_keeps_the_handovers_of_a_refused_one` in `crates/operator/setup/tests/restored.rs`, and the script.
+
+**Still open.** If the network has had another handover since the backup, the two lines have forked, and whoever took the refused plan can't follow. No plan can continue both.

@@ -6,4 +6,10 @@ Found by the tester `plans`, a model.
 
 **Cause.** `operator/setup/src/deployment/replacement.rs` signs whichever plan is in the folder, and prints only a serial. `harbor/src/region.rs` has the advice.
 
-**Open.** `checks/bugs/operator/thiefs_desk_survives_replace_key.py` shows it.
+**Fix.** `replace-key --overrule` leaves out the desks and alerters that the folder's `signed-here.plan` lacks, names them, and doesn't retire their keys. A refused `publish` mentions `--overrule`.
+
+**Tests.** `overruling_leaves_out_whom_the_folder_never_signed_and_they_may_be_listed_again` in `crates/operator/setup/tests/restored.rs`, and the script.
+
+**Partly open.** With no backup at all, as in the script, nothing tells the thief's desk from the operator's. They are kept and named, which the script accepts, and the thief reads calls if the operator publishes regardless. Nodes that a thief has added or given new keys are kept from any copied plan.
+
+**What failed.** Leaving out every desk in that case gave a region in which nobody could call: `harbor app call` failed with "this plan has no desk that takes calls".

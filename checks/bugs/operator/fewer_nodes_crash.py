@@ -1,9 +1,9 @@
-"""The operator's key is replaced from a folder whose plan lacks a node that was added later, as with a folder from a backup, or after
+"""The operator's key is replaced from a folder whose plan lacks a node that was added later, as after
 a theft in which the thief added one. Nodes take such a plan by design, and those that have heard the added node by radio must keep running.
 
 1. The gateway `town` and the radio node `hill` share a channel. The operator's folder is copied.
 2. A later plan adds the radio node `farm`, whose health report reaches `town` within two minutes.
-3. `replace-key` is run on the copy, and its plan is published.
+3. `replace-key --overrule` is run on the copy, and its plan is published.
 4. The operator runs `watch --once` to see who has it.
 In the control, `replace-key` is run on the newest folder."""
 
@@ -58,7 +58,7 @@ node("farm", "sites")
 assert until(has_spread, 60) and until(lambda: node_status(0)["node"]["health"]["heard"] == 3, 300)
 
 folder = "cove" if CONTROL else "earlier"
-has_spread = publish(folder, harbor("region", "replace-key", folder, "--spare", "spare.key"))
+has_spread = publish(folder, harbor("region", "replace-key", folder, "--spare", "spare.key", "--overrule"))
 
 
 def stopped():

@@ -9,12 +9,13 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, bail};
 use harbor_region::input::quoted;
 use harbor_region::{Region, Survey};
-use harbor_setup::{Audit, Deployment, RegionFile, SignOptions, audit};
+use harbor_setup::{Audit, Deployment, RegionFile, Replaced, SignOptions, audit};
 
 pub use self::convert::{kilometres, write_new};
 use crate::output::{self, complain, say, warn};
 
-pub const CATCH_UP: &str = "If the operator's folder is from a backup, copy DATA/spare/region.plan from a node into it, and sign again.";
+pub const CATCH_UP: &str = "If the operator's folder is from a backup, copy DATA/spare/region.plan from a node into it, and sign again. \
+    If a thief has signed that plan, run `harbor region replace-key` with --overrule instead.";
 const SIGN_AGAIN: &str = "It takes effect once you sign, and publish the new plan.";
 
 #[derive(clap::Args)]
@@ -101,7 +102,7 @@ enum Command {
         /// The spare key, if the region has one
         #[arg(long, value_name = "FILE")]
         spare: Option<PathBuf>,
-        /// Undo whatever a thief has revoked. The folder must have the newest plan that you signed yourself
+        /// Undo whatever a thief has revoked or listed. The folder must have the newest plan that you signed yourself
         #[arg(long)]
         overrule: bool,
     },
@@ -197,8 +198,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Command::ReplaceKey { folder, spare, overrule } => {
             let options = SignOptions { least_serial, renumber: false, overrule };
-            let serial = Deployment::replace_key(&folder, spare.as_deref(), options)?;
+            let Replaced { serial, strangers, are_left_out } =
+                Deployment::replace_key(&folder, spare.as_deref(), options)?;
             say!("Signed plan {serial} with a new key. The old one is void wherever that plan arrives.")?;
+            if !strangers.is_empty() {
+                let verb = if are_left_out { "leaves out" } else { "keeps" };
+                warn(format!(
+                    "it {verb} {}, which this folder never signed and a thief may have listed. Before you publish, \
+                     sign a region file that lists yours and no others",
+                    strangers.join(", ")
+                ));
+            }
         }
         Command::Revoke { region, name, desk, alerter } => {
             let mut file = RegionFile::open(&region)?;

@@ -140,24 +140,30 @@ impl Plan {
     }
 
     /// Whether this plan may replace `current`: it outranks it, undoes no revocation, and every node has kept its number,
-    /// which contact cards and stored bundles hold. A new key may drop the nodes that a thief of the old one added.
+    /// which contact cards and stored bundles hold. A new key that overrules may drop the nodes that a thief added, and any
+    /// plan those whose keys it has retired, as two folders may have given one number to two nodes.
     pub fn succeeds(&self, current: &Self) -> Result<(), PlanError> {
         self.outranks(current)?;
         let has_new_key = !self.succession.serials().contains(&current.serial)
             && self.succession.operator() != current.succession.operator();
-        if !has_new_key {
-            self.keeps_nodes_of(current)?;
+        let is_free = has_new_key && !self.accounts_for(current);
+        let is_retired = |id| current.key(id).is_some_and(|key| self.has_retired(key));
+        if let Some(id) = self.displaced(current).find(|&id| !is_free && !is_retired(id)) {
+            return Err(PlanError::NodeMoved(current.region.node(id).name.clone()));
         }
-        self.remembers(current, has_new_key)
+        self.remembers(current)
     }
 
     pub fn keeps_nodes_of(&self, earlier: &Self) -> Result<(), PlanError> {
-        for (index, old) in earlier.region.nodes.iter().enumerate() {
-            if self.region.nodes.get(index).is_none_or(|new| new.name != old.name) {
-                return Err(PlanError::NodeMoved(old.name.clone()));
-            }
-        }
-        Ok(())
+        let moved = self.displaced(earlier).next();
+        moved.map_or(Ok(()), |id| Err(PlanError::NodeMoved(earlier.region.node(id).name.clone())))
+    }
+
+    /// The nodes of `earlier` that this plan doesn't have in the same place.
+    pub(crate) fn displaced(&self, earlier: &Self) -> impl Iterator<Item = NodeId> {
+        earlier.region.node_ids().filter(|&id| {
+            self.region.nodes.get(id.index()).is_none_or(|new| new.name != earlier.region.node(id).name)
+        })
     }
 
     /// The node that holds these keys, unless it is revoked or unknown.

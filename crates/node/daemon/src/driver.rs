@@ -89,7 +89,8 @@ impl Remote {
 
     /// Reads the configuration and the signed plan again. If that fails, nothing changes.
     pub async fn reload(&self) -> anyhow::Result<()> {
-        self.change_setup(Setup::reload).await
+        let held = self.ask(Event::HeldPlans).await?;
+        self.change_setup(move |setup| setup.reload(&held)).await
     }
 
     async fn change_setup(
@@ -116,7 +117,10 @@ impl Daemon {
     ///
     /// It fails only without a configuration, a key and a plan, or if the node is already running.
     pub fn open(config: &Path) -> anyhow::Result<Self> {
-        let setup = Setup::load(config)?;
+        Self::open_on(Setup::load(config)?)
+    }
+
+    fn open_on(setup: Setup) -> anyhow::Result<Self> {
         let mut seed = [0; 32];
         getrandom::fill(&mut seed)?;
         let config = harbor_stack::Config {
@@ -131,6 +135,10 @@ impl Daemon {
         let (problems, folder_replaced, data) = (Problems::default(), Arc::default(), &setup.config.data);
         let open = |folder| Stack::open(config.clone(), folder, uptime.now());
         let mut node = DataFolder::open(&setup.config, &problems, &folder_replaced, open)?;
+        if let Some(other) = setup.in_view_of(&node.held_plans())? {
+            drop(node);
+            return Self::open_on(other);
+        }
         let (remnants, held) = RemnantsFile::open(data);
         node.restore_remnants(uptime.now(), &held);
 
@@ -185,6 +193,7 @@ impl Daemon {
         daemon.worked.add_addresses(&mut daemon.setup);
         daemon.worked.channels().into_iter().for_each(|channels| daemon.node.restore_channels(channels));
         daemon.handle_input(daemon.setup.signed_plan(true));
+        daemon.setup.offered_plan().into_iter().for_each(|plan| daemon.handle_input(plan));
         daemon.open_modems();
         Ok(daemon)
     }
@@ -262,6 +271,7 @@ impl Daemon {
                     reply.send(Overview { plan_serial, signed_plan: Some(keepsake.signed.clone()), heard });
             }
             Event::Setup(reply) => drop(reply.send(self.setup.clone())),
+            Event::HeldPlans(reply) => drop(reply.send(self.node.held_plans())),
             Event::Reloaded(setup, done) => {
                 self.take_up(*setup);
                 let _ = done.send(());
@@ -383,6 +393,7 @@ impl Daemon {
             self.drive();
             self.open_modems();
         }
+        self.setup.offered_plan().into_iter().for_each(|plan| self.handle_input(plan));
         tracing::info!(serial = self.setup.plan.serial, "reloaded");
     }
 

@@ -44,6 +44,7 @@ pub(crate) enum Event {
     Report(oneshot::Sender<Report>),
     Overview(oneshot::Sender<Overview>),
     Setup(oneshot::Sender<Setup>),
+    HeldPlans(oneshot::Sender<Vec<bytes::Bytes>>),
     Reloaded(Box<Setup>, oneshot::Sender<()>),
 }
 

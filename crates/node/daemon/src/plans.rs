@@ -33,6 +33,14 @@ impl Opened {
     fn may_replace(&self, old: &Self) -> Result<(), PlanError> {
         if self.signed == old.signed { Ok(()) } else { self.plan.succeeds(&old.plan) }
     }
+
+    /// `held` have spread to the node, which may not run them yet. Of this plan and each, the later must follow the other.
+    fn agrees_with(&self, held: &[Bytes], operator: &OperatorId) -> Result<(), PlanError> {
+        let mut held = held.iter().filter_map(|signed| Self::new(signed.clone(), operator).ok());
+        held.try_for_each(|held| {
+            if held.plan.serial > self.plan.serial { held.may_replace(self) } else { self.may_replace(&held) }
+        })
+    }
 }
 
 #[derive(Clone)]
@@ -42,12 +50,16 @@ pub(crate) struct Chosen {
     pub installed: Option<Opened>,
     /// Why that was passed over for the node's own copy, unless a newer one has simply spread to the node.
     pub fault: Option<String>,
+    /// An installed plan that is sound, and that the node can't run for want of its key. It still passes it on.
+    pub keyless: Option<Bytes>,
 }
 
-pub(crate) fn at_start(config: &Config, key: &KeyFile) -> anyhow::Result<Chosen> {
+pub(crate) fn at_start(config: &Config, key: &KeyFile, held: &[Bytes]) -> anyhow::Result<Chosen> {
     let operator = &key.operator;
     let offered = Opened::load(&config.region, operator);
-    let installed = |running: Opened| Ok(Chosen { installed: Some(running.clone()), running, fault: None });
+    let installed = |running: Opened| {
+        Ok(Chosen { installed: Some(running.clone()), running, fault: None, keyless: None })
+    };
     // The copy is signed, so unlike the bare serial it can't be damaged into a lie.
     let Ok(kept) = Opened::load(&spare::plan(&config.data), operator) else {
         // The serials of a region that has been founded anew owe nothing to the old one's.
@@ -60,17 +72,22 @@ pub(crate) fn at_start(config: &Config, key: &KeyFile) -> anyhow::Result<Chosen>
         ensure!(offered.plan.serial >= current || is_superseded, stale);
         return installed(offered);
     };
+    let mut keyless = None;
     let fault = match offered {
-        Ok(offered) if offered.plan.serial >= kept.plan.serial => match offered.may_replace(&kept) {
-            // As if it had been published. Its neighbours may not have it yet, and its key file may be on its way.
-            Ok(()) if awaits_key(&offered.plan, &kept.plan, key) => {
-                format!("plan {} gives this node a key that it doesn't have", offered.plan.serial)
+        Ok(offered) if offered.signed == kept.signed => return installed(offered),
+        Ok(offered) if offered.plan.serial >= kept.plan.serial => {
+            match offered.may_replace(&kept).and_then(|()| offered.agrees_with(held, operator)) {
+                // As if it had been published. Its neighbours may not have it yet, and its key file may be on its way.
+                Ok(()) if awaits_key(&offered.plan, &kept.plan, key) => {
+                    keyless = Some(offered.signed);
+                    lacks_key(&offered.plan)
+                }
+                Ok(()) => return installed(offered),
+                Err(error) => format!("plan {} is refused: {error}", offered.plan.serial),
             }
-            Ok(()) => return installed(offered),
-            Err(error) => format!("plan {} is refused: {error}", offered.plan.serial),
-        },
+        }
         Ok(offered) if recorded(&spare::superseded(&config.data)) == Some(offered.plan.serial) => {
-            return Ok(Chosen { running: kept, installed: Some(offered), fault: None });
+            return Ok(Chosen { running: kept, installed: Some(offered), fault: None, keyless });
         }
         Ok(offered) => {
             PlanError::Stale { offered: offered.plan.serial, current: kept.plan.serial }.to_string()
@@ -78,12 +95,16 @@ pub(crate) fn at_start(config: &Config, key: &KeyFile) -> anyhow::Result<Chosen>
         Err(error) => error.to_string(),
     };
     let fault = Some(format!("{fault}; running on the node's own copy of plan {}", kept.plan.serial));
-    Ok(Chosen { running: kept, installed: None, fault })
+    Ok(Chosen { running: kept, installed: None, fault, keyless })
 }
 
 fn awaits_key(offered: &Plan, kept: &Plan, key: &KeyFile) -> bool {
     offered.node_with(&key.keys).is_none()
         && kept.node_with(&key.keys).is_some_and(|me| offered.key(me).is_some())
+}
+
+fn lacks_key(offered: &Plan) -> String {
+    format!("plan {} gives this node a key that it doesn't have", offered.serial)
 }
 
 impl Chosen {
@@ -107,12 +128,21 @@ impl Chosen {
     }
 
     /// A file that has not changed leaves the node on whatever has spread to it since.
-    pub fn at_reload(&self, config: &Config, operator: &OperatorId) -> anyhow::Result<Self> {
+    pub fn at_reload(&self, config: &Config, key: &KeyFile, held: &[Bytes]) -> anyhow::Result<Self> {
+        let operator = &key.operator;
         let offered = Opened::load(&config.region, operator)?;
         if self.installed.as_ref().is_some_and(|installed| installed.signed == offered.signed) {
             return Ok(self.clone());
         }
-        Ok(Self { running: self.successor(offered.clone())?, installed: Some(offered), fault: None })
+        let running = self.successor(offered.clone())?;
+        if running.signed != self.running.signed {
+            running.agrees_with(held, operator)?;
+        }
+        if awaits_key(&running.plan, &self.running.plan, key) {
+            let fault = Some(lacks_key(&running.plan));
+            return Ok(Self { fault, keyless: Some(running.signed), ..self.clone() });
+        }
+        Ok(Self { running, installed: Some(offered), fault: None, keyless: None })
     }
 
     pub fn successor(&self, new: Opened) -> anyhow::Result<Opened> {

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
 use harbor_region::{ChannelId, KeyFile, LinkId, NodeId, NodeKeys, Plan};
 use harbor_stack::{Adoption, Atlas};
 
@@ -41,7 +42,7 @@ pub(crate) struct Setup {
     pub atlas: Arc<Atlas>,
     /// The configured address, any other that a newer plan gives, and the last that worked. They are tried in turn.
     pub dial: BTreeMap<LinkId, Vec<String>>,
-    /// The other ends of links that were last up before this node moved. They may still be dialling where it was.
+    /// The other ends of links that have never been up, or not since this node moved. They may not know where to dial.
     pub left_behind: BTreeMap<LinkId, Vec<String>>,
     pub foreign: Vec<LinkId>,
     pub modems: BTreeMap<ChannelId, Modem>,
@@ -52,12 +53,22 @@ pub(crate) struct Setup {
 
 impl Setup {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        Self::read(path, None)
+        Self::read(path, None, &[])
+    }
+
+    /// What to start on in place of this, if its plan would undo one of those that the store has turned out to hold.
+    pub fn in_view_of(&self, held: &[Bytes]) -> anyhow::Result<Option<Self>> {
+        if held.iter().all(|signed| *signed == self.chosen.running.signed) {
+            return Ok(None);
+        }
+        let chosen = plans::at_start(&self.files.config, &self.files.key, held)?;
+        let is_changed = chosen.running.signed != self.chosen.running.signed;
+        is_changed.then(|| Self::read(&self.files.path, None, held)).transpose()
     }
 
     /// Reads the files again, and refuses what a running node can't take up.
-    pub fn reload(&self) -> anyhow::Result<Self> {
-        let new = Self::read(&self.files.path, Some(self))?;
+    pub fn reload(&self, held: &[Bytes]) -> anyhow::Result<Self> {
+        let new = Self::read(&self.files.path, Some(self), held)?;
         let fixed = |setup: &Self| {
             let Config { data, listen, foreign, .. } = setup.config.clone();
             (setup.keys.public(), setup.id, data, listen, foreign)
@@ -81,12 +92,12 @@ impl Setup {
         Ok(new)
     }
 
-    fn read(path: &Path, current: Option<&Self>) -> anyhow::Result<Self> {
+    fn read(path: &Path, current: Option<&Self>, held: &[Bytes]) -> anyhow::Result<Self> {
         let config = Config::load(path)?;
         let key = KeyFile::load(&config.key)?;
         let chosen = match current {
-            Some(current) => current.chosen.at_reload(&config, &key.operator)?,
-            None => plans::at_start(&config, &key)?,
+            Some(current) => current.chosen.at_reload(&config, &key, held)?,
+            None => plans::at_start(&config, &key, held)?,
         };
         let adoption =
             current.and_then(|it| it.adoption.clone()).filter(|it| it.signed == chosen.running.signed);
@@ -151,6 +162,16 @@ impl Setup {
     pub fn signed_plan(&self, is_at_start: bool) -> harbor_stack::Input {
         let installed = self.chosen.superseded().filter(|_| is_at_start).map(|old| old.signed.clone());
         harbor_stack::Input::SignedPlan { signed: self.chosen.running.signed.clone(), installed }
+    }
+
+    /// A plan that was installed for the node to pass on, as it can't run it.
+    pub fn offered_plan(&self) -> Option<harbor_stack::Input> {
+        self.chosen.keyless.clone().map(harbor_stack::Input::OfferedPlan)
+    }
+
+    /// Whether `sign` wrote the configuration. One that was written by hand may be for another network than the plan's.
+    pub fn has_planned_addresses(&self) -> bool {
+        self.config.for_plan.is_some()
     }
 
     /// The other end of one of this node's links.

@@ -204,6 +204,11 @@ impl<D: Disk> Stack<D> {
         self.rollout.restore(worked);
     }
 
+    /// The signed plans that the node has taken, and may not run yet. One that is installed must undo none of them.
+    pub fn held_plans(&self) -> Vec<bytes::Bytes> {
+        self.bulletins.spread.borrow().held_plans()
+    }
+
     pub fn is_link_up(&self, link: LinkId) -> bool {
         self.streams.state(link) != ContactState::Down
     }

@@ -10,6 +10,7 @@ use anyhow::{Context, bail, ensure};
 use harbor_region::input::quoted;
 use harbor_region::{NodeId, OperatorId, OperatorKey, Plan, Region};
 
+pub use self::replacement::Replaced;
 use crate::configure::{PLAN_FILE, configure};
 
 const OPERATOR_FILE: &str = "operator.key";
@@ -28,6 +29,8 @@ pub struct Deployment {
     operator: OperatorKey,
     /// The plan that was signed last. It has the public key of every node that is already running.
     latest: Option<Plan>,
+    /// Some nodes and apps may have taken it, though the network as a whole refused it.
+    signed_here: Option<Plan>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -61,7 +64,8 @@ impl Deployment {
         let operator = OperatorKey::load(&key)?;
         let is_signer = latest.as_ref().is_none_or(|plan| plan.succession.operator() == Some(operator.id()));
         ensure!(is_signer, "the plan in {} was not signed by {}", folder.display(), key.display());
-        Ok(Self { folder: folder.to_owned(), operator, latest })
+        let signed_here = latest.as_ref().and_then(|latest| signed_here(folder, latest));
+        Ok(Self { folder: folder.to_owned(), operator, latest, signed_here })
     }
 
     pub fn founder(&self) -> OperatorId {
@@ -86,9 +90,7 @@ impl Deployment {
         let mut plan = Plan::new(region, keys);
         plan.succession = self.latest.as_ref().map(|latest| latest.succession.clone()).unwrap_or_default();
         let least_serial = plan.succession.serials().start + options.least_serial;
-        // Some nodes and apps may have taken that one, though the network as a whole refused it.
-        let signed_here = Plan::load(&self.folder.join(SIGNED_HERE_FILE), &self.founder()).ok();
-        let earlier = || self.latest.iter().chain(&signed_here);
+        let earlier = || self.latest.iter().chain(&self.signed_here);
         let spent =
             earlier().map(|it| it.serial).filter(|&serial| serial < plan.succession.serials().end).max();
         plan.serial = (spent.unwrap_or(0) + 1).max(least_serial);
@@ -103,6 +105,7 @@ impl Deployment {
             plan.mark_renumbered();
         }
         if let Some(latest) = &self.latest {
+            plan.keeps_nodes_of(latest)?;
             plan.succeeds(latest)?;
             if let Some(moved) = first_moved(&latest.region, &plan.region).filter(|_| !options.renumber) {
                 bail!(
@@ -120,6 +123,7 @@ impl Deployment {
         write_private(&self.folder.join(PLAN_FILE), &signed)?;
         write_private(&self.folder.join(SIGNED_HERE_FILE), &signed)?;
         plan.region.node_ids().try_for_each(|id| self.write_node(&plan, id, &signed))?;
+        self.signed_here = Some(plan.clone());
         Ok(self.latest.insert(plan).serial)
     }
 
@@ -135,9 +139,21 @@ impl Deployment {
     }
 }
 
+fn signed_here(folder: &Path, latest: &Plan) -> Option<Plan> {
+    Plan::load(&folder.join(SIGNED_HERE_FILE), &latest.succession.founder()?).ok()
+}
+
+/// With any further handovers that were signed here before it was copied in. Whoever took one can follow no other line.
 fn latest_plan(folder: &Path) -> anyhow::Result<Option<Plan>> {
     let path = folder.join(PLAN_FILE);
-    let load = || anyhow::Ok(Plan::load(&path, &OperatorId::claimed_by(&fs::read(&path)?)?)?);
+    let load = || {
+        let mut plan = Plan::load(&path, &OperatorId::claimed_by(&fs::read(&path)?)?)?;
+        if let Some(own) = signed_here(folder, &plan).filter(|own| own.succession.continues(&plan.succession))
+        {
+            plan.succession = own.succession;
+        }
+        anyhow::Ok(plan)
+    };
     path.exists()
         .then(load)
         .transpose()

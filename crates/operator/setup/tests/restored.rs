@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use ed25519_dalek::SigningKey;
-use harbor_region::{Alerter, Desk, NodeId, OperatorId, Plan, PlanError, Region};
+use harbor_region::{Alerter, Desk, Node, NodeId, OperatorId, Plan, PlanError, Region};
 use harbor_setup::{Deployment, SignOptions};
 use tempfile::TempDir;
 
@@ -63,6 +63,14 @@ fn ring(residents: &[u8]) -> Result<Region> {
         residents.iter().map(|&n| Desk { name: format!("d{n}"), key: key(n), home: NodeId(1) }).collect();
     let alerters = residents.iter().map(|&n| Alerter { name: format!("a{n}"), key: key(n) }).collect();
     Ok(Region { desks, alerters, ..Region::parse(RING)? })
+}
+
+/// The ring, and these nodes after it.
+fn with(names: &[&str]) -> Result<Region> {
+    let mut region = ring(&[])?;
+    let like = region.nodes[0].clone();
+    region.nodes.extend(names.iter().map(|&name| Node { name: name.into(), ..like.clone() }));
+    Ok(region)
 }
 
 fn without_clinic() -> Result<Region> {
@@ -153,6 +161,115 @@ fn a_folder_of_the_last_format_is_followed_unless_it_is_behind() -> Result<()> {
         next.serial += 1;
         next.follow([latest]);
         assert_eq!((next.succeeds(&older), next.succeeds(&newer)), (Ok(()), expected));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_that_missed_a_plan_of_the_last_format_is_refused_after_the_upgrade() -> Result<()> {
+    let samples = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../common/region/tests");
+    let signed = fs::read(samples.join("version-3.plan"))?;
+    let backed_up = Plan::open(&signed, &OperatorId::claimed_by(&signed)?)?;
+    let after = |earlier: &Plan, later_s| {
+        let mut next = earlier.clone();
+        next.serial += later_s;
+        next.follow([earlier]);
+        next
+    };
+    let mut missed = backed_up.clone();
+    missed.serial += 1;
+    let running = after(&missed, 1);
+    assert_eq!(after(&backed_up, 9).succeeds(&running), Err(PlanError::Behind));
+    Ok(after(&missed, 9).succeeds(&running)?)
+}
+
+#[test]
+fn the_mending_plan_keeps_the_handovers_of_a_refused_one() -> Result<()> {
+    for is_replaced in [false, true] {
+        let mut office = Office::new(ring(&[])?)?;
+        let (running, spare) = (office.sign(false, without_clinic()?, &[])?, office.backup.join("spare"));
+        let options = office.options();
+        Deployment::open(&office.backup)?.name_spare(&spare, None, options.least_serial)?;
+        if is_replaced {
+            Deployment::replace_key(&office.backup, Some(&spare), options)?;
+        }
+        let stale = plan_in(&office.backup)?;
+        office.catch_up()?;
+        let mending = office.sign(true, without_clinic()?, &[])?;
+        assert_eq!((mending.succeeds(&running), mending.succeeds(&stale)), (Ok(()), Ok(())));
+        Deployment::replace_key(&office.backup, Some(&spare), options)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn the_mending_plan_keeps_a_key_that_a_refused_one_renewed() -> Result<()> {
+    let mut office = Office::new(ring(&[])?)?;
+    let running = office.sign(false, without_clinic()?, &[])?;
+    let stale = office.sign(true, ring(&[])?, &["school".into()])?;
+    office.catch_up()?;
+    let mending = office.sign(true, without_clinic()?, &[])?;
+    assert_eq!((mending.succeeds(&running), mending.succeeds(&stale)), (Ok(()), Ok(())));
+    assert_eq!(mending.key(NodeId(1)), stale.key(NodeId(1)));
+    Ok(())
+}
+
+#[test]
+fn the_mending_plan_is_taken_where_a_refused_one_gave_a_number_to_another_node() -> Result<()> {
+    let mut office = Office::new(ring(&[])?)?;
+    let (running, stale) =
+        (office.sign(false, with(&["farm"])?, &[])?, office.sign(true, with(&["mill"])?, &[])?);
+    assert_eq!(stale.succeeds(&running), Err(PlanError::NodeMoved("farm".into())));
+    office.catch_up()?;
+    let mending = office.sign(true, with(&["farm", "mill"])?, &[])?;
+    assert_eq!((mending.succeeds(&running), mending.succeeds(&stale)), (Ok(()), Ok(())));
+    assert!(office.sign(true, with(&["farm"])?, &[]).unwrap_err().to_string().contains("keep their places"));
+    Ok(())
+}
+
+#[test]
+fn a_new_operators_key_forgets_no_desk_that_was_listed_or_revoked_since() -> Result<()> {
+    let mut office = Office::new(ring(&[1])?)?;
+    let held = [office.sign(false, ring(&[1, 2])?, &[])?, office.sign(false, ring(&[1])?, &[])?];
+    let options = office.options();
+    Deployment::replace_key(&office.backup, None, options)?;
+    let stale = plan_in(&office.backup)?;
+    assert_eq!(held.each_ref().map(|held| stale.succeeds(held)), [const { Err(PlanError::Behind) }; 2]);
+    office.catch_up()?;
+    let mending = office.sign(true, ring(&[1])?, &[])?;
+    held.iter().chain([&stale]).try_for_each(|held| Ok(mending.succeeds(held)?))
+}
+
+#[test]
+fn overruling_leaves_out_whom_the_folder_never_signed_and_they_may_be_listed_again() -> Result<()> {
+    let mut office = Office::new(ring(&[1])?)?;
+    let thiefs = office.sign(false, ring(&[1, 2, 3])?, &[])?;
+    office.catch_up()?;
+    let options = SignOptions { overrule: true, ..office.options() };
+    let left_out = Deployment::replace_key(&office.backup, None, options)?.strangers;
+    let (rescue, own) = (plan_in(&office.backup)?, ring(&[1])?);
+    assert_eq!(
+        (&rescue.region.desks, &rescue.region.alerters, left_out.len()),
+        (&own.desks, &own.alerters, 4)
+    );
+    let relisted = office.sign(true, ring(&[1, 3])?, &[])?;
+    [&rescue, &relisted].iter().try_for_each(|plan| plan.succeeds(&thiefs))?;
+    relisted.succeeds(&rescue)?;
+
+    fs::remove_file(office.newest.join("signed-here.plan"))?;
+    let replaced = Deployment::replace_key(&office.newest, None, options)?;
+    assert!(!replaced.are_left_out && replaced.strangers.contains(&"the desk \"d2\"".to_owned()));
+    Ok(())
+}
+
+#[test]
+fn a_new_operators_key_drops_a_node_only_when_told_to() -> Result<()> {
+    let mut office = Office::new(ring(&[])?)?;
+    let running = office.sign(false, with(&["farm"])?, &[])?;
+    for (overrule, expected) in [(false, Err(PlanError::NodeMoved("farm".into()))), (true, Ok(()))] {
+        let options = SignOptions { overrule, ..office.options() };
+        Deployment::replace_key(&office.backup, None, options)?;
+        assert_eq!(plan_in(&office.backup)?.succeeds(&running), expected);
     }
     Ok(())
 }

@@ -69,8 +69,12 @@ impl Plan {
             .map_or(Ok(()), |(role, name, _)| Err(PlanError::Retired(format!("the {role} {}", quoted(name)))))
     }
 
-    /// A new operator's key need not account for what a thief of the old one has added.
-    pub(crate) fn remembers(&self, current: &Self, has_new_key: bool) -> Result<(), PlanError> {
+    /// False where this plan overrules `current`, or has no account of its time.
+    pub(crate) fn accounts_for(&self, current: &Self) -> bool {
+        self.past.since.is_some_and(|since| since <= current.serial)
+    }
+
+    pub(crate) fn remembers(&self, current: &Self) -> Result<(), PlanError> {
         if self.past.since > Some(current.serial) {
             return Ok(());
         }
@@ -79,7 +83,8 @@ impl Plan {
             (None, ours) => ours.is_none(),
             // With no account to go by, only a plan that was signed from this very one is safe.
             (Some(since), None) if since < current.serial => false,
-            _ if has_new_key => true,
+            // It has missed a plan for which no list accounts: one of an earlier format, or one that overruled.
+            (Some(since), Some(ours)) if since < ours => false,
             _ => {
                 let (kept, had) = (self.trusted_prints(), current.trusted_prints());
                 let mut owed = current.past.retired.iter().chain(had.difference(&kept));

@@ -1,7 +1,7 @@
 //! Carries plans over a link that won't come up, as its ends' plans may be why: one of them was off while a key was
 //! replaced, or the link was renamed, added or moved.
 //!
-//! The end that dials, or the one that has moved, opens connections of its own to the other's port for links. They speak as `harbor watch` does, under
+//! The end that dials, or one that has moved or is yet to be dialled, opens connections of its own to the other's port for links. They speak as `harbor watch` does, under
 //! the key that all nodes share. A plan proves itself, so neither end need trust the other.
 
 use std::collections::BTreeMap;

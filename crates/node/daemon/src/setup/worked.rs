@@ -80,8 +80,10 @@ impl Worked {
         }
     }
 
-    /// Has each link that the node dials also dialled where it last came up, and finds those that it has moved away from.
-    pub fn add_addresses(&self, setup: &mut Setup) {
+    /// Has each link that the node dials also dialled where it last came up, and finds those whose other end may not
+    /// know where to dial.
+    pub fn add_addresses(&mut self, setup: &mut Setup) {
+        self.renumber(setup);
         let plan = setup.plan.clone();
         let planned = |node| plan.region.node(node).site.address.as_ref();
         for (&link, (peer, address)) in &self.record.addresses {
@@ -96,6 +98,34 @@ impl Worked {
                 None => setup.left_behind.extend(planned(*peer).map(|it| (link, vec![it.clone()]))),
             }
         }
+        for (id, link) in (0..).map(LinkId).zip(&plan.region.links) {
+            let is_new = link.b == setup.id && !has_address(&self.record.addresses, setup, id);
+            if is_new && setup.has_planned_addresses() && plan.key(link.a).is_some() {
+                setup.left_behind.extend(planned(link.a).map(|it| (id, vec![it.clone()])));
+            }
+        }
+    }
+
+    /// Moves each address whose number has passed to another link to one that joins the same nodes, and has none.
+    fn renumber(&mut self, setup: &Setup) {
+        let addresses = &mut self.record.addresses;
+        let displaced =
+            Vec::from_iter(addresses.extract_if(.., |&link, (peer, _)| setup.peer(link) != Some(*peer)));
+        let mut has_moved = false;
+        for (old, entry) in displaced {
+            let mut links = (0..).map(LinkId).take(setup.plan.region.links.len());
+            let new =
+                links.find(|&link| setup.peer(link) == Some(entry.0) && !has_address(addresses, setup, link));
+            has_moved |= new.is_some();
+            match new {
+                Some(new) => _ = addresses.insert(new, entry),
+                // The next plan may bring its link back.
+                None => _ = addresses.entry(old).or_insert(entry),
+            }
+        }
+        if has_moved {
+            self.save();
+        }
     }
 
     fn save(&self) {
@@ -103,6 +133,10 @@ impl Worked {
             postcard::to_extend(&self.record, MAGIC.to_vec()).expect("a vector always has room"),
         );
     }
+}
+
+fn has_address(addresses: &BTreeMap<LinkId, (NodeId, String)>, setup: &Setup, link: LinkId) -> bool {
+    addresses.get(&link).is_some_and(|(peer, _)| setup.peer(link) == Some(*peer))
 }
 
 #[cfg(test)]

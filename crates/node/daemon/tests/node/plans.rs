@@ -179,3 +179,90 @@ async fn a_node_that_has_moved_takes_the_plan_to_a_neighbour_that_was_off() -> a
     let _west = Life::begin(&west_site.configure("west", "")?)?;
     wait_until(&east.node, |report| report.node.bulletins.newest_plan == Some(3)).await
 }
+
+#[tokio::test]
+async fn a_node_takes_the_plan_to_a_neighbour_that_has_not_heard_of_their_link() -> anyhow::Result<()> {
+    let (east_site, west_site) = (Site::new()?, Site::new()?);
+    east_site.sign(&without_link(REGION), 1)?;
+    let east = Life::begin(&east_site.configure("east", "for_plan = 1")?)?;
+    let east_at = format!(r#"name = "east", address = "{}","#, east.node.report().await?.listen.links);
+    west_site.sign(&with_west_at("127.0.0.1:0").replace(r#"name = "east","#, &east_at), 2)?;
+    let _west = Life::begin(&west_site.configure("west", "for_plan = 2")?)?;
+    wait_until(&east.node, |report| report.node.bulletins.newest_plan == Some(2)).await
+}
+
+#[tokio::test]
+async fn the_address_that_last_worked_follows_its_link_to_a_new_number() -> anyhow::Result<()> {
+    let (site, west_site, west, address) = east_and_west().await?;
+    let grown = |region: String| {
+        region.replacen(
+            "},\n]",
+            r#"}, { name = "far", kind = "gateway", x_km = 2, y_km = 0, storage_mib = 64 }]"#,
+            1,
+        )
+    };
+    let first = r#"link = [{ name = "spur", a = "far", b = "west", carrier = "fiber", rate_bps = 1000000, delay_ms = 1, loss = 0 }, "#;
+    let both = grown(with_west_at(address)).replace("link = [", first);
+    [&site, &west_site].iter().try_for_each(|site| site.sign(&both, 2))?;
+    west.node.reload().await?;
+    let config = site.configure("east", "for_plan = 1")?;
+    let east = Life::begin(&config)?;
+    let worked = site.folder.path().join("east/spare/worked");
+    let is_kept = || {
+        String::from_utf8_lossy(&std::fs::read(&worked).unwrap_or_default()).contains(&address.to_string())
+    };
+    wait_until(&east.node, |_| is_kept()).await?;
+    drop(east);
+
+    [&site, &west_site].iter().try_for_each(|site| site.sign(&grown(with_west_at("127.0.0.1:0")), 3))?;
+    west.node.reload().await?;
+    wait_until(&Life::begin(&config)?.node, is_linked).await
+}
+
+/// Installs a plan that follows the first one, and in which this node has a new key.
+fn install_renewal(site: &Site, node: usize, serial: u64) -> anyhow::Result<()> {
+    let (operator, (mut first, keys)) =
+        (OperatorKey::new([7; 32]), Plan::with_seeded_keys(Region::parse(REGION)?, 1));
+    let mut keys = Vec::from_iter(keys.iter().map(|keys| Some(keys.public())));
+    keys[node] = Some(operator.node_keys([9; 32]).public());
+    let mut plan = Plan::new(first.region.clone(), keys);
+    (first.serial, plan.serial) = (1, serial);
+    plan.follow([&first]);
+    Ok(std::fs::write(site.folder.path().join("plan"), operator.sign(&plan))?)
+}
+
+#[tokio::test]
+async fn a_copied_plan_that_renews_the_nodes_own_key_is_held_and_no_stale_one_undoes_it() -> anyhow::Result<()>
+{
+    for is_reloaded in [true, false] {
+        let site = Site::new()?;
+        let config = site.configure("east", "")?;
+        let mut east = Life::begin(&config)?;
+        install_renewal(&site, 0, 2)?;
+        if is_reloaded {
+            east.node.reload().await?;
+        } else {
+            drop(east);
+            east = Life::begin(&config)?;
+        }
+        let report = east.node.report().await?;
+        assert_eq!((report.plan_serial, report.node.bulletins.newest_plan), (1, Some(2)));
+        assert!(report.problems.iter().any(|problem| problem.cause.contains("a key that it doesn't have")));
+
+        let signed = std::fs::read(site.folder.path().join("plan"))?;
+        let record = harbor_region::delta::between(None, &signed);
+        let is_stored = || {
+            let files = std::fs::read_dir(site.folder.path().join("east")).into_iter().flatten().flatten();
+            let mut logs = files.filter_map(|file| std::fs::read(file.path()).ok());
+            logs.any(|log| log.windows(record.len()).any(|part| part == record))
+        };
+        wait_until(&east.node, |_| is_stored()).await?;
+        site.sign(REGION, 3)?;
+        assert!(east.node.reload().await.is_err());
+        drop(east);
+        let report = Life::begin(&config)?.node.report().await?;
+        assert_eq!((report.plan_serial, report.node.bulletins.newest_plan), (1, Some(2)));
+        assert!(report.problems.iter().any(|problem| problem.cause.contains("plan 3 is refused")));
+    }
+    Ok(())
+}

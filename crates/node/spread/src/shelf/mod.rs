@@ -11,6 +11,7 @@ use harbor_alert::Signed;
 use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
 use harbor_region::Plan;
+use harbor_region::delta::{self, Base};
 use serde::{Deserialize, Serialize};
 
 use self::alerts::Alerts;
@@ -158,6 +159,15 @@ impl Shelf {
             }),
             Record::Plan { delta } => self.plans.keep(delta, &mut self.changes),
         }
+    }
+
+    /// The newest plan, or before [`Self::begin`] those in the records, which nothing has checked yet.
+    pub fn held_plans(&self) -> Vec<Bytes> {
+        let recorded = self.undecided.iter().filter_map(|record| match record {
+            Record::Plan { delta } => delta::apply(Base { serial: 0, signed: &[] }, delta),
+            Record::Alert { .. } => None,
+        });
+        recorded.map(Bytes::from).chain(self.plans.signed()).collect()
     }
 
     /// Goes from the plan that the node starts on to the newest in its records, which may name more alerters.

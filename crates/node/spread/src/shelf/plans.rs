@@ -61,6 +61,10 @@ impl Plans {
         self.newest.as_ref().map(|newest| newest.serial)
     }
 
+    pub fn signed(&self) -> Option<Bytes> {
+        self.newest.as_ref().map(|newest| newest.signed.clone())
+    }
+
     pub fn is_newest(&self, signed: &[u8]) -> bool {
         self.newest.as_ref().is_some_and(|newest| newest.signed == signed)
     }

@@ -202,6 +202,10 @@ impl Spread {
         self.shelf.alerts.live_signed(now)
     }
 
+    pub fn held_plans(&self) -> Vec<Bytes> {
+        self.shelf.held_plans()
+    }
+
     pub fn newest_plan(&self) -> Option<u64> {
         self.shelf.plans.serial()
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::ensure;
 use harbor_region::input::{Names, quoted};
-use harbor_region::{KeyFile, Node, NodeId, PublicKey, Region};
+use harbor_region::{KeyFile, Node, NodeId, Plan, PublicKey, Region};
 
 use super::{Deployment, fresh_secret, write_private};
 use crate::configure::KEY_FILE;
@@ -46,7 +46,11 @@ impl Deployment {
         let is_ours = file.node == node.name && file.operator == self.founder();
         ensure!(is_ours, "{} belongs to another node or another region", path.display());
         let filed = file.keys.public();
-        if self.latest.as_ref().is_some_and(|plan| plan.has_retired(&filed)) {
+        // Those who took a plan that had it in another place let that place go only once the key is retired.
+        let has_moved = self.signed_here.as_ref().is_some_and(|own| {
+            own.node_with(&file.keys).is_some_and(|place| place != id) && planned != Some(Some(filed))
+        });
+        if has_moved || self.is_retired(&filed) {
             return Ok(planned.flatten());
         }
         let is_replaced =
@@ -64,8 +68,17 @@ impl Deployment {
 
     /// `None` for a node that the latest plan lacks, and `Some(None)` for one that it revokes.
     fn planned_key(&self, id: NodeId, node: &Node) -> Option<Option<PublicKey>> {
-        let plan = self.latest.as_ref()?;
-        plan.region.nodes.get(id.index()).filter(|it| it.name == node.name).map(|_| plan.key(id).copied())
+        let key_in = |plan: &Plan| {
+            plan.region.nodes.get(id.index()).filter(|it| it.name == node.name).map(|_| plan.key(id).copied())
+        };
+        let planned = key_in(self.latest.as_ref()?)?;
+        // A key that was revoked or renewed here stays so, though a plan that still has it was copied in since.
+        let renewed = || self.signed_here.as_ref().and_then(key_in)?.filter(|key| !self.is_retired(key));
+        Some(planned.and_then(|key| if self.is_retired(&key) { renewed() } else { Some(key) }))
+    }
+
+    fn is_retired(&self, key: &PublicKey) -> bool {
+        self.latest.iter().chain(&self.signed_here).any(|plan| plan.has_retired(key))
     }
 }
 
