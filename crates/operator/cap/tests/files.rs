@@ -17,14 +17,13 @@ fn each_language_gets_its_text_and_the_area_is_all_the_shapes() {
     let shapes = [Shape::Polygon(corners), Shape::Circle { centre: [41.51, -70.68], km: 1.5 }];
     let flood = infos(FLOOD);
     assert_eq!(harbor_cap::texts(&flood), texts.map(|(language, text)| (language.into(), text.into())));
-    assert_eq!(
-        flood.iter().map(|it| (it.effective_s, it.expires_s)).max(),
-        Some((None, Some(1_805_067_000)))
-    );
+    let times = Vec::from_iter(flood.iter().map(|it| (it.effective_s, it.expires_s)));
+    assert_eq!(times, [(None, Some(1_805_067_000)), (None, None)]);
     assert_eq!(Vec::from_iter(flood.into_iter().flat_map(|info| info.shapes)), shapes);
     let is_test = |text: &str| Message::parse(text).unwrap().is_test;
     assert_eq!([FLOOD, &FLOOD.replace("Actual", "Exercise")].map(is_test), [false, true]);
-    assert!(infos(&FLOOD.replace("41.51,-70.68 1.5", "")).iter().any(|info| info.shapes.is_empty()));
+    let undrawn = infos(&FLOOD.replace("41.51,-70.68 1.5", ""));
+    assert_eq!(Vec::from_iter(undrawn.iter().map(|info| info.shapes.len())), [1, 0]);
 }
 
 #[test]

@@ -33,6 +33,7 @@ pub fn issue(net: &mut Net, node: usize, alert: &Signed) {
 pub fn assert_holds(net: &mut Net, node: usize, alerts: &[&Signed]) {
     net.attach(node);
     assert_eq!(alerts_told(net, node), Vec::from_iter(alerts.iter().map(|it| it.bytes().clone())));
+    assert_eq!(net.sites[node].told.len(), alerts.len());
 }
 
 fn alerts_told(net: &Net, node: usize) -> Vec<bytes::Bytes> {
@@ -200,4 +201,14 @@ fn a_neighbour_who_is_heard_again_after_an_outage_soon_has_the_alert() {
         net.run(45);
         assert_holds(&mut net, 1, &[&flood]);
     }
+}
+
+#[test]
+fn an_app_is_told_an_alerts_age() {
+    let (mut net, flood) = (Net::new(&chain(2)), alert(0, [1000, 0], Some("Leave the lower town")));
+    issue(&mut net, 0, &flood);
+    net.run(HOUR_S);
+    net.attach(1);
+    let [Bulletin::Alert { age, .. }] = net.sites[1].told[..] else { panic!("{:?}", net.sites[1].told) };
+    assert!((HOUR_S - 120..=HOUR_S).contains(&age.as_secs()), "{age:?}");
 }

@@ -55,6 +55,8 @@ impl Engine {
         let (_, region) = self.viewer()?;
         let now_s = (self.reading.wall - Instant::ZERO).as_secs().cast_signed();
         let mut message = Message::read(file).map_err(Problem::invalid)?;
+        // Such a plan's alerts went everywhere, whatever their files drew.
+        let everywhere = everywhere || message.is_cancellation && region.plan.region.origin.is_none();
         let own = Vec::from_iter(self.alerts().into_iter().filter(|alert| alert.is_own));
         let mut known = memos::load(&self.store, now_s, &own)?;
         let areas = parts::locate(region, &message.infos, everywhere, area::MARGIN_KM)?;

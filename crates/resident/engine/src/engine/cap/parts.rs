@@ -113,3 +113,21 @@ pub fn divide(now_s: i64, infos: &[Info], areas: &[Option<Nodes>], nodes: Nodes)
     }
     parts
 }
+
+#[cfg(test)]
+mod tests {
+    use harbor_region::NodeId;
+
+    use super::*;
+
+    #[test]
+    fn a_block_that_draws_no_area_is_for_every_node() {
+        let info = |text: &str| Info { paragraphs: vec![text.into()], ..Info::default() };
+        let [first, second] = [0, 1].map(NodeId);
+        let parts =
+            divide(0, &[info("Here"), info("All")], &[Some([first].into()), None], [first, second].into());
+        let said =
+            Vec::from_iter(parts.iter().map(|part| (Vec::from_iter(&part.nodes), &*part.wordings[0].text)));
+        assert_eq!(said, [(vec![&first], "Here\n\nAll"), (vec![&second], "All")]);
+    }
+}
