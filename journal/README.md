@@ -86,3 +86,8 @@ Each file records one design decision: the problem, the options that were tried 
 - [scale](scale.md): What breaks first at 5,000 nodes
 - [baseline](baseline.md): The first version that kept the promises
 - [releases](releases.md): Each release against the one before
+
+## Bugs
+
+- [bugs/](bugs): One file for each bug: who found it, its cause, its fix and its test
+- [cost-of-fixes](cost-of-fixes.md): What mending the bugs of 0.3.0 did to the storm
