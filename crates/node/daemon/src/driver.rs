@@ -133,6 +133,8 @@ impl Daemon {
         };
         let uptime = Uptime::start();
         let (problems, folder_replaced, data) = (Problems::default(), Arc::default(), &setup.config.data);
+        let is_log = |entry: std::fs::DirEntry| entry.path().extension().is_some_and(|it| it == "log");
+        let is_store_new = !std::fs::read_dir(data).is_ok_and(|entries| entries.flatten().any(is_log));
         let open = |folder| Stack::open(config.clone(), folder, uptime.now());
         let mut node = DataFolder::open(&setup.config, &problems, &folder_replaced, open)?;
         if let Some(other) = setup.in_view_of(&node.held_plans())? {
@@ -156,6 +158,7 @@ impl Daemon {
             LocalSocket::of(&setup.config),
             problems.concern("listener", "files"),
             Imports::open(spare::imports(data)),
+            is_store_new,
             remote,
         ));
         tokio::spawn(rounds::make(Remote(events.0.clone()), problems.clone(), data.clone()));

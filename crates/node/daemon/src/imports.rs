@@ -2,6 +2,7 @@
 //!
 //! A node remembers nothing of mail that has been collected. If each import began at the start of the stick, the same
 //! bundles would fill the store every time. So until one leaves nothing out, each takes only what is left.
+//! That holds only while the store loses nothing: after a loss, every stick is wanted whole again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
@@ -25,13 +26,32 @@ pub(crate) struct Imports {
     /// The files of the import that is under way, and whether it has left anything out.
     files: BTreeSet<FileId>,
     is_partial: bool,
+    /// How much damage the store had found since the node started, when `left` was last begun afresh.
+    damage: u64,
 }
 
 impl Imports {
     pub fn open(path: PathBuf) -> Self {
         let read = |bytes: Vec<u8>| postcard::from_bytes(bytes.strip_prefix(MAGIC)?).ok();
         let left = std::fs::read(&path).ok().and_then(read).unwrap_or_default();
-        Self { path, left, files: BTreeSet::new(), is_partial: false }
+        Self { path, left, files: BTreeSet::new(), is_partial: false, damage: 0 }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.left.is_empty()
+    }
+
+    /// Any bundle may be among those that new damage has cost.
+    pub async fn note_damage(&mut self, damage: u64) {
+        if std::mem::replace(&mut self.damage, damage) != damage {
+            self.forget().await;
+        }
+    }
+
+    pub async fn forget(&mut self) {
+        if !std::mem::take(&mut self.left).is_empty() {
+            self.save().await;
+        }
     }
 
     /// `None` if all of it is wanted.
@@ -58,6 +78,10 @@ impl Imports {
         } else if self.left.len() > MOST_FILES {
             self.left.retain(|file, _| files.contains(file));
         }
+        self.save().await;
+    }
+
+    async fn save(&self) {
         let bytes = postcard::to_extend(&self.left, MAGIC.to_vec()).expect("a vector always has room");
         let path = self.path.clone();
         let write = tokio::task::spawn_blocking(move || spare::write(&path, &bytes));
@@ -70,6 +94,20 @@ impl Imports {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn new_damage_makes_a_file_wanted_whole_and_old_damage_does_not() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Imports::open(folder.path().join("imports"));
+        let mut imports = open();
+        imports.note_damage(512).await;
+        imports.note([7; 32], 2, &[2]);
+        imports.end(true).await;
+        imports.note_damage(512).await;
+        assert_eq!(imports.left_of(&[7; 32]), Some(vec![2]));
+        imports.note_damage(513).await;
+        assert_eq!([imports, open()].map(|imports| imports.left_of(&[7; 32])), [None, None]);
+    }
 
     #[test]
     fn version_1_opens() {

@@ -27,15 +27,41 @@ const LARGEST_MESSAGE_BYTES: usize = LARGEST_FILE_BYTES + 64;
 const PATIENCE: Duration = Duration::from_secs(120);
 /// It is also how the node learns that a command has gone.
 const WORKING_EVERY: Duration = Duration::from_secs(1);
+/// How often the store is asked for damage while a stick is unfinished, as its count ends with the process.
+const DAMAGE_EVERY: Duration = Duration::from_secs(5);
 
 /// Serves one command at a time.
-pub(crate) async fn serve(mut socket: LocalSocket, concern: Concern, mut imports: Imports, remote: Remote) {
+pub(crate) async fn serve(
+    mut socket: LocalSocket,
+    concern: Concern,
+    mut imports: Imports,
+    is_store_new: bool,
+    remote: Remote,
+) {
+    if is_store_new {
+        imports.forget().await;
+    }
     socket.bind(concern).await;
     loop {
-        let mut stream = socket.accept().await;
+        let mut accept = std::pin::pin!(socket.accept());
+        let mut stream = loop {
+            if !imports.is_empty() {
+                look_for_damage(&mut imports, &remote).await;
+            }
+            if let Ok(stream) = tokio::time::timeout(DAMAGE_EVERY, &mut accept).await {
+                break stream;
+            }
+        };
+        look_for_damage(&mut imports, &remote).await;
         while answer(&mut stream, &mut imports, &remote).await.is_ok() {}
         imports.end(false).await;
     }
+}
+
+async fn look_for_damage(imports: &mut Imports, remote: &Remote) {
+    let Ok(report) = remote.report().await else { return };
+    let counts = ["store_damaged_bytes", "store_corrupt_record"].map(|name| report.node.drops.get(name));
+    imports.note_damage(counts.into_iter().flatten().sum()).await;
 }
 
 async fn answer(stream: &mut UnixStream, imports: &mut Imports, remote: &Remote) -> anyhow::Result<()> {

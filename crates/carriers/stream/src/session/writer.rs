@@ -59,6 +59,8 @@ impl Writer {
             Payload::Bundle(bundle) | Payload::Rest { bundle, .. } => {
                 (bundle.envelope.lifetime.duration(), bundle.age)
             }
+            // It must last for as long as the rest, which is useless without it.
+            Payload::Piece { lifetime, .. } => (lifetime.duration(), Duration::ZERO),
             Payload::Probe => (PROBE_LIFETIME, Duration::ZERO),
             _ => (SIGNAL_LIFETIME, Duration::ZERO),
         };

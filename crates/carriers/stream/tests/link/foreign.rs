@@ -187,3 +187,14 @@ fn a_forged_or_reflected_bundle_is_refused_and_the_relay_is_not_blamed() {
     assert!(transfers.iter().all(|transfer| converse(&mut b, transfer)[0] == XFER_REFUSE));
     assert_eq!((b.arrived.len(), b.faults("forged"), b.state()), (0, 2, ContactState::Foreign));
 }
+
+#[test]
+fn the_relay_is_asked_to_keep_a_piece_for_as_long_as_its_bundle() {
+    let mut link = Relayed::new();
+    let ticket = link.send(Kind::Bulk, 200_000);
+    link.run(1, true);
+    let lifetime = link.sides[0].held.bundles[&ticket].envelope.lifetime.duration();
+    let in_cbor = minicbor::to_vec(lifetime.as_millis() as u64).expect("a number has an encoding");
+    assert!((60_000..70_000).contains(&link.waiting[1].len()), "the first piece alone has left");
+    assert!(link.waiting[1].windows(in_cbor.len()).any(|bytes| bytes == in_cbor));
+}

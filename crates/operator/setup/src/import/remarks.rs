@@ -106,17 +106,41 @@ fn is_known(word: &str) -> bool {
         || polarity(word).or(metres_in(word)).is_some()
 }
 
-/// Without an S that follows the minutes, and so is for seconds.
-fn words_but_seconds(heading: &str) -> Vec<String> {
-    let mut words = words(heading);
-    if let Some(minutes) = words.windows(2).position(|pair| MINUTES.contains(&&*pair[0]) && pair[1] == "s") {
-        words.remove(minutes + 1);
-    }
-    words
+/// The place of a latitude's S, or a longitude's E or W, that directly follows the minutes.
+fn point_after_minutes(words: &[String], axis: Axis) -> Option<usize> {
+    let is_such = |pair: &[String]| match axis {
+        Axis::Latitude => MINUTES.contains(&&*pair[0]) && pair[1] == "s",
+        Axis::Longitude => MINUTES.contains(&&*pair[0]) && axis.sign_of(&pair[1]).is_some(),
+    };
+    words.windows(2).position(is_such).map(|minutes| minutes + 1)
 }
 
-pub fn signs(heading: &str, axis: Axis) -> Signs {
-    let words = words_but_seconds(heading);
+/// Without an S for seconds, or for their tenths. One that follows the minutes is for south if the longitude's heading
+/// has its own point of the compass there. Also says whether one was left out that only the cells can explain.
+fn words_but_seconds(heading: &str, of_longitude: &str) -> (Vec<String>, bool) {
+    let [mut words, other] = [heading, of_longitude].map(|it| words(&it.to_lowercase().replace("s.s", "ss")));
+    words.iter_mut().filter(|word| word.starts_with("sss")).for_each(|word| word.truncate(2));
+    let is_south = point_after_minutes(&other, Axis::Longitude).is_some();
+    let Some(place) = point_after_minutes(&words, Axis::Latitude).filter(|_| !is_south) else {
+        return (words, false);
+    };
+    words.remove(place);
+    let is_plain = if heading == of_longitude {
+        words.get(place).is_none_or(|next| Axis::Longitude.sign_of(next).is_none())
+    } else {
+        point_after_minutes(&other, Axis::Latitude).is_some()
+    };
+    (words, !is_plain)
+}
+
+/// Of the `cell` under a heading. `of_longitude` is the same heading if one column has both coordinates.
+pub fn signs(heading: &str, of_longitude: &str, axis: Axis, cell: &str) -> Signs {
+    let (words, is_in_doubt) = words_but_seconds(heading, of_longitude);
+    let numbers = cell.split(|c: char| !c.is_ascii_digit() && !".,".contains(c)).filter(|it| !it.is_empty());
+    let has_point = words.iter().any(|word| axis.sign_of(word).is_some());
+    if is_in_doubt && axis == Axis::Latitude && !has_point && numbers.count() < 3 {
+        return Signs::Unclear;
+    }
     let compass = Vec::from_iter(words.iter().filter_map(|word| axis.sign_of(word)));
     let polarities = Vec::from_iter(words.iter().filter_map(|word| polarity(word)));
     let is_plain = words.iter().all(|word| is_known(word));
@@ -132,7 +156,8 @@ pub fn signs(heading: &str, axis: Axis) -> Signs {
 
 /// Of a column with both coordinates, such as "Coordinates (lon, lat)".
 pub fn has_longitude_first(heading: &str) -> bool {
-    words_but_seconds(heading)
+    words_but_seconds(heading, heading)
+        .0
         .iter()
         .filter_map(|word| axis_of(word))
         .take(2)

@@ -148,14 +148,15 @@ fn site<'a>(header: &Header, origin: Origin, row: &'a [String]) -> Result<Site<'
 
 fn position(header: &Header, row: &[String]) -> Result<Position, String> {
     if [Axis::Latitude, Axis::Longitude].into_iter().all(|axis| header.has(Column::Angle(axis))) {
-        let read = |axis| angle(&header.angle(row, axis), axis, header.heading(Column::Angle(axis)));
+        let heading = |axis| header.heading(Column::Angle(axis));
+        let read = |axis| angle(&header.angle(row, axis), axis, heading(axis), heading(Axis::Longitude));
         return Ok(Position { latitude: read(Axis::Latitude)?, longitude: read(Axis::Longitude)? });
     }
     let heading = header.heading(Column::Position);
     Position::parse_by(header.cell(row, Column::Position), |first, second| {
         let (latitude, longitude) =
             if remarks::has_longitude_first(heading) { (second, first) } else { (first, second) };
-        let read = |text, axis| angle(text, axis, heading).ok();
+        let read = |text, axis| angle(text, axis, heading, heading).ok();
         Some(Position {
             latitude: read(latitude, Axis::Latitude)?,
             longitude: read(longitude, Axis::Longitude)?,
@@ -163,12 +164,12 @@ fn position(header: &Header, row: &[String]) -> Result<Position, String> {
     })
 }
 
-fn angle(text: &str, axis: Axis, heading: &str) -> Result<f64, String> {
+fn angle(text: &str, axis: Axis, heading: &str, of_longitude: &str) -> Result<f64, String> {
     let (degrees, [plus, minus]) =
         (axis.parse(text)?, if axis == Axis::Latitude { ['N', 'S'] } else { ['E', 'W'] });
     // Only one that has no point of the compass can take one.
     let is_bare = axis.parse(&format!("{}{minus}", text.trim())).is_ok();
-    match remarks::signs(heading, axis) {
+    match remarks::signs(heading, of_longitude, axis, text) {
         Signs::AllNegative if is_bare => Ok(-degrees.abs()),
         Signs::Reversed if is_bare => Ok(-degrees),
         Signs::Unclear if is_bare && degrees > 0.0 => Err(format!(
