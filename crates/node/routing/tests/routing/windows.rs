@@ -179,3 +179,22 @@ fn a_ferry_that_runs_late_is_boarded_until_it_is_overdue_by_its_own_pace() {
     net.run_until(27.0 * HOUR);
     assert_eq!(step(net, 4, 3), None);
 }
+
+#[test]
+fn a_ferry_that_lies_long_in_port_keeps_its_route_until_a_call_is_short_again() {
+    const HOUR: f64 = 3600.0;
+    let net = &mut harbor();
+    // It lies at port 1 for five hours, and then makes its round in the usual time.
+    for hour in [0.0, 6.0] {
+        turn(net, hour * HOUR + 200.5, 1, true);
+        net.run_until((hour + 5.0) * HOUR + 240.0);
+        assert!(hour == 0.0 || [0, 1, 4].iter().all(|&at| step(net, at, 3).is_some()));
+        turn(net, (hour + 5.0) * HOUR + 250.0, 1, false);
+        turn(net, (hour + 5.0) * HOUR + 500.5, 2, true);
+        turn(net, (hour + 5.0) * HOUR + 550.0, 2, false);
+    }
+    turn(net, 12.0 * HOUR + 200.5, 1, true);
+    turn(net, 12.0 * HOUR + 250.0, 1, false);
+    net.run_until(15.0 * HOUR);
+    assert_eq!(step(net, 4, 3), None);
+}
