@@ -87,7 +87,9 @@ impl Streams {
                     && plan.region.links.iter().all(|link| link.name != old.spec.name)
             };
             let mut foreign = old.iter().map(|link| &link.neighbour).filter(|old| old.is_foreign);
-            neighbour.is_foreign = foreign.any(|old| old.spec.name == neighbour.spec.name || is_renamed(old));
+            if let Some(old) = foreign.find(|old| old.spec.name == neighbour.spec.name || is_renamed(old)) {
+                (neighbour.is_foreign, neighbour.news_lifetime) = (true, old.news_lifetime);
+            }
             self.links.push(same.map_or_else(|| Link::new(neighbour), |place| old.remove(place)));
         }
         for link in &mut old {
@@ -100,10 +102,12 @@ impl Streams {
     }
 
     /// Says that another make of bundle node stands in the middle of this link. Both ends dial it.
+    /// That node is asked to keep news for an hour, or for longer if `news_lifetime` says so.
     /// Call it before the first drive.
-    pub fn set_foreign(&mut self, link: LinkId) {
+    pub fn set_foreign(&mut self, link: LinkId, news_lifetime: fn(&[u8]) -> std::time::Duration) {
         if let Some(place) = self.place(link) {
             self.links[place].neighbour.is_foreign = true;
+            self.links[place].neighbour.news_lifetime = news_lifetime;
         }
     }
 

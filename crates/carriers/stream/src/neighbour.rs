@@ -6,6 +6,9 @@ use std::time::Duration;
 use harbor_carrier::{Contact, SegmentId};
 use harbor_region::{Link, LinkId, NodeId, NodeKeys, Plan, PublicKey};
 
+/// How long a piece of news is worth keeping for a neighbour that is away.
+pub type NewsLifetime = fn(&[u8]) -> Duration;
+
 pub struct Neighbour {
     pub link: LinkId,
     pub spec: Link,
@@ -14,6 +17,7 @@ pub struct Neighbour {
     pub node: NodeId,
     /// Whether another make of bundle node stands between us.
     pub is_foreign: bool,
+    pub news_lifetime: NewsLifetime,
     public: PublicKey,
     /// Worked out at the first handshake, as many links never come up.
     pair_key: OnceCell<[u8; 32]>,
@@ -26,7 +30,16 @@ impl Neighbour {
             let node = [(spec.a, spec.b), (spec.b, spec.a)].into_iter().find(|ends| ends.0 == local)?.1;
             let public = *plan.key(local).and(plan.key(node))?;
             let (link, spec) = (LinkId(index as u16), spec.clone());
-            Some(Self { link, spec, local, node, is_foreign: false, public, pair_key: OnceCell::new() })
+            Some(Self {
+                link,
+                spec,
+                local,
+                node,
+                is_foreign: false,
+                news_lifetime: |_| Duration::ZERO,
+                public,
+                pair_key: OnceCell::new(),
+            })
         })
     }
 

@@ -78,6 +78,12 @@ impl Bulletin {
     }
 }
 
+/// How long nodes keep the alert that these bytes are the whole of.
+pub fn kept_for(packed: &[u8]) -> Option<Duration> {
+    let (_signature, body) = packed.strip_prefix(&[ALERT])?.split_first_chunk::<64>()?;
+    Some(Duration::from_secs(postcard::from_bytes::<Alert<&[u8]>>(body).ok()?.kept_s.into()))
+}
+
 fn unpack_alert(packed: &[u8]) -> Option<Bytes> {
     let (signature, body) = packed.split_first_chunk()?;
     let mut room_bytes = LARGEST_BYTES;

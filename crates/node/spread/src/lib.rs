@@ -21,6 +21,7 @@ mod shelf;
 mod spread;
 mod wire;
 
+pub use link::lifetime;
 pub use shelf::{Change, Record, Rejection};
 pub use spread::{Spread, Stats};
 pub use wire::TOPIC;

@@ -5,10 +5,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use harbor_alert::LONGEST_LIFETIME;
 use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
 
-use crate::bulletin::Bulletin;
+use crate::bulletin::{Bulletin, kept_for};
 use crate::fountain::Fountain;
 use crate::shelf::Shelf;
 use crate::wire::{Message, Summary};
@@ -16,10 +17,27 @@ use crate::wire::{Message, Summary};
 /// Little enough that an emergency behind it on a slow link hardly waits.
 const MESSAGE_BYTES: usize = 10 << 10;
 const REPEAT_EVERY: Duration = Duration::from_secs(60);
+/// To a far end that is silent, as its summaries pile up on the way.
+const SLOWEST_REPEAT: Duration = Duration::from_secs(3600);
+
+/// How long another make of node should keep a message for a far end that is away. Zero if it is not the spread's.
+/// The time there is not added to an alert's age, so an alert is kept only for what is left of its life.
+pub fn lifetime(message: &[u8]) -> Duration {
+    match Message::decode(message) {
+        Some(Message::Symbol(symbol)) => kept_for(&symbol.bytes)
+            .filter(|_| symbol.index == 0)
+            .map_or(LONGEST_LIFETIME, |kept| kept.saturating_sub(Duration::from_secs(symbol.age_s.into()))),
+        Some(_) => LONGEST_LIFETIME,
+        None => Duration::ZERO,
+    }
+}
 
 pub struct Link {
     /// When the summary is next said again, if it ever is.
     pub repeats_at: Option<Instant>,
+    pause: Duration,
+    /// What summaries have lately asked for, and when. Those that piled up all ask for the same.
+    asked: Vec<(BulletinId, Instant)>,
     pub owes_summary: bool,
     /// Where the next page of its summary begins.
     next_page: Option<BulletinId>,
@@ -31,6 +49,8 @@ impl Link {
     pub fn greeting(now: Instant, is_foreign: bool) -> Self {
         Self {
             repeats_at: is_foreign.then_some(now + REPEAT_EVERY),
+            pause: REPEAT_EVERY,
+            asked: Vec::new(),
             owes_summary: true,
             next_page: None,
             owed: VecDeque::new(),
@@ -39,7 +59,8 @@ impl Link {
 
     pub fn drive(&mut self, now: Instant) {
         if self.repeats_at.is_some_and(|at| at <= now) {
-            (self.owes_summary, self.repeats_at) = (true, Some(now + REPEAT_EVERY));
+            (self.owes_summary, self.repeats_at) = (true, Some(now + self.pause));
+            self.pause = (self.pause * 2).min(SLOWEST_REPEAT);
         }
     }
 
@@ -51,11 +72,24 @@ impl Link {
 
     /// Only the end with the older plan answers with its own summary, so the two can't answer each other for ever.
     pub fn hear_summary(&mut self, now: Instant, summary: &Summary, shelf: &mut Shelf) {
+        self.pause = REPEAT_EVERY;
+        self.repeats_at = self.repeats_at.map(|at| at.min(now + REPEAT_EVERY));
         self.owes_summary |= shelf.plans.serial().is_some_and(|own| summary.plan > Some(own));
         let plan = summary.plan.and_then(|serial| shelf.plans.after(serial));
         let alerts =
             shelf.alerts.live(now).map(|held| &held.bulletin).filter(|alert| summary.lacks(alert.id));
-        plan.iter().chain(alerts).for_each(|bulletin| self.offer(bulletin));
+        for bulletin in plan.iter().chain(alerts) {
+            if self.is_asked_anew(now, bulletin.id) {
+                self.offer(bulletin);
+            }
+        }
+    }
+
+    fn is_asked_anew(&mut self, now: Instant, id: BulletinId) -> bool {
+        self.asked.retain(|&(_, at)| now < at + REPEAT_EVERY / 2);
+        let is_new = self.asked.iter().all(|&(asked, _)| asked != id);
+        self.asked.extend((is_new && self.repeats_at.is_some()).then_some((id, now)));
+        is_new
     }
 
     pub fn is_due(&self) -> bool {
@@ -75,5 +109,44 @@ impl Link {
         *left -= 1;
         self.owed.pop_front_if(|(left, _)| *left == 0);
         Some(Message::Symbol(symbol).encode())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn lifetime_of(bulletin: Bulletin) -> Duration {
+        let symbol = Fountain::new(bulletin, MESSAGE_BYTES).unwrap().next(Instant::ZERO);
+        lifetime(&Message::Symbol(symbol).encode())
+    }
+
+    #[test]
+    fn a_relay_keeps_plans_and_summaries_for_long_and_an_alert_for_the_rest_of_its_life() {
+        let alert = harbor_alert::Alert::<&[u8]> {
+            signer: [0; 2],
+            issued_s: 0,
+            revises_s: 0,
+            kept_s: 9000,
+            warning: None,
+        };
+        let packed = postcard::to_extend(&alert, vec![1; 65]).unwrap().into();
+        let alert = Bulletin::new(Instant::ZERO, BulletinId::of(b""), packed, Duration::from_secs(1000));
+        assert_eq!(lifetime_of(alert), Duration::from_secs(8000));
+        assert_eq!(lifetime_of(Bulletin::of_plan(b"a plan")), LONGEST_LIFETIME);
+        let summary = Message::Summary(Summary::page(Some(1), &[], None, MESSAGE_BYTES).0);
+        assert_eq!([lifetime(&summary.encode()), lifetime(&[4, 1])], [LONGEST_LIFETIME, Duration::ZERO]);
+    }
+
+    #[test]
+    fn few_summaries_pile_up_and_a_pile_is_answered_once() {
+        let (mut link, at) =
+            (Link::greeting(Instant::ZERO, true), |s| Instant::ZERO + Duration::from_secs(s));
+        let is_said = |&minute: &u64| {
+            link.drive(at(minute * 60));
+            std::mem::take(&mut link.owes_summary)
+        };
+        assert!((24..40).contains(&(0..24 * 60).filter(is_said).count()));
+        assert_eq!([0, 1, 60].map(|s| link.is_asked_anew(at(s), BulletinId::of(b""))), [true, false, true]);
     }
 }

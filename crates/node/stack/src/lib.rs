@@ -87,7 +87,7 @@ impl<D: Disk> Stack<D> {
         let board_seed = own_stream.random();
         let Config { plan, id, keys, .. } = config.clone();
         let mut streams = Streams::new(plan.clone(), id, keys.clone(), rng.random(), now);
-        config.foreign_links.iter().for_each(|&link| streams.set_foreign(link));
+        config.foreign_links.iter().for_each(|&link| streams.set_foreign(link, harbor_spread::lifetime));
         let mut node = Node::open(now, config.atlas.graph.clone(), id, rng.random(), disk)?;
         let spread = Spread::new(now, config.atlas.graph.clone(), id, own_stream.random(), news_room(&plan));
         Ok(Self {

@@ -5,12 +5,12 @@ use std::time::Duration;
 use harbor_region::NodeId;
 
 use super::{Peer, SEGMENT_MRU, Terms};
-use crate::neighbour::Neighbour;
+use crate::neighbour::{Neighbour, NewsLifetime};
 use crate::wire::bpv7;
 use crate::wire::payload::{Key, Payload};
 use crate::wire::tcpcl::{END, Message, START};
 
-/// How long a foreign relay may keep a control message for a neighbour that is away.
+/// How long a foreign relay may keep a control message for a neighbour that is away, unless it is lasting news.
 const SIGNAL_LIFETIME: Duration = Duration::from_secs(3600);
 /// And a probe, of which it would otherwise gather thousands.
 const PROBE_LIFETIME: Duration = Duration::from_secs(120);
@@ -22,6 +22,7 @@ pub struct Writer {
     source: NodeId,
     destination: NodeId,
     first_sequence: u64,
+    news_lifetime: NewsLifetime,
     segment_mru: usize,
     next_transfer: u64,
     batch: Vec<u8>,
@@ -36,6 +37,7 @@ impl Writer {
             source: neighbour.local,
             destination: neighbour.node,
             first_sequence: terms.first_sequence,
+            news_lifetime: neighbour.news_lifetime,
             segment_mru: match terms.peer {
                 Peer::Own => SEGMENT_MRU as usize,
                 Peer::Foreign { segment_mru, .. } => segment_mru,
@@ -61,6 +63,7 @@ impl Writer {
             }
             // It must last for as long as the rest, which is useless without it.
             Payload::Piece { lifetime, .. } => (lifetime.duration(), Duration::ZERO),
+            Payload::Control(news) => ((self.news_lifetime)(news).max(SIGNAL_LIFETIME), Duration::ZERO),
             Payload::Probe => (PROBE_LIFETIME, Duration::ZERO),
             _ => (SIGNAL_LIFETIME, Duration::ZERO),
         };

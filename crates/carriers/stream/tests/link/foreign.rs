@@ -36,7 +36,7 @@ fn converse_at(second: u64, side: &mut Side, bytes: &[u8]) -> Vec<u8> {
 /// The side dials a plain TCPCLv4 node, which takes segments of 1,024 bytes and transfers of 65,536.
 fn meet_relay(mut side: Side, is_foreign: bool) -> Side {
     if is_foreign {
-        side.streams.set_foreign(LINK);
+        side.streams.set_foreign(LINK, |_| std::time::Duration::ZERO);
     }
     let now = harbor_bundle::Instant::ZERO + seconds(1000);
     side.streams.handle(now, Input::Opened { connection: CONNECTION, dialled: Some(LINK) });
