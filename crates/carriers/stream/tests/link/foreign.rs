@@ -53,13 +53,15 @@ fn a_plain_peer_is_refused_unless_the_operator_expects_it() {
 
 /// What a relay answers to these bytes, and what it passes on: the segments.
 fn relay(mut bytes: &[u8]) -> (Vec<u8>, Vec<u8>) {
-    let (mut answers, mut segments) = (Vec::new(), Vec::new());
+    let (mut answers, mut segments, mut transfer_bytes) = (Vec::new(), Vec::new(), 0);
     while let [kind, rest @ ..] = bytes {
         let mut length = [0, 0, 18, 10, 1][usize::from(*kind)];
         if *kind == XFER_SEGMENT {
             let head = if rest[0] & 2 == 0 { 18 } else { 22 };
             length =
                 head + u64::from_be_bytes(bytes[head - 8..head].try_into().expect("eight bytes")) as usize;
+            transfer_bytes = length - head + if rest[0] & 2 == 0 { transfer_bytes } else { 0 };
+            assert!(length - head <= 1024 && transfer_bytes <= 65_536, "over the relay's limits");
             answers.extend([&[XFER_ACK], &rest[..9], &[0; 8]].concat());
             segments.extend(&bytes[..length]);
         }
@@ -119,6 +121,19 @@ fn a_copy_is_released_by_the_neighbour_and_never_by_the_relay() {
     link.run(60, false);
     assert_eq!(link.sides[0].fates[1..], [Event::Refused(refused)]);
     assert_eq!(link.sides[0].states.len(), 1);
+}
+
+#[test]
+fn each_of_the_relays_segments_is_acknowledged() {
+    let mut link = Relayed::new();
+    link.send(Kind::Bulk, 5000);
+    link.run(1, true);
+    let segments = std::mem::take(&mut link.waiting[1]);
+    let (expected, answers) = (relay(&segments).0, converse_at(1, &mut link.sides[1], &segments));
+    assert!(expected.len() >= 6 * 18);
+    for (expected, answer) in expected.chunks(18).zip(answers[..expected.len()].chunks(18)) {
+        assert_eq!(answer[..10], expected[..10]);
+    }
 }
 
 #[test]
