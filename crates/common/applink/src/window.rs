@@ -8,11 +8,16 @@ use harbor_bundle::Instant;
 
 /// The window grows while pings are answered within this time, and shrinks while they are not.
 const TARGET_DELAY: Duration = Duration::from_millis(250);
-const LEAST_BYTES: usize = 8 << 10;
+/// It shrinks no further than this, as the delay may be the path's own.
+const MODEST_BYTES: usize = 8 << 10;
+/// Unless answers take this long. Then many windows fill one queue, and other apps' pings and handshakes wait in it.
+const CROWDED_DELAY: Duration = Duration::from_millis(1500);
+const LEAST_BYTES: usize = 1 << 10;
+/// A crowd may all begin at once.
+const FIRST_BYTES: usize = 2 * LEAST_BYTES;
 /// It bounds the wait when a fast link turns slow at a stroke.
 const MOST_BYTES: usize = 256 << 10;
-/// Under the least window, so that a full one always has a ping in it.
-const PING_EVERY_BYTES: usize = LEAST_BYTES / 2;
+const PING_EVERY_BYTES: usize = MODEST_BYTES / 2;
 
 pub struct Window {
     limit_bytes: usize,
@@ -26,7 +31,7 @@ pub struct Window {
 impl Window {
     pub fn new() -> Self {
         Self {
-            limit_bytes: LEAST_BYTES,
+            limit_bytes: FIRST_BYTES,
             unconfirmed_bytes: 0,
             bytes_since_ping: 0,
             pings: VecDeque::new(),
@@ -48,8 +53,9 @@ impl Window {
         self.bytes_since_ping += bytes;
     }
 
+    /// A full window always has a ping in it.
     pub fn wants_ping(&self) -> bool {
-        self.bytes_since_ping >= PING_EVERY_BYTES
+        self.bytes_since_ping >= PING_EVERY_BYTES.min(self.piece_bytes())
     }
 
     pub fn ping(&mut self, now: Instant) {
@@ -61,9 +67,12 @@ impl Window {
         for _ in 0..count {
             let (sent, bytes) = self.pings.pop_front()?;
             self.unconfirmed_bytes -= bytes;
-            let is_prompt = now - sent <= TARGET_DELAY;
-            let limit =
-                if is_prompt { self.limit_bytes + bytes } else { self.limit_bytes.saturating_sub(bytes) };
+            let shrunk = self.limit_bytes.saturating_sub(bytes);
+            let limit = match now - sent {
+                delay if delay <= TARGET_DELAY => self.limit_bytes + bytes,
+                delay if delay <= CROWDED_DELAY => shrunk.max(MODEST_BYTES.min(self.limit_bytes + bytes / 4)),
+                _ => shrunk,
+            };
             self.limit_bytes = limit.clamp(LEAST_BYTES, MOST_BYTES);
             self.last_pong = now;
         }
@@ -73,5 +82,49 @@ impl Window {
     /// Since when a pong has been awaited.
     pub fn waiting_since(&self) -> Option<Instant> {
         self.pings.front().map(|&(sent, _)| sent.max(self.last_pong))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Busy windows share one queue for two minutes. Returns the longest wait in it, and the windows.
+    fn share(crowd: usize, rate_bps: u32, round_trip: Duration) -> (Duration, Vec<Window>) {
+        let mut windows = Vec::from_iter((0..crowd).map(|_| Window::new()));
+        let (mut now, mut free_at) = (Instant::ZERO, Instant::ZERO);
+        let (mut pongs, mut longest) = (VecDeque::new(), Duration::ZERO);
+        while now < Instant::ZERO + Duration::from_secs(120) {
+            for (place, window) in windows.iter_mut().enumerate() {
+                while window.has_room() {
+                    let bytes = window.piece_bytes();
+                    window.spend(bytes);
+                    free_at = free_at.max(now) + Duration::from_secs(8 * bytes as u64) / rate_bps;
+                    longest = longest.max(free_at - now);
+                    if window.wants_ping() {
+                        window.ping(now);
+                        pongs.push_back((free_at + round_trip, place));
+                    }
+                }
+            }
+            let (due, place) = pongs.pop_front().expect("a full window has a ping in it");
+            now = due;
+            windows[place].hear_pongs(now, 1).unwrap();
+        }
+        (longest, windows)
+    }
+
+    #[test]
+    fn a_crowd_leaves_time_for_other_apps_pings() {
+        for rate_bps in [48_000, 64_000, 100_000, 500_000] {
+            let (longest, _) = share(12, rate_bps, Duration::from_millis(10));
+            assert!(longest < Duration::from_secs(6), "{longest:?} at {rate_bps} bit/s");
+        }
+    }
+
+    #[test]
+    fn a_long_path_is_not_taken_for_a_crowd() {
+        let (_, windows) = share(1, 1_000_000, Duration::from_millis(700));
+        assert_eq!(windows[0].limit_bytes, MODEST_BYTES);
     }
 }

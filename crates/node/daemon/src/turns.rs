@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, select_all};
 use harbor_applink::NodeEnd;
 use harbor_bundle::app::LARGEST_PACKET_BYTES;
 use harbor_socket::SocketError;
@@ -16,15 +16,16 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, Sleep, sleep};
 
 /// Uploads up to this size have turns of their own, so that no video keeps them waiting.
+/// They take a larger one's turn if that comes first.
 const SMALL_BYTES: usize = 1 << 20;
 const SMALL_UPLOADS: usize = 4;
 /// Larger ones share this much memory, and so many turns at most.
 const UPLOAD_BYTES: usize = 3 * LARGEST_PACKET_BYTES;
 const LARGE_UPLOADS: usize = 8;
 /// An upload that brings less than this in so long has stalled. An app gives up on a link that slow by itself.
-const LEAST_PROGRESS_BYTES: usize = 4 << 10;
+const LEAST_PROGRESS_BYTES: usize = 1 << 10;
 const STALL: Duration = Duration::from_secs(20);
-/// Each keeps at least 8 KiB in the Wi-Fi's queue, behind which every app's answers wait.
+/// Each keeps at least 1 KiB in the Wi-Fi's queue, behind which every app's answers wait.
 const DOWNLOADS: usize = 8;
 /// After this a download goes to the back of the queue, and later goes on from where it was.
 const DOWNLOAD_TURN: Duration = Duration::from_secs(20);
@@ -59,9 +60,14 @@ enum Turn {
 }
 
 impl Turn {
-    fn queue(semaphore: &Arc<Semaphore>, permits: usize) -> Self {
-        let asked = semaphore.clone().acquire_many_owned(permits as u32);
-        Self::Queued(Box::pin(async { asked.await.expect("no semaphore is closed") }))
+    /// It waits in each queue, for so many permits, and takes the turn that comes first.
+    fn queue(queues: &[(&Arc<Semaphore>, usize)]) -> Self {
+        let asked = select_all(
+            queues
+                .iter()
+                .map(|&(semaphore, permits)| Box::pin(semaphore.clone().acquire_many_owned(permits as u32))),
+        );
+        Self::Queued(Box::pin(async { asked.await.0.expect("no semaphore is closed") }))
     }
 
     /// True when it has begun, and false when `span` has passed since. Safe to cancel.
@@ -102,9 +108,10 @@ impl<'a> Taker<'a> {
     }
 
     pub fn ask_to_upload(&mut self, bytes: usize) {
+        let large = (&self.turns.large_uploads, bytes.max(UPLOAD_BYTES / LARGE_UPLOADS));
         self.upload = match bytes {
-            ..=SMALL_BYTES => Turn::queue(&self.turns.small_uploads, 1),
-            _ => Turn::queue(&self.turns.large_uploads, bytes.max(UPLOAD_BYTES / LARGE_UPLOADS)),
+            ..=SMALL_BYTES => Turn::queue(&[(&self.turns.small_uploads, 1), large]),
+            _ => Turn::queue(&[large]),
         };
     }
 
@@ -119,7 +126,7 @@ impl<'a> Taker<'a> {
         if self.unsent_bytes == 0 {
             self.download = Turn::Unwanted;
         } else if matches!(self.download, Turn::Unwanted) {
-            self.download = Turn::queue(&self.turns.downloads, 1);
+            self.download = Turn::queue(&[(&self.turns.downloads, 1)]);
         }
         link.holds_files = !matches!(self.download, Turn::Held(..));
     }
@@ -226,6 +233,15 @@ mod tests {
             outcome = outcome.and(take_changes(&mut taker, &mut node));
         }
         assert!(matches!(outcome, Err(SocketError::TimedOut)));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn photos_take_the_turns_that_no_video_wants() {
+        let turns = Turns::new();
+        let mut crowd = Vec::from_iter((0..20).map(|_| Taker::new(&turns)));
+        crowd.iter_mut().for_each(|taker| taker.ask_to_upload(SMALL_BYTES));
+        let going = crowd.iter_mut().filter_map(|taker| taker.change().now_or_never()).count();
+        assert_eq!(going, SMALL_UPLOADS + LARGE_UPLOADS);
     }
 
     #[tokio::test(start_paused = true)]
