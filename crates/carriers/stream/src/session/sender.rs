@@ -77,6 +77,7 @@ pub struct Sender {
     is_foreign: bool,
     /// When a transfer that the neighbour has not confirmed is next looked for.
     next_review: Instant,
+    newest_confirmed: Option<u64>,
 }
 
 impl Sender {
@@ -107,6 +108,7 @@ impl Sender {
             awaited_piece: None,
             is_foreign: peer != Peer::Own,
             next_review: Instant::ZERO,
+            newest_confirmed: None,
         }
     }
 
@@ -238,12 +240,19 @@ impl Sender {
     }
 
     pub fn handle_confirmation(&mut self, now: Instant, transfer: u64, fate: Fate, outbox: &mut Outbox) {
+        if self.newest_confirmed < Some(transfer) {
+            self.newest_confirmed = Some(transfer);
+            // The neighbour is still working through what went before, so the relay is slow and not stalled.
+            if self.flights.front().is_some_and(|first| transfer < first.transfer) {
+                (self.ordinary.since, self.urgent.since) = (now, now);
+            }
+        }
         let Some(flight) = self.place(transfer).and_then(|place| self.flights.remove(place)) else { return };
         let event = if fate == Fate::Passed { Event::Passed } else { Event::Handed };
         self.land(now, flight, (fate != Fate::Refused).then_some(event), outbox);
     }
 
-    /// Gives back what a foreign relay took, once the neighbour falls silent or has long been confirming only others.
+    /// Gives back what a foreign relay took, once the neighbour falls silent or it is overdue and a later one is confirmed.
     pub fn review_relayed(
         &mut self,
         now: Instant,
@@ -258,7 +267,8 @@ impl Sender {
         let patience =
             ANSWER_TIMEOUT / 2 + neighbour.round_trip() + neighbour.sending_time(self.awaited().bytes);
         for flight in std::mem::take(&mut self.flights) {
-            if flight.relayed_at.is_some_and(|at| !is_heard || now - at >= patience) {
+            let is_overtaken = Some(flight.transfer) < self.newest_confirmed;
+            if flight.relayed_at.is_some_and(|at| !is_heard || is_overtaken && now - at >= patience) {
                 self.land(now, flight, Some(Event::Returned), outbox);
             } else {
                 self.flights.push_back(flight);

@@ -191,6 +191,36 @@ fn a_bundle_that_the_relay_lost_is_given_back() {
 }
 
 #[test]
+fn a_bundle_that_the_relay_only_delays_is_sent_once() {
+    for delay_s in [9, 25] {
+        let mut link = Relayed::new();
+        let mut delayed = std::collections::VecDeque::from(vec![[Vec::new(), Vec::new()]; delay_s]);
+        let mut run = |link: &mut Relayed, seconds| {
+            for _ in 0..seconds {
+                link.second += 1;
+                let due = delayed.pop_front().unwrap();
+                let [from_a, from_b] = [0, 1].map(|end| {
+                    let (mut input, mut passed) = ([&due[end][..], &[KEEPALIVE]].concat(), Vec::new());
+                    while !input.is_empty() {
+                        let (answers, segments) =
+                            relay(&converse_at(link.second, &mut link.sides[end], &input));
+                        passed.extend(segments);
+                        input = answers;
+                    }
+                    passed
+                });
+                delayed.push_back([from_b, from_a]);
+            }
+        };
+        run(&mut link, 60);
+        let ticket = link.send(Kind::Bulk, 5000);
+        run(&mut link, 60);
+        assert_eq!(link.sides[0].fates, [Event::Handed(ticket)]);
+        assert_eq!(link.sides[1].arrived.len(), 1);
+    }
+}
+
+#[test]
 fn a_forged_or_reflected_bundle_is_refused_and_the_relay_is_not_blamed() {
     let pair = Pair::new(FIBER);
     let impostor = Side::new(&pair.plan, End::A, &NodeKeys::new([9; 32], [0; 32]), 0, pair.now);
