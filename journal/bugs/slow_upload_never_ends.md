@@ -6,7 +6,7 @@
 
 **Cause.** There were two turns, whatever a file's size, and each had a fixed 120 s.
 
-**Fix.** A turn lasts as long as 4 KiB come in each 20 s. Turns are counted in bytes, and files of up to 1 MiB have four of their own.
+**Fix.** A turn lasts as long as 1 KiB comes in each 20 s. Turns are counted in bytes, and files of up to 1 MiB have four of their own.
 
 **Tests.** `an_upload_lasts_as_long_as_it_makes_progress` in `node/daemon/src/turns.rs`, and the script of this name.
 

@@ -2,8 +2,12 @@
 
 **Found by** the tester `ferries`, a model.
 
-**How it shows.** While four phones send 900 KB each at 16 kbit/s, another phone's photo waits for minutes. Nothing is lost.
+**How it showed.** While four phones send 900 KB each at 16 kbit/s, another phone's photo waits for minutes. Nothing is lost.
 
 **Cause.** Files of up to 1 MiB have four turns, and a turn lasts as long as its upload makes progress.
 
-**Open.** The script of this name shows it.
+**Fix.** A small file waits in both queues, and takes a large file's turn if that comes first. Neither the memory nor the number of turns grows.
+
+**Tests.** `photos_take_the_turns_that_no_video_wants` in `node/daemon/src/turns.rs`, and the script of this name.
+
+**Cost.** Slow photos can now keep a video waiting. The limit is raised, not gone: twelve slow uploads, or four beside videos that fill the memory, still keep other files waiting. Ending that needs uploads that can pause without holding memory.
