@@ -53,7 +53,7 @@ pub(super) enum Need {
     /// Receipts, marks and the like, which need room for their journal, and keep next to none.
     Upkeep,
     TheirEmergency,
-    /// The word that our emergency has arrived.
+    /// The word that our emergency has arrived, and attaching, without which none can come.
     Answer,
     OurEmergency,
 }
@@ -92,7 +92,7 @@ impl Need {
 
 /// Texts go again once the reserve is back at this share, which is well above where they stop.
 const RECOVERED_SHARE: f32 = 0.75;
-/// Receipts that found no room are taken again once they may borrow this much, which is several commits' worth.
+/// Receipts and emergencies that found no room are taken again once they may borrow this much, which is several commits' worth.
 const RECEIPTS_SHARE: f32 = 0.125;
 
 pub(super) struct Space {
@@ -166,13 +166,15 @@ impl Store {
                 self.space.has_answer.set(is_admitted);
                 is_admitted
             }
-            Kind::Emergency | Kind::Note => true,
+            Kind::Emergency => can_meet(Need::TheirEmergency),
+            Kind::Note => true,
         }
     }
 
     /// What the client's commit of these events is for.
     pub(super) fn take_need(&self, events: &[Event]) -> Need {
-        let otherwise = if self.space.has_answer.take() { Need::Answer } else { Need::Upkeep };
+        let attaches = events.iter().any(|event| matches!(event, Event::Attached { .. }));
+        let otherwise = if self.space.has_answer.take() || attaches { Need::Answer } else { Need::Upkeep };
         Need::of(events).unwrap_or(otherwise)
     }
 
