@@ -16,7 +16,7 @@ use super::spare;
 
 #[derive(Clone)]
 pub(super) struct MountNote {
-    /// It holds the data folder's path and its mount point, a line each.
+    /// It holds the data folder's path, its mount point and, if known, that mount's [`source`], a line each.
     file: PathBuf,
     data: PathBuf,
 }
@@ -31,12 +31,17 @@ impl MountNote {
 
     /// Fails if the disk that the folder was last on is not mounted.
     pub fn check(&self) -> io::Result<()> {
-        let Some(point) = self.read().filter(|point| !is_mount_point(point)) else {
+        let Some((point, noted)) = self.read() else { return Ok(()) };
+        let found = if !is_mount_point(&point) {
+            "nothing"
+        } else if noted.zip(source(&point)).is_some_and(|(noted, now)| !may_follow(&noted, &now)) {
+            "another folder than before"
+        } else {
             return Ok(());
         };
         let (point, note) = (point.display(), self.file.display());
         Err(io::Error::other(format!(
-            "nothing is mounted at {point}; mount its disk, or delete {note} to do without"
+            "{found} is mounted at {point}; mount its disk, or delete {note} to do without"
         )))
     }
 
@@ -46,15 +51,37 @@ impl MountNote {
         match mount_point(&self.data)
             .filter(|point| of_key.as_ref().is_none_or(|key| !key.starts_with(point)))
         {
-            Some(point) => _ = spare::write(&self.file, &[bytes(&self.data), bytes(&point)].join(&b'\n')),
+            Some(point) => {
+                let source = source(&point);
+                let mut lines = vec![bytes(&self.data), bytes(&point)];
+                lines.extend(source.as_deref().map(bytes));
+                _ = spare::write(&self.file, &lines.join(&b'\n'));
+            }
             None => _ = fs::remove_file(&self.file),
         }
     }
 
-    fn read(&self) -> Option<PathBuf> {
+    fn read(&self) -> Option<(PathBuf, Option<PathBuf>)> {
         let note = fs::read(&self.file).ok()?;
-        Some(OsStr::from_bytes(note.strip_prefix(bytes(&self.data))?.strip_prefix(b"\n")?).into())
+        let rest = note.strip_prefix(bytes(&self.data))?.strip_prefix(b"\n")?;
+        let mut lines = rest.split(|byte| *byte == b'\n').map(|line| OsStr::from_bytes(line).into());
+        Some((lines.next()?, lines.next()))
     }
+}
+
+/// Which folder of its file system is mounted at `point`: `/` for a whole disk, even a new one. A sandbox or a
+/// container binds the bare folder when the disk is missing, and that has a longer path, on the file system beneath.
+fn source(point: &Path) -> Option<PathBuf> {
+    let stat = rustix::fs::statx(CWD, point, AtFlags::empty(), StatxFlags::MNT_ID).ok()?;
+    let id = (stat.stx_mask & StatxFlags::MNT_ID.bits() != 0).then(|| format!("{} ", stat.stx_mnt_id))?;
+    let mounts = fs::read("/proc/self/mountinfo").ok()?;
+    let line = mounts.split(|byte| *byte == b'\n').find(|line| line.starts_with(id.as_bytes()))?;
+    Some(OsStr::from_bytes(line.split(|byte| *byte == b' ').nth(3)?).into())
+}
+
+/// The same source, or a disk that has come to cover the bare folder, which cuts the start off its path.
+fn may_follow(noted: &Path, now: &Path) -> bool {
+    noted.ends_with(now.strip_prefix("/").unwrap_or(now))
 }
 
 fn bytes(path: &Path) -> &[u8] {
@@ -71,4 +98,17 @@ fn is_mount_point(folder: &Path) -> bool {
     rustix::fs::statx(CWD, folder, AtFlags::empty(), StatxFlags::empty())
         .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
         || device(folder).is_some_and(|own| Some(own) != folder.parent().and_then(device))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_disk_may_follow_the_bare_folder_but_not_the_other_way_round() {
+        for (disk, bare) in [("/", "/mnt/card"), ("/harbor", "/mnt/card/harbor")] {
+            let (disk, bare) = (Path::new(disk), Path::new(bare));
+            assert!(may_follow(disk, disk) && may_follow(bare, disk) && !may_follow(disk, bare));
+        }
+    }
 }
