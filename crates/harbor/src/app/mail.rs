@@ -91,21 +91,20 @@ pub(super) fn status(session: &mut Session) -> anyhow::Result<Exit> {
     Ok(if is_online { Exit::Done } else { Exit::TimedOut })
 }
 
-/// An app that was running already has been looking for a gateway, so there is nothing to wait for.
-fn await_attachment(session: &mut Session, is_enough: fn(&Status) -> bool) -> anyhow::Result<bool> {
+/// Waits for the gateway's word on the network too. An app that was running already has been looking for a gateway, so
+/// there is nothing to wait for.
+fn await_gateway(session: &mut Session) -> anyhow::Result<bool> {
+    let is_enough = |status: &Status| !matches!(status.network.pace, Pace::Offline | Pace::Unknown);
     let wait = if session.is_host() { ATTACH_WAIT } else { Duration::ZERO };
     session.wait_until(Some(Instant::now() + wait), is_enough)?;
     Ok(session.status().gateway.is_some())
 }
 
-/// Waits for the gateway's word on the network too.
-fn await_gateway(session: &mut Session) -> anyhow::Result<bool> {
-    await_attachment(session, |status| !matches!(status.network.pace, Pace::Offline | Pace::Unknown))
-}
-
 /// Takes the newer plan that a gateway in reach may have. It waits longer if the app's own plan has no desk to send to.
 pub(super) fn await_plan(session: &mut Session, has_desk: bool) -> anyhow::Result<()> {
-    if await_attachment(session, |status| status.gateway.is_some())? {
+    // An app that another has only just started has not finished looking either.
+    let wait = if session.is_host() { ATTACH_WAIT } else { ATTACH_WAIT.saturating_sub(session.uptime()) };
+    if session.wait_until(Some(Instant::now() + wait), |status| status.gateway.is_some())? {
         let is_current =
             |status: &Status| status.gateway_plan.is_some() && status.plan >= status.gateway_plan;
         let wait = if has_desk { PLAN_WAIT } else { LONGEST_FETCH };

@@ -61,6 +61,12 @@ impl Session {
         self.host.is_some()
     }
 
+    /// How long the app has run, whoever started it. Zero if that can't be told.
+    pub fn uptime(&self) -> Duration {
+        let started = self.folder.socket().metadata().and_then(|socket| socket.modified());
+        started.ok().and_then(|at| at.elapsed().ok()).unwrap_or_default()
+    }
+
     /// As of the last answer or wait.
     pub fn status(&self) -> &Status {
         &self.status
