@@ -43,7 +43,9 @@ impl Record {
     /// A margin widens a warning, and must not widen its lifting into the part that stays warned.
     fn lifts(&self, warning: &Self, node: &NodeId) -> bool {
         let has = |nodes: &Option<Nodes>| nodes.as_ref().is_none_or(|nodes| nodes.contains(node));
-        has(&self.inner) || has(&self.nodes) && !has(&warning.inner)
+        // The warning may have been issued everywhere, whatever it drew.
+        let is_same_outline = self.shapes.is_some() && self.shapes == warning.shapes;
+        is_same_outline || has(&self.inner) || has(&self.nodes) && !has(&warning.inner)
     }
 
     fn ids(&self) -> impl Iterator<Item = &String> {
@@ -147,6 +149,13 @@ mod tests {
     fn two_shores_that_share_a_gateway_keep_their_own_updates() {
         assert_eq!(remains(&message(2, &[1], &[0, 1]), &[message(3, &[1], &[1, 2])]), nodes(&[0, 1]));
         assert_eq!(remains(&message(2, &[1], &[0, 1]), &[message(3, &[1], &[0, 1])]), nodes(&[]));
+    }
+
+    #[test]
+    fn a_cancellation_with_the_warnings_own_outline_ends_it_wherever_it_was_issued() {
+        let shapes = digest(["outline".into()]);
+        let cancel = Record { is_cancellation: true, shapes, ..message(2, &[1], &[1]) };
+        assert_eq!(remains(&Record { shapes, ..message(1, &[], &[0, 1, 2]) }, &[cancel]), nodes(&[]));
     }
 
     #[test]
