@@ -8,8 +8,10 @@
 
 It came with the fix of `slow_upload_never_ends`, which raised the turns from two to twelve.
 
-**Fix.** A window starts at 2 KiB, and shrinks as far as 1 KiB while its pings take over 1.5 s. An upload counts as stalled below 1 KiB in 20 s, where it was 4, as pieces are now smaller.
+**Fix.** A window starts at 1 KiB, and shrinks as far as 512 bytes while its pings take over 1 s. An upload counts as stalled below 1 KiB in 20 s, where it was 4, as pieces are now smaller.
+
+**Tried.** With twice those sizes and 1.5 s, one app of 13 was still shut out at 48 kbit/s.
 
 **Tests.** `a_crowd_leaves_time_for_other_apps_pings` in `common/applink/src/window.rs`, and the script of this name.
 
-**Cost.** A new link takes a few more round trips to reach its speed. An app whose path has a round trip of over 1.5 s by itself moves only about 1 KiB in each, where it was 8. An emergency still waits behind what is already in the Wi-Fi's queue: about 1.5 s of it, or 1 KiB for each upload if that is more.
+**Cost.** A new link takes a few more round trips to reach its speed. An app whose path has a round trip of over 1 s by itself moves only about 512 bytes in each, where it was 8 KiB. An emergency still waits behind what is already in the Wi-Fi's queue: about 1 s of it, or 512 bytes for each upload if that is more.

@@ -11,8 +11,8 @@ const TARGET_DELAY: Duration = Duration::from_millis(250);
 /// It shrinks no further than this, as the delay may be the path's own.
 const MODEST_BYTES: usize = 8 << 10;
 /// Unless answers take this long. Then many windows fill one queue, and other apps' pings and handshakes wait in it.
-const CROWDED_DELAY: Duration = Duration::from_millis(1500);
-const LEAST_BYTES: usize = 1 << 10;
+const CROWDED_DELAY: Duration = Duration::from_secs(1);
+const LEAST_BYTES: usize = 512;
 /// A crowd may all begin at once.
 const FIRST_BYTES: usize = 2 * LEAST_BYTES;
 /// It bounds the wait when a fast link turns slow at a stroke.
@@ -118,7 +118,7 @@ mod tests {
     fn a_crowd_leaves_time_for_other_apps_pings() {
         for rate_bps in [48_000, 64_000, 100_000, 500_000] {
             let (longest, _) = share(12, rate_bps, Duration::from_millis(10));
-            assert!(longest < Duration::from_secs(6), "{longest:?} at {rate_bps} bit/s");
+            assert!(longest < Duration::from_secs(4), "{longest:?} at {rate_bps} bit/s");
         }
     }
 

@@ -22,10 +22,10 @@ const SMALL_UPLOADS: usize = 4;
 /// Larger ones share this much memory, and so many turns at most.
 const UPLOAD_BYTES: usize = 3 * LARGEST_PACKET_BYTES;
 const LARGE_UPLOADS: usize = 8;
-/// An upload that brings less than this in so long has stalled. An app gives up on a link that slow by itself.
+/// An upload that brings less than this in so long has stalled. An app gives up on a link about that slow by itself.
 const LEAST_PROGRESS_BYTES: usize = 1 << 10;
 const STALL: Duration = Duration::from_secs(20);
-/// Each keeps at least 1 KiB in the Wi-Fi's queue, behind which every app's answers wait.
+/// Each keeps at least 512 bytes in the Wi-Fi's queue, behind which every app's answers wait.
 const DOWNLOADS: usize = 8;
 /// After this a download goes to the back of the queue, and later goes on from where it was.
 const DOWNLOAD_TURN: Duration = Duration::from_secs(20);
