@@ -55,16 +55,9 @@ impl Engine {
         let (_, region) = self.viewer()?;
         let now_s = (self.reading.wall - Instant::ZERO).as_secs().cast_signed();
         let mut message = Message::read(file).map_err(Problem::invalid)?;
-        // Such a plan's alerts went everywhere, whatever their files drew.
-        let everywhere = everywhere || message.is_cancellation && region.plan.region.origin.is_none();
         let own = Vec::from_iter(self.alerts().into_iter().filter(|alert| alert.is_own));
         let mut known = memos::load(&self.store, now_s, &own)?;
-        let areas = parts::locate(region, &message.infos, everywhere, area::MARGIN_KM)?;
-        parts::fill_in_expiry(now_s, &mut message, &areas);
-        let inner = parts::locate(region, &message.infos, everywhere, 0.0)?;
-        let [nodes, inner] =
-            [&areas, &inner].map(|areas| everywhere.then(|| region.homes().collect()).or(union(areas)));
-        let mut record = Record { nodes, inner, ..record_of(now_s, &message) };
+        let mut record = record_of(now_s, &message);
         let mut order = CapOrder { name: message.name.id.clone(), ..CapOrder::default() };
 
         let is_revision_of_itself = message.references.iter().any(|it| it.id == message.name.id);
@@ -87,6 +80,15 @@ impl Engine {
             return Ok(Reading { order: CapOrder { issued, ..order }, record, own_drafts: 0 });
         }
 
+        // A plan with no origin can't place an outline, which a cancellation can do without.
+        if message.is_cancellation && region.plan.region.origin.is_none() {
+            message.infos.iter_mut().for_each(|info| info.shapes.clear());
+        }
+        let areas = parts::locate(region, &message.infos, everywhere, area::MARGIN_KM)?;
+        let inner = parts::locate(region, &message.infos, everywhere, 0.0)?;
+        [record.nodes, record.inner] =
+            [&areas, &inner].map(|areas| everywhere.then(|| region.homes().collect()).or(union(areas)));
+        parts::fill_in_expiry(now_s, &mut message, &areas);
         let warnings = if message.is_cancellation { &[][..] } else { &message.infos };
         parts::ensure_effective(now_s, warnings)?;
         record.threads = before.threads;
@@ -99,13 +101,18 @@ impl Engine {
         for part in parts {
             // An update takes the place of what it replaces, if it can for the same residents.
             let shared = |place: &usize| ended[*place].1.intersection(&part.nodes).count();
-            let replaced = (0..ended.len()).rev().max_by_key(shared).map(|place| ended.remove(place).0);
+            let best = (0..ended.len()).rev().max_by_key(shared);
+            let replaced = best.filter(|place| shared(place) > 0).map(|place| ended.remove(place).0);
             // After a restore the app may have this alert, and no memo of the file.
             let is_orphan = |alert: &&Alert| {
                 (&alert.wordings, alert.is_test) == (&part.wordings, record.is_test)
                     && is_in_force(alert)
                     && nodes_of(region, alert).is_ok_and(|nodes| nodes == part.nodes)
-                    && known.iter().flat_map(|it| &it.threads).all(|&(thread, _)| thread != alert.thread)
+                    && known
+                        .iter()
+                        .chain([&record])
+                        .flat_map(|it| &it.threads)
+                        .all(|&(thread, _)| thread != alert.thread)
             };
             let replaced = replaced.or_else(|| own.iter().find(is_orphan));
             drafts.push(draft(region, replaced.map(|alert| alert.thread), part, record.is_test));

@@ -1,0 +1,89 @@
+"""The plan has no degrees and no origin, so files are issued with --everywhere. A warning is followed by an Update for each shore. A Cancel refers only to the north's, and names the north.
+Right: the south's warning stays in force, or the file is refused. (Control: the plan has degrees. With DRAWN=1 the Cancel also draws the north.)"""
+
+import os
+import time
+
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+
+CONTROL = os.environ.get("CONTROL")
+START = time.time()
+
+
+def box(south, north):
+    return f"<polygon>{south},-68.1 {north},-68.1 {north},-67.9 {south},-67.9 {south},-68.1</polygon>"
+
+
+def at(minutes):
+    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
+
+
+def info(headline, place, area, expires=180, more=""):
+    more += f"<expires>{at(expires)}</expires>" if expires is not None else ""
+    return (
+        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}"
+        f"<headline>{headline}</headline><area><areaDesc>{place}</areaDesc>{area}</area></info>"
+    )
+
+
+def cap(name, sent, kind, references, *infos):
+    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
+    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
+    open("alert.xml", "w").write(
+        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
+        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
+        + (references and f"<references>{references}</references>")
+        + "".join(infos)
+        + "</alert>"
+    )
+    return app(
+        "desk", "alert", "cap", "alert.xml", *(["--everywhere"] if kind != "Cancel" else []), must=False
+    )
+
+
+def degrees(latitude):
+    return {"x_km": None, "latitude": latitude, "longitude": -68.0} if CONTROL else {}
+
+
+def sirens(who):
+    """The headlines of the alerts that are current where this resident is."""
+    return [
+        a["wordings"][0]["text"].split("\n")[0]
+        for a in lines(who, "alert", "list")
+        if a["state"] == "current" and a["is_here"]
+    ]
+
+
+region(gateway("north", 0, **degrees(44.3)), gateway("south", 1, **degrees(44.0)), link("north", "south"))
+harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
+time.sleep(1)
+harbor("region", "sign", "cove.toml", "cove")
+app("desk", "--region", "cove/region.plan", "card")
+resident("nia", "north"), resident("sam", "south")
+node("north"), node("south")
+assert until(lambda: node_status(0) and node_status(1), 30)
+page("nia", 1), page("sam", 2)
+north, south = box(44.2, 44.4), box(43.9, 44.1)
+assert cap("flood", -30, "Alert", [], info("Be ready", "Both shores", box(43.9, 44.4))).returncode == 0
+assert (
+    cap("north", -20, "Update", [("flood", -30)], info("Leave the north shore", "North", north)).returncode
+    == 0
+)
+assert (
+    cap("south", -19, "Update", [("flood", -30)], info("Leave the south shore", "South", south)).returncode
+    == 0
+)
+assert until(lambda: len(sirens("sam")) == 2, 30), sirens("sam")
+done = cap(
+    "end",
+    -1,
+    "Cancel",
+    [("north", -20)],
+    info("All clear", "North", north if os.environ.get("DRAWN") else ""),
+)
+time.sleep(4)
+finish(
+    "Leave the south shore" in sirens("sam"),
+    "the south's warning stays",
+    f"exit {done.returncode} {done.stderr!r}; the south has {sirens('sam')}",
+)

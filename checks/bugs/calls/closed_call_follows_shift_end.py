@@ -1,0 +1,71 @@
+"""Dev ends his shift with Ctrl-C while a call is untaken. His colleague Maria's laptop answers three seconds late, when his app has exited. She takes the call and closes it, and then ends her shift too.
+The next desk gets the closed call as new, and it stays so. Right: a closed call is new nowhere. (Control: her laptop answers at once.)"""
+
+import os
+import signal
+import time
+
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+
+CONTROL = os.environ.get("CONTROL")
+
+
+def stop(child):
+    child.terminate(), child.wait()
+
+
+def said(who):
+    return [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
+
+
+def stages(who):
+    return [(line["call"]["stage"], line["call"]["by"]) for line in said(who) if line["call"]]
+
+
+def queue(who):
+    return [
+        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
+    ]
+
+
+def start(*desks):
+    region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
+    for name, home in desks:
+        harbor("region", "desk", "cove.toml", name, resident(name, home))
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+    for name, _ in desks:
+        app(name, "--region", "cove/region.plan", "card")
+    resident("ana", "hall")
+    nodes = [node("hall"), node("hill")]
+    assert until(lambda: node_status(0) and node_status(1), 60)
+    return nodes
+
+
+nodes = start(("maria", "hall"), ("dev", "hall"), ("tom", "hill"))
+maria, dev, _, _ = page("maria", 0), page("dev", 1), page("tom", 2), page("ana", 3)
+time.sleep(4)
+app("ana", "call", "The water is in the house")
+assert until(lambda: queue("maria") and queue("dev"), 30)
+time.sleep(2)
+if CONTROL:
+    stop(dev)
+else:
+    (
+        maria.send_signal(signal.SIGSTOP),
+        dev.terminate(),
+        time.sleep(3),
+        dev.wait(),
+        maria.send_signal(signal.SIGCONT),
+    )
+call = lines("maria", "calls")[0]["id"]
+app("maria", "mark", "taken", call), time.sleep(2), app("maria", "mark", "closed", call)
+assert until(lambda: stages("ana") == [("closed", ["maria"])], 30)
+time.sleep(5)
+stop(maria)
+time.sleep(30)
+finish(
+    not lines("tom", "calls"),
+    "the closed call is new nowhere",
+    f"Tom's desk has {queue('tom')}, and the caller sees {stages('ana')}",
+)
