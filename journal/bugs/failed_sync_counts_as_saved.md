@@ -15,3 +15,5 @@ If those syncs fail, what was read proves nothing. The store stays failing until
 **Rejected.** Writing the end of the log again at each start needs room on a disk that may be full, and nothing says how far back the failure reaches. `O_DIRECT` would cover the opening only, and later reads would meet the stale pages.
 
 **Cost.** A restart reads the log from the disk, as after a reboot, where it used to find it cached.
+
+**The script's own fault.** In about one run of a hundred its photo was saved at once, so that there was no failed sync and no verdict. We take it that ext4 had put the photo in blocks that the script leaves writable. It now sends photos until one fails, and requires them all to be shown.

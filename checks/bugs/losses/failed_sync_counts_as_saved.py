@@ -44,9 +44,14 @@ assert send("ana", ben, "Before", "saved")
 run("sync", "-f", data)
 room = os.statvfs(flash)
 run("fallocate", "-l", str(room.f_bavail * room.f_frsize), flash + "/filler")
-open("photo.jpg", "wb").write(os.urandom(500_000))
-assert app("ana", "send", "--to", ben, "--file", "photo.jpg", "--timeout-s", 8, must=False).returncode == 6
+# Now and then ext4 finds a free block among those that always take writes. So many photos use all of those up.
+for number in range(30):
+    open(photo := f"photo-{number}.jpg", "wb").write(os.urandom(500_000))
+    if code := app("ana", "send", "--to", ben, "--file", photo, "--timeout-s", 8, must=False).returncode:
+        break
+assert code == 6
 problems = [each["cause"] for each in node_status(0)["problems"]]
+assert problems
 if not os.environ.get("CONTROL"):
     quay.terminate(), quay.wait()
 os.remove(flash + "/filler")
@@ -58,7 +63,8 @@ for each in phone, quay:
     each.terminate(), each.wait()
 run("umount", data), run("mount", "-o", "loop", image, data)
 start(), page("ben", 1)
-is_shown = until(lambda: "photo.jpg" in json.dumps(lines("ben", "list", ana)), 45)
+photos = [f"photo-{each}.jpg" for each in range(number + 1)]
+is_shown = until(lambda: all(each in json.dumps(lines("ben", "list", ana)) for each in photos), 45)
 finish(
     is_shown,
     "the saved photo is shown",
