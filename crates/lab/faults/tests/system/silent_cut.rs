@@ -19,13 +19,15 @@ channel = [{ name = "bay", members = ["quay", "hill"], rate_bps = 3000, frame_by
 const ANA: ResidentId = ResidentId(0);
 const BEN: ResidentId = ResidentId(1);
 
-/// How long an emergency from Ben to Ana takes to be delivered, a quarter of an hour after these steps.
-fn delivered_in_s(region: &str, homes: [u16; 2], steps: [Action; 2]) -> Option<u64> {
+/// How long an emergency from Ben to Ana takes to be delivered, if these steps come at 100 s.
+fn delivered_in_s(region: &str, homes: [u16; 2], steps: [Action; 2], sent_s: u64) -> Option<u64> {
     let (id, lifetime) = (MessageId::Number(0), Message::DEFAULT_LIFETIME);
     let message =
         Message { id, from: BEN, to: ANA, class: Class::Emergency, body: Body::Bytes(60), lifetime };
-    let steps =
-        steps.map(|step| (100, step)).into_iter().chain([(1000, Action::Send(message)), (3600, Action::End)]);
+    let steps = steps
+        .map(|step| (100, step))
+        .into_iter()
+        .chain([(sent_s, Action::Send(message)), (3600, Action::End)]);
     let steps = steps.map(|(at_s, action)| Step { at: Duration::from_secs(at_s), action }).collect();
     let residents = [0, 1].map(|n| Resident { name: format!("resident-{n}"), home: NodeId(homes[n]) });
     let region = Region::parse(region).expect("a sound region");
@@ -34,13 +36,14 @@ fn delivered_in_s(region: &str, homes: [u16; 2], steps: [Action; 2]) -> Option<u
     history
         .iter()
         .find(|event| matches!(event.what, What::Delivered { .. }))
-        .map(|event| event.at.as_secs() - 1000)
+        .map(|event| event.at.as_secs() - sent_s)
 }
 
 #[test]
 fn a_note_that_went_into_a_dead_link_goes_by_radio() {
     let cut = Action::Cut { paths: Paths { links: vec![LinkId(0)], channels: Vec::new() }, from: None };
-    let took_s = delivered_in_s(REGION, [0, 0], [cut, Action::Move { resident: ANA, node: Some(NodeId(1)) }]);
+    let took_s =
+        delivered_in_s(REGION, [0, 0], [cut, Action::Move { resident: ANA, node: Some(NodeId(1)) }], 200);
     assert!(took_s.is_some_and(|took_s| took_s < 60), "{took_s:?}");
 }
 
@@ -59,6 +62,6 @@ fn a_valley_that_is_cut_off_from_every_listed_heir_has_one_of_its_own() {
     let trunk = ["mast"].into_iter().chain(towns.iter().map(String::as_str)).collect();
     let region = String::from_iter(nodes) + &channel("valley", valley.clone()) + &channel("trunk", trunk);
     let steps = [Action::Kill(vec![NodeId(0)]), Action::Move { resident: ANA, node: Some(NodeId(1)) }];
-    let took_s = delivered_in_s(&region, [0, 2], steps);
+    let took_s = delivered_in_s(&region, [0, 2], steps, 1000);
     assert!(took_s.is_some_and(|took_s| took_s < 300), "{took_s:?}");
 }
