@@ -72,14 +72,18 @@ test("the report zooms and finds a node without any script, and fits a phone", a
  * @param {Village} village
  */
 function someNode(village) {
-  const isOurs = (/** @type {string} */ pid) => {
+  // `harbor watch` names the node's folder too.
+  const isTheNode = (/** @type {string} */ pid) => {
     try {
-      return readFileSync(`/proc/${pid}/cmdline`, "utf8").includes(join(village.folder, "demo/nodes/0001"));
+      const [, command, ...words] = readFileSync(`/proc/${pid}/cmdline`, "utf8").split("\0");
+      return command === "node" && words.some((word) => word.startsWith(join(village.folder, "demo/nodes/0001")));
     } catch {
       return false;
     }
   };
-  return Number(readdirSync("/proc").find(isOurs));
+  const [pid, ...others] = readdirSync("/proc").filter(isTheNode);
+  assert(pid && others.length === 0, `the node's processes: ${pid} ${others}`);
+  return Number(pid);
 }
 
 test("the live map outlasts failed requests, and shows faults that nobody scripted", async (context) => {
