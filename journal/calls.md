@@ -178,3 +178,15 @@ What it cost, on `calls` with `--modem sx1262` and seed 201, stopped at 600 to 7
 | `desks_each_call` | 0.89 | 1.06 | 0.86 | 0.92 |
 
 The lab's dispatchers look at calls and never take them, so there every call is repeated, and all those of a desk that goes dark move on. That is the likely cause of the rise in desks, which would put a whole run on `grid` over its target of 1.15. We did not trace the tail on `mesh`.
+
+## Keeping a shown call off one device
+
+A caller's app and node let go of a call at its first answer. From then on it rested on the desk's apps, and on the caller's if that stayed open. These were weighed by reading, and only the first and last were built.
+
+| design | why it lost or won |
+| --- | --- |
+| The app hands its calls over as it stops | It covers only Ctrl-C, two colleagues can hand over to each other, and nobody is left to withdraw the letter |
+| The caller's node keeps repeating until the call is taken | It can't read marks, so it would repeat for three days each call whose caller closed the app |
+| The desk sends a hidden copy to the next desk | It doubles the scarcest traffic, and each touch and mark must follow it |
+| The app doesn't acknowledge the delivery until a mark | It fills the delivery window, a colleague's mark can't settle it, and a taken call is not covered |
+| The app leaves the call with its own gateway | It needs no air. The gateway already knows who is attached, and how to move a call past an absent dispatcher |

@@ -1,9 +1,15 @@
-# Two colleagues who stop together hand a call only to each other
+# Two colleagues who stopped together handed a call only to each other
 
-Found by the tester `shifts`, a model. **It is open,** and no fix has been tried.
+Found by the tester `shifts`, a model. The models that wrote the product had listed its kin: a desk whose terminal is closed, that runs in a browser alone, or that dies while its caller's app is closed.
 
 **How it showed.** Two dispatchers pressed Ctrl-C half a second apart. Their untaken call had reached no staffed desk 100 s later.
 
-**Cause.** By reading, each hands it to the other, whose app stores it as it stops.
+**Cause.** Once a call was shown, only apps knew of it. So each way for an app to stop needed its own last act, and most ways allow none.
 
-**Test.** The script, which is expected to fail.
+**Fix.** A dispatcher's app leaves each open call with its gateway, and tells it when that is taken or closed. The gateway stores it, and sends an untaken one on once no app that has it is attached. The hand-over at Ctrl-C is gone. [calls](../calls.md#keeping-a-shown-call-off-one-device) has the designs that lost.
+
+**Test.** The script, and `crates/resident/engine/tests/calls/standby.rs`, first of all `it_goes_on_when_its_desk_has_died_and_its_callers_app_is_closed`.
+
+**Cost.** A call goes on 15 to 60 s after Ctrl-C, and not at once. Each call is written to the desk's gateway up to twice more. That gateway learns when a call is taken and closed. There is a new packet on the app link, a new type of record at nodes, and a new table in the client.
+
+**Limit.** If the gateway and all the desk's apps are gone while the caller's app is closed, nothing that knows of the call is running. It goes on when any of them starts.

@@ -14,6 +14,6 @@ Known before the testing began, and listed as a limit by the models that wrote t
 
 **What failed.** The first version repeated the call at least hourly, to its first desk, and each unattended desk passed each repeat on. On radios with 1% duty that fed itself: fault seed 31000321 had 145 KB of dispatchers' letters where 85cb530 has 2 KB, and a text's receipt never came. With doubling times at callers and desks, and urgent acknowledgements, it has 28 KB and settles in 12 h, against 4.6 h. `calls_that_nobody_takes_leave_air_for_receipts` in `crates/lab/faults/tests/system/calls.rs` plays it.
 
-**Cost.** A desk that dies with a call which it has left untaken for an hour may be found out only an hour later. A call and an answer for each repeat, behind first calls on the air. If the caller's app is closed too, nothing that knows of the call is running, and it goes on when either starts.
+**Cost.** A desk that dies with a call which it has left untaken for an hour may be found out only an hour later. A call and an answer for each repeat, behind first calls on the air.
 
-**What is still open** is shown by `known_issue_it_goes_on_when_its_desk_has_died_and_its_callers_app_is_closed` in `shifts.rs`.
+**Later,** [the desk's gateway](colleagues_stop_together.md) came to cover a caller whose app is closed.

@@ -10,4 +10,6 @@ Found by the tester `desks`, a model.
 
 **Test.** `a_restored_dispatcher_gets_her_call_from_another_desk` in `crates/resident/engine/tests/calls/handovers.rs`.
 
-**Cost.** None. One case is left: a taken call that no other dispatcher ever had is lost with its device, as its caller doesn't send a taken call again. Her next words are new, with the alarm. Repeating every taken call would mend it, at a cost in airtime that we have not measured.
+**A second fix.** A taken call that no other dispatcher ever had was still lost with its device. Repeating every taken call would have cost air. Now [her gateway keeps it](colleagues_stop_together.md), with a letter to herself that has the call and its marks. It mails that when her app no longer lists the call or has moved, and sends the call to the nearest desk if she is revoked. The tests are the last three in `crates/resident/engine/tests/calls/standby.rs`.
+
+**Cost.** A text and an emergency for each open call when a dispatcher changes gateways.

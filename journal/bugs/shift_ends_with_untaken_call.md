@@ -6,8 +6,8 @@ Found by the tester `desks`, a model.
 
 **Cause.** A touch ends every call's minute, and an app that was told to stop handed nothing over.
 
-**Fix.** On Ctrl-C or SIGTERM, the app that serves the page gives the command `end_shift`, which hands over every call that nobody has taken. It says so if no gateway is in reach. SIGHUP is not handled, as that would undo `nohup`.
+**What failed.** On Ctrl-C or SIGTERM, the app handed over every call that nobody had taken. That missed every other way of stopping, and [brought closed calls back](shift_end_resends_closed_call.md).
 
-**Test.** `the_end_of_a_shift_passes_on_the_calls_that_nobody_took` in `crates/resident/engine/tests/calls/handovers.rs`.
+**Fix.** [The desk's gateway](colleagues_stop_together.md) sends them on once the app has gone.
 
-**Cost.** Stopping takes a second longer when there are such calls, and the app now exits with 0 on those signals. A mere restart also sends them on. Closing the terminal, or a desk in a browser alone, is still [a device that dies](only_dispatcher_dies.md).
+**Test.** `the_end_of_a_shift_passes_on_the_calls_that_nobody_took` in `crates/resident/engine/tests/calls/standby.rs`.

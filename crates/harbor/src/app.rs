@@ -5,7 +5,6 @@ mod calls;
 mod mail;
 mod publish;
 mod send;
-mod shift;
 
 use std::fs::File;
 use std::io::{ErrorKind, IsTerminal, Read};
@@ -163,7 +162,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn serve(session: &mut Session, folder: &Folder, port: u16) -> anyhow::Result<Exit> {
     let page = Page::serve(folder, port)?;
-    shift::end_when_stopped(folder)?;
     say!("Open this link, and keep it to yourself. It works until you stop the app with Ctrl-C.\n")?;
     say!("  {}", page.link())?;
     session.wait_until(None, |_| false)?;

@@ -76,6 +76,31 @@ pub enum ToNode {
     AskBacklog,
     /// Stands for submitting this envelope again, if the node has it. The answer is `Saved` or `Lacks`.
     AskSaved(BundleId),
+    Standby(Standby),
+}
+
+/// The same at every dispatcher.
+pub type CallName = [u8; 8];
+
+/// What a dispatcher's app tells its node of the calls that it shows, which the node keeps in case that app goes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standby {
+    Open(OpenCall),
+    /// Another dispatcher has taken it.
+    Anothers(CallName),
+    Closed(CallName),
+    /// On this attachment it has told of every open call that it knows.
+    NoMore,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenCall {
+    pub name: CallName,
+    /// As its caller sealed it.
+    pub sealed: Bytes,
+    pub age: Duration,
+    /// Present if this dispatcher has taken it: a text that tells them so again.
+    pub letter: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,7 +14,7 @@ use harbor_store::{Disk, Key, Store};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::apps::{Apps, Deposits};
+use crate::apps::{Apps, Deposits, Standbys};
 use crate::context::Context;
 use crate::custody::{Ack, Custody};
 use crate::status::{Status, Tally};
@@ -78,7 +78,7 @@ impl<D: Disk> Node<D> {
         let quota_bytes = graph.plan().region.node(id).storage_bytes;
         let (mut directory, mut tally) = (Directory::new(id, quota_bytes), Tally::default());
         let (mut needless, mut bulletin_records) = (Vec::new(), Vec::new());
-        let mut deposits = Deposits::new(quota_bytes);
+        let (mut deposits, mut standbys) = (Deposits::new(quota_bytes), Standbys::default());
         let store_config = harbor_store::Config { quota_bytes, seed: rng.random() };
         let mut custody =
             Custody::open(id, disk, store_config, now, |key, bytes| match directory.replay(key, bytes) {
@@ -86,7 +86,7 @@ impl<D: Disk> Node<D> {
                 None if bytes.first() == Some(&crate::BULLETIN_RECORD) => {
                     bulletin_records.push((key, bytes.to_vec()))
                 }
-                None if deposits.replay(key, bytes) => {}
+                None if deposits.replay(key, bytes) || standbys.replay(now, key, bytes) => {}
                 // It may be a later version's, so it stays.
                 None => tally.drop("unknown_record"),
             })
@@ -98,7 +98,7 @@ impl<D: Disk> Node<D> {
             directory,
             changes: Changes::default(),
             whereabouts: Whereabouts::new(now),
-            apps: Apps::new(graph.plan(), rng.random(), deposits),
+            apps: Apps::new(graph.plan(), rng.random(), deposits, standbys),
             router: Router::new(now, graph, id, rng.random()),
             rng,
             transit: Transit::default(),

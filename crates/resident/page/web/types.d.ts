@@ -175,7 +175,7 @@ export type Command = { "do": "set_region", plan: Base64, } | { "do": "trust_new
 /**
  * The highest `marked_revision` of the calls as they were shown. No later mark is taken over.
  */
-seen: number | null, } | { "do": "show_calls" } | { "do": "attend" } | { "do": "end_shift" } | { "do": "plot" } | { "do": "send_again", message: number, } | { "do": "cancel", message: number, } | { "do": "collect" } | { "do": "use_here" } | { "do": "mark_read", contact: string, revision: number, in_sight: [number, number] | null, } | { "do": "mark_handled", contact: string, revision: number, } | { "do": "set_handled", message: number, is_handled: boolean, } | { "do": "clear", contact: string, revision: number | null, } | { "do": "erase", message: number, };
+seen: number | null, } | { "do": "show_calls" } | { "do": "attend" } | { "do": "plot" } | { "do": "send_again", message: number, } | { "do": "cancel", message: number, } | { "do": "collect" } | { "do": "use_here" } | { "do": "mark_read", contact: string, revision: number, in_sight: [number, number] | null, } | { "do": "mark_handled", contact: string, revision: number, } | { "do": "set_handled", message: number, is_handled: boolean, } | { "do": "clear", contact: string, revision: number | null, } | { "do": "erase", message: number, };
 
 /**
  * Whether private texts and files may be sent, where one of the two is a walk-up identity.

@@ -97,7 +97,11 @@ impl Apps {
     }
 
     /// One who is attached here comes first. Of those that IP reaches, the closest knows the ground best.
-    fn nearest_desk<D: Disk>(&self, cx: &mut Context<D>, is_open: impl Fn(usize) -> bool) -> Option<Mailbox> {
+    pub(super) fn nearest_desk<D: Disk>(
+        &self,
+        cx: &mut Context<D>,
+        is_open: impl Fn(usize) -> bool,
+    ) -> Option<Mailbox> {
         let graph = cx.routes.graph().clone();
         let desks = graph.plan().region.desks.iter().enumerate().take(MOST_DISPATCHERS);
         let ranked = desks.filter(|&(index, _)| is_open(index)).filter_map(|(index, desk)| {
@@ -246,7 +250,7 @@ fn note_tried(call: &mut Call, desks: &[Desk], mailbox: Mailbox) {
     places.for_each(|(index, _)| call.note_tried(index));
 }
 
-fn dispatcher(desk: &Desk) -> Sender {
+pub(super) fn dispatcher(desk: &Desk) -> Sender {
     Sender::of(&ResidentKey(desk.key))
 }
 

@@ -3,7 +3,7 @@
 //! An app proves its key (`sessions`), asks leave to send (`admission`), and hands its message over
 //! (`submission`, within its `shares`), which is `postponed` if there is no room. Texts for a busy radio wait in `trains`. At the far end, `mailbox` works out whose a bundle may be,
 //! `search` seeks an emergency's recipient, and `delivery` hands it to their apps. `calls` finds a desk for a call, and another if that fails.
-//! `answers` hastens the word back to the caller.
+//! `answers` hastens the word back to the caller, and `standby` keeps a desk's open calls in case its device goes.
 
 mod admission;
 mod answers;
@@ -16,6 +16,7 @@ mod postponed;
 mod search;
 mod sessions;
 mod shares;
+mod standby;
 mod submission;
 mod trains;
 
@@ -43,6 +44,7 @@ use search::Searches;
 pub use search::is_spare;
 use sessions::Sessions;
 use shares::Shares;
+pub use standby::Standbys;
 use trains::Trains;
 
 /// One slot of one connection.
@@ -66,11 +68,12 @@ pub struct Apps {
     calls: Calls,
     pub answers: Answers,
     deposits: Deposits,
+    standbys: Standbys,
     outputs: VecDeque<(AppConnection, Packet<ToApp>)>,
 }
 
 impl Apps {
-    pub fn new(plan: &Plan, seed: [u8; 32], deposits: Deposits) -> Self {
+    pub fn new(plan: &Plan, seed: [u8; 32], deposits: Deposits, standbys: Standbys) -> Self {
         let mut apps = Self {
             rng: ChaCha20Rng::from_seed(seed),
             driven_at: Instant::ZERO,
@@ -85,6 +88,7 @@ impl Apps {
             calls: Calls::default(),
             answers: Answers::default(),
             deposits,
+            standbys,
             outputs: VecDeque::new(),
         };
         apps.set_plan(plan);
@@ -137,6 +141,7 @@ impl Apps {
                 cx.custody.offers_mut().reopen(resident);
                 cx.changes.mailboxes.extend(self.sessions.get_mut(app).map(|session| session.mailbox));
             }
+            (ToNode::Standby(word), Some(sender)) => self.stand_by(cx, app, sender, word),
             (ToNode::AskBacklog, Some(_)) => self.tell_backlog(app),
             (ToNode::AskDesk, Some(_)) => self.name_desk(cx, app),
             (ToNode::AskWay(to), Some(_)) => {
@@ -162,6 +167,7 @@ impl Apps {
         self.recall_after_corruption(cx);
         self.trim_aside(cx);
         self.deliver(cx);
+        self.review_standbys(cx);
         self.review_calls(cx);
     }
 
@@ -172,6 +178,7 @@ impl Apps {
             self.recall_deadline(custody),
             self.deliveries.deadline(),
             self.calls.deadline(),
+            self.standbys.deadline(),
             self.answers.deadline(),
         ];
         deadlines.into_iter().flatten().min()

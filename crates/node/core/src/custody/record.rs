@@ -16,6 +16,8 @@ const BUNDLE_V2: u8 = 3;
 const READING_V1: u8 = 4;
 /// The start of a resident's key, and sealed bytes that their app has left here.
 pub const DEPOSIT_V1: u8 = 8;
+/// An open call that a dispatcher's app has left here.
+pub const STANDBY_V1: u8 = 9;
 /// An alert or a step between plans, which the stack reads and writes.
 pub const BULLETIN_V1: u8 = 16;
 

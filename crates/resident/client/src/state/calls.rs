@@ -36,6 +36,11 @@ pub struct Calls {
     pub chore_times: BTreeSet<(Instant, CallId)>,
     /// No chore is done before this, as the mail that waited at the node may settle it.
     pub collects_until: Option<Instant>,
+    /// All of [`Table::Standby`], and those of them that have changed since the gateway was told.
+    pub standbys: BTreeSet<CallId>,
+    pub untold: BTreeSet<CallId>,
+    /// This attachment has yet to be told of them all.
+    pub must_tell_all: bool,
     /// A call's minute has passed since the last sign of a person at this dispatcher's desk.
     pub is_unattended: bool,
     /// Only a dispatcher has any. The latest comes first.
@@ -202,6 +207,7 @@ impl Calls {
             calls.chores.insert(CallId(row), (due, chore));
             calls.chore_times.insert((due, CallId(row)));
         }
+        calls.standbys = Table::Standby.rows(keys).map(CallId).collect();
         let heard: Vec<Heard> = records.get_or_default(Table::Dispatch, HEARD_ROW)?;
         calls.gap_expiry = heard.iter().filter_map(Heard::until).min();
         calls.desk_rows = Table::DeskCall.rows(keys).chain(Table::Callers.rows(keys)).count();

@@ -45,6 +45,8 @@ pub enum Table {
     CallsOf,
     /// By a caller's number, the times and nonces of colleagues' latest replies.
     HeardReplies,
+    /// By id, the calls that a dispatcher's gateway must be told of, each with the node that has it as open.
+    Standby,
     /// By its id. The number leaves room for the tables above to grow.
     Alert = 32,
     /// These two go by handle: the prints that have left a conversation's record, and when its latest series began.

@@ -135,6 +135,7 @@ pub enum ToDispatcher {
     /// For other desks, of a call that has moved on.
     Has(CallId),
     Marks(CallId, Marks),
+    /// Only earlier releases sealed this. Their callers kept no record of its nonce.
     Replied {
         call: CallId,
         nonce: u32,
@@ -154,6 +155,17 @@ pub enum ToDispatcher {
     /// For colleagues: it has come again, and needs a person within a minute.
     Unseen(CallId),
     Retold(Box<Retold>),
+    /// For themselves, by way of their gateway, in case they forget a call that they have taken.
+    Mine {
+        sealed: Bytes,
+        marks: Marks,
+    },
+    /// For colleagues: a reply, which their own will list.
+    Said {
+        call: CallId,
+        nonce: [u8; 4],
+        words: Bytes,
+    },
 }
 
 /// A call that is put back, and that an earlier release showed and kept no copy of.

@@ -368,6 +368,28 @@ fn the_records_and_envelopes_of_version_3_open() {
     assert!(world.history(FAR).iter().any(|event| matches!(event, Event::Identified { .. })));
 }
 
+/// The caller read the sample's reply under that release, which kept no record that this one can use. Here its copy to
+/// her is left out instead.
+#[test]
+fn a_colleague_holds_no_place_for_a_reply_of_version_3() {
+    let mut world = crate::version_1::load(county(BUSY), include_bytes!("version_3.bin"));
+    (1..4).for_each(|who| world.move_to(who, Some(HOME)));
+    for parcel in world.take_air() {
+        let to = world.recipient(&parcel);
+        (to != A).then(|| world.hand(to, &parcel));
+    }
+    let replied =
+        |event: &CallEvent| if let CallEvent::Replied { call, .. } = event { Some(*call) } else { None };
+    let call = events(&world, NIGHT).find_map(replied).unwrap();
+    world.move_to(A, Some(HOME));
+    world.take_air();
+    world.apps[NIGHT].reply(world.now, call, MessageId(77), draft(0, "leave").words).unwrap();
+    world.pump(NIGHT);
+    world.flush();
+    assert_eq!(events(&world, A).filter(|event| matches!(event, CallEvent::Reply { .. })).count(), 1);
+    assert!(!events(&world, A).any(|event| matches!(event, CallEvent::ReplyPending { .. })));
+}
+
 #[test]
 fn time_while_an_app_was_closed_counts_only_for_what_was_written_before_it() {
     const CLOSED_S: u64 = 5 * 86_400;

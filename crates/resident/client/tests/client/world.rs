@@ -281,7 +281,7 @@ impl World {
                 let to = desk.map(|desk| ResidentKey(desk.key).mailbox(desk.home));
                 return Some(ToApp::Desk { to, outlook: self.outlook });
             }
-            ToNode::Bulletin(_) => {}
+            ToNode::Bulletin(_) | ToNode::Standby(_) => {}
             ToNode::Reconsider => self.reconsidering.push(who),
             ToNode::Release(id) => drop(self.kept.remove(&id)),
             ToNode::Taken(_) => self.last_answer = Some(true),

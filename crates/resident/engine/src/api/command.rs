@@ -206,9 +206,6 @@ pub enum Command {
     /// A person is at this desk. Unless one is within a minute of a call, that goes on to the next desk. A mark or a
     /// reply says the same.
     Attend,
-    /// This dispatcher is leaving. Each call that nobody has taken goes to a colleague, or else to the next desk. The
-    /// answer is their number.
-    EndShift,
     /// The [`super::Plot`] of a desk's open calls.
     Plot,
     /// The copy of a failed [`super::Message`]. It is sent once, however often this is asked.

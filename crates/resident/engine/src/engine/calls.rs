@@ -145,10 +145,6 @@ impl Engine {
         Ok(client.drive(now)?)
     }
 
-    pub(super) fn end_shift(&mut self) -> Result<usize, Problem> {
-        Ok(self.client.as_mut().map_or(Ok(0), |client| client.end_shift(self.now))?)
-    }
-
     /// The queue is in order of the wall clock, so later calls would pass those in it if it didn't allow for a step back.
     pub(super) fn follow_clock(&self, stepped_back: Duration) {
         if stepped_back >= Duration::from_secs(1) && self.is_desk() {

@@ -106,7 +106,6 @@ impl Engine {
             }
             Command::ShowCalls => self.show_calls().map(done),
             Command::Attend => self.attend().map(done),
-            Command::EndShift => answer(self.end_shift()?),
             Command::Plot => answer(self.plot()?),
             Command::SendAgain { message } => answer(self.send_again(message)?),
             Command::Cancel { message } => answer(self.cancel(message)?),

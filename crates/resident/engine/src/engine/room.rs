@@ -22,7 +22,6 @@ impl Engine {
             | Command::MarkHandled { .. }
             | Command::SetHandled { .. }
             | Command::Attend
-            | Command::EndShift
             | Command::IssueAlert { .. }
             | Command::IssueCap { .. }
             | Command::CancelAlert { .. } => true,

@@ -5,14 +5,14 @@ use harbor_engine::api::{Command, Mark, Section, Stage};
 use crate::county::*;
 
 /// Maria is alone at the hall, and has taken Ana's call.
-fn with_maria() -> (County, [usize; 3]) {
+pub fn with_maria() -> (County, [usize; 3]) {
     let (mut county, people) = two_desks();
     county.call(people[2], "help");
     county.mark(people[0], "help", Mark::Taken);
     (county, people)
 }
 
-fn two_desks() -> (County, [usize; 3]) {
+pub fn two_desks() -> (County, [usize; 3]) {
     let mut county = County::new(REGION);
     let people =
         [("Maria", HALL), ("Pat", HILL), ("Ana", HALL)].map(|(name, home)| county.settle(name, home));
@@ -130,18 +130,6 @@ fn a_restored_caller_gets_replies_after_the_key_for_calls_has_changed() {
     county.run_s(15);
     county.reply(maria, "help", "We are coming");
     assert_eq!(county.replies(ana), ["We are coming"]);
-}
-
-#[test]
-fn the_end_of_a_shift_passes_on_the_calls_that_nobody_took() {
-    let (mut county, [maria, pat, ana]) = with_maria();
-    county.call_as(ana, "untaken", false);
-    county.stop(ana);
-    county.touch(maria);
-    assert_eq!(county.ask::<usize>(maria, Command::EndShift).unwrap(), 1);
-    county.stop(maria);
-    county.run_s(5);
-    assert_eq!(county.queue(pat, Section::New), [["untaken"]]);
 }
 
 #[test]

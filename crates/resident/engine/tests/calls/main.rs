@@ -7,4 +7,5 @@ mod plans;
 mod random;
 mod restores;
 mod shifts;
+mod standby;
 mod words;

@@ -163,15 +163,3 @@ fn an_app_that_shows_calls_to_nobody_leaves_them_with_its_gateway() {
     county.run_s(1);
     assert_eq!(county.standing(ana, "help"), by(Stage::Shown, "Maria"));
 }
-
-#[test]
-#[should_panic(expected = "the staffed desk has not had it")]
-fn known_issue_it_goes_on_when_its_desk_has_died_and_its_callers_app_is_closed() {
-    let (mut county, [maria, dev, pat, ana]) = County::staffed();
-    county.call(ana, "help");
-    assert_eq!(county.standing(ana, "help"), by(Stage::Shown, "Maria"));
-    county.run_s(20);
-    [ana, maria, dev].into_iter().for_each(|who| county.stop(who));
-    county.run_s(900);
-    assert!(county.shown(pat, "help").is_some(), "the staffed desk has not had it in 15 minutes");
-}

@@ -73,6 +73,11 @@ impl<S: Storage> Client<S> {
         let way = Way { age: delivery.age, is_spread, may_be_elsewhere: is_spread || has_others && is_late };
         let (answer, is_new) = self.show_call(now, &opened, way)?;
         self.answer_call(delivery, &opened, &answer);
+        // Nodes keep a copy for each dispatcher whom they have tried, and try others while this one is away.
+        let has_waited = delivery.age > self.link.attached_for(now);
+        if !is_spread && has_others && (has_waited || !tried.is_empty()) {
+            self.announce_marks(now, id)?;
+        }
         let record = self.shown_call(id)?;
         if is_new {
             let copy = self.records.get(Table::CallCopy, id.0)?;
@@ -164,6 +169,7 @@ impl<S: Storage> Client<S> {
             _ if name.is_none() => ToCaller::ShownUnnamed,
             _ => ToCaller::Shown,
         };
+        self.note_for_gateway(id);
         let was_shown = record.caller.replace((mailbox, secret.clone())).is_some();
         if was_shown && self.records.find::<CallCopy>(Table::CallCopy, id.0)?.is_some() {
             return Ok((answer, false));

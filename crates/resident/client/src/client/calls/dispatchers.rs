@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 use harbor_region::Desk;
 
@@ -88,10 +89,18 @@ impl<S: Storage> Client<S> {
         call: CallId,
         letter: u64,
     ) -> Result<(), Error> {
+        if self.has_letter(letter)? { self.announce_marks(now, call) } else { Ok(()) }
+    }
+
+    /// A copy may be on its way to another desk, and get there when nobody here is left to say what became of the call.
+    /// So its marks go to all desks, those so far too.
+    pub(super) fn announce_marks(&mut self, now: Instant, call: CallId) -> Result<(), Error> {
         let mut record = self.shown_call(call)?;
-        if self.has_letter(letter)? && !std::mem::replace(&mut record.is_spread, true) {
-            let word = ToDispatcher::Marks(call, record.marks.clone());
-            self.tell_dispatchers(now, Audience::OtherDesks, Kind::Normal, &word);
+        if !std::mem::replace(&mut record.is_spread, true) {
+            if !record.marks.is_empty() {
+                let word = ToDispatcher::Marks(call, record.marks.clone());
+                self.tell_dispatchers(now, Audience::OtherDesks, Kind::Normal, &word);
+            }
             self.records.put(Table::DeskCall, call.0, &record);
         }
         Ok(())
@@ -138,6 +147,7 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn tell_marks(&mut self, call: CallId, DeskCall { marks, .. }: &DeskCall) {
+        self.note_for_gateway(call);
         self.tell(CallEvent::Marked {
             call,
             mark: self.mark_of(marks),
@@ -181,8 +191,7 @@ impl<S: Storage> Client<S> {
         kind: Kind,
         word: &ToDispatcher,
     ) -> Vec<u64> {
-        let (me, plain, mut rows) = (self.card(), wire::encode(word), Vec::new());
-        let header = CallHeader::ToDispatcher(me.mailbox().hint).encode();
+        let mut rows = Vec::new();
         let lifetime =
             if matches!(word, ToDispatcher::Seen(_) | ToDispatcher::Holds(_) | ToDispatcher::Unseen(_)) {
                 Lifetime::at_least(ALARM_TIME)
@@ -190,12 +199,22 @@ impl<S: Storage> Client<S> {
                 Lifetime::DEFAULT
             };
         for (key, to) in self.audience(audience) {
-            let Some(pair) = pair_secret(&self.identity, &key) else { continue };
-            let sealed = key_between(&pair, &me.key).seal_loose(&header, 0, &plain);
+            let Some((sealed, pair)) = self.seal_to_dispatcher(&key, word) else { continue };
             self.stats.spend(Purpose::Dispatch, sealed.len());
             rows.push(self.send_letter(now, Envelope { to, kind, lifetime, sealed }, &pair, None));
         }
         rows
+    }
+
+    /// With the secret that the two share.
+    pub(super) fn seal_to_dispatcher(
+        &self,
+        to: &ResidentKey,
+        word: &ToDispatcher,
+    ) -> Option<(Bytes, Secret)> {
+        let (me, pair) = (self.card(), pair_secret(&self.identity, to)?);
+        let header = CallHeader::ToDispatcher(me.mailbox().hint).encode();
+        Some((key_between(&pair, &me.key).seal_loose(&header, 0, &wire::encode(word)), pair))
     }
 
     /// A shown call has proved to be at more than one desk. The others learn of it once, and of any marks so far.
@@ -235,14 +254,35 @@ impl<S: Storage> Client<S> {
                 let opened = self.open_call(now, arrived.delivery, &sealed)?;
                 self.show_shared_call(arrived, &opened, Way { age, is_spread, may_be_elsewhere })?;
             }
+            ToDispatcher::Mine { sealed, marks } => {
+                let opened = self.open_call(now, arrived.delivery, &sealed)?;
+                super::await_model(opened.text.words.packed())?;
+                self.hear_of(now, &desk, opened.id, Some(&marks))?;
+                let way = Way { age: arrived.delivery.age, is_spread: false, may_be_elsewhere: false };
+                // A node has sent it, and awaits no acknowledgement.
+                return self.show_shared_call(arrived, &opened, way);
+            }
             ToDispatcher::Has(call) => self.hear_of(now, &desk, call, None)?,
             ToDispatcher::Keeps { call, tried } => {
+                // Any other call is told of as it spreads.
+                let is_untold = |it: DeskCall| it.caller.is_some() && it.is_spread && it.elsewhere.is_none();
+                if !self.is_colleague(&desk) && self.stored_desk_call(call)?.is_some_and(is_untold) {
+                    self.tell_dispatchers(
+                        now,
+                        Audience::Only(desk.key),
+                        Kind::Normal,
+                        &ToDispatcher::Has(call),
+                    );
+                }
                 self.hear_of(now, &desk, call, None)?;
                 self.hear_kept(now, call, &desk, &tried)?;
             }
             ToDispatcher::Marks(call, marks) => self.hear_of(now, &desk, call, Some(&marks))?,
-            ToDispatcher::Replied { call, nonce, words } => {
-                self.hear_of_reply(arrived, &desk, call, nonce, words)?
+            ToDispatcher::Replied { call, words, .. } => {
+                self.hear_of_reply(arrived, &desk, call, None, words)?
+            }
+            ToDispatcher::Said { call, nonce, words } => {
+                self.hear_of_reply(arrived, &desk, call, Some(nonce), words)?
             }
             ToDispatcher::Retold(retold) => self.hear_retold(arrived, *retold)?,
             ToDispatcher::Seen(calls) => self.hear_of_person(&calls, arrived.delivery.age),
@@ -296,10 +336,18 @@ impl<S: Storage> Client<S> {
             match self.mark_of(&record.marks) {
                 Mark::New if !is_far => self.back_colleague_up(now, call),
                 Mark::New => {}
-                Mark::Taken | Mark::Closed => self.stop_passing_on(call, &record)?,
+                Mark::Taken | Mark::Closed => {
+                    // The colleague may not know that it has gone on from here.
+                    if !is_far && record.elsewhere.is_none() && self.is_passing_on(call, &record)? {
+                        let word = ToDispatcher::Marks(call, record.marks.clone());
+                        self.tell_dispatchers(now, Audience::OtherDesks, Kind::Emergency, &word);
+                    }
+                    self.stop_passing_on(call, &record)?
+                }
             }
         }
-        record.is_spread |= is_far && !is_shown;
+        // One that has been put back is on its way, and may pass this desk by.
+        record.is_spread |= is_far && !is_shown || marks.is_some_and(|marks| marks.mark() == Mark::New);
         self.records.put(Table::DeskCall, call.0, &record);
         if is_far && is_shown {
             self.spread(now, call, false, &ToDispatcher::Has(call))?;

@@ -60,6 +60,14 @@ impl<S: Storage> Client<S> {
         }));
     }
 
+    pub(super) fn letter_rows(&self, is_it: impl Fn(&Letter) -> bool) -> Result<Vec<u64>, Error> {
+        let mut rows = Vec::new();
+        for &(_, row) in &self.calls.letters {
+            rows.extend(self.records.find(Table::Letter, row)?.filter(&is_it).map(|_| row));
+        }
+        Ok(rows)
+    }
+
     pub(super) fn resubmit_letters(&mut self, now: Instant, rows: Vec<u64>) -> Result<(), Error> {
         for row in rows {
             if let Some(letter) = self.records.find(Table::Letter, row)? {

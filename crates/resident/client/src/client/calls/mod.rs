@@ -2,7 +2,7 @@
 //!
 //! A resident's side is in `caller`, `sealing` and `pursuit`, and what goes ahead of a call in `enrolment`. A dispatcher
 //! opens a call in `desk`, gives it to colleagues in `sharing`, and works it in `dispatchers` and `replies`. `unseen`
-//! passes it on if nobody is there. `letters` carries whatever must arrive.
+//! passes it on if nobody is there, and `standby` has the gateway do so if this app has gone. `letters` carries whatever must arrive.
 
 mod caller;
 mod desk;
@@ -16,6 +16,7 @@ mod replies;
 mod retelling;
 mod sealing;
 mod sharing;
+mod standby;
 mod unseen;
 
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use harbor_region::{Desk, Node, NodeId, Plan};
 use super::Client;
 use super::receive::Stop;
 use crate::seal::{Role, TAG_BYTES};
-use crate::state::{ROLES_ROW, Table};
+use crate::state::{Letter, ROLES_ROW, Table};
 use crate::wire::CallHeader;
 use crate::{CallEvent, Discard, Error, Event, Storage};
 pub use enrolment::enrol;
@@ -59,6 +60,10 @@ impl<'a> Arrived<'a> {
             .ok_or(Discard::Malformed)?;
         Ok(Self { now, delivery, header: &whole[..whole.len() - sealed.len()], tag, sealed })
     }
+}
+
+fn is_onward(letter: &Letter) -> bool {
+    Call::is_call(letter.envelope.kind, &letter.envelope.sealed)
 }
 
 /// A walk-up phone may have yet to fetch the text model.
@@ -176,10 +181,16 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn resume_calls(&mut self, now: Instant) -> Result<(), Error> {
         self.calls.collects_until = Some(now + unseen::COLLECTING_TIME);
+        self.calls.must_tell_all = true;
         self.ask_if_collected(now);
         self.resubmit_calls(now);
-        self.resubmit_letters(now, self.calls.letters.iter().map(|&(_, row)| row).collect())?;
+        self.resubmit_letters(now, self.letter_rows(|letter| !is_onward(letter))?)?;
         self.review_enrolment(now)
+    }
+
+    /// The calls that this dispatcher is passing on wait for the marks, which may have settled them meanwhile.
+    fn resubmit_onward(&mut self, now: Instant) -> Result<(), Error> {
+        self.resubmit_letters(now, self.letter_rows(is_onward)?)
     }
 
     pub(super) fn resubmit_unsaved_calls(&mut self, now: Instant) -> Result<(), Error> {
@@ -199,6 +210,7 @@ impl<S: Storage> Client<S> {
             self.pursue_calls(now);
         }
         self.expire_reply_gaps(now)?;
+        self.tell_gateway(now)?;
         self.do_chores(now)?;
         self.expire_letters(now)
     }
@@ -206,7 +218,9 @@ impl<S: Storage> Client<S> {
     pub(super) fn calls_deadline(&self) -> Option<Instant> {
         let letter = self.calls.letters.first().map(|&(expiry, _)| expiry);
         let chore = self.next_chore().map(|(due, _)| due);
-        let others = [letter, chore, self.calls.enrol_at, self.calls.gap_expiry].into_iter().flatten();
+        let others = [letter, chore, self.standbys_deadline(), self.calls.enrol_at, self.calls.gap_expiry]
+            .into_iter()
+            .flatten();
         let askings =
             self.calls.own.values().filter_map(|call| call.pursuit.ask_at).filter(|_| self.plan.is_some());
         self.calls.own.values().filter_map(caller::deadline).chain(askings).chain(others).min()

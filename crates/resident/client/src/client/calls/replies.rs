@@ -53,7 +53,7 @@ impl<S: Storage> Client<S> {
         };
         let envelope = self.seal_to_caller(call, (to, &secret), Kind::Emergency, &word);
         let letter = self.send_letter(now, envelope, &secret, Some(label));
-        let word = ToDispatcher::Replied { call, nonce: u32::from_be_bytes(nonce), words: packed };
+        let word = ToDispatcher::Said { call, nonce, words: packed };
         let copies = self.tell_dispatchers(now, Audience::Colleagues, Kind::Emergency, &word);
         sent.push(SentReply { label, nonce, letter, copies });
         self.records.put(Table::SentReplies, row, &sent);
@@ -157,13 +157,13 @@ impl<S: Storage> Client<S> {
         Ok(self.records.find(Table::CallCopy, call.0)?.map_or(call.0, |copy: CallCopy| copy.caller))
     }
 
-    /// A colleague has replied.
+    /// A colleague has replied. With a `nonce`, our replies hold a place for it.
     pub(super) fn hear_of_reply(
         &mut self,
         arrived: Arrived<'_>,
         from: &Desk,
         call: CallId,
-        nonce: u32,
+        nonce: Option<[u8; 4]>,
         words: Bytes,
     ) -> Result<(), Stop> {
         super::await_model(&words)?;
@@ -176,7 +176,7 @@ impl<S: Storage> Client<S> {
             let row = self.row_of_caller(call)?;
             let mut heard: Vec<(Instant, [u8; 4])> = self.records.get_or_default(Table::HeardReplies, row)?;
             let at = Instant::ZERO + (arrived.now - Instant::ZERO).saturating_sub(arrived.delivery.age);
-            heard.push((at, nonce.to_be_bytes()));
+            heard.extend(nonce.map(|nonce| (at, nonce)));
             self.records.put(
                 Table::HeardReplies,
                 row,

@@ -140,6 +140,8 @@ impl<S: Storage> Client<S> {
         }
         self.records.put(Table::Dispatch, OUTSET_ROW, &new);
         if new.dispatchers != old.dispatchers {
+            // The gateway hears only dispatchers whom its plan lists.
+            self.calls.must_tell_all = true;
             self.review_holders(now, &old)?;
         }
         if old.is_behind {

@@ -107,15 +107,6 @@ impl<S: Storage> Client<S> {
         self.send_on(now, id, &[tried, &self.places_of(|desk| desk.key == me)].concat())
     }
 
-    /// This dispatcher is leaving, so every call that nobody has taken goes on. Returns how many there are.
-    pub fn end_shift(&mut self, now: Instant) -> Result<usize, Error> {
-        let mut calls = if self.is_dispatcher() { self.current_calls(now)? } else { Vec::new() };
-        calls.retain(|(_, record, _)| self.mark_of(&record.marks) == Mark::New);
-        calls.iter().try_for_each(|&(call, ..)| self.hand_over(now, call, &[]))?;
-        self.drive(now)?;
-        Ok(calls.len())
-    }
-
     fn places_of(&self, is_it: impl Fn(&Desk) -> bool) -> Vec<u8> {
         (0..=u8::MAX).zip(self.desks()).filter(|(_, desk)| is_it(desk)).map(|(index, _)| index).collect()
     }
@@ -140,11 +131,16 @@ impl<S: Storage> Client<S> {
             let (sent, proof) =
                 (Instant::ZERO + (now - Instant::ZERO).saturating_sub(age), proof_of(&secret, id));
             self.keep_letter(now, Letter { envelope, sent, proof, label: None, is_saved: false });
+            self.announce_marks(now, id)?;
             if leaves_desk {
                 self.tell(CallEvent::PassedOn { call: id });
             }
         }
         Ok(())
+    }
+
+    pub(super) fn is_passing_on(&self, id: CallId, record: &DeskCall) -> Result<bool, Error> {
+        Ok(self.onward_letter(id, record)?.is_some())
     }
 
     /// The row of the letter that passes the call on, and whom that has tried.
@@ -258,8 +254,7 @@ impl<S: Storage> Client<S> {
 
     /// An app that runs only for moments must get to its chores too, so it asks whether all its mail has come.
     pub(in crate::client) fn ask_if_collected(&mut self, now: Instant) {
-        let until = self.calls.collects_until.filter(|&until| until > now);
-        if self.calls.chore_times.first().zip(until).is_some_and(|(&(due, _), until)| due < until) {
+        if self.is_dispatcher() && self.calls.collects_until.is_some_and(|until| until > now) {
             self.tell_node(ToNode::AskBacklog);
         }
     }

@@ -1,0 +1,298 @@
+//! The open calls of the dispatchers who attach here, kept in case their devices go.
+//!
+//! A caller's app and node let go of a call at its first answer, and a desk's app may stop in any way. So it leaves each
+//! open call here, and says what becomes of it. That costs no air unless the call has to go on.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::app::{CallName, OpenCall, Standby};
+use harbor_bundle::{Bundle, Call, Envelope, Instant, Kind, Lifetime, Mailbox, Route, Standing};
+use harbor_region::Desk;
+use harbor_store::{Disk, Key, Mark, Store};
+use serde::{Deserialize, Serialize};
+
+use super::calls::dispatcher;
+use super::{AppId, Apps};
+use crate::context::Context;
+use crate::custody::Sender;
+use crate::custody::record::STANDBY_V1;
+use crate::whereabouts::addressing;
+
+/// A desk has this long with a call, even if its app runs only for moments. It is also the time that apps have to
+/// attach again after this node's restart.
+const DESKS_TIME: Duration = Duration::from_secs(60);
+/// An app that is started again is back by then.
+const AWAY_TIME: Duration = Duration::from_secs(15);
+const LOOK_GAP: Duration = Duration::from_secs(1);
+/// As long as a caller listens for a dispatcher's word.
+const LONGEST_STAY: Duration = Duration::from_secs(14 * 86_400);
+/// About 8 MiB of memory, at the most. Further calls rest on apps alone.
+const MOST_CALLS: usize = 8192;
+/// Calls past this part of the quota are kept until the node restarts.
+const QUOTA_DIVISOR: u64 = 32;
+
+#[derive(Default)]
+pub struct Standbys {
+    held: BTreeMap<CallName, Held>,
+    /// When each last went on, and how long it must rest from then. That doubles, or a desk that comes and goes would
+    /// fill the air.
+    rests: BTreeMap<CallName, (Instant, Duration)>,
+    /// Records that a bundle stands for, once the store's mark has passed this one.
+    spent: VecDeque<(Mark, Key)>,
+    disk_bytes: u64,
+    last_look: Instant,
+    next_look: Option<Instant>,
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Record {
+    name: CallName,
+    dispatcher: [u8; 8],
+    sealed: Bytes,
+    /// Present if they have taken it.
+    letter: Option<Bytes>,
+    /// The call's age is as of this reading of the store's clock.
+    written: Duration,
+    age: Duration,
+}
+
+struct Held {
+    record: Record,
+    key: Option<Key>,
+    since: Instant,
+    /// The attachments that have said that they have it.
+    apps: Vec<AppId>,
+    alone_since: Option<Instant>,
+}
+
+impl Record {
+    fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![STANDBY_V1]).expect("a record always encodes")
+    }
+}
+
+impl Standbys {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.next_look
+    }
+
+    /// Takes up a record at the start. False if it is none of these.
+    pub fn replay(&mut self, now: Instant, key: Key, bytes: &[u8]) -> bool {
+        let record = bytes.strip_prefix(&[STANDBY_V1]).map(postcard::from_bytes::<Record>);
+        let Some(Ok(record)) = record else { return false };
+        self.disk_bytes += bytes.len() as u64;
+        let mut held = Held { record, key: Some(key), since: now, apps: Vec::new(), alone_since: None };
+        // A crash may have undone the removal of an earlier one.
+        if let Some(mut other) = self.held.remove(&held.record.name) {
+            if other.record.written > held.record.written {
+                std::mem::swap(&mut held, &mut other);
+            }
+            self.spent.extend(other.key.map(|key| (Mark::default(), key)));
+        }
+        self.held.insert(held.record.name, held);
+        true
+    }
+
+    fn keep<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, record: Record) {
+        if !self.held.contains_key(&record.name) && self.held.len() >= MOST_CALLS {
+            return cx.tally.drop("too_many_open_calls");
+        }
+        let old = self.held.remove(&record.name);
+        let mut held = match old {
+            // Most attachments say what is here, and so write nothing.
+            Some(old) if old.record.letter == record.letter => {
+                Held { record: Record { dispatcher: record.dispatcher, ..old.record }, ..old }
+            }
+            _ => {
+                self.spent.extend(old.and_then(|old| old.key).map(|key| (Mark::default(), key)));
+                Held { record, key: None, since: cx.now, apps: Vec::new(), alone_since: None }
+            }
+        };
+        held.apps.retain(|&it| it != app);
+        held.apps.push(app);
+        held.alone_since = None;
+        if held.key.is_none() && self.disk_bytes < cx.custody.quota_bytes() / QUOTA_DIVISOR {
+            let bytes = held.record.encode();
+            held.key = cx.custody.store_mut().put(&bytes).ok();
+            self.disk_bytes += held.key.map_or(0, |_| bytes.len() as u64);
+        }
+        self.held.insert(held.record.name, held);
+    }
+
+    /// Its record goes once all that has been written so far is safe.
+    fn let_go<D: Disk>(&mut self, store: &Store<D>, name: CallName) {
+        self.spent.extend(self.held.remove(&name).and_then(|held| held.key).map(|key| (store.mark(), key)));
+    }
+
+    fn remove_spent<D: Disk>(&mut self, store: &mut Store<D>) {
+        while let Some((_, key)) = self.spent.pop_front_if(|(mark, _)| *mark <= store.durable()) {
+            self.disk_bytes = self.disk_bytes.saturating_sub(store.record_len(key).unwrap_or(0) as u64);
+            store.remove(key);
+        }
+    }
+
+    fn rest_until(&self, name: CallName) -> Instant {
+        self.rests.get(&name).map_or(Instant::ZERO, |&(at, rest)| at + rest)
+    }
+}
+
+fn desk_of<'a, D>(cx: &'a Context<D>, sender: Sender) -> Option<&'a Desk> {
+    cx.routes.graph().plan().region.desks.iter().find(|desk| dispatcher(desk) == sender)
+}
+
+impl Apps {
+    pub(super) fn stand_by<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        app: AppId,
+        sender: Sender,
+        word: Standby,
+    ) {
+        if desk_of(cx, sender).is_none() {
+            return cx.tally.drop("standby_of_no_dispatcher");
+        }
+        let is_takers = |held: &Held| held.record.letter.is_some() && held.record.dispatcher != sender.0;
+        match word {
+            Standby::Open(OpenCall { name, sealed, age, letter }) => {
+                let fits = |sealed: &Bytes| sealed.len() <= 2 * Kind::Emergency.largest_sealed_bytes();
+                if !Call::is_call(Kind::Emergency, &sealed) || !letter.iter().chain([&sealed]).all(fits) {
+                    return cx.tally.drop("bad_submission");
+                }
+                // Copies, as the packet may be a slice of a large buffer.
+                let (sealed, letter) =
+                    (Bytes::copy_from_slice(&sealed), letter.as_deref().map(Bytes::copy_from_slice));
+                // An app that was restored may have the call, and lack its take.
+                let is_forgotten = |held: &Held| {
+                    held.record.letter.is_some()
+                        && held.record.letter != letter
+                        && self.is_forgotten(held, sender)
+                };
+                if self.standbys.held.get(&name).is_some_and(is_forgotten) {
+                    self.send_standby(cx, name);
+                }
+                let (written, age) = (cx.custody.clock.uptime(cx.now), age.min(LONGEST_STAY));
+                self.standbys.keep(
+                    cx,
+                    app,
+                    Record { name, dispatcher: sender.0, sealed, letter, written, age },
+                );
+            }
+            Standby::Anothers(name) if self.standbys.held.get(&name).is_some_and(is_takers) => {}
+            Standby::Anothers(name) | Standby::Closed(name) => {
+                self.standbys.let_go(cx.custody.store_mut(), name);
+                self.standbys.rests.remove(&name);
+            }
+            Standby::NoMore => {
+                let forgotten = self.standbys.held.values().filter(|held| self.is_forgotten(held, sender));
+                for name in Vec::from_iter(forgotten.map(|held| held.record.name)) {
+                    self.send_standby(cx, name);
+                }
+            }
+        }
+    }
+
+    /// This dispatcher left it, and no attached app has said that it has it.
+    fn is_forgotten(&self, held: &Held, sender: Sender) -> bool {
+        held.record.dispatcher == sender.0
+            && held.apps.iter().all(|&app| self.sessions.resident(app).is_none())
+    }
+
+    pub(super) fn review_standbys<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.standbys.remove_spent(cx.custody.store_mut());
+        // Whatever has woken the node may have ended an attachment, or brought a note or a plan.
+        let soonest = self.standbys.last_look + LOOK_GAP;
+        if self.standbys.held.is_empty() || cx.now < soonest {
+            self.standbys.next_look = (!self.standbys.held.is_empty()).then_some(soonest);
+            return;
+        }
+        self.standbys.last_look = cx.now;
+        self.standbys.rests.retain(|_, (at, _)| cx.now - *at < Lifetime::DEFAULT.duration());
+        let mut next_look = None::<Instant>;
+        for name in Vec::from_iter(self.standbys.held.keys().copied()) {
+            match self.standby_due(cx, name) {
+                Some(due) if due <= cx.now && self.send_standby(cx, name) => {}
+                Some(due) => {
+                    let due = if due <= cx.now { cx.now + AWAY_TIME } else { due };
+                    next_look = Some(next_look.map_or(due, |next| next.min(due)));
+                }
+                None => {}
+            }
+        }
+        self.standbys.next_look = next_look;
+    }
+
+    fn standby_due<D: Disk>(&mut self, cx: &mut Context<D>, name: CallName) -> Option<Instant> {
+        let rest_until = self.standbys.rest_until(name);
+        let held = self.standbys.held.get_mut(&name)?;
+        held.apps.retain(|&app| self.sessions.resident(app).is_some_and(|it| desk_of(cx, it).is_some()));
+        if !held.apps.is_empty() {
+            return None;
+        }
+        let (sender, alone_since) = (Sender(held.record.dispatcher), *held.alone_since.get_or_insert(cx.now));
+        let note = cx.directory.get(sender).and_then(|known| known.note.as_ref());
+        if desk_of(cx, sender).is_none() {
+            Some(cx.now)
+        } else if note.is_some_and(|note| note.at != cx.me) {
+            // Nobody would say here what became of it, so it follows them while they are there to get it.
+            Some(rest_until)
+        } else if held.record.letter.is_none() {
+            Some(rest_until.max(held.since + DESKS_TIME).max(alone_since + AWAY_TIME))
+        } else {
+            if cx.now - alone_since >= LONGEST_STAY {
+                self.standbys.let_go(cx.custody.store_mut(), name);
+            }
+            None
+        }
+    }
+
+    /// Sends it to its dispatcher as mail. Unless they have taken it, it goes on from there as any call does. False if
+    /// there is no room, or no desk.
+    fn send_standby<D: Disk>(&mut self, cx: &mut Context<D>, name: CallName) -> bool {
+        let Some(Held { record, .. }) = self.standbys.held.get(&name) else { return true };
+        let (sender, lifetime) = (Sender(record.dispatcher), Lifetime::DEFAULT);
+        let own = desk_of(cx, sender).map(Mailbox::of);
+        let first = cx.routes.graph().plan().region.desks.first().map(Mailbox::of);
+        let Some(to) = own.or_else(|| self.nearest_desk(cx, |_| true)).or(first) else { return false };
+        let (kind, sealed) = match record.letter.clone().filter(|_| own.is_some()) {
+            Some(letter) => (Kind::Normal, letter),
+            None => (Kind::Emergency, record.sealed.clone()),
+        };
+        let age = record.age + cx.custody.clock.uptime(cx.now).saturating_sub(record.written);
+        let seen_at = cx.directory.claimants(to).find(|it| it.id == sender).map(|it| it.at);
+        let last_rest = self.standbys.rests.get(&name).map(|&(_, rest)| rest.min(LONGEST_STAY));
+        let standing = if last_rest.is_some() { Standing::Repair } else { Standing::Fresh };
+        let route = Route { standing, ..addressing::address_new(cx, to, seen_at).route() };
+        let envelope = Envelope { to, kind, lifetime, sealed };
+        let bundle = Bundle { envelope, route, age: age.min(lifetime.duration() / 2) };
+        if bundle.envelope.is_within_limits() && cx.custody.take_in(cx.now, bundle, || true).is_none() {
+            return false;
+        }
+        cx.tally.count("standbys_sent");
+        self.standbys.let_go(cx.custody.store_mut(), name);
+        if kind == Kind::Emergency {
+            self.standbys.rests.insert(name, (cx.now, last_rest.map_or(DESKS_TIME, |rest| 2 * rest)));
+        }
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_version_1_is_read() {
+        const SAMPLE: &[u8] = b"\x09its namedispatch\x04call\x01\x06letter\x05\x00\x3c\x00";
+        let mut standbys = Standbys::default();
+        assert!(standbys.replay(Instant::ZERO, Key(1), SAMPLE));
+        let Record { dispatcher, sealed, letter, written, age, .. } = &standbys.held[b"its name"].record;
+        assert_eq!(
+            (dispatcher, &sealed[..], letter.as_deref()),
+            (b"dispatch", &b"call"[..], Some(&b"letter"[..]))
+        );
+        assert_eq!((written.as_secs(), age.as_secs()), (5, 60));
+        assert_eq!(standbys.held[b"its name"].record.encode(), SAMPLE);
+    }
+}

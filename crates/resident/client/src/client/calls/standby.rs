@@ -1,0 +1,85 @@
+//! Leaving each open call with this dispatcher's gateway, so that none rests on their device alone.
+//!
+//! The gateway sends an untaken call on once no app that has it is attached. It gives a taken one back to an app that has
+//! forgotten it, and sends that on if its dispatcher is revoked.
+
+use harbor_bundle::Instant;
+use harbor_bundle::app::{CallName, OpenCall, Standby, ToNode};
+use harbor_region::NodeId;
+
+use super::Client;
+use crate::state::{CallCopy, Table};
+use crate::wire::ToDispatcher;
+use crate::{CallId, Error, Mark, Storage};
+
+/// A call's id is a secret of those who can read it.
+fn name_of(call: CallId) -> CallName {
+    let hash = blake3::derive_key("harbor call name 1", &call.0.to_be_bytes());
+    std::array::from_fn(|place| hash[place])
+}
+
+impl<S: Storage> Client<S> {
+    /// The call has come, or its marks have changed.
+    pub(super) fn note_for_gateway(&mut self, call: CallId) {
+        if self.calls.standbys.insert(call) {
+            self.records.put(Table::Standby, call.0, &None::<NodeId>);
+        }
+        self.calls.untold.insert(call);
+    }
+
+    /// When all are told again: on a new attachment, once the marks that waited have been read.
+    pub(super) fn standbys_deadline(&self) -> Option<Instant> {
+        let is_due = self.calls.must_tell_all && self.is_dispatcher() && self.link.is_attached();
+        is_due.then(|| self.calls.collects_until.unwrap_or(Instant::ZERO))
+    }
+
+    pub(super) fn tell_gateway(&mut self, now: Instant) -> Result<(), Error> {
+        if !self.link.is_attached() {
+            return Ok(());
+        }
+        let tells_all = self.standbys_deadline().is_some_and(|due| due <= now);
+        let untold = std::mem::take(&mut self.calls.untold);
+        for call in if tells_all { self.calls.standbys.clone() } else { untold.clone() } {
+            let word = self.standby_of(now, call)?;
+            let is_open = matches!(word, Some(Standby::Open(_)));
+            let (left_at, here): (Option<NodeId>, _) =
+                (self.records.get(Table::Standby, call.0)?, self.away_at().unwrap_or(self.card().home));
+            // The gateway that this app has left hears no more of it.
+            if left_at.is_some_and(|node| node != here) && self.is_dispatcher() {
+                self.announce_marks(now, call)?;
+            }
+            // That it is over is said on two attachments, as a link or a node may lose the first.
+            if !is_open && !untold.contains(&call) {
+                self.calls.standbys.remove(&call);
+                self.records.remove(Table::Standby, call.0);
+            } else if left_at != is_open.then_some(here) {
+                self.records.put(Table::Standby, call.0, &is_open.then_some(here));
+            }
+            word.into_iter().for_each(|word| self.tell_node(ToNode::Standby(word)));
+        }
+        if tells_all {
+            self.calls.must_tell_all = false;
+            self.tell_node(ToNode::Standby(Standby::NoMore));
+            self.resubmit_onward(now)?;
+        }
+        Ok(())
+    }
+
+    /// `None` for one that an earlier release showed, and kept no copy of.
+    fn standby_of(&self, now: Instant, call: CallId) -> Result<Option<Standby>, Error> {
+        let Some(CallCopy { sealed, sent, .. }) = self.records.find(Table::CallCopy, call.0)? else {
+            return Ok(None);
+        };
+        let (name, me, marks) =
+            (name_of(call), self.card().key, self.stored_desk_call(call)?.unwrap_or_default().marks);
+        let letter = match self.mark_of(&marks) {
+            Mark::New => None,
+            Mark::Closed => return Ok(Some(Standby::Closed(name))),
+            Mark::Taken if !self.holders(&marks).contains(&me) => return Ok(Some(Standby::Anothers(name))),
+            Mark::Taken => {
+                self.seal_to_dispatcher(&me, &ToDispatcher::Mine { sealed: sealed.clone(), marks })
+            }
+        };
+        Ok(Some(Standby::Open(OpenCall { name, sealed, age: now - sent, letter: letter.map(|(it, _)| it) })))
+    }
+}

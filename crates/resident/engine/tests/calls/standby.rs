@@ -1,0 +1,218 @@
+//! A desk's gateway keeps its open calls, so none rests on one device, and none that is closed comes back.
+
+use harbor_engine::api::{Mark, Section, Stage};
+
+use crate::county::*;
+use crate::handovers::{two_desks, with_maria};
+
+/// Maria and Dev have seen the call and not taken it, and Ana's app is closed.
+fn seen() -> (County, [usize; 3]) {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    county.run_s(30);
+    county.call(ana, "help");
+    county.stop(ana);
+    county.touch(maria);
+    (county, [maria, dev, pat])
+}
+
+#[test]
+fn it_goes_on_when_its_desk_has_died_and_its_callers_app_is_closed() {
+    for apart_s in [0, 1, 10, 100] {
+        let (mut county, [maria, dev, pat]) = seen();
+        county.stop(maria);
+        county.run_s(apart_s);
+        assert!(county.log(pat).is_empty(), "a colleague still has it");
+        county.stop(dev);
+        county.run_s(62);
+        assert_eq!(county.queue(pat, Section::New), [["help"]]);
+    }
+}
+
+#[test]
+fn the_end_of_a_shift_passes_on_the_calls_that_nobody_took() {
+    let (mut county, [maria, pat, ana]) = with_maria();
+    county.call_as(ana, "untaken", false);
+    county.stop(ana);
+    county.touch(maria);
+    county.run_s(600);
+    county.stop(maria);
+    county.run_s(17);
+    assert_eq!(county.queue(pat, Section::New), [["untaken"]]);
+    county.run_s(3600);
+    assert_eq!(county.log(pat).len(), 1, "the one that she took stays hers");
+}
+
+#[test]
+fn it_goes_on_from_a_gateway_that_lost_power_with_its_desk() {
+    let (mut county, [maria, dev, pat]) = seen();
+    county.kill_node(HALL);
+    [maria, dev].into_iter().for_each(|who| county.stop(who));
+    county.start_node(HALL);
+    county.run_s(62);
+    assert_eq!(county.queue(pat, Section::New), [["help"]]);
+}
+
+#[test]
+fn it_goes_on_from_the_gateway_that_its_dispatcher_had_moved_to() {
+    let (mut county, [maria, dev, pat]) = seen();
+    county.stop(dev);
+    county.kill_node(HALL);
+    county.go(maria, QUAY);
+    county.run_s(1);
+    county.stop(maria);
+    county.run_s(90);
+    assert_eq!(county.queue(pat, Section::New), [["help"]]);
+}
+
+#[test]
+fn a_restart_of_a_desks_app_or_gateway_sends_nothing_on() {
+    let (mut county, [maria, dev, pat]) = seen();
+    county.stop(dev);
+    county.run_s(100);
+    county.stop(maria);
+    county.run_s(10);
+    county.start(maria);
+    county.run_s(100);
+    county.kill_node(HALL);
+    county.start_node(HALL);
+    county.run_s(40);
+    county.start(maria);
+    county.run_s(600);
+    assert!(county.log(pat).is_empty());
+}
+
+#[test]
+fn one_that_a_colleague_has_closed_goes_nowhere_when_a_dispatcher_leaves_or_returns() {
+    for is_gateway_down in [false, true] {
+        let (mut county, [maria, dev, pat]) = seen();
+        is_gateway_down.then(|| county.kill_node(HALL));
+        county.stop(dev);
+        if is_gateway_down {
+            county.start_node(HALL);
+            county.start(maria);
+        }
+        county.mark(maria, "help", Mark::Closed);
+        county.stop(maria);
+        county.run_s(600);
+        county.start(dev);
+        county.stop(dev);
+        county.run_s(600);
+        assert!(county.log(pat).is_empty());
+    }
+}
+
+#[test]
+fn one_that_was_closed_at_another_gateway_is_new_nowhere() {
+    let (mut county, [maria, dev, pat]) = seen();
+    county.stop(dev);
+    county.go(maria, QUAY);
+    county.run_s(3);
+    county.mark(maria, "help", Mark::Closed);
+    county.stop(maria);
+    county.run_s(600);
+    assert!(county.queue(pat, Section::New).is_empty());
+}
+
+/// In each a copy sets out for Pat, who gets it only when all at the hall have gone.
+#[test]
+fn a_close_follows_every_copy_that_has_set_out() {
+    type Story = fn(&mut County, [usize; 3]);
+    let stories: [Story; 5] = [
+        |county, [maria, _, ana]| {
+            county.call(ana, "help");
+            county.run_s(65);
+            county.mark(maria, "help", Mark::Closed);
+        },
+        |county, [_, dev, ana]| {
+            county.call(ana, "help");
+            county.run_s(65);
+            county.mark(dev, "help", Mark::Closed);
+        },
+        |county, [maria, dev, ana]| {
+            [maria, dev].into_iter().for_each(|who| county.stop(who));
+            county.call(ana, "help");
+            county.run_s(30);
+            county.start(maria);
+            county.mark(maria, "help", Mark::Closed);
+        },
+        |county, [maria, dev, ana]| {
+            county.call(ana, "help");
+            [maria, dev].into_iter().for_each(|who| county.stop(who));
+            county.run_s(90);
+            county.start(dev);
+            county.mark(dev, "help", Mark::Closed);
+        },
+        |county, [maria, dev, ana]| {
+            county.call(ana, "help");
+            county.mark(maria, "help", Mark::Taken);
+            county.stop(dev);
+            county.mark(maria, "help", Mark::New);
+            county.stop(maria);
+            county.start(dev);
+            county.mark(dev, "help", Mark::Closed);
+        },
+    ];
+    for (number, story) in stories.into_iter().enumerate() {
+        let (mut county, [maria, dev, pat, ana]) = County::staffed();
+        county.stop(pat);
+        county.run_s(30);
+        story(&mut county, [maria, dev, ana]);
+        [maria, dev].into_iter().for_each(|who| county.stop(who));
+        county.run_s(600);
+        county.start(pat);
+        county.run_s(5);
+        assert!(county.queue(pat, Section::New).is_empty(), "story {number}");
+    }
+}
+
+#[test]
+fn a_restored_dispatcher_gets_back_a_call_that_only_she_had() {
+    for (has_the_call, gateway) in [(false, HALL), (true, HALL), (false, QUAY)] {
+        let (mut county, [maria, pat, ana]) = two_desks();
+        county.run_s(30);
+        let mut backup = county.back_up(maria);
+        county.call(ana, "help");
+        if has_the_call {
+            backup = county.back_up(maria);
+        }
+        county.mark(maria, "help", Mark::Taken);
+        county.stop(ana);
+        county.kill_node(HALL);
+        county.start_node(HALL);
+        county.restore(maria, backup);
+        county.run_s(3600);
+        county.go(maria, gateway);
+        county.run_s(5);
+        assert_eq!(county.queue(maria, Section::Mine), [["help"]]);
+        county.mark(maria, "help", Mark::Closed);
+        county.start(ana);
+        county.run_s(120);
+        assert_eq!(county.standing(ana, "help"), by(Stage::Closed, "Maria"));
+        assert!(county.queue(pat, Section::New).is_empty());
+    }
+}
+
+#[test]
+fn a_dispatcher_who_is_restored_at_once_gets_back_an_untaken_call() {
+    let (mut county, [maria, _, ana]) = two_desks();
+    let backup = county.back_up(maria);
+    county.call(ana, "help");
+    county.stop(ana);
+    county.restore(maria, backup);
+    county.start(maria);
+    county.run_s(5);
+    assert_eq!(county.queue(maria, Section::New), [["help"]]);
+}
+
+#[test]
+fn a_call_that_only_a_revoked_dispatcher_had_goes_on_without_its_caller() {
+    for (mark, is_stopped) in [(Mark::Taken, true), (Mark::Taken, false), (Mark::Closed, true)] {
+        let (mut county, [maria, pat, ana]) = with_maria();
+        county.mark(maria, "help", mark);
+        county.stop(ana);
+        is_stopped.then(|| county.stop(maria));
+        county.revoke(maria);
+        county.run_s(30);
+        assert_eq!(county.queue(pat, Section::New).len(), usize::from(mark == Mark::Taken));
+    }
+}
