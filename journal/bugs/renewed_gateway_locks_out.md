@@ -15,4 +15,4 @@ That also mends a link that was renamed or added while one end was off. The othe
 
 **Cost.** One more connection every 15 s on a link that is down. A revoked node can fetch plans, which are no secret. An app near another region's gateway may fetch its plan in vain every 30 s.
 
-**Left open.** No plan crosses a `foreign` link in this way.
+A `foreign` link needed [a way of its own](foreign_neighbour_missed_key.md).

@@ -231,8 +231,21 @@ fn terms(neighbour: &Neighbour, peer: Peer, nonces: &[Nonce], credentials: &mut 
     let [sending_key, receiving_key] = [neighbour.local, neighbour.node].map(|from| {
         Key::new(derive(neighbour, &credentials.keys, b'K', from, nonces), credentials.rng.random())
     });
+    let parley_keys = (peer != Peer::Own).then(|| {
+        Box::new([[neighbour.local, neighbour.node], [neighbour.node, neighbour.local]].map(|ends| {
+            let material =
+                [credentials.keys.gossip(), ends.map(|end| end.0.to_be_bytes()).as_flattened()].concat();
+            Key::new(blake3::derive_key("harbor stream parley", &material), credentials.rng.random())
+        }))
+    });
     // Half the range leaves room to count up.
-    Terms { peer, sending_key, receiving_key, first_sequence: credentials.rng.random::<u64>() >> 1 }
+    Terms {
+        peer,
+        sending_key,
+        receiving_key,
+        parley_keys,
+        first_sequence: credentials.rng.random::<u64>() >> 1,
+    }
 }
 
 /// The acceptor's proof, and the terms. `nonces` has the dialler's first. What else the SESS_INITs

@@ -37,7 +37,7 @@ use outbox::{Outbox, shrink_if_empty};
 use pace::TICK;
 pub use pace::dial_timeout;
 pub use segments::segments;
-use session::{Session, Terms};
+use session::{Session, SignedPlan, Terms};
 pub use wire::VERSION as WIRE_VERSION;
 
 /// Past this many accepted connections that have proven nothing, the oldest makes way.
@@ -89,6 +89,7 @@ impl Streams {
             let mut foreign = old.iter().map(|link| &link.neighbour).filter(|old| old.is_foreign);
             if let Some(old) = foreign.find(|old| old.spec.name == neighbour.spec.name || is_renamed(old)) {
                 (neighbour.is_foreign, neighbour.news_lifetime) = (true, old.news_lifetime);
+                neighbour.plan = old.plan.clone();
             }
             self.links.push(same.map_or_else(|| Link::new(neighbour), |place| old.remove(place)));
         }
@@ -109,6 +110,18 @@ impl Streams {
             self.links[place].neighbour.is_foreign = true;
             self.links[place].neighbour.news_lifetime = news_lifetime;
         }
+    }
+
+    /// The plan that the node runs, for a neighbour beyond a foreign relay that has missed it and so has the wrong keys.
+    pub fn set_signed_plan(&mut self, serial: u64, signed: bytes::Bytes) {
+        for link in self.links.iter_mut().filter(|link| link.neighbour.is_foreign) {
+            link.neighbour.plan = Some(SignedPlan { serial, signed: signed.clone() });
+        }
+    }
+
+    /// What such a neighbour has sent as its plan. It is yet to be checked.
+    pub fn poll_plan(&mut self) -> Option<bytes::Bytes> {
+        self.outbox.plan.take()
     }
 
     /// Takes up what [`Self::poll_remnants`] last gave before a restart. Call it before the first drive.

@@ -33,6 +33,8 @@ pub struct Link {
     pub due: Option<Instant>,
     up_since: Instant,
     flaps: usize,
+    /// The last session ended with a file under way.
+    starts_small: bool,
     /// How often in a row a new session has replaced a live one, and when last.
     takeovers: (u32, Instant),
     held_until: Instant,
@@ -52,6 +54,7 @@ impl Link {
             due: None,
             up_since,
             flaps: 0,
+            starts_small: false,
             takeovers: (0, Instant::ZERO),
             held_until,
             next_dial: Instant::ZERO,
@@ -59,11 +62,14 @@ impl Link {
         }
     }
 
-    pub fn begin(&mut self, now: Instant, session: Session, outbox: &mut Outbox) {
+    pub fn begin(&mut self, now: Instant, mut session: Session, outbox: &mut Outbox) {
         if self.session.is_some() {
             self.takeovers = (self.recent_takeovers(now).saturating_add(1), now);
         }
         self.end(now, Fault::Replaced, outbox);
+        if self.starts_small {
+            session.sender.start_small();
+        }
         (self.session, self.up_since, self.due) = (Some(Box::new(session)), now, AT_ONCE);
         self.change(if self.neighbour.is_foreign { ContactState::Foreign } else { ContactState::Up }, outbox);
     }
@@ -72,6 +78,7 @@ impl Link {
         let Some(session) = self.session.take() else { return };
         self.due = None;
         self.change(ContactState::Down, outbox);
+        self.starts_small = session.sender.has_file_under_way();
         session.end(fault, outbox);
         self.remnants.end_session();
         // A planned call may be that short, and has no second to spare.

@@ -6,6 +6,8 @@ use std::time::Duration;
 use harbor_carrier::{Contact, SegmentId};
 use harbor_region::{Link, LinkId, NodeId, NodeKeys, Plan, PublicKey};
 
+use crate::session::SignedPlan;
+
 /// How long a piece of news is worth keeping for a neighbour that is away.
 pub type NewsLifetime = fn(&[u8]) -> Duration;
 
@@ -18,6 +20,8 @@ pub struct Neighbour {
     /// Whether another make of bundle node stands between us.
     pub is_foreign: bool,
     pub news_lifetime: NewsLifetime,
+    /// The plan that this node runs, where the link is foreign.
+    pub plan: Option<SignedPlan>,
     public: PublicKey,
     /// Worked out at the first handshake, as many links never come up.
     pair_key: OnceCell<[u8; 32]>,
@@ -37,6 +41,7 @@ impl Neighbour {
                 node,
                 is_foreign: false,
                 news_lifetime: |_| Duration::ZERO,
+                plan: None,
                 public,
                 pair_key: OnceCell::new(),
             })

@@ -19,6 +19,8 @@ pub fn shrink_if_empty<T>(queue: &mut VecDeque<T>) {
 pub struct Outbox {
     pub outputs: VecDeque<Output>,
     pub events: VecDeque<Event>,
+    /// A signed plan from across a foreign relay.
+    pub plan: Option<bytes::Bytes>,
     /// The wire version of each neighbour whose last handshake named another than ours.
     pub other_versions: BTreeMap<LinkId, u8>,
     pub faults: BTreeMap<&'static str, u64>,

@@ -13,6 +13,9 @@ const HEARTBEAT_BYTES: usize = 106;
 /// Heartbeats take at most one part in so many of a link, and dials one in so many while it is down.
 const HEARTBEAT_SHARE: u32 = 10;
 const DIAL_SHARE: u32 = 2;
+/// A mark's packet.
+const MARK_BYTES: usize = 150;
+const SHORTEST_REASSURANCE: Duration = Duration::from_millis(100);
 const SHORTEST_DIAL_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub fn sending_time(link: &Link, bytes: usize) -> Duration {
@@ -22,6 +25,11 @@ pub fn sending_time(link: &Link, bytes: usize) -> Duration {
 /// Whole ticks.
 pub fn heartbeat(link: &Link) -> Duration {
     in_ticks(sending_time(link, HEARTBEAT_BYTES) * HEARTBEAT_SHARE)
+}
+
+/// While an urgent bundle waits for a slow disk, a mark this often keeps the link above suspicion.
+pub fn reassurance(link: &Link) -> Duration {
+    (sending_time(link, MARK_BYTES) * 2).max(SHORTEST_REASSURANCE)
 }
 
 /// Whole ticks. Each dial that gets through starts a handshake, so more of them would only queue behind the first.

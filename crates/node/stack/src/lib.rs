@@ -109,7 +109,12 @@ impl<D: Disk> Stack<D> {
 
     pub fn handle(&mut self, now: Instant, input: Input) {
         match input {
-            Input::Stream(input) => self.streams.handle(now, input),
+            Input::Stream(input) => {
+                self.streams.handle(now, input);
+                if let Some(signed) = self.streams.poll_plan() {
+                    self.handle(now, Input::OfferedPlan(signed));
+                }
+            }
             Input::Modem(channel, event) => {
                 match event {
                     ModemEvent::Attached => _ = self.modems.insert(channel),
@@ -140,6 +145,7 @@ impl<D: Disk> Stack<D> {
             Input::OfferedPlan(signed) => _ = self.bulletins.spread.get_mut().publish(now, signed),
             Input::SignedPlan { signed, installed } => {
                 self.bulletins.spread.get_mut().handle_running_plan(now, signed.clone());
+                self.streams.set_signed_plan(self.config.plan.serial, signed.clone());
                 self.rollout.handle_running(now, signed, installed);
             }
         }

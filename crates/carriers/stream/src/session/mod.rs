@@ -4,6 +4,8 @@
 mod beyond;
 mod lanes;
 mod leaving;
+mod parley;
+mod ramp;
 mod receiver;
 mod sender;
 mod watchdog;
@@ -19,6 +21,8 @@ use crate::wire::payload::{Confirmation, Key};
 use crate::wire::tcpcl::{self, Message};
 use crate::{Connection, Fault};
 use beyond::Beyond;
+use parley::Parley;
+pub use parley::SignedPlan;
 use receiver::{ForSender, Receiver, Segment};
 use sender::Sender;
 use watchdog::Watchdog;
@@ -47,6 +51,8 @@ pub struct Terms {
     pub peer: Peer,
     pub sending_key: Key,
     pub receiving_key: Key,
+    /// Across a foreign relay: the same two for a [`parley`].
+    pub parley_keys: Option<Box<[Key; 2]>>,
     /// The BPv7 sequence number of the first transfer. It is random, so no old disk or clock repeats it.
     pub first_sequence: u64,
 }
@@ -59,6 +65,7 @@ pub struct Session {
     peer: Peer,
     /// Where the peer is foreign.
     beyond: Option<Beyond>,
+    parley: Option<Parley>,
     writer: Writer,
     /// The start of a message whose end has yet to come.
     unread: Vec<u8>,
@@ -80,6 +87,7 @@ impl Session {
             watchdog: Watchdog::new(now, neighbour, terms.peer),
             peer: terms.peer,
             beyond: (terms.peer != Peer::Own).then(|| Beyond::new(now, neighbour, terms.sending_key.salt())),
+            parley: terms.parley_keys.as_ref().map(|keys| Parley::new(keys[0].clone())),
             receiver: Receiver::new(serial, neighbour, terms),
             unread: Vec::new(),
         }
@@ -132,6 +140,11 @@ impl Session {
                                 }
                             }
                         }
+                        Some(ForSender::Word(word)) => {
+                            let plan = self.parley.as_mut().and_then(|parley| parley.hear(word));
+                            outbox.plan = plan.or(outbox.plan.take());
+                        }
+                        Some(ForSender::Unopened) => self.parley.iter_mut().for_each(Parley::note_unopened),
                         None => {}
                     }
                 }
@@ -162,15 +175,22 @@ impl Session {
         outbox: &mut Outbox,
     ) -> Result<(ContactState, Option<Instant>), Fault> {
         self.receiver.answer(now, remnants, &mut self.writer);
+        if self.receiver.is_stalled(now) {
+            return Err(Fault::Stalled);
+        }
         if let Some(beyond) = &mut self.beyond {
             beyond.drive(now, neighbour, self.sender.awaited().bytes, &mut self.writer);
             self.sender.review_relayed(now, neighbour, beyond.is_heard, outbox);
+            if let Some(parley) = &mut self.parley {
+                parley.drive(now, neighbour.plan.as_ref(), beyond.is_heard, &mut self.writer);
+            }
         }
         self.sender.send(now, &mut self.writer, backlog);
         if let Some(bytes) = self.writer.take() {
             outbox.write(self.connection, bytes);
         }
-        let (state, watch_due) = self.watchdog.check(now, neighbour, self.sender.awaited())?;
+        let (state, watch_due) =
+            self.watchdog.check(now, neighbour, self.sender.awaited(), self.receiver.proofs)?;
         let across =
             |beyond: &Beyond| if beyond.is_heard { ContactState::Foreign } else { ContactState::Unheard };
         let state = self.beyond.as_ref().map_or(state, across);

@@ -9,7 +9,9 @@ use std::time::Duration;
 use harbor_bundle::{Bundle, BundleId, Instant};
 use harbor_carrier::{Arrival, Event, Ticket, Verdict};
 
+use super::parley::Word;
 use super::sender::MOST_TRANSFERS;
+use super::watchdog::{ANSWER_TIMEOUT, Proofs};
 use super::writer::Writer;
 use super::{Peer, Terms, transfer_mru};
 use crate::Fault;
@@ -22,8 +24,9 @@ use crate::wire::tcpcl::{END, Message, NO_RESOURCES, NOT_ACCEPTABLE, RETRANSMIT,
 
 /// The peer's two windows, and as many marks again for ours.
 const MOST_UNANSWERED: usize = 4 * MOST_TRANSFERS;
-/// While an urgent bundle waits for a slow disk, a heartbeat this often keeps the link above suspicion.
-const REASSURANCE: Duration = Duration::from_millis(100);
+/// A node whose disk keeps all answers back ends the session itself, as its own transfers make it seem sound.
+/// If it sends none, the peer has done so a little earlier.
+const DISK_PATIENCE: Duration = ANSWER_TIMEOUT.saturating_add(Duration::from_secs(5));
 /// As many as fit the smallest transfer that a relay may take.
 const CONFIRMATIONS_AT_ONCE: usize = 24;
 /// An arrival holds the session's serial above this many bits, and a count of segments below.
@@ -40,6 +43,9 @@ pub enum ForSender {
     Mark(Mark),
     Remnants(Vec<(BundleId, u32)>),
     Confirmed(Vec<Confirmation>),
+    Word(Word),
+    /// A foreign relay has brought something that no key opens.
+    Unopened,
 }
 
 /// The peer's custody mark.
@@ -83,6 +89,7 @@ struct Unanswered {
 
 pub struct Receiver {
     key: Key,
+    parley_key: Option<Key>,
     peer: Peer,
     next_transfer: u64,
     /// The transfer whose last segment has yet to come, and its bytes so far.
@@ -91,7 +98,11 @@ pub struct Receiver {
     /// The arrival that stands for the front of `unanswered`.
     front: u64,
     unanswered_urgent: usize,
+    reassurance: Duration,
     reassure_at: Instant,
+    /// Since when an arrival has waited for the node, with no answer leaving.
+    held_since: Option<Instant>,
+    pub proofs: Proofs,
     answered_transfers: u64,
     owes_mark: bool,
     owes_remnants: bool,
@@ -101,13 +112,17 @@ impl Receiver {
     pub fn new(serial: u16, neighbour: &Neighbour, terms: Terms) -> Self {
         Self {
             key: terms.receiving_key,
+            parley_key: terms.parley_keys.map(|keys| keys[1].clone()),
             peer: terms.peer,
             next_transfer: 0,
             partial: None,
             unanswered: VecDeque::new(),
             front: u64::from(serial) << COUNT_BITS,
             unanswered_urgent: 0,
+            reassurance: crate::pace::reassurance(&neighbour.spec),
             reassure_at: Instant::ZERO,
+            held_since: None,
+            proofs: Proofs::default(),
             answered_transfers: 0,
             // An empty mark is the dialler's proof.
             owes_mark: neighbour.we_dial(),
@@ -158,12 +173,13 @@ impl Receiver {
                 // A relay also carries what strangers send us, and is not to blame for it.
                 Err(fault) => {
                     outbox.count(fault);
+                    for_sender = (fault == Fault::Forged).then_some(ForSender::Unopened);
                     segment.answer = Some(Answer::Refuse(NOT_ACCEPTABLE));
                 }
             }
         }
         if segment.is_urgent && self.unanswered_urgent == 0 {
-            self.reassure_at = now + REASSURANCE;
+            self.reassure_at = now + self.reassurance;
         }
         self.unanswered_urgent += usize::from(segment.is_urgent);
         self.unanswered.push_back(segment);
@@ -179,7 +195,11 @@ impl Receiver {
         remnants: &mut Remnants,
         outbox: &mut Outbox,
     ) -> Result<Option<ForSender>, Fault> {
-        let (number, payload) = self.key.open(bpv7::payload(bundle)?)?;
+        let sealed = bpv7::payload(bundle)?;
+        let (number, payload) = match (self.key.open(sealed), &mut self.parley_key) {
+            (Err(Fault::Forged), Some(key)) => return Ok(Some(ForSender::Word(key.open_as(sealed)?.1))),
+            (opened, _) => opened?,
+        };
         let is_own = self.peer == Peer::Own;
         if is_own && (number != self.next_transfer || number != segment.transfer) {
             return Err(Fault::OutOfTurn);
@@ -187,6 +207,10 @@ impl Receiver {
         self.next_transfer += 1;
         segment.earns_mark =
             !matches!(payload, Payload::Mark { .. } | Payload::Remnants(_) | Payload::Confirmed(_));
+        self.proofs.any = now;
+        if is_own && segment.earns_mark {
+            self.proofs.load = now;
+        }
         segment.origin = (segment.earns_mark && !is_own).then(|| (self.key.salt(), number));
         match payload {
             Payload::Bundle(bundle) => self.hand_over(bundle, segment, neighbour, outbox)?,
@@ -270,10 +294,16 @@ impl Receiver {
                 writer.message(Message::Ack { flags, transfer, length });
                 completed.extend(segment.completes);
             }
-            self.front += 1;
+            (self.front, self.held_since) = (self.front + 1, None);
             self.answered_transfers += u64::from(flags & END != 0);
             self.unanswered_urgent -= usize::from(segment.is_urgent);
             self.owes_mark |= segment.earns_mark;
+        }
+        if !self.unanswered.is_empty() {
+            self.held_since.get_or_insert(now);
+        }
+        if self.due().is_some_and(|due| now >= due) {
+            (self.owes_mark, self.reassure_at) = (true, now + self.reassurance);
         }
         if self.peer != Peer::Own {
             for some in confirmed.chunks(CONFIRMATIONS_AT_ONCE) {
@@ -292,10 +322,10 @@ impl Receiver {
         {
             writer.transfer(&Payload::Remnants(list));
         }
-        if self.due().is_some_and(|due| now >= due) {
-            writer.message(Message::Keepalive);
-            self.reassure_at = now + REASSURANCE;
-        }
+    }
+
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.peer == Peer::Own && self.held_since.is_some_and(|since| now - since >= DISK_PATIENCE)
     }
 
     pub fn shrink(&mut self) {
@@ -303,6 +333,6 @@ impl Receiver {
     }
 
     pub fn due(&self) -> Option<Instant> {
-        (self.unanswered_urgent > 0).then_some(self.reassure_at)
+        (self.unanswered_urgent > 0 && self.peer == Peer::Own).then_some(self.reassure_at)
     }
 }

@@ -12,6 +12,7 @@ use harbor_carrier::{Backlog, Contact, Event, Ticket};
 use super::Peer;
 use super::lanes::LaneState;
 use super::leaving::{HeadStarts, Leaving};
+use super::ramp::Ramp;
 use super::receiver::Mark;
 use super::watchdog::{ANSWER_TIMEOUT, Awaited};
 use super::writer::Writer;
@@ -45,6 +46,8 @@ struct Flight {
     bytes: usize,
     /// The bundle that it completes.
     cargo: Option<(Ticket, Lane)>,
+    /// When it left, if it is a piece.
+    piece_since: Option<Instant>,
     /// When a foreign relay took it.
     relayed_at: Option<Instant>,
 }
@@ -66,6 +69,7 @@ pub struct Sender {
     ordinary: Load,
     urgent: Load,
     window_bytes: usize,
+    ramp: Ramp,
     piece_bytes: usize,
     largest_sealed_bytes: usize,
     /// How far news is ahead of its share.
@@ -80,12 +84,20 @@ pub struct Sender {
     newest_confirmed: Option<u64>,
 }
 
+pub fn window_bytes(neighbour: &Neighbour) -> usize {
+    let span = neighbour.round_trip() + SYNC_ALLOWANCE;
+    ((neighbour.spec.rate_bps as f64 / 8.0 * span.as_secs_f64()) as usize)
+        .clamp(SMALLEST_WINDOW_BYTES, LARGEST_WINDOW_BYTES)
+}
+
+pub fn piece_bytes(window_bytes: usize) -> usize {
+    (window_bytes / PIECES_IN_WINDOW).clamp(SMALLEST_PIECE_BYTES, LARGEST_PIECE_BYTES)
+}
+
 impl Sender {
     pub fn new(neighbour: &Neighbour, peer: Peer) -> Self {
-        let span = neighbour.round_trip() + SYNC_ALLOWANCE;
-        let window_bytes = ((neighbour.spec.rate_bps as f64 / 8.0 * span.as_secs_f64()) as usize)
-            .clamp(SMALLEST_WINDOW_BYTES, LARGEST_WINDOW_BYTES);
-        let piece_bytes = (window_bytes / PIECES_IN_WINDOW).clamp(SMALLEST_PIECE_BYTES, LARGEST_PIECE_BYTES);
+        let window_bytes = window_bytes(neighbour);
+        let piece_bytes = piece_bytes(window_bytes);
         let (piece_bytes, largest_sealed_bytes) = match peer {
             Peer::Own => (piece_bytes, usize::MAX),
             Peer::Foreign { transfer_mru, .. } => {
@@ -101,6 +113,7 @@ impl Sender {
             ordinary: Load::default(),
             urgent: Load::default(),
             window_bytes,
+            ramp: Ramp::new(usize::MAX),
             piece_bytes,
             largest_sealed_bytes,
             news_lead_bytes: 0,
@@ -110,6 +123,18 @@ impl Sender {
             next_review: Instant::ZERO,
             newest_confirmed: None,
         }
+    }
+
+    /// See [`Ramp`]. Across a foreign relay one piece goes at a time anyway.
+    pub fn start_small(&mut self) {
+        if !self.is_foreign {
+            self.ramp = Ramp::new(SMALLEST_WINDOW_BYTES);
+        }
+    }
+
+    pub fn has_file_under_way(&self) -> bool {
+        self.lanes[Lane::Bulk as usize].leaving.is_some()
+            || self.flights.iter().any(|flight| flight.cargo.is_some_and(|(_, lane)| lane == Lane::Bulk))
     }
 
     pub fn send(&mut self, now: Instant, writer: &mut Writer, backlog: &mut dyn Backlog) {
@@ -155,7 +180,11 @@ impl Sender {
         backlog: &mut dyn Backlog,
     ) -> Option<(Payload, Option<Ticket>)> {
         // Pieces that nobody confirms may be reordered, so a bundle then goes whole if it can.
-        let piece_bytes = if self.is_confirming { self.piece_bytes } else { self.largest_sealed_bytes };
+        let mut piece_bytes = if self.is_confirming { self.piece_bytes } else { self.largest_sealed_bytes };
+        if lane == Lane::Bulk && self.ramp.limit_bytes < self.window_bytes {
+            (self.ordinary.bytes < self.ramp.limit_bytes).then_some(())?;
+            piece_bytes = self::piece_bytes(self.ramp.limit_bytes);
+        }
         let state = &mut self.lanes[lane as usize];
         loop {
             if state.leaving.is_some() && self.awaited_piece.is_some() {
@@ -193,10 +222,11 @@ impl Sender {
         writer: &mut Writer,
     ) -> usize {
         let (transfer, bytes) = writer.transfer(payload);
-        if self.is_foreign && matches!(payload, Payload::Piece { .. }) {
+        let piece_since = matches!(payload, Payload::Piece { .. }).then_some(now);
+        if self.is_foreign && piece_since.is_some() {
             self.awaited_piece = Some(transfer);
         }
-        let flight = Flight { transfer, bytes, cargo, relayed_at: None };
+        let flight = Flight { transfer, bytes, cargo, piece_since, relayed_at: None };
         let load = self.load_of(&flight);
         let since = if load.transfers == 0 { now } else { load.since };
         *load = Load { bytes: load.bytes + bytes, transfers: load.transfers + 1, since };
@@ -290,6 +320,7 @@ impl Sender {
         let load = self.load_of(&flight);
         *load = Load { bytes: load.bytes - flight.bytes, transfers: load.transfers - 1, since: now };
         self.awaited_piece.take_if(|piece| *piece == flight.transfer);
+        flight.piece_since.inspect(|&since| self.ramp.note_answer(flight.bytes, now - since));
         let Some((ticket, lane)) = flight.cargo else { return };
         let state = &mut self.lanes[lane as usize];
         match success {

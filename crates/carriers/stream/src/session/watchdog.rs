@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbor_bundle::Instant;
 use harbor_carrier::ContactState;
 
-use super::Peer;
+use super::{Peer, sender};
 use crate::neighbour::Neighbour;
 use crate::{Fault, pace};
 
@@ -35,6 +35,14 @@ pub struct Awaited {
     pub urgent_since: Option<Instant>,
 }
 
+/// When the peer's sealed transfers last came. Unlike heartbeats, nobody else can write them.
+#[derive(Clone, Copy, Default)]
+pub struct Proofs {
+    pub any: Instant,
+    /// Of those that fill its windows. Its answers queue behind them, for as long as the link really takes.
+    pub load: Instant,
+}
+
 /// A deadline for the peer, which is put off once if it was we who missed it.
 #[derive(Default)]
 struct Alarm {
@@ -61,8 +69,12 @@ pub struct Watchdog {
     longest_silence: Duration,
     /// How often a transfer is sent whole before it is answered.
     legs: u32,
+    /// How long a sound peer that owes an urgent answer may take over its next transfer.
+    next_proof: Duration,
+    last_proof: Instant,
     silence: Alarm,
-    suspicion: Alarm,
+    missed_beat: Alarm,
+    missed_answer: Alarm,
 }
 
 impl Watchdog {
@@ -82,13 +94,16 @@ impl Watchdog {
                 + (stall + OVERSLEPT).clamp(LEAST_LATENESS, MOST_LATENESS).max(recovery),
             legs: if peer == Peer::Own { 1 } else { 2 },
             silence: Alarm::default(),
-            suspicion: Alarm::default(),
+            next_proof: neighbour.sending_time(sender::piece_bytes(sender::window_bytes(neighbour))),
+            last_proof: Instant::ZERO,
+            missed_beat: Alarm::default(),
+            missed_answer: Alarm::default(),
         }
     }
 
     pub fn hear(&mut self, now: Instant) {
         self.last_heard = now;
-        (self.silence, self.suspicion) = Default::default();
+        (self.silence, self.missed_beat) = Default::default();
     }
 
     /// The link's state, and when to check again.
@@ -97,7 +112,12 @@ impl Watchdog {
         now: Instant,
         neighbour: &Neighbour,
         awaited: Awaited,
+        proofs: Proofs,
     ) -> Result<(ContactState, Option<Instant>), Fault> {
+        if std::mem::replace(&mut self.last_proof, proofs.any) != proofs.any || awaited.urgent_since.is_none()
+        {
+            self.missed_answer = Alarm::default();
+        }
         let mut due = None;
         if self.has_heartbeat {
             let silent_at = self.last_heard + self.longest_silence;
@@ -106,16 +126,18 @@ impl Watchdog {
         let Some(since) = awaited.since else { return Ok((ContactState::Up, due)) };
         let journey = neighbour.round_trip() + neighbour.sending_time(awaited.bytes);
         // The heartbeat's tick looks at this often enough.
-        if now >= since + journey * self.legs + ANSWER_TIMEOUT.max(self.longest_silence) {
+        if now >= since.max(proofs.load) + journey * self.legs + ANSWER_TIMEOUT.max(self.longest_silence) {
             return Err(Fault::Stalled);
         }
         let Some(sent) = awaited.urgent_since else { return Ok((ContactState::Up, due)) };
-        let mut overdue_at = sent.max(self.last_heard) + journey + OVERDUE;
+        let overdue_at = sent.max(proofs.any) + journey + self.next_proof + OVERDUE;
+        let mut trusted_until = self.missed_answer.pending(now, overdue_at);
         if self.has_heartbeat {
             // Where a heartbeat is missing already, the emergency need not wait for its own answer.
-            overdue_at = overdue_at.min(sent.max(self.last_heard + longest_gap(neighbour) + OVERDUE));
+            let missed_at = sent.max(self.last_heard + longest_gap(neighbour) + OVERDUE);
+            trusted_until = trusted_until.min(self.missed_beat.pending(now, missed_at));
         }
-        Ok(match self.suspicion.pending(now, overdue_at) {
+        Ok(match trusted_until {
             Some(at) => (ContactState::Up, Some(due.map_or(at, |due| due.min(at)))),
             None => (ContactState::Suspect, due),
         })

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use harbor_region::NodeId;
 
+use super::parley::Word;
 use super::{Peer, SEGMENT_MRU, Terms};
 use crate::neighbour::{Neighbour, NewsLifetime};
 use crate::wire::bpv7;
@@ -55,8 +56,6 @@ impl Writer {
 
     /// Returns the transfer's number, and its size in bytes.
     pub fn transfer(&mut self, payload: &Payload) -> (u64, usize) {
-        let (transfer, start) = (self.next_transfer, self.batch.len());
-        self.next_transfer += 1;
         let (lifetime, age) = match payload {
             Payload::Bundle(bundle) | Payload::Rest { bundle, .. } => {
                 (bundle.envelope.lifetime.duration(), bundle.age)
@@ -67,8 +66,20 @@ impl Writer {
             Payload::Probe => (PROBE_LIFETIME, Duration::ZERO),
             _ => (SIGNAL_LIFETIME, Duration::ZERO),
         };
+        self.key.seal(self.next_transfer, payload, &mut self.sealed);
+        self.wrap(lifetime, age)
+    }
+
+    pub fn transfer_word(&mut self, key: &Key, word: &Word) {
+        key.seal(self.next_transfer, word, &mut self.sealed);
+        self.wrap(SIGNAL_LIFETIME, Duration::ZERO);
+    }
+
+    /// Makes the next transfer of what has just been sealed.
+    fn wrap(&mut self, lifetime: Duration, age: Duration) -> (u64, usize) {
+        let (transfer, start) = (self.next_transfer, self.batch.len());
+        self.next_transfer += 1;
         let (source, destination, sequence) = (self.source, self.destination, self.first_sequence + transfer);
-        self.key.seal(transfer, payload, &mut self.sealed);
         self.bundle.clear();
         let header = bpv7::Header { source, destination, sequence, lifetime, age };
         bpv7::write(&header, &self.sealed, &mut self.bundle);

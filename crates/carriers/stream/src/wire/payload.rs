@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use harbor_bundle::{Bundle, BundleId, Lifetime};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::VERSION;
@@ -101,6 +102,10 @@ impl Key {
 
     /// The transfer's number and payload. Nothing is decoded before the tag is found right.
     pub fn open(&mut self, sealed: &[u8]) -> Result<(u64, Payload), Fault> {
+        self.open_as(sealed)
+    }
+
+    pub fn open_as<T: DeserializeOwned>(&mut self, sealed: &[u8]) -> Result<(u64, T), Fault> {
         let ((version, salt, number), text) = postcard::take_from_bytes(sealed).map_err(|_| Fault::Forged)?;
         if salt != self.salt {
             *self = Self::new(self.secret, salt);

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use harbor_bundle::Kind;
 use harbor_carrier::{ContactState, Event, Ticket, Verdict};
 use harbor_physics::End;
-use harbor_region::NodeKeys;
+use harbor_region::{NodeKeys, Plan};
 use harbor_stream::{Connection, Input, Output};
 
 use crate::pair::*;
@@ -242,4 +242,21 @@ fn the_relay_is_asked_to_keep_a_piece_for_as_long_as_its_bundle() {
     let in_cbor = minicbor::to_vec(lifetime.as_millis() as u64).expect("a number has an encoding");
     assert!((60_000..70_000).contains(&link.waiting[1].len()), "the first piece alone has left");
     assert!(link.waiting[1].windows(in_cbor.len()).any(|bytes| bytes == in_cbor));
+}
+
+#[test]
+fn a_neighbour_that_missed_our_new_key_is_sent_the_plan_once() {
+    let pair = Pair::new(FIBER);
+    let renewed = NodeKeys::new([9; 32], *pair.keys[0].gossip());
+    let plan = Plan::new(region(FIBER), vec![Some(renewed.public()), Some(pair.keys[1].public())]);
+    let a = Side::new(&plan.into(), End::A, &renewed, 0, pair.now);
+    let sides = [a, pair.b].map(|side| meet_relay(side, true));
+    let mut link = Relayed { second: 0, sides, waiting: Default::default() };
+    let signed = Bytes::from_iter((0..100_000).map(|at| (at % 251) as u8));
+    link.sides[0].streams.set_signed_plan(2, signed.clone());
+    link.sides[1].streams.set_signed_plan(1, Bytes::from_static(b"old"));
+    link.run(30, false);
+    assert_eq!(link.sides.each_mut().map(|side| side.streams.poll_plan()), [None, Some(signed)]);
+    link.run(300, false);
+    assert_eq!(link.sides[1].streams.poll_plan(), None);
 }

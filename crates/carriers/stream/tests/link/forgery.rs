@@ -184,3 +184,17 @@ fn a_neighbour_of_another_release_is_named_as_such_until_it_is_upgraded() {
     pair.run(seconds(10));
     assert_eq!((pair.b.state(), pair.b.streams.other_version(LINK)), (ContactState::Up, None));
 }
+
+#[test]
+fn forged_heartbeats_keep_no_emergency_on_a_cut_link() {
+    let mut pair = Pair::up(FIBER);
+    let connection = pair.writes.last().expect("a heartbeat").1;
+    pair.set_cut(true);
+    pair.send(Kind::Emergency, 100);
+    for _ in 0..100 {
+        pair.a.streams.handle(pair.now, Input::Received { connection, bytes: Bytes::from_static(&[4]) });
+        pair.run(millis(50));
+    }
+    let states = Vec::from_iter(pair.a.states.iter().map(|change| change.1));
+    assert_eq!(states, [ContactState::Up, ContactState::Suspect]);
+}

@@ -229,6 +229,11 @@ impl Pair {
         }
     }
 
+    /// The line is now as this says, whatever the plan does. Whatever is on it is lost.
+    pub fn set_line(&mut self, link: &str) {
+        self.wire = Wire::new(&region(link).links[0], 1);
+    }
+
     pub fn set_loss(&mut self, loss: f64) {
         self.wire.set_loss(loss);
     }
