@@ -15,4 +15,4 @@ The carrier is told of the lower allowance, so emergencies get it. The node trie
 
 **Cost.** A node on a read-only card has 18 s of air an hour at a duty of 10%, for as long as the fault lasts. It carries only emergencies then.
 
-**Left.** A removal that the kernel accepts and the card never stores still leaves a stale record. A journalling file system turns read-only within seconds of that, which ends the spending.
+**Left.** A removal that the kernel accepts and the card never stores was [mended later](removal_never_stored.md).

@@ -109,10 +109,13 @@ assert until(lambda: lines("ben", "status")[0]["gateway"] == "hill", 60)
 assert send(senders[0], ben, "Testing", "delivered", 60, "--emergency")
 for offset, enough_s in (("+0", 22), ("+3100", 36.5)):
     wrong_clock(offset)
+    spent_before = boards[0].seconds
     time.sleep(10)
     for who in senders * 3:
         assert send(who, ben, os.urandom(90).hex(), "saved", 60, "--emergency")
     until(lambda: boards[0].seconds > enough_s, 110)
+# In the control the hour's one window is spent. Otherwise the second has begun, and a silent modem would prove nothing.
+assert window_s == 3600 or boards[0].seconds > spent_before + 5, (spent_before, boards[0].seconds)
 elapsed = 3100 + time.monotonic() - start
 assert elapsed < 3600
 finish(

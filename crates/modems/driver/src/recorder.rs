@@ -1,6 +1,6 @@
 //! Writes a modem's records of duty to a disk that may fail or hang, and says in good time what is on it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, PoisonError, TryLockError, mpsc};
 use std::time::Duration;
 use std::{fs, io};
@@ -23,12 +23,17 @@ pub(crate) struct Failure {
 pub(crate) struct Recorder {
     file: Arc<Mutex<Option<DutyFile>>>,
     path: Arc<Mutex<Option<PathBuf>>>,
+    sync_name: fn(&Path) -> io::Result<()>,
 }
 
 impl Recorder {
     pub fn new(file: Option<DutyFile>) -> Self {
         let path = file.as_ref().map(|file| file.path().to_owned());
-        Self { file: Arc::new(file.into()), path: Arc::new(path.into()) }
+        Self {
+            file: Arc::new(file.into()),
+            path: Arc::new(path.into()),
+            sync_name: harbor_lasting::sync_name,
+        }
     }
 
     /// Blocks for some seconds at most. After a failure the older record is removed, if it can be.
@@ -36,7 +41,12 @@ impl Recorder {
         let Err(error) = within(WRITE_PATIENCE, &self.file, move |file| file.write(&record)) else {
             return Ok(());
         };
-        let removed = within(REMOVAL_PATIENCE, &self.path, |path| fs::remove_file(path));
+        let sync_name = self.sync_name;
+        let removed = within(REMOVAL_PATIENCE, &self.path, move |path| match fs::remove_file(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            // If it is gone already, that may be by a removal which is still only in the kernel's memory.
+            _ => sync_name(path),
+        });
         Err(Failure { error, leaves_stale: removed.is_err_and(|it| it.kind() != io::ErrorKind::NotFound) })
     }
 
@@ -74,13 +84,31 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_write_that_hangs_is_given_up_and_its_older_record_removed() -> Result<(), Box<dyn std::error::Error>>
-    {
+    type Outcome<T> = Result<T, Box<dyn std::error::Error>>;
+
+    fn duty_file() -> Outcome<(tempfile::TempDir, DutyFile)> {
         let text = "node = [{ name = 'a', kind = 'radio', storage_mib = 1 }]\nchannel = [{ name = 'c', \
                     members = ['a'], rate_bps = 800, frame_bytes = 100, overhead_ms = 0, duty = 0.1 }]";
         let (folder, channel) = (tempfile::tempdir()?, Region::parse(text)?.channels.remove(0));
         let file = DutyFile::new(folder.path(), &folder.path().join("key"), &channel);
+        Ok((folder, file))
+    }
+
+    #[test]
+    fn a_removal_that_the_card_does_not_store_leaves_the_older_record_stale() -> Outcome<()> {
+        let (_folder, file) = duty_file()?;
+        let hang = File::create(file.path())?;
+        hang.lock()?;
+        let recorder = Recorder { sync_name: |_| Err(io::Error::other("EIO")), ..Recorder::new(Some(file)) };
+        for _ in 0..2 {
+            assert!(recorder.write(Record::default()).is_err_and(|failure| failure.leaves_stale));
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_write_that_hangs_is_given_up_and_its_older_record_removed() -> Outcome<()> {
+        let (_folder, file) = duty_file()?;
         let path = file.path().to_owned();
         // The write waits for this lock, as it would for the disk.
         let hang = File::create(&path)?;

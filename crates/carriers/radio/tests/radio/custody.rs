@@ -42,7 +42,8 @@ fn a_disk_that_never_answers_gets_no_custody() {
     rig.hosts[1].disk_delay = Duration::MAX;
     rig.send_mixture(0, 1);
     rig.run(secs(1800));
-    assert!(rig.hosts[0].handed.is_empty() && !rig.hosts[0].returned.is_empty());
+    assert!(rig.hosts[0].handed.is_empty() && rig.hosts[0].returned.is_empty());
+    assert!(!rig.hosts[0].passed.is_empty());
 
     rig.kill(1);
     rig.hosts[1].disk_delay = Duration::ZERO;

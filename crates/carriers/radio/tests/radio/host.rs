@@ -119,6 +119,8 @@ pub struct Host {
     pub delivered: Vec<(Instant, Bundle)>,
     pub handed: Vec<BundleId>,
     pub returned: Vec<BundleId>,
+    /// The neighbour had them whole, and never stored them.
+    pub passed: Vec<BundleId>,
     pub changes: Vec<(Instant, NodeId, ContactState)>,
     pub attachments: Vec<bool>,
     pub news: Vec<(NodeId, Bytes)>,
@@ -141,6 +143,7 @@ impl Host {
             delivered: Vec::new(),
             handed: Vec::new(),
             returned: Vec::new(),
+            passed: Vec::new(),
             changes: Vec::new(),
             attachments: Vec::new(),
             news: Vec::new(),
@@ -246,7 +249,9 @@ impl Host {
                 }
                 Event::Returned(ticket) | Event::Passed(ticket) | Event::Refused(ticket) => {
                     let (since, bundle) = self.queues.held.remove(&ticket).expect("a ticket that is held");
-                    self.returned.push(bundle.envelope.id());
+                    let list =
+                        if matches!(event, Event::Passed(_)) { &mut self.passed } else { &mut self.returned };
+                    list.push(bundle.envelope.id());
                     let wait = if matches!(event, Event::Refused(_)) { REFUSAL_WAIT } else { Duration::ZERO };
                     self.hold(since, bundle, now + wait);
                 }

@@ -49,8 +49,7 @@ fn an_alert_goes_round_a_border_whose_pair_is_dead() {
 }
 
 #[test]
-#[should_panic(expected = "the alert has not crossed")]
-fn known_issue_an_alert_crosses_a_modem_whose_duty_emergencies_have_spent() {
+fn an_alert_crosses_a_modem_whose_duty_emergencies_have_spent() {
     let mut story = Story::new([0, 1], &[], &[&[0, 1]]);
     story.region.channels[0].duty = 0.01;
     (story.desks, story.crowd) = (vec![ANN], vec![0; 200]);
