@@ -14,4 +14,4 @@ It came with the fix of `slow_upload_never_ends`, which raised the turns from tw
 
 **Tests.** `a_crowd_leaves_time_for_other_apps_pings` in `common/applink/src/window.rs`, and the script of this name.
 
-**Cost.** A new link takes a few more round trips to reach its speed. An app whose path has a round trip of over 1 s by itself moves only about 512 bytes in each, where it was 8 KiB. An emergency still waits behind what is already in the Wi-Fi's queue: about 1 s of it, or 512 bytes for each upload if that is more.
+**Cost.** A new link takes a few more round trips to reach its speed. An app whose path has a round trip of over 1 s by itself moved only about 512 bytes in each, until [a later fix](long_path_uploads_slowly.md). An emergency still waits behind what is already in the Wi-Fi's queue: about 1 s of it, or 512 bytes for each upload if that is more.

@@ -10,4 +10,4 @@
 
 **Tests.** `photos_take_the_turns_that_no_video_wants` in `node/daemon/src/turns.rs`, and the script of this name.
 
-**Cost.** Slow photos can now keep a video waiting. The limit is raised, not gone: twelve slow uploads, or four beside videos that fill the memory, still keep other files waiting. Ending that needs uploads that can pause without holding memory.
+**Cost.** Slow photos can now keep a video waiting. Twelve slow uploads still kept other files waiting, until [a later fix](slow_uploads_take_all_turns.md).

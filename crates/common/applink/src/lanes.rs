@@ -106,6 +106,7 @@ pub struct Lanes {
 pub struct File {
     /// Empty if it has been taken back.
     pub rest: Bytes,
+    whole: Bytes,
     bundle: Option<BundleId>,
     pub total_bytes: usize,
     pub shows_progress: bool,
@@ -118,6 +119,8 @@ pub enum Turn {
     Unasked,
     Asked,
     Granted,
+    /// The other side wants it back, and has yet to be told that it has it.
+    Recalled,
 }
 
 impl Lanes {
@@ -134,7 +137,8 @@ impl Lanes {
         if bytes.len() > SHORT_PACKET_BYTES {
             let (total_bytes, shows_progress) = (bytes.len(), packet.body.shows_progress());
             self.files.push_back(File {
-                rest: bytes,
+                rest: bytes.clone(),
+                whole: bytes,
                 bundle: packet.body.submits(),
                 total_bytes,
                 shows_progress,
@@ -153,6 +157,11 @@ impl Lanes {
 }
 
 impl File {
+    /// It asks for another turn, from its start.
+    pub fn rewind(&mut self) {
+        (self.rest, self.turn) = (self.whole.clone(), Turn::Unasked);
+    }
+
     pub fn percent(&self) -> u8 {
         (100 - (self.rest.len() * 100).div_ceil(self.total_bytes)) as u8
     }

@@ -36,7 +36,7 @@ pub enum Event<T> {
     },
     /// For a node: a file waits for [`Link::grant_turn`].
     WantsTurn,
-    /// For a node: the file has been taken back, which ends its turn.
+    /// For a node: the file has been taken back or recalled, which ends its turn.
     Abandoned,
 }
 
@@ -58,6 +58,8 @@ enum Chunk<'a> {
     Piece(&'a [u8]),
     /// No more pieces of it will come.
     Abandon,
+    /// Abandon it and announce it again, unless all of it has left.
+    Recall,
 }
 
 enum Phase {
@@ -89,6 +91,7 @@ pub struct Link<T: Speech> {
     incoming: Option<Incoming>,
     owed_pongs: u32,
     owes_go: bool,
+    owes_recall: bool,
     owes_ping: bool,
     last_heard: Instant,
     events: VecDeque<Event<T::Reply>>,
@@ -142,6 +145,7 @@ impl<T: Speech> Link<T> {
             incoming: None,
             owed_pongs: 0,
             owes_go: false,
+            owes_recall: false,
             owes_ping: false,
             last_heard: now,
             events: VecDeque::new(),
@@ -179,6 +183,12 @@ impl<T: Speech> Link<T> {
             incoming.bytes.reserve_exact(incoming.total_bytes);
             (incoming.is_granted, self.owes_go) = (true, true);
         }
+    }
+
+    /// The file that is coming then either ends, or is abandoned and asks for a turn again.
+    pub fn recall_turn(&mut self) {
+        self.owes_recall =
+            self.incoming.as_ref().is_some_and(|incoming| incoming.is_granted) && !self.owes_go;
     }
 
     pub fn poll_event(&mut self) -> Option<Event<T::Reply>> {
@@ -269,6 +279,10 @@ impl<T: Speech> Link<T> {
             Chunk::Go => {
                 self.lanes.files.front_mut().filter(|file| file.turn == Turn::Asked)?.turn = Turn::Granted
             }
+            Chunk::Recall => {
+                let going = self.lanes.files.front_mut().filter(|file| file.turn == Turn::Granted);
+                going.into_iter().for_each(|file| file.turn = Turn::Recalled);
+            }
             Chunk::Abandon => {
                 self.incoming.take_if(|incoming| incoming.is_granted)?;
                 self.events.push_back(Event::Abandoned);
@@ -313,6 +327,10 @@ impl<T: Speech> Link<T> {
         if self.owed_pongs > 0 {
             put(&mut plain, &Chunk::Pongs(std::mem::take(&mut self.owed_pongs)));
         }
+        // Ahead of any `Go`, which would be the next file's.
+        if std::mem::take(&mut self.owes_recall) {
+            put(&mut plain, &Chunk::Recall);
+        }
         if std::mem::take(&mut self.owes_go) {
             put(&mut plain, &Chunk::Go);
         }
@@ -342,9 +360,12 @@ impl<T: Speech> Link<T> {
         if file.turn == Turn::Unasked {
             put(plain, &Chunk::Announce(file.total_bytes as u32));
             file.turn = Turn::Asked;
-        } else if file.turn == Turn::Granted && file.rest.is_empty() {
+        } else if file.turn != Turn::Asked && file.rest.is_empty() {
             put(plain, &Chunk::Abandon);
             self.lanes.files.pop_front();
+        } else if file.turn == Turn::Recalled {
+            put(plain, &Chunk::Abandon);
+            file.rewind();
         } else if file.turn == Turn::Granted && self.window.has_room() && !self.holds_files {
             let room = ROOM_BYTES.saturating_sub(plain.len()).min(self.window.piece_bytes());
             let before = file.percent();

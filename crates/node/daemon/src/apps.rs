@@ -29,6 +29,8 @@ use crate::setup::Setup;
 use crate::turns::{Taker, Turns};
 use crate::{Remote, phones};
 
+const NO_SEAT: &str = "app_connection_limit";
+
 /// What all of the apps' connections share, whatever carries them.
 pub(crate) struct Door {
     keys: harbor_region::NodeKeys,
@@ -40,6 +42,8 @@ pub(crate) struct Door {
     uptime: Uptime,
     events: Events,
     seats: Seats,
+    /// For those who find all seats taken, and may want only a page.
+    porch: Seats,
     pub turns: Turns,
     connections: AtomicU64,
 }
@@ -58,6 +62,7 @@ impl Door {
             uptime: Uptime::start(),
             events,
             seats: Seats::new(descriptors.apps),
+            porch: Seats::new(descriptors.porch()),
             turns: Turns::new(),
             connections: 0.into(),
         }))
@@ -67,7 +72,7 @@ impl Door {
     pub async fn admit(&self, host: IpAddr) -> Option<Seat> {
         let seat = self.seats.take(host);
         if seat.is_none() {
-            self.tell(Input::Malformed("app_connection_limit")).await;
+            self.tell(Input::Malformed(NO_SEAT)).await;
         }
         seat
     }
@@ -84,6 +89,14 @@ impl Door {
 
     /// Gives back a connection that is an app's, once it is a WebSocket. Any other is dealt with.
     async fn sort(&self, stream: TcpStream) -> Option<WebSocket> {
+        match upgrade(self.serve_unless_app(stream).await?).await {
+            Ok(socket) => return Some(socket),
+            Err(error) => self.count(&error).await,
+        }
+        None
+    }
+
+    async fn serve_unless_app(&self, stream: TcpStream) -> Option<TcpStream> {
         let stream = self.pages.divert(stream).await?;
         if overview::is_asking(&stream).await {
             let remote = Remote(self.events.clone());
@@ -92,11 +105,7 @@ impl Door {
             }
             return None;
         }
-        match upgrade(stream).await {
-            Ok(socket) => return Some(socket),
-            Err(error) => self.count(&error).await,
-        }
-        None
+        Some(stream)
     }
 
     async fn converse(
@@ -146,7 +155,7 @@ impl Door {
                     continue;
                 }
                 Heard::Abandoned => {
-                    turns.end_upload();
+                    turns.abandon_upload();
                     continue;
                 }
                 Heard::Opened(_) | Heard::Progress { .. } => continue,
@@ -179,8 +188,16 @@ pub(crate) async fn serve(listener: TcpListener, door: Arc<Door>, channels: Conc
     loop {
         let stream = event::accept(&listener).await;
         let Ok(peer) = stream.peer_addr() else { continue };
-        let Some(seat) = door.admit(peer.ip()).await else { continue };
         let door = door.clone();
+        let Some(seat) = door.seats.take(peer.ip()) else {
+            let Some(step) = door.porch.take(peer.ip()) else { continue };
+            tokio::spawn(async move {
+                if let Some(Some(_)) = step.unless_evicted(Box::pin(door.serve_unless_app(stream))).await {
+                    door.tell(Input::Malformed(NO_SEAT)).await;
+                }
+            });
+            continue;
+        };
         tokio::spawn(async move {
             // Boxed, so that the handshake's state is not a part of the task for all its life.
             if let Some(Some(mut socket)) = seat.unless_evicted(Box::pin(door.sort(stream))).await

@@ -6,6 +6,7 @@ use harbor_phone_access::Pages;
 const MOST_APPS: usize = 4096;
 /// For the store's files, the links and the modems. Under a low limit they have half of it.
 const KEPT: usize = 1024;
+const APPS_TO_PORCH: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Descriptors {
@@ -26,6 +27,11 @@ impl Descriptors {
             tracing::warn!(apps = shares.apps, "the limit on open files leaves room for only so many apps");
         }
         shares
+    }
+
+    /// For connections that find every app's seat taken, until they have said what they want. They are of those kept.
+    pub fn porch(self) -> usize {
+        self.apps.div_ceil(APPS_TO_PORCH)
     }
 
     fn within(limit: usize) -> Self {

@@ -1,20 +1,39 @@
 //! The status port, which only ever reads: `/status` is a [`Report`] as JSON, and `/metrics` is
 //! the same for Prometheus.
 
+use std::time::Duration;
+
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
+use harbor_phone_access::Seats;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 
-use crate::{Remote, Report, metrics};
+use crate::{Remote, Report, event, metrics};
+
+/// Past this many, the oldest makes way.
+const MOST_CONNECTIONS: usize = 64;
+/// For a request's head, and so also for an idle connection.
+const HEAD_TIMEOUT: Duration = Duration::from_secs(30);
+const LONGEST_HEAD_BYTES: usize = 32 << 10;
 
 pub(crate) async fn serve(listener: TcpListener, remote: Remote) {
     let routes = Router::new().route("/status", get(status)).route("/metrics", get(metrics));
-    if let Err(error) = axum::serve(listener, routes.with_state(remote)).await {
-        tracing::error!(%error, "the status port has failed");
+    let (service, seats) =
+        (TowerToHyperService::new(routes.with_state(remote)), Seats::new(MOST_CONNECTIONS));
+    let mut builder = http1::Builder::new();
+    builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(LONGEST_HEAD_BYTES);
+    loop {
+        let stream = event::accept(&listener).await;
+        let Some(seat) = stream.peer_addr().ok().and_then(|peer| seats.take(peer.ip())) else { continue };
+        let connection = builder.serve_connection(TokioIo::new(stream), service.clone());
+        tokio::spawn(async move { seat.unless_evicted(connection).await });
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod courier;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -44,7 +45,7 @@ pub(crate) struct Links {
     names: Names,
     courier: Courier,
     /// Connections that were dialled, until their link comes up.
-    unproven: FxHashMap<Connection, (LinkId, String)>,
+    unproven: FxHashMap<Connection, (LinkId, String, SocketAddr)>,
     problems: Problems,
     /// Why the last dial of a link failed.
     dials: FxHashMap<LinkId, Arc<Concern>>,
@@ -97,7 +98,8 @@ impl Links {
         let (open, mut closed) = oneshot::channel();
         self.sockets.insert(connection, Socket { writer, _open: open });
         let (events, courier, is_accepted) = (self.events.clone(), self.courier.clone(), dialled.is_none());
-        self.unproven.extend(dialled.map(|dialled| (connection, dialled)));
+        let dialled = dialled.zip(stream.peer_addr().ok());
+        self.unproven.extend(dialled.map(|((link, name), peer)| (connection, (link, name, peer))));
         tokio::spawn(async move {
             // The node says nothing on a connection that it has accepted until it has heard something.
             let is_visit = tokio::select! {
@@ -137,7 +139,12 @@ impl Links {
 
     /// Where links have just come up. Once one has, the node closes its other connections, so call this after those outputs.
     pub fn take_proven(&mut self, is_up: impl Fn(LinkId) -> bool) -> Vec<(LinkId, String)> {
-        self.unproven.extract_if(|_, (link, _)| is_up(*link)).map(|(_, dialled)| dialled).collect()
+        let proven = self.unproven.extract_if(|_, (link, ..)| is_up(*link));
+        let remember = |(_, (link, name, peer)): (_, (_, String, _))| {
+            self.names.remember(&name, peer);
+            (link, name)
+        };
+        proven.map(remember).collect()
     }
 }
 

@@ -1,4 +1,4 @@
-//! Connects to `HOST:PORT`, and remembers where each name answered, as DNS fails with the internet.
+//! Connects to `HOST:PORT`, and remembers where the neighbour of each name was, as DNS fails with the internet.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -37,6 +37,8 @@ struct Book {
     /// At most one for a name is under way, as a silent server holds its thread for many seconds.
     lookups: BTreeMap<String, watch::Receiver<Option<Answer>>>,
     concerns: BTreeMap<String, Concern>,
+    /// The address that last took a connection, until the neighbour proves to be there.
+    unproven: BTreeMap<String, SocketAddr>,
 }
 
 impl Names {
@@ -46,7 +48,8 @@ impl Names {
         let line =
             |line: &str| line.rsplit_once(' ').and_then(|(name, at)| Some((name.into(), at.parse().ok()?)));
         let last_answered = text.lines().filter_map(line).collect();
-        let book = Book { last_answered, lookups: BTreeMap::new(), concerns: BTreeMap::new() };
+        let (lookups, concerns, unproven) = Default::default();
+        let book = Book { last_answered, lookups, concerns, unproven };
         let lookup = |name: &str| Ok(name.to_socket_addrs()?.collect());
         Self { book: Arc::new(Mutex::new(book)), file, problems, lookup }
     }
@@ -61,6 +64,10 @@ impl Names {
         // The old address stays in the race, as a router without internet may answer for every name.
         let mut addresses = answer.unwrap_or_default();
         addresses.extend(last.filter(|last| !addresses.contains(last)));
+        // Such a router may take every connection too, so the addresses take turns at going first.
+        let doubted =
+            self.book().unproven.get(name).and_then(|it| addresses.iter().position(|other| other == it));
+        addresses.rotate_left(doubted.map_or(0, |place| place + 1));
         let attempt = |(turn, address)| async move {
             sleep(ATTEMPT_DELAY * turn).await;
             Ok((address, TcpStream::connect(address).await?))
@@ -70,7 +77,7 @@ impl Names {
         while let Some(outcome) = attempts.next().await {
             match outcome {
                 Ok((address, stream)) => {
-                    self.remember(name, address);
+                    self.book().unproven.insert(name.into(), address);
                     return Ok(stream);
                 }
                 Err(error) => failure = error,
@@ -112,7 +119,12 @@ impl Names {
         }
     }
 
-    fn remember(&self, name: &str, address: SocketAddr) {
+    /// A link has come up on a connection to this address.
+    pub fn remember(&self, name: &str, address: SocketAddr) {
+        if name.parse::<SocketAddr>().is_ok() {
+            return;
+        }
+        self.book().unproven.remove(name);
         self.book().last_answered.insert(name.into(), address);
         let known = self.book().last_answered.clone();
         let text: String = known.iter().map(|(name, address)| format!("{name} {address}\n")).collect();
@@ -153,7 +165,7 @@ mod tests {
         assert!(names.connect(&name).await.is_err());
         assert!(names.problems.list()[0].cause.contains("no such name"));
         let names = Names { lookup: loopback, ..names };
-        names.connect(&name).await?;
+        names.remember(&name, names.connect(&name).await?.peer_addr()?);
         assert_eq!(names.problems.list(), []);
         while !file.exists() {
             sleep(Duration::from_millis(10)).await;
@@ -164,6 +176,23 @@ mod tests {
             assert_eq!(restarted.connect(&name).await?.peer_addr()?, hill.local_addr()?);
             assert_eq!(restarted.problems.list().len(), problems);
         }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_stranger_who_takes_connections_does_not_replace_the_neighbour() -> anyhow::Result<()> {
+        let bind = || tokio::net::TcpListener::bind("127.0.0.1:0");
+        let (folder, hill, router) = (tempfile::tempdir()?, bind().await?, bind().await?);
+        let name = format!("hill.test:{}", router.local_addr()?.port());
+        let names =
+            Names { lookup: loopback, ..Names::open(spare::addresses(folder.path()), Problems::default()) };
+        names.remember(&name, hill.local_addr()?);
+        let mut reached = Vec::new();
+        for _ in 0..4 {
+            reached.push(names.connect(&name).await?.peer_addr()?);
+        }
+        assert!(reached.contains(&hill.local_addr()?) && reached.contains(&router.local_addr()?));
+        assert_eq!(names.book().last_answered[&name], hill.local_addr()?);
         Ok(())
     }
 }

@@ -1,6 +1,6 @@
 //! Files take turns, both ways: uploads for the node's memory, and downloads for the Wi-Fi that apps share.
 //!
-//! No turn's end throws work away, unless the app has stopped sending.
+//! No turn's end throws work away, unless the app has stopped sending, or is too slow for the quick turn.
 
 use std::future::pending;
 use std::pin::Pin;
@@ -22,6 +22,10 @@ const SMALL_UPLOADS: usize = 4;
 /// Larger ones share this much memory, and so many turns at most.
 const UPLOAD_BYTES: usize = 3 * LARGEST_PACKET_BYTES;
 const LARGE_UPLOADS: usize = 8;
+/// One more turn is kept for a file that finds all others taken, so that no number of slow uploads holds up a quick one.
+/// At each look it must be on course to end within so many more. If not, it starts again in an ordinary turn.
+const QUICK_LOOK: Duration = Duration::from_secs(4);
+const QUICK_LOOKS: usize = 15;
 /// An upload that brings less than this in so long has stalled. An app gives up on a link about that slow by itself.
 const LEAST_PROGRESS_BYTES: usize = 1 << 10;
 const STALL: Duration = Duration::from_secs(20);
@@ -34,15 +38,20 @@ const DOWNLOAD_TURN: Duration = Duration::from_secs(20);
 pub(crate) struct Turns {
     small_uploads: Arc<Semaphore>,
     large_uploads: Arc<Semaphore>,
+    quick_upload: Arc<Semaphore>,
     downloads: Arc<Semaphore>,
     unsent_bytes: AtomicUsize,
 }
 
 impl Turns {
     pub fn new() -> Self {
-        let [small_uploads, large_uploads, downloads] =
-            [SMALL_UPLOADS, UPLOAD_BYTES, DOWNLOADS].map(|permits| Arc::new(Semaphore::new(permits)));
-        Self { small_uploads, large_uploads, downloads, unsent_bytes: 0.into() }
+        let [small_uploads, large_uploads, quick_upload, downloads] =
+            [SMALL_UPLOADS, UPLOAD_BYTES, 1, DOWNLOADS].map(|permits| Arc::new(Semaphore::new(permits)));
+        Self { small_uploads, large_uploads, quick_upload, downloads, unsent_bytes: 0.into() }
+    }
+
+    fn is_quick(&self, permit: &OwnedSemaphorePermit) -> bool {
+        Arc::ptr_eq(permit.semaphore(), &self.quick_upload)
     }
 
     /// The memory that files take on their way to apps.
@@ -70,17 +79,25 @@ impl Turn {
         Self::Queued(Box::pin(async { asked.await.0.expect("no semaphore is closed") }))
     }
 
-    /// True when it has begun, and false when `span` has passed since. Safe to cancel.
-    async fn change(&mut self, span: Duration) -> bool {
+    fn look_again_in(&mut self, span: Duration) {
+        if let Self::Held(_, timer) = self {
+            timer.as_mut().reset(Instant::now() + span);
+        }
+    }
+
+    /// True when it has begun, and false each time that its `span` has passed since. Safe to cancel.
+    async fn change(&mut self, span: impl Fn(&OwnedSemaphorePermit) -> Duration) -> bool {
         match self {
             Self::Unwanted => pending().await,
             Self::Queued(asked) => {
-                *self = Self::Held(asked.await, Box::pin(sleep(span)));
+                let permit = asked.await;
+                let timer = Box::pin(sleep(span(&permit)));
+                *self = Self::Held(permit, timer);
                 true
             }
-            Self::Held(_, timer) => {
+            Self::Held(permit, timer) => {
                 timer.as_mut().await;
-                timer.as_mut().reset(Instant::now() + span);
+                timer.as_mut().reset(Instant::now() + span(permit));
                 false
             }
         }
@@ -98,25 +115,38 @@ pub(crate) struct Taker<'a> {
     upload: Turn,
     /// How much of the upload had come at the last look.
     uploaded_bytes: usize,
+    /// It has been too slow for the quick turn, and has ended no upload since.
+    is_slow: bool,
     download: Turn,
     unsent_bytes: usize,
 }
 
 impl<'a> Taker<'a> {
     pub fn new(turns: &'a Turns) -> Self {
-        Self { turns, upload: Turn::Unwanted, uploaded_bytes: 0, download: Turn::Unwanted, unsent_bytes: 0 }
+        Self {
+            turns,
+            upload: Turn::Unwanted,
+            uploaded_bytes: 0,
+            is_slow: false,
+            download: Turn::Unwanted,
+            unsent_bytes: 0,
+        }
     }
 
     pub fn ask_to_upload(&mut self, bytes: usize) {
         let large = (&self.turns.large_uploads, bytes.max(UPLOAD_BYTES / LARGE_UPLOADS));
-        self.upload = match bytes {
-            ..=SMALL_BYTES => Turn::queue(&[(&self.turns.small_uploads, 1), large]),
-            _ => Turn::queue(&[large]),
-        };
+        let small = (bytes <= SMALL_BYTES).then_some((&self.turns.small_uploads, 1));
+        let quick = (!self.is_slow).then_some((&self.turns.quick_upload, 1));
+        self.upload = Turn::queue(&Vec::from_iter([small, Some(large), quick].into_iter().flatten()));
+    }
+
+    pub fn abandon_upload(&mut self) {
+        self.upload = Turn::Unwanted;
     }
 
     /// The upload's memory counts as taken until the permit is dropped.
     pub fn end_upload(&mut self) -> Option<OwnedSemaphorePermit> {
+        self.is_slow = false;
         if let Turn::Held(permit, _) = std::mem::take(&mut self.upload) { Some(permit) } else { None }
     }
 
@@ -133,16 +163,27 @@ impl<'a> Taker<'a> {
 
     /// Safe to cancel.
     pub async fn change(&mut self) -> Change {
+        let look = |permit: &_| if self.turns.is_quick(permit) { QUICK_LOOK } else { STALL };
         tokio::select! {
-            has_begun = self.upload.change(STALL) => Change::Upload { has_begun },
-            has_begun = self.download.change(DOWNLOAD_TURN) => Change::Download { has_begun },
+            has_begun = self.upload.change(look) => Change::Upload { has_begun },
+            has_begun = self.download.change(|_| DOWNLOAD_TURN) => Change::Download { has_begun },
         }
     }
 
     pub fn handle(&mut self, change: &Change, link: &mut NodeEnd) -> Result<(), SocketError> {
-        let (_, uploaded_bytes) = link.incoming_file_bytes();
+        let (total_bytes, uploaded_bytes) = link.incoming_file_bytes();
+        let is_quick = matches!(&self.upload, Turn::Held(permit, _) if self.turns.is_quick(permit));
         match change {
             Change::Upload { has_begun: true } => link.grant_turn(),
+            Change::Upload { .. } if is_quick && self.is_slow => return Err(SocketError::TimedOut),
+            Change::Upload { .. } if is_quick => {
+                let brought_bytes = uploaded_bytes.saturating_sub(self.uploaded_bytes);
+                if brought_bytes * QUICK_LOOKS < total_bytes - uploaded_bytes {
+                    self.is_slow = true;
+                    link.recall_turn();
+                    self.upload.look_again_in(STALL);
+                }
+            }
             Change::Upload { .. } if uploaded_bytes < self.uploaded_bytes + LEAST_PROGRESS_BYTES => {
                 return Err(SocketError::TimedOut);
             }
@@ -241,7 +282,53 @@ mod tests {
         let mut crowd = Vec::from_iter((0..20).map(|_| Taker::new(&turns)));
         crowd.iter_mut().for_each(|taker| taker.ask_to_upload(SMALL_BYTES));
         let going = crowd.iter_mut().filter_map(|taker| taker.change().now_or_never()).count();
-        assert_eq!(going, SMALL_UPLOADS + LARGE_UPLOADS);
+        assert_eq!(going, SMALL_UPLOADS + LARGE_UPLOADS + 1);
+    }
+
+    struct Upload<'a> {
+        app: AppEnd,
+        node: NodeEnd,
+        taker: Taker<'a>,
+        has_come: bool,
+    }
+
+    impl<'a> Upload<'a> {
+        fn new(turns: &'a Turns, bytes: usize) -> Self {
+            let ((mut app, node), envelope, age) = (link(), file(bytes), Duration::ZERO);
+            let submit = Submit { request: None, envelope, age, again: false, seen_at: None, train: None };
+            app.send(&ToNode::Submit(submit).into());
+            Self { app, node, taker: Taker::new(turns), has_come: false }
+        }
+
+        /// A record each way, whose pings take so long that the window stays small.
+        fn step(&mut self, now: Instant) {
+            let later = now + Duration::from_secs(5);
+            self.app.poll_message(now).inspect(|record| self.node.handle_message(now, record).unwrap());
+            while let Some(event) = self.node.poll_event() {
+                match event {
+                    Event::WantsTurn => self.taker.ask_to_upload(self.node.incoming_file_bytes().0),
+                    Event::Abandoned => self.taker.abandon_upload(),
+                    Event::File(_) => self.has_come = self.taker.end_upload().is_some(),
+                    _ => {}
+                }
+            }
+            take_changes(&mut self.taker, &mut self.node).unwrap();
+            self.node.poll_message(now).inspect(|record| self.app.handle_message(later, record).unwrap());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn no_number_of_slow_uploads_holds_up_a_quick_one_and_all_of_them_end() {
+        let turns = Turns::new();
+        let mut slow = Vec::from_iter((0..16).map(|_| Upload::new(&turns, 50_000)));
+        let mut quick = Upload::new(&turns, 2_000_000);
+        for second in 0..600 {
+            slow.iter_mut().for_each(|upload| upload.step(Instant::ZERO));
+            (0..if second > 5 { 500 } else { 0 }).for_each(|_| quick.step(Instant::ZERO));
+            assert!(quick.has_come || second < 60, "the quick upload still waits");
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert!(slow.iter().all(|upload| upload.has_come));
     }
 
     #[tokio::test(start_paused = true)]

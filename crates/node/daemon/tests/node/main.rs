@@ -7,3 +7,4 @@ mod operator;
 mod plans;
 mod problems;
 mod site;
+mod status;

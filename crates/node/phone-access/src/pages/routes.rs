@@ -121,6 +121,8 @@ impl Routes {
         let takes_gzip = text(request, header::ACCEPT_ENCODING).contains("gzip");
         let headers = [(header::CACHE_CONTROL, keeping), (header::ETAG, tag)];
         let headers = headers.into_iter().chain(takes_gzip.then_some((header::CONTENT_ENCODING, "gzip")));
+        // A page whose own gateway has died asks the next for it, which may have another address.
+        let headers = headers.chain((name == MODEL).then_some((header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")));
         Some(self.send(name, if takes_gzip { gzip } else { plain }.clone(), headers))
     }
 

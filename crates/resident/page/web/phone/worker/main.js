@@ -1,8 +1,9 @@
 // The engine's worker. Nothing that the engine says leaves it until the browser has stored what led to it.
 
-import init, { Phone, supply_model } from "../built/engine.js";
+import init, { Phone } from "../built/engine.js";
 import { Halt } from "./halt.js";
 import { openFleeting, openIndexed } from "./indexed.js";
+import { loadModel, noteSockets } from "./model.js";
 import { openOpfs } from "./opfs.js";
 
 /** @import {Start, ToPage, ToWorker} from "../messages.js" */
@@ -20,7 +21,6 @@ import { openOpfs } from "./opfs.js";
  */
 
 const SITE = new URL("../..", import.meta.url);
-const RETRY_MS = 3000;
 /** The first screen comes first. */
 const MODEL_DELAY_MS = 1000;
 
@@ -50,14 +50,6 @@ async function download(name) {
 /** @returns {never} */
 function unreachable() {
   throw new Halt({ stop: "unreachable" });
-}
-
-/** Until it is here, what we send is longer, and what comes for us waits at the gateway. */
-async function loadModel() {
-  while (!(await download("text-v1.bin").then(supply_model, () => false))) {
-    await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
-  }
-  wake();
 }
 
 /** @param {Start} start */
@@ -91,11 +83,12 @@ async function run({ isWalkUp, isReadOnly, isScratch }) {
   held.push({ ready: true, isFleeting: Boolean(disk.isFleeting) });
   if (plan) {
     phone.introduce(plan, isWalkUp ? location.origin : undefined, new TextDecoder().decode(names));
-    setTimeout(loadModel, MODEL_DELAY_MS);
+    setTimeout(() => loadModel(SITE).then(() => wake()), MODEL_DELAY_MS);
   }
 
   for (;;) {
-    for (const input of inputs.splice(0)) {
+    const heard = inputs.splice(0);
+    for (const input of heard) {
       if ("line" in input) phone.command(input.line);
       else if ("opened" in input) phone.opened(input.opened);
       else if ("heard" in input) phone.heard(input.heard, new Uint8Array(input.record));
@@ -103,6 +96,7 @@ async function run({ isWalkUp, isReadOnly, isScratch }) {
       else phone.moved();
     }
     const patienceMs = phone.turn();
+    if (isWalkUp) noteSockets([...heard, ...held]);
     const woken = new Promise((resolve) => (wake = () => resolve(undefined)));
     const timer = setTimeout(wake, patienceMs);
     await disk.commit();
