@@ -19,6 +19,7 @@ const ROOM_BYTES: usize = 185;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let signed = Bytes::from(OperatorKey::new([1; 32]).sign(&MAP.plan));
+    let keys = OperatorKey::new([1; 32]).node_keys([2; 32]);
     let (graph, mut now) = (Atlas::new(&MAP.plan).graph, Instant::ZERO);
     let ways = Vec::from_iter(graph.ports_of(ME).iter().map(|&port| graph.owner(port)));
     let mut spread = Spread::new(now, graph, ME, [1; 32], |_| ROOM_BYTES);
@@ -32,8 +33,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             0..3 => _ = spread.handle_message(now, way, NEIGHBOUR, &message),
             3 => spread.handle_express(now, NEIGHBOUR, &message),
             4 => spread.handle_hearsay(now, way, NEIGHBOUR, &message),
-            5 => _ = spread.import(now, &[b"HARBORN1", body].concat()),
-            6 => _ = spread.import(now, &postcard::to_extend(&vec![entry], b"HARBORN1".to_vec()).expect("it fits")),
+            5 => _ = spread.import(now, &keys, &[b"HARBORN2", body].concat()),
+            6 => _ = spread.import(now, &keys, &postcard::to_extend(&vec![entry], b"HARBORN1".to_vec()).expect("it fits")),
             _ => _ = postcard::from_bytes::<Record>(body).map(|record| spread.restore(now, record)),
         }
         now += Duration::from_secs(1 << (form >> 3 & 7));

@@ -12,4 +12,6 @@ Found by the tester `calls`, a model.
 
 **Cost.** A few more summaries, of about 20 B, for each neighbour that is first heard over a minute after a bulletin.
 
-**Left.** A neighbour that comes back and says nothing still waits for the next summary.
+**Second fix.** A neighbour that came back and said nothing, or that had only been deaf, still waited up to 20 minutes. It can't know what it has missed, and nobody knows that it has. So for an alert's first day, summaries stay as close
+as 0.2% of the channel and 5% of a modem's duty allow, and at least a minute apart. That is about 70 s on a 3 kbit/s channel, and 5 minutes at a duty of 1%.
+`a_neighbour_who_comes_back_from_an_outage_and_says_nothing_has_the_alert_in_two_minutes` shows it. The cost is that air, on the days that have an alert.

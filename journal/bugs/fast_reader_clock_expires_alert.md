@@ -12,6 +12,4 @@ Found by the tester `calls`, a model. The issuer's side was known before.
 
 **Cost.** A gateway whose clock is fast makes an alert's shown times late. It still ends on time, by its age.
 
-**Left.** If the issuer's clock and its gateway's are both behind by more than the lifetime, readers elsewhere take the alert for expired. They can't tell that from the replay of an old one.
-
-**What is still open** is shown by the script `issuer_and_gateway_slow`.
+Two slow clocks have [their own entry](issuer_and_gateway_slow.md).

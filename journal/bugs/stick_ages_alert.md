@@ -10,4 +10,4 @@ Found by `review`, a model that read the code.
 
 **Test.** `an_age_on_a_stick_ends_no_alert` in the stack's tests.
 
-**Cost.** Nodes keep an alert that came by stick for up to twice its time.
+**Cost.** Nodes kept an alert that came by stick for up to twice its time, until [a key covered the ages](stick_revives_alert.md).

@@ -10,4 +10,7 @@ Found by the tester `sirens`, a model. No release had it.
 
 **Test.** The script.
 
-**Left.** If the island has an earlier version, such an update is in force there for its lifetime again.
+**Second fix.** That left the update in force again on an island that had an earlier version. Version 2 of the file ends with a hash under the key that the region's nodes share, so its ages are now believed as a radio's are.
+Those of a file that fails the check, or of version 1, are treated as before. `an_update_keeps_its_age_on_a_stick_unless_that_has_been_altered`, in the stack's tests, shows it.
+
+**Cost.** 32 bytes. Whoever has a node's key file can alter an age on a stick, as they can on the air. The time that a stick spends on its way is not counted.

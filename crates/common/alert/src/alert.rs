@@ -12,7 +12,7 @@ pub const LONGEST_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 const LONGEST_LANGUAGE_BYTES: usize = 35;
 
 /// `T` is a text. Nodes pack each one for the air, and the signature covers the plain ones.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Alert<T = String> {
     /// The start of the signer's key.
     pub signer: [u8; 2],
@@ -24,6 +24,28 @@ pub struct Alert<T = String> {
     pub kept_s: u32,
     /// `None` cancels the thread.
     pub warning: Option<Warning<T>>,
+    /// [`Self::encode`] leaves these out of an alert that has none.
+    #[serde(skip)]
+    pub extras: Extras,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extras {
+    /// Its signer knew of a clock that was this far ahead of its date, so it may have been issued that much later.
+    pub doubt_s: u32,
+    /// No node is in two of them. Each later alert of the thread repeats them, for whoever missed this one.
+    pub sequels: Vec<Sequel>,
+}
+
+/// For some whom a thread no longer warns, the warning has not ended, but goes on in another thread of the same key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sequel {
+    pub area: Area,
+    /// That thread, and the earliest date that its alert for them can have.
+    pub begun_s: u32,
+    pub issued_s: u32,
+    /// Unix time. They keep the old warning until that alert comes, or until then.
+    pub expires_s: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +84,7 @@ pub enum AlertError {
 impl<T> Alert<T> {
     /// The same alert with each text in another form.
     pub fn convert<U>(self, mut convert: impl FnMut(T) -> Option<U>) -> Option<Alert<U>> {
-        let Self { signer, issued_s, revises_s, kept_s, warning } = self;
+        let Self { signer, issued_s, revises_s, kept_s, warning, extras } = self;
         let warning = match warning {
             Some(Warning { lifetime_s, is_test, area, wordings }) => {
                 let each = |Wording { language, text }| Some(Wording { language, text: convert(text)? });
@@ -71,7 +93,31 @@ impl<T> Alert<T> {
             }
             None => None,
         };
-        Some(Alert { signer, issued_s, revises_s, kept_s, warning })
+        Some(Alert { signer, issued_s, revises_s, kept_s, warning, extras })
+    }
+
+    pub fn has_extras(&self) -> bool {
+        self.extras != Extras::default()
+    }
+
+    /// Appends it in postcard, and then its extras if it has any.
+    pub fn encode(&self, bytes: Vec<u8>) -> Vec<u8>
+    where
+        T: Serialize,
+    {
+        let encoded = match self.has_extras() {
+            true => postcard::to_extend(&(self, &self.extras), bytes),
+            false => postcard::to_extend(self, bytes),
+        };
+        encoded.expect("a vector always has room")
+    }
+
+    pub fn decode<'a>(bytes: &'a [u8]) -> Option<Self>
+    where
+        T: Deserialize<'a>,
+    {
+        let (alert, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
+        Some(if rest.is_empty() { alert } else { Self { extras: postcard::from_bytes(rest).ok()?, ..alert } })
     }
 }
 

@@ -17,6 +17,12 @@ impl Area {
     pub fn contains(&self, node: NodeId) -> bool {
         self.is_region() || self.0.iter().any(|&[first, last]| (first..=last).contains(&node.0))
     }
+
+    /// Those of its listed nodes that `other` lacks, if there are any.
+    pub fn without(&self, other: &Self) -> Option<Self> {
+        let nodes = self.0.iter().flat_map(|&[first, last]| first..=last).map(NodeId);
+        Some(Self::from_iter(nodes.filter(|&node| !other.contains(node)))).filter(|rest| !rest.is_region())
+    }
 }
 
 impl FromIterator<NodeId> for Area {

@@ -7,7 +7,8 @@ use harbor_bundle::app::BulletinId;
 
 use crate::{Alert, AlertError, LONGEST_LIFETIME, Thread, Warning};
 
-const VERSION: u8 = 1;
+/// An alert has the first unless it has [`crate::Extras`].
+const VERSIONS: [u8; 2] = [1, 2];
 const CONTEXT: &[u8] = b"harbor alert";
 /// Room for the 1,800 characters of a broadcast alert in four languages, and it is still one packet to an app.
 pub const LARGEST_BYTES: usize = 8000;
@@ -26,8 +27,8 @@ impl Warning {
     /// Whether an alert that carries it can be signed.
     pub fn check(&self) -> Result<(), AlertError> {
         let (issued_s, kept_s) = (u32::MAX, LONGEST_LIFETIME.as_secs() as u32);
-        let alert =
-            Alert { signer: [0; 2], issued_s, revises_s: issued_s, kept_s, warning: Some(self.clone()) };
+        let warning = Some(self.clone());
+        let alert = Alert { issued_s, revises_s: issued_s, kept_s, warning, ..Alert::default() };
         alert.check()?;
         (body(&alert).len() + SIGNATURE_LENGTH <= LARGEST_BYTES).then_some(()).ok_or(AlertError::TooLarge)
     }
@@ -84,10 +85,11 @@ impl Signed {
 }
 
 fn body(alert: &Alert) -> Vec<u8> {
-    postcard::to_extend(alert, vec![VERSION]).expect("a vector always has room")
+    alert.encode(vec![VERSIONS[usize::from(alert.has_extras())]])
 }
 
 fn split(bytes: &[u8]) -> Option<(Alert, &[u8; SIGNATURE_LENGTH])> {
-    let (body, signature) = bytes.strip_prefix(&[VERSION])?.split_last_chunk()?;
-    Some((postcard::from_bytes(body).ok()?, signature))
+    let (_, rest) = bytes.split_first().filter(|(version, _)| VERSIONS.contains(version))?;
+    let (body, signature) = rest.split_last_chunk()?;
+    Some((Alert::decode(body)?, signature))
 }

@@ -1,7 +1,7 @@
 //! Signatures, limits, and the ledger's answer to replays.
 
 use ed25519_dalek::SigningKey;
-use harbor_alert::{Alert, AlertError, Area, Ledger, Signed, THREADS_EACH, Warning, Wording};
+use harbor_alert::{Alert, AlertError, Area, Extras, Ledger, Sequel, Signed, THREADS_EACH, Warning, Wording};
 use harbor_bundle::ResidentKey;
 use harbor_region::NodeId;
 
@@ -14,7 +14,7 @@ fn alert(issued_s: u32, revises_s: u32, texts: &[(&str, &str)]) -> Alert {
         texts.iter().map(|&(language, text)| Wording { language: language.into(), text: text.into() });
     let area = Area::from_iter([7, 3, 4, 5].map(NodeId));
     let warning = Warning { lifetime_s: 600, is_test: false, area, wordings: wordings.collect() };
-    Alert { signer: [0; 2], issued_s, revises_s, kept_s: 600, warning: Some(warning) }
+    Alert { issued_s, revises_s, kept_s: 600, warning: Some(warning), ..Alert::default() }
 }
 
 fn signed(issued_s: u32, revises_s: u32) -> Signed {
@@ -76,4 +76,23 @@ fn short_alerts_never_displace_a_cancellation_that_is_still_needed() {
     ledger.insert(cancellation.clone(), ());
     (0..2 * THREADS_EACH as u32).for_each(|later_s| _ = ledger.insert(signed(2000 + later_s, 0), ()));
     assert!(ledger.get(cancellation.thread).is_some());
+}
+
+/// The samples never change.
+#[test]
+fn an_alert_of_each_version_opens_and_only_one_with_extras_has_the_second() {
+    let sequel =
+        Sequel { area: Area::from_iter([NodeId(9)]), begun_s: 1010, issued_s: 1010, expires_s: 1610 };
+    let samples = [
+        (&include_bytes!("version-1.alert")[..], Extras::default()),
+        (include_bytes!("version-2.alert"), Extras { doubt_s: 7200, sequels: vec![sequel] }),
+    ];
+    for (version, (sample, extras)) in (1..).zip(samples) {
+        let signed =
+            Signed::new(&key(1), Alert { extras, ..alert(1011, 11, &[("en", "Leave now")]) }).unwrap();
+        assert_eq!(
+            (Signed::open(sample.into(), [ResidentKey::of(&key(1))]), sample[0]),
+            (Ok(signed), version)
+        );
+    }
 }

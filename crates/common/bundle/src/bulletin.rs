@@ -40,4 +40,6 @@ pub enum Bulletin {
     PlanSerial(u64),
     /// A [`harbor_region::delta`], and the serial of the node's newest plan, which may be further on.
     Plan { delta: Bytes, newest: u64 },
+    /// The Unix time by the latest clock among the node's neighbours, while that is ahead of its own.
+    LaterClock(Option<crate::Instant>),
 }

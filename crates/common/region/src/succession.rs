@@ -3,10 +3,12 @@
 //! Key files, apps and contact cards know a region by its founding key. Each plan carries the signed handovers
 //! that lead from there to the key that signed it, so whoever knows the first can check the last.
 
+use std::time::Duration;
+
 use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{OperatorId, OperatorKey, PlanError};
+use crate::{OperatorId, OperatorKey, Plan, PlanError};
 
 /// Each handover starts a new range of serials, so no serial that an old key has signed can outrank the new key's.
 /// A range is over 30,000 years of Unix time.
@@ -88,6 +90,13 @@ impl Succession {
     /// False for a line of keys that branches off, as one by a key that has since been replaced does.
     pub fn continues(&self, earlier: &Self) -> bool {
         self.handovers.starts_with(&earlier.handovers)
+    }
+}
+
+impl Plan {
+    /// In Unix time, by the operator's clock. A serial counts from that second.
+    pub fn signed_at(&self) -> Duration {
+        Duration::from_secs(self.serial.saturating_sub(self.succession.serials().start))
     }
 }
 

@@ -300,6 +300,7 @@ impl Daemon {
         let now = self.uptime.now();
         if let Some(plan_time) = self.plan_clock.poll(now, self.setup.config.clock) {
             self.node.handle(now, Input::PlanTime(plan_time));
+            self.node.handle(now, Input::WallClock(std::time::UNIX_EPOCH.elapsed().unwrap_or_default()));
         }
         self.node.handle(now, Input::UnsentBytes(self.door.turns.unsent_bytes()));
         self.node.drive(now);

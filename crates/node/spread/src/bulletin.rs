@@ -7,7 +7,7 @@ use harbor_alert::{Alert, LARGEST_BYTES, LONGEST_LIFETIME, Signed};
 use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
 
-/// Its signature, and the alert in postcard with each text packed.
+/// Its signature, and the alert as it encodes itself, with each text packed.
 const ALERT: u8 = 1;
 /// A [`harbor_region::delta`].
 const PLAN: u8 = 2;
@@ -39,8 +39,7 @@ impl Bulletin {
     pub fn of_alert(now: Instant, signed: &Signed, age: Duration) -> Self {
         let (alert, signature) = signed.parts();
         let alert = alert.convert(|text| Some(harbor_text::pack(text.as_bytes()))).expect("any text packs");
-        let packed = postcard::to_extend(&alert, [&[ALERT], &signature[..]].concat());
-        Self::new(now, signed.id, packed.expect("a vector always has room").into(), age)
+        Self::new(now, signed.id, alert.encode([&[ALERT], &signature[..]].concat()).into(), age)
     }
 
     pub fn of_plan(delta: &[u8]) -> Self {
@@ -81,13 +80,13 @@ impl Bulletin {
 /// How long nodes keep the alert that these bytes are the whole of.
 pub fn kept_for(packed: &[u8]) -> Option<Duration> {
     let (_signature, body) = packed.strip_prefix(&[ALERT])?.split_first_chunk::<64>()?;
-    Some(Duration::from_secs(postcard::from_bytes::<Alert<&[u8]>>(body).ok()?.kept_s.into()))
+    Some(Duration::from_secs(Alert::<&[u8]>::decode(body)?.kept_s.into()))
 }
 
 fn unpack_alert(packed: &[u8]) -> Option<Bytes> {
     let (signature, body) = packed.split_first_chunk()?;
     let mut room_bytes = LARGEST_BYTES;
-    let alert = postcard::from_bytes::<Alert<&[u8]>>(body).ok()?.convert(|text| {
+    let alert = Alert::<&[u8]>::decode(body)?.convert(|text| {
         let plain = harbor_text::unpack(text, room_bytes).ok()?;
         room_bytes -= plain.len();
         String::from_utf8(plain).ok()

@@ -11,10 +11,12 @@
 //! | `fountain` | Cutting it into symbols, of which any few will do, and joining them again |
 //! | `link` | What an unmetered neighbour is owed |
 //! | `air` | What to say on a shared channel, and when |
+//! | `clocks` | What the neighbours' wall clocks read, for an app that dates an alert |
 //! | `wire` | The messages |
 
 mod air;
 mod bulletin;
+mod clocks;
 mod fountain;
 mod link;
 mod shelf;

@@ -39,6 +39,7 @@ pub struct Link {
     /// What summaries have lately asked for, and when. Those that piled up all ask for the same.
     asked: Vec<(BulletinId, Instant)>,
     pub owes_summary: bool,
+    owes_clock: bool,
     /// Where the next page of its summary begins.
     next_page: Option<BulletinId>,
     /// Each with the symbols that are left to send.
@@ -52,6 +53,7 @@ impl Link {
             pause: REPEAT_EVERY,
             asked: Vec::new(),
             owes_summary: true,
+            owes_clock: false,
             next_page: None,
             owed: VecDeque::new(),
         }
@@ -62,6 +64,11 @@ impl Link {
             (self.owes_summary, self.repeats_at) = (true, Some(now + self.pause));
             self.pause = (self.pause * 2).min(SLOWEST_REPEAT);
         }
+    }
+
+    /// Not across another make of node, where a reading may wait for days.
+    pub fn tell_clock(&mut self) {
+        self.owes_clock = self.repeats_at.is_none();
     }
 
     pub fn offer(&mut self, bulletin: &Bulletin) {
@@ -93,10 +100,13 @@ impl Link {
     }
 
     pub fn is_due(&self) -> bool {
-        self.owes_summary || self.next_page.is_some() || !self.owed.is_empty()
+        self.owes_clock || self.owes_summary || self.next_page.is_some() || !self.owed.is_empty()
     }
 
     pub fn message(&mut self, now: Instant, shelf: &Shelf) -> Option<Bytes> {
+        if let Some(unix_s) = shelf.clocks.own_s(now).filter(|_| std::mem::take(&mut self.owes_clock)) {
+            return Some(Message::Clock { unix_s }.encode());
+        }
         if self.next_page.is_some() || std::mem::take(&mut self.owes_summary) {
             let mut ids = Vec::from_iter(shelf.alerts.live(now).map(|held| held.bulletin.id));
             ids.sort_unstable();
@@ -123,14 +133,8 @@ mod tests {
 
     #[test]
     fn a_relay_keeps_plans_and_summaries_for_long_and_an_alert_for_the_rest_of_its_life() {
-        let alert = harbor_alert::Alert::<&[u8]> {
-            signer: [0; 2],
-            issued_s: 0,
-            revises_s: 0,
-            kept_s: 9000,
-            warning: None,
-        };
-        let packed = postcard::to_extend(&alert, vec![1; 65]).unwrap().into();
+        let packed =
+            harbor_alert::Alert::<&[u8]> { kept_s: 9000, ..Default::default() }.encode(vec![1; 65]).into();
         let alert = Bulletin::new(Instant::ZERO, BulletinId::of(b""), packed, Duration::from_secs(1000));
         assert_eq!(lifetime_of(alert), Duration::from_secs(8000));
         assert_eq!(lifetime_of(Bulletin::of_plan(b"a plan")), LONGEST_LIFETIME);

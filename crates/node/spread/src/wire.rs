@@ -22,6 +22,10 @@ pub enum Message {
         wanted: Wanted,
         symbols: u16,
     },
+    /// What the sender's own wall clock reads.
+    Clock {
+        unix_s: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -118,6 +118,8 @@ impl Bulletins {
         match packet.body {
             ToApp::Attached => {
                 self.attached.extend(self.proving.remove(&app).map(|key| (app, key)));
+                let later = self.spread.get_mut().later_clock(self.driven_at);
+                self.outputs.extend(later.map(|_| (app, Bulletin::LaterClock(later))));
                 self.send_alerts(self.driven_at, app);
             }
             ToApp::Detached | ToApp::Displaced => _ = (self.proving.remove(&app), self.attached.remove(&app)),
@@ -196,6 +198,7 @@ impl Bulletins {
                     self.outdated.extend(self.stored.remove(&id));
                 }
                 Change::Alert(alert, age) => tell_all(Bulletin::Alert { signed: alert.bytes().clone(), age }),
+                Change::Clock => tell_all(Bulletin::LaterClock(self.spread.get_mut().later_clock(now))),
                 Change::Plan(signed, plan) => {
                     tell_all(Bulletin::PlanSerial(plan.serial));
                     newest = Some((signed, plan));

@@ -44,6 +44,8 @@ pub enum Input {
     /// The wall clock's reading as time since the plan's zero. Give it at the start and whenever the
     /// clock steps. It only times planned windows, and it may be wrong.
     PlanTime(Duration),
+    /// The same as Unix time, which only helps apps to date their alerts.
+    WallClock(Duration),
     /// Give it at the start, and whenever it changes.
     Machine(crate::Machine),
     /// The operator has added or revoked nodes.

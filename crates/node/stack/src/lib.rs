@@ -137,6 +137,11 @@ impl<D: Disk> Stack<D> {
             Input::Malformed(reason) => self.node.handle_malformed(reason),
             Input::Synced { ok } => self.node.handle_synced(now, ok),
             Input::PlanTime(reading) => self.node.handle_plan_time(now, reading),
+            Input::WallClock(unix) => self
+                .bulletins
+                .spread
+                .get_mut()
+                .handle_wall_clock(now, unix.as_secs().try_into().unwrap_or(u32::MAX)),
             Input::Machine(machine) => {
                 self.machine = machine;
                 self.publish_health(now);

@@ -65,6 +65,7 @@ pub(crate) struct Stick {
     borrower: Option<NodeId>,
     plan: Arc<Plan>,
     id: NodeId,
+    keys: NodeKeys,
     serial: u32,
     request: Option<Request>,
     pending: Option<Pending>,
@@ -74,9 +75,9 @@ pub(crate) struct Stick {
 
 impl Stick {
     pub fn new(plan: Arc<Plan>, id: NodeId, keys: NodeKeys, serial: u32) -> Self {
-        let [files, lent] = [keys.clone(), keys].map(|keys| Files::new(plan.clone(), id, keys));
+        let [files, lent] = [(); 2].map(|()| Files::new(plan.clone(), id, keys.clone()));
         let (borrower, request, pending, storing, output) = Default::default();
-        Self { files, lent, borrower, plan, id, serial, request, pending, storing, output }
+        Self { files, lent, borrower, plan, id, keys, serial, request, pending, storing, output }
     }
 
     pub fn set_plan(&mut self, plan: Arc<Plan>) {
@@ -112,8 +113,8 @@ impl Stick {
                 self.storing = Some(Storing { bulletins: None, give_up_at });
                 self.files.handle(input);
             }
-            Request::ExportBulletins => self.output = Some(Output::Bulletins(spread.export(now))),
-            Request::ImportBulletins(file) => match spread.import(now, &file) {
+            Request::ExportBulletins => self.output = Some(Output::Bulletins(spread.export(now, &self.keys))),
+            Request::ImportBulletins(file) => match spread.import(now, &self.keys, &file) {
                 Some(new) => self.storing = Some(Storing { bulletins: Some(new as u64), give_up_at }),
                 None => self.output = Some(Output::Refused(Refusal::Forged)),
             },

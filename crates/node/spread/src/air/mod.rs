@@ -40,6 +40,16 @@ const MOST_TRIES: u32 = 5;
 /// A neighbour whose summary stays behind can have this node repeat its own only so often.
 const PROVOKED_EVERY: Duration = Duration::from_secs(120);
 
+/// While an alert is younger than this, summaries stay frequent. A neighbour who has missed it can't know, and may say
+/// nothing when it hears again.
+const REMINDED_FOR: Duration = Duration::from_secs(86_400);
+/// They are at least this far apart, and keep to these shares of the channel's time and of a modem's duty.
+const LEAST_REMINDER_PAUSE: Duration = Duration::from_secs(60);
+const REMINDER_SHARE: f64 = 0.002;
+const REMINDER_DUTY_SHARE: f64 = 0.05;
+/// About what a summary takes besides its ids.
+const BARE_SUMMARY_BYTES: usize = 12;
+
 /// What a channel borrows for one call.
 pub struct Context<'a> {
     pub now: Instant,
@@ -69,6 +79,8 @@ pub struct Air {
     /// A leaky bucket, as the time at which it is empty.
     rested_at: Instant,
     rescues_at: Instant,
+    /// When to say what this node's clock reads.
+    clock_at: Option<Instant>,
 }
 
 impl Context<'_> {
@@ -79,6 +91,15 @@ impl Context<'_> {
     /// Whether what this neighbour says reaches all that this node's words would.
     fn speaks_for_me(&self, node: NodeId) -> bool {
         self.member(node).zip(self.member(self.me)).is_some_and(|(other, me)| covers(self.segment, other, me))
+    }
+
+    /// The longest that summaries should be apart, while there is a young alert.
+    fn reminder_pause(&self) -> Option<Duration> {
+        let ages = || self.shelf.alerts.live(self.now).map(|held| held.bulletin.age(self.now));
+        ages().find(|&age| age < REMINDED_FOR)?;
+        let airtime = self.segment.airtime(BARE_SUMMARY_BYTES + ages().count() * size_of::<BulletinId>());
+        let duty = self.segment.lasting_bytes_per_s() / self.segment.bytes_per_s;
+        Some(airtime.div_f64(REMINDER_SHARE.min(REMINDER_DUTY_SHARE * duty)).max(LEAST_REMINDER_PAUSE))
     }
 
     /// The alerts that this node would send if it were asked, in order.
@@ -124,6 +145,7 @@ impl Air {
             heard: BTreeSet::new(),
             rested_at: now,
             rescues_at: now,
+            clock_at: None,
         }
     }
 
@@ -140,6 +162,19 @@ impl Air {
         self.heard.insert(from)
             && cx.shelf.has_news(cx.now)
             && self.trickle.hasten(cx.now, || cx.rng.random())
+    }
+
+    pub fn tell_clock(&mut self, cx: &mut Context) {
+        self.clock_at.get_or_insert(cx.now + (self.frame + 2 * self.scatter).mul_f64(cx.rng.random()));
+    }
+
+    /// A clock that is behind this node's is answered, unless a neighbour has already said as much to all who would hear it.
+    pub fn hear_clock(&mut self, cx: &mut Context, from: NodeId, is_behind: bool) {
+        if is_behind {
+            self.tell_clock(cx);
+        } else if cx.speaks_for_me(from) && cx.shelf.clocks.agrees_with(from) {
+            self.clock_at = None;
+        }
     }
 
     pub fn hear_summary(&mut self, cx: &mut Context, from: NodeId, summary: &Summary) {
@@ -172,6 +207,7 @@ impl Air {
             // Another neighbour may have it, and will say so.
             self.trickle.reset(cx.now, cx.rng.random());
         }
+        self.trickle.limit(cx.reminder_pause());
         self.trickle.drive(cx.now, cx.shelf.has_news(cx.now), || cx.rng.random());
     }
 
@@ -187,14 +223,15 @@ impl Air {
                     || !self.is_leaf && self.trickle.is_pressing() && shelf.has_news(now),
             )
         });
-        [offer.map(|length| flash_if(!is_large(length))), request, summary].into_iter().flatten().min()
+        let clock = self.clock_at.filter(|&at| at <= now).map(|_| Urgency::Routine);
+        [offer.map(|length| flash_if(!is_large(length))), request, summary, clock].into_iter().flatten().min()
     }
 
     /// The next time at which something falls due.
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
         let offers = self.offers.iter().map(|offer| self.ready_at(offer));
         let requests = self.requests.iter().flat_map(|it| [it.at, it.at + LEAF_PATIENCE]);
-        let all = offers.chain(requests).chain(self.trickle.deadline(now));
+        let all = offers.chain(requests).chain(self.trickle.deadline(now)).chain(self.clock_at);
         all.filter(|&at| now < at).min()
     }
 
@@ -220,6 +257,13 @@ impl Air {
             let bytes = fits(Message::Summary(summary))?;
             self.page_after = next;
             self.trickle.agree(cx.now, if next.is_none() { REDUNDANCY } else { 0 });
+            return Some((bytes, false));
+        }
+        if let Some(unix_s) =
+            cx.shelf.clocks.own_s(cx.now).filter(|_| self.clock_at.is_some_and(|at| at <= cx.now))
+        {
+            let bytes = fits(Message::Clock { unix_s })?;
+            self.clock_at = None;
             return Some((bytes, false));
         }
         self.symbol(cx.now, offer?, most_bytes)

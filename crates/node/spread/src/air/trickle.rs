@@ -22,6 +22,7 @@ pub const REDUNDANCY: u32 = 2;
 
 pub struct Trickle {
     shortest: Duration,
+    longest: Duration,
     neighbours: u32,
     growth: u32,
     pressing_rounds: u32,
@@ -42,6 +43,7 @@ impl Trickle {
         let shortest = frame * SHORTEST_FRAMES;
         let mut trickle = Self {
             shortest,
+            longest: LONGEST,
             neighbours,
             growth,
             pressing_rounds,
@@ -56,8 +58,15 @@ impl Trickle {
         trickle
     }
 
+    /// Holds later intervals to this, or lets them grow again.
+    pub fn limit(&mut self, longest: Option<Duration>) {
+        self.longest = longest.map_or(LONGEST, |longest| longest.min(LONGEST));
+    }
+
     fn interval(&self) -> Duration {
-        self.shortest.saturating_mul(self.growth.saturating_pow(self.round)).min(LONGEST.max(self.shortest))
+        self.shortest
+            .saturating_mul(self.growth.saturating_pow(self.round))
+            .min(self.longest.max(self.shortest))
     }
 
     /// How long it waits for the channel before it chooses another time. About one neighbour waits at any moment.
@@ -82,7 +91,7 @@ impl Trickle {
 
     /// Goes back to a shorter interval, unless that is nearly the present one.
     pub fn hasten(&mut self, now: Instant, luck: impl FnOnce() -> f64) -> bool {
-        let is_slow = self.interval() > 2 * HASTENED.max(self.shortest);
+        let is_slow = self.interval() >= 2 * HASTENED.max(self.shortest);
         if is_slow {
             while self.round > 0 && self.interval() > HASTENED {
                 self.round -= 1;

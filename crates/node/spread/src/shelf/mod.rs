@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use self::alerts::Alerts;
 use self::plans::Plans;
 use crate::bulletin::{Bulletin, Content};
+use crate::clocks::Clocks;
 
 /// So many that it has no more use for are remembered, so as not to ask for them again.
 const MOST_DECLINED: usize = 256;
@@ -35,6 +36,8 @@ pub enum Change {
     Forget(BulletinId),
     /// A live alert of this age is new here.
     Alert(Signed, Duration),
+    /// A neighbour's clock has come to be ahead of this node's, or has ceased to be.
+    Clock,
     /// A plan outranks all that this node had.
     Plan(Bytes, Box<Plan>),
 }
@@ -58,6 +61,7 @@ pub enum Rejection {
 pub struct Shelf {
     pub alerts: Alerts,
     pub plans: Plans,
+    pub clocks: Clocks,
     declined: VecDeque<BulletinId>,
     /// Records that can't be judged until the driver has given its plan.
     undecided: Vec<Record>,
@@ -66,8 +70,8 @@ pub struct Shelf {
 
 impl Shelf {
     pub fn new(plan: &Plan) -> Self {
-        let (plans, declined, undecided, changes) = Default::default();
-        Self { alerts: Alerts::new(plan), plans, declined, undecided, changes }
+        let (plans, clocks, declined, undecided, changes) = Default::default();
+        Self { alerts: Alerts::new(plan), plans, clocks, declined, undecided, changes }
     }
 
     /// Whether it is no use to hear of it.
@@ -141,6 +145,7 @@ impl Shelf {
     /// Takes its alerters from this plan.
     pub fn follow(&mut self, plan: &Plan) {
         self.alerts.follow(plan, &mut self.changes);
+        self.clocks.retain(|node| plan.key(node).is_some());
         self.declined.clear();
     }
 

@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_alert::Signed;
-use harbor_bundle::app::BulletinId;
 use harbor_bundle::{Instant, ResidentKey};
 use harbor_carrier::Urgency;
-use harbor_region::{NodeId, Plan};
+use harbor_region::{NodeId, NodeKind, Plan};
 use harbor_routing::{Graph, PortId};
 use harbor_tap::{Express, Way};
 use rand::SeedableRng;
@@ -18,14 +17,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::air::{Air, Context, Member, hears, is_leaf};
 use crate::bulletin::Bulletin;
+use crate::clocks::Clocks;
 use crate::fountain::Assemblies;
 use crate::link::Link;
 use crate::shelf::{Change, Record, Rejection, Shelf};
 
 /// A channel whose frames hold less news than this carries no bulletins.
 const LEAST_ROOM_BYTES: usize = 32;
-/// The first bytes of a file of bulletins. The last is its version.
-const FILE_MAGIC: &[u8; 8] = b"HARBORN1";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stats {
@@ -74,6 +72,7 @@ macro_rules! context {
 }
 
 mod borders;
+mod file;
 mod rider;
 
 impl Spread {
@@ -223,32 +222,30 @@ impl Spread {
         self.shelf.plans.after(serial).map(|step| step.packed.slice(1..))
     }
 
-    /// The newest plan and the live alerts, as a file to carry by hand.
-    pub fn export(&mut self, now: Instant) -> Bytes {
-        let plan = self.shelf.plans.whole();
-        let all = plan.iter().chain(self.shelf.alerts.live(now).map(|held| &held.bulletin));
-        let entries = Vec::from_iter(all.map(|it| (it.id, it.age(now).as_secs() as u32, &it.packed)));
-        postcard::to_extend(&entries, FILE_MAGIC.to_vec()).expect("a vector always has room").into()
+    /// What this node's wall clock reads, at the start and after each step.
+    pub fn handle_wall_clock(&mut self, now: Instant, unix_s: u32) {
+        if !self.change_clocks(now, |clocks| clocks.set_own(now, unix_s)) {
+            return;
+        }
+        self.links.values_mut().for_each(Link::tell_clock);
+        // Air is scarce, so there a node that serves no apps only answers.
+        let node = self.graph.plan().region.node(self.me);
+        if node.kind == NodeKind::Gateway || node.site.apps.is_some() {
+            self.airs.values_mut().for_each(|(port, air)| air.tell_clock(context!(self, now, *port)));
+        }
     }
 
-    /// Returns how many were new, or `None` if it is no such file or a part of it is damaged or forged.
-    pub fn import(&mut self, now: Instant, file: &[u8]) -> Option<usize> {
-        let (entries, rest): (Vec<(BulletinId, u32, Bytes)>, _) =
-            postcard::take_from_bytes(file.strip_prefix(FILE_MAGIC)?).ok()?;
-        let (mut new, mut is_whole) = (0, rest.is_empty());
-        // No key vouches for an age here, and a false one would end the alert for good. So it can only put one off.
-        for (id, age_s, packed) in entries {
-            let bulletin = Bulletin::new(now, id, packed, Duration::ZERO);
-            if self.shelf.is_needless_at(&bulletin, age_s) {
-                continue;
-            }
-            let taken = self.shelf.take(now, bulletin);
-            match self.pass_on(now, taken, None) {
-                Ok(()) => new += 1,
-                Err(why) => is_whole &= !matches!(why, Rejection::Damaged | Rejection::Forged),
-            }
-        }
-        is_whole.then_some(new)
+    /// The Unix time by the latest clock among the neighbours, if that is ahead of this node's.
+    pub fn later_clock(&self, now: Instant) -> Option<Instant> {
+        self.shelf.clocks.later_s(now).map(|unix_s| Instant::ZERO + Duration::from_secs(unix_s.into()))
+    }
+
+    fn change_clocks<T>(&mut self, now: Instant, change: impl FnOnce(&mut Clocks) -> T) -> T {
+        let before = self.later_clock(now);
+        let outcome = change(&mut self.shelf.clocks);
+        self.shelf.changes.extend((self.later_clock(now) != before).then_some(Change::Clock));
+        self.deadline = Some(now);
+        outcome
     }
 
     pub fn poll_change(&mut self) -> Option<Change> {

@@ -64,6 +64,7 @@ impl Rider for Spread {
         self.deadline = Some(now);
         match (Message::decode(bytes), self.airs.get_mut(&way), self.links.get_mut(&way)) {
             (None, ..) => return false,
+            (Some(Message::Clock { unix_s }), ..) => self.hear_clock(now, way, from, unix_s),
             (Some(Message::Symbol(symbol)), ..) => return self.hear_symbol(now, way, from, symbol),
             (Some(Message::Summary(summary)), Some((port, air)), _) => {
                 air.hear_summary(context!(self, now, *port), from, &summary);
@@ -124,7 +125,12 @@ impl Rider for Spread {
         match state {
             ContactState::Up | ContactState::Suspect | ContactState::Foreign | ContactState::Unheard => {
                 self.links.entry(way).or_insert_with(|| {
-                    Link::greeting(now, matches!(state, ContactState::Foreign | ContactState::Unheard))
+                    let mut link =
+                        Link::greeting(now, matches!(state, ContactState::Foreign | ContactState::Unheard));
+                    if self.shelf.clocks.own_s(now).is_some() {
+                        link.tell_clock();
+                    }
+                    link
                 });
             }
             ContactState::Down => _ = self.links.remove(&way),
@@ -134,6 +140,13 @@ impl Rider for Spread {
 }
 
 impl Spread {
+    fn hear_clock(&mut self, now: Instant, way: Way, from: NodeId, unix_s: u32) {
+        let is_behind = self.change_clocks(now, |clocks| clocks.hear(now, from, unix_s));
+        if let Some((port, air)) = self.airs.get_mut(&way) {
+            air.hear_clock(context!(self, now, *port), from, is_behind);
+        }
+    }
+
     fn hear_symbol(&mut self, now: Instant, way: Way, from: NodeId, symbol: Symbol) -> bool {
         let (id, length) = (symbol.id, symbol.length as usize);
         if let Some((port, air)) = self.airs.get_mut(&way) {

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use harbor_alert::{Alert, Area, Signed, Warning, Wording};
+use harbor_bundle::Instant;
 use harbor_bundle::app::{Bulletin, BulletinId, BulletinRequest};
 use harbor_file::{Output, Request};
+use harbor_stack::Input;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -21,7 +23,7 @@ pub fn alert(signer: usize, [issued_s, revises_s]: [u32; 2], text: Option<&str>)
         area: Area::default(),
         wordings: wordings(text),
     };
-    let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s: 21_600, warning: text.map(warning) };
+    let alert = Alert { issued_s, revises_s, kept_s: 21_600, warning: text.map(warning), ..Alert::default() };
     Signed::new(&app_key(signer), alert).expect("a sound alert")
 }
 
@@ -211,4 +213,72 @@ fn an_app_is_told_an_alerts_age() {
     net.attach(1);
     let [Bulletin::Alert { age, .. }] = net.sites[1].told[..] else { panic!("{:?}", net.sites[1].told) };
     assert!((HOUR_S - 120..=HOUR_S).contains(&age.as_secs()), "{age:?}");
+}
+
+fn ages_told(net: &mut Net, node: usize) -> Vec<Duration> {
+    net.attach(node);
+    let age = |told: &Bulletin| if let Bulletin::Alert { age, .. } = told { Some(*age) } else { None };
+    net.sites[node].told.iter().filter_map(age).collect()
+}
+
+#[test]
+fn an_update_keeps_its_age_on_a_stick_unless_that_has_been_altered() {
+    for is_altered in [false, true] {
+        let (mut net, flood) = (Net::new(&chain(2)), alert(0, [1000, 0], Some("Flood watch")));
+        issue(&mut net, 0, &flood);
+        net.run(30);
+        net.sites[1].is_deaf = true;
+        let update = Alert { kept_s: 86_400, ..alert(0, [1100, 100], Some("Leave now")).alert() };
+        issue(&mut net, 0, &Signed::new(&app_key(0), update).unwrap());
+        net.run(7 * HOUR_S);
+        let Output::Bulletins(file) = net.stick(0, Request::ExportBulletins) else { panic!("no file") };
+        let mut file = file.to_vec();
+        *file.last_mut().unwrap() ^= u8::from(is_altered);
+        let answer = net.stick(1, Request::ImportBulletins(file.into()));
+        assert_eq!(matches!(answer, Output::Refused(_)), is_altered);
+        assert_eq!(ages_told(&mut net, 1), [Duration::from_secs(if is_altered { 0 } else { 7 * HOUR_S })]);
+    }
+}
+
+/// The first node wrote it, when its one alert was an hour old. It never changes.
+#[test]
+fn a_sticks_file_of_the_second_version_opens() {
+    let (mut net, file) =
+        (Net::new(&chain(2)), bytes::Bytes::from_static(include_bytes!("stick-2.bulletins")));
+    assert_eq!(net.stick(1, Request::ImportBulletins(file)), Output::ImportedBulletins { new: 1 });
+    assert_eq!(ages_told(&mut net, 1), [Duration::from_secs(HOUR_S)]);
+}
+
+#[test]
+fn a_neighbour_who_comes_back_from_an_outage_and_says_nothing_has_the_alert_in_two_minutes() {
+    for outage_s in [280, 700, 1500, 2000, 2600, 20_000] {
+        let (mut net, flood) = (Net::new(&chain(2)), alert(0, [1000, 0], Some("Leave the lower town")));
+        net.sites.iter_mut().for_each(|site| site.is_deaf = true);
+        issue(&mut net, 0, &flood);
+        net.run(outage_s);
+        net.sites.iter_mut().for_each(|site| site.is_deaf = false);
+        net.run(120);
+        assert_holds(&mut net, 1, &[&flood]);
+    }
+}
+
+#[test]
+fn an_app_is_told_of_a_neighbours_clock_for_as_long_as_that_is_ahead() {
+    let mut region = chain(2);
+    region.nodes[0].kind = harbor_region::NodeKind::Gateway;
+    let (mut net, day) = (Net::new(&region), Duration::from_secs(24 * HOUR_S));
+    let set_clock =
+        |net: &mut Net, node, lead| net.give(node, Input::WallClock(net.now + lead - Instant::ZERO));
+    set_clock(&mut net, 1, 10 * day);
+    net.run(HOUR_S);
+    set_clock(&mut net, 0, 9 * day);
+    net.run(30);
+    net.attach(0);
+    let [Bulletin::LaterClock(Some(later))] = net.sites[0].told[..] else {
+        panic!("{:?}", net.sites[0].told)
+    };
+    assert!(net.now + 10 * day - later < Duration::from_secs(5));
+    assert_eq!(net.sites[1].told, []);
+    set_clock(&mut net, 0, 10 * day);
+    assert_eq!(net.sites[0].told[1..], [Bulletin::LaterClock(None)]);
 }

@@ -185,6 +185,7 @@ impl<S: Storage> Client<S> {
         self.forget_heard_releases(now);
         self.book.save(&mut self.records);
         self.records.commit(self.clock.as_deref_mut(), &self.events.staged)?;
+        self.commit_alerts(now);
         self.events.release();
         self.packets.release();
         Ok(())
@@ -207,7 +208,7 @@ impl<S: Storage> Client<S> {
             .into_iter()
             .chain(self.book.deadline().map(|(at, _)| at))
             .chain(self.link.deadline())
-            .chain(self.alerts.retry_at)
+            .chain(self.alerts.deadline())
             .chain(self.calls_deadline())
             .min()
     }

@@ -45,10 +45,8 @@ impl<S: Storage> Client<S> {
     /// Call as each link opens, before [`Self::handle_link_opened`].
     pub fn handle_gateway_clock(&mut self, now: Instant, gateway: GatewayClock) -> Instant {
         let Some(clock) = &mut self.clock else { return now };
-        // A plan's serial counts from the Unix second of its signing.
-        let signed_s =
-            self.plan.as_ref().map_or(0, |plan| plan.serial.saturating_sub(plan.succession.serials().start));
-        let missed = clock.hear(gateway, Instant::ZERO + Duration::from_secs(signed_s));
+        let signed_at = self.plan.as_ref().map_or(Duration::ZERO, |plan| plan.signed_at());
+        let missed = clock.hear(gateway, Instant::ZERO + signed_at);
         // Nobody can say whether these were written before that time or after it, and there is no other copy.
         self.outbox.edit(&mut self.records, |message| {
             let is_spared = !message.is_accepted && !missed.is_zero();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_alert::{Area, LONGEST_LIFETIME, Signed, Warning};
+use harbor_alert::{Area, LONGEST_LIFETIME, Sequel, Signed, Warning};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Bulletin, BulletinRequest, Challenge, GatewayClock, ToApp, ToNode};
 use harbor_client::AlertStanding::{Cancelled, Current, Expired, Unsure};
@@ -152,4 +152,95 @@ fn the_time_for_which_an_app_was_closed_ages_no_alert_that_it_issues_afterwards(
     desk.issue_alert(now, None, warning("Leave")).unwrap();
     let (now, offers) = attach(&mut desk, now, 0, START + DAY);
     assert_eq!((offers[0].1, standings(&desk, now)), (Duration::ZERO, vec![Current]));
+}
+
+/// A warning for both shores, its update for the other shore alone, and the new thread for Ana's.
+fn split(desk: &mut Client) -> [Signed; 3] {
+    let both = desk.issue_alert(START, None, near(&[0, 1], "Leave")).unwrap();
+    let ours = desk.issue_alert(START, None, near(&[0], "Go north")).unwrap();
+    let (begun_s, area) = (ours.issued_s, Area::from_iter([NodeId(0)]));
+    let sequel = Sequel { area, begun_s, issued_s: begun_s, expires_s: begun_s + 3600 };
+    let theirs = desk.issue_alert_with(START, Some(both.issued_s), near(&[1], "Go south"), vec![sequel]);
+    [both, theirs.unwrap(), ours]
+}
+
+fn reader_of(alert: &Signed) -> Client {
+    let mut ana = app(2, Default::default(), &[DESK]);
+    hand(&mut ana, START, &[alert]);
+    ana.mark_alert_read(alert.id);
+    ana
+}
+
+fn in_force(client: &Client, now: Instant) -> Vec<String> {
+    let here = client.alerts(now).filter(|alert| alert.is_here && alert.standing.is_in_force());
+    here.filter_map(|alert| Some(alert.last_warning?.wordings[0].text.clone())).collect()
+}
+
+#[test]
+fn a_warning_that_goes_on_in_another_thread_holds_until_that_comes_and_is_never_called_cancelled() {
+    let mut desk = app(DESK, Default::default(), &[DESK]);
+    let [both, theirs, ours] = split(&mut desk);
+    let their_end = desk.issue_alert(START, Some(both.issued_s), None).unwrap();
+    for revision in [&theirs, &their_end] {
+        let mut ana = reader_of(&both);
+        hand(&mut ana, START, &[revision]);
+        let mut ana = app(2, ana.into_parts().1, &[DESK]);
+        assert_eq!((news(&ana, START), in_force(&ana, START)), (vec![], vec!["Leave".into()]));
+        assert_eq!(in_force(&ana, START + 2 * HOUR), [""; 0]);
+        hand(&mut ana, START, &[&ours]);
+
+        let mut ben = reader_of(&both);
+        hand(&mut ben, START, &[&ours, revision]);
+        for reader in [ana, ben] {
+            assert_eq!(news(&reader, START), [(Current, "Go north".into())]);
+            assert_eq!(in_force(&reader, START), ["Go north"]);
+        }
+    }
+}
+
+#[test]
+fn one_who_missed_a_warnings_sequel_is_told_that_it_has_been_cancelled() {
+    let mut desk = app(DESK, Default::default(), &[DESK]);
+    let [both, theirs, ours] = split(&mut desk);
+    let our_end = desk.issue_alert(START, Some(ours.issued_s), None).unwrap();
+    for order in [[&theirs, &our_end], [&our_end, &theirs]] {
+        let mut ana = reader_of(&both);
+        hand(&mut ana, START, &order);
+        assert_eq!(news(&ana, START), [(Cancelled, "Leave".into())]);
+    }
+}
+
+#[test]
+fn one_whom_a_thread_takes_back_and_then_drops_is_told_that_it_is_over() {
+    let mut desk = app(DESK, Default::default(), &[DESK]);
+    let [both, ..] = split(&mut desk);
+    let [back, dropped] = [near(&[0, 1], "Leave again"), near(&[1], "Go south")]
+        .map(|it| desk.issue_alert(START, Some(both.issued_s), it).unwrap());
+    let mut ana = reader_of(&back);
+    hand(&mut ana, START, &[&dropped]);
+    assert_eq!(news(&ana, START), [(Cancelled, "Leave again".into())]);
+}
+
+/// What a reader whose clocks are right makes of an alert of an hour, if its signer and their gateway are a day slow.
+fn standings_if_both_are_slow(later_clock: Option<Instant>) -> [Vec<AlertStanding>; 2] {
+    let (mut desk, now) = device(DESK, Default::default(), START);
+    let (now, _) = attach(&mut desk, now, 0, START);
+    desk.handle_packet(now, ToApp::Bulletin(Bulletin::LaterClock(later_clock))).expect("it is attached");
+    let alert = desk.issue_alert(now, None, warning("Leave")).expect("a sound alert");
+    [START + DAY, START + DAY + 2 * HOUR].map(|now| {
+        let mut ana = app(2, Default::default(), &[DESK]);
+        hand(&mut ana, now, &[&alert]);
+        standings(&ana, now)
+    })
+}
+
+#[test]
+fn a_neighbours_clock_keeps_in_force_an_alert_that_two_slow_ones_have_dated_but_not_its_replay() {
+    assert_eq!(standings_if_both_are_slow(Some(START + DAY)), [[Unsure], [Expired]]);
+}
+
+#[test]
+#[should_panic(expected = "a new alert is taken for expired")]
+fn known_issue_an_alert_is_in_force_although_every_clock_near_its_signer_is_slow() {
+    assert_ne!(standings_if_both_are_slow(None)[0], [Expired], "a new alert is taken for expired");
 }

@@ -1,6 +1,6 @@
 //! Showing alerts, and issuing them.
 
-use harbor_alert::Warning;
+use harbor_alert::{Sequel, Warning};
 use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
 use harbor_client::{AlertStanding, KnownAlert};
@@ -47,7 +47,7 @@ impl Engine {
         let repeated = client.alerts(now).find(is_same).map(|alert| alert.signed.id);
         match repeated {
             Some(id) => Ok(self.alert_with(id)),
-            None => self.sign_new_alert(thread, warning),
+            None => self.sign_new_alert(thread, warning, Vec::new()),
         }
     }
 
@@ -55,9 +55,10 @@ impl Engine {
         &mut self,
         thread: Option<u32>,
         warning: Option<Warning>,
+        sequels: Vec<Sequel>,
     ) -> Result<Option<Alert>, Problem> {
         let now = self.now;
-        let id = self.resident()?.0.issue_alert(now, thread, warning)?.id;
+        let id = self.resident()?.0.issue_alert_with(now, thread, warning, sequels)?.id;
         Ok(self.alert_with(id))
     }
 

@@ -18,33 +18,33 @@ pub(super) const NO_GATEWAY: &str = "this area is not near any gateway of the re
 type Point = [f64; 2];
 
 /// The points within `km` of a polygon, which may have one corner only.
-struct Zone {
-    corners: Vec<Point>,
+pub(super) struct Zone {
+    edges: Vec<[Point; 2]>,
     km: f64,
 }
 
 pub(super) fn resolve(region: &Region, shapes: &[Shape]) -> Result<Area, Problem> {
-    let nodes = nodes_in(region, shapes, MARGIN_KM)?;
+    let nodes = nodes_in(region, shapes)?;
     if nodes.is_empty() && !shapes.is_empty() {
         return Err(Problem::invalid(NO_GATEWAY));
     }
     Ok(if nodes.len() == region.homes().count() { Area::default() } else { Area::from_iter(nodes) })
 }
 
-pub(super) fn nodes_in(
-    region: &Region,
-    shapes: &[Shape],
-    margin_km: f64,
-) -> Result<BTreeSet<NodeId>, Problem> {
+pub(super) fn nodes_in(region: &Region, shapes: &[Shape]) -> Result<BTreeSet<NodeId>, Problem> {
+    let zones = zones(region, shapes, MARGIN_KM)?;
+    Ok(region.homes().filter(|&node| zones.iter().any(|zone| zone.contains(place(region, node)))).collect())
+}
+
+pub(super) fn zones(region: &Region, shapes: &[Shape], margin_km: f64) -> Result<Vec<Zone>, Problem> {
     let points = |shape: &Shape| if let Shape::Polygon(corners) = shape { corners.len() } else { 1 };
     if shapes.iter().map(points).sum::<usize>() > MOST_POINTS {
         return Err(Problem::invalid(format_args!("an area may have at most {MOST_POINTS} points")));
     }
-    let zones = shapes.iter().map(|shape| zone(region, shape, margin_km)).collect::<Result<Vec<_>, _>>()?;
-    Ok(region.homes().filter(|&node| zones.iter().any(|zone| zone.contains(place(region, node)))).collect())
+    shapes.iter().map(|shape| zone(region, shape, margin_km)).collect()
 }
 
-fn place(region: &Region, node: NodeId) -> Point {
+pub(super) fn place(region: &Region, node: NodeId) -> Point {
     let node = region.plan.region.node(node);
     [node.x_km, node.y_km]
 }
@@ -57,32 +57,47 @@ fn zone(region: &Region, shape: &Shape, margin_km: f64) -> Result<Zone, Problem>
         )),
     };
     Ok(match shape {
-        Shape::Near { node, km } => {
-            Zone { corners: vec![place(region, region.home_named(node)?)], km: km.max(0.0) }
-        }
-        Shape::Circle { centre, km } => Zone { corners: vec![on_grid(centre)?], km: km + margin_km },
+        Shape::Near { node, km } => Zone::new(&[place(region, region.home_named(node)?)], km.max(0.0)),
+        Shape::Circle { centre, km } => Zone::new(&[on_grid(centre)?], km + margin_km),
         Shape::Polygon(corners) => {
-            Zone { corners: corners.iter().map(on_grid).collect::<Result<_, _>>()?, km: margin_km }
+            Zone::new(&corners.iter().map(on_grid).collect::<Result<Vec<_>, _>>()?, margin_km)
         }
     })
 }
 
 impl Zone {
+    fn new(corners: &[Point], km: f64) -> Self {
+        let ends = corners.iter().zip(corners.iter().cycle().skip(1));
+        Self { edges: ends.map(|(&from, &to)| [from, to]).collect(), km }
+    }
+
+    /// The edges that bear on a point which is within `reach_km` north or south of `y`.
+    fn level_with(&self, y: f64, reach_km: f64) -> impl Iterator<Item = [Point; 2]> {
+        let km = self.km + reach_km;
+        self.edges
+            .iter()
+            .copied()
+            .filter(move |&[[_, ay], [_, by]]| ay.min(by) - y <= km && y - ay.max(by) <= km)
+    }
+
+    /// A zone that is quicker to ask, and the same for such points.
+    #[cfg(feature = "cap")]
+    pub fn band(&self, y: f64, reach_km: f64) -> Self {
+        Self { edges: self.level_with(y, reach_km).collect(), km: self.km }
+    }
+
     /// Inside by the even-odd rule, or near an edge.
-    fn contains(&self, [x, y]: Point) -> bool {
-        let edges = || self.corners.iter().zip(self.corners.iter().cycle().skip(1));
-        let is_crossed = |&(&[ax, ay], &[bx, by]): &(&Point, &Point)| {
+    pub fn contains(&self, [x, y]: Point) -> bool {
+        let is_crossed = |&[[ax, ay], [bx, by]]: &[Point; 2]| {
             (ay > y) != (by > y) && x < ax + (y - ay) / (by - ay) * (bx - ax)
         };
-        let is_near = |(&[ax, ay], &[bx, by]): (&Point, &Point)| {
+        let is_near = |[[ax, ay], [bx, by]]: [Point; 2]| {
             let (dx, dy) = (bx - ax, by - ay);
             let along = (((x - ax) * dx + (y - ay) * dy) / (dx * dx + dy * dy).max(f64::MIN_POSITIVE))
                 .clamp(0.0, 1.0);
-            (ax + along * dx - x).hypot(ay + along * dy - y) <= self.km
+            (ax + along * dx - x).powi(2) + (ay + along * dy - y).powi(2) <= self.km.powi(2)
         };
-        let is_level =
-            |&(&[_, ay], &[_, by]): &(&Point, &Point)| ay.min(by) - y <= self.km && y - ay.max(by) <= self.km;
-        edges().filter(is_crossed).count() % 2 == 1 || edges().filter(is_level).any(is_near)
+        self.level_with(y, 0.0).filter(is_crossed).count() % 2 == 1 || self.level_with(y, 0.0).any(is_near)
     }
 }
 
@@ -92,11 +107,10 @@ mod tests {
 
     #[test]
     fn a_zone_holds_what_is_inside_or_within_its_margin() {
-        let notched =
-            Zone { corners: vec![[0.0, 0.0], [20.0, 0.0], [20.0, 20.0], [10.0, 5.0], [0.0, 20.0]], km: 2.0 };
+        let notched = Zone::new(&[[0.0, 0.0], [20.0, 0.0], [20.0, 20.0], [10.0, 5.0], [0.0, 20.0]], 2.0);
         let points = [[10.0, 2.5], [21.9, 10.0], [10.0, 15.0], [22.1, 10.0], [-1.5, -1.5]];
         assert_eq!(points.map(|point| notched.contains(point)), [true, true, false, false, false]);
-        let spot = Zone { corners: vec![[3.0, 4.0]], km: 0.0 };
+        let spot = Zone::new(&[[3.0, 4.0]], 0.0);
         assert_eq!([[3.0, 4.0], [3.0, 4.1]].map(|point| spot.contains(point)), [true, false]);
     }
 }

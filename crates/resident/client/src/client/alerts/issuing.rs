@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
-use harbor_alert::{Alert, LONGEST_LIFETIME, MOST_CURRENT, Signed, Thread, Warning};
+use harbor_alert::{
+    Alert, AlertError, Extras, LONGEST_LIFETIME, MOST_CURRENT, Sequel, Signed, Thread, Warning,
+};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{BulletinRequest, GatewayClock, ToNode};
 
-use super::{Note, last_warning, seconds, unix};
+use super::{Note, last_warning, seconds, sequels, unix};
 use crate::client::Client;
 use crate::clock::TOLERANCE;
 use crate::{Error, Storage};
@@ -18,6 +20,17 @@ impl<S: Storage> Client<S> {
         now: Instant,
         begun_s: Option<u32>,
         warning: Option<Warning>,
+    ) -> Result<Signed, Error> {
+        self.issue_alert_with(now, begun_s, warning, Vec::new())
+    }
+
+    /// The same for a revision that leaves some of those whom it warned to other threads.
+    pub fn issue_alert_with(
+        &mut self,
+        now: Instant,
+        begun_s: Option<u32>,
+        warning: Option<Warning>,
+        sequels: Vec<Sequel>,
     ) -> Result<Signed, Error> {
         if !self.is_alerter() {
             return Err(Error::NotAlerter);
@@ -37,9 +50,9 @@ impl<S: Storage> Client<S> {
                 return Err(Error::TooManyAlerts);
             }
         }
-        let date = self.wall(now) + self.lag_behind_gateway(now);
-        let signed = self.sign_alert(date, begun_s, warning)?;
+        let signed = self.sign_alert(now, self.alert_date(now), begun_s, warning, sequels)?;
         self.keep_alert(now, signed.clone(), Note::own(now));
+        self.put_alerts();
         let alert = signed.bytes().clone();
         self.tell_node(ToNode::Bulletin(BulletinRequest::Issue { alert, age: Duration::ZERO }));
         Ok(signed)
@@ -48,6 +61,19 @@ impl<S: Storage> Client<S> {
     pub fn own_alerts_in_force(&self, now: Instant) -> impl Iterator<Item = Thread> {
         let own = self.alerts(now).filter(|alert| alert.signed.thread.key == self.card().key);
         own.filter(|alert| alert.standing.is_in_force()).map(|alert| alert.signed.thread)
+    }
+
+    /// That of an alert which is issued now, in Unix time.
+    pub fn alert_date(&self, now: Instant) -> Instant {
+        self.wall(now) + self.lag_behind_gateway(now)
+    }
+
+    /// How far that date is behind a clock that may be the right one. It is as likely to be fast, so it dates nothing.
+    fn doubt(&self, now: Instant) -> Duration {
+        let neighbours = self.alerts.neighbours_clock.map(|(then, time)| time + (now - then));
+        let plans = self.alerts.plan.as_ref().map(|plan| Instant::ZERO + plan.signed_at());
+        let lag = neighbours.max(plans).map(|time| time - self.alert_date(now));
+        lag.filter(|&lag| lag > TOLERANCE).unwrap_or_default()
     }
 
     /// Readers take an alert that is dated too early for expired, while one that is dated too late ends by its age.
@@ -59,9 +85,11 @@ impl<S: Storage> Client<S> {
     /// Only a thread's own alerts are ranked by their dates, so one that a fast clock dated moves no other.
     fn sign_alert(
         &self,
+        now: Instant,
         date: Instant,
         begun_s: Option<u32>,
         warning: Option<Warning>,
+        sequels: Vec<Sequel>,
     ) -> Result<Signed, Error> {
         let (key, ledger) = (self.card().key, &self.alerts.ledger);
         let earlier = begun_s.and_then(|begun_s| ledger.get(Thread { key, begun_s }));
@@ -80,27 +108,42 @@ impl<S: Storage> Client<S> {
             _ => LONGEST_LIFETIME.as_secs() as u32,
         };
         let revises_s = begun_s.map_or(0, |begun_s| issued_s - begun_s);
-        let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s, warning };
-        let signed = Signed::new(&self.identity.signing, alert)?;
+        let inherited = earlier.map(|(earlier, _)| earlier.alert().extras.sequels).unwrap_or_default();
+        let extras = Extras {
+            doubt_s: self.doubt(now).as_secs().try_into().unwrap_or(u32::MAX),
+            sequels: sequels::merge(inherited, sequels, warning.as_ref().map(|it| &it.area)),
+        };
+        let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s, warning, extras };
+        let sign = |alert| Signed::new(&self.identity.signing, alert);
+        let signed = match sign(alert.clone()) {
+            // Its words come first.
+            Err(AlertError::TooLarge) => sign(Alert { extras: Extras::default(), ..alert })?,
+            signed => signed?,
+        };
         if ledger.admits(&signed) { Ok(signed) } else { Err(Error::TooManyThreads) }
     }
 
     /// A link has opened, and `missed` is the time for which that shows the app to have been closed.
     pub(in crate::client) fn date_alerts(&mut self, now: Instant, gateway: GatewayClock, missed: Duration) {
-        self.alerts.gateway_clock = Some((now, gateway.unix));
+        (self.alerts.gateway_clock, self.alerts.neighbours_clock) = (Some((now, gateway.unix)), None);
         let lag = self.lag_behind_gateway(now);
         let unsaved = self.alerts.ledger.iter().filter(|(_, note)| note.is_unsaved);
         for (signed, Note { heard, .. }) in Vec::from_iter(unsaved.cloned()) {
             // It may have been issued after that time.
             let (heard, issued) = (heard + missed, unix(signed.issued_s));
             self.edit_alert(signed.id, |note| note.heard = heard);
-            if !lag.is_zero()
-                && issued <= self.wall(now) + TOLERANCE
-                && let Ok(again) =
-                    self.sign_alert(issued + lag, Some(signed.thread.begun_s), signed.alert().warning)
-            {
-                self.keep_alert(now, again, Note::own(heard));
+            if !lag.is_zero() && issued <= self.wall(now) + TOLERANCE {
+                let Alert { warning, extras: Extras { mut sequels, .. }, .. } = signed.alert();
+                sequels
+                    .iter_mut()
+                    .for_each(|it| it.expires_s = it.expires_s.saturating_add(lag.as_secs() as u32));
+                if let Ok(again) =
+                    self.sign_alert(now, issued + lag, Some(signed.thread.begun_s), warning, sequels)
+                {
+                    self.keep_alert(now, again, Note::own(heard));
+                }
             }
+            self.put_alerts();
         }
     }
 

@@ -1,20 +1,22 @@
 //! Alerts: checking and keeping those that come, and what each means for this resident.
 
 mod issuing;
+mod saving;
+mod sequels;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_alert::{Ledger, Signed, Warning};
+use harbor_alert::{Area, Ledger, Signed, Warning};
 use harbor_bundle::app::{Bulletin, BulletinId, BulletinRequest, ToNode};
 use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::Plan;
 use serde::{Deserialize, Serialize};
 
+use self::saving::Unwritten;
 use super::Client;
-use crate::state::{Records, Table};
-use crate::{Error, Event, RecordKey, Storage};
+use crate::{Event, Storage};
 
 /// A node whose plan doesn't name this app's key may have the newer one by then.
 const DECLINED_PAUSE: Duration = Duration::from_secs(30);
@@ -27,6 +29,9 @@ pub struct Alerts {
     pub retry_at: Option<Instant>,
     /// When a gateway last gave its Unix time in this run, and that time.
     gateway_clock: Option<(Instant, Instant)>,
+    /// The same for the latest clock among that gateway's neighbours, if it is ahead.
+    neighbours_clock: Option<(Instant, Instant)>,
+    unwritten: Unwritten,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -66,7 +71,7 @@ pub struct KnownAlert {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AlertStanding {
     Current,
-    /// It has expired by this device's clock, which no gateway's bears out.
+    /// It has expired by this device's clock, which no gateway's bears out, or by a date that its signer doubted.
     Unsure,
     Expired,
     /// Also for a resident whom an update has left out of its area.
@@ -79,10 +84,6 @@ impl AlertStanding {
     pub fn is_in_force(self) -> bool {
         matches!(self, Self::Current | Self::Unsure)
     }
-}
-
-fn row(id: BulletinId) -> u64 {
-    id.0.iter().fold(0, |row, &byte| row << 8 | u64::from(byte))
 }
 
 fn last_warning(signed: &Signed, note: &Note) -> Option<Warning> {
@@ -98,20 +99,6 @@ fn unix(time_s: u32) -> Instant {
 }
 
 impl Alerts {
-    pub fn load<S: Storage>(records: &Records<S>, keys: &[RecordKey]) -> Result<Self, Error> {
-        let mut alerts = Self::default();
-        for row in Table::Alert.rows(keys) {
-            let (key, bytes, note): (ResidentKey, Bytes, Note) = records.get(Table::Alert, row)?;
-            // A damaged one is no reason to keep a resident from their messages, and their node has another copy.
-            if let Some(signed) =
-                Signed::open(bytes, [key]).ok().filter(|signed| alerts.ledger.admits(signed))
-            {
-                alerts.ledger.insert(signed, note);
-            }
-        }
-        Ok(alerts)
-    }
-
     fn gateway_time(&self, now: Instant) -> Option<Instant> {
         self.gateway_clock.map(|(then, time)| time + (now - then))
     }
@@ -156,6 +143,7 @@ impl<S: Storage> Client<S> {
             Bulletin::Declined { retry_after, .. } => {
                 self.alerts.retry_at = Some(now + retry_after.unwrap_or(DECLINED_PAUSE))
             }
+            Bulletin::LaterClock(unix) => self.alerts.neighbours_clock = unix.map(|unix| (now, unix)),
             // Whoever gave this client its plan deals with these.
             Bulletin::PlanSerial(_) | Bulletin::Plan { .. } => {}
         }
@@ -170,9 +158,10 @@ impl<S: Storage> Client<S> {
         let note =
             Note { heard: Instant::ZERO + (now - Instant::ZERO).saturating_sub(age), ..Note::default() };
         if self.standing(now, &signed, &note) == AlertStanding::Current {
-            self.events.push(Event::Alert(signed.clone()));
+            self.alerts.unwritten.events.push(Event::Alert(signed.clone()));
         }
         self.keep_alert(now, signed, note);
+        self.hand_warnings_on();
     }
 
     fn keep_alert(&mut self, now: Instant, signed: Signed, mut note: Note) {
@@ -184,32 +173,52 @@ impl<S: Storage> Client<S> {
             // Whoever has read that it is over for them needs no word of what is then said to others.
             let is_over = self.describe_alert(now, &signed, &note).standing == AlertStanding::Cancelled;
             note.is_read |= is_over && had.standing == AlertStanding::Cancelled && had.is_read;
+            // Nor is it news that a warning stays as it is until its sequel comes.
+            note.is_read |= had.is_read && self.sequel_for_me(&signed, &note).is_some();
         }
-        self.records.put(Table::Alert, row(signed.id), &(signed.thread.key, signed.bytes(), &note));
+        self.alerts.unwritten.add(signed.id);
         if let Some((displaced, _)) = self.alerts.ledger.insert(signed, note) {
-            self.records.remove(Table::Alert, row(displaced.id));
+            self.alerts.unwritten.add(displaced.id);
         }
     }
 
     fn edit_alert(&mut self, id: BulletinId, edit: impl FnOnce(&mut Note)) {
-        if let Some((signed, note)) = self.alerts.ledger.iter_mut().find(|(signed, _)| signed.id == id) {
+        if let Some((_, note)) = self.alerts.ledger.iter_mut().find(|(signed, _)| signed.id == id) {
             edit(note);
-            self.records.put(Table::Alert, row(id), &(signed.thread.key, signed.bytes(), &*note));
+            self.alerts.unwritten.add(id);
         }
     }
 
+    /// Whether it has the resident's home, or the node where they last attached.
+    fn is_in(&self, area: &Area) -> bool {
+        self.away_at().into_iter().chain([self.card().home]).any(|node| area.contains(node))
+    }
+
+    /// The warning that this resident had, if the thread now warns only others, or nobody.
+    fn lost_warning<'a>(&self, signed: &Signed, note: &'a Note) -> Option<&'a Warning> {
+        let ended = note.ended.as_deref().filter(|ended| self.is_in(&ended.area))?;
+        let is_warned = signed.alert().warning.is_some_and(|warning| self.is_in(&warning.area));
+        (!is_warned && signed.thread.key != self.card().key).then_some(ended)
+    }
+
     fn describe_alert(&self, now: Instant, signed: &Signed, note: &Note) -> KnownAlert {
-        let (me, at) = (self.card(), self.away_at());
-        let is_for_me = |it: &Warning| at.into_iter().chain([me.home]).any(|node| it.area.contains(node));
         let (mut standing, mut last_warning) = (self.standing(now, signed, note), last_warning(signed, note));
-        if let Some(ended) = note.ended.as_deref().filter(|ended| is_for_me(ended))
-            && !last_warning.as_ref().is_some_and(is_for_me)
-            && standing != AlertStanding::Withdrawn
-            && signed.thread.key != me.key
-        {
-            (standing, last_warning) = (AlertStanding::Cancelled, Some(ended.clone()));
+        if let Some(lost) = self.lost_warning(signed, note).filter(|_| standing != AlertStanding::Withdrawn) {
+            (standing, last_warning) = match self.sequel_for_me(signed, note) {
+                Some(sequel) if self.held_sequel(signed, &sequel).is_some() => {
+                    (standing, signed.alert().warning)
+                }
+                Some(sequel) => {
+                    let lifetime_s = sequel.expires_s.saturating_sub(signed.issued_s);
+                    (
+                        self.standing_for(now, signed, note, lifetime_s),
+                        Some(Warning { lifetime_s, ..lost.clone() }),
+                    )
+                }
+                None => (AlertStanding::Cancelled, Some(lost.clone())),
+            };
         }
-        let is_here = last_warning.as_ref().is_some_and(is_for_me);
+        let is_here = last_warning.as_ref().is_some_and(|it| self.is_in(&it.area));
         KnownAlert {
             signed: signed.clone(),
             standing,
@@ -222,17 +231,19 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    /// This device's clock alone ends no alert.
     fn standing(&self, now: Instant, signed: &Signed, note: &Note) -> AlertStanding {
-        let Some(Warning { lifetime_s, .. }) = signed.alert().warning else {
-            return AlertStanding::Cancelled;
-        };
+        let warning = signed.alert().warning;
+        warning.map_or(AlertStanding::Cancelled, |it| self.standing_for(now, signed, note, it.lifetime_s))
+    }
+
+    /// This device's clock alone ends no alert.
+    fn standing_for(&self, now: Instant, signed: &Signed, note: &Note, lifetime_s: u32) -> AlertStanding {
         let expires = unix(signed.issued_s) + seconds(lifetime_s);
         match self.alerts.gateway_time(now).or(self.true_time(now)) {
             _ if !self.alerts.keys().any(|key| key == signed.thread.key) => AlertStanding::Withdrawn,
             _ if now >= note.heard + seconds(lifetime_s) => AlertStanding::Expired,
             _ if self.wall(now) < expires => AlertStanding::Current,
-            Some(time) if time >= expires => AlertStanding::Expired,
+            Some(time) if time >= expires + seconds(signed.alert().extras.doubt_s) => AlertStanding::Expired,
             _ => AlertStanding::Unsure,
         }
     }

@@ -9,6 +9,8 @@ use harbor_cap::Name;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::cover::{Cover, OWN_CELL};
+
 pub type Nodes = BTreeSet<NodeId>;
 pub type Digest = [u8; 8];
 
@@ -20,8 +22,8 @@ pub struct Record {
     pub is_cancellation: bool,
     /// `None` unless it draws its whole area.
     pub nodes: Option<Nodes>,
-    /// Those of them that are inside it, and not only near.
-    pub inner: Option<Nodes>,
+    /// `None` then too, and where it was applied to the whole region.
+    pub cover: Option<Cover>,
     /// How many of its blocks had yet to take effect.
     pub early_blocks: usize,
     /// Of its areas' names, of their shapes, and of its texts, if it has any.
@@ -40,12 +42,17 @@ pub struct Record {
 pub struct Incident<'a>(Vec<&'a Record>);
 
 impl Record {
-    /// A margin widens a warning, and must not widen its lifting into the part that stays warned.
-    fn lifts(&self, warning: &Self, node: &NodeId) -> bool {
-        let has = |nodes: &Option<Nodes>| nodes.as_ref().is_none_or(|nodes| nodes.contains(node));
-        // The warning may have been issued everywhere, whatever it drew.
-        let is_same_outline = self.shapes.is_some() && self.shapes == warning.shapes;
-        is_same_outline || has(&self.inner) || has(&self.nodes) && !has(&warning.inner)
+    /// Whether these cancellations together leave nothing of this warning near the node.
+    fn is_lifted_at(&self, node: NodeId, cancellations: &[&Self]) -> bool {
+        let mut cells = Vec::from_iter(self.cover.iter().flat_map(|cover| cover.at(node)));
+        // With no outline, nothing is known to be warned but the node itself.
+        cells.extend(cells.is_empty().then_some(OWN_CELL));
+        let lifts = |later: &Self, cell| {
+            // The warning may have been issued everywhere, whatever it drew.
+            let is_same_outline = later.shapes.is_some() && later.shapes == self.shapes;
+            is_same_outline || later.cover.as_ref().is_none_or(|cover| cover.has(node, cell))
+        };
+        cells.into_iter().all(|cell| cancellations.iter().any(|later| lifts(later, cell)))
     }
 
     fn ids(&self) -> impl Iterator<Item = &String> {
@@ -74,27 +81,30 @@ impl<'a> Incident<'a> {
 
     /// Those of these nodes at which no other message has replaced this one.
     pub fn remains(&self, message: &Record, mut nodes: Nodes) -> Nodes {
-        for later in self.0.iter().filter(|other| other.name != message.name) {
+        let mut cancellations = Vec::new();
+        for &later in self.0.iter().filter(|other| other.name != message.name) {
             let is_sibling = later.name.sent_s > message.name.sent_s;
             let is_same = |theirs: Option<Digest>, ours| theirs.is_none() || theirs == ours;
             let speaks_of_it = is_same(later.places, message.places)
                 || later.shapes.is_some() && later.shapes == message.shapes;
             let drawn = later.nodes.as_ref();
             if self.refers(later, message) {
-                nodes.retain(|node| later.is_cancellation && !later.lifts(message, node));
+                if later.is_cancellation { cancellations.push(later) } else { nodes.clear() }
             } else if let Some(area) = drawn.filter(|_| is_sibling && (speaks_of_it || later.is_cancellation))
             {
                 // Two shores may share the gateways between them.
                 let own = message.nodes.as_ref().unwrap_or(&nodes);
                 if area.is_subset(own) || area.is_superset(own) {
-                    nodes.retain(|node| {
-                        if later.is_cancellation { !later.lifts(message, node) } else { !area.contains(node) }
-                    });
+                    match later.is_cancellation {
+                        true => cancellations.push(later),
+                        false => nodes.retain(|node| !area.contains(node)),
+                    }
                 }
             } else if is_sibling && speaks_of_it {
                 nodes.clear();
             }
         }
+        nodes.retain(|&node| !message.is_lifted_at(node, &cancellations));
         nodes
     }
 
@@ -129,7 +139,7 @@ mod tests {
             name: name(number),
             references,
             nodes: Some(nodes(area)),
-            inner: Some(nodes(area)),
+            cover: Some(nodes(area).into_iter().map(|node| (node, [OWN_CELL].into())).collect()),
             ..Record::default()
         }
     }

@@ -1,54 +1,83 @@
 //! Issuing, updating and cancelling alerts as CAP files say.
 //!
-//! `parts` gives each area of a message its own words, and `history` says what the message leaves of earlier ones.
+//! `parts` gives each area of a message its own words, `history` says what the message leaves of earlier ones, and
+//! `steps` turns both into alerts to sign.
 
+mod cover;
 mod history;
 mod memos;
 mod parts;
+mod remarks;
+mod steps;
 
-use std::collections::BTreeMap;
-
-use harbor_alert::{LONGEST_LIFETIME, MOST_CURRENT, Thread};
+use harbor_alert::{MOST_CURRENT, Thread};
 use harbor_bundle::Instant;
 use harbor_cap::Message;
 
+use self::cover::Cover;
 use self::history::{Incident, Nodes, Record, digest};
 use self::parts::Part;
-use super::{Engine, Region, area};
-use crate::api::{Alert, AlertDraft, AlertState, CapOrder, Cause, Problem, Shape};
+use self::steps::{Standing, Steps};
+use super::{Engine, Region};
+use crate::api::{Alert, CapOrder, Problem};
 
-/// What a file would do. The first `own_drafts` of the order carry its words, and the rest narrow earlier alerts.
+/// What a file would do.
+#[derive(Default)]
 struct Reading {
-    order: CapOrder,
     record: Record,
-    own_drafts: usize,
+    /// What has become of it, if it has been issued before. It then has no steps.
+    issued: Option<Alert>,
+    steps: Steps,
+    cautions: Vec<String>,
 }
 
 impl Engine {
     pub(super) fn read_cap(&self, file: &[u8], everywhere: bool) -> Result<CapOrder, Problem> {
-        Ok(self.study_cap(file, everywhere)?.order)
+        let (Reading { record, issued, steps, cautions }, (_, region)) =
+            (self.study_cap(file, everywhere)?, self.viewer()?);
+        let mut drafts = steps.issues.iter().map(|issue| issue.draft(region));
+        let (draft, further_drafts) = (drafts.next(), drafts.collect());
+        let cancels = steps.cancels.into_iter().map(|it| it.alert).collect();
+        Ok(CapOrder { name: record.name.id, issued, draft, further_drafts, cancels, cautions })
     }
 
     pub(super) fn issue_cap(&mut self, file: &[u8], everywhere: bool) -> Result<Vec<Alert>, Problem> {
-        let Reading { order, mut record, own_drafts } = self.study_cap(file, everywhere)?;
-        if let Some(issued) = order.issued {
+        let Reading { mut record, issued, steps, .. } = self.study_cap(file, everywhere)?;
+        if let Some(issued) = issued {
             return Ok(vec![issued]);
         }
         // If its memo can't be kept, nothing is issued.
         memos::save(&self.store, &record)?;
-        let (mut cancelled, mut alerts) = (Vec::new(), Vec::new());
-        for alert in order.cancels {
-            cancelled.extend(self.sign_alert(Some(alert.thread), None)?);
-        }
-        for draft in order.draft.into_iter().chain(order.further_drafts) {
-            // Two files may have the same words, and the memos tell a repeat.
-            alerts.extend(self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?))?);
-        }
-        alerts.extend(cancelled);
+        let alerts = self.sign_steps(&steps)?;
         let mut threads = alerts.iter().map(|alert| (alert.thread, alert.issued_s));
-        (record.threads, record.outcome) = (threads.clone().take(own_drafts).collect(), threads.next());
+        (record.threads, record.outcome) = (threads.clone().take(steps.own_issues).collect(), threads.next());
         memos::save(&self.store, &record)?;
         Ok(alerts)
+    }
+
+    /// Returns the issues' alerts in order, and then the cancellations.
+    fn sign_steps(&mut self, steps: &Steps) -> Result<Vec<Alert>, Problem> {
+        let now = self.now;
+        let date_s = (self.resident()?.0.alert_date(now) - Instant::ZERO).as_secs() as u32;
+        let (mut signed, mut cancelled) = (vec![None; steps.issues.len()], Vec::new());
+        // Cancellations make room, and leave nobody to a new thread, as that would have taken theirs.
+        for Standing { alert, nodes } in &steps.cancels {
+            cancelled.push(self.sign_new_alert(
+                Some(alert.thread),
+                None,
+                steps.sequels(nodes, &signed, date_s),
+            )?);
+        }
+        // New threads go first, so that revisions can name them.
+        let mut issues = Vec::from_iter(steps.issues.iter().enumerate());
+        issues.sort_by_key(|(_, issue)| issue.replaced.is_some());
+        for (place, issue) in issues {
+            let lost = issue.replaced.as_ref().map(|it| &it.nodes - &issue.part.nodes).unwrap_or_default();
+            let (draft, sequels) = (issue.draft(self.viewer()?.1), steps.sequels(&lost, &signed, date_s));
+            // Two files may have the same words, and the memos tell a repeat.
+            signed[place] = self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?), sequels)?;
+        }
+        Ok(signed.into_iter().chain(cancelled).flatten().collect())
     }
 
     fn study_cap(&self, file: &[u8], everywhere: bool) -> Result<Reading, Problem> {
@@ -57,93 +86,44 @@ impl Engine {
         let mut message = Message::read(file).map_err(Problem::invalid)?;
         let own = Vec::from_iter(self.alerts().into_iter().filter(|alert| alert.is_own));
         let mut known = memos::load(&self.store, now_s, &own)?;
-        let mut record = record_of(now_s, &message);
-        let mut order = CapOrder { name: message.name.id.clone(), ..CapOrder::default() };
-
-        let is_revision_of_itself = message.references.iter().any(|it| it.id == message.name.id);
-        let is_same = |it: &mut Record| match it.name.sent_s {
-            Some(_) => it.name == message.name,
-            None => it.name.id == message.name.id && !is_revision_of_itself,
-        };
-        let before = known.extract_if(.., is_same).next().unwrap_or_default();
-        // A crash may have kept the memo, and not the alert.
-        let outcome = before.outcome.filter(|&(thread, issued_s)| self.has_signed(thread, issued_s));
-        let listed = |(thread, _)| own.iter().find(|alert| alert.thread == thread).cloned();
-        let long_ago = || Problem::invalid("it has been issued already, and that alert has ended");
-        let issued = outcome.map(|outcome| listed(outcome).ok_or_else(long_ago)).transpose()?;
-        if issued.is_some() && before.texts.is_some() && before.texts != record.texts {
-            return Err(Problem::invalid(
-                "a file with this identifier and <sent>, but other words, has been issued; a correction needs a later <sent>",
-            ));
-        }
+        let before = take_record(&mut known, &message);
+        let mut record = Record { threads: before.threads.clone(), ..record_of(now_s, &message) };
+        let issued = self.outcome_of(&before, &record, &own)?;
         if issued.is_some() && !message.is_cancellation && record.early_blocks >= before.early_blocks {
-            return Ok(Reading { order: CapOrder { issued, ..order }, record, own_drafts: 0 });
+            return Ok(Reading { record, issued, ..Reading::default() });
         }
 
-        // A plan with no origin can't place an outline, which a cancellation can do without.
-        if message.is_cancellation && region.plan.region.origin.is_none() {
-            message.infos.iter_mut().for_each(|info| info.shapes.clear());
-        }
-        let areas = parts::locate(region, &message.infos, everywhere, area::MARGIN_KM)?;
-        let inner = parts::locate(region, &message.infos, everywhere, 0.0)?;
-        [record.nodes, record.inner] =
-            [&areas, &inner].map(|areas| everywhere.then(|| region.homes().collect()).or(union(areas)));
-        parts::fill_in_expiry(now_s, &mut message, &areas);
-        let warnings = if message.is_cancellation { &[][..] } else { &message.infos };
-        parts::ensure_effective(now_s, warnings)?;
-        record.threads = before.threads;
-        let incident = Incident::of(&record, &known);
-        let unreplaced = incident.remains(&record, region.homes().collect());
-        let parts = parts::divide(now_s, warnings, &areas, unreplaced);
-        let own_drafts = parts.len();
-        let (narrowed, mut ended) = review(region, &incident, &record, &own, &mut order.cautions)?;
-        let mut drafts = Vec::new();
-        for part in parts {
-            // An update takes the place of what it replaces, if it can for the same residents.
-            let shared = |place: &usize| ended[*place].1.intersection(&part.nodes).count();
-            let best = (0..ended.len()).rev().max_by_key(shared);
-            let replaced = best.filter(|place| shared(place) > 0).map(|place| ended.remove(place).0);
-            // After a restore the app may have this alert, and no memo of the file.
-            let is_orphan = |alert: &&Alert| {
-                (&alert.wordings, alert.is_test) == (&part.wordings, record.is_test)
-                    && is_in_force(alert)
-                    && nodes_of(region, alert).is_ok_and(|nodes| nodes == part.nodes)
-                    && known
-                        .iter()
-                        .chain([&record])
-                        .flat_map(|it| &it.threads)
-                        .all(|&(thread, _)| thread != alert.thread)
-            };
-            let replaced = replaced.or_else(|| own.iter().find(is_orphan));
-            drafts.push(draft(region, replaced.map(|alert| alert.thread), part, record.is_test));
-        }
-        for (alert, nodes) in narrowed {
-            let left_s = alert.expires_s.map_or(0, i64::from) - now_s.max(alert.issued_s.into());
-            let part = Part { nodes, wordings: alert.wordings.clone(), lifetime_s: left_s.max(1) as u32 };
-            drafts.push(draft(region, Some(alert.thread), part, alert.is_test));
-        }
-        order.cancels = ended.into_iter().map(|(alert, _)| alert.clone()).collect();
-
-        if drafts.is_empty() && order.cancels.is_empty() {
-            if issued.is_some() {
-                return Ok(Reading { order: CapOrder { issued, ..order }, record, own_drafts: 0 });
-            }
+        let parts = place(now_s, region, everywhere, &mut message, &mut record, &known)?;
+        let in_force = self.standing_among(own)?;
+        let steps = Steps::new(now_s, &record, parts, &known, &in_force);
+        if steps.is_empty() && issued.is_some() {
+            return Ok(Reading { record, issued, ..Reading::default() });
+        } else if steps.is_empty() {
             // The files that it replaces may be opened after it.
             if !record.references.is_empty() {
                 memos::save(&self.store, &record)?;
             }
-            return Err(why_no_warning(now_s, &message, &record));
+            return Err(remarks::why_no_warning(now_s, &message, &record));
         }
-        if own_drafts == 0 && !message.is_cancellation {
-            let why = why_no_warning(now_s, &message, &record);
-            order.cautions.push(format!("{why}, so it only ends what it updates"));
-        } else if !message.is_cancellation {
-            order.cautions.extend(cautions(now_s, &message, &record));
+        self.ensure_all_can_be_issued(&steps, in_force.len())?;
+        let cautions = remarks::cautions(now_s, &message, &record, &steps);
+        Ok(Reading { record, issued: None, steps, cautions })
+    }
+
+    /// The alert that stands for an earlier reading of the same message, if that was issued.
+    fn outcome_of(&self, before: &Record, message: &Record, own: &[Alert]) -> Result<Option<Alert>, Problem> {
+        // A crash may have kept the memo, and not the alert.
+        let outcome = before.outcome.filter(|&(thread, issued_s)| self.has_signed(thread, issued_s));
+        let Some((thread, _)) = outcome else { return Ok(None) };
+        let listed = own.iter().find(|alert| alert.thread == thread);
+        let alert =
+            listed.ok_or_else(|| Problem::invalid("it has been issued already, and that alert has ended"))?;
+        if before.texts.is_some() && before.texts != message.texts {
+            return Err(Problem::invalid(
+                "a file with this identifier and <sent>, but other words, has been issued; a correction needs a later <sent>",
+            ));
         }
-        self.ensure_all_can_be_issued(&own, &drafts, &order.cancels)?;
-        let mut drafts = drafts.into_iter();
-        (order.draft, order.further_drafts) = (drafts.next(), drafts.collect());
-        Ok(Reading { order, record, own_drafts })
+        Ok(Some(alert.clone()))
     }
 
     /// Whether the thread has a version of at least this date.
@@ -156,17 +136,19 @@ impl Engine {
         })
     }
 
-    fn ensure_all_can_be_issued(
-        &self,
-        own: &[Alert],
-        drafts: &[AlertDraft],
-        cancels: &[Alert],
-    ) -> Result<(), Problem> {
-        for draft in drafts {
-            self.warning_of(draft.clone())?.check().map_err(Problem::invalid)?;
+    fn standing_among(&self, own: Vec<Alert>) -> Result<Vec<Standing>, Problem> {
+        let (_, region) = self.viewer()?;
+        let threads =
+            Vec::from_iter(self.client.iter().flat_map(|client| client.own_alerts_in_force(self.now)));
+        let in_force = own.into_iter().filter(|alert| threads.iter().any(|it| it.begun_s == alert.thread));
+        in_force.map(|alert| Standing::new(region, alert)).collect()
+    }
+
+    fn ensure_all_can_be_issued(&self, steps: &Steps, in_force: usize) -> Result<(), Problem> {
+        for issue in &steps.issues {
+            self.warning_of(issue.draft(self.viewer()?.1))?.check().map_err(Problem::invalid)?;
         }
-        let begun = drafts.iter().filter(|draft| draft.thread.is_none()).count();
-        let in_force = own.iter().filter(|alert| is_in_force(alert)).count() + begun - cancels.len();
+        let in_force = in_force.saturating_add_signed(steps.growth());
         if in_force > MOST_CURRENT {
             return Err(Problem::invalid(format_args!(
                 "it would leave {in_force} alerts in force, with one for each area that has its own words, and an app may have {MOST_CURRENT}"
@@ -176,13 +158,39 @@ impl Engine {
     }
 }
 
-fn is_in_force(alert: &Alert) -> bool {
-    matches!(alert.state, AlertState::Current | AlertState::Unsure)
+/// Takes out the record of an earlier reading of this message.
+fn take_record(known: &mut Vec<Record>, message: &Message) -> Record {
+    let is_revision_of_itself = message.references.iter().any(|it| it.id == message.name.id);
+    let is_same = |it: &mut Record| match it.name.sent_s {
+        Some(_) => it.name == message.name,
+        None => it.name.id == message.name.id && !is_revision_of_itself,
+    };
+    known.extract_if(.., is_same).next().unwrap_or_default()
 }
 
-fn nodes_of(region: &Region, alert: &Alert) -> Result<Nodes, Problem> {
-    let named = alert.nodes.iter().map(|name| region.home_named(name)).collect::<Result<Nodes, _>>()?;
-    Ok(if named.is_empty() { region.homes().collect() } else { named })
+/// Notes where the message applies, and returns what it says to the nodes at which no other has replaced it.
+fn place(
+    now_s: i64,
+    region: &Region,
+    everywhere: bool,
+    message: &mut Message,
+    record: &mut Record,
+    known: &[Record],
+) -> Result<Vec<Part>, Problem> {
+    // A plan with no origin can't place an outline, which a cancellation can do without.
+    if message.is_cancellation && region.plan.region.origin.is_none() {
+        message.infos.iter_mut().for_each(|info| info.shapes.clear());
+    }
+    let areas = parts::locate(region, &message.infos, everywhere)?;
+    record.nodes = everywhere.then(|| region.homes().collect()).or(union(&areas));
+    if record.nodes.is_some() && !everywhere {
+        record.cover = Some(Cover::of(region, &message.infos, message.is_cancellation)?);
+    }
+    parts::fill_in_expiry(now_s, message, &areas);
+    let warnings = if message.is_cancellation { &[][..] } else { &message.infos };
+    parts::ensure_effective(now_s, warnings)?;
+    let unreplaced = Incident::of(record, known).remains(record, region.homes().collect());
+    Ok(parts::divide(now_s, warnings, &areas, unreplaced))
 }
 
 /// `None` unless every block draws its area.
@@ -206,83 +214,4 @@ fn record_of(now_s: i64, message: &Message) -> Record {
         read_s: now_s,
         ..Record::default()
     }
-}
-
-type Alerts<'a> = Vec<(&'a Alert, Nodes)>;
-
-/// The incident's alerts that stay in force for fewer nodes, with those, and the ones that end, with the nodes that they had.
-fn review<'a>(
-    region: &Region,
-    incident: &Incident,
-    message: &Record,
-    own: &'a [Alert],
-    cautions: &mut Vec<String>,
-) -> Result<(Alerts<'a>, Alerts<'a>), Problem> {
-    let mut threads = BTreeMap::new();
-    for (thread, record) in incident.threads() {
-        let Some(alert) = own.iter().find(|alert| alert.thread == thread && is_in_force(alert)) else {
-            continue;
-        };
-        let had = nodes_of(region, alert)?;
-        let (_, _, left) = threads.entry(thread).or_insert((alert, had.clone(), had));
-        *left =
-            if record.name == message.name { Nodes::new() } else { incident.remains(record, left.clone()) };
-    }
-    let (mut narrowed, mut ended) = (Vec::new(), Vec::new());
-    for (thread, (alert, had, left)) in threads {
-        if left.is_empty() {
-            ended.push((alert, had));
-            continue;
-        }
-        cautions.push(format!(
-            "alert {thread}, from an earlier file of this incident, stays in force at {} gateways",
-            left.len()
-        ));
-        narrowed.extend((left != had).then_some((alert, left)));
-    }
-    Ok((narrowed, ended))
-}
-
-fn draft(region: &Region, thread: Option<u32>, part: Part, is_test: bool) -> AlertDraft {
-    let Part { nodes, wordings, lifetime_s } = part;
-    let near = nodes.iter().map(|&node| Shape::Near { node: region.node_name(node), km: 0.0 });
-    let area = near.filter(|_| nodes.len() < region.homes().count()).collect();
-    AlertDraft { thread, wordings, lifetime_s, is_test, area }
-}
-
-fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem {
-    let left_s = message.infos.iter().map(|info| parts::left_s(now_s, info)).max().unwrap_or(0);
-    if message.is_cancellation && record.nodes.is_some() {
-        Problem::new(
-            Cause::NotFound,
-            "this app has nothing that the file cancels in force inside its area; to cancel it elsewhere too, apply the file to the whole region",
-        )
-    } else if message.is_cancellation {
-        Problem::new(
-            Cause::NotFound,
-            "the file cancels nothing that this app has in force, and a drill cancels only drills",
-        )
-    } else if left_s <= 0 {
-        let minutes = -left_s / 60;
-        Problem::invalid(format_args!("it expired {minutes} minutes ago, by this machine’s clock"))
-    } else if record.nodes.as_ref().is_some_and(Nodes::is_empty) {
-        Problem::invalid(area::NO_GATEWAY)
-    } else {
-        Problem::invalid("a later file has replaced it, or what it says of this region has expired")
-    }
-}
-
-fn cautions(now_s: i64, message: &Message, record: &Record) -> impl Iterator<Item = String> {
-    let longest_s = LONGEST_LIFETIME.as_secs().cast_signed();
-    let is_cut_short = message.infos.iter().any(|info| parts::left_s(now_s, info) > longest_s);
-    let days = longest_s / 86_400;
-    let cut_short = format!("an alert lasts at most {days} days; update it before then");
-    let undrawn =
-        "the file gives an area with no polygon or circle, so the whole region is warned".to_owned();
-    let early = message.infos.iter().filter_map(|info| parts::early_minutes(now_s, info)).min();
-    let early = early
-        .map(|minutes| format!("a part of it takes effect only in {minutes} minutes; issue it again then"));
-    [early, is_cut_short.then_some(cut_short), record.nodes.is_none().then_some(undrawn)]
-        .into_iter()
-        .flatten()
 }

@@ -19,30 +19,25 @@ pub struct Part {
     pub lifetime_s: u32,
 }
 
+pub fn shapes(info: &Info) -> Vec<Shape> {
+    let shape = |shape| match shape {
+        harbor_cap::Shape::Circle { centre, km } => Shape::Circle { centre, km },
+        harbor_cap::Shape::Polygon(corners) => Shape::Polygon(corners),
+    };
+    info.shapes.iter().cloned().map(shape).collect()
+}
+
 /// The nodes of each block, if it draws its area.
-pub fn locate(
-    region: &Region,
-    infos: &[Info],
-    everywhere: bool,
-    margin_km: f64,
-) -> Result<Vec<Option<Nodes>>, Problem> {
+pub fn locate(region: &Region, infos: &[Info], everywhere: bool) -> Result<Vec<Option<Nodes>>, Problem> {
     let mut areas: Vec<Option<Nodes>> = Vec::new();
     for info in infos {
-        let shape = |shape| match shape {
-            harbor_cap::Shape::Circle { centre, km } => Shape::Circle { centre, km },
-            harbor_cap::Shape::Polygon(corners) => Shape::Polygon(corners),
-        };
         // Each language repeats the outline.
         let twin = infos.iter().zip(&areas).find(|(other, _)| other.shapes == info.shapes);
         areas.push(match twin {
             _ if everywhere => Some(region.homes().collect()),
             Some((_, nodes)) => nodes.clone(),
             None if info.shapes.is_empty() => None,
-            None => Some(area::nodes_in(
-                region,
-                &Vec::from_iter(info.shapes.iter().cloned().map(shape)),
-                margin_km,
-            )?),
+            None => Some(area::nodes_in(region, &shapes(info))?),
         });
     }
     Ok(areas)

@@ -1,0 +1,47 @@
+"""As issuer_and_gateway_slow, but the plan is older than the slow clocks read, so only the next gateway's clock shows that they are slow.
+Needs libfaketime. (CONTROL: those clocks are right.)"""
+
+import os
+
+from rig import (
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    resident,
+    spawn,
+    until,
+    wrong_clock,
+)
+
+slow = wrong_clock("+0" if os.environ.get("CONTROL") else "-2h")
+yesterday = wrong_clock("-1d")
+open("cove.toml", "w").write(
+    'name = "cove"\n' + gateway("hall", 0) + gateway("quay", 1) + link("hall", "quay")
+)
+harbor("region", "keys", "cove.toml", "cove")
+harbor("region", "sign", "cove.toml", "cove", env=yesterday)
+harbor("region", "alerter", "cove.toml", "County", resident("desk", "hall"))
+harbor("region", "sign", "cove.toml", "cove", env=yesterday)
+app("desk", "--region", "cove/region.plan", "card"), resident("ana", "quay")
+spawn("hall", "node", "cove/nodes/hall/node.toml", env=slow), node("quay")
+# The hall has the quay's health report, and so its clock too.
+assert until(lambda: (status := node_status(0)) and status["node"]["health"]["heard"] == 2, 60)
+page("ana", 0)
+app("desk", "alert", "send", "Stay indoors", "--hours", 1, env=slow)
+
+
+def states():
+    return [alert["state"] for alert in lines("ana", "alert", "list")]
+
+
+finish(
+    until(lambda: states() in (["current"], ["unsure"]), 45),
+    "an alert that is seconds old is current or unsure",
+    f"Ana has {states()}",
+)

@@ -1,0 +1,61 @@
+//! What an alerter is told of a file that is not issued, or not quite as it asks.
+
+use harbor_alert::LONGEST_LIFETIME;
+use harbor_cap::Message;
+
+use super::history::{Nodes, Record};
+use super::parts;
+use super::steps::Steps;
+use crate::api::{Cause, Problem};
+use crate::engine::area;
+
+pub fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem {
+    let left_s = message.infos.iter().map(|info| parts::left_s(now_s, info)).max().unwrap_or(0);
+    if message.is_cancellation && record.nodes.is_some() {
+        Problem::new(
+            Cause::NotFound,
+            "the file lifts a warning at no gateway, as none is in force inside its area and over 2 km from what stays warned; to cancel it elsewhere too, apply the file to the whole region",
+        )
+    } else if message.is_cancellation {
+        Problem::new(
+            Cause::NotFound,
+            "the file cancels nothing that this app has in force, and a drill cancels only drills",
+        )
+    } else if left_s <= 0 {
+        let minutes = -left_s / 60;
+        Problem::invalid(format_args!("it expired {minutes} minutes ago, by this machine’s clock"))
+    } else if record.nodes.as_ref().is_some_and(Nodes::is_empty) {
+        Problem::invalid(area::NO_GATEWAY)
+    } else {
+        Problem::invalid("a later file has replaced it, or what it says of this region has expired")
+    }
+}
+
+pub fn cautions(now_s: i64, message: &Message, record: &Record, steps: &Steps) -> Vec<String> {
+    let stays = |(thread, nodes): &(u32, usize)| {
+        format!("alert {thread}, from an earlier file of this incident, stays in force at {nodes} gateways")
+    };
+    let mut cautions = Vec::from_iter(steps.staying.iter().map(stays));
+    match steps.own_issues {
+        _ if message.is_cancellation => {}
+        0 => cautions
+            .push(format!("{}, so it only ends what it updates", why_no_warning(now_s, message, record))),
+        _ => cautions.extend(differences(now_s, message, record)),
+    }
+    cautions
+}
+
+fn differences(now_s: i64, message: &Message, record: &Record) -> impl Iterator<Item = String> {
+    let longest_s = LONGEST_LIFETIME.as_secs().cast_signed();
+    let is_cut_short = message.infos.iter().any(|info| parts::left_s(now_s, info) > longest_s);
+    let days = longest_s / 86_400;
+    let cut_short = format!("an alert lasts at most {days} days; update it before then");
+    let undrawn =
+        "the file gives an area with no polygon or circle, so the whole region is warned".to_owned();
+    let early = message.infos.iter().filter_map(|info| parts::early_minutes(now_s, info)).min();
+    let early = early
+        .map(|minutes| format!("a part of it takes effect only in {minutes} minutes; issue it again then"));
+    [early, is_cut_short.then_some(cut_short), record.nodes.is_none().then_some(undrawn)]
+        .into_iter()
+        .flatten()
+}

@@ -1,0 +1,144 @@
+//! Which threads a message begins, revises and cancels.
+
+use std::collections::BTreeMap;
+
+use harbor_alert::{Area, Sequel};
+
+use super::history::{Incident, Nodes, Record};
+use super::parts::Part;
+use crate::api::{Alert, AlertDraft, Problem, Shape};
+use crate::engine::Region;
+
+/// One of this app's alerts that is in force.
+#[derive(Clone)]
+pub struct Standing {
+    pub alert: Alert,
+    pub nodes: Nodes,
+}
+
+/// A warning to sign, in place of an earlier alert or in a new thread.
+pub struct Issue {
+    pub replaced: Option<Standing>,
+    pub part: Part,
+    pub is_test: bool,
+}
+
+#[derive(Default)]
+pub struct Steps {
+    /// The first `own_issues` carry the message's words, and the rest narrow earlier alerts.
+    pub issues: Vec<Issue>,
+    pub own_issues: usize,
+    pub cancels: Vec<Standing>,
+    /// The incident's earlier threads that stay in force, with how many nodes each keeps.
+    pub staying: Vec<(u32, usize)>,
+}
+
+impl Standing {
+    pub fn new(region: &Region, alert: Alert) -> Result<Self, Problem> {
+        let named = alert.nodes.iter().map(|name| region.home_named(name)).collect::<Result<Nodes, _>>()?;
+        Ok(Self { nodes: if named.is_empty() { region.homes().collect() } else { named }, alert })
+    }
+}
+
+impl Issue {
+    pub fn draft(&self, region: &Region) -> AlertDraft {
+        let Part { nodes, wordings, lifetime_s } = &self.part;
+        let near = nodes.iter().map(|&node| Shape::Near { node: region.node_name(node), km: 0.0 });
+        AlertDraft {
+            thread: self.replaced.as_ref().map(|it| it.alert.thread),
+            wordings: wordings.clone(),
+            lifetime_s: *lifetime_s,
+            is_test: self.is_test,
+            area: near.filter(|_| nodes.len() < region.homes().count()).collect(),
+        }
+    }
+}
+
+impl Steps {
+    /// `parts` are what the message says, and `known` the other messages.
+    pub fn new(
+        now_s: i64,
+        message: &Record,
+        parts: Vec<Part>,
+        known: &[Record],
+        in_force: &[Standing],
+    ) -> Self {
+        let mut steps = Self { own_issues: parts.len(), ..Self::default() };
+        let narrowed = steps.review(now_s, message, known, in_force);
+        for part in parts {
+            // An update takes the place of what it replaces, if it can for the same residents.
+            let shared = |place: &usize| steps.cancels[*place].nodes.intersection(&part.nodes).count();
+            let best = (0..steps.cancels.len()).rev().max_by_key(shared).filter(|place| shared(place) > 0);
+            // After a restore the app may have this alert, and no memo of the file.
+            let is_orphan = |Standing { alert, nodes }: &&Standing| {
+                let mut threads = known.iter().chain([message]).flat_map(|it| &it.threads);
+                (&alert.wordings, alert.is_test, nodes) == (&part.wordings, message.is_test, &part.nodes)
+                    && threads.all(|&(thread, _)| thread != alert.thread)
+            };
+            let replaced = best.map(|place| steps.cancels.remove(place));
+            let replaced = replaced.or_else(|| in_force.iter().find(is_orphan).cloned());
+            steps.issues.push(Issue { replaced, part, is_test: message.is_test });
+        }
+        steps.issues.extend(narrowed);
+        steps
+    }
+
+    /// Notes the incident's alerts that end or stay, and returns those that stay for fewer nodes.
+    fn review(
+        &mut self,
+        now_s: i64,
+        message: &Record,
+        known: &[Record],
+        in_force: &[Standing],
+    ) -> Vec<Issue> {
+        let (incident, mut threads, mut narrowed) =
+            (Incident::of(message, known), BTreeMap::new(), Vec::new());
+        for (thread, record) in incident.threads() {
+            let Some(standing) = in_force.iter().find(|it| it.alert.thread == thread) else { continue };
+            let (_, left) = threads.entry(thread).or_insert((standing, standing.nodes.clone()));
+            *left = if record.name == message.name {
+                Nodes::new()
+            } else {
+                incident.remains(record, left.clone())
+            };
+        }
+        for (thread, (standing, nodes)) in threads {
+            if nodes.is_empty() {
+                self.cancels.push(standing.clone());
+                continue;
+            }
+            self.staying.push((thread, nodes.len()));
+            if nodes != standing.nodes {
+                let alert = &standing.alert;
+                let left_s = alert.expires_s.map_or(0, i64::from) - now_s.max(alert.issued_s.into());
+                let part = Part { nodes, wordings: alert.wordings.clone(), lifetime_s: left_s.max(1) as u32 };
+                narrowed.push(Issue { replaced: Some(standing.clone()), part, is_test: alert.is_test });
+            }
+        }
+        narrowed
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.issues.is_empty() && self.cancels.is_empty()
+    }
+
+    /// How many more alerts it leaves in force.
+    pub fn growth(&self) -> isize {
+        let begun = self.issues.iter().filter(|issue| issue.replaced.is_none()).count();
+        begun.cast_signed() - self.cancels.len().cast_signed()
+    }
+
+    /// Where the message warns the nodes that a thread loses. `signed` has the alerts of the issues that begin threads.
+    pub fn sequels(&self, lost: &Nodes, signed: &[Option<Alert>], date_s: u32) -> Vec<Sequel> {
+        let sequel = |(Issue { replaced, part, .. }, signed): (&Issue, &Option<Alert>)| {
+            let (begun_s, issued_s) = match replaced {
+                Some(Standing { alert, .. }) => (alert.thread, alert.issued_s.saturating_add(1)),
+                None => signed.as_ref().map(|alert| (alert.thread, alert.issued_s))?,
+            };
+            let expires_s = date_s.max(issued_s).saturating_add(part.lifetime_s);
+            let area = Area::from_iter(lost & &part.nodes);
+            (!lost.is_disjoint(&part.nodes)).then_some(Sequel { area, begun_s, issued_s, expires_s })
+        };
+        self.issues[..self.own_issues].iter().zip(signed).filter_map(sequel).collect()
+    }
+}

@@ -1,0 +1,201 @@
+//! An alerter's engine and its readers', with the test as their gateways.
+#![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
+
+use std::time::Duration;
+
+use harbor_applink::Gateway;
+use harbor_bundle::Instant;
+use harbor_bundle::app::{Bulletin, BulletinRequest, Challenge, GatewayClock, ToApp, ToNode};
+use harbor_engine::api::{AlertDraft, AlertState, Base64, Command, Label, Problem, Wording};
+use harbor_engine::{Database, Engine, Now, Order, Traffic};
+use harbor_region::{Alerter, NodeId, OperatorKey, Plan, Position, Region};
+
+/// 2027-01-15T08:00:00Z.
+const WALL: Instant = Instant::from_micros(1_800_000_000_000_000);
+const NOW: Now = Now { wall: WALL, steady: Instant::ZERO };
+const ORIGIN: Position = Position { latitude: 44.0, longitude: -68.0 };
+const REGION: &str = r#"
+name = "coast"
+node = [
+    { name = "south", kind = "gateway", x_km = 0, y_km = 0, storage_mib = 64 },
+    { name = "north", kind = "gateway", x_km = 0, y_km = 30, storage_mib = 64 },
+]
+link = [{ name = "a", a = "south", b = "north", carrier = "fiber", rate_bps = 100000000 }]
+"#;
+
+struct App {
+    engine: Engine,
+    /// A database in memory lasts while any connection to it does.
+    database: (String, Database),
+    home: NodeId,
+}
+
+impl App {
+    fn new(plan: &Plan, home: u16) -> Self {
+        let name = format!("file:/{}?vfs=memdb", Label::random().0);
+        let (keeper, engine) =
+            (Database::open(&name).unwrap(), Engine::open(Database::open(&name).unwrap(), NOW));
+        let mut app = Self { engine: engine.unwrap(), database: (name, keeper), home: NodeId(home) };
+        app.take(plan);
+        let home = plan.region.node(app.home).name.clone();
+        app.ask(Command::CreateIdentity { name: "Ana".into(), home, is_walk_up: false }).unwrap();
+        app
+    }
+
+    fn take(&mut self, plan: &Plan) {
+        self.ask(Command::SetRegion { plan: Base64(OperatorKey::new([7; 32]).sign(plan)) }).unwrap();
+    }
+
+    fn ask(&mut self, command: Command) -> Result<(), Problem> {
+        self.engine.handle_command(NOW, command).map(drop)
+    }
+
+    fn attach(&mut self) {
+        let clock = GatewayClock { unix: WALL, run: 1, uptime: Instant::ZERO };
+        self.engine
+            .handle_traffic(NOW, [Traffic::Opened(Gateway { node: self.home, plan_serial: 1, clock })]);
+        for packet in [ToApp::Challenge(Challenge { node: self.home, nonce: [0; 16] }), ToApp::Attached] {
+            self.engine.handle_traffic(NOW, [Traffic::Packet(packet)]);
+        }
+    }
+
+    fn orders(&mut self) -> Vec<Order> {
+        std::iter::from_fn(|| self.engine.poll_order()).collect()
+    }
+
+    fn issued(&mut self) -> Vec<Traffic> {
+        let alert = |order| match order {
+            Order::Send(ToNode::Bulletin(BulletinRequest::Issue { alert, age })) => {
+                Some(Traffic::Packet(ToApp::Bulletin(Bulletin::Alert { signed: alert, age })))
+            }
+            _ => None,
+        };
+        self.orders().into_iter().filter_map(alert).collect()
+    }
+
+    /// The state and first line of each alert that is news.
+    fn news(&self) -> Vec<(AlertState, &str)> {
+        let news = self.engine.status().alerts.iter().filter(|alert| alert.is_news);
+        news.map(|alert| (alert.state, alert.wordings[0].text.lines().next().unwrap())).collect()
+    }
+}
+
+/// The alerter, and a reader in the south. Both are attached.
+fn coast() -> (App, App) {
+    let region = Region { origin: Some(ORIGIN), ..Region::parse(REGION).unwrap() };
+    let mut plan = Plan::with_seeded_keys(region, 1).0;
+    let mut desk = App::new(&plan, 1);
+    let key = hex::FromHex::from_hex(&desk.engine.status().me.as_ref().unwrap().key).unwrap();
+    plan.region.alerters.push(Alerter { name: "County".into(), key });
+    plan.serial += 1;
+    desk.take(&plan);
+    let mut ana = App::new(&plan, 0);
+    desk.attach();
+    ana.attach();
+    (desk, ana)
+}
+
+#[test]
+fn a_full_device_shows_an_alert_keeps_its_link_and_writes_the_alert_once_it_can() {
+    let (mut desk, mut ana) = coast();
+    let wordings = vec![Wording { language: "en".into(), text: "Leave now".into() }];
+    let draft = AlertDraft { thread: None, wordings, lifetime_s: 3600, is_test: false, area: Vec::new() };
+    desk.ask(Command::IssueAlert { draft }).unwrap();
+    let fill = "CREATE TRIGGER full BEFORE INSERT ON record BEGIN SELECT RAISE(ABORT, 'no room'); END";
+    ana.database.1.execute_batch(fill).unwrap();
+    ana.engine.handle_traffic(NOW, desk.issued());
+    assert_eq!(ana.news(), [(AlertState::Current, "Leave now")]);
+    ana.ask(Command::MarkAlertRead { id: ana.engine.status().alerts[0].id.clone() }).unwrap();
+    assert!(!ana.orders().iter().any(|order| matches!(order, Order::Close)));
+
+    ana.database.1.execute_batch("DROP TRIGGER full").unwrap();
+    let minute = Duration::from_secs(60);
+    ana.engine.handle_timeout(Now { wall: WALL + minute, steady: Instant::ZERO + minute });
+    let restarted = Engine::open(Database::open(&ana.database.0).unwrap(), NOW).unwrap();
+    assert_eq!(Vec::from_iter(restarted.status().alerts.iter().map(|alert| alert.is_read)), [true]);
+}
+
+#[cfg(feature = "cap")]
+mod cap {
+    use super::*;
+
+    /// A box, as kilometres west, east, south and north.
+    type Outline = [f64; 4];
+    const COAST: Outline = [-9.0, 9.0, -9.0, 39.0];
+    const SOUTH: Outline = [-9.0, 9.0, -9.0, 9.0];
+    const NORTH: Outline = [-9.0, 9.0, 21.0, 39.0];
+
+    /// Message `n` is sent `n` minutes past seven.
+    fn issue(
+        desk: &mut App,
+        (kind, number): (&str, u32),
+        refers_to: u32,
+        blocks: &[(&str, Outline)],
+    ) -> bool {
+        let sent = |number| format!("2027-01-15T07:{number:02}:00-00:00");
+        let block = |&(words, [west, east, south, north]): &(&str, Outline)| {
+            let corners = [[west, south], [east, south], [east, north], [west, north], [west, south]];
+            let corners =
+                corners.map(|it| ORIGIN.at(it)).map(|it| format!("{},{}", it.latitude, it.longitude));
+            format!(
+                "<info><headline>{words}</headline><area><polygon>{}</polygon></area></info>",
+                corners.join(" ")
+            )
+        };
+        let file = format!(
+            "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>{number}</identifier><sender>office</sender>\
+             <sent>{}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>\
+             <references>office,{refers_to},{}</references>{}</alert>",
+            sent(number),
+            sent(refers_to),
+            String::from_iter(blocks.iter().map(block))
+        );
+        desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: false }).is_ok()
+    }
+
+    #[test]
+    fn updates_that_split_and_join_an_area_tell_nobody_of_a_cancellation_in_either_order() {
+        let split =
+            [[("Go inland", NORTH), ("Go uphill", SOUTH)], [("Go uphill", SOUTH), ("Go inland", NORTH)]];
+        for (blocks, is_reversed) in split.into_iter().flat_map(|blocks| [(blocks, false), (blocks, true)]) {
+            let (mut desk, mut ana) = coast();
+            let messages = [
+                ("Alert", &[("Leave", COAST)][..], "Leave"),
+                ("Update", &blocks, "Go uphill"),
+                ("Update", &[("Keep away", COAST)], "Keep away"),
+            ];
+            for (number, (kind, blocks, words)) in (1..).zip(messages) {
+                assert!(issue(&mut desk, (kind, number), number - 1, blocks));
+                let mut alerts = desk.issued();
+                if is_reversed {
+                    alerts.reverse();
+                }
+                for alert in alerts {
+                    ana.engine.handle_traffic(NOW, [alert]);
+                    assert!(ana.news().iter().all(|(state, _)| *state == AlertState::Current));
+                    assert!(!ana.news().is_empty());
+                }
+                assert_eq!(ana.news(), [(AlertState::Current, words)]);
+            }
+            assert!(issue(&mut desk, ("Cancel", 4), 3, &[]));
+            ana.engine.handle_traffic(NOW, desk.issued());
+            assert_eq!(ana.news(), [(AlertState::Cancelled, "Keep away")]);
+        }
+    }
+
+    #[test]
+    fn a_gateway_stays_warned_until_cancellations_leave_nothing_within_two_kilometres() {
+        // The gateway is inside the warning, and then a kilometre outside it.
+        for south in [-9.0, 1.0] {
+            let (mut desk, mut ana) = coast();
+            assert!(issue(&mut desk, ("Alert", 1), 0, &[("Leave", [-9.0, 9.0, south, 9.0])]));
+            let cancels = [([-9.0, 1.0], AlertState::Current), ([1.0, 2.5], AlertState::Cancelled)];
+            for (number, ([west, east], state)) in (2..).zip(cancels) {
+                let is_issued =
+                    issue(&mut desk, ("Cancel", number), 1, &[("Clear", [west, east, south, 9.0])]);
+                ana.engine.handle_traffic(NOW, desk.issued());
+                assert_eq!((is_issued, ana.news()), (state == AlertState::Cancelled, vec![(state, "Leave")]));
+            }
+        }
+    }
+}
