@@ -17,4 +17,4 @@ file. Under a copy that was laid over the folder, the file of a later run is sti
 
 **Tests.** `a_folder_that_is_put_back_repeats_no_draft_and_swallows_no_text` and `a_folder_that_is_renamed_keeps_its_drafts`, in the desktop's `copies.rs`.
 
-**What is still open** is shown by the script `copy_from_last_run`: a text is "Delivered" and never shown.
+For those, see [copy_from_last_run](copy_from_last_run.md).

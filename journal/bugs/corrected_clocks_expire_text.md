@@ -18,4 +18,4 @@ The message is then reported expired early.
 
 **Test.** `no_time_passes_before_the_plan_was_signed`, in the client's `wrong_clocks.rs`.
 
-**What is still open** is shown by the script `clocks_slow_together`.
+For what is left, see [clocks_slow_together](clocks_slow_together.md).

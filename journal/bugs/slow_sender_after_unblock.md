@@ -22,4 +22,4 @@ and still lost mail where a device and its gateway are slow together.
 
 **Tests.** `what_is_written_after_an_unblock_is_shown_whatever_the_two_clocks_say` and `what_is_written_after_an_unblock_is_shown_though_the_app_was_closed_and_clocks_lost_time`, in the client's `blocks.rs`.
 
-**What is still open** is shown by the script `fast_clock_at_offline_unblock`.
+For what was left, see [fast_clock_at_offline_unblock](fast_clock_at_offline_unblock.md) and [blocked_text_held_up](blocked_text_held_up.md).

@@ -18,6 +18,9 @@ pub const TOLERANCE: Duration = Duration::from_secs(60);
 /// The two clocks are not read at the same moment, and a smaller difference may be no more than that.
 pub const LEAST_LEAP: Duration = Duration::from_secs(1);
 
+/// No reading of a steady clock is later.
+pub const NEVER_READ: Instant = Instant::from_micros(u64::MAX);
+
 /// A reading of a device's two clocks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Now {
@@ -46,7 +49,9 @@ pub struct Clock {
     utmost: Utmost,
     /// A Unix time that had passed by then, whatever any clock read.
     passed: Instant,
-    #[serde(skip)]
+    /// Before this steady time, some was counted on the word of wall clocks alone.
+    guessed_until: Instant,
+    /// What the device's steady clock last read.
     last_reading: Instant,
     #[serde(skip)]
     stored_faith: Option<Faith>,
@@ -58,11 +63,13 @@ pub struct Utmost {
     at_witness: Instant,
     /// The wall clock has gone back while the app was closed, and so doesn't say for how long that was.
     is_adrift: bool,
+    /// How much of its advance since the witness only the wall clock has told of.
+    unproven: Duration,
 }
 
 impl Utmost {
     pub fn new(now: Instant, at_witness: Instant) -> Self {
-        Self { now, at_witness, is_adrift: false }
+        Self { now, at_witness, is_adrift: false, unproven: Duration::ZERO }
     }
 }
 
@@ -75,7 +82,8 @@ impl Clock {
             witness: None,
             utmost: Utmost::new(now, now),
             passed: Instant::ZERO,
-            last_reading: Instant::ZERO,
+            guessed_until: Instant::ZERO,
+            last_reading: NEVER_READ,
             stored_faith: None,
         }
     }
@@ -86,7 +94,10 @@ impl Clock {
         if self.wall - reading.wall > TOLERANCE {
             self.faith = Faith::Doubted;
         }
-        self.utmost.now += reading.wall - self.wall;
+        // A laptop's steady clock goes on between runs, until it restarts.
+        let (by_wall, by_steady) = (reading.wall - self.wall, reading.steady - self.last_reading);
+        self.utmost.now += by_wall.max(by_steady);
+        self.utmost.unproven += by_wall.saturating_sub(by_steady);
         self.utmost.is_adrift |= self.wall - reading.wall > LEAST_LEAP;
         (self.wall, self.last_reading) = (reading.wall, reading.steady);
     }
@@ -108,12 +119,23 @@ impl Clock {
         self.utmost.now + (now - self.now)
     }
 
+    /// By how much the utmost time may be ahead, if the wall clock is fast.
+    pub fn unproven(&self) -> Duration {
+        self.utmost.unproven
+    }
+
+    /// All that the steady time has advanced since then has surely passed.
+    pub fn is_timed_since(&self, then: Instant) -> bool {
+        then >= self.guessed_until
+    }
+
     /// True if the wall clock has been set, so that what it read before is of no use.
     pub fn read(&mut self, reading: Now, is_attached: bool) -> bool {
         let elapsed = reading.steady - std::mem::replace(&mut self.last_reading, reading.steady);
         let expected = std::mem::replace(&mut self.wall, reading.wall) + elapsed;
         self.now += elapsed;
         self.utmost.now += elapsed + leap(reading.wall - expected);
+        self.utmost.unproven += leap(reading.wall - expected);
         // A step back by just the lead that the clock had over the gateway's is a correction, and no part of any time
         // that passes. Any other may be a mistake that is undone later.
         if let Some((said, then)) = &mut self.witness {
@@ -134,19 +156,24 @@ impl Clock {
         true
     }
 
-    /// Returns how far the steady time has leapt, for the time that the app was closed or asleep. `passed` is a Unix
-    /// time that is known to have passed.
-    pub fn hear(&mut self, gateway: GatewayClock, passed: Instant) -> Duration {
+    /// Returns how far the steady time has leapt, for the time that the app was closed or asleep, and whether the wall
+    /// clock has proved to be set meanwhile. `passed` is a Unix time that is known to have passed.
+    pub fn hear(&mut self, gateway: GatewayClock, passed: Instant) -> (Duration, bool) {
         let (mut missed, mut was_set, mut may_be_set) = (Duration::ZERO, false, false);
         if let Some((said, then)) = self.witness {
             let (ours, ran) = (self.wall - then.wall, self.now - then.steady);
             let theirs = if said.run == gateway.run {
                 let proven = gateway.uptime - said.uptime;
                 (missed, was_set) = (proven.saturating_sub(ran), !agree(then.wall + proven, self.wall));
-                self.utmost.is_adrift = false;
+                if std::mem::take(&mut self.utmost.is_adrift) {
+                    self.utmost.now += missed;
+                }
                 proven
             } else {
                 missed = self.missed_by_walls((said, then), gateway);
+                if !leap(missed).is_zero() {
+                    self.guessed_until = self.now + missed;
+                }
                 may_be_set = ours > ran + missed + TOLERANCE;
                 gateway.unix - said.unix
             };
@@ -165,8 +192,9 @@ impl Clock {
             self.faith = Faith::Unchecked;
         }
         self.witness = Some((gateway, Now { wall: self.wall, steady: self.now }));
-        (self.utmost.at_witness, self.passed) = (self.utmost.now, passed);
-        leap(missed)
+        (self.utmost.at_witness, self.utmost.unproven, self.passed) =
+            (self.utmost.now, Duration::ZERO, passed);
+        (leap(missed), was_set)
     }
 
     /// With no uptime to prove it, the time since the last witness is the lesser advance of the two wall clocks.

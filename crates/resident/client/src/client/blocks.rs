@@ -1,23 +1,55 @@
 //! What a contact wrote while they were blocked. Their app repeats it until it expires, so it comes again after the block.
 //!
 //! After the block, a message is discarded only if the nodes have counted more time on it than can have passed since.
-//! Its date has no say in that, as it is from another clock. Each copy's age errs low by its own amount, so once a
-//! message is known to be from a block, it is remembered by its number, as are all between two such messages.
+//! Each copy's age errs low by its own amount, so once a message is known to be from a block, it is remembered by its
+//! number, as are all between two such messages.
+//!
+//! The nodes count no time in a closed app or on a node that is down. A date does, but it is from another clock. So
+//! a message that only its date puts in a block is *held*: it stays with the nodes, and we make an ordinary offer, whose
+//! answer says what that clock reads. An emergency can't wait for that, and is shown.
 
 use std::ops::Range;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Lifetime};
+use harbor_bundle::app::{Delivery, ToNode};
+use harbor_bundle::{Class, Instant, Lifetime};
 
 use super::Client;
+use super::receive::{Incoming, Stop};
 use crate::clock::{LEAST_LEAP, TOLERANCE};
-use crate::state::{Block, BlockedRun, Conversation, Table};
-use crate::{Error, Event, Storage, Trust};
+use crate::state::{Block, BlockedRun, Conversation, Table, TheirClock};
+use crate::wire::Written;
+use crate::{Discard, Error, Event, Storage, Trust};
 
 /// A sender can begin any number of series. Past this the oldest run is judged by its age alone.
 const MOST_RUNS: usize = 16;
 /// Two quartz clocks keep within one part in this many of each other.
 const DRIFT: u32 = 5000;
+/// Two clocks that a gateway has borne out are this close.
+const SKEW: Duration = TOLERANCE.saturating_mul(2);
+/// Over radio an answer may be this long in coming, and the next offer would void it.
+const ASKING_GAP: Duration = Duration::from_secs(3600);
+
+/// Of held deliveries. The nodes bring any others again.
+const MOST_HELD: usize = 64;
+const LARGEST_HELD_BYTES: usize = 64 << 10;
+
+/// Copies of what is held, each with when it came. A node may take long to bring it again.
+#[derive(Default)]
+pub struct Held {
+    deliveries: Vec<(Instant, Delivery)>,
+    has_answer: bool,
+}
+
+impl Held {
+    fn keep(&mut self, now: Instant, delivery: &Delivery) {
+        let is_new = self.deliveries.iter().all(|(_, held)| held.envelope != delivery.envelope);
+        if is_new && self.deliveries.len() < MOST_HELD && delivery.envelope.sealed.len() <= LARGEST_HELD_BYTES
+        {
+            self.deliveries.push((now, delivery.clone()));
+        }
+    }
+}
 
 /// How long ago a message was written.
 #[derive(Clone, Copy)]
@@ -40,42 +72,145 @@ impl<S: Storage> Client<S> {
             false => (utmost, now),
         };
         blocks.retain(|block| utmost - block.span.end < Lifetime::LONGEST.duration());
-        blocks.push(Block { span: start..utmost, began });
+        let doubt = self.clock.as_ref().map_or(Duration::ZERO, |clock| clock.unproven());
+        blocks.push(Block { doubt, ..Block::new(began, start..utmost) });
         self.records.put(Table::Blocks, handle.into(), &blocks);
         Ok(())
     }
 
-    /// Whether to discard an authentic message.
-    pub(super) fn is_blocked(
+    /// Stops an authentic message that is to be discarded or held.
+    pub(super) fn check_blocks(
         &mut self,
-        now: Instant,
-        conversation: &Conversation,
+        &Incoming { now, delivery, .. }: &Incoming<'_>,
+        conversation: &mut Conversation,
         (series, number): (u64, u32),
+        class: Class,
         Ages { counted, dated }: Ages,
-    ) -> Result<bool, Error> {
+    ) -> Result<(), Stop> {
         let (handle, lasts) = (conversation.handle, conversation.contact.trust == Trust::Blocked);
         let (blocks, utmost) = (self.blocks(handle)?, self.utmost(now));
-        if blocks.is_empty() {
-            return Ok(lasts);
+        let otherwise = if lasts { Err(Discard::Blocked.into()) } else { Ok(()) };
+        let Some(latest) = blocks.last() else { return otherwise };
+        if self.blocked_runs(handle)?.iter().any(|run| run.series == series && run.numbers.contains(&number))
+        {
+            return Err(Discard::Blocked.into());
         }
-        let mut runs = self.blocked_runs(handle)?;
-        if runs.iter().any(|run| run.series == series && run.numbers.contains(&number)) {
-            return Ok(true);
-        }
-        let covers = |&(place, Block { span, began }): &(usize, &Block)| {
-            let (since_start, since_end) =
-                ((utmost - span.start).min(now - *began + TOLERANCE), utmost - span.end);
-            if lasts && place + 1 == blocks.len() {
-                // One from before the block may be shown after it. A date that is only just before may be a slow clock's.
-                counted.max(dated.saturating_sub(2 * TOLERANCE)) <= since_start
-            } else {
-                counted.max(dated) <= since_start && counted > since_end + since_end / DRIFT + LEAST_LEAP
+        // The start of the block that a message of at least this age was written in.
+        let block_of = |least_age: Duration| {
+            let covers = |&(place, Block { span, began, doubt, .. }): &(usize, &Block)| {
+                let since_start = (utmost - span.start).min(now - *began + TOLERANCE);
+                let since_end =
+                    utmost - span.end + if class == Class::Emergency { *doubt } else { SKEW.min(*doubt) };
+                if lasts && place + 1 == blocks.len() {
+                    // One from before the block may be shown after it. A date that is only just before may be a slow clock's.
+                    counted.max(dated.saturating_sub(SKEW)) <= since_start
+                } else {
+                    counted.max(dated) <= since_start
+                        && least_age > since_end + since_end / DRIFT + LEAST_LEAP
+                }
+            };
+            blocks.iter().enumerate().find(covers).map(|(_, block)| block.span.start)
+        };
+        let can_ask = class != Class::Emergency && !lasts && !conversation.contact.card.key.is_stand_in();
+        let block_start = match (block_of(counted), block_of(dated.saturating_sub(SKEW)), latest.their_clock)
+        {
+            (Some(start), ..) => start,
+            (_, None, _) | (.., TheirClock::Doubtful) => return otherwise,
+            _ if !can_ask => return otherwise,
+            (_, Some(start), TheirClock::Right(at)) if now - at <= counted => start,
+            _ => {
+                self.ask_their_clock(now, conversation, latest.their_clock == TheirClock::Asked)?;
+                self.link.held.keep(now, delivery);
+                return Err(Discard::Held.into());
             }
         };
-        let Some(block_start) = blocks.iter().enumerate().find(covers).map(|(_, block)| block.span.start)
-        else {
-            return Ok(lasts);
-        };
+        self.remember_blocked(conversation, block_start, (series, number))?;
+        Err(Discard::Blocked.into())
+    }
+
+    fn ask_their_clock(
+        &mut self,
+        now: Instant,
+        conversation: &mut Conversation,
+        has_asked: bool,
+    ) -> Result<(), Error> {
+        let sending = &conversation.sending;
+        if !has_asked || sending.offer.is_none() || sending.since_offer(now) >= ASKING_GAP {
+            self.offer(now, conversation, true);
+        }
+        self.note_their_clock(conversation.handle, TheirClock::Asked)
+    }
+
+    /// They miss a receipt, so they are there to answer, and our question or their answer may have been lost.
+    pub(super) fn ask_their_clock_again(
+        &mut self,
+        now: Instant,
+        conversation: &mut Conversation,
+    ) -> Result<(), Error> {
+        if self.awaits_their_clock(conversation.handle)? {
+            self.ask_their_clock(now, conversation, true)?;
+        }
+        Ok(())
+    }
+
+    /// What an answer says of our clock. It vouches for the dates of all that has no receipt, or for none.
+    pub(super) fn own_clock(&self, now: Instant, conversation: &Conversation) -> Written {
+        let mut unsettled = self.outbox.all_of(conversation.handle);
+        let is_unset = unsettled.all(|(_, message, _)| message.written.is_some() || message.is_expired);
+        self.true_time(now).filter(|_| is_unset).map_or(Written::Unknown, Written::whole)
+    }
+
+    /// For the answer to our latest offer.
+    pub(super) fn hear_their_clock(
+        &mut self,
+        handle: u32,
+        answer: &Incoming<'_>,
+        clock: Written,
+    ) -> Result<(), Error> {
+        if !self.awaits_their_clock(handle)? {
+            return Ok(());
+        }
+        let (now, counted) = (answer.now, answer.delivery.age);
+        let unix = self.true_time(now).filter(|_| clock != Written::Unknown);
+        let is_right = unix.is_some() && clock.age(unix, counted) <= counted + SKEW;
+        self.link.held.has_answer = true;
+        self.note_their_clock(handle, if is_right { TheirClock::Right(now) } else { TheirClock::Doubtful })
+    }
+
+    /// Call after each delivery.
+    pub(super) fn reconsider_held(&mut self, now: Instant) -> Result<(), Error> {
+        if !self.link.held.has_answer {
+            return Ok(());
+        }
+        for (came, delivery) in std::mem::take(&mut self.link.held).deliveries {
+            let delivery = Delivery { age: delivery.age + (now - came), ..delivery };
+            if let Err(Stop::Failure(error)) = self.receive(now, &delivery) {
+                return Err(error);
+            }
+        }
+        self.tell_node(ToNode::Reconsider);
+        Ok(())
+    }
+
+    fn awaits_their_clock(&self, handle: u32) -> Result<bool, Error> {
+        Ok(self.blocks(handle)?.last().is_some_and(|block| block.their_clock == TheirClock::Asked))
+    }
+
+    fn note_their_clock(&mut self, handle: u32, their_clock: TheirClock) -> Result<(), Error> {
+        let mut blocks = self.blocks(handle)?;
+        blocks.last_mut().into_iter().for_each(|block| block.their_clock = their_clock);
+        self.records.put(Table::Blocks, handle.into(), &blocks);
+        Ok(())
+    }
+
+    fn remember_blocked(
+        &mut self,
+        conversation: &Conversation,
+        block_start: Instant,
+        (series, number): (u64, u32),
+    ) -> Result<(), Error> {
+        let handle = conversation.handle;
+        let mut runs = self.blocked_runs(handle)?;
         let added = match runs.iter_mut().find(|run| (run.block_start, run.series) == (block_start, series)) {
             Some(BlockedRun { numbers, .. }) => {
                 let (first, last) = numbers.clone().into_inner();
@@ -89,7 +224,7 @@ impl<S: Storage> Client<S> {
         };
         self.records.put(Table::BlockedRuns, handle.into(), &&runs[runs.len().saturating_sub(MOST_RUNS)..]);
         self.tell_of_discarded(conversation, series, added);
-        Ok(true)
+        Ok(())
     }
 
     /// These numbers have just become a gap, and some may have been discarded before.

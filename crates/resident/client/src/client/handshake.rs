@@ -106,6 +106,18 @@ impl<S: Storage> Client<S> {
         to: Option<u32>,
         handshake: &Handshake,
     ) -> BundleId {
+        let purpose =
+            if *handshake == Handshake::Identity { Purpose::FirstContact } else { Purpose::Handshake };
+        self.post_encoded((kind, purpose), conversation, to, &handshake.encode())
+    }
+
+    fn post_encoded(
+        &mut self,
+        (kind, purpose): (Kind, Purpose),
+        conversation: &Conversation,
+        to: Option<u32>,
+        plain: &[u8],
+    ) -> BundleId {
         let handle = conversation.handle;
         let form = match to {
             Some(to) => Form::KnownHandshake { to, handle },
@@ -120,10 +132,7 @@ impl<S: Storage> Client<S> {
             digest: Print::default(),
             is_dated: false,
         };
-        let envelope =
-            Key::lasting(&conversation.pair, &self.card().key).envelope(&binding, &handshake.encode());
-        let purpose =
-            if *handshake == Handshake::Identity { Purpose::FirstContact } else { Purpose::Handshake };
+        let envelope = Key::lasting(&conversation.pair, &self.card().key).envelope(&binding, plain);
         self.stats.spend(purpose, envelope.sealed.len());
         // By way of their home, as a stale hint may be the very reason for the silence.
         self.post(envelope, None)
@@ -136,17 +145,22 @@ impl<S: Storage> Client<S> {
         their_handle: u32,
     ) -> Result<(), Stop> {
         let plain = self.try_key(&conversation.their_lasting_key(), incoming, Expected::default());
-        let handshake = Handshake::decode(&plain.ok_or(Discard::Unopened)?)?;
+        let (handshake, their_clock) = Handshake::decode(&plain.ok_or(Discard::Unopened)?)?;
         conversation.shed_alias();
         let must_restart = match handshake {
             // It has no stamp, so a replay of it must change nothing.
             Handshake::Identity => return Ok(()),
             Handshake::Offer(offer) => {
                 self.answer(incoming.now, conversation, their_handle, &offer)?;
+                self.ask_their_clock_again(incoming.now, conversation)?;
                 // Once for each restore, or two restored apps would restart each other for ever.
                 offer.restored_ms.is_some_and(|at| conversation.inbox.restored_ms.replace(at) != Some(at))
             }
-            Handshake::Answer(answer) => !self.take_up(incoming.now, conversation, &answer)?,
+            Handshake::Answer(answer) => {
+                let agrees = self.take_up(incoming.now, conversation, &answer)?;
+                self.hear_their_clock(conversation.handle, incoming, their_clock)?;
+                !agrees
+            }
             Handshake::Overtaken { stamp_ms, series } => {
                 let sending = &mut conversation.sending;
                 if sending.offer.is_none() || stamp_ms != sending.offered_ms || series < sending.series {
@@ -203,7 +217,8 @@ impl<S: Storage> Client<S> {
                 series.has(oldest) || (series.has_room_for(oldest) && ratchet.is_none_or(has_key));
             answer.runs = series.runs_from(oldest).take(MOST_RUNS).collect();
         }
-        self.post_handshake(Kind::Receipt, conversation, Some(their_handle), &Handshake::Answer(answer));
+        let plain = [Handshake::Answer(answer).encode(), self.own_clock(now, conversation).encode()].concat();
+        self.post_encoded((Kind::Receipt, Purpose::Handshake), conversation, Some(their_handle), &plain);
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use harbor_bundle::app::{Attach, Challenge, Delivery, Obstacle, Outlook, Submit,
 use harbor_bundle::{BundleId, Envelope, Instant, Mailbox, Whereabouts};
 use harbor_region::NodeId;
 
+use super::blocks::Held;
 use super::devices::Rivalry;
 use super::repeats::Repeats;
 use super::trains::Waiting;
@@ -33,6 +34,7 @@ pub struct Link {
     pub rivalry: Rivalry,
     /// Mail that can't be read until a phone has the text model. The node keeps it meanwhile.
     pub unread: Vec<Delivery>,
+    pub held: Held,
     pub waiting: BTreeMap<Mailbox, Waiting>,
 }
 
@@ -123,6 +125,7 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
             (Phase::Attached(_), ToApp::Deliver(delivery)) => {
                 self.handle_delivery(now, &delivery)?;
+                self.reconsider_held(now)?;
                 self.ask_if_collected(now);
             }
             (Phase::Attached(_), ToApp::Backlog { unanswered: 0, waiting: 0 }) => {

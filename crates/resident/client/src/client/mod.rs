@@ -16,6 +16,7 @@ mod repeats;
 mod restore;
 mod review;
 mod roster;
+mod salt;
 mod send;
 mod series;
 mod time;
@@ -52,6 +53,8 @@ pub struct Client<S = MemoryStorage> {
     /// The series in which a new conversation begins. After a restore it is a fresh one, as the
     /// conversation may be a forgotten one, in which the same words would make the same envelope.
     first_series: u64,
+    /// Absent in the first run, which can be no copy.
+    doubt: Option<salt::Doubt>,
     book: Book,
     outbox: Outbox,
     releases: releases::Releases,
@@ -119,6 +122,7 @@ impl<S: Storage> Client<S> {
             identity,
             clock: None,
             records,
+            doubt: None,
             book: Book::default(),
             outbox: Outbox::default(),
             releases: Default::default(),
@@ -146,6 +150,7 @@ impl<S: Storage> Client<S> {
         for serial in Table::Outgoing.rows(&keys) {
             client.outbox.index(serial, client.records.get(Table::Outgoing, serial)?);
         }
+        client.doubt = (!keys.is_empty()).then(|| salt::Doubt::new(client.outbox.unused_serial()));
         Ok(client)
     }
 

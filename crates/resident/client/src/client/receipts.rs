@@ -201,6 +201,7 @@ impl<S: Storage> Client<S> {
         let delivered: Vec<_> = self.outbox.among(conversation.handle, run.first..=run.last).collect();
         for (serial, message, sealed) in delivered {
             self.accept(serial);
+            self.doubt.iter_mut().for_each(|doubt| doubt.note_receipt(message.handle, serial));
             self.outbox.remove(&mut self.records, serial);
             self.events.push(Event::Delivered { id: message.id });
             self.release(sealed.bundle);

@@ -8,6 +8,7 @@ use harbor_bundle::{Class, Instant, Kind, Lifetime};
 use super::Client;
 use super::blocks::Ages;
 use super::open::OpenedWith;
+use super::salt::print_of_draft;
 use crate::seal::{Print, TAG_BYTES, pair_secret};
 use crate::state::{Arrival, Conversation, Series};
 use crate::wire::{Extras, Form, GapExpiry, Header, Sender, Written};
@@ -19,7 +20,7 @@ const LONGEST_OUTAGE: Duration = Duration::from_secs(36 * 3600);
 /// Why the handling of a delivery stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum Stop {
-    /// Unless it is a duplicate, the conversation is as it was.
+    /// Unless it is a duplicate or is held, the conversation is as it was.
     #[error(transparent)]
     Discard(#[from] Discard),
     /// The conversation is as it was.
@@ -159,8 +160,8 @@ impl<S: Storage> Client<S> {
             self.events.push(Event::Contact(loan.conversation.contact.clone()));
         }
         let owes_offer = Self::hear_after_restore(incoming.now, &mut loan.conversation);
-        self.book
-            .take_back(loan, owes_offer || matches!(result, Ok(()) | Err(Stop::Discard(Discard::Duplicate))));
+        let has_changed = matches!(result, Ok(()) | Err(Stop::Discard(Discard::Duplicate | Discard::Held)));
+        self.book.take_back(loan, owes_offer || has_changed);
         result
     }
 
@@ -219,9 +220,7 @@ impl<S: Storage> Client<S> {
         let extras_bytes = opened.plain.len() - packed.len();
         let body = Body { class, packed: Some(bytes::Bytes::from(opened.plain).slice(extras_bytes..)) };
         let ages = Ages { counted: incoming.delivery.age, dated: age };
-        if self.is_blocked(incoming.now, conversation, (opened.expected.series, number), ages)? {
-            return Err(Discard::Blocked.into());
-        }
+        self.check_blocks(incoming, conversation, (opened.expected.series, number), class, ages)?;
         if harbor_text::awaits_model(body.packed()) {
             return Err(Stop::NoModel);
         }
@@ -242,10 +241,14 @@ impl<S: Storage> Client<S> {
         };
         // Only a restore makes two envelopes of one message, and either of them may come first.
         let is_superseded = index + 1 < conversation.inbox.series.len();
-        let is_copy = match replaces.or(is_superseded.then_some(print)) {
-            Some(original) => self.has_come(conversation, original)?,
-            None => false,
-        };
+        let draft = extras.salt.map(|salt| print_of_draft(salt, body.packed()));
+        let follows_restore = is_superseded
+            || conversation.inbox.series[index].has(number)
+            || matches!(incoming.header.form, Form::Introduction { series: 1.., .. });
+        let mut is_copy = false;
+        for known in [replaces.or(is_superseded.then_some(print)), draft.filter(|_| follows_restore)] {
+            is_copy |= known.map_or(Ok(false), |known| self.has_come(conversation, known))?;
+        }
         let inbox = &mut conversation.inbox;
         if is_copy && is_superseded && number > inbox.series[index].next() {
             // What came before it was sealed again too. A gap for that would stay, and be called missing.
@@ -277,7 +280,7 @@ impl<S: Storage> Client<S> {
         } else {
             return Err(Discard::OverLimit.into());
         };
-        replaces.into_iter().for_each(|original| inbox.prints.remember(original));
+        replaces.into_iter().chain(draft).for_each(|alike| inbox.prints.remember(alike));
         inbox.remember_seal(seal);
         self.file_prints(conversation)?;
 

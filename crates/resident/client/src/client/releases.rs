@@ -74,6 +74,15 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    /// For a message that is given up on a guess. Its copies stay until their nodes have counted its lifetime.
+    pub(super) fn leave_to_expire(&mut self, bundle: BundleId) {
+        self.link.postponed.remove(&bundle);
+        let mut next = Some(bundle);
+        while let Some(bundle) = next {
+            next = self.take_replaced(bundle);
+        }
+    }
+
     /// For an envelope that is submitted again after its release, as a call may be.
     pub(super) fn forget_release(&mut self, bundle: BundleId) {
         self.releases.in_doubt.retain(|&(row, released, _)| {

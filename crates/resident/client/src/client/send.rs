@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, Refusal, Submit, ToNode};
-use harbor_bundle::{Class, Instant, Lifetime, Mailbox};
+use harbor_bundle::{BundleId, Class, Instant, Lifetime, Mailbox};
 use harbor_region::NodeId;
 
 use super::Client;
@@ -247,7 +247,7 @@ impl<S: Storage> Client<S> {
         since_writing: Duration,
         form: &Form,
     ) -> Extras {
-        let mut extras = self.news_for(conversation);
+        let mut extras = Extras { salt: self.salt_for(now, message), ..self.news_for(conversation) };
         if matches!(form, Form::Introduction { .. }) {
             extras.handle = None;
         }
@@ -320,7 +320,7 @@ impl<S: Storage> Client<S> {
             return Ok(false);
         };
         self.events.push(Event::Cancelled { id });
-        self.abandon(serial, message);
+        self.abandon(serial, message, Self::release);
         // So that the next message tells them not to wait for this one.
         self.with(message.handle, |client, conversation| {
             let horizon = &mut conversation.sending.horizon;
@@ -341,18 +341,20 @@ impl<S: Storage> Client<S> {
         {
             let pos = message.sealed.filter(|_| !message.is_accepted).map(|sealed| sealed.pos);
             self.events.push(Event::Expired { id: message.id, pos });
-            self.abandon(serial, message);
+            // Wall clocks that were put right together look just like time that has passed. The node counts for itself.
+            let is_proven = self.is_timed_since(message.sent);
+            self.abandon(serial, message, if is_proven { Self::release } else { Self::leave_to_expire });
             resealed.extend(message.sealed.filter(Sealed::is_replacement).map(|_| message.handle));
         }
         resealed.into_iter().try_for_each(|handle| self.close_ranks(now, handle))
     }
 
-    fn abandon(&mut self, serial: u64, message: Outgoing) {
+    fn abandon(&mut self, serial: u64, message: Outgoing, let_go: fn(&mut Self, BundleId)) {
         let Some(sealed) = message.sealed else {
             return self.outbox.remove(&mut self.records, serial);
         };
         self.outbox.put(&mut self.records, serial, Outgoing { is_expired: true, ..message });
-        self.release(sealed.bundle);
+        let_go(self, sealed.bundle);
         let distant = self.outbox.among(message.handle, 0..=sealed.number.saturating_sub(EXPIRED_REACH));
         let forgotten: Vec<_> =
             distant.filter(|(_, old, _)| old.is_expired).map(|(serial, ..)| serial).collect();

@@ -46,7 +46,7 @@ impl<S: Storage> Client<S> {
     pub fn handle_gateway_clock(&mut self, now: Instant, gateway: GatewayClock) -> Instant {
         let Some(clock) = &mut self.clock else { return now };
         let signed_at = self.plan.as_ref().map_or(Duration::ZERO, |plan| plan.signed_at());
-        let missed = clock.hear(gateway, Instant::ZERO + signed_at);
+        let (missed, was_set) = clock.hear(gateway, Instant::ZERO + signed_at);
         // Nobody can say whether these were written before that time or after it, and there is no other copy.
         self.outbox.edit(&mut self.records, |message| {
             let is_spared = !message.is_accepted && !missed.is_zero();
@@ -54,7 +54,7 @@ impl<S: Storage> Client<S> {
                 *message =
                     Outgoing { sent: message.sent + missed, expiry: message.expiry + missed, ..*message };
             }
-            is_spared
+            message.written.take_if(|_| was_set).is_some() || is_spared
         });
         let now = clock.now();
         if !missed.is_zero() {
@@ -62,6 +62,11 @@ impl<S: Storage> Client<S> {
         }
         self.date_alerts(now, gateway, missed);
         now
+    }
+
+    /// No time since then was counted on the word of wall clocks alone.
+    pub(super) fn is_timed_since(&self, then: Instant) -> bool {
+        self.clock.as_ref().is_none_or(|clock| clock.is_timed_since(then))
     }
 
     /// What the wall clock reads, right or wrong.

@@ -13,7 +13,7 @@ mod version_1;
 mod version_2;
 mod version_3;
 
-pub use blocks::{Block, BlockedRun};
+pub use blocks::{Block, BlockedRun, TheirClock};
 pub use book::Book;
 pub use calls::{
     CallCopy, Caller, Calls, Chore, DeskCall, FORMER_ROW, HEARD_ROW, Heard, Letter, OUTSET_ROW, Outset,

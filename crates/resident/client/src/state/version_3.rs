@@ -6,7 +6,7 @@ use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
 
 use super::{Block, Profile, Pursuit, Records, Table};
-use crate::clock::{Faith, Now, Utmost};
+use crate::clock::{Faith, NEVER_READ, Now, Utmost};
 use crate::{Error, Storage, wire};
 
 /// The writes join the next commit, so a crash leaves one version or the other.
@@ -28,11 +28,15 @@ type OldClock = (Instant, Instant, Faith, Option<(GatewayClock, Now)>);
 fn upgrade_times<S: Storage>(records: &mut Records<S>) -> Result<(), Error> {
     if let Some((now, _, _, witness)) = records.find::<OldClock>(Table::Profile, CLOCK_ROW)? {
         let utmost = Utmost::new(now, witness.map_or(now, |(_, then)| then.steady));
-        records.append(Table::Profile, CLOCK_ROW, &wire::encode(&(utmost, Instant::ZERO)))?;
+        records.append(
+            Table::Profile,
+            CLOCK_ROW,
+            &wire::encode(&(utmost, Instant::ZERO, now, NEVER_READ)),
+        )?;
     }
     for row in Table::Blocks.rows(&records.storage.keys()?) {
         let spans: Vec<Range<Instant>> = records.get(Table::Blocks, row)?;
-        let blocks = Vec::from_iter(spans.into_iter().map(|span| Block { began: span.start, span }));
+        let blocks = Vec::from_iter(spans.into_iter().map(|span| Block::new(span.start, span)));
         records.put(Table::Blocks, row, &blocks);
     }
     Ok(())

@@ -15,6 +15,9 @@ pub struct Run {
     pub digest: Print,
 }
 
+/// Tells a message from one with the same words that its sender has forgotten.
+pub type Salt = [u8; 3];
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extras {
     pub receipt: Option<Run>,
@@ -23,15 +26,21 @@ pub struct Extras {
     pub handle: Option<u32>,
     /// The node where the sender is now attached.
     pub at: Option<NodeId>,
+    pub salt: Option<Salt>,
 }
 
 impl Extras {
+    pub const SALTED: u8 = 1 << 4;
+    /// Any [`Self::flags`] are below this.
+    pub const FLAGS_END: u8 = 1 << 5;
+
     /// A bit for each field that is present, from the lowest, in the order of the fields.
     pub fn flags(&self) -> u8 {
         u8::from(self.receipt.is_some())
             | u8::from(self.gap_expiry.is_some()) << 1
             | u8::from(self.handle.is_some()) << 2
             | u8::from(self.at.is_some()) << 3
+            | u8::from(self.salt.is_some()) << 4
     }
 
     pub fn encode(&self, stats: &mut Stats) -> Vec<u8> {
@@ -53,6 +62,9 @@ impl Extras {
         if let Some(NodeId(at)) = self.at {
             field(Purpose::Move, &|bytes| put(bytes, &at));
         }
+        if let Some(salt) = self.salt {
+            field(Purpose::Session, &|bytes| put(bytes, &salt));
+        }
         bytes
     }
 
@@ -63,6 +75,7 @@ impl Extras {
             gap_expiry: has(1).then(|| take(bytes).map(GapExpiry)).transpose()?,
             handle: has(2).then(|| take(bytes)).transpose()?,
             at: has(3).then(|| take(bytes).map(NodeId)).transpose()?,
+            salt: has(4).then(|| take(bytes)).transpose()?,
         })
     }
 }

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Run, put, take};
+use super::{Run, Written, put, take};
 use crate::Discard;
 
 /// As many as always fit the size limit of a receipt.
@@ -66,7 +66,8 @@ impl Handshake {
         bytes
     }
 
-    pub fn decode(mut bytes: &[u8]) -> Result<Self, Discard> {
-        take(&mut bytes)
+    /// Since version 4, what its sender's clock read follows an answer.
+    pub fn decode(mut bytes: &[u8]) -> Result<(Self, Written), Discard> {
+        Ok((take(&mut bytes)?, Written::take(&mut bytes).unwrap_or(Written::Unknown)))
     }
 }

@@ -3,7 +3,7 @@
 //! A *handle* is the number that an app gives a conversation. Once the other side has learnt it, it
 //! stands in for the sender's key. A *number* is a message's place in its sender's series, from 1.
 
-use super::{put, take};
+use super::{Extras, put, take};
 use crate::seal::{Print, Veil};
 use crate::{Card, Discard};
 
@@ -15,6 +15,8 @@ const EXTRAS: u8 = 0xE0;
 const VERSION_2: u8 = 0xE0;
 /// After `VERSION_2`, comes before the forms that have the recipient's handle in place of a veil.
 const UNVEILED: u8 = 0x00;
+/// After `VERSION_2`, stands for `EXTRAS` where a salt is among them.
+const SALTED: u8 = 0x20;
 const LONG: u8 = 0xF0;
 const RANGE: u8 = 0xF1;
 const HANDSHAKE: u8 = 0xF2;
@@ -25,7 +27,7 @@ const FIRST: u8 = 0xF5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
-    /// See [`super::Extras::flags`].
+    /// See [`Extras::flags`].
     pub extras: u8,
     pub form: Form,
 }
@@ -76,7 +78,9 @@ pub enum Sender {
 impl Header {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        if self.extras != 0 {
+        if self.extras & Extras::SALTED != 0 {
+            bytes.extend([VERSION_2, SALTED | (self.extras % Extras::SALTED)]);
+        } else if self.extras != 0 {
             bytes.push(EXTRAS | self.extras);
         }
         match self.form {
@@ -106,7 +110,9 @@ impl Header {
     }
 
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
+        let is_salted = bytes.get(1).is_some_and(|next| next & 0xF0 == SALTED);
         let (extras, form) = match take(bytes)? {
+            VERSION_2 if is_salted => (Extras::SALTED | (take::<u8>(bytes)? - SALTED), take(bytes)?),
             byte if byte > EXTRAS && byte < LONG => (byte - EXTRAS, take(bytes)?),
             byte => (0, byte),
         };

@@ -19,7 +19,7 @@ pub use call::{
     CallHeader, CallText, Enrolled, Enrolment, Fix, Retold, Sharing, ToCaller, ToDispatcher, decode, encode,
     words_of,
 };
-pub use extras::{Extras, Run};
+pub use extras::{Extras, Run, Salt};
 pub use gap_expiry::{GapExpiry, Horizon};
 pub use handshake::{Answer, Handshake, MOST_RUNS, Offer};
 pub use header::{Form, Header, Sender};
@@ -54,7 +54,7 @@ pub fn check_parsers(bytes: &[u8]) {
     }
     check(bytes, Header::take, Header::encode);
     check(bytes, ReturnAddress::take, ReturnAddress::encode);
-    for flags in 0..16 {
+    for flags in 0..Extras::FLAGS_END {
         check(bytes, |bytes| Extras::take(flags, bytes), |extras| extras.encode(&mut Stats::default()));
     }
     for count in 1..5 {
@@ -83,7 +83,7 @@ mod tests {
             let mut bytes: Vec<u8> = (0..rng.random_range(0..120)).map(|_| rng.random()).collect();
             bytes.iter_mut().take(rng.random_range(0..3)).for_each(|byte| *byte |= 0xE0);
             check_parsers(&bytes);
-            let flags = rng.random_range(0..16);
+            let flags = rng.random_range(0..Extras::FLAGS_END);
             assert!(Extras::take(flags, &mut &bytes[..]).ok().is_none_or(|extras| extras.flags() == flags));
             bytes.iter_mut().for_each(|byte| *byte &= [0xFF, 1][rng.random_range(0..2)]);
             check_parsers(&bytes);

@@ -3,7 +3,7 @@
 use harbor_bundle::Mailbox;
 use harbor_region::NodeId;
 
-use super::{put, take};
+use super::{Extras, put, take};
 use crate::Discard;
 
 /// The usual address is one word of 16 bits: a clear top bit, the walk-up flag, the handle and the home.
@@ -11,8 +11,9 @@ const LONG: u16 = 1 << 15;
 const WALK_UP: u16 = 1 << 14;
 const HOME_BITS: u32 = 10;
 const SHORT_HANDLES: u32 = 16;
-/// In a long address, above the flags of the extras.
+/// In a long address, above the flags of the other extras.
 const LONG_WALK_UP: u8 = 1 << 4;
+const LONG_SALTED: u8 = 1 << 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReturnAddress {
@@ -35,7 +36,8 @@ impl ReturnAddress {
             let word = if is_walk_up { WALK_UP } else { 0 } | (handle as u16) << HOME_BITS | home.0;
             bytes.extend(word.to_be_bytes());
         } else {
-            let flags = if is_walk_up { LONG_WALK_UP } else { 0 } | extras;
+            let salted = if extras & Extras::SALTED != 0 { LONG_SALTED } else { 0 };
+            let flags = if is_walk_up { LONG_WALK_UP } else { 0 } | salted | (extras % Extras::SALTED);
             put(&mut bytes, &((LONG | home.0).to_be_bytes(), flags, handle, series, number));
         }
         bytes
@@ -63,7 +65,7 @@ impl ReturnAddress {
             handle,
             series,
             number: super::header::take_number(bytes)?,
-            extras: flags % LONG_WALK_UP,
+            extras: (flags % LONG_WALK_UP) | if flags & LONG_SALTED != 0 { Extras::SALTED } else { 0 },
         })
     }
 }

@@ -4,7 +4,7 @@
 //! flags of extras follow. If they don't, it has no extras, and leaves out its first byte, which is as in the one before.
 //! That is usual, as the byte is the time of writing. Then come the texts.
 
-use super::{put, take};
+use super::{Extras, put, take};
 use crate::Discard;
 
 /// A longer train would save little more, and costs its reader an encryption for each text.
@@ -13,7 +13,7 @@ pub const MOST_CARS: usize = 32;
 /// One text of a train, as its own envelope has it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Car {
-    /// See [`super::Extras::flags`].
+    /// See [`Extras::flags`].
     pub extras: u8,
     pub plain: Vec<u8>,
 }
@@ -50,7 +50,7 @@ impl Car {
         for (length, extras) in table {
             next.plain.extend(bytes.split_off(..length).ok_or(Discard::Malformed)?);
             let following = match extras {
-                Some(extras @ ..16) => Self { extras, plain: Vec::new() },
+                Some(extras @ ..Extras::FLAGS_END) => Self { extras, plain: Vec::new() },
                 Some(_) => return Err(Discard::Malformed),
                 None => Self { extras: 0, plain: next.plain.get(..1).ok_or(Discard::Malformed)?.to_vec() },
             };

@@ -1,8 +1,8 @@
 //! What was written in a block stays away, and nothing else does, whatever the clocks say.
 
-use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
-use harbor_client::{Event, Now, Storage, Trust};
+use harbor_bundle::{Class, Instant};
+use harbor_client::{Draft, Event, Now, Storage, Trust};
 
 use crate::world::*;
 
@@ -134,4 +134,121 @@ fn a_block_that_version_3_recorded_still_holds() {
         world.flush();
         assert_eq!(shown(&world), ["after"], "{attached_s} {is_written_last}");
     }
+}
+
+/// Time passes with the apps closed, and no device's steady clock counts it, as on a phone or across a restart.
+fn pass_uncounted(world: &mut World, seconds: u64) {
+    let earlier = |at: Instant| Instant::ZERO + (at - Instant::ZERO).saturating_sub(secs(seconds));
+    world
+        .wrong_s
+        .iter_mut()
+        .chain([&mut world.gateway_wrong_s])
+        .for_each(|wrong_s| *wrong_s += seconds as i64);
+    world.air.iter_mut().for_each(|parcel| parcel.written = earlier(parcel.written));
+    world.gateway_started = earlier(world.gateway_started);
+}
+
+/// B unblocks A on a clock that is fast only then, and is closed for two hours. A writes 10 s after the unblock.
+fn shown_after_a_fast_unblock(fast_s: i64, is_counted: bool, class: Class) -> Vec<String> {
+    let mut world = World::on_devices(0);
+    world.gateway_started = Instant::ZERO + secs(1_000_000);
+    world.restart(B);
+    set_trust(&mut world, Trust::Blocked);
+    world.wait(secs(20_000));
+    world.wrong_s[B] = fast_s;
+    reopen_after(&mut world, 10, |_| {});
+    set_trust(&mut world, Trust::Accepted);
+    world.wrong_s[B] = 0;
+    world.now += secs(10);
+    world.send_as(A, B, class, "after", Draft::DEFAULT_LIFETIME);
+    if is_counted {
+        world.now += secs(7200);
+    } else {
+        pass_uncounted(&mut world, 7200);
+    }
+    world.restart(B);
+    world.move_to(B, Some(HOME));
+    world.flush();
+    shown(&world)
+}
+
+#[test]
+fn a_clock_that_is_fast_at_an_offline_unblock_costs_no_later_message() {
+    for fast_s in [50, 3600, 86_400] {
+        for (is_counted, class) in
+            [(true, Class::Normal), (true, Class::Emergency), (false, Class::Emergency)]
+        {
+            assert_eq!(
+                shown_after_a_fast_unblock(fast_s, is_counted, class),
+                ["after"],
+                "{fast_s} {class:?}"
+            );
+        }
+    }
+    for fast_s in [50, 86_400] {
+        assert_eq!(shown_after_a_fast_unblock(fast_s, false, Class::Normal), ["after"], "{fast_s}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is thrown away")]
+fn known_issue_a_phone_that_is_an_hour_fast_at_an_offline_unblock_costs_no_later_text() {
+    assert_eq!(shown_after_a_fast_unblock(3600, false, Class::Normal), ["after"], "it is thrown away");
+}
+
+/// A writes halfway through a block of two hours, and the nodes count none of the time until it has ended.
+fn written_in_a_block(class: Class, waits_in_app: bool) -> World {
+    let mut world = World::on_devices(0);
+    set_trust(&mut world, Trust::Blocked);
+    world.wait(secs(3600));
+    world.move_to(A, Some(HOME).filter(|_| !waits_in_app));
+    world.send_as(A, B, class, "during", Draft::DEFAULT_LIFETIME);
+    world.now += secs(3600);
+    set_trust(&mut world, Trust::Accepted);
+    world.now += secs(10);
+    world.restart(A);
+    world.take_air();
+    world.kept.clear();
+    world.move_to(A, Some(HOME));
+    world.air.iter_mut().chain(world.kept.values_mut()).for_each(|parcel| parcel.written = world.now);
+    world
+}
+
+#[test]
+fn what_waited_in_a_closed_app_or_on_a_node_that_was_down_stays_away() {
+    for (class, waits_in_app) in [(Class::Normal, true), (Class::Normal, false), (Class::Bulk, true)] {
+        let mut world = written_in_a_block(class, waits_in_app);
+        world.calm(3);
+        world.send(A, B, "after");
+        world.calm(3);
+        assert_eq!(shown(&world), ["after"], "{class:?} {waits_in_app}");
+        assert!(world.history(B).contains(&Event::Discarded { from: world.card(A).key, positions: 1..2 }));
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is shown")]
+fn known_issue_an_emergency_from_a_block_that_lay_on_a_node_that_was_down_stays_away() {
+    let mut world = written_in_a_block(Class::Emergency, false);
+    world.calm(3);
+    assert!(shown(&world).is_empty(), "it is shown");
+}
+
+#[test]
+fn a_text_that_only_a_slow_clock_puts_in_a_block_is_left_with_the_nodes_until_its_sender_answers() {
+    let mut world = World::on_devices(0);
+    (world.wrong_s[A], world.gateway_wrong_s) = (-3600, -3600);
+    world.restart(A);
+    set_trust(&mut world, Trust::Blocked);
+    world.wait(secs(7200));
+    set_trust(&mut world, Trust::Accepted);
+    let id = world.send(A, B, "after");
+    let text = world.take_one();
+    assert!(!world.hand(B, &text));
+    // The question is lost, and so is the app's own copy of the text.
+    world.take_air();
+    world.gateway_wrong_s = 0;
+    world.restart(B);
+    world.calm(70);
+    assert!(shown(&world) == ["after"] && world.is_delivered(A, id));
 }

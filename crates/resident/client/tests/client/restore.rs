@@ -1,7 +1,9 @@
 //! An app goes back to an old backup, knowing it or not.
 
 use harbor_bundle::Class;
+use harbor_bundle::app::Outlook;
 use harbor_client::Draft;
+use harbor_region::NodeId;
 
 use crate::world::*;
 
@@ -250,4 +252,74 @@ fn a_gap_between_messages_written_since_a_restore_is_awaited() {
         }
     }
     assert_eq!(world.screen(B, A), ["?", "first", "?", "last"]);
+}
+
+#[test]
+fn the_same_words_at_the_same_place_are_a_new_message_after_an_untold_restore() {
+    for class in [Class::Normal, Class::Emergency, Class::Bulk] {
+        both_ways(|mut world, is_busy| {
+            // With a clock that no gateway bears out, not even the time of writing differs.
+            world.wrong_s = vec![0; 3];
+            [A, B, C].into_iter().for_each(|who| world.restart(who));
+            world.wrong_s[A] = -7200;
+            world.restart(A);
+            let backup = world.backup(A);
+            for _ in 0..3 {
+                world.outlook = if is_busy { BUSY } else { Outlook::Fast };
+                let ids = ["ok", "yes"].map(|text| world.send_as(A, B, class, text, Draft::DEFAULT_LIFETIME));
+                world.outlook = Outlook::Fast;
+                world.calm(5);
+                assert!(ids.iter().all(|&id| world.is_delivered(A, id)), "{class:?} {is_busy}");
+                world.restore(A, backup.clone(), false);
+            }
+            assert_eq!(world.screen(B, A), ["ok", "yes"].repeat(3), "{class:?} {is_busy}");
+        });
+    }
+}
+
+#[test]
+fn a_copy_of_an_app_that_has_long_been_running_swallows_no_text() {
+    let mut world = World::friends();
+    world.outlook = BUSY;
+    let backup = world.backup(A);
+    world.send(A, B, "ok");
+    world.flush();
+    world.restore(A, backup, false);
+    world.send(A, B, "ok");
+    world.outlook = Outlook::Fast;
+    world.calm(5);
+    assert_eq!(world.screen(B, A), ["ok", "ok"]);
+}
+
+#[test]
+fn a_draft_that_both_lives_of_an_app_send_is_shown_once() {
+    both_ways(|mut world, is_moved| {
+        world.move_to(A, None);
+        let id = world.send(A, B, "ok");
+        world.wait(secs(5));
+        let backup = world.backup(A);
+        world.move_to(A, Some(HOME));
+        world.flush();
+        // Word of a move makes it another envelope.
+        world.at[A] = Some(if is_moved { NodeId(7) } else { HOME });
+        world.restore(A, backup, false);
+        world.calm(5);
+        assert_eq!(world.screen(B, A), ["ok"]);
+        assert!(world.is_delivered(A, id));
+    });
+}
+
+#[test]
+#[should_panic(expected = "it is lost")]
+fn known_issue_a_text_that_an_untold_restore_has_forgotten_opens_after_the_next() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    world.send(A, B, "slow");
+    let slow = world.take_one();
+    world.deposits.clear();
+    world.restore(A, backup, false);
+    world.send(A, B, "next");
+    world.flush();
+    world.hand(B, &slow);
+    assert!(world.screen(B, A).contains(&"slow".into()), "it is lost");
 }

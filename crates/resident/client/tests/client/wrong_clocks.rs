@@ -169,3 +169,24 @@ fn known_issue_a_clock_that_is_put_back_two_days_while_the_app_is_closed_makes_n
     world.restart(A);
     assert_eq!(world.fate(A, id), ["accepted 1", "expired"], "it is not reported expired");
 }
+
+/// A device and its gateway are five days slow, and are put right as both restart.
+fn slow_together() -> (World, harbor_client::MessageId) {
+    let mut world = World::on_devices(0);
+    (world.wrong_s[A], world.gateway_wrong_s) = (-5 * DAY, -5 * DAY);
+    world.restart(A);
+    let id = world.send(A, B, "the road is open");
+    world.take_air();
+    (world.wrong_s[A], world.gateway_wrong_s, world.gateway_started) = (0, 0, world.now);
+    world.restart(A);
+    (world, id)
+}
+
+#[test]
+fn a_text_arrives_although_clocks_that_were_slow_together_say_that_it_has_expired() {
+    let (mut world, id) = slow_together();
+    world.restart(A);
+    world.calm(1);
+    assert_eq!(world.screen(B, A), ["the road is open"]);
+    assert!(world.is_delivered(A, id) && world.kept.is_empty());
+}
