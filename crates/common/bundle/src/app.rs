@@ -91,6 +91,8 @@ pub enum Standby {
     Closed(CallName),
     /// On this attachment it has told of every open call that it knows.
     NoMore,
+    /// Whether this app shows calls to anybody. It does until it says otherwise.
+    Shows(bool),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

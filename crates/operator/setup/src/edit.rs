@@ -4,7 +4,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use harbor_client::PrintedCard;
 use harbor_region::input::{self, Names, quoted, same_word};
 use harbor_region::{Alerter, Desk, LARGEST_REGION_MIB, OperatorId, Region};
@@ -76,7 +76,7 @@ impl<'a> RegionFile<'a> {
     }
 
     /// Fails for a desk or alerter whose app belongs to another region, and so could never attach. The file can't tell
-    /// by itself, as it doesn't know its region's key.
+    /// by itself, as it doesn't know its region's key. It also fails for a desk whose home is not its app's.
     pub fn check_cards(mut self, founder: &OperatorId) -> anyhow::Result<()> {
         let region = self.region.clone();
         let desks = Vec::from_iter(region.desks.iter().map(|desk| (&desk.name, desk.key)));
@@ -93,6 +93,16 @@ impl<'a> RegionFile<'a> {
                      plan, and list the new card",
                     quoted(name)
                 );
+                let listed = region.desks.iter().find(|desk| kind == "desk" && desk.name == *name);
+                if let Some((desk, card)) = listed.zip(card).filter(|(desk, it)| desk.home != it.card.home) {
+                    let [ours, theirs] =
+                        [desk.home, card.card.home].map(|home| quoted(&region.node(home).name));
+                    bail!(
+                        "the desk {} has the home {ours}, but its card has {theirs}, so no call would reach it; \
+                         put {theirs} back, which works at any gateway, or list a new identity whose home is {ours}",
+                        quoted(name)
+                    );
+                }
             }
         }
         Ok(())

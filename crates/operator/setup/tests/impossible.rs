@@ -185,3 +185,19 @@ fn a_card_of_another_region_is_found_once_the_regions_key_is_known() -> anyhow::
     }
     Ok(())
 }
+
+#[test]
+fn a_desk_whose_home_is_not_its_cards_is_refused() -> anyhow::Result<()> {
+    let file = tempfile::NamedTempFile::new()?;
+    fs::write(&file, cove())?;
+    let mut open = RegionFile::open(file.path())?;
+    open.set_desk("Trial", printed(4))?;
+    open.save()?;
+    let nodes = Region::load(file.path())?.nodes;
+    let own = card(4).home.index();
+    let [from, to] = [own, (own + 1) % 2].map(|node| format!("home = \"{}\"", nodes[node].name));
+    fs::write(&file, fs::read_to_string(&file)?.replace(&from, &to))?;
+    let error = RegionFile::open(file.path())?.check_cards(&harbor_region::OperatorId([1; 32])).unwrap_err();
+    assert!(error.to_string().contains("no call would reach it"), "{error}");
+    Ok(())
+}

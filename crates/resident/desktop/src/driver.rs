@@ -1,5 +1,6 @@
 //! Runs the engine on this machine's clocks, between the sessions and the sockets.
 
+use std::rc::Rc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use harbor_bundle::Instant;
@@ -32,6 +33,9 @@ pub struct Driver {
     sockets: Sockets,
     news: mpsc::Receiver<SocketEvent>,
     pub status: watch::Sender<Status>,
+    /// Each session that shows calls has a clone, unless the app's host shows them itself.
+    pub screens: Rc<()>,
+    shows_calls: bool,
 }
 
 impl Driver {
@@ -50,7 +54,7 @@ impl Driver {
         let app = App::new(engine, DIALS_AT_ONCE, now());
         let ((sender, news), status) =
             (mpsc::channel(BATCH_RECORDS), watch::Sender::new(app.status().clone()));
-        Ok(Self { app, sockets: Sockets::new(sender), news, status })
+        Ok(Self { app, sockets: Sockets::new(sender), news, status, screens: Rc::default(), shows_calls })
     }
 
     /// Safe to cancel.
@@ -85,6 +89,9 @@ impl Driver {
         let _ =
             tokio::time::timeout(self.app.patience(now()), self.news.recv_many(&mut batch, BATCH_RECORDS))
                 .await;
+        if !self.shows_calls && Rc::strong_count(&self.screens) == 1 {
+            self.app.hide_calls();
+        }
         self.app.handle_socket_events(now(), batch);
     }
 

@@ -1,5 +1,6 @@
 //! Runs a folder's engine and link on a thread, and serves the interface on the folder's socket.
 
+use std::rc::{Rc, Weak};
 use std::sync::mpsc::sync_channel;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio_util::codec::{Framed, LinesCodec};
 
 use crate::Folder;
-use crate::api::{LONGEST_LINE_BYTES, Output, Status};
+use crate::api::{Command, LONGEST_LINE_BYTES, Output, Status};
 use crate::driver::{Driver, Request};
 
 /// Pages and scripts at once. More wait their turn.
@@ -67,7 +68,7 @@ fn open(folder: &Folder, shows_calls: bool) -> anyhow::Result<(Driver, UnixListe
 
 async fn run(mut driver: Driver, listener: UnixListener, stopped: oneshot::Receiver<()>) {
     let (requests, asked) = mpsc::channel(1);
-    let sessions = accept(listener, requests, driver.status.subscribe());
+    let sessions = accept(listener, requests, driver.status.subscribe(), Rc::downgrade(&driver.screens));
     tokio::select! {
         () = driver.run(asked) => {}
         () = sessions => {}
@@ -76,12 +77,19 @@ async fn run(mut driver: Driver, listener: UnixListener, stopped: oneshot::Recei
     let _ = tokio::time::timeout(FAREWELL, driver.finish()).await;
 }
 
-async fn accept(listener: UnixListener, requests: mpsc::Sender<Request>, status: watch::Receiver<Status>) {
+async fn accept(
+    listener: UnixListener,
+    requests: mpsc::Sender<Request>,
+    status: watch::Receiver<Status>,
+    screens: Weak<()>,
+) {
     let mut sessions = JoinSet::new();
     loop {
         tokio::select! {
             accepted = listener.accept(), if sessions.len() < MOST_SESSIONS => match accepted {
-                Ok((stream, _)) => _ = sessions.spawn(serve(stream, requests.clone(), status.clone())),
+                Ok((stream, _)) => {
+                    sessions.spawn_local(serve(stream, requests.clone(), status.clone(), screens.clone()));
+                }
                 // It fails while the process has no file descriptor to spare.
                 Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
             },
@@ -99,13 +107,22 @@ async fn serve(
     stream: UnixStream,
     requests: mpsc::Sender<Request>,
     mut status: watch::Receiver<Status>,
+    screens: Weak<()>,
 ) -> Option<()> {
     let (mut writer, mut reader) = lines(stream).split();
     // Reading goes on while a write waits, or a caller in the middle of a long line would never read.
     let (outputs, mut answered) = mpsc::channel(1);
     let read = async move {
+        let mut screen = None;
         while let Some(Ok(line)) = reader.next().await {
-            outputs.send(answer(&line, &requests).await?).await.ok()?;
+            let output = match line.parse() {
+                Ok(command) => {
+                    screen = screen.or(screens.upgrade().filter(|_| matches!(command, Command::ShowCalls)));
+                    answer(command, &requests).await?
+                }
+                Err(problem) => Output::Problem(problem),
+            };
+            outputs.send(output).await.ok()?;
         }
         Some(())
     };
@@ -130,11 +147,7 @@ async fn serve(
     }
 }
 
-async fn answer(line: &str, requests: &mpsc::Sender<Request>) -> Option<Output> {
-    let command = match line.parse() {
-        Ok(command) => command,
-        Err(problem) => return Some(Output::Problem(problem)),
-    };
+async fn answer(command: Command, requests: &mpsc::Sender<Request>) -> Option<Output> {
     let (answer, answered) = oneshot::channel();
     requests.send(Request { command, answer }).await.ok()?;
     Some(answered.await.ok()?.map_or_else(Output::Problem, Output::Answer))

@@ -277,12 +277,24 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await rosaIsTold(/Maria has closed your call/);
   });
 
-  await step("words that can't reach whoever has the call are new, with the alarm", async () => {
+  await step("words after a close are a new call", async () => {
     await rosa.say("The roof has gone");
     await maria.show("New");
     await maria.open("The roof has gone");
     await maria.button("Take the call").click();
     await rosaIsTold(/Maria has taken your call/);
+  });
+
+  await step("later words in the open conversation sound the alarm until somebody touches the page", async () => {
+    await rosa.say("The wall is going");
+    await maria.panel.getByText("The wall is going").waitFor();
+    await maria.hearsAlarmGoOn();
+    await maria.screen.page.keyboard.press("Shift");
+    await maria.screen.page.waitForFunction(() => !document.title.startsWith("Emergency"));
+    await maria.hearsNothing();
+  });
+
+  await step("words that can't reach whoever has the call are new, with the alarm", async () => {
     await maria.stopApp();
     await maria.screen.page.close();
     await dev.show("New");

@@ -78,9 +78,8 @@ export const tellNews = coalesced(async () => {
   const { revision, attention, me, gateway, network } = status();
   const count = attention.unread ? `(${attention.unread}) ` : "";
   [isDesk, ownName] = [Boolean(me?.is_desk), me?.name ?? ""];
-  watchLink(Boolean(gateway), network.pace === "displaced" ? 0 : OFFLINE_GRACE_MS);
-  if (!isDeaf)
-    document.title = `${attention.new_callers ? `${t("Emergency")}! ` : ""}${count}${me?.name} · Harbor Reach`;
+  watchLink(Boolean(gateway) && !me?.is_listed_elsewhere, network.pace === "displaced" ? 0 : OFFLINE_GRACE_MS);
+  if (!isDeaf) document.title = `${awaitsPerson() ? `${t("Emergency")}! ` : ""}${count}${me?.name} · Harbor Reach`;
   navigator.setAppBadge?.(attention.unread).catch(() => {});
   if (toldRevision < 0) {
     toldRevision = revision;
@@ -101,10 +100,14 @@ export const tellNews = coalesced(async () => {
   if (messages.some((it) => it.is_emergency && !isTaken(it))) startSiren();
   else if (unseen.length > 0) chime();
   // A desk's window may have the focus while its chair is empty.
-  const { new_callers, unseen_emergencies } = status().attention;
-  if (unseen_emergencies === 0 && !(isDesk && new_callers > 0) && !isDeaf) stopSiren();
+  if (status().attention.unseen_emergencies === 0 && !(isDesk && awaitsPerson()) && !isDeaf) stopSiren();
   unseen.slice(0, MOST_NOTIFIED).forEach(tell);
 });
+
+function awaitsPerson() {
+  const { new_callers, own_callers_with_news } = status().attention;
+  return new_callers + own_callers_with_news > 0;
+}
 
 /** @param {Message} message */
 function isTaken({ state, call }) {

@@ -86,7 +86,11 @@ export type Attention = { unread: number, open_emergencies: number, unseen_emerg
 /**
  * Those with an open emergency, by whether anybody has taken it.
  */
-new_callers: number, taken_callers: number, };
+new_callers: number, taken_callers: number,
+/**
+ * Those whom this dispatcher has, with later words that nobody has taken.
+ */
+own_callers_with_news: number, };
 
 export type Base64 = string;
 
@@ -256,6 +260,10 @@ export type Me = { key: string, name: string, home: string,
  * The name and the card, as a text to share.
  */
 card: string, is_desk: boolean, is_alerter: boolean,
+/**
+ * The plan lists this dispatcher with another home than their identity's, so no call reaches them.
+ */
+is_listed_elsewhere: boolean,
 /**
  * The identity was made on a page that a gateway served, so that gateway may know its keys.
  */

@@ -254,8 +254,9 @@ pub(super) fn dispatcher(desk: &Desk) -> Sender {
     Sender::of(&ResidentKey(desk.key))
 }
 
+/// An app whose home is not the one that the plan gives claims another mailbox, and gets no calls.
 fn is_here<D>(cx: &Context<D>, desk: &Desk) -> bool {
-    cx.directory.get(dispatcher(desk)).is_some_and(|known| known.app.is_some())
+    cx.directory.claimants(Mailbox::of(desk)).any(|it| it.id == dispatcher(desk) && it.app.is_some())
 }
 
 fn owners<'a, D>(cx: &'a Context<D>, mailbox: Mailbox) -> impl Iterator<Item = &'a Desk> {

@@ -41,6 +41,8 @@ pub struct Standbys {
     rests: BTreeMap<CallName, (Instant, Duration)>,
     /// Records that a bundle stands for, once the store's mark has passed this one.
     spent: VecDeque<(Mark, Key)>,
+    /// The attachments that show calls to nobody.
+    unseeing: Vec<AppId>,
     disk_bytes: u64,
     last_look: Instant,
     next_look: Option<Instant>,
@@ -112,7 +114,7 @@ impl Standbys {
         };
         held.apps.retain(|&it| it != app);
         held.apps.push(app);
-        held.alone_since = None;
+        held.alone_since = held.alone_since.filter(|_| self.unseeing.contains(&app));
         if held.key.is_none() && self.disk_bytes < cx.custody.quota_bytes() / QUOTA_DIVISOR {
             let bytes = held.record.encode();
             held.key = cx.custody.store_mut().put(&bytes).ok();
@@ -184,6 +186,10 @@ impl Apps {
                 self.standbys.let_go(cx.custody.store_mut(), name);
                 self.standbys.rests.remove(&name);
             }
+            Standby::Shows(shows) => {
+                self.standbys.unseeing.retain(|&it| it != app && self.sessions.resident(it).is_some());
+                self.standbys.unseeing.extend((!shows).then_some(app));
+            }
             Standby::NoMore => {
                 let forgotten = self.standbys.held.values().filter(|held| self.is_forgotten(held, sender));
                 for name in Vec::from_iter(forgotten.map(|held| held.record.name)) {
@@ -227,7 +233,8 @@ impl Apps {
         let rest_until = self.standbys.rest_until(name);
         let held = self.standbys.held.get_mut(&name)?;
         held.apps.retain(|&app| self.sessions.resident(app).is_some_and(|it| desk_of(cx, it).is_some()));
-        if !held.apps.is_empty() {
+        if held.apps.iter().any(|app| held.record.letter.is_some() || !self.standbys.unseeing.contains(app)) {
+            held.alone_since = None;
             return None;
         }
         let (sender, alone_since) = (Sender(held.record.dispatcher), *held.alone_since.get_or_insert(cx.now));

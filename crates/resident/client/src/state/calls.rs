@@ -41,6 +41,9 @@ pub struct Calls {
     pub untold: BTreeSet<CallId>,
     /// This attachment has yet to be told of them all.
     pub must_tell_all: bool,
+    /// The app is running for a script that prints no calls, and whether this attachment has been told so.
+    pub are_hidden: bool,
+    pub are_said_hidden: bool,
     /// A call's minute has passed since the last sign of a person at this dispatcher's desk.
     pub is_unattended: bool,
     /// Only a dispatcher has any. The latest comes first.

@@ -5,6 +5,7 @@ use harbor_desktop::api::{
     Call, Cause, Command, Conversation, Degrees, Found, Label, Mark, Message, Party, Plot, Section, Stage,
     State,
 };
+use harbor_desktop::{Folder, Session};
 use harbor_region::Position;
 
 use crate::town::{App, Town, cause, emergency, file, text};
@@ -189,4 +190,26 @@ fn a_call_that_the_nearest_dispatcher_cannot_open_goes_on_to_the_next() -> Resul
     let own = ana.call_for_help("fire")?;
     dev.await_text("fire")?;
     ana.await_stage(own.id, Stage::Shown).map(drop)
+}
+
+#[test]
+fn an_app_takes_calls_only_while_a_session_that_shows_them_lasts() -> Result<()> {
+    let (mut town, maria, _dev) = staffed()?;
+    drop(maria);
+    let mut ana = town.settle("Ana", "west")?;
+    let mut quiet = App(Session::open_for(&Folder::open(&town.path("Maria"))?, false)?);
+    quiet.0.wait_until(None, |status| status.gateway.is_some())?;
+    let mut showing = town.open("Maria")?;
+    let first = ana.call_for_help("first")?;
+    showing.await_text("first")?;
+    ana.await_stage(first.id, Stage::Shown)?;
+    drop(showing);
+    // The app has seen that session end by the time that it has answered these.
+    (0..3).try_for_each(|_| quiet.queue(Section::New).map(drop))?;
+    let second = town.settle("Ben", "west").and_then(|mut ben| {
+        let call = ben.call_for_help("second")?;
+        ben.await_stage(call.id, Stage::Shown)
+    })?;
+    assert_eq!(second.by, ["Dev"]);
+    Ok(())
 }

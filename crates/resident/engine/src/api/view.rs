@@ -66,6 +66,8 @@ pub struct Attention {
     /// Those with an open emergency, by whether anybody has taken it.
     pub new_callers: u32,
     pub taken_callers: u32,
+    /// Those whom this dispatcher has, with later words that nobody has taken.
+    pub own_callers_with_news: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +80,8 @@ pub struct Me {
     pub card: String,
     pub is_desk: bool,
     pub is_alerter: bool,
+    /// The plan lists this dispatcher with another home than their identity's, so no call reaches them.
+    pub is_listed_elsewhere: bool,
     /// The identity was made on a page that a gateway served, so that gateway may know its keys.
     pub is_walk_up: bool,
     /// Whether the desks may have the resident's name, if they have said.

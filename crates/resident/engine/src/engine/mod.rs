@@ -291,6 +291,7 @@ impl Engine {
     fn drive(&mut self) -> Result<(), Problem> {
         self.release_held()?;
         if let Some(client) = &mut self.client {
+            client.set_shows_calls(self.shows_calls);
             client.drive(self.now)?;
             self.answer_offers()?;
         }
@@ -352,6 +353,9 @@ impl Engine {
                     home: region.node_name(card.home),
                     card: self.own_card((card, region)),
                     is_desk: region.desk(&card.key).is_some(),
+                    is_listed_elsewhere: region
+                        .desk(&card.key)
+                        .is_some_and(|(_, desk)| desk.home != card.home),
                     is_alerter: self.client.as_ref().is_some_and(Client::is_alerter),
                     is_walk_up: self.is_walk_up,
                     shares_name: self.shares_name,

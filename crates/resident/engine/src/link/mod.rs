@@ -85,6 +85,11 @@ impl App {
         outcome
     }
 
+    /// As [`Engine::hide_calls`].
+    pub fn hide_calls(&mut self) {
+        self.engine.hide_calls();
+    }
+
     /// The whole batch shares a commit.
     pub fn handle_socket_events(&mut self, now: Now, batch: impl IntoIterator<Item = SocketEvent>) {
         for news in batch {

@@ -151,7 +151,8 @@ impl Store {
         let sql = format!(
             "SELECT * FROM (SELECT count(*) FROM message INDEXED BY message_unread WHERE is_unread),
                 (SELECT count(*), count(*) FILTER (WHERE is_unread) FROM message INDEXED BY message_open WHERE is_open),
-                (SELECT count(*) FILTER (WHERE holder = 0), count(*) FILTER (WHERE holder > 0) FROM ({CALLERS}))"
+                (SELECT count(*) FILTER (WHERE holder = 0), count(*) FILTER (WHERE holder > 0),
+                    count(*) FILTER (WHERE holder = 2 AND has_untaken) FROM ({CALLERS}))"
         );
         self.db.prepare_cached(&sql)?.query_row([], |row| {
             Ok(Attention {
@@ -160,6 +161,7 @@ impl Store {
                 unseen_emergencies: row.get(2)?,
                 new_callers: row.get(3)?,
                 taken_callers: row.get(4)?,
+                own_callers_with_news: row.get(5)?,
             })
         })
     }

@@ -18,8 +18,8 @@ const LEAST_STEP_MS: i64 = 1000;
 /// Each caller with an open call, when they first wrote, and who has taken them. Any words that no colleague has
 /// make them new.
 pub(super) const CALLERS: &str =
-    "SELECT contact, min(written_at_ms - clock_ahead_ms) AS since_ms, min(id) AS first, iif(max(holder) = 2, 2, min(holder)) AS holder
-    FROM message INDEXED BY message_open WHERE is_open GROUP BY contact";
+    "SELECT contact, min(written_at_ms - clock_ahead_ms) AS since_ms, min(id) AS first, iif(max(holder) = 2, 2, min(holder)) AS holder,
+    min(holder) = 0 AS has_untaken FROM message INDEXED BY message_open WHERE is_open GROUP BY contact";
 
 impl Store {
     pub fn queue(&self, section: Section, skip: u32) -> rusqlite::Result<Vec<Known>> {

@@ -135,3 +135,18 @@ fn a_position_stays_where_it_is_on_earth_when_the_grid_moves() {
     let Degrees { latitude, longitude } = place.degrees.unwrap();
     assert!(there.km_to(Position { latitude, longitude }) < 0.02);
 }
+
+#[test]
+fn a_dispatcher_who_is_listed_with_another_home_is_told_and_calls_go_elsewhere_at_once() {
+    let mut county = County::new(REGION);
+    let [maria, pat, ana] =
+        [("Maria", HALL), ("Pat", HILL), ("Ana", QUAY)].map(|it| county.settle(it.0, it.1));
+    [maria, pat].into_iter().for_each(|who| county.list(who));
+    county.plan.region.desks[0].home = harbor_region::NodeId(QUAY as u16);
+    county.begin();
+    county.go(maria, QUAY);
+    county.call(ana, "help");
+    assert_eq!(county.standing(ana, "help"), by(Stage::Shown, "Pat"));
+    let is_told = |who| county.engine(who).status().me.as_ref().unwrap().is_listed_elsewhere;
+    assert_eq!([maria, pat].map(is_told), [true, false]);
+}

@@ -216,3 +216,12 @@ fn a_call_that_only_a_revoked_dispatcher_had_goes_on_without_its_caller() {
         assert_eq!(county.queue(pat, Section::New).len(), usize::from(mark == Mark::Taken));
     }
 }
+
+#[test]
+fn it_goes_on_from_an_app_that_runs_on_and_shows_it_to_nobody() {
+    let (mut county, [maria, dev, pat]) = seen();
+    county.stop(dev);
+    county.engine(maria).hide_calls();
+    county.run_s(90);
+    assert_eq!(county.queue(pat, Section::New), [["help"]]);
+}

@@ -181,7 +181,7 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn resume_calls(&mut self, now: Instant) -> Result<(), Error> {
         self.calls.collects_until = Some(now + unseen::COLLECTING_TIME);
-        self.calls.must_tell_all = true;
+        (self.calls.must_tell_all, self.calls.are_said_hidden) = (true, false);
         self.ask_if_collected(now);
         self.resubmit_calls(now);
         self.resubmit_letters(now, self.letter_rows(|letter| !is_onward(letter))?)?;

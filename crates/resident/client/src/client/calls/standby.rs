@@ -19,6 +19,11 @@ fn name_of(call: CallId) -> CallName {
 }
 
 impl<S: Storage> Client<S> {
+    /// While no calls are shown to anybody, the gateway sends untaken ones on as if this app had stopped.
+    pub fn set_shows_calls(&mut self, shows: bool) {
+        self.calls.are_hidden = !shows;
+    }
+
     /// The call has come, or its marks have changed.
     pub(super) fn note_for_gateway(&mut self, call: CallId) {
         if self.calls.standbys.insert(call) {
@@ -36,6 +41,10 @@ impl<S: Storage> Client<S> {
     pub(super) fn tell_gateway(&mut self, now: Instant) -> Result<(), Error> {
         if !self.link.is_attached() {
             return Ok(());
+        }
+        if self.is_dispatcher() && self.calls.are_said_hidden != self.calls.are_hidden {
+            self.calls.are_said_hidden = self.calls.are_hidden;
+            self.tell_node(ToNode::Standby(Standby::Shows(!self.calls.are_hidden)));
         }
         let tells_all = self.standbys_deadline().is_some_and(|due| due <= now);
         let untold = std::mem::take(&mut self.calls.untold);
