@@ -10,12 +10,10 @@
 which also covers a data folder that is itself the mount point. Without its disk the node lists `store`, passes emergencies, acknowledges nothing, and takes the disk up within seconds of its mount.
 
 Neither sign helps a node that has never seen its disk. But it still has the old folder open when the mount covers it. It notices within 2 s, or as it stops, copies that log to `orphans` on the new disk, and takes its mail in.
-Only a mount that comes while such a node is not running still hides mail.
+A mount that comes while it is not running is [another bug](mounted_while_stopped.md).
 
 **Tests.** `node/daemon/tests/node/disks.rs`, the script of this name, and `mount_covers_running_node`.
 
 **Rejected.** Device numbers don't tell a bind mount from its parent. Refusing any empty folder after a first start would stop a node whose disk really was wiped.
 
 **Cost.** An operator must make the folder above a new data folder. One who gives up a separate disk for good must delete `node.mount`. The status says so in both cases.
-
-**What is still open** is shown by the script `mounted_while_stopped`.

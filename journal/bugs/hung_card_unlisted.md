@@ -17,4 +17,4 @@ A record of duty that takes over 5 s counts as failed (`modems/driver/src/record
 
 **Cost.** Each write is copied once, and passed to another thread.
 
-**Left.** Reads still run on the loop. One that misses the page cache on a hung card stops the node until the kernel gives up on it, and its neighbours then treat it as dead.
+Reads are [another bug](hung_read.md).

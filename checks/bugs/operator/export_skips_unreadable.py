@@ -39,7 +39,9 @@ if not os.environ.get("CONTROL"):
                 "-o",
                 "/dev/null",
                 "-e",
-                "trace=pread64",
+                "trace=pread64,preadv2",
+                "-e",
+                "inject=preadv2:error=EAGAIN",  # Nothing is in the page cache.
                 "-e",
                 "inject=pread64:error=EIO:when=" + os.environ.get("WHEN", "1+2"),
                 "-p",

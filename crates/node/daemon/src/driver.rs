@@ -133,8 +133,6 @@ impl Daemon {
         };
         let uptime = Uptime::start();
         let (problems, folder_replaced, data) = (Problems::default(), Arc::default(), &setup.config.data);
-        let is_log = |entry: std::fs::DirEntry| entry.path().extension().is_some_and(|it| it == "log");
-        let is_store_new = !std::fs::read_dir(data).is_ok_and(|entries| entries.flatten().any(is_log));
         let open = |folder| Stack::open(config.clone(), folder, uptime.now());
         let mut node = DataFolder::open(&setup.config, &problems, &folder_replaced, open)?;
         if let Some(other) = setup.in_view_of(&node.held_plans())? {
@@ -157,12 +155,11 @@ impl Daemon {
         tokio::spawn(stick::serve(
             LocalSocket::of(&setup.config),
             problems.concern("listener", "files"),
-            Imports::open(spare::imports(data)),
-            is_store_new,
+            Imports::open(data),
             remote,
         ));
         tokio::spawn(rounds::make(Remote(events.0.clone()), problems.clone(), data.clone()));
-        tokio::spawn(orphans::take_in(Remote(events.0.clone()), data.clone()));
+        tokio::spawn(orphans::take_in(Remote(events.0.clone()), setup.config.clone()));
         let names = Names::open(spare::addresses(data), problems.clone());
         let courier = Courier::new(Remote(events.0.clone()), setup.keys.clone(), names.clone());
         tokio::spawn(courier.clone().make_rounds());
@@ -293,7 +290,11 @@ impl Daemon {
             Input::Modem(channel, ModemEvent::Detached) => drop(self.attached.remove(channel)),
             _ => {}
         }
+        let is_synced = matches!(input, Input::Synced { ok: true });
         self.node.handle(self.uptime.now(), input);
+        if is_synced && !self.node.is_store_failing() {
+            self.node.disk_mut().note_store_is_well();
+        }
     }
 
     fn drive(&mut self) {

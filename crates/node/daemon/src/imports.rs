@@ -5,22 +5,24 @@
 //! That holds only while the store loses nothing: after a loss, every stick is wanted whole again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use crate::data::roll::Roll;
 use crate::data::spare;
 
 const MAGIC: &[u8] = b"HARBORI1";
 /// Some 16 GiB of sticks that were never finished. Forgetting only brings duplicates.
 const MOST_FILES: usize = 1 << 16;
 /// A hung disk must not hold up the command.
-const WRITE_PATIENCE: Duration = Duration::from_secs(10);
+const DISK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The hash of a file's contents.
 pub(crate) type FileId = [u8; 32];
 
 pub(crate) struct Imports {
     path: PathBuf,
+    roll: Roll,
     /// For each file of which something is in, the places in it of the bundles that are not.
     left: BTreeMap<FileId, Vec<u32>>,
     /// The files of the import that is under way, and whether it has left anything out.
@@ -31,10 +33,11 @@ pub(crate) struct Imports {
 }
 
 impl Imports {
-    pub fn open(path: PathBuf) -> Self {
+    pub fn open(data: &Path) -> Self {
+        let path = spare::imports(data);
         let read = |bytes: Vec<u8>| postcard::from_bytes(bytes.strip_prefix(MAGIC)?).ok();
         let left = std::fs::read(&path).ok().and_then(read).unwrap_or_default();
-        Self { path, left, files: BTreeSet::new(), is_partial: false, damage: 0 }
+        Self { path, roll: Roll::of(data), left, files: BTreeSet::new(), is_partial: false, damage: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -48,7 +51,20 @@ impl Imports {
         }
     }
 
-    pub async fn forget(&mut self) {
+    /// The same for a file of the log that somebody has deleted, at any time since the last look.
+    pub async fn look_for_missing_files(&mut self) {
+        let roll = self.roll.clone();
+        match patiently(move || roll.missing()).await {
+            Some(missing) if missing.is_empty() => {}
+            missing => {
+                self.forget().await;
+                let roll = self.roll.clone();
+                patiently(move || missing.into_iter().flatten().for_each(|file| roll.remove(file))).await;
+            }
+        }
+    }
+
+    async fn forget(&mut self) {
         if !std::mem::take(&mut self.left).is_empty() {
             self.save().await;
         }
@@ -83,12 +99,20 @@ impl Imports {
 
     async fn save(&self) {
         let bytes = postcard::to_extend(&self.left, MAGIC.to_vec()).expect("a vector always has room");
-        let path = self.path.clone();
-        let write = tokio::task::spawn_blocking(move || spare::write(&path, &bytes));
-        if !matches!(tokio::time::timeout(WRITE_PATIENCE, write).await, Ok(Ok(Ok(())))) {
+        let (path, roll) = (self.path.clone(), self.roll.clone());
+        let write = move || {
+            let _ = roll.sync();
+            // An older note may vouch for what has since been lost.
+            spare::write(&path, &bytes).inspect_err(|_| _ = std::fs::remove_file(&path))
+        };
+        if !matches!(patiently(write).await, Some(Ok(()))) {
             tracing::warn!("cannot note how far an import has come, so after a restart it would begin again");
         }
     }
+}
+
+async fn patiently<T: Send + 'static>(job: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+    tokio::time::timeout(DISK_PATIENCE, tokio::task::spawn_blocking(job)).await.ok()?.ok()
 }
 
 #[cfg(test)]
@@ -98,7 +122,7 @@ mod tests {
     #[tokio::test]
     async fn new_damage_makes_a_file_wanted_whole_and_old_damage_does_not() {
         let folder = tempfile::tempdir().unwrap();
-        let open = || Imports::open(folder.path().join("imports"));
+        let open = || Imports::open(folder.path());
         let mut imports = open();
         imports.note_damage(512).await;
         imports.note([7; 32], 2, &[2]);
@@ -111,8 +135,9 @@ mod tests {
 
     #[test]
     fn version_1_opens() {
-        let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, [&b"HARBORI1"[..], &[1], &[7; 32], &[2, 4, 9]].concat()).unwrap();
-        assert_eq!(Imports::open(file.path().into()).left_of(&[7; 32]), Some(vec![4, 9]));
+        let folder = tempfile::tempdir().unwrap();
+        let bytes = [&b"HARBORI1"[..], &[1], &[7; 32], &[2, 4, 9]].concat();
+        spare::write(&spare::imports(folder.path()), &bytes).unwrap();
+        assert_eq!(Imports::open(folder.path()).left_of(&[7; 32]), Some(vec![4, 9]));
     }
 }

@@ -31,16 +31,7 @@ const WORKING_EVERY: Duration = Duration::from_secs(1);
 const DAMAGE_EVERY: Duration = Duration::from_secs(5);
 
 /// Serves one command at a time.
-pub(crate) async fn serve(
-    mut socket: LocalSocket,
-    concern: Concern,
-    mut imports: Imports,
-    is_store_new: bool,
-    remote: Remote,
-) {
-    if is_store_new {
-        imports.forget().await;
-    }
+pub(crate) async fn serve(mut socket: LocalSocket, concern: Concern, mut imports: Imports, remote: Remote) {
     socket.bind(concern).await;
     loop {
         let mut accept = std::pin::pin!(socket.accept());
@@ -53,6 +44,7 @@ pub(crate) async fn serve(
             }
         };
         look_for_damage(&mut imports, &remote).await;
+        imports.look_for_missing_files().await;
         while answer(&mut stream, &mut imports, &remote).await.is_ok() {}
         imports.end(false).await;
     }

@@ -303,6 +303,10 @@ impl<D: Disk> Stack<D> {
         (taken, self.node.store_mut().mark())
     }
 
+    pub fn is_store_failing(&mut self) -> bool {
+        self.node.store_mut().stats().failing
+    }
+
     pub fn durable(&mut self) -> Mark {
         self.node.store_mut().durable()
     }

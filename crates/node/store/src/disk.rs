@@ -4,9 +4,10 @@ mod file;
 mod memory;
 
 use std::ffi::OsStr;
+use std::ops::Range;
 use std::{fmt, io};
 
-pub use file::{FileDisk, Settled, SyncJob};
+pub use file::{FileDisk, Settled, SyncJob, is_named};
 pub use memory::{Faults, MemoryDisk};
 
 /// A file's name. It means nothing to the disk.
@@ -44,6 +45,9 @@ pub trait Disk {
     /// Cuts a file down to this length.
     fn truncate(&mut self, file: FileId, len: u64) -> io::Result<()>;
 
+    /// Frees these whole blocks of a file, which then read as zeros. Not every disk can.
+    fn punch(&mut self, _file: FileId, _bytes: Range<u64>) {}
+
     /// Whether another name keeps this file for bytes that the store takes for waste. It must then not be cut.
     fn is_shared(&self, _file: FileId) -> bool {
         false
@@ -61,4 +65,7 @@ pub trait Disk {
     /// Sets this much room aside, so that neither appends nor other programs take it. If there is less, it takes
     /// all that there is, unless that is under half. Zero gives it up.
     fn set_reserve(&mut self, _bytes: u64) {}
+
+    /// Gives up so much of the reserve, or what it has beyond `kept_bytes`.
+    fn draw_reserve(&mut self, _bytes: u64, _kept_bytes: u64) {}
 }

@@ -1,7 +1,7 @@
 //! The bytes on disk: file names, and the frames that fill a file. See docs/internals/formats.md.
 //!
-//! A file has no header that could rot: its name holds the format version, its place in the log and
-//! a secret salt. Each frame's checks are seeded with that salt and the frame's offset. So after
+//! A file has no header that could rot: its name holds the format version, which log it is of, its place
+//! there and a secret salt. Each frame's checks are seeded with that salt and the frame's offset. So after
 //! damage a reader can try every offset, and nothing inside a record passes for a frame, not even a
 //! copy of a true one.
 
@@ -10,7 +10,10 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::index::PageCensus;
 use crate::{Error, FileId, Key};
 
-const VERSION: u32 = 1;
+/// Version 1 has no name for its log, and a log that began in it stays in it.
+const UNNAMED_LOG: u32 = 1;
+const VERSION: u32 = 2;
+const LOG_NAME_BITS: u32 = 24;
 
 /// The frame header: kind 1, key 3, length 3, body check 4, header check 3.
 pub const RECORD_OVERHEAD_BYTES: usize = 14;
@@ -30,24 +33,32 @@ pub const CENSUS_ENTRY_BYTES: usize = 19;
 /// What a file's name says.
 #[derive(Clone, Copy, Debug)]
 pub struct FileName {
+    /// The version and the log's name. Each log has keys of its own, so two must never be read as one.
+    pub log: u32,
     pub number: u32,
     pub salt: u64,
 }
 
 impl FileName {
-    pub fn new(number: u32, seed: u64) -> Self {
-        Self { number, salt: xxh3_64_with_seed(&number.to_le_bytes(), seed) }
+    pub fn new_log(seed: u64) -> u32 {
+        VERSION << LOG_NAME_BITS | (xxh3_64_with_seed(b"log", seed) >> (64 - LOG_NAME_BITS)) as u32
+    }
+
+    pub fn new(log: u32, number: u32, seed: u64) -> Self {
+        Self { log, number, salt: xxh3_64_with_seed(&number.to_le_bytes(), seed) }
     }
 
     pub fn parse(file: FileId) -> Result<Self, Error> {
         match (file.0 >> 96) as u32 {
-            VERSION => Ok(Self { number: (file.0 >> 64) as u32, salt: file.0 as u64 }),
+            log if log == UNNAMED_LOG || log >> LOG_NAME_BITS == VERSION => {
+                Ok(Self { log, number: (file.0 >> 64) as u32, salt: file.0 as u64 })
+            }
             version => Err(Error::Version(version)),
         }
     }
 
     pub fn id(self) -> FileId {
-        FileId(u128::from(VERSION) << 96 | u128::from(self.number) << 64 | u128::from(self.salt))
+        FileId(u128::from(self.log) << 96 | u128::from(self.number) << 64 | u128::from(self.salt))
     }
 
     fn check(self, offset: u32, bytes: &[u8]) -> [u8; 8] {

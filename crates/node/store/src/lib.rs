@@ -23,7 +23,7 @@
 //!
 //! | module | job |
 //! | --- | --- |
-//! | `store` | The operations, the quota and group commit; below it, removals, compaction, rescue and recovery |
+//! | `store` | The operations, the quota and group commit; below it, removals, compaction, rescue, recovery and strays |
 //! | `index` | Where each key's record is |
 //! | `log` | The files, and their ends that are not yet durable |
 //! | `format` | File names and frames |
@@ -35,7 +35,7 @@ mod index;
 mod log;
 mod store;
 
-pub use disk::{Disk, Faults, FileDisk, FileId, MemoryDisk, Settled, SyncJob};
+pub use disk::{Disk, Faults, FileDisk, FileId, MemoryDisk, Settled, SyncJob, is_named};
 pub use format::{MAX_RECORD_BYTES, MAX_RECORDS, RECORD_OVERHEAD_BYTES};
 pub use index::Key;
-pub use store::{Config, Error, Mark, Stats, Store, foreign_files};
+pub use store::{Config, Error, Mark, Stats, Store, Strays, is_full};

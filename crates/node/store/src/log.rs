@@ -95,6 +95,7 @@ pub struct Log<D> {
     /// No segment below this has a tail.
     first_unsynced: u32,
     must_rewind: bool,
+    name: u32,
     seed: u64,
 }
 
@@ -114,6 +115,7 @@ impl<D: Disk> Log<D> {
             last_number: 0,
             first_unsynced: 0,
             must_rewind: false,
+            name: FileName::new_log(seed),
             seed,
         }
     }
@@ -122,7 +124,7 @@ impl<D: Disk> Log<D> {
     pub fn adopt(&mut self, name: FileName, len: u32) {
         self.segments.insert(name.number, Segment::new(name, len));
         self.size_bytes += u64::from(len);
-        self.last_number = name.number;
+        (self.name, self.last_number) = (name.log, name.number);
         self.first_unsynced = name.number;
     }
 
@@ -138,7 +140,7 @@ impl<D: Disk> Log<D> {
             None => {
                 self.last_number += 1;
                 self.active = Some(self.last_number);
-                let name = FileName::new(self.last_number, self.seed);
+                let name = FileName::new(self.name, self.last_number, self.seed);
                 self.segments.entry(name.number).or_insert(Segment::new(name, 0))
             }
         };

@@ -4,6 +4,7 @@ mod compaction;
 mod lazy;
 mod recovery;
 mod rescue;
+mod strays;
 
 use std::io::{self, ErrorKind};
 
@@ -16,8 +17,8 @@ use crate::log::Log;
 use crate::{Disk, Key};
 use compaction::Compaction;
 use lazy::Lazy;
-pub use recovery::foreign_files;
 use rescue::Rescue;
+pub use strays::Strays;
 
 /// Large enough that making files costs little, and small enough to read whole at opening.
 const MAX_SEGMENT_BYTES: u64 = 4 << 20;
@@ -279,8 +280,7 @@ impl<D: Disk> Store<D> {
         if let Err(error) = mended.and_then(|()| self.log.write()) {
             self.counts.failed_writes += 1;
             self.back_off(now_ms);
-            let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
-            return is_full && self.make_room(now_ms);
+            return is_full(&error) && self.make_room(now_ms);
         }
         if self.retry.is_some() || self.lazy_sync_due(now_ms) {
             self.raise_mark();
@@ -414,6 +414,11 @@ impl<D: Disk> Store<D> {
         let wait_ms = self.retry.map_or(MIN_RETRY_MS, |retry| (retry.wait_ms * 2).min(MAX_RETRY_MS));
         self.retry = Some(Retry { at_ms: now_ms + wait_ms, wait_ms });
     }
+}
+
+/// Whether a write failed for want of room.
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded)
 }
 
 fn segment_bytes(quota_bytes: u64) -> u64 {

@@ -3,34 +3,43 @@
 //! A node runs without one that it can write, or even open. Its store is then failing, so it
 //! acknowledges nothing, and emergencies pass through memory.
 
+mod lifeline;
 mod mount;
 pub(crate) mod orphans;
+mod reader;
 pub(crate) mod remnants;
+pub(crate) mod roll;
 mod salvage;
 pub(crate) mod spare;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::time::Duration;
 
 use anyhow::Context;
-use harbor_store::{Disk, FileDisk, FileId, Settled};
+use harbor_store::{Disk, FileDisk, FileId, Settled, Strays};
 use tokio::sync::Notify;
 
 use crate::Config;
 use crate::problems::{Concern, Problems};
+use lifeline::Lifeline;
 use mount::MountNote;
 use orphans::Footing;
+use reader::Reader;
+use roll::Roll;
 use writer::Writer;
 
 /// How often a folder that could not be opened is tried again.
 const REOPEN_PAUSE: Duration = Duration::from_secs(2);
 /// A start waits this long for a disk that does not answer, and then goes on without it until it does.
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
+/// The same for each read of the log at a start, which gets a second more for each megabyte.
+const REPLAY_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Folders that were settled, and have not been used since. On a slow card that may take longer than any start waits,
 /// so it must count for the node's next life.
@@ -44,11 +53,24 @@ pub(crate) struct DataFolder {
     watch: Arc<Watch>,
     /// Raised for as long as the node runs with files that it leaves out, or has read only in part.
     damage: Concern,
+    /// Raised from a read that hangs until the next that finds none still hanging.
+    hang: Concern,
+}
+
+/// The folder, and what is noted of it elsewhere.
+struct Site {
+    path: PathBuf,
+    mount: MountNote,
+    lifeline: Lifeline,
+    roll: Roll,
 }
 
 struct Opened {
-    path: Arc<Path>,
-    reader: FileDisk,
+    site: Arc<Site>,
+    /// The files that have been begun in this life, and those of them that the next sync must note.
+    begun: BTreeSet<FileId>,
+    unnoted: Vec<FileId>,
+    reader: Reader,
     writer: Writer,
     /// It is dropped after the writer, so that it finds the log at rest.
     footing: Footing,
@@ -62,6 +84,8 @@ struct Watch {
     replaced: Arc<Notify>,
     /// A sync has found the disk full, of which the store learns only that it failed.
     was_full: AtomicBool,
+    /// The same for a read at the opening.
+    read_has_hung: AtomicBool,
 }
 
 impl DataFolder {
@@ -73,16 +97,27 @@ impl DataFolder {
         replaced: &Arc<Notify>,
         mut open: impl FnMut(Self) -> io::Result<T>,
     ) -> anyhow::Result<T> {
-        let (path, mount) = (&config.data, MountNote::of(&config.data, &config.key));
+        let (path, key) = (&config.data, &config.key);
+        let (mount, lifeline) = (MountNote::of(path, key), Lifeline::of(path, key));
+        let site = Arc::new(Site { path: path.clone(), mount, lifeline, roll: Roll::of(path) });
         let name = path.display().to_string();
         let concern = problems.concern("store", &name);
-        let watch = Arc::new(Watch { concern, replaced: replaced.clone(), was_full: false.into() });
-        let folder =
-            |disk| Self { disk, watch: watch.clone(), damage: problems.concern("store_files", &name) };
-        let (error, may_mend) = match Opened::within_patience(path, &mount) {
+        let watch = Arc::new(Watch {
+            concern,
+            replaced: replaced.clone(),
+            was_full: false.into(),
+            read_has_hung: false.into(),
+        });
+        let folder = |disk| Self {
+            disk,
+            watch: watch.clone(),
+            damage: problems.concern("store_files", &name),
+            hang: problems.concern("store_files", &name),
+        };
+        let (error, awaited) = match Opened::within_patience(site.clone()) {
             // Two processes with one key would take each other's links.
             Err(error) if error.kind() == ErrorKind::ResourceBusy => return Err(error.into()),
-            Err(error) => (error, true),
+            Err(error) => (error, Some(Awaited::Folder)),
             Ok((disk, strays)) => {
                 settled_folders().remove(path);
                 let was_writable = matches!(disk.first_probe, Some(Ok(())));
@@ -93,35 +128,38 @@ impl DataFolder {
                 }
                 match open(folder) {
                     Ok(opened) => return Ok(opened),
-                    Err(error) => (error, !was_writable),
+                    Err(error) if watch.read_has_hung.load(Ordering::Relaxed) => {
+                        (error, Some(Awaited::Reads))
+                    }
+                    Err(error) => (error, (!was_writable).then_some(Awaited::Writes)),
                 }
             }
         };
         watch.concern.raise(format_args!("cannot open it, so only emergencies pass, unsaved: {error}"));
-        if may_mend {
-            let was_late = error.kind() == ErrorKind::TimedOut;
-            tokio::spawn(await_return(path.into(), mount, was_late, replaced.clone()));
+        if let Some(awaited) = awaited {
+            tokio::spawn(await_return(site, awaited, replaced.clone()));
         }
         open(folder(None)).context("cannot start without a store")
     }
 
     /// Starts the sync that the store asked for. The job blocks, and says whether it succeeded.
     pub fn begin_sync(&mut self) -> impl FnOnce() -> bool + Send + use<> {
-        let (job, watch) = (self.disk.as_mut().map(|disk| disk.writer.begin_sync()), self.watch.clone());
+        let (job, watch) = (self.disk.as_mut().map(Opened::begin_sync), self.watch.clone());
         move || {
             let Some(job) = job else { return false };
             match watch.note("sync", job()) {
-                Ok(()) => {
-                    watch.concern.clear();
-                    true
-                }
+                Ok(()) => true,
                 Err(error) => {
-                    let is_full = matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
-                    watch.was_full.store(is_full, Ordering::Relaxed);
+                    watch.was_full.store(harbor_store::is_full(&error), Ordering::Relaxed);
                     false
                 }
             }
         }
+    }
+
+    /// A sync that succeeds is no proof of this, as it may be of a few records that pass the rest.
+    pub fn note_store_is_well(&self) {
+        self.watch.concern.clear();
     }
 
     fn write(
@@ -131,17 +169,40 @@ impl DataFolder {
         let disk = self.disk.as_mut().ok_or(ErrorKind::NotConnected)?;
         self.watch.note("write", disk.writer.change(change))
     }
+
+    /// For a change whose failure costs only room.
+    fn change_quietly(&mut self, change: impl FnOnce(&mut FileDisk, &Path) + Send + 'static) {
+        if let Some(Opened { site, writer, .. }) = &mut self.disk {
+            let site = site.clone();
+            let _ = writer.change(move |disk| {
+                change(disk, &site.path);
+                Ok(())
+            });
+        }
+    }
 }
 
 impl Opened {
-    fn within_patience(path: &Path, mount: &MountNote) -> io::Result<(Self, Vec<FileId>)> {
-        let (path, mount) = (Arc::<Path>::from(path), mount.clone());
+    fn within_patience(site: Arc<Site>) -> io::Result<(Self, Vec<FileId>)> {
         within(OPENING_PATIENCE, move || {
-            let (mut disk, strays) = survey(&path, &mount)?;
-            let footing = Footing::of(&path)?;
-            let (first_probe, reader) = (Some(disk.mend()), disk.reader());
-            Ok((Self { path, reader, writer: Writer::spawn(disk)?, footing, first_probe }, strays))
+            let (mut disk, strays) = survey(&site)?;
+            let footing = Footing::of(&site.path)?;
+            let (first_probe, reader) = (Some(disk.mend()), Reader::new(disk.reader()));
+            let (begun, unnoted, writer) = (BTreeSet::new(), Vec::new(), Writer::spawn(disk)?);
+            Ok((Self { site, begun, unnoted, reader, writer, footing, first_probe }, strays))
         })
+    }
+
+    /// The store deletes no file while a sync runs.
+    fn begin_sync(&mut self) -> impl FnOnce() -> io::Result<()> + Send + use<> {
+        let (sync, site, files) =
+            (self.writer.begin_sync(), self.site.clone(), std::mem::take(&mut self.unnoted));
+        move || {
+            let outcome = sync();
+            site.lifeline.add(&files);
+            site.roll.add(&files);
+            outcome
+        }
     }
 }
 
@@ -152,9 +213,11 @@ pub(crate) fn within<T: Send + 'static>(
 ) -> io::Result<T> {
     let (reply, outcome) = mpsc::channel();
     std::thread::Builder::new().name("disk job".into()).spawn(move || _ = reply.send(job()))?;
-    outcome
-        .recv_timeout(patience)
-        .map_err(|_| io::Error::new(ErrorKind::TimedOut, "the disk does not answer"))?
+    outcome.recv_timeout(patience).map_err(|_| no_answer())?
+}
+
+fn no_answer() -> io::Error {
+    io::Error::new(ErrorKind::TimedOut, "the disk does not answer")
 }
 
 impl Watch {
@@ -174,22 +237,44 @@ impl Watch {
 
 impl Disk for DataFolder {
     fn list(&mut self) -> io::Result<Vec<(FileId, u64)>> {
-        self.disk.as_mut().map_or(Ok(Vec::new()), |disk| disk.reader.list())
+        self.disk.as_mut().map_or(Ok(Vec::new()), |disk| disk.reader.disk.list())
     }
 
     fn read_at(&mut self, file: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let Opened { path, reader, first_probe, .. } = self.disk.as_mut().ok_or(ErrorKind::NotConnected)?;
-        let Err(error) = reader.read_at(file, offset, buffer) else { return Ok(()) };
+        let Opened { site, reader, first_probe, .. } = self.disk.as_mut().ok_or(ErrorKind::NotConnected)?;
+        let outcome = match first_probe {
+            Some(_) => reader.read_within(
+                REPLAY_PATIENCE + Duration::from_micros(buffer.len() as u64),
+                file,
+                offset,
+                buffer,
+            ),
+            None => reader.read(file, offset, buffer),
+        };
+        if !reader.has_hung() {
+            self.hang.clear();
+        }
+        let Err(error) = outcome else { return Ok(()) };
+        if error.kind() == ErrorKind::TimedOut {
+            self.hang.raise("a read does not end, so some mail waits");
+            self.watch.read_has_hung.store(true, Ordering::Relaxed);
+            return Err(error);
+        }
         self.damage.raise(format_args!("cannot read all of {file}: {error}"));
         if first_probe.is_some() {
-            let _ = orphans::keep(path, file);
-            return salvage::read(reader, file, offset, buffer);
+            let _ = orphans::keep(&site.path, file);
+            return salvage::read(&mut reader.disk, file, offset, buffer);
         }
         self.watch.notice_loss(&error);
         Err(error)
     }
 
     fn append(&mut self, file: FileId, bytes: &[u8]) -> io::Result<()> {
+        if let Some(disk) = &mut self.disk
+            && disk.begun.insert(file)
+        {
+            disk.unnoted.push(file);
+        }
         let bytes = bytes.to_vec();
         self.write(move |disk| disk.append(file, &bytes))
     }
@@ -198,14 +283,26 @@ impl Disk for DataFolder {
         self.write(move |disk| disk.truncate(file, len))
     }
 
+    fn punch(&mut self, file: FileId, bytes: Range<u64>) {
+        self.change_quietly(move |disk, _| disk.punch(file, bytes));
+    }
+
     fn is_shared(&self, file: FileId) -> bool {
-        self.disk.as_ref().is_some_and(|disk| orphans::is_kept(&disk.path, file))
+        self.disk.as_ref().is_some_and(|disk| orphans::is_kept(&disk.site.path, file))
     }
 
     fn remove(&mut self, file: FileId) -> io::Result<()> {
+        let disk = self.disk.as_mut().ok_or(ErrorKind::NotConnected)?;
         // An open file keeps its room.
-        self.disk.iter_mut().for_each(|disk| disk.reader.ignore(file));
-        self.write(move |disk| disk.remove(file))
+        disk.reader.disk.ignore(file);
+        disk.begun.remove(&file);
+        disk.unnoted.retain(|&unnoted| unnoted != file);
+        let site = disk.site.clone();
+        self.write(move |disk| {
+            site.roll.remove(file);
+            site.lifeline.remove(file);
+            disk.remove(file)
+        })
     }
 
     /// The store first calls it when it has read the log.
@@ -218,25 +315,31 @@ impl Disk for DataFolder {
     }
 
     fn set_reserve(&mut self, bytes: u64) {
-        if let Some(Opened { path, writer, .. }) = &mut self.disk {
-            let path = path.clone();
-            let _ = writer.change(move |_| spare::set_reserve(&path, bytes).or(Ok(())));
-        }
+        self.change_quietly(move |_, path| _ = spare::set_reserve(path, bytes));
+    }
+
+    fn draw_reserve(&mut self, bytes: u64, kept_bytes: u64) {
+        self.change_quietly(move |_, path| _ = spare::draw_reserve(path, bytes, kept_bytes));
     }
 }
 
 /// Opens the folder if the store may use what is in it, and names the files that it must leave out.
-fn survey(path: &Path, mount: &MountNote) -> io::Result<(FileDisk, Vec<FileId>)> {
+fn survey(Site { path, mount, lifeline, roll }: &Site) -> io::Result<(FileDisk, Vec<FileId>)> {
     mount.check()?;
     let mut disk = FileDisk::open(path)?;
-    mount.update();
-    let strays = harbor_store::foreign_files(disk.list()?).map_err(io::Error::other)?;
-    strays.iter().for_each(|stray| disk.ignore(*stray));
+    let is_on_keys_mount = mount.update();
+    let found = Strays::among(disk.list()?).map_err(io::Error::other)?;
+    found.all().for_each(|stray| disk.ignore(stray));
+    let unmoved = found.other_logs.into_iter().filter(|log| orphans::set_apart(path, log).is_err());
+    let strays = unmoved.flatten().chain(found.foreign).collect();
+    let files = Vec::from_iter(disk.list()?.into_iter().map(|(file, _)| file));
+    lifeline.resume(&files, is_on_keys_mount);
+    roll.add(&files);
     let earlier = settled_folders().remove(path);
     if let Some(settled) = disk.settle_after(earlier) {
         settled_folders().insert(path.into(), settled);
     }
-    for (file, _) in disk.list()? {
+    for file in files {
         // Mail that is only locked away is whole again once the operator has put that right.
         if let Err(error) = disk.read_at(file, 0, &mut [])
             && error.kind() == ErrorKind::PermissionDenied
@@ -247,14 +350,33 @@ fn survey(path: &Path, mount: &MountNote) -> io::Result<(FileDisk, Vec<FileId>)>
     Ok((disk, strays))
 }
 
-/// A folder that was only late is worth a new start even if it takes no writes, as its mail can still be sent.
-async fn await_return(path: PathBuf, mount: MountNote, was_late: bool, replaced: Arc<Notify>) {
+/// The names in a folder that a log's files could have.
+fn files_in(folder: &Path) -> Vec<FileId> {
+    let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter_map(|entry| FileId::parse(&entry.file_name())).collect()
+}
+
+/// What a start lacked.
+#[derive(Clone, Copy, PartialEq)]
+enum Awaited {
+    /// Once it is there, it is worth a new start even if it takes no writes, as its mail can still be sent.
+    Folder,
+    /// The same, once a read of each file has ended, well or not.
+    Reads,
+    Writes,
+}
+
+async fn await_return(site: Arc<Site>, awaited: Awaited, replaced: Arc<Notify>) {
     loop {
         tokio::time::sleep(REOPEN_PAUSE).await;
-        let (path, mount) = (path.clone(), mount.clone());
+        let site = site.clone();
         let is_back = move || {
-            survey(&path, &mount).is_ok_and(|(mut disk, _)| {
-                was_late && settled_folders().contains_key(&path) || disk.mend().is_ok()
+            survey(&site).is_ok_and(|(mut disk, _)| {
+                for (file, len) in disk.list().into_iter().flatten().filter(|_| awaited == Awaited::Reads) {
+                    let _ = disk.read_at(file, 0, &mut vec![0; len as usize]);
+                }
+                awaited != Awaited::Writes && settled_folders().contains_key(&site.path)
+                    || disk.mend().is_ok()
             })
         };
         if let Ok(true) = tokio::task::spawn_blocking(is_back).await {

@@ -46,11 +46,11 @@ impl MountNote {
     }
 
     /// Call it once the folder is in use. A node whose key is on a read-only disk does without.
-    pub fn update(&self) {
+    /// True if it is on the key's mount.
+    pub fn update(&self) -> bool {
         let of_key = self.file.parent().and_then(mount_point);
-        match mount_point(&self.data)
-            .filter(|point| of_key.as_ref().is_none_or(|key| !key.starts_with(point)))
-        {
+        let of_data = mount_point(&self.data);
+        match of_data.clone().filter(|point| of_key.as_ref().is_none_or(|key| !key.starts_with(point))) {
             Some(point) => {
                 let source = source(&point);
                 let mut lines = vec![bytes(&self.data), bytes(&point)];
@@ -59,6 +59,7 @@ impl MountNote {
             }
             None => _ = fs::remove_file(&self.file),
         }
+        of_data == of_key
     }
 
     fn read(&self) -> Option<(PathBuf, Option<PathBuf>)> {

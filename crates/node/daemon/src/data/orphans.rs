@@ -1,8 +1,8 @@
 //! Logs that the node has lost sight of, though they hold mail that it acknowledged.
 //!
-//! A file may be unreadable at a start and readable later, and a mount may cover the whole folder while the node runs.
-//! Either way the store goes on without them. So each such log gets a folder under `orphans`, and its mail is taken in
-//! again once it can be read.
+//! A file may be unreadable at a start and readable later, a mount may cover the whole folder, and a backup may bring a
+//! second log into it. The store goes on without them. So each such log gets a folder under `orphans`, and its mail is
+//! taken in again once it can be read.
 
 use std::fs::{self, File};
 use std::io;
@@ -14,13 +14,13 @@ use std::time::Duration;
 
 use harbor_bundle::Bundle;
 use harbor_stack::Orphans;
-use harbor_store::{FileDisk, FileId, Key};
+use harbor_store::{FileDisk, FileId, Key, is_named};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
-use crate::Remote;
 use crate::clock::Uptime;
 use crate::event::Event;
+use crate::{Config, Remote};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 /// Between tries of a log that can't be read, or whose mail finds no room. It doubles.
@@ -34,7 +34,7 @@ pub(super) fn keep(data: &Path, file: FileId) -> io::Result<()> {
     let folder = folder_for(data, file);
     fs::create_dir_all(&folder)?;
     fs::hard_link(data.join(file.to_string()), folder.join(file.to_string()))?;
-    folder.ancestors().take(3).try_for_each(|it| File::open(it)?.sync_all())
+    sync_way_to(&folder)
 }
 
 pub(super) fn is_kept(data: &Path, file: FileId) -> bool {
@@ -43,6 +43,34 @@ pub(super) fn is_kept(data: &Path, file: FileId) -> bool {
 
 fn folder_for(data: &Path, file: FileId) -> PathBuf {
     data.join("orphans").join(format!("{:032x}", file.0))
+}
+
+/// Moves another log's files out of the store's way. Any part of a log can be read, so a crash loses nothing.
+pub(super) fn set_apart(data: &Path, files: &[FileId]) -> io::Result<()> {
+    let folder = new_folder(&data.join("orphans"))?;
+    fs::create_dir(&folder)?;
+    sync_way_to(&folder)?;
+    files
+        .iter()
+        .map(FileId::to_string)
+        .try_for_each(|name| fs::rename(data.join(&name), folder.join(name)))?;
+    sync_way_to(&folder)
+}
+
+/// Makes a folder that holds a log one of these orphans.
+pub(super) fn move_to(orphans: &Path, log: &Path) -> io::Result<()> {
+    let folder = new_folder(orphans)?;
+    fs::rename(log, &folder)?;
+    sync_way_to(&folder)
+}
+
+fn new_folder(orphans: &Path) -> io::Result<PathBuf> {
+    fs::create_dir_all(orphans)?;
+    std::path::absolute(orphans.join(format!("{:016x}", getrandom::u64().map_err(io::Error::other)?)))
+}
+
+fn sync_way_to(folder: &Path) -> io::Result<()> {
+    folder.ancestors().take(3).try_for_each(|it| File::open(it)?.sync_all())
 }
 
 /// The data folder as it was opened. Dropping it copies its log to whatever has been mounted over it.
@@ -84,15 +112,13 @@ impl Drop for Footing {
 fn covered(data: &Path, handle: &File) -> Option<PathBuf> {
     let way = PathBuf::from(format!("/proc/self/fd/{}", handle.as_raw_fd()));
     let (held, name) = (handle.metadata().ok()?, fs::read_link(&way).ok()?);
-    let is_there = |path| fs::metadata(path).is_ok_and(|it| (it.dev(), it.ino()) == (held.dev(), held.ino()));
     // One that was moved has a new name, one that was deleted has no links, and one that was unmounted is elsewhere.
     let has_name = held.nlink() > 0 && name == data;
-    (has_name && !is_there(data)).then_some(way)
+    (has_name && !is_named(&held, data)).then_some(way)
 }
 
 /// A crash leaves all of the copy, or a draft that nothing reads.
 fn copy(old: &Path, data: &Path) -> io::Result<()> {
-    let folder = data.join("orphans").join(format!("{:016x}", getrandom::u64().map_err(io::Error::other)?));
     let draft = data.join("orphans.new");
     let _ = fs::remove_dir_all(&draft);
     fs::create_dir_all(&draft)?;
@@ -103,18 +129,18 @@ fn copy(old: &Path, data: &Path) -> io::Result<()> {
             File::open(draft.join(name))?.sync_all()?;
         }
     }
-    fs::create_dir_all(data.join("orphans"))?;
-    fs::rename(draft, &folder)?;
-    folder.ancestors().take(4).try_for_each(|it| File::open(it)?.sync_all())
+    move_to(&data.join("orphans"), &draft)?;
+    harbor_lasting::sync_name(data)
 }
 
 /// Takes in the mail of each log that is there now, or comes.
-pub(crate) async fn take_in(node: Remote, data: PathBuf) -> Option<()> {
+pub(crate) async fn take_in(node: Remote, config: Config) -> Option<()> {
     let mut known = Vec::new();
     loop {
-        let orphans = data.join("orphans");
-        let list =
-            move || Vec::from_iter(fs::read_dir(orphans).into_iter().flatten().flatten().map(|it| it.path()));
+        let places = [config.data.join("orphans"), super::lifeline::orphans_beside(&config.key)];
+        let list = move || {
+            Vec::from_iter(places.into_iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path()))
+        };
         let found = spawn_blocking(list).await.ok()?;
         for folder in found.iter().filter(|&folder| !known.contains(folder)) {
             tokio::spawn(insist(node.clone(), folder.clone()));

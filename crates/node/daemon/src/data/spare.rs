@@ -42,14 +42,29 @@ pub(crate) fn imports(data: &Path) -> PathBuf {
     data.join("spare/imports")
 }
 
+/// The names of the files that the log should have.
+pub(crate) fn roll(data: &Path) -> PathBuf {
+    data.join("spare/roll")
+}
+
 /// The parts of large bundles that links have brought.
 pub(crate) fn remnants(data: &Path) -> PathBuf {
     data.join("spare/remnants")
 }
 
 /// Room that the store gives up when the disk is full, to make more.
+fn reserve(data: &Path) -> PathBuf {
+    data.join("spare/reserve")
+}
+
+pub(crate) fn draw_reserve(data: &Path, bytes: u64, kept_bytes: u64) -> io::Result<()> {
+    let file = File::options().write(true).open(reserve(data))?;
+    let len = file.metadata()?.len();
+    file.set_len(len.saturating_sub(bytes.next_multiple_of(BLOCK_BYTES as u64)).max(kept_bytes.min(len)))
+}
+
 pub(crate) fn set_reserve(data: &Path, bytes: u64) -> io::Result<()> {
-    let path = data.join("spare/reserve");
+    let path = reserve(data);
     let allocate = |bytes| {
         let _ = fs::create_dir(data.join("spare"));
         let file = File::options().append(true).create(true).open(&path)?;

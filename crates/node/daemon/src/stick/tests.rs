@@ -7,7 +7,7 @@ use super::*;
 
 fn connect(path: &Path) -> (FilePort, mpsc::Receiver<Event>, tokio::task::JoinHandle<()>) {
     let ((near, mut far), (events, node)) = (UnixStream::pair().unwrap(), mpsc::channel(1));
-    let (mut imports, remote) = (Imports::open(path.into()), Remote(events));
+    let (mut imports, remote) = (Imports::open(path), Remote(events));
     let server = tokio::spawn(async move { while answer(&mut far, &mut imports, &remote).await.is_ok() {} });
     (FilePort(near), node, server)
 }
@@ -38,14 +38,14 @@ async fn import(path: &Path) -> Vec<u32> {
 async fn an_import_takes_up_where_the_last_found_no_room_and_then_begins_again() {
     let folder = tempfile::tempdir().unwrap();
     for taken in [&[0, 1][..], &[2], &[0, 1]] {
-        assert_eq!(import(&folder.path().join("imports")).await, taken);
+        assert_eq!(import(folder.path()).await, taken);
     }
 }
 
 #[tokio::test]
 async fn a_slow_answer_keeps_the_command_waiting_and_a_command_that_has_gone_frees_the_socket() {
     let folder = tempfile::tempdir().unwrap();
-    let (FilePort(mut stream), _silent_node, server) = connect(&folder.path().join("imports"));
+    let (FilePort(mut stream), _silent_node, server) = connect(folder.path());
     send(&mut stream, &Request::Nodes).await.unwrap();
     assert_eq!(receive::<Output>(&mut stream).await.unwrap(), Output::Working);
     drop(stream);

@@ -71,6 +71,19 @@ async fn the_mail_of_a_log_that_was_out_of_reach_is_taken_in() -> anyhow::Result
 }
 
 #[tokio::test]
+async fn the_mail_of_a_backup_that_is_copied_in_beside_a_newer_log_is_taken_in() -> anyhow::Result<()> {
+    let site = Site::new()?;
+    let data = site.folder.path().join("east");
+    let mut store = Store::open(FileDisk::open(&data)?, Config { quota_bytes: 1 << 20, seed: 1 }, |_, _| {})?;
+    (0..100).try_for_each(|_| store.put(&[0xFF; 100]).map(drop))?;
+    assert!(store.drive(0));
+    drop(store);
+    copy_sample(&data)?;
+    let node = site.start("east", "")?;
+    wait_until(&node, |report| report.node.store.bundles >= 3 && report.node.store.live_bytes > 10_000).await
+}
+
+#[tokio::test]
 async fn a_store_too_full_for_texts_is_listed_until_a_plan_raises_its_quota() -> anyhow::Result<()> {
     let site = Site::new()?;
     let config = Config { quota_bytes: 1 << 20, seed: 1 };

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, IoSliceMut, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use rustix::fs::Advice;
+use rustix::fs::{Advice, FallocateFlags};
+use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::{Disk, FileId};
 
@@ -45,7 +47,7 @@ struct Folder {
     handle: File,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Handle {
     file: Arc<File>,
     is_writable: bool,
@@ -55,7 +57,7 @@ struct Handle {
 #[derive(Debug)]
 #[must_use = "nothing is durable until the job has run"]
 pub struct SyncJob {
-    files: Vec<(Arc<File>, u64)>,
+    files: Vec<(FileId, Arc<File>, u64)>,
     folder: Arc<Folder>,
     folder_changed: bool,
 }
@@ -63,11 +65,11 @@ pub struct SyncJob {
 impl SyncJob {
     /// Waits until every change made before [`FileDisk::begin_sync`] is durable.
     pub fn run(self) -> io::Result<()> {
-        for (file, length) in &self.files {
+        for (id, file, length) in &self.files {
             file.sync_data()?;
-            // A deleted file syncs without complaint.
+            // A deleted file syncs without complaint, and may have another name.
             let found = file.metadata()?;
-            if found.nlink() == 0 || found.len() != *length {
+            if !is_named(&found, &self.folder.path.join(id.to_string())) || found.len() != *length {
                 return Err(io::Error::other("another program has changed one of the store's files"));
             }
         }
@@ -80,12 +82,16 @@ impl SyncJob {
 
 impl Folder {
     fn check_in_place(&self) -> io::Result<()> {
-        let (held, named) = (self.handle.metadata()?, fs::metadata(&self.path));
-        if named.is_ok_and(|named| (held.dev(), held.ino()) == (named.dev(), named.ino())) {
+        if is_named(&self.handle.metadata()?, &self.path) {
             return Ok(());
         }
         Err(io::Error::new(ErrorKind::NotFound, "the folder has been removed or replaced"))
     }
+}
+
+/// Whether the path leads to this very file or folder.
+pub fn is_named(held: &fs::Metadata, path: &Path) -> bool {
+    fs::metadata(path).is_ok_and(|named| (held.dev(), held.ino()) == (named.dev(), named.ino()))
 }
 
 impl FileDisk {
@@ -163,7 +169,7 @@ impl FileDisk {
     pub fn begin_sync(&mut self) -> SyncJob {
         let changed = std::mem::take(&mut self.changed).into_iter();
         SyncJob {
-            files: changed.map(|(file, handle)| (handle, self.lengths[&file])).collect(),
+            files: changed.map(|(file, handle)| (file, handle, self.lengths[&file])).collect(),
             folder: self.folder.clone(),
             folder_changed: std::mem::take(&mut self.folder_changed),
         }
@@ -174,10 +180,18 @@ impl FileDisk {
         Self {
             folder: self.folder.clone(),
             lengths: self.lengths.clone(),
-            open: BTreeMap::new(),
+            open: self.open.clone(),
             changed: BTreeMap::new(),
             ..*self
         }
+    }
+
+    /// Reads only if the file is open and the bytes are in the page cache, so it never waits for the disk.
+    pub fn read_cached(&self, file: FileId, offset: u64, buffer: &mut [u8]) -> bool {
+        let len = buffer.len();
+        let read =
+            |it: &Handle| preadv2(&it.file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT);
+        self.open.get(&file).map(read) == Some(Ok(len))
     }
 
     /// Closes a file, and leaves it where it is and out of [`Disk::list`].
@@ -236,6 +250,13 @@ impl Disk for FileDisk {
         self.change(file)?.set_len(len)?;
         self.lengths.insert(file, len);
         Ok(())
+    }
+
+    fn punch(&mut self, file: FileId, bytes: Range<u64>) {
+        if let Ok(file) = self.change(file) {
+            let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+            let _ = rustix::fs::fallocate(file, hole, bytes.start, bytes.end - bytes.start);
+        }
     }
 
     fn remove(&mut self, file: FileId) -> io::Result<()> {

@@ -1,6 +1,6 @@
 //! A [`Disk`] in memory, which loses power, fills up, fails and rots as a real one may.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 
@@ -8,6 +8,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Disk, FileId};
+use crate::log::BLOCK_BYTES;
 
 /// Which operations of a [`MemoryDisk`] fail, until the faults are set again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -48,6 +49,8 @@ struct File {
     linked: bool,
     /// What failed syncs covered. As on Linux, it still reads well, and no later sync writes it.
     forgotten: Vec<Range<usize>>,
+    /// The offsets of blocks that take no room.
+    holes: BTreeSet<u64>,
 }
 
 impl File {
@@ -181,6 +184,12 @@ impl MemoryDisk {
         self.size_bytes
     }
 
+    /// The same without their holes, which is what counts against the capacity.
+    pub fn used_bytes(&self) -> u64 {
+        let holes = self.files.values().map(|file| file.holes.range(..file.bytes.len() as u64).count());
+        self.size_bytes.saturating_sub(holes.sum::<usize>() as u64 * u64::from(BLOCK_BYTES))
+    }
+
     /// The most that [`Self::size_bytes`] has been.
     pub fn peak_bytes(&self) -> u64 {
         self.peak_bytes
@@ -203,7 +212,8 @@ impl Disk for MemoryDisk {
     }
 
     fn append(&mut self, file: FileId, bytes: &[u8]) -> io::Result<()> {
-        let room = self.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.size_bytes));
+        let room =
+            self.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.used_bytes()));
         let tried = if self.faults.writes { bytes.len() / 2 } else { bytes.len() };
         let taken = room.min(tried as u64);
         self.files.entry(file).or_default().bytes.extend_from_slice(&bytes[..taken as usize]);
@@ -239,6 +249,13 @@ impl Disk for MemoryDisk {
         Ok(())
     }
 
+    fn punch(&mut self, file: FileId, bytes: Range<u64>) {
+        if let Some(file) = self.files.get_mut(&file).filter(|_| !self.faults.writes) {
+            file.bytes[bytes.start as usize..bytes.end as usize].fill(0);
+            file.holes.extend(bytes.step_by(BLOCK_BYTES as usize));
+        }
+    }
+
     fn is_shared(&self, file: FileId) -> bool {
         self.shared.contains(&file)
     }
@@ -256,8 +273,14 @@ impl Disk for MemoryDisk {
 
     fn set_reserve(&mut self, bytes: u64) {
         let whole = self.capacity_bytes.map(|capacity| capacity + self.reserve_bytes);
-        let room = whole.map_or(bytes, |whole| whole.saturating_sub(self.size_bytes));
+        let room = whole.map_or(bytes, |whole| whole.saturating_sub(self.used_bytes()));
         self.reserve_bytes = if room >= bytes / 2 { room.min(bytes) } else { 0 };
         self.capacity_bytes = whole.map(|whole| whole - self.reserve_bytes);
+    }
+
+    fn draw_reserve(&mut self, bytes: u64, kept_bytes: u64) {
+        let drawn = bytes.min(self.reserve_bytes.saturating_sub(kept_bytes));
+        self.reserve_bytes -= drawn;
+        self.capacity_bytes = self.capacity_bytes.map(|capacity| capacity + drawn);
     }
 }

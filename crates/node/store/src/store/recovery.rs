@@ -2,36 +2,19 @@
 //!
 //! A torn end and a rotten byte are treated alike: whatever is not an intact frame is skipped.
 
-use crate::format::{self, FileName, Frame, MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES};
+use super::Strays;
+use crate::format::{self, FileName, Frame};
 use crate::index::{Index, Place};
 use crate::log::Log;
-use crate::{Disk, Error, FileId, Key};
-
-/// The largest file is the largest record alone.
-const MAX_FILE_BYTES: u64 = (MAX_RECORD_BYTES + RECORD_OVERHEAD_BYTES) as u64;
-
-/// Numbers count up from 1, so one this high is not ours, and would leave none for new files.
-const MAX_FILE_NUMBER: u32 = u32::MAX - (1 << 24);
-
-/// Those of a disk's files that the store can't have made. Another version's file is an error.
-pub fn foreign_files(mut files: Vec<(FileId, u64)>) -> Result<Vec<FileId>, Error> {
-    files.sort_unstable();
-    let (mut foreign, mut last_number) = (Vec::new(), 0);
-    for (file, len) in files {
-        let number = FileName::parse(file)?.number;
-        if (last_number + 1..=MAX_FILE_NUMBER).contains(&number) && len <= MAX_FILE_BYTES {
-            last_number = number;
-        } else {
-            foreign.push(file);
-        }
-    }
-    Ok(foreign)
-}
+use crate::{Disk, Error, Key};
 
 /// Fills an empty log with the disk's files. Returns the index, and how many bytes were damaged.
+///
+/// None of them is ever appended to. An append could complete a torn frame by chance, and a backup that was copied back
+/// over the file would cut it off.
 pub fn rebuild_index<D: Disk>(log: &mut Log<D>) -> Result<(Index, u64), Error> {
     let mut files = log.disk.list()?;
-    if let Some(file) = foreign_files(files.clone())?.pop() {
+    if let Some(file) = Strays::among(files.clone())?.all().next() {
         return Err(Error::ForeignFile(file));
     }
     files.sort_unstable();
@@ -45,9 +28,6 @@ pub fn rebuild_index<D: Disk>(log: &mut Log<D>) -> Result<(Index, u64), Error> {
         log.adopt(name, len as u32);
         let intact_bytes = apply_file(log, &mut index, name, &bytes);
         damaged_bytes += len - intact_bytes;
-        // Appends never follow damage: they could complete a torn frame by chance, and it would then
-        // hide the start of the next.
-        log.active = (intact_bytes == len && len > 0).then_some(name.number);
     }
     index.iter().for_each(|(_, place)| log.hold(place));
     Ok((index, damaged_bytes))

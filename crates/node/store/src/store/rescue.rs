@@ -5,6 +5,9 @@
 //! So a rescue spends the disk's reserve on the last few records of a segment, syncs only those, and cuts the segment
 //! back. Each step frees at least what it took. A jotted record passes what waits in the same way.
 //!
+//! Another program may take whatever is free for a moment. So a step draws only what it needs, and one that finds no room
+//! punches holes where its segment has waste, which needs none.
+//!
 //! Segments are cut and deleted here before a census stands in for their lists, at the risk that a crash brings back
 //! some removed records.
 
@@ -19,6 +22,9 @@ use crate::{Disk, Key};
 
 /// A segment whose last record found no room waits this long, so that others get their turn.
 const FAILED_REST_MS: u64 = 20_000;
+
+/// What a new file may take beyond its bytes: the rest of its last block, and its name.
+const FILE_SLACK_BYTES: u64 = 3 * BLOCK_BYTES as u64;
 
 /// A step whose sync is running.
 #[derive(Debug)]
@@ -79,9 +85,7 @@ impl<D: Disk> Store<D> {
     fn begin_rescue(&mut self, now_ms: u64) -> bool {
         let Some(victim) = self.most_wasteful(now_ms) else { return false };
         // A version that is pinned here is saved by making the latest one durable.
-        let live = self.index.iter().filter(|(_, place)| place.segment == victim);
-        let mut needed = Vec::from_iter(live.chain(self.compaction.pins_in(victim)));
-        needed.sort_unstable_by_key(|&(_, place)| place);
+        let mut needed = self.needed_in(victim);
         let len = self.log.segments[&victim].len();
         let is_stuck =
             |&(_, last): &(Key, Place)| u64::from(last.len) > movable_bytes(self.log.segment_bytes);
@@ -93,6 +97,26 @@ impl<D: Disk> Store<D> {
         let copied = self.copy_apart(&mut needed, &mut copies);
         let cut = Some((victim, needed.last().map_or(0, |(_, place)| place.end())));
         self.write_rescue(now_ms, Rescue { cut, copies }, copied)
+    }
+
+    /// In the order of their places.
+    fn needed_in(&self, segment: u32) -> Vec<(Key, Place)> {
+        let live = self.index.iter().filter(|(_, place)| place.segment == segment);
+        let mut needed = Vec::from_iter(live.chain(self.compaction.pins_in(segment)));
+        needed.sort_unstable_by_key(|&(_, place)| place);
+        needed
+    }
+
+    fn punch_waste(&mut self, victim: u32) {
+        let (file, mut start) = (self.log.segments[&victim].name.id(), 0_u32);
+        for (_, place) in self.needed_in(victim) {
+            let hole = start.next_multiple_of(BLOCK_BYTES)..place.offset - place.offset % BLOCK_BYTES;
+            if !hole.is_empty() {
+                self.log.disk.punch(file, hole.start.into()..hole.end.into());
+                self.lazy.census_owed = true;
+            }
+            start = place.end();
+        }
     }
 
     fn pass_jotted(&mut self, now_ms: u64) -> bool {
@@ -112,9 +136,17 @@ impl<D: Disk> Store<D> {
     }
 
     fn write_rescue(&mut self, now_ms: u64, rescue: Rescue, copied: io::Result<()>) -> bool {
-        self.log.disk.set_reserve(0);
+        let bytes = rescue.copies.iter().map(|copy| u64::from(copy.to.len)).sum::<u64>() + FILE_SLACK_BYTES;
+        // A jotted record frees nothing, so it leaves a step what that needs.
+        let spare = reserve_bytes(self.log.segment_bytes).saturating_sub(bytes);
+        let kept =
+            if rescue.cut.is_some() { 0 } else { spare.min(reserve_bytes(self.log.segment_bytes) / 2) };
+        self.log.disk.draw_reserve(bytes, kept - kept % u64::from(BLOCK_BYTES));
         let first = rescue.copies.first().map_or(u32::MAX, |copy| copy.to.segment);
-        if copied.and_then(|()| self.log.write_from(first)).is_err() {
+        if let Err(error) = copied.and_then(|()| self.log.write_from(first)) {
+            if let Some((victim, _)) = rescue.cut.filter(|_| super::is_full(&error)) {
+                self.punch_waste(victim);
+            }
             self.end_rescue(now_ms, rescue, false);
             return false;
         }

@@ -173,3 +173,52 @@ fn a_full_disk_cuts_no_file_that_is_kept_under_another_name() {
     assert!(!rig.run(20));
     assert!(rig.store.disk_mut().list().unwrap().contains(&(file, len)));
 }
+
+/// Another program takes all that is free.
+fn fill_up(rig: &mut Rig) {
+    let disk = rig.store.disk_mut();
+    disk.set_capacity(Some(disk.used_bytes()));
+}
+
+#[test]
+fn jotting_beside_a_program_that_takes_all_room_leaves_enough_of_the_reserve() {
+    let mut rig = Rig::new(QUOTA);
+    // No block is all waste.
+    let keys = Vec::from_iter((0..9_000).map(|number| rig.store.put(&record(number, 100)).unwrap()));
+    let key = rig.store.jot(None, &record(0, 8)).unwrap();
+    rig.settle();
+    fill_up(&mut rig);
+    rig.store.put(&record(1, 100_000)).unwrap();
+    for number in 1..200 {
+        rig.store.jot(Some(key), &record(number, 8)).unwrap();
+        rig.now_ms += 600_000;
+        if rig.store.drive(rig.now_ms) {
+            rig.store.disk_mut().begin_sync();
+            fill_up(&mut rig);
+            rig.finish_sync();
+        }
+    }
+    keys.into_iter().filter(|key| key.0 % 10 != 0).for_each(|key| rig.store.remove(key));
+    rig.settle();
+}
+
+#[test]
+fn a_full_disk_recovers_with_no_reserve_and_a_crash_meanwhile_loses_nothing() {
+    let (mut rig, mut records, mut passing) = (Rig::new(QUOTA), Records::new(), Vec::new());
+    for number in 0..40 {
+        passing.push(rig.store.put(&record(number, 50_000)).unwrap());
+        records.insert(rig.store.put(&record(number, 9_000)).unwrap(), record(number, 9_000));
+    }
+    rig.settle();
+    rig.store.disk_mut().set_reserve(0);
+    fill_up(&mut rig);
+    let photo = rig.store.put(&record(99, 600_000)).unwrap();
+    passing.into_iter().filter(|key| key.0 % 16 != 0).for_each(|key| rig.store.remove(key));
+    for seed in 0..200 {
+        rig.run(1);
+        let found = rig.survivors(seed);
+        assert!(records.iter().all(|(key, bytes)| found.get(key) == Some(bytes)));
+    }
+    rig.settle();
+    assert!(rig.survivors(1)[&photo] == record(99, 600_000));
+}

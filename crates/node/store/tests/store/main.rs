@@ -1,5 +1,6 @@
 //! The store, tested through its public interface. This file holds the driver that the tests share.
 
+mod backups;
 mod crashes;
 mod damage;
 mod failing;

@@ -1,0 +1,49 @@
+//! An empty file for each of the log's, which goes only when the store deletes that. So one that is left over says that
+//! somebody else has.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use harbor_store::FileId;
+
+use super::{files_in, spare};
+
+#[derive(Clone)]
+pub(crate) struct Roll {
+    folder: PathBuf,
+    data: PathBuf,
+}
+
+impl Roll {
+    pub fn of(data: &Path) -> Self {
+        Self { folder: spare::roll(data), data: data.into() }
+    }
+
+    pub fn add(&self, files: &[FileId]) {
+        for file in files.iter().filter(|&&file| !self.lacks(file)) {
+            let _ = [self.data.join("spare"), self.folder.clone()].map(fs::create_dir);
+            let _ = File::create_new(self.folder.join(file.to_string()));
+        }
+    }
+
+    pub fn remove(&self, file: FileId) {
+        let _ = fs::remove_file(self.folder.join(file.to_string()));
+    }
+
+    /// Each is named until it is removed from the roll.
+    pub fn missing(&self) -> Vec<FileId> {
+        let mut files = files_in(&self.folder);
+        // The store may have deleted both meanwhile, and it takes a file off the roll first.
+        files.retain(|&file| self.lacks(file) && self.folder.join(file.to_string()).exists());
+        files
+    }
+
+    pub fn sync(&self) -> io::Result<()> {
+        File::open(&self.folder)?.sync_all()
+    }
+
+    fn lacks(&self, file: FileId) -> bool {
+        fs::metadata(self.data.join(file.to_string())).is_err_and(|it| it.kind() == ErrorKind::NotFound)
+    }
+}
