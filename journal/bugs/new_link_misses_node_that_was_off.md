@@ -6,7 +6,7 @@ Found by the tester `plans`, a model.
 
 **Cause.** `node/daemon/src/links/courier.rs` calls only on links that it dials, or that were once up before it moved.
 
-**Fix.** The end that is dialled also calls on the other, at its address in the plan, while their link has never been up. It does so only with a `node.toml` that `sign` wrote, as another may be for a different network.
+**Fix.** The end that is dialled also calls on the other, at its address in the plan, while their link has never been up. It does so only with a `node.toml` that follows the plan, as another may be for a different network.
 
 **Tests.** `a_node_takes_the_plan_to_a_neighbour_that_has_not_heard_of_their_link` in `crates/node/daemon/tests/node/plans.rs`, and the script.
 

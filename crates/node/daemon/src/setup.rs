@@ -169,9 +169,11 @@ impl Setup {
         self.chosen.keyless.clone().map(harbor_stack::Input::OfferedPlan)
     }
 
-    /// Whether `sign` wrote the configuration. One that was written by hand may be for another network than the plan's.
+    /// Whether an address in the plan is one that this node may dial unasked.
     pub fn has_planned_addresses(&self) -> bool {
-        self.config.for_plan.is_some()
+        let basis = self.files.basis.as_ref().map(|it| &it.plan.region);
+        Fitting { config: &self.files.config, me: self.id, basis, region: &self.plan.region }
+            .has_planned_addresses()
     }
 
     /// The other end of one of this node's links.

@@ -44,13 +44,27 @@ impl Fitting<'_> {
         self.config.foreign.iter().filter_map(|name| self.link(name)).collect()
     }
 
+    /// Whether the node is in the plan's own network. A configuration that was written by hand may be for another, as the
+    /// lab's are. One that doesn't name its plan shows it by listening and dialling where that plan says.
+    pub fn has_planned_addresses(&self) -> bool {
+        let basis = self.basis.unwrap_or(self.region);
+        let address = |node: NodeId| basis.nodes.get(node.index())?.site.address.as_ref();
+        let port = address(self.me).and_then(|own| own.rsplit_once(':')?.1.parse::<u16>().ok());
+        let listens = basis.nodes.get(self.me.index()).and_then(|own| own.site.listen).map(|it| it.port());
+        let is_planned = |(name, dialled): (&String, &String)| {
+            own_link(basis, self.me, name).and_then(|id| address(basis.links[id.index()].b)) == Some(dialled)
+        };
+        let listens_as_planned =
+            listens.or(port).is_some_and(|it| it != 0 && it == self.config.listen.links.port());
+        self.config.for_plan.is_some() || listens_as_planned && self.config.dial.iter().all(is_planned)
+    }
+
     /// Any address that the plan has given a link since, and then the configured one.
     pub fn dial(&self) -> BTreeMap<LinkId, Vec<String>> {
         let (mut dial, foreign) = (BTreeMap::<_, Vec<_>>::new(), self.foreign());
         for (id, link) in (0..).map(LinkId).zip(&self.region.links) {
             let Some(address) = self.region.node(link.b).site.address.as_ref() else { continue };
-            // A configuration that was written by hand may be for another network, as the lab's are.
-            let is_wanted = self.config.for_plan.is_some() || !self.region.node(link.b).revoked;
+            let is_wanted = !self.region.node(link.b).revoked || self.has_planned_addresses();
             if link.a == self.me
                 && is_wanted
                 && !foreign.contains(&id)

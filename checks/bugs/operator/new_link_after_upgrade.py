@@ -1,0 +1,46 @@
+"""new_link_misses_node_that_was_off, in a region that was upgraded: its nodes still have the node.toml that 0.3.0 wrote, which lacks `for_plan`. While a farm is
+off, its hub is revoked, and it gets a new link, which it dials, to the town. Once back, it must get the plan. In the control the files are this release's."""
+
+import os
+import re
+import shutil
+import time
+
+from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+def sign(*more, must=True):
+    time.sleep(1.1)
+    return harbor("region", "sign", "cove.toml", "cove", *more, must=must)
+
+
+def publish(who):
+    return app(who, "--region", "cove/region.plan", "publish", must=False)
+
+
+def runs_newest(i):
+    return (
+        open(f"sites/nodes/{i}/data/spare/region.plan", "rb").read() == open("cove/region.plan", "rb").read()
+    )
+
+
+region(gateway("town", 0), gateway("hub", 1), gateway("farm", 2), link("hub", "town"), link("hub", "farm"))
+shutil.copytree("cove/nodes", "sites/nodes")
+for name in [] if CONTROL else ["town", "farm"]:
+    text = open(f"sites/nodes/{name}/node.toml").read()
+    open(f"sites/nodes/{name}/node.toml", "w").write(re.sub(r"for_plan = .*\n", "", text))
+resident("operator", "town")
+node("town", "sites")
+assert until(lambda: node_status(0), 30)
+harbor("region", "revoke", "cove.toml", "hub")
+open("cove.toml", "a").write(link("farm", "town")), sign()
+assert publish("operator").returncode == 0 and until(lambda: runs_newest("town"), 60)
+node("farm", "sites")
+assert until(lambda: node_status(2), 30)
+finish(
+    until(lambda: runs_newest("farm"), 75),
+    "the farm gets the plan",
+    f"it has it: {runs_newest('farm')}; the town lists {node_status(0)['problems']}, and the farm {node_status(2)['problems']}",
+)
