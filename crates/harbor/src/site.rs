@@ -11,6 +11,9 @@ use harbor_region::{OperatorId, Plan};
 
 use crate::output::{say, warn};
 
+/// The web server may run as another user.
+const PUBLIC: u32 = 0o644;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The region's signed plan
@@ -40,11 +43,20 @@ pub fn run(Args { plan: path, folder }: Args) -> anyhow::Result<ExitCode> {
             )),
         }
     }
-    for (name, bytes) in harbor_page::prepared(&signed, &names) {
+    let files = harbor_page::prepared(&signed, &names);
+    for (name, bytes) in &files {
         let path = folder.join(name);
-        let written =
-            fs::create_dir_all(path.parent().unwrap_or(&folder)).and_then(|()| fs::write(&path, bytes));
+        // The folder may be served while it is written.
+        let written = fs::create_dir_all(path.parent().unwrap_or(&folder))
+            .and_then(|()| harbor_lasting::replace(&path, PUBLIC, bytes));
         written.with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    // Phones still run these, and an upload that was cut at one would leave them an empty worker.
+    for entry in fs::read_dir(&folder)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        if name.starts_with(harbor_page::VERSIONED_SERVICE) && files.iter().all(|(new, _)| *new != name) {
+            harbor_lasting::remove(&folder.join(&name)).with_context(|| format!("cannot remove {name}"))?;
+        }
     }
     say!(
         "Wrote the app for {}. Publish {} over https, on a host name of its own.",

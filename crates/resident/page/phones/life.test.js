@@ -1,8 +1,8 @@
 // One phone's life through a storm, against real gateways. BROWSER and WAY choose the phone: see run.sh.
 
 import assert from "node:assert/strict";
-import { createHash, randomBytes } from "node:crypto";
-import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
+import { randomBytes } from "node:crypto";
+import { readFileSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 
 import { County, DESK, WALK_UP, until } from "./county.js";
@@ -326,16 +326,13 @@ test("an update keeps the history, and half of one changes nothing", async () =>
   } else {
     const isWaiting = () =>
       ana.page.evaluate(async () => Boolean((await navigator.serviceWorker.getRegistration())?.waiting));
-    const [main, service] = ["main.js", "service.js"].map((name) => county.path(`www/reach/${name}`));
-    const hash = () => createHash("sha256").update(readFileSync(main)).digest("base64");
     website.publish();
-    const oldHash = hash();
-    appendFileSync(main, `document.body.dataset.version = "new";`);
+    website.publishWith(`document.body.dataset.version = "new";`);
+    const main = county.path("www/reach/main.js");
+    const newMain = readFileSync(main);
+    writeFileSync(main, newMain.subarray(0, 100));
     await website.setUp(true);
     website.requests.length = 0;
-    const [newMain, newHash] = [readFileSync(main), hash()];
-    writeFileSync(service, readFileSync(service, "utf8").replace(oldHash, newHash));
-    writeFileSync(main, newMain.subarray(0, 100));
     await ana.page.reload();
     await until(() => website.requests.includes("/reach/main.js"));
     await talk("during a broken update");

@@ -1,8 +1,6 @@
 // A tab that the phone freezes, a site that hangs, an update at the wrong moment, and a picture that crashes the decoder.
 
 import assert from "node:assert/strict";
-import { createHash } from "node:crypto";
-import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 
 import { County, until } from "./county.js";
@@ -106,11 +104,7 @@ test("a stored app doesn't say that it is storing while its site hangs", async (
 });
 
 test("Emergency opens though an update takes over after the press", async () => {
-  const [main, service] = ["main.js", "service.js"].map((name) => county.path(`www/reach/${name}`));
-  const hash = () => createHash("sha256").update(readFileSync(main)).digest("base64");
-  const oldHash = hash();
-  appendFileSync(main, `document.body.dataset.version = "new";`);
-  writeFileSync(service, readFileSync(service, "utf8").replace(oldHash, hash()));
+  website.publishWith(`document.body.dataset.version = "new";`);
   await ana.page.reload();
   await until(() => ana.page.evaluate(async () => Boolean((await navigator.serviceWorker.getRegistration())?.waiting)));
   await ana.page.addInitScript(() =>

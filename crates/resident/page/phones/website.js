@@ -1,8 +1,9 @@
 // The county's https server, which is on the internet and so is gone in a storm.
 
 import { execFileSync } from "node:child_process";
+import { createHash } from "node:crypto";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
+import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:https";
 import { extname, join } from "node:path";
@@ -56,6 +57,23 @@ export class Website {
 
   publish() {
     execFileSync(HARBOR, ["site", this.#county.plan, this.#county.path("www/reach")]);
+  }
+
+  /**
+   * Publishes a version whose `main.js` ends with more.
+   * @param {string} script
+   */
+  publishWith(script) {
+    const path = (/** @type {string} */ name) => this.#county.path(`www/reach/${name}`);
+    const hash = () =>
+      createHash("sha256")
+        .update(readFileSync(path("main.js")))
+        .digest("base64");
+    const oldHash = hash();
+    appendFileSync(path("main.js"), script);
+    const service = readFileSync(path("service.js"), "utf8").replace(oldHash, hash());
+    const version = createHash("sha256").update(service).digest("hex").slice(0, 16);
+    for (const name of [`service-${version}.js`, "service.js"]) writeFileSync(path(name), service);
   }
 
   /** @param {boolean} isUp */

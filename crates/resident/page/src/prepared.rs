@@ -1,5 +1,6 @@
 //! The site that a county puts on its own https server, from which phones install the app.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
@@ -7,7 +8,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::json;
 use sha2::{Digest, Sha256};
 
-use crate::{File, INDEX, PLAN};
+use crate::{INDEX, PLAN};
 
 const HEAD: &str = r#"
     <link rel="manifest" href="manifest.json" />
@@ -15,11 +16,19 @@ const HEAD: &str = r#"
 const SERVICE_SOURCE: &str = "phone/worker/service.js";
 /// At the top, as a service worker serves only its own folder.
 pub const SERVICE: &str = "service.js";
+/// How the name of its copy begins.
+pub const VERSIONED_SERVICE: &str = "service-";
 
 /// `names` has what the gateways' host names resolve to.
 ///
 /// The service worker comes last. It lists the hash of every other file, so any change is an update.
-pub fn prepared(signed_plan: &[u8], names: &BTreeMap<String, BTreeSet<SocketAddr>>) -> Vec<File> {
+///
+/// A browser takes whatever is at the worker's address, even an empty file. So phones run a copy whose name has its hash,
+/// which no later version is written over, and read [`SERVICE`] only to learn that name.
+pub fn prepared(
+    signed_plan: &[u8],
+    names: &BTreeMap<String, BTreeSet<SocketAddr>>,
+) -> Vec<(String, Cow<'static, [u8]>)> {
     let manifest = json!({
         "name": "Harbor Reach",
         "start_url": ".",
@@ -41,6 +50,8 @@ pub fn prepared(signed_plan: &[u8], names: &BTreeMap<String, BTreeSet<SocketAddr
     let service = crate::text(SERVICE_SOURCE)
         .replacen("HASHES = {}", &format!("HASHES = {}", json!(hashes)), 1)
         .replacen(r#"INDEX = """#, &format!("INDEX = {}", json!(index)), 1);
-    files.push((SERVICE, service.into_bytes().into()));
-    files
+    let version: String = Sha256::digest(&service)[..8].iter().map(|byte| format!("{byte:02x}")).collect();
+    let workers = [format!("{VERSIONED_SERVICE}{version}.js"), SERVICE.into()];
+    let files = files.into_iter().map(|(name, bytes)| (name.into(), bytes));
+    files.chain(workers.map(|name| (name, service.clone().into_bytes().into()))).collect()
 }

@@ -7,21 +7,53 @@ const SETTLING_MS = 500;
 /** After this, the old version starts, and the new one takes over when it can. */
 const TAKEOVER_MS = 3000;
 
+/** The site's newest service worker, whose hash names the copy that phones run. */
+const POINTER = "service.js";
+const VERSION_BYTES = 8;
+const NOT_FOUND = 404;
+
+/**
+ * @param {ServiceWorker | null} [running]
+ * @returns {Promise<import("./way.js").Script | undefined>} Nothing unless it is known to be whole
+ */
+async function newestService(running) {
+  const read = async (/** @type {string} */ name) => {
+    const response = await fetch(SITE + name, { cache: "no-cache" });
+    if (response.status === NOT_FOUND) return;
+    if (!response.ok) throw new Error(`${name}: ${response.status}`);
+    // An upload in text mode changes line ends.
+    return (await response.text()).replaceAll("\r", "");
+  };
+  const source = await read(POINTER);
+  if (!source) return;
+  const hash = new Uint8Array(
+    await crypto.subtle.digest("SHA-256", new TextEncoder().encode(source)),
+    0,
+    VERSION_BYTES,
+  );
+  const version = Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("");
+  if ((await read(`service-${version}.js`)) === source) return `service-${version}`;
+  // The same version is being uploaded again, and the browser would take the cut copy for an update.
+  if (running?.scriptURL.includes(version)) return "service";
+}
+
 /**
  * Resolves once the app would open with no network.
  * @returns {Promise<string | undefined>} Or with the name of a file that is not as it was published
  */
 export async function install() {
   const { serviceWorker } = navigator;
-  const register = () => serviceWorker.register(script("service"), { scope: SITE, updateViaCache: "none" });
-  // Registering again would wait for a look at the site, which may hang.
-  const stored = await serviceWorker.getRegistration(SITE);
-  const registration = stored?.active ? stored : await register();
+  const running = (await serviceWorker.getRegistration(SITE))?.active;
+  const register = async () => {
+    const name = await newestService(running);
+    return name && serviceWorker.register(script(name), { scope: SITE, updateViaCache: "none" });
+  };
+  // A look at the site may hang.
+  if (running) return void register().catch(() => {});
+  const registration = await register();
+  if (!registration) return POINTER;
   const first = !registration.active && (registration.installing ?? registration.waiting);
-  if (!first)
-    return void register()
-      .then((it) => it.update())
-      .catch(() => {});
+  if (!first) return;
   return new Promise((resolve, reject) => {
     serviceWorker.onmessage = ({ data }) => resolve(data.altered);
     first.onstatechange = () => {

@@ -3,14 +3,22 @@
 export const isWalkUp = document.querySelector("meta[name=way-in]")?.getAttribute("content") === "walk-up";
 export const SITE = new URL(".", location.href).href;
 
-const SCRIPTS = { engine: `${SITE}phone/worker/main.js`, service: `${SITE}service.js` };
-const rules = { createScriptURL: (/** @type {keyof SCRIPTS} */ name) => SCRIPTS[name] };
+/** @typedef {"engine" | "service" | `service-${string}`} Script */
+
+/** @param {string} name */
+function createScriptURL(name) {
+  if (name === "engine") return `${SITE}phone/worker/main.js`;
+  if (/^service(-[0-9a-f]+)?$/.test(name)) return `${SITE}${name}.js`;
+  throw new Error(`no script is named ${name}`);
+}
+
+const rules = { createScriptURL };
 const { trustedTypes } = /** @type {{trustedTypes?: {createPolicy(name: string, it: typeof rules): typeof rules}}} */ (
   /** @type {unknown} */ (globalThis)
 );
 const policy = trustedTypes?.createPolicy("workers", rules) ?? rules;
 
-/** @param {keyof SCRIPTS} name */
+/** @param {Script} name */
 export function script(name) {
   return policy.createScriptURL(name);
 }
