@@ -120,8 +120,9 @@ fn rows(workbook: &mut Sheets<BufReader<File>>, name: &str) -> Result<Rows, File
         // The library reads these whole as it opens them.
         Sheets::Xls(_) | Sheets::Ods(_) => {
             let range = workbook.worksheet_range(name).map_err(FileError::new)?;
-            let (top, mut cells) = (range.start().map_or(0, |(row, _)| row as usize), range.used_cells());
-            gather(|| Ok(cells.next().map(|(row, column, data)| (top + row, column, data.clone()))))
+            let (top, left) = range.start().map_or((0, 0), |(row, column)| (row as usize, column as usize));
+            let mut cells = range.used_cells();
+            gather(|| Ok(cells.next().map(|(row, column, data)| (top + row, left + column, data.clone()))))
         }
     }
 }
