@@ -35,6 +35,26 @@ function eavesdrop() {
   });
 }
 
+/**
+ * Runs in the page. A driver's press and release are separate steps, between which a note may appear above the button,
+ * and push it away. A person would see that, and press again.
+ */
+function watchPress() {
+  const note = (/** @type {boolean} */ hasSlidAway) => Object.assign(window, { hasSlidAway });
+  const first = { capture: true, once: true };
+  const onPress = (/** @type {Event} */ press) => {
+    const button = /** @type {Element} */ (press.target).closest("button");
+    const top = button?.getBoundingClientRect().top;
+    const onRelease = (/** @type {Event} */ release) => {
+      const isOff = button?.isConnected && !button.contains(/** @type {Node} */ (release.target));
+      note(Boolean(isOff && button.getBoundingClientRect().top !== top));
+    };
+    addEventListener("mouseup", onRelease, first);
+  };
+  note(false);
+  addEventListener("mousedown", onPress, first);
+}
+
 export class Screen {
   /** @type {string[]} Script errors, breaches of the page's policy, and requests that leave it. */
   faults = [];
@@ -73,9 +93,13 @@ export class Screen {
 
   /** @param {import("playwright-core").Locator} target */
   async click(target) {
-    await this.page.waitForTimeout(Math.max(0, this.#pressedAt + TAP_GAP_MS - performance.now()));
-    await target.click();
-    this.#pressedAt = performance.now();
+    do {
+      await this.page.waitForTimeout(Math.max(0, this.#pressedAt + TAP_GAP_MS - performance.now()));
+      // The page may be loading anew, before the press or because of it.
+      await this.page.evaluate(watchPress).catch(() => {});
+      await target.click();
+      this.#pressedAt = performance.now();
+    } while (await this.page.evaluate("window.hasSlidAway").catch(() => false));
   }
 
   /**
