@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_modem::{Access, Estimate, ModemCommand, ModemEvent, Reception, Spec};
+use harbor_modem::{Access, Estimate, ModemCommand, ModemEvent, Reception, Spec, UNSEEN_WAIT};
 use harbor_region::Tuning;
 
 use crate::framing::Frame;
@@ -40,6 +40,9 @@ const RSSI_OFFSET_DB: f32 = 157.0;
 const TUNING_TOLERANCE_HZ: u32 = 100;
 /// The firmware sends nothing while it takes the channel for busy, which noise can make it do for ever.
 const MUTE: Duration = Duration::from_secs(90);
+/// A frame that is taken to have left counts against the duty for only [`UNSEEN_WAIT`] longer. If it is still in the modem
+/// shortly before then, a restart must throw it away.
+const OVERDUE: Duration = UNSEEN_WAIT.saturating_sub(Duration::from_secs(5));
 
 /// A slow board answers each repeated question, so no stage may be upset by a second answer.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -58,6 +61,8 @@ pub(crate) struct RNode {
     estimate: Estimate,
     /// Since when it has had frames, and neither heard any nor shown any airtime.
     unproven_since: Option<Instant>,
+    /// When the first frame was taken to have left, of those since it last showed any airtime.
+    presumed_since: Option<Instant>,
     rssi_dbm: f32,
 }
 
@@ -66,7 +71,15 @@ impl RNode {
         // The firmware reads nothing from its host during a burst.
         let longest_burst = spec.airtime(spec.most_bytes) * spec.frames_held() as u32;
         let (pulse, estimate) = (Pulse::new(now, longest_burst), Estimate::new(spec));
-        Self { tuning, stage: Stage::Stopping, pulse, estimate, unproven_since: None, rssi_dbm: 0.0 }
+        Self {
+            tuning,
+            stage: Stage::Stopping,
+            pulse,
+            estimate,
+            unproven_since: None,
+            presumed_since: None,
+            rssi_dbm: 0.0,
+        }
     }
 
     /// Each one's command, name, value and width in bytes.
@@ -173,12 +186,13 @@ impl Protocol for RNode {
                     Some(Reception { rssi_dbm: self.rssi_dbm, snr_db: f32::from(snr as i8) / 4.0 })
             }
             (AIRTIME_STATISTICS, [0, 0, ..])
-                if self.unproven_since.is_some_and(|since| since + MUTE <= now) =>
+                if self.unproven_since.is_some_and(|since| since + MUTE <= now)
+                    || self.presumed_since.is_some_and(|since| since + OVERDUE <= now) =>
             {
                 return Err(restart(out, KissError::Mute));
             }
             (AIRTIME_STATISTICS, [0, 0, ..]) => {}
-            (AIRTIME_STATISTICS, _) => self.unproven_since = None,
+            (AIRTIME_STATISTICS, _) => (self.unproven_since, self.presumed_since) = (None, None),
             // In TNC mode it announces its own tuning.
             _ if self.stage == Stage::Stopping => {}
             (CODING_RATE, _) => {
@@ -193,6 +207,7 @@ impl Protocol for RNode {
     fn drive(&mut self, now: Instant, out: &mut Outbox) -> Result<(), KissError> {
         while self.estimate.poll_left(now) {
             out.events.push_back(ModemEvent::Left);
+            self.presumed_since = self.presumed_since.or(self.unproven_since.map(|_| now));
         }
         match (self.pulse.poll(now), self.stage) {
             (Ok(false), _) => {}

@@ -235,6 +235,23 @@ fn an_rnode_that_answers_but_never_sends_is_restarted() {
 }
 
 #[test]
+fn an_rnode_on_a_crowded_channel_keeps_no_frame_for_longer_than_that_counts_against_its_duty() {
+    for has_sent in [false, true] {
+        let mut host = started_rnode();
+        host.handle_bytes(at(0), &rnode_settings()).unwrap();
+        host.handle_command(at(0), transmit(b"a"));
+        let restarted_at = (1..200).find(|second| {
+            let (now, airtime) = (at(1000 * second), if has_sent && *second < 10 { 48 } else { 0 });
+            // It can read little of what keeps the channel busy.
+            host.handle_bytes(now, &[&rnode_settings()[..], &[0xC0, 0x00, 7, 0xC0]].concat()).unwrap();
+            host.drive(now).unwrap();
+            host.handle_bytes(now, &[0xC0, 0x25, 0, airtime, 0, 0, 0xC0]) == Err(KissError::Mute)
+        });
+        assert_eq!(restarted_at.map(|second| (50..60).contains(&second)), (!has_sent).then_some(true));
+    }
+}
+
+#[test]
 fn meshcore_is_tuned_and_asked_before_each_frame() {
     const RADIO: [u8; 10] = [0x00, 0xA1, 0xBC, 0x33, 0x48, 0xE8, 0x01, 0x00, 8, 5];
     let mut host = host(ModemKind::MeshCore);

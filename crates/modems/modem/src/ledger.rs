@@ -12,7 +12,7 @@ use crate::Spec;
 const LUMPS: u32 = 360;
 /// Where a modem never says when a frame has left, a crowded channel can keep it well past the host's estimate. So
 /// its frames count for this much longer, or for a twentieth of a short window.
-const UNSEEN_WAIT: Duration = Duration::from_secs(60);
+pub const UNSEEN_WAIT: Duration = Duration::from_secs(60);
 const UNSEEN_PART: u32 = 20;
 
 /// Airtime that counts against the allowance for so much longer.

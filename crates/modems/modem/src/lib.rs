@@ -24,6 +24,6 @@ pub use estimate::{Estimate, Window};
 pub use gate::{Gate, GateOutput};
 pub use hearing::{Hearing, ReceiverFault};
 pub use hold::Hold;
-pub use ledger::{Ledger, Lump, Statement};
+pub use ledger::{Ledger, Lump, Statement, UNSEEN_WAIT};
 pub use spec::{Contention, Spec};
 pub use timing::{Delay, Timing};
