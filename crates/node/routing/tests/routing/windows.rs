@@ -181,6 +181,15 @@ fn a_ferry_that_runs_late_is_boarded_until_it_is_overdue_by_its_own_pace() {
 }
 
 #[test]
+#[should_panic(expected = "its mail has gone ashore")]
+fn known_issue_a_ferry_that_lies_long_in_port_for_the_first_time_keeps_its_route() {
+    let net = &mut harbor();
+    turn(net, 200.5, 1, true);
+    net.run_until(5.0 * 3600.0 + 240.0);
+    assert!(step(net, 0, 3).is_some(), "its mail has gone ashore");
+}
+
+#[test]
 fn a_ferry_that_lies_long_in_port_keeps_its_route_until_a_call_is_short_again() {
     const HOUR: f64 = 3600.0;
     let net = &mut harbor();
