@@ -12,6 +12,4 @@
 
 **Tried.** Shelving every such batch kept one whose fragments a forger had spoilt for ever, which `altered_frames_deliver_nothing_altered` caught. One that has stalled is not shelved.
 
-**Cost.** Up to 9 MiB of memory for a modem, for 12 hours.
-
-**Left.** The receiver has one unfinished batch in a lane, so a file starts again if another of its lane goes first, or if either node restarts.
+**Left.** A file still started again if another of its lane went first, or if either node restarted, until [a later fix](radio_file_across_restarts.md).

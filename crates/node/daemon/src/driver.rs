@@ -64,6 +64,7 @@ pub struct Daemon {
     links: Links,
     worked: Worked,
     remnants: RemnantsFile,
+    radio_remnants: RemnantsFile,
     logbook: Logbook,
     problems: Problems,
     apps: FxHashMap<AppConnection, mpsc::UnboundedSender<Packet<ToApp>>>,
@@ -139,8 +140,10 @@ impl Daemon {
             drop(node);
             return Self::open_on(other);
         }
-        let (remnants, held) = RemnantsFile::open(data);
+        let (remnants, held) = RemnantsFile::open(spare::remnants(data));
         node.restore_remnants(uptime.now(), &held);
+        let (radio_remnants, held) = RemnantsFile::open(spare::radio_remnants(data));
+        node.restore_radio_remnants(uptime.now(), &held);
 
         let events = mpsc::channel(QUEUED_EVENTS);
         let (wanted, remote) = (setup.config.listen, Remote(events.0.clone()));
@@ -177,6 +180,7 @@ impl Daemon {
             links: Links::new(events.0.clone(), names, courier, problems.clone()),
             worked,
             remnants,
+            radio_remnants,
             logbook: Logbook::default(),
             problems,
             apps: FxHashMap::default(),
@@ -307,6 +311,9 @@ impl Daemon {
         self.node.drive(now);
         if let Some(bytes) = self.node.poll_remnants(now) {
             self.remnants.replace(bytes);
+        }
+        if let Some(bytes) = self.node.poll_radio_remnants(now) {
+            self.radio_remnants.replace(bytes);
         }
         self.logbook.look(now, || self.node.status(now).links);
         if let Some(answer) = self.node.poll_file_answer() {

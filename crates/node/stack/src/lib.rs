@@ -292,6 +292,16 @@ impl<D: Disk> Stack<D> {
         self.streams.poll_remnants(now)
     }
 
+    /// See [`Radio::restore_remnants`].
+    pub fn restore_radio_remnants(&mut self, now: Instant, file: &[u8]) {
+        self.radio.restore_remnants(now, file);
+    }
+
+    /// See [`Radio::poll_remnants`].
+    pub fn poll_radio_remnants(&mut self, now: Instant) -> Option<Vec<u8>> {
+        self.radio.poll_remnants(now)
+    }
+
     /// The latest health record that this node holds of each.
     pub fn heard(&self, now: Instant) -> Vec<Heard> {
         self.board.borrow().heard(now)
@@ -327,7 +337,7 @@ impl<D: Disk> Stack<D> {
         self.board.get_mut().publish(now, record);
     }
 
-    /// Sessions on unchanged links carry on, and the radio starts afresh but for the duty that it has spent.
+    /// Sessions on unchanged links carry on, and the radio starts afresh but for its duty and its files.
     fn set_plan(&mut self, now: Instant, plan: Arc<Plan>, atlas: Arc<Atlas>) {
         self.drive(now);
         self.node.handle_graph(now, atlas.graph.clone(), &[RADIO]);
@@ -337,6 +347,7 @@ impl<D: Disk> Stack<D> {
         self.stick.set_plan(plan.clone());
         (self.config.plan, self.config.atlas) = (plan, atlas);
         let old = std::mem::replace(&mut self.radio, new_radio(now, &self.config, &mut self.rng));
+        self.radio.restore_remnants(now, &old.remnants(now));
         for &channel in &self.modems {
             for event in
                 [ModemEvent::Attached].into_iter().chain(old.statement(now, channel).map(ModemEvent::Duty))

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::{Instant, Lane};
 use harbor_carrier::{Arrival, Verdict};
+use serde::{Deserialize, Serialize};
 
 use crate::wire::Member;
 use crate::wire::frame::{Fragment, Progress, Received, WINDOW, batch_number};
@@ -15,6 +16,9 @@ use crate::wire::keys::{Key, Nonce};
 const MOST_BYTES: usize = 9 << 20;
 /// A sender that is short of duty may take hours between turns.
 pub const PARTIAL_LASTS: Duration = Duration::from_secs(12 * 3600);
+/// So many parts of large batches are set aside while others of their lanes go first.
+const MOST_ASIDE: usize = 16;
+const LEAST_ASIDE_BYTES: usize = 512;
 /// So many whole batches are remembered, so that a lost acknowledgement costs no second copy.
 const MOST_WHOLE: usize = 256;
 
@@ -29,12 +33,16 @@ pub struct BatchId {
 #[derive(Default)]
 pub struct Inbound {
     partial: BTreeMap<(Member, Lane), Partial>,
+    /// Oldest first. A poll that names one brings it back.
+    aside: VecDeque<(BatchId, Partial)>,
     /// Newest first.
     whole: VecDeque<Whole>,
 }
 
 struct Partial {
     number: u8,
+    /// Known from its first poll on.
+    nonce: Option<Nonce>,
     /// Up to the first that is missing.
     in_order: Vec<u8>,
     first_missing: u32,
@@ -42,7 +50,19 @@ struct Partial {
     last: Option<u32>,
     /// When the first fragment came, which states the ages.
     began_at: Instant,
-    heard_at: Instant,
+    /// What had passed since then in earlier lives of the node.
+    earlier: Duration,
+    lapses_at: Instant,
+}
+
+/// The start of a batch, free of any clock.
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    lane: Lane,
+    pub nonce: Nonce,
+    pub fragments: u32,
+    since_began: Duration,
+    bytes: Bytes,
 }
 
 struct Whole {
@@ -56,15 +76,17 @@ struct Whole {
 impl Inbound {
     pub fn add(&mut self, now: Instant, from: Member, lane: Lane, fragment: Fragment) {
         let Fragment { number, index, is_last, bytes } = fragment;
-        self.partial.retain(|&key, old| {
-            now - old.heard_at < PARTIAL_LASTS && (key != (from, lane) || old.number == number)
-        });
-        let partial = self.partial.entry((from, lane)).or_insert_with(|| Partial::new(now, number));
-        // It is another batch's, from a sender that has restarted.
-        if index == 0 && partial.first_missing > 0 && !partial.in_order.starts_with(&bytes) {
-            *partial = Partial::new(now, number);
+        self.partial.retain(|_, old| now < old.lapses_at);
+        self.aside.retain(|(_, old)| now < old.lapses_at);
+        // Numbers repeat, as when the sender has restarted.
+        let is_another = |old: &Partial| {
+            old.number != number || index == 0 && old.first_missing > 0 && !old.in_order.starts_with(&bytes)
+        };
+        if self.partial.get(&(from, lane)).is_some_and(is_another) {
+            self.set_aside(from, lane);
         }
-        partial.heard_at = now;
+        let partial = self.partial.entry((from, lane)).or_insert_with(|| Partial::new(now, number));
+        partial.lapses_at = now + PARTIAL_LASTS;
         if index.checked_sub(partial.first_missing).is_some_and(|ahead| ahead < WINDOW) {
             partial.began_at = if index == 0 { now } else { partial.began_at };
             partial.last = if is_last { Some(index) } else { partial.last.filter(|&last| last > index) };
@@ -74,17 +96,76 @@ impl Inbound {
             partial.in_order.extend(bytes);
             partial.first_missing += 1;
         }
-        if self.partial.values().map(|partial| partial.in_order.len()).sum::<usize>() > MOST_BYTES {
+        while self.bytes() > MOST_BYTES && self.aside.pop_front().is_some() {}
+        if self.bytes() > MOST_BYTES {
             let stalest =
-                self.partial.iter().min_by_key(|(_, partial)| partial.heard_at).map(|(&key, _)| key);
+                self.partial.iter().min_by_key(|(_, partial)| partial.lapses_at).map(|(&key, _)| key);
             self.partial.retain(|&key, _| Some(key) != stalest);
         }
     }
 
-    /// The sealed batch and when it began to come, if no fragment is missing.
-    pub fn take_complete(&mut self, id: BatchId) -> Option<(Bytes, Instant)> {
+    fn bytes(&self) -> usize {
+        self.partial.values().chain(self.aside.iter().map(|(_, it)| it)).map(|it| it.in_order.len()).sum()
+    }
+
+    fn set_aside(&mut self, from: Member, lane: Lane) -> Option<()> {
+        let partial =
+            self.partial.remove(&(from, lane)).filter(|it| it.in_order.len() >= LEAST_ASIDE_BYTES)?;
+        self.aside.push_back((BatchId { from, lane, nonce: partial.nonce? }, partial));
+        while self.aside.len() > MOST_ASIDE {
+            self.aside.pop_front();
+        }
+        Some(())
+    }
+
+    /// The sender has polled this batch.
+    pub fn turn_to(&mut self, id: BatchId) {
+        let place = self.aside.iter().position(|(aside, _)| *aside == id);
+        let resumed = place.and_then(|place| self.aside.remove(place));
+        // One of the same number would answer for it.
+        if resumed.is_some()
+            || self.find(id).is_some_and(|it| it.nonce.is_some_and(|nonce| nonce != id.nonce))
+        {
+            self.set_aside(id.from, id.lane);
+        }
+        self.partial.extend(resumed.map(|(_, partial)| ((id.from, id.lane), partial)));
+        let polled =
+            self.partial.get_mut(&(id.from, id.lane)).filter(|it| it.number == batch_number(id.nonce));
+        polled.into_iter().for_each(|partial| partial.nonce = Some(id.nonce));
+    }
+
+    /// Those that have been polled, each with its sender and the time that it has left.
+    pub fn parts(
+        &self,
+        now: Instant,
+        lane: Lane,
+        least_fragments: u32,
+    ) -> impl Iterator<Item = (Member, Part, Duration)> {
+        let aside = self.aside.iter().map(|(id, partial)| ((id.from, id.lane), partial));
+        let all = aside.chain(self.partial.iter().map(|(&key, partial)| (key, partial)));
+        all.filter(move |(key, it)| {
+            key.1 == lane && it.first_missing >= least_fragments && now < it.lapses_at
+        })
+        .filter_map(move |((from, _), it)| {
+            let (nonce, fragments, since_began) = (it.nonce?, it.first_missing, it.since_began(now));
+            let bytes = Bytes::copy_from_slice(&it.in_order);
+            Some((from, Part { lane, nonce, fragments, since_began, bytes }, it.lapses_at - now))
+        })
+    }
+
+    pub fn restore(&mut self, now: Instant, from: Member, part: Part, lapses_at: Instant) {
+        let Part { lane, nonce, fragments: first_missing, since_began: earlier, bytes } = part;
+        let (in_order, new) = (bytes.into(), Partial::new(now, batch_number(nonce)));
+        let partial = Partial { nonce: Some(nonce), in_order, first_missing, earlier, lapses_at, ..new };
+        self.aside.push_back((BatchId { from, lane, nonce }, partial));
+    }
+
+    /// How long ago the batch began to come, and its sealed bytes, if no fragment is missing.
+    pub fn take_complete(&mut self, now: Instant, id: BatchId) -> Option<(Duration, Bytes)> {
         self.find(id).filter(|partial| partial.last.is_some_and(|last| last < partial.first_missing))?;
-        self.partial.remove(&(id.from, id.lane)).map(|partial| (partial.in_order.into(), partial.began_at))
+        self.partial
+            .remove(&(id.from, id.lane))
+            .map(|partial| (partial.since_began(now), partial.in_order.into()))
     }
 
     pub fn has_seen(&self, key: &Key) -> bool {
@@ -122,7 +203,21 @@ impl Inbound {
 impl Partial {
     fn new(now: Instant, number: u8) -> Self {
         let (in_order, later) = Default::default();
-        Self { number, in_order, first_missing: 0, later, last: None, began_at: now, heard_at: now }
+        Self {
+            number,
+            nonce: None,
+            in_order,
+            first_missing: 0,
+            later,
+            last: None,
+            began_at: now,
+            earlier: Duration::ZERO,
+            lapses_at: now + PARTIAL_LASTS,
+        }
+    }
+
+    fn since_began(&self, now: Instant) -> Duration {
+        self.earlier + (now - self.began_at)
     }
 
     fn received(&self) -> Received {

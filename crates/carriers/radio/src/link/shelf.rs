@@ -2,50 +2,45 @@
 //! same bundle again, its batch goes on from where it was.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use harbor_bundle::{Bundle, Instant, Lane};
 
-use super::inbound::PARTIAL_LASTS;
-use super::outbound::Outbound;
+use super::outbound::Stub;
 use crate::wire::Member;
-use crate::wire::keys::Nonce;
 
-/// Each may be the largest bundle, and is nearly always a few kilobytes.
-const MOST_BYTES: usize = 9 << 20;
 const MOST_BATCHES: usize = 16;
 
-/// Oldest first, each with when it was given up.
+/// Oldest first, each with its neighbour and when it lapses.
 #[derive(Default)]
-pub struct Shelf(VecDeque<(Instant, Outbound)>);
+pub struct Shelf(VecDeque<(Member, Stub, Instant)>);
 
 impl Shelf {
-    pub fn put(&mut self, now: Instant, batch: Outbound) {
-        if !batch.is_resumable() {
-            return;
-        }
-        self.0.retain(|(_, old)| (old.to, old.lane) != (batch.to, batch.lane));
-        self.0.push_back((now, batch));
-        while self.0.len() > MOST_BATCHES
-            || self.0.iter().map(|(_, it)| it.bytes()).sum::<usize>() > MOST_BYTES
-        {
+    pub fn put(&mut self, to: Member, stub: Stub, lapses_at: Instant) {
+        if self.0.len() == MOST_BATCHES {
             self.0.pop_front();
         }
+        self.0.push_back((to, stub, lapses_at));
     }
 
-    /// The batch of this bundle, if it was the last in its lane. The neighbour drops its part when another begins.
-    pub fn take(&mut self, (to, lane, last): (Member, Lane, Nonce), bundle: &Bundle) -> Option<Outbound> {
-        let place = self.0.iter().position(|(_, batch)| (batch.to, batch.lane) == (to, lane))?;
-        self.0
-            .remove(place)
-            .map(|(_, batch)| batch)
-            .filter(|batch| batch.nonce == last && batch.is_of(bundle))
+    pub fn take(&mut self, way: (Member, Lane), bundle: &Bundle) -> Option<Stub> {
+        self.0.remove(self.place(way, bundle)?).map(|(_, stub, _)| stub)
     }
 
-    pub fn has(&self, (to, lane): (Member, Lane), bundle: &Bundle) -> bool {
-        self.0.iter().any(|(_, batch)| (batch.to, batch.lane) == (to, lane) && batch.is_of(bundle))
+    pub fn has(&self, way: (Member, Lane), bundle: &Bundle) -> bool {
+        self.place(way, bundle).is_some()
+    }
+
+    fn place(&self, way: (Member, Lane), bundle: &Bundle) -> Option<usize> {
+        self.0.iter().position(|(to, stub, _)| (*to, stub.lane) == way && stub.is_of(bundle))
+    }
+
+    /// Each with the time that it has left.
+    pub fn iter(&self, now: Instant) -> impl Iterator<Item = (Member, Stub, Duration)> {
+        self.0.iter().map(move |(to, stub, lapses_at)| (*to, stub.clone(), *lapses_at - now))
     }
 
     pub fn expire(&mut self, now: Instant) {
-        self.0.retain(|&(since, _)| now - since < PARTIAL_LASTS);
+        self.0.retain(|&(.., lapses_at)| now < lapses_at);
     }
 }

@@ -53,7 +53,11 @@ impl Station {
         );
         let key = self.neighbour(id.from, shared)?.keys.inbound.for_batch(id.lane, nonce, &packed);
         let until = now + self.timing.slot * (DEPUTY_SLOT + 1);
-        (key.short_tag() == tag).then_some(Cover { id, packed, key, until })
+        if key.short_tag() != tag {
+            self.wrong_deputy_tags.count(now);
+            return None;
+        }
+        (!self.wrong_deputy_tags.are_too_many(now)).then_some(Cover { id, packed, key, until })
     }
 
     pub(super) fn bid_for_cover(&mut self, now: Instant) -> Option<Bid> {

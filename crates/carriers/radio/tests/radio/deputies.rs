@@ -119,3 +119,26 @@ fn twins_on_lossy_channels_lose_nothing_and_seldom_both_take_one() {
         assert!(twin > 5 && first + twin < 110, "{first} and {twin}");
     }
 }
+
+#[test]
+fn a_twin_takes_nothing_while_wrong_tags_keep_coming() {
+    let mut rig = bridges(ModemKind::Sx1262, 1, 0.0);
+    rig.garbles = |node, _| node == 1;
+    rig.send(0, 3, Kind::Emergency, SEALED_BYTES);
+    rig.finish(secs(3));
+    let mut frame = rig.frames.iter().find(|sent| sent.frame.len() > SEALED_BYTES).unwrap().frame.to_vec();
+    for _ in 0..20 {
+        frame[20] = frame[20].wrapping_add(1);
+        rig.inject(2, rig.as_insider(&frame));
+    }
+    for (pause_s, taken) in [(5, 1), (3600, 2)] {
+        rig.run(secs(pause_s));
+        rig.kill(0);
+        rig.hosts[0].queues.held.clear();
+        rig.start(0);
+        rig.send(0, 3, Kind::Emergency, SEALED_BYTES);
+        rig.run(secs(3));
+        assert_eq!(rig.hosts[2].arrived.len(), taken);
+        rig.kill(0);
+    }
+}

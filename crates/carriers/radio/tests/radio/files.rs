@@ -53,3 +53,91 @@ fn a_way_that_passes_only_short_frames_stays_down_for_longer_each_time() {
     rig.meddler = None;
     rig.finish(secs(120));
 }
+
+/// The bytes that the first node has put on the air.
+fn air_bytes(rig: &mut Rig) -> u64 {
+    let now = rig.now;
+    rig.radio(0).stats(now).air_bytes.values().sum()
+}
+
+#[test]
+fn a_file_goes_on_after_others_of_its_lane_have_gone_first() {
+    for others in 1..=5 {
+        let mut rig = Rig::pair(1, |channel| (channel.duty, channel.loss) = (1.0, 0.0));
+        rig.send(0, 1, Kind::Bulk, 30_000);
+        rig.run(secs(70));
+        let (_, (since, file)) = rig.hosts[0].queues.held.pop_first().unwrap();
+        for _ in 0..others {
+            let other = rig.send(0, 1, Kind::Bulk, 2000);
+            assert!(rig.run_until(secs(120), |rig| rig.wait_of(other).is_some()));
+        }
+        let (before, now) = (air_bytes(&mut rig), rig.now);
+        rig.hosts[0].hold(since, file, now);
+        rig.finish(secs(300));
+        assert!(air_bytes(&mut rig) - before < 20_000, "it started again after {others}");
+    }
+}
+
+/// With what it last gave to keep.
+fn restart(rig: &mut Rig, node: usize, remnants: &[u8]) {
+    rig.kill(node);
+    let held = std::mem::take(&mut rig.hosts[node].queues.held);
+    rig.start(node);
+    let now = rig.now;
+    rig.radio(node).restore_remnants(now, remnants);
+    held.into_values().for_each(|(since, bundle)| rig.hosts[node].hold(since, bundle, now));
+}
+
+fn run_and_keep(rig: &mut Rig, seconds: u64, files: &mut [Vec<u8>; 2]) {
+    for _ in 0..seconds {
+        rig.run(secs(1));
+        for (node, file) in files.iter_mut().enumerate() {
+            let now = rig.now;
+            rig.radio(node).poll_remnants(now).into_iter().for_each(|newer| *file = newer);
+        }
+    }
+}
+
+#[test]
+fn a_file_crosses_although_either_node_or_both_restart_every_70_s() {
+    for (seed, nodes) in (0..10).zip([&[0][..], &[1], &[0, 1]].into_iter().cycle()) {
+        let (mut rig, mut files) = (Rig::pair(seed, |channel| channel.duty = 1.0), Default::default());
+        rig.send(0, 1, Kind::Bulk, 60_000);
+        for _ in 0..8 {
+            run_and_keep(&mut rig, 70, &mut files);
+            nodes.iter().for_each(|&node| restart(&mut rig, node, &files[node]));
+        }
+        assert_eq!(rig.hosts[1].delivered.len(), 1, "with restarts of {nodes:?}");
+    }
+}
+
+#[test]
+fn an_answer_to_an_earlier_handover_releases_no_restored_file() {
+    let (mut rig, mut files) = (Rig::pair(1, |channel| channel.duty = 1.0), Default::default());
+    let file = rig.bundle(1, Kind::Bulk, 15_000);
+    rig.submit(0, file.clone());
+    run_and_keep(&mut rig, 31, &mut files);
+    rig.finish(secs(120));
+    // The file comes back to its sender, whose neighbour still remembers that batch.
+    let now = rig.now;
+    rig.hosts[0].hold(now, file, now);
+    restart(&mut rig, 0, &files[0]);
+    assert!(rig.run_until(secs(600), |rig| rig.hosts[0].handed.len() == 2));
+    assert_eq!(rig.hosts[1].delivered.len(), 2);
+}
+
+#[test]
+fn remnants_of_version_1_are_read_unless_they_are_damaged() {
+    let samples: [&[u8]; 2] =
+        [include_bytes!("../remnants-1-sent"), include_bytes!("../remnants-1-received")];
+    for (node, sample) in samples.into_iter().enumerate() {
+        let mut rig = Rig::pair(1, |_| {});
+        let now = rig.now;
+        let (none, mut damaged) = (rig.radio(node).remnants(now), sample.to_vec());
+        damaged[sample.len() - 1] ^= 1;
+        rig.radio(node).restore_remnants(now, &damaged);
+        assert_eq!(rig.radio(node).remnants(now), none);
+        rig.radio(node).restore_remnants(now, sample);
+        assert_eq!(rig.radio(node).remnants(now), sample);
+    }
+}

@@ -220,3 +220,22 @@ fn a_brief_answer_with_a_guessed_tag_releases_nothing() {
     assert_eq!(rig.radio(0).stats(now).drops["stale answer"], 4);
     assert_eq!(rig.hosts[0].handed.len(), 1);
 }
+
+#[test]
+fn among_many_guesses_even_the_right_answer_counts_only_after_its_poll() {
+    for guesses in [10, 200u32] {
+        let mut rig = Rig::pair(1, |channel| channel.loss = 0.0);
+        rig.hosts[1].disk_delay = secs(22);
+        let text = rig.send(0, 1, Kind::Normal, 40);
+        rig.run(secs(21));
+        for guess in 0..guesses {
+            let answer = [&[0x04, 0x05, 0x80][..], &guess.to_be_bytes(), &[0; 2]].concat();
+            rig.inject(0, rig.as_insider(&answer));
+        }
+        assert!(rig.run_until(secs(60), |rig| rig.wait_of(text).is_some()));
+        rig.run(secs(1));
+        assert_eq!(rig.hosts[0].handed.is_empty(), guesses == 200);
+        rig.run(secs(60));
+        assert_eq!(rig.hosts[0].handed, [text]);
+    }
+}

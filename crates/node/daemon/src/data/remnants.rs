@@ -1,7 +1,7 @@
-//! Keeps the parts of large bundles that links have brought, for the next start. Losing them costs only time.
+//! Keeps the parts of large bundles that a carrier has moved, for the next start. Losing them costs only time.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,8 +18,8 @@ pub(crate) struct RemnantsFile(watch::Sender<Arc<Vec<u8>>>);
 
 impl RemnantsFile {
     /// With what it holds.
-    pub fn open(data: &Path) -> (Self, Vec<u8>) {
-        let (path, (sender, mut newest)) = (spare::remnants(data), watch::channel(Arc::<Vec<u8>>::default()));
+    pub fn open(path: PathBuf) -> (Self, Vec<u8>) {
+        let (sender, mut newest) = watch::channel(Arc::<Vec<u8>>::default());
         let source = path.clone();
         let held = within(READ_PATIENCE, move || fs::read(source)).unwrap_or_default();
         tokio::spawn(async move {

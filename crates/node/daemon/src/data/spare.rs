@@ -52,6 +52,11 @@ pub(crate) fn remnants(data: &Path) -> PathBuf {
     data.join("spare/remnants")
 }
 
+/// The files that the radio has half sent or half received.
+pub(crate) fn radio_remnants(data: &Path) -> PathBuf {
+    data.join("spare/radio-remnants")
+}
+
 /// Room that the store gives up when the disk is full, to make more.
 fn reserve(data: &Path) -> PathBuf {
     data.join("spare/reserve")
