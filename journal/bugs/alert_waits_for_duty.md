@@ -13,3 +13,5 @@
 **Test.** `an_alert_crosses_a_modem_whose_duty_emergencies_have_spent`, in the fault tests' `alerts.rs`.
 
 **Cost.** All other traffic, emergencies included, loses that much: about 1.5% of the allowance at a duty of 10%, and 8% at 1%. It holds one or two alerts of 360 characters, and further ones in that window still wait. An allowance of under twelve frames keeps nothing back.
+
+**A mistake.** At first a channel whose frames are too small for alerts kept the reserve too. That made the saved trial 3033701, whose duty is always spent, settle after more than a day.

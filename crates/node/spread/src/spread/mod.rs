@@ -23,7 +23,7 @@ use crate::link::Link;
 use crate::shelf::{Change, Record, Rejection, Shelf};
 
 /// A channel whose frames hold less news than this carries no bulletins.
-const LEAST_ROOM_BYTES: usize = 32;
+const LEAST_ROOM_BYTES: usize = Urgency::LEAST_FLASH_ROOM_BYTES;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Stats {
