@@ -6,10 +6,12 @@
 
 **Cause.** The command chose the desks before the app had attached, unless its plan had none.
 
-**Fix.** It first takes the plan of a gateway in reach. An emergency text stays with its recipients, so unlike a call it can't be put right afterwards.
+**Fix.** It first takes the plan of a gateway in reach.
 
 **Cost.** With no app running and no gateway in reach, the text is stored up to 4 s later. A plan that is slow to come holds it for up to 3 s.
 
-**Left.** With no gateway in reach, or a plan that takes longer, the text goes to the dispatchers whom the app knows. `call` has no such limit.
+**A second fix.** With no gateway in reach, or a slow plan, it still went to the dispatchers whom the app knew. The engine now notes that such a text is for whoever is nearest. It holds it for up to 3 s on attaching, for the plan. A plan that removes a dispatcher who lacks it cancels hers, and sends it to those who are nearest then. One that was written to her with `--to` stays hers, as others were never meant to read it. The tests are in `crates/resident/engine/tests/calls/desk_texts.rs`.
+
+**Left.** A removed dispatcher can still read it if a node has it before the app has the plan. If she had read it and her receipt comes after the plan, her successor gets it too.
 
 **Test.** `an_emergency_text_goes_to_the_dispatchers_of_the_gateways_plan`, in `crates/harbor/tests/restored.rs`.

@@ -53,16 +53,22 @@ enum Goal {
 
 pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     session.me()?;
-    let (content, mut contacts) = (content(&args)?, args.to);
-    if contacts.is_empty() {
-        // An emergency text stays with its recipients, so they are chosen by the newest plan in reach.
+    let content = content(&args)?;
+    let to_desks = match &content {
+        Content::Emergency(words) if args.to.is_empty() => {
+            Some(Command::TextDesks { label: Label::random(), words: words.clone() })
+        }
+        _ => None,
+    };
+    let mut messages = Vec::<Message>::new();
+    if let Some(command) = &to_desks {
+        // A text can't be taken back from one who has it, so its recipients are chosen by the newest plan in reach.
         let has_desk = !session.status().desks.is_empty();
         super::mail::await_plan(session, has_desk)?;
-        contacts.extend(
-            session.status().desks.iter().filter(|desk| desk.is_default).map(|desk| desk.key.clone()),
-        );
-        ensure!(!contacts.is_empty(), "the region lists no dispatch desk; name a contact with --to");
+        messages = session.call(command)?;
+        ensure!(!messages.is_empty(), "the region lists no dispatch desk; name a contact with --to");
     }
+    let mut contacts = args.to;
     // A mistyped name must stop the send before anyone has it, or a second try would repeat it.
     let mut recipients = BTreeSet::new();
     for contact in std::mem::take(&mut contacts) {
@@ -84,7 +90,7 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
             }
         }
     }
-    let (mut messages, mut exit, count) = (Vec::<Message>::new(), Exit::Done, contacts.len());
+    let (mut exit, count) = (Exit::Done, contacts.len());
     for contact in contacts {
         let send =
             Command::Send { contact: contact.clone(), label: Label::random(), content: content.clone() };
@@ -111,6 +117,12 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
             if let Some(message) = messages.iter_mut().find(|message| message.id == change.id) {
                 *message = change;
             }
+        }
+        // A new plan may have given it to other dispatchers.
+        if let Some(command) =
+            to_desks.as_ref().filter(|_| messages.iter().any(|it| it.state == State::Cancelled))
+        {
+            messages = session.call(command)?;
         }
     }
     if messages.iter().any(|message| message.is_demoted) {

@@ -92,6 +92,12 @@ pub enum CallEvent {
         draft: CallDraft,
         at: Instant,
     },
+    /// A desk has given back a call that this app had forgotten. A name that went ahead of it is not in `draft`.
+    Recalled {
+        draft: CallDraft,
+        is_named: bool,
+        age: Duration,
+    },
     /// It has set out, and desks will know it by this id.
     Sealed {
         id: MessageId,

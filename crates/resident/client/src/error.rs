@@ -39,8 +39,6 @@ pub enum Error {
     NoDesk,
     #[error("the words of a call or its reply must fit an emergency")]
     WordsTooLong,
-    #[error("the app has too many calls that no desk has answered")]
-    TooManyCalls,
     #[error("this dispatcher has no such call")]
     UnknownCall,
 }

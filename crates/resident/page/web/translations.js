@@ -359,11 +359,6 @@ export default {
     "ou pa ka retire yon apèl; ekri sant lan pou di tout bagay anfòm",
     "求助无法撤回；请告知调度台你已平安",
   ],
-  "the app has too many calls that no desk has answered": [
-    "la aplicación tiene demasiadas llamadas sin respuesta",
-    "aplikasyon an gen twòp apèl okenn sant pa reponn",
-    "应用中未获应答的求助过多",
-  ],
 
   // The list, and what stands around it
   "What they sent while they were blocked was thrown away.": [

@@ -16,8 +16,8 @@ mod version_3;
 pub use blocks::{Block, BlockedRun, TheirClock};
 pub use book::Book;
 pub use calls::{
-    CallCopy, Caller, Calls, Chore, DeskCall, FORMER_ROW, HEARD_ROW, Heard, Letter, OUTSET_ROW, Outset,
-    OwnCall, Pursuit, REGISTRATION_ROW, ROLES_ROW, Registration, SealedCall, SentReply,
+    CallCopy, Caller, Calls, Chore, DeskCall, ERASED_ROW, FORMER_ROW, HEARD_ROW, Heard, Letter, OUTSET_ROW,
+    Outset, OwnCall, Pursuit, REGISTRATION_ROW, ROLES_ROW, Registration, SealedCall, SentReply,
 };
 pub use conversation::{AliasUse, Conversation, Hold, PendingOffer, Sending, Waiting};
 pub use inbox::{Arrival, Inbox, Prints};

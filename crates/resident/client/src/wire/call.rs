@@ -111,6 +111,14 @@ pub enum ToCaller {
         call: CallId,
         nonce: [u8; 4],
     },
+    /// The call as it was sealed, for an app that may have forgotten it.
+    Yours {
+        home: NodeId,
+        call: CallId,
+        marks: Marks,
+        sealed: Bytes,
+        age_min: u32,
+    },
 }
 
 /// What a dispatcher says with a call that they share. The first two are their mailbox.
@@ -183,7 +191,7 @@ pub struct Retold {
     pub is_walk_up: bool,
 }
 
-/// After a [`super::ReturnAddress`].
+/// After a [`super::ReturnAddress`]. One more byte follows if the app may have forgotten some of its calls.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Enrolment {
     pub stamp_ms: u64,
@@ -209,7 +217,10 @@ pub fn decode<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T, Discard> {
 impl ToCaller {
     pub fn call(&self) -> Option<CallId> {
         match self {
-            Self::Marks { call, .. } | Self::Said { call, .. } | Self::Unsaid { call, .. } => Some(*call),
+            Self::Marks { call, .. }
+            | Self::Said { call, .. }
+            | Self::Unsaid { call, .. }
+            | Self::Yours { call, .. } => Some(*call),
             _ => None,
         }
     }

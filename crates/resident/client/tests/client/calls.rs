@@ -1,10 +1,9 @@
 //! Calls, between a caller and three dispatchers at two desks.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use harbor_bundle::app::Outlook;
-use harbor_bundle::{Call, Class, ResidentKey};
+use harbor_bundle::{Call, Class, Envelope, Lifetime, ResidentKey};
 use harbor_client::CallState::{Closed, Expired, NobodyYet, Saved, Shown, Taken};
 use harbor_client::{
     Body, CallDraft, CallEvent, CallId, CallState, Error, Event, Mark, MessageId, ShownCall, Spot,
@@ -98,11 +97,11 @@ fn mark(world: &mut World, who: usize, call: CallId, mark: Mark) {
 }
 
 #[test]
-fn with_a_ticket_it_costs_31_bytes_and_each_desk_knows_the_name() {
+fn with_a_ticket_it_costs_34_bytes_and_each_desk_knows_the_name() {
     let mut world = county(Outlook::Fast);
     let plain = press(&mut world, draft(1, "help"));
     let placed = press(&mut world, CallDraft { position: Some(SPOT), ..draft(2, "help") });
-    assert_eq!((plain.overhead("help"), placed.overhead("help")), (31, 34));
+    assert_eq!((plain.overhead("help"), placed.overhead("help")), (34, 37));
     for who in [DAY, FAR] {
         assert!(world.hand(who, &placed) && world.hand(who, &placed));
         let [call] = &shown(&world, who)[..] else { panic!("it is shown once") };
@@ -112,10 +111,10 @@ fn with_a_ticket_it_costs_31_bytes_and_each_desk_knows_the_name() {
 }
 
 #[test]
-fn a_newcomers_call_costs_61_bytes_and_its_answer_brings_a_ticket() {
+fn a_newcomers_call_costs_64_bytes_and_its_answer_brings_a_ticket() {
     let mut world = county(BUSY);
     let first = press(&mut world, CallDraft { name: String::new(), ..draft(1, "help") });
-    assert_eq!(first.overhead("help"), 61);
+    assert_eq!(first.overhead("help"), 64);
     let key = world.card(A).key.0;
     assert!(!first.envelope.sealed.windows(4).any(|bytes| key.windows(4).any(|part| part == bytes)));
     world.hand(DAY, &first);
@@ -124,7 +123,7 @@ fn a_newcomers_call_costs_61_bytes_and_its_answer_brings_a_ticket() {
     let far = Spot { east_m: 90_000, north_m: -40 };
     let second =
         press(&mut world, CallDraft { position: Some(far), follows: Some(MessageId(1)), ..draft(2, "roof") });
-    assert!(second.overhead("roof") < 51 && world.hand(DAY, &second));
+    assert!(second.overhead("roof") < 54 && world.hand(DAY, &second));
     let [first, second] = &shown(&world, DAY)[..] else { panic!("both are shown") };
     assert_eq!((second.follows, second.caller, second.position), (Some(first.call), first.caller, Some(far)));
     assert_eq!((first.name.as_deref(), second.name.as_deref()), (None, Some("Ana")));
@@ -445,12 +444,11 @@ fn calls_by_radio_keep_their_order_to_the_second_after_hours_on_a_node_that_was_
     }
 }
 
-/// The calls that a dispatcher has put on the air for another desk.
-fn passed_on(world: &mut World) -> Vec<Parcel> {
+/// The calls that a dispatcher has put on the air for another desk. The caller must have repeated just these, once each.
+fn passed_on(world: &mut World, repeated: &[Parcel]) -> Vec<Parcel> {
     let calls = world.take_air().into_iter().filter(|parcel| Call::of(&parcel.envelope).is_some());
     let (repeats, onward): (Vec<_>, Vec<_>) = calls.partition(|parcel| parcel.sender == Some(A));
-    let distinct = BTreeSet::from_iter(repeats.iter().map(|parcel| &parcel.envelope.sealed));
-    assert_eq!(distinct.len(), repeats.len(), "a caller has one repeat of a call on its way");
+    assert!(repeats.iter().map(|it| &it.envelope.sealed).eq(repeated.iter().map(|it| &it.envelope.sealed)));
     onward
 }
 
@@ -462,9 +460,11 @@ fn a_call_that_nobody_sees_goes_on_after_a_minute_even_through_a_restart() {
     world.flush();
     world.restart(DAY);
     world.wait(secs(59));
-    assert!(passed_on(&mut world).is_empty());
+    assert!(passed_on(&mut world, &[]).is_empty());
     world.wait(secs(1));
-    let [onward] = &passed_on(&mut world)[..] else { panic!("only the dispatcher who got it passes it on") };
+    let [onward] = &passed_on(&mut world, &[])[..] else {
+        panic!("only the dispatcher who got it passes it on")
+    };
     let id = shown(&world, DAY)[0].call;
     assert_eq!(events(&world, DAY).next_back(), Some(&CallEvent::PassedOn { call: id }));
     assert!(world.recipient(onward) == FAR && world.hand(FAR, onward));
@@ -472,7 +472,7 @@ fn a_call_that_nobody_sees_goes_on_after_a_minute_even_through_a_restart() {
     let there = &shown(&world, FAR)[0];
     assert!(there.call == id && there.may_be_elsewhere && there.age >= secs(59));
     world.wait(secs(600));
-    assert!(world.kept.is_empty() && passed_on(&mut world).is_empty(), "no desk is left to try");
+    assert!(world.kept.is_empty() && passed_on(&mut world, &[]).is_empty(), "no desk is left to try");
 }
 
 #[test]
@@ -484,13 +484,14 @@ fn any_sign_of_a_person_at_the_desk_keeps_all_its_calls_there() {
         |world, call| mark(world, NIGHT, call, Mark::Taken),
         |world, call| world.apps[NIGHT].reply(world.now, call, MessageId(9), draft(9, "stay").words).unwrap(),
     ];
-    for sign in signs {
+    for (sign, is_take) in signs.into_iter().zip([false, true, true, false]) {
         let mut world = county(Outlook::Fast);
-        for id in 1..=2 {
+        let calls = [1, 2].map(|id| {
             let call = press(&mut world, draft(id, "help"));
             world.hand(DAY, &call);
             world.flush();
-        }
+            call
+        });
         world.wait(secs(50));
         let first = shown(&world, DAY)[0].call;
         sign(&mut world, first);
@@ -498,7 +499,59 @@ fn any_sign_of_a_person_at_the_desk_keeps_all_its_calls_there() {
         world.flush();
         world.restart(DAY);
         world.wait(secs(600));
-        assert!(passed_on(&mut world).is_empty());
+        assert!(passed_on(&mut world, &calls[usize::from(is_take)..]).is_empty());
+    }
+}
+
+#[test]
+fn a_caller_repeats_an_untaken_call_at_doubling_times_and_none_after_a_take_or_a_close() {
+    for (last, marked_after) in
+        [(Mark::Taken, 0), (Mark::Taken, 3), (Mark::Closed, 3), (Mark::New, usize::MAX)]
+    {
+        let mut world = county(Outlook::Fast);
+        let call = press(&mut world, draft(1, "help"));
+        world.hand(DAY, &call);
+        let (id, mut repeats_min) = (shown(&world, DAY)[0].call, Vec::new());
+        for minute in 1..=80 * 60 {
+            world.flush();
+            world.apps[DAY].attend(world.now);
+            if repeats_min.len() == marked_after && marked(&world, DAY).is_none() {
+                mark(&mut world, DAY, id, last);
+            }
+            world.pump(DAY);
+            world.flush();
+            (minute % 500 == 0).then(|| [A, DAY].map(|who| world.restart(who)));
+            world.wait(secs(60));
+            for parcel in world.air.iter().filter(|parcel| Call::of(&parcel.envelope).is_some()) {
+                assert_eq!(parcel.sender, Some(A));
+                repeats_min.push(minute);
+            }
+        }
+        let doubling = (1..=12).map(|times| 1 << times).take(marked_after);
+        assert_eq!((repeats_min, world.kept.len()), (doubling.collect(), 0));
+    }
+}
+
+#[test]
+fn no_number_of_unanswered_calls_stops_another() {
+    let mut world = county(Outlook::Fast);
+    let calls = Vec::from_iter((0..1100).map(|id| press(&mut world, draft(id, "help"))));
+    for call in [&calls[0], &calls[1099]] {
+        world.hand(FAR, call);
+        world.flush();
+    }
+    assert_eq!(states(&world).iter().filter(|&&state| state == Shown).count(), 2);
+}
+
+#[test]
+fn one_that_a_node_replays_weeks_later_is_shown_with_its_true_age() {
+    for days in [3, 11, 53, 400] {
+        let mut world = county(Outlook::Fast);
+        let call = press(&mut world, draft(1, "help"));
+        world.wait(secs(days * 86_400));
+        let envelope = Envelope { lifetime: Lifetime::LONGEST, ..call.envelope.clone() };
+        world.hand(FAR, &Parcel { envelope, written: world.now, ..call });
+        assert!(shown(&world, FAR)[0].age.as_secs().abs_diff(days * 86_400) <= 1);
     }
 }
 

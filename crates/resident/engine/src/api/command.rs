@@ -173,6 +173,13 @@ pub enum Command {
         label: Label,
         content: Content,
     },
+    /// An emergency text to each of the nearest dispatchers. If a new plan removes one before they have it, theirs is
+    /// cancelled, and it goes to those who are nearest then. The answer is its messages, as they are now if `label` was
+    /// used before.
+    TextDesks {
+        label: Label,
+        words: String,
+    },
     /// Calls for help: the new [`super::Message`], with `label` as in a send. The resident's choice about their
     /// name holds until they change it.
     Call {
@@ -272,7 +279,7 @@ pub enum Content {
 }
 
 /// A random number that the caller gives each message, so that it can repeat a send whose answer was lost.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Label(pub i64);
 

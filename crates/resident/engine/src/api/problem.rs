@@ -56,9 +56,7 @@ impl From<harbor_client::Error> for Problem {
     fn from(error: harbor_client::Error) -> Self {
         use harbor_client::Error::*;
         let cause = match error {
-            UnusableKey | NameTooLong | TooManyConversations | NoDesk | WordsTooLong | TooManyCalls => {
-                Cause::Invalid
-            }
+            UnusableKey | NameTooLong | TooManyConversations | NoDesk | WordsTooLong => Cause::Invalid,
             harbor_client::Error::NotAlerter
             | harbor_client::Error::TooManyAlerts
             | harbor_client::Error::TooManyThreads

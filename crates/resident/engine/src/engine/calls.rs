@@ -31,14 +31,14 @@ impl Engine {
             self.store.note_clock_gone_back(Duration::ZERO)?;
         }
         self.forget_erased_calls()?;
+        self.review_desk_texts()?;
         self.send_name_ahead()
     }
 
     /// The client has each call's words too.
     pub(super) fn forget_erased_calls(&mut self) -> Result<(), Problem> {
         let labels = self.store.labels_of_calls()?;
-        self.client.iter_mut().for_each(|client| client.keep_only_calls(&labels));
-        Ok(())
+        Ok(self.client.iter_mut().try_for_each(|client| client.keep_only_calls(&labels))?)
     }
 
     pub(super) fn is_desk(&self) -> bool {

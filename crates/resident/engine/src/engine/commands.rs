@@ -96,6 +96,7 @@ impl Engine {
             Command::File { message } => answer(self.file(message)?),
 
             Command::Send { contact, label, content } => answer(self.send(&contact, label, &content)?),
+            Command::TextDesks { label, words } => answer(self.text_desks(label, &words)?),
             Command::Call { label, words, with_name, position } => {
                 answer(self.call(label, &words, with_name, position)?)
             }

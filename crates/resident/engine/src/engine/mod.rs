@@ -10,6 +10,7 @@ mod collecting;
 mod commands;
 mod contacts;
 mod conversations;
+mod desk_texts;
 mod gateways;
 mod held;
 mod network;
@@ -308,6 +309,8 @@ impl Engine {
                     && let Some(message) = self.store.message_labelled(Label(id.0.cast_signed()))?
                 {
                     self.network.hear_receipt(self.now, &message.contact);
+                    let is_early = self.held.has_desk_text && self.status.gateway_plan != self.status.plan;
+                    self.held.early_receipts.extend(is_early.then_some(Label(id.0.cast_signed())));
                 }
             }
         }

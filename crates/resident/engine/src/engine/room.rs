@@ -17,6 +17,7 @@ impl Engine {
     pub(super) fn is_for_emergency(&self, command: &Command) -> bool {
         match command {
             Command::Send { content: Content::Emergency(_), .. }
+            | Command::TextDesks { .. }
             | Command::Call { .. }
             | Command::MarkCalls { .. }
             | Command::MarkHandled { .. }

@@ -14,7 +14,18 @@ use crate::{party, places};
 impl Store {
     pub(super) fn record_call(&self, event: &CallEvent, revisions: &mut Revisions) -> rusqlite::Result<()> {
         match event {
-            CallEvent::Queued { draft, .. } => self.put_own_call(draft, revisions),
+            CallEvent::Queued { draft, .. } => self.put_own_call(draft, revisions).map(drop),
+            CallEvent::Recalled { draft, is_named, age } => {
+                let name = if *is_named && draft.name.is_empty() {
+                    self.profile()?.name
+                } else {
+                    draft.name.clone()
+                };
+                let id = self.put_own_call(&CallDraft { name, ..draft.clone() }, revisions)?;
+                let sql =
+                    "UPDATE message SET at_ms = at_ms - ?2, written_at_ms = written_at_ms - ?2 WHERE id = ?1";
+                self.run(sql, (id, 1000 * i64::from(u32::try_from(age.as_secs()).unwrap_or(u32::MAX))))
+            }
             CallEvent::Sealed { .. } => Ok(()),
             &CallEvent::Progress { id, state, desk } => self.advance_call(id, state, desk, revisions),
             &CallEvent::Demoted { id } => self.record(&Event::Demoted { id }, revisions),
@@ -105,7 +116,7 @@ impl Store {
         self.put(&party::DISPATCH, Line::Theirs { pos }, state, revisions.take())
     }
 
-    fn put_own_call(&self, draft: &CallDraft, revisions: &mut Revisions) -> rusqlite::Result<()> {
+    fn put_own_call(&self, draft: &CallDraft, revisions: &mut Revisions) -> rusqlite::Result<i64> {
         self.put_dispatch()?;
         let id = self.put(&party::DISPATCH, Line::Ours(draft.id), State::Waiting, revisions.take())?;
         self.fill(id, &draft.words, None)?;
@@ -116,7 +127,8 @@ impl Store {
             (call.is_follow_up, call.follows) = (draft.follows.is_some(), first);
             call.name = Some(draft.name.clone()).filter(|name| !name.is_empty());
             call.position = self.place(draft.position);
-        })
+        })?;
+        Ok(id)
     }
 
     fn advance_call(

@@ -16,6 +16,12 @@ impl Store {
         Ok(rows.into_iter().collect())
     }
 
+    /// Those whose keys begin so.
+    pub fn memos_from(&self, prefix: &str) -> rusqlite::Result<Vec<(String, String)>> {
+        let sql = "SELECT key, text FROM memo WHERE key >= ?1 AND key < ?1 || char(0x10FFFF)";
+        self.rows(sql, [prefix], |row| Ok((row.get(0)?, row.get(1)?)))
+    }
+
     pub fn set_memo(&self, key: &str, text: &str) -> Result<(), Problem> {
         // The client has no part in it, so this is no failure of the app's storage.
         let unkept = |error| Problem::invalid(format_args!("this draft can't be kept: {error}"));

@@ -286,15 +286,27 @@ impl County {
         self.open(who);
     }
 
+    /// As if its folder had been put back unnoticed, from before any call.
+    pub fn forget_own_calls(&mut self, who: usize) {
+        self.stop(who);
+        let sql = "DELETE FROM record WHERE key >> 56 = 8; DELETE FROM message WHERE call IS NOT NULL";
+        self.apps[who].database.1.execute_batch(sql).unwrap();
+    }
+
     pub fn back_up(&mut self, who: usize) -> Base64 {
         self.ask(who, Command::Backup { passphrase: "correct horse".into(), with_files: true }).unwrap()
     }
 
     /// The device is lost, and a new one has the backup. It has no gateway in reach yet.
     pub fn restore(&mut self, who: usize, backup: Base64) {
+        self.restore_with_plan(who, backup, false);
+    }
+
+    pub fn restore_with_plan(&mut self, who: usize, backup: Base64, has_plan_first: bool) {
         self.stop(who);
         self.apps[who].database = Self::new_database();
         self.open(who);
+        has_plan_first.then(|| self.hand_plan_to(who));
         self.order(who, Command::Restore { backup, passphrase: "correct horse".into() });
     }
 

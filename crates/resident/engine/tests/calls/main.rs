@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
 
 mod county;
+mod desk_texts;
 mod handovers;
 mod plans;
 mod random;

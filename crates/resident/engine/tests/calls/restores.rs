@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_engine::api::{Cause, Command, Mark, Message, Stage, State};
+use harbor_engine::api::{Cause, Command, Mark, Message, Section, Stage, State};
 
 use crate::county::*;
 
@@ -90,17 +90,47 @@ fn a_restored_dispatcher_catches_up_with_her_colleagues() {
 }
 
 #[test]
-#[should_panic(expected = "she is not told that it is taken")]
-fn known_issue_a_restored_caller_sees_the_stage_of_a_call_that_her_backup_lacks() {
+fn a_restored_caller_sees_the_stage_of_a_call_that_her_backup_lacks() {
+    for (mark, with_name) in
+        [(Mark::New, true), (Mark::Taken, true), (Mark::Taken, false), (Mark::Closed, true)]
+    {
+        let (mut county, [maria, _, _, ana]) = County::staffed();
+        let backup = county.back_up(ana);
+        county.call_as(ana, "forgotten", with_name);
+        county.mark(maria, "forgotten", mark);
+        county.restore(ana, backup);
+        county.start(ana);
+        county.run_s(5);
+        let [line] = &county.own_lines(ana)[..] else { panic!("it is given back once") };
+        let call = line.call.clone().unwrap();
+        assert_eq!((line.text.as_deref(), call.stage), (Some("forgotten"), mark.into()));
+        assert_eq!(call.name.is_some(), with_name);
+        county.mark(maria, "forgotten", Mark::Taken);
+        assert_eq!(county.standing(ana, "forgotten"), by(Stage::Taken, "Maria"));
+        county.say(ana, DISPATCH, "more");
+        assert_eq!(county.queue(maria, Section::Mine), [["forgotten", "more"]]);
+    }
+}
+
+#[test]
+fn a_word_about_a_forgotten_call_brings_it_back_though_the_app_knows_of_no_restore() {
     let (mut county, [maria, _, _, ana]) = County::staffed();
-    let backup = county.back_up(ana);
     county.call(ana, "forgotten");
-    county.restore(ana, backup);
+    county.forget_own_calls(ana);
     county.start(ana);
     county.mark(maria, "forgotten", Mark::Taken);
-    county.reply(maria, "forgotten", "We are coming");
-    county.run_s(60);
-    assert_eq!(county.replies(ana), ["We are coming"]);
-    let mut calls = county.own_lines(ana).into_iter().filter_map(|line| line.call);
-    assert!(calls.any(|call| call.stage == Stage::Taken), "she is not told that it is taken");
+    assert_eq!(county.standing(ana, "forgotten"), by(Stage::Taken, "Maria"));
+}
+
+#[test]
+fn no_desk_gives_back_a_call_that_its_caller_has_erased() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    county.call(ana, "erased");
+    county.mark(maria, "erased", Mark::Closed);
+    county.order(ana, Command::Clear { contact: DISPATCH.into(), revision: None });
+    let backup = county.back_up(ana);
+    county.restore(ana, backup);
+    county.start(ana);
+    county.run_s(5);
+    assert!(county.own_lines(ana).is_empty());
 }

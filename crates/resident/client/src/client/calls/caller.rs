@@ -13,7 +13,7 @@ use crate::{CallDraft, CallEvent, CallState, Draft, Error, Event, MessageId, Sto
 const NOBODY_YET_AFTER: Duration = Duration::from_secs(30);
 /// A dispatcher's word is heard for this long after the call.
 pub(super) const MEMORY: Duration = Duration::from_secs(14 * 86_400);
-/// A forged answer costs a decryption for each. Past this the oldest that is answered is forgotten.
+/// A forged answer costs a decryption for each. Past this the oldest that is answered is forgotten, and no other.
 const MOST_CALLS: usize = 1024;
 
 pub(super) fn deadline(call: &OwnCall) -> Option<Instant> {
@@ -36,11 +36,11 @@ impl<S: Storage> Client<S> {
         if draft.words.class != Class::Emergency || draft.words.packed.is_none() {
             return Err(Error::WordsTooLong);
         }
-        if self.calls.own.len() >= MOST_CALLS {
-            let is_over = |call: &OwnCall| call.sealed.is_some() && call.on_its_way().is_none();
-            let (&row, _) =
-                self.calls.own.iter().find(|(_, call)| is_over(call)).ok_or(Error::TooManyCalls)?;
-            self.forget_call(row);
+        let is_over = |call: &OwnCall| call.sealed.is_some() && call.unanswered().is_none();
+        while self.calls.own.len() >= MOST_CALLS
+            && let Some((&row, _)) = self.calls.own.iter().find(|(_, call)| is_over(call))
+        {
+            self.erase_call(row)?;
         }
         self.take_back_identity(now)?;
         draft.name = super::enrolment::cut_short(&draft.name).to_owned();
@@ -56,21 +56,32 @@ impl<S: Storage> Client<S> {
             replies: Vec::new(),
             pursuit: Pursuit { nonce: Some(self.draw_nonce()), origin: self.origin(), ..Pursuit::default() },
         };
-        self.put_call(self.calls.own.last_key_value().map_or(0, |(row, _)| row + 1), call);
+        self.add_call(call);
         self.tell(CallEvent::Queued { draft, at: now });
         self.ask_desk_for_calls();
         Ok(())
     }
 
     /// Forgets the words, name and position of every other call that is no longer on its way. Replies still come.
-    pub fn keep_only_calls(&mut self, ids: &[MessageId]) {
+    pub fn keep_only_calls(&mut self, ids: &[MessageId]) -> Result<(), Error> {
         let is_erased = |call: &OwnCall| {
             call.state.is_some() && call.on_its_way().is_none() && !ids.contains(&call.draft.id)
         };
         for (row, call) in Vec::from_iter(self.calls.own.extract_if(.., |_, call| is_erased(call))) {
             self.release_call(&call);
+            self.note_erased(&call)?;
             self.forget_call(row);
         }
+        Ok(())
+    }
+
+    pub(super) fn add_call(&mut self, call: OwnCall) {
+        self.put_call(self.calls.own.last_key_value().map_or(0, |(row, _)| row + 1), call);
+    }
+
+    fn erase_call(&mut self, row: u64) -> Result<(), Error> {
+        self.records.remove(Table::OwnCall, row);
+        self.calls.own.remove(&row).map_or(Ok(()), |call| self.note_erased(&call))
     }
 
     fn put_call(&mut self, row: u64, call: OwnCall) {
@@ -199,7 +210,7 @@ impl<S: Storage> Client<S> {
         self.tell(CallEvent::Progress { id: call.draft.id, state, desk: call.desk });
     }
 
-    pub(super) fn wake_calls(&mut self, now: Instant) {
+    pub(super) fn wake_calls(&mut self, now: Instant) -> Result<(), Error> {
         let is_due = |call: &OwnCall| deadline(call).is_some_and(|at| at <= now);
         for (from, to) in
             [(CallState::Saved, CallState::NobodyYet), (CallState::NobodyYet, CallState::Expired)]
@@ -210,6 +221,6 @@ impl<S: Storage> Client<S> {
             );
         }
         let old = Vec::from_iter(self.calls.own.iter().filter(|(_, call)| is_due(call)).map(|(&row, _)| row));
-        old.into_iter().for_each(|row| self.forget_call(row));
+        old.into_iter().try_for_each(|row| self.erase_call(row))
     }
 }

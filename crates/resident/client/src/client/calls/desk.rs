@@ -185,7 +185,7 @@ impl<S: Storage> Client<S> {
             passed: None,
         };
         self.records.put(Table::CallCopy, id.0, &copy);
-        let mut calls: Vec<CallId> = self.records.get_or_default(Table::CallsOf, row_of(mailbox))?;
+        let mut calls = self.calls_of(mailbox)?;
         calls.push(id);
         self.records.put(
             Table::CallsOf,
@@ -204,7 +204,10 @@ impl<S: Storage> Client<S> {
             position: text.position.and_then(|fix| fix.spot(self.node(gateway))),
             gateway,
             words: text.words.clone(),
-            age: text.written.age(self.true_time(now), way.age),
+            // A date that is yet to come is from a clock that was fast.
+            age: Some(text.written.age(self.true_time(now), way.age))
+                .filter(|age| !age.is_zero())
+                .unwrap_or(way.age),
             is_walk_up: text.is_walk_up,
             may_be_elsewhere: way.may_be_elsewhere || record.is_spread,
         })));
@@ -233,15 +236,9 @@ impl<S: Storage> Client<S> {
         Ok(if is_nameless { NAMELESS | apart.number() } else { opened.ticket.number() })
     }
 
-    /// An app that enrols anew may have been restored, and have lost what it had heard of its calls.
-    pub(super) fn repeat_marks(&mut self, now: Instant, to: Mailbox) -> Result<(), Error> {
-        for call in self.records.get_or_default::<Vec<CallId>>(Table::CallsOf, row_of(to))? {
-            let CallCopy { sent, .. } = self.records.get(Table::CallCopy, call.0)?;
-            if now - sent < super::caller::MEMORY {
-                self.send_marks_to_caller(now, call, &self.shown_call(call)?);
-            }
-        }
-        Ok(())
+    /// The latest from this mailbox, oldest first.
+    pub(super) fn calls_of(&self, mailbox: Mailbox) -> Result<Vec<CallId>, Error> {
+        self.records.get_or_default(Table::CallsOf, row_of(mailbox))
     }
 
     /// A call that is not known yet takes a row, once it is stored.

@@ -144,7 +144,8 @@ impl<S: Storage> Client<S> {
         if is_cheap && self.calls.enrol_at.is_some_and(|at| at - now <= 2 * LOOK_EVERY) {
             self.calls.enrol_at = Some(now + REPEAT_AFTER);
             self.note_told()?;
-            self.enrol_with(Vec::from_iter(self.desks().iter().map(Mailbox::of)), Kind::Receipt)?;
+            let desks = Vec::from_iter(self.desks().iter().map(Mailbox::of));
+            self.enrol_with(desks, Kind::Receipt, self.first_series != 0)?;
         }
         Ok(())
     }
@@ -164,11 +165,12 @@ impl<S: Storage> Client<S> {
         &mut self,
         desks: impl IntoIterator<Item = Mailbox>,
         kind: Kind,
+        has_forgotten: bool,
     ) -> Result<(), Error> {
         let Some(alias) = self.alias_for_desks() else { return Ok(()) };
         let Registration { name, stamp_ms, .. } = self.registration()?;
         let enrolment = Enrolment { stamp_ms, name };
-        let plain = [self.return_address(), wire::encode(&enrolment)].concat();
+        let plain = [self.return_address(), wire::encode(&enrolment), vec![1; has_forgotten.into()]].concat();
         let header = CallHeader::Enrolment(alias.public).encode();
         let sealed = Key::derive(&alias.secret, ENROLMENT).seal_loose(&header, 0, &plain);
         for to in desks {
@@ -187,8 +189,10 @@ impl<S: Storage> Client<S> {
         let (role, secret, plain) = opened.ok_or(Discard::Unopened)?;
         let mut rest = &plain[..];
         let to = ReturnAddress::take(&mut rest)?.mailbox;
-        let enrolled = self.note_enrolment(role, &secret, to, wire::decode(rest)?)?;
-        self.repeat_marks(arrived.now, to)?;
+        let enrolment: Enrolment = wire::decode(rest)?;
+        let has_forgotten = rest.len() > wire::encode(&enrolment).len();
+        let enrolled = self.note_enrolment(role, &secret, to, enrolment)?;
+        self.repeat_marks(arrived.now, to, has_forgotten)?;
         let sealed = Key::derive(&secret, TO_CALLER).seal_loose(
             &CallHeader::Enrolled.encode(),
             0,

@@ -3,6 +3,7 @@
 //! A resident's side is in `caller`, `sealing` and `pursuit`, and what goes ahead of a call in `enrolment`. A dispatcher
 //! opens a call in `desk`, gives it to colleagues in `sharing`, and works it in `dispatchers` and `replies`. `unseen`
 //! passes it on if nobody is there, and `standby` has the gateway do so if this app has gone. `letters` carries whatever must arrive.
+//! `recalling` gives a restored caller her calls back.
 
 mod caller;
 mod desk;
@@ -12,6 +13,7 @@ mod earlier_desk;
 mod enrolment;
 mod letters;
 mod pursuit;
+mod recalling;
 mod replies;
 mod retelling;
 mod sealing;
@@ -204,7 +206,7 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn drive_calls(&mut self, now: Instant) -> Result<(), Error> {
-        self.wake_calls(now);
+        self.wake_calls(now)?;
         self.wake_enrolment(now);
         if self.plan.is_some() {
             self.pursue_calls(now);

@@ -11,7 +11,7 @@ use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 use super::replies::Said;
 use super::{Arrived, Client, Stop, TO_CALLER};
 use crate::seal::{Key, Print, Secret};
-use crate::state::{OwnCall, SealedCall};
+use crate::state::OwnCall;
 use crate::wire::{self, ToCaller};
 use crate::{CallEvent, CallId, CallState, Discard, Draft, Error, Mark, Storage};
 
@@ -189,9 +189,6 @@ impl<S: Storage> Client<S> {
         let FromDesk { sealing, secret, plain } = self.open_from_desk(arrived)?.ok_or(Discard::Unopened)?;
         let (hint, word): ([u8; 2], ToCaller) = wire::decode(&plain)?;
         let id = word.call().or(sealing.map(|(id, _)| id)).ok_or(Discard::Malformed)?;
-        let is_it = |call: &OwnCall| {
-            call.sealed.iter().chain(&call.pursuit.earlier).flat_map(SealedCall::ids).any(|it| it == id)
-        };
         let (now, hint) = (arrived.now, u16::from_be_bytes(hint));
         let listed = self.desks().iter().find(|desk| Mailbox::of(desk).hint == hint);
         let (desk, listed) = (listed.map(|desk| ResidentKey(desk.key)), listed.map(Mailbox::of));
@@ -207,21 +204,32 @@ impl<S: Storage> Client<S> {
             _ => None,
         };
         said.iter().try_for_each(|said| super::await_model(said.words))?;
+        if self.has_forgotten(id)? {
+            match word {
+                ToCaller::Yours { home, ref sealed, age_min, .. } => {
+                    let age = Duration::from_secs(60 * u64::from(age_min)) + arrived.delivery.age;
+                    self.recall_call(now, (id, &secret, Mailbox { home, hint }), sealed, age)?
+                }
+                _ => self.enrol_with(listed, Kind::UrgentReceipt, true)?,
+            }
+        }
         match word {
             ToCaller::Shown => {}
-            ToCaller::ShownUnnamed => self.enrol_with(listed, Kind::UrgentReceipt)?,
+            ToCaller::ShownUnnamed => self.enrol_with(listed, Kind::UrgentReceipt, false)?,
             ToCaller::ShownAndGranted(grant) => {
                 sealing.into_iter().try_for_each(|(_, call_key)| self.take_grant(call_key, grant))?
             }
             ToCaller::Marked { home, .. }
             | ToCaller::Reply { home, .. }
             | ToCaller::Marks { home, .. }
+            | ToCaller::Yours { home, .. }
             | ToCaller::Said { home, .. } => self.acknowledge(arrived, Mailbox { home, hint }, &secret),
             ToCaller::Unsaid { home, nonce, .. } => {
                 self.acknowledge(arrived, Mailbox { home, hint }, &secret);
                 self.vacate_reply(nonce)?;
             }
         }
+        let is_it = |call: &OwnCall| call.is_known_as(id);
         self.edit_calls(is_it, |client, call| {
             client.note_shown(now, call, desk);
             client.note_marks(now, call, desk, &word);
@@ -255,7 +263,7 @@ impl<S: Storage> Client<S> {
                 (call.mark_stamp, call.desk) = (stamp, from);
                 mark
             }
-            ToCaller::Marks { marks, .. } => {
+            ToCaller::Marks { marks, .. } | ToCaller::Yours { marks, .. } => {
                 call.pursuit.marks.merge(marks);
                 let marks = &call.pursuit.marks;
                 if *marks == before {

@@ -137,15 +137,11 @@ impl<S: Storage> Client<S> {
         Spot { east_m, north_m }
     }
 
-    /// Its age on the way counts from now, so one that has waited a day for a node gives its time in full.
+    /// It gives its time in full, as a node can change its age, and may send it to a new dispatcher weeks later.
     fn date_call(&self, now: Instant, call: &OwnCall) -> Written {
         let Some(unix) = self.true_time(now) else { return Written::Unknown };
         let waited = call.written.map_or(Duration::ZERO, |written| unix - written).max(now - call.pressed);
-        let written = Instant::ZERO + (unix - Instant::ZERO).saturating_sub(waited);
-        match waited.as_secs() {
-            0..86_400 => Written::second(written),
-            _ => Written::whole(written),
-        }
+        Written::whole(Instant::ZERO + (unix - Instant::ZERO).saturating_sub(waited))
     }
 }
 

@@ -1,0 +1,117 @@
+//! Giving a caller back the calls that her app has forgotten, as after a restore.
+//!
+//! Her app asks when it enrols anew, or hears of a call that it doesn't know. Desks then return each as she sealed it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox};
+
+use super::caller::MEMORY;
+use super::{CALL, Client, Stop};
+use crate::seal::{Key, Secret};
+use crate::state::{CallCopy, ERASED_ROW, OwnCall, Pursuit, SealedCall, Table};
+use crate::wire::{CallHeader, CallText, ReturnAddress, ToCaller};
+use crate::{CallDraft, CallEvent, CallId, Discard, Error, Mark, MessageId, Storage};
+
+/// Desks return only a mailbox's latest few.
+const MOST_ERASED: usize = 1024;
+
+impl<S: Storage> Client<S> {
+    /// An app that enrols anew may have lost what it had heard of its calls, or with `has_forgotten` those too.
+    pub(super) fn repeat_marks(
+        &mut self,
+        now: Instant,
+        to: Mailbox,
+        has_forgotten: bool,
+    ) -> Result<(), Error> {
+        for call in self.calls_of(to)? {
+            let (CallCopy { sent, sealed, .. }, record) =
+                (self.records.get(Table::CallCopy, call.0)?, self.shown_call(call)?);
+            let Some((_, secret)) = record.caller.as_ref().filter(|_| now - sent < MEMORY) else { continue };
+            if !has_forgotten {
+                self.send_marks_to_caller(now, call, &record);
+                continue;
+            }
+            // It is in whole minutes, so that an app which asks again soon gets no second letter.
+            let (home, age_min) = (self.card().home, ((now - sent).as_secs() / 60) as u32);
+            let word = ToCaller::Yours { home, call, marks: record.marks.clone(), sealed, age_min };
+            let mut envelope = self.seal_to_caller(call, (to, secret), Kind::Emergency, &word);
+            if self.mark_of(&record.marks) == Mark::Closed || !envelope.is_within_limits() {
+                envelope.kind = Kind::Normal;
+            }
+            self.send_letter(now, envelope, secret, None);
+        }
+        Ok(())
+    }
+
+    /// So that no desk brings it back.
+    pub(super) fn note_erased(&mut self, call: &OwnCall) -> Result<(), Error> {
+        let mut erased: Vec<CallId> = self.records.get_or_default(Table::Dispatch, ERASED_ROW)?;
+        erased.extend(call.sealed.iter().chain(&call.pursuit.earlier).flat_map(SealedCall::ids));
+        self.records.put(Table::Dispatch, ERASED_ROW, &&erased[erased.len().saturating_sub(MOST_ERASED)..]);
+        Ok(())
+    }
+
+    pub(super) fn has_forgotten(&self, id: CallId) -> Result<bool, Error> {
+        let erased = || self.records.get_or_default::<Vec<CallId>>(Table::Dispatch, ERASED_ROW);
+        Ok(!self.calls.own.values().any(|call| call.is_known_as(id)) && !erased()?.contains(&id))
+    }
+
+    /// Makes it one of this app's own again, which awaits its first answer.
+    pub(super) fn recall_call(
+        &mut self,
+        now: Instant,
+        (id, secret, desk): (CallId, &Secret, Mailbox),
+        whole: &Bytes,
+        counted: Duration,
+    ) -> Result<(), Stop> {
+        let mut sealed = &whole[..];
+        let is_keyed = matches!(CallHeader::take_call(&mut sealed)?, CallHeader::Keyed(_));
+        let header = &whole[..whole.len() - sealed.len()];
+        let plain = Key::derive(secret, CALL).open_loose(header, 0, sealed).ok_or(Discard::Unopened)?;
+        let mut rest = &plain[..];
+        is_keyed.then(|| ReturnAddress::take(&mut rest)).transpose()?;
+        let text = CallText::decode(rest)?;
+        super::await_model(text.words.packed())?;
+        let first = text.follows.and_then(|first| self.calls.own.values().find(|it| it.is_known_as(first)));
+        let is_named = text.name.as_ref().map_or(!is_keyed, |name| !name.is_empty());
+        let gateway = self.node(text.gateway.unwrap_or(self.card().home));
+        let draft = CallDraft {
+            id: MessageId(id.0),
+            words: text.words,
+            name: text.name.unwrap_or_default(),
+            position: text.position.and_then(|fix| fix.spot(gateway)),
+            follows: first.map(|first| first.draft.id),
+        };
+        let at = Instant::ZERO + (now - Instant::ZERO).saturating_sub(counted);
+        let envelope =
+            Envelope { to: desk, kind: Kind::Emergency, lifetime: Lifetime::DEFAULT, sealed: whole.clone() };
+        let call_key = self.call_key().unwrap_or_default();
+        self.add_call(OwnCall {
+            draft: draft.clone(),
+            pressed: at,
+            written: None,
+            sealed: Some(SealedCall { call: id, secret: secret.clone(), call_key, envelope, at }),
+            state: None,
+            since: now,
+            desk: None,
+            mark_stamp: 0,
+            replies: Vec::new(),
+            // With no nonce it is never sealed anew, which would need the name that went ahead.
+            pursuit: Pursuit::default(),
+        });
+        self.tell(CallEvent::Recalled {
+            draft,
+            is_named,
+            age: text.written.age(self.true_time(now), counted),
+        });
+        Ok(())
+    }
+}
+
+impl OwnCall {
+    pub(super) fn is_known_as(&self, id: CallId) -> bool {
+        self.sealed.iter().chain(&self.pursuit.earlier).flat_map(SealedCall::ids).any(|it| it == id)
+    }
+}

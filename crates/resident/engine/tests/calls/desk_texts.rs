@@ -1,0 +1,74 @@
+//! An emergency text to the nearest dispatchers, when the plan changes before they have it.
+
+use harbor_engine::api::{Command, Content, Label, Message, State};
+
+use crate::county::*;
+
+/// Ana has written, and Pat has replaced Maria while her app was closed.
+fn replaced(write: impl FnOnce(&mut County, [usize; 2])) -> (County, [usize; 3]) {
+    let mut county = County::new(REGION);
+    let people = [("Maria", HALL), ("Pat", HILL), ("Ana", QUAY)].map(|it| county.settle(it.0, it.1));
+    let [maria, pat, ana] = people;
+    county.list(maria);
+    county.begin();
+    county.leave(ana);
+    write(&mut county, [maria, ana]);
+    county.stop(ana);
+    county.list(pat);
+    county.revoke(maria);
+    county.run_s(5);
+    county.start(ana);
+    county.run_s(5);
+    (county, people)
+}
+
+fn text_desks(county: &mut County, who: usize) -> Vec<Message> {
+    county.ask(who, Command::TextDesks { label: Label(1), words: "help".into() }).unwrap()
+}
+
+#[test]
+fn one_that_waited_goes_to_the_dispatchers_of_the_new_plan_and_not_to_a_removed_one() {
+    let (mut county, [maria, pat, ana]) = replaced(|county, [_, ana]| _ = text_desks(county, ana));
+    assert!(county.shown(pat, "help").is_some() && county.log(maria).is_empty());
+    let [message] = &text_desks(&mut county, ana)[..] else { panic!("it has one dispatcher") };
+    assert_eq!((message.state, county.log(pat).len()), (State::Delivered, 1));
+}
+
+#[test]
+fn one_that_a_node_holds_for_a_dispatcher_goes_to_her_successor_and_one_that_she_has_read_does_not() {
+    for has_read in [false, true] {
+        let (mut county, [_, pat, _]) = replaced(|county, [maria, ana]| {
+            (!has_read).then(|| county.stop(maria));
+            county.start(ana);
+            text_desks(county, ana);
+            county.run_s(5);
+        });
+        assert_eq!(county.shown(pat, "help").is_none(), has_read);
+    }
+}
+
+#[test]
+fn one_that_was_written_to_her_by_name_stays_hers() {
+    let (mut county, [maria, pat, _]) = replaced(|county, [_, ana]| {
+        let content = Content::Emergency("help".into());
+        county
+            .ask::<Message>(ana, Command::Send { contact: "Maria".into(), label: Label(1), content })
+            .unwrap();
+    });
+    assert!(county.shown(maria, "help").is_some() && county.log(pat).is_empty());
+}
+
+#[test]
+fn one_that_waited_in_a_backup_goes_to_no_new_dispatcher() {
+    let mut backup = None;
+    let (mut county, [_, pat, ana]) = replaced(|county, [_, ana]| {
+        text_desks(county, ana);
+        backup = Some(county.back_up(ana));
+    });
+    for has_plan_first in [false, true] {
+        county.restore_with_plan(ana, backup.clone().unwrap(), has_plan_first);
+        county.start(ana);
+        county.run_s(5);
+        assert_eq!(county.log(pat).len(), 1);
+    }
+}
