@@ -12,4 +12,4 @@ Taking such a plan from `--region` alone was rejected. A practice region has the
 
 **Tests.** `a_region_that_is_founded_anew_may_begin_with_a_lower_serial`, `an_app_follows_a_region_that_is_founded_anew_only_when_told_to`, and the script.
 
-**Left open.** The page has no such step, so a resident with only a phone needs a new identity.
+**On a phone.** The page had no such step, so a resident with only a phone needed a new identity. **Update the region** now has a box to tick for it, beside a warning of what the plan's maker can then read. `browser/founding.test.js` shows it.

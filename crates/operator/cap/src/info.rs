@@ -31,11 +31,13 @@ pub fn read_all(alert: Element, is_cancellation: bool) -> Result<Vec<Info>, File
             return Ok(Info { places, shapes, ..Info::default() });
         }
         let time = |name| info.child(name).map(Element::unix_s).transpose();
+        let [paragraphs, captions] = words(info)?;
         Ok(Info {
             language: info
                 .child("language")
                 .map_or(DEFAULT_LANGUAGE.into(), |it| it.text().replace('_', "-")),
-            paragraphs: paragraphs(info)?,
+            paragraphs,
+            captions,
             effective_s: time("effective")?,
             expires_s: time("expires")?,
             places,
@@ -45,18 +47,31 @@ pub fn read_all(alert: Element, is_cancellation: bool) -> Result<Vec<Info>, File
     alert.children("info").map(read).collect()
 }
 
-/// A text for each language tag, in the blocks' order, with no paragraph twice.
+/// A text for each language tag, in the blocks' order. Words that several blocks share come once, with all their places.
 pub fn texts<'a>(infos: impl IntoIterator<Item = &'a Info>) -> Vec<(String, String)> {
-    let (mut texts, mut said) = (Vec::<(String, Vec<&str>)>::new(), HashSet::new());
-    for Info { language, paragraphs, .. } in infos {
-        let new =
-            paragraphs.iter().map(String::as_str).filter(|&it| said.insert((language.to_lowercase(), it)));
-        match texts.iter_mut().find(|(other, _)| other.eq_ignore_ascii_case(language)) {
-            Some((_, text)) => text.extend(new),
-            None => texts.push((language.clone(), new.collect())),
-        }
+    let mut languages = Vec::<(&str, Vec<(&[String], Vec<&str>)>)>::new();
+    for Info { language, paragraphs, captions, .. } in infos {
+        let blocks = entry(&mut languages, language, |a, b| a.eq_ignore_ascii_case(b));
+        entry(blocks, paragraphs, PartialEq::eq).extend(captions.iter().map(String::as_str));
     }
-    texts.into_iter().map(|(language, text)| (language, text.join("\n\n"))).collect()
+    let block = |(paragraphs, mut captions): (&'a [String], Vec<&'a str>)| {
+        let mut named = HashSet::new();
+        captions.retain(|&caption| named.insert(caption));
+        paragraphs.iter().map(String::as_str).chain(captions)
+    };
+    let text = |blocks: Vec<_>| Vec::from_iter(blocks.into_iter().flat_map(block)).join("\n\n");
+    languages.into_iter().map(|(language, blocks)| (language.to_owned(), text(blocks))).collect()
+}
+
+/// The list under this key, which is added at the end if it is new.
+fn entry<'m, 'k, K: ?Sized, V>(
+    map: &'m mut Vec<(&'k K, Vec<V>)>,
+    key: &'k K,
+    is_same: fn(&K, &K) -> bool,
+) -> &'m mut Vec<V> {
+    let place = map.iter().position(|(other, _)| is_same(other, key)).unwrap_or(map.len());
+    map.extend((place == map.len()).then(|| (key, Vec::new())));
+    &mut map[place].1
 }
 
 fn areas(info: Element) -> Result<(Vec<String>, Vec<Shape>), FileError> {
@@ -74,35 +89,38 @@ fn areas(info: Element) -> Result<(Vec<String>, Vec<Shape>), FileError> {
     Ok((places, shapes))
 }
 
-fn paragraphs(info: Element) -> Result<Vec<String>, FileError> {
+/// A block's words, and then the names of its areas.
+fn words(info: Element) -> Result<[Vec<String>; 2], FileError> {
     let parameter = |wanted| {
         let is_wanted =
             |it: &Element| it.child("valueName").is_some_and(|name| name.text().eq_ignore_ascii_case(wanted));
         info.children("parameter").find(is_wanted).and_then(|it| it.child("value"))
     };
-    let parts = match parameter(PHONE_TEXT) {
-        Some(text) => vec![text],
-        None => {
-            let title = info.child("headline").map_or_else(|| info.require("event"), Ok)?;
-            let areas = info.children("area").filter_map(|area| area.child("areaDesc"));
-            [title]
-                .into_iter()
-                .chain(parameter(SHORT_PHONE_TEXT))
-                .chain(info.child("description"))
-                .chain(info.child("instruction"))
-                .chain(areas)
-                .collect()
+    if let Some(text) = parameter(PHONE_TEXT) {
+        return Ok([paragraphs(text), Vec::new()]);
+    }
+    let title = info.child("headline").map_or_else(|| info.require("event"), Ok)?;
+    let parts =
+        [Some(title), parameter(SHORT_PHONE_TEXT), info.child("description"), info.child("instruction")];
+    let mut said = Vec::new();
+    // Tools copy one element into the next. Any other paragraph that comes twice is meant to.
+    for part in parts.into_iter().flatten().map(paragraphs) {
+        if part.starts_with(&said) {
+            said = part;
+        } else if !said.ends_with(&part) {
+            said.extend(part);
         }
-    };
-    // Texts are often wrapped for a teleprinter, so only a blank line breaks one.
-    let unwrap = |part: Element| {
-        let text = part.text();
-        let lines = Vec::from_iter(text.lines().map(str::trim));
-        let words =
-            |lines: &[&str]| Vec::from_iter(lines.iter().flat_map(|line| line.split_whitespace())).join(" ");
-        Vec::from_iter(lines.split(|line| line.is_empty()).filter(|lines| !lines.is_empty()).map(words))
-    };
-    Ok(parts.into_iter().flat_map(unwrap).collect())
+    }
+    Ok([said, info.children("area").filter_map(|area| area.child("areaDesc")).flat_map(paragraphs).collect()])
+}
+
+/// Texts are often wrapped for a teleprinter, so only a blank line breaks one.
+fn paragraphs(part: Element) -> Vec<String> {
+    let text = part.text();
+    let lines = Vec::from_iter(text.lines().map(str::trim));
+    let words =
+        |lines: &[&str]| Vec::from_iter(lines.iter().flat_map(|line| line.split_whitespace())).join(" ");
+    lines.split(|line| line.is_empty()).filter(|lines| !lines.is_empty()).map(words).collect()
 }
 
 /// All its numbers, whether commas or spaces part them.

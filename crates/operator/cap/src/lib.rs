@@ -42,6 +42,8 @@ pub struct Name {
 pub struct Info {
     pub language: String,
     pub paragraphs: Vec<String>,
+    /// The names of its areas, for readers.
+    pub captions: Vec<String>,
     /// Unix time.
     pub effective_s: Option<i64>,
     pub expires_s: Option<i64>,

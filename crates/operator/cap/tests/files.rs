@@ -89,3 +89,26 @@ fn what_must_not_go_out_is_refused_with_its_line() {
     let bomb = "<!DOCTYPE a [<!ENTITY b 'c'>]><alert>&b;</alert>";
     assert!([bomb, &"<a>".repeat(100_000), "<alert/>"].iter().all(|text| Message::parse(text).is_err()));
 }
+
+#[test]
+fn a_paragraph_that_comes_twice_is_kept_and_blocks_with_the_same_words_share_them() {
+    let head = FLOOD.split_once("<info>").unwrap().0;
+    let text = |blocks: &[[&str; 3]]| {
+        let block = |[title, words, place]: &[&str; 3]| {
+            format!(
+                "<info><headline>{title}</headline><description>{words}</description><area><areaDesc>{place}</areaDesc></area></info>"
+            )
+        };
+        let file = format!("{head}{}</alert>", String::from_iter(blocks.iter().map(block)));
+        harbor_cap::texts(&infos(&file))[0].1.replace("\n\n", "|")
+    };
+    let zones = "Order\n\nA\n\nLeave\n\nB\n\nStay\n\nC\n\nLeave";
+    assert_eq!(text(&[["Order", zones, "Town"]]), "Order|A|Leave|B|Stay|C|Leave|Town");
+    let blocks = [
+        ["Order", "Leave", "A"],
+        ["Lifted", "Return", "B"],
+        ["Order", "Leave", "C"],
+        ["Flood", "Leave", "A"],
+    ];
+    assert_eq!(text(&blocks), "Order|Leave|A|C|Lifted|Return|B|Flood|Leave|A");
+}

@@ -6,8 +6,9 @@ use std::time::Duration;
 use harbor_applink::Gateway;
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Bulletin, BulletinRequest, Challenge, GatewayClock, ToApp, ToNode};
-use harbor_engine::api::{AlertDraft, AlertState, Base64, Command, Label, Problem, Wording};
+use harbor_engine::api::{AlertDraft, AlertState, Base64, Command, Label, Problem, Shape, Wording};
 use harbor_engine::{Database, Engine, Now, Order, Traffic};
+use harbor_region::delta::{self, Base};
 use harbor_region::{Alerter, NodeId, OperatorKey, Plan, Position, Region};
 
 /// 2027-01-15T08:00:00Z.
@@ -28,6 +29,7 @@ struct App {
     /// A database in memory lasts while any connection to it does.
     database: (String, Database),
     home: NodeId,
+    plan: Plan,
 }
 
 impl App {
@@ -35,7 +37,12 @@ impl App {
         let name = format!("file:/{}?vfs=memdb", Label::random().0);
         let (keeper, engine) =
             (Database::open(&name).unwrap(), Engine::open(Database::open(&name).unwrap(), NOW));
-        let mut app = Self { engine: engine.unwrap(), database: (name, keeper), home: NodeId(home) };
+        let mut app = Self {
+            engine: engine.unwrap(),
+            database: (name, keeper),
+            home: NodeId(home),
+            plan: plan.clone(),
+        };
         app.take(plan);
         let home = plan.region.node(app.home).name.clone();
         app.ask(Command::CreateIdentity { name: "Ana".into(), home, is_walk_up: false }).unwrap();
@@ -44,14 +51,15 @@ impl App {
 
     fn take(&mut self, plan: &Plan) {
         self.ask(Command::SetRegion { plan: Base64(OperatorKey::new([7; 32]).sign(plan)) }).unwrap();
+        self.plan = plan.clone();
     }
 
     fn ask(&mut self, command: Command) -> Result<(), Problem> {
         self.engine.handle_command(NOW, command).map(drop)
     }
 
-    fn attach(&mut self) {
-        let clock = GatewayClock { unix: WALL, run: 1, uptime: Instant::ZERO };
+    fn attach(&mut self, unix: Instant) {
+        let clock = GatewayClock { unix, run: 1, uptime: Instant::ZERO };
         self.engine
             .handle_traffic(NOW, [Traffic::Opened(Gateway { node: self.home, plan_serial: 1, clock })]);
         for packet in [ToApp::Challenge(Challenge { node: self.home, nonce: [0; 16] }), ToApp::Attached] {
@@ -90,8 +98,8 @@ fn coast() -> (App, App) {
     plan.serial += 1;
     desk.take(&plan);
     let mut ana = App::new(&plan, 0);
-    desk.attach();
-    ana.attach();
+    desk.attach(WALL);
+    ana.attach(WALL);
     (desk, ana)
 }
 
@@ -113,6 +121,50 @@ fn a_full_device_shows_an_alert_keeps_its_link_and_writes_the_alert_once_it_can(
     ana.engine.handle_timeout(Now { wall: WALL + minute, steady: Instant::ZERO + minute });
     let restarted = Engine::open(Database::open(&ana.database.0).unwrap(), NOW).unwrap();
     assert_eq!(Vec::from_iter(restarted.status().alerts.iter().map(|alert| alert.is_read)), [true]);
+}
+
+#[test]
+fn a_full_device_runs_a_new_plan_keeps_its_link_and_writes_the_plan_once_it_can() {
+    let (_, mut ana) = coast();
+    let fill =
+        "CREATE TRIGGER full BEFORE UPDATE OF plan ON profile BEGIN SELECT RAISE(ABORT, 'no room'); END";
+    ana.database.1.execute_batch(fill).unwrap();
+    let mut plan = ana.plan.clone();
+    for _ in 0..2 {
+        let (serial, old) = (plan.serial, OperatorKey::new([7; 32]).sign(&plan));
+        plan.serial += 1;
+        let delta =
+            delta::between(Some(Base { serial, signed: &old }), &OperatorKey::new([7; 32]).sign(&plan))
+                .into();
+        ana.engine.handle_traffic(
+            NOW,
+            [Traffic::Packet(ToApp::Bulletin(Bulletin::Plan { delta, newest: plan.serial }))],
+        );
+        assert_eq!(ana.engine.status().plan, Some(plan.serial));
+    }
+    assert!(!ana.orders().iter().any(|order| matches!(order, Order::Close)));
+
+    ana.database.1.execute_batch("DROP TRIGGER full").unwrap();
+    ana.engine.handle_timeout(NOW);
+    let restarted = Engine::open(Database::open(&ana.database.0).unwrap(), NOW).unwrap();
+    assert_eq!(restarted.status().plan, Some(plan.serial));
+}
+
+#[test]
+fn an_alert_near_one_gateway_warns_no_other_in_a_plan_that_gives_no_places() {
+    let (mut desk, _) = coast();
+    let mut plan = desk.plan.clone();
+    (plan.region.nodes[1].y_km, plan.serial) = (0.0, plan.serial + 1);
+    desk.take(&plan);
+    for km in [0.0, 3.0] {
+        let (wordings, area) = (
+            vec![Wording { language: "en".into(), text: "Leave".into() }],
+            vec![Shape::Near { node: "north".into(), km }],
+        );
+        let draft = AlertDraft { thread: None, wordings, lifetime_s: 3600, is_test: false, area };
+        assert_eq!(desk.ask(Command::IssueAlert { draft }).is_ok(), km == 0.0);
+    }
+    assert_eq!(Vec::from_iter(desk.engine.status().alerts.iter().map(|alert| &alert.nodes[..])), [["north"]]);
 }
 
 #[cfg(feature = "cap")]
@@ -180,6 +232,29 @@ mod cap {
             assert!(issue(&mut desk, ("Cancel", 4), 3, &[]));
             ana.engine.handle_traffic(NOW, desk.issued());
             assert_eq!(ana.news(), [(AlertState::Cancelled, "Keep away")]);
+        }
+    }
+
+    #[test]
+    fn an_alert_expires_when_its_file_says_whichever_clock_is_wrong() {
+        let (hour, wall_s) = (Duration::from_secs(3600), (WALL - Instant::ZERO).as_secs() as u32);
+        let file = include_str!("../../../operator/cap/tests/flood.xml")
+            .replace("2027-03-14T12:30:00-05:00", "2027-01-15T03:00:00-00:00");
+        let earlier = Instant::ZERO + (WALL - Instant::ZERO - 3 * hour);
+        // The file has an hour left, or expired an hour ago, by the device's clock.
+        for (gateways, expires, expires_s) in [
+            (earlier, "07", wall_s - 3600),
+            (earlier, "09", wall_s + 3600),
+            (WALL + 3 * hour, "09", wall_s + 3600),
+        ] {
+            let (mut desk, _) = coast();
+            desk.attach(gateways);
+            let file =
+                file.replace("2027-03-14T18:30:00-05:00", &format!("2027-01-15T{expires}:00:00-00:00"));
+            desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: true }).unwrap();
+            let alert = &desk.engine.status().alerts[0];
+            let date_s = (gateways.min(WALL) - Instant::ZERO).as_secs() as u32;
+            assert_eq!((alert.issued_s, alert.expires_s), (date_s, Some(expires_s)));
         }
     }
 

@@ -956,6 +956,17 @@ export default {
     ],
   "Copy the card": ["Copiar la tarjeta", "Kopye kat la", "复制名片"],
   Continue: ["Continuar", "Kontinye", "继续"],
+  "My network has been set up again with a new key": [
+    "Mi red se ha configurado de nuevo con una clave nueva",
+    "Yo rekonfigire rezo mwen an ak yon nouvo kle",
+    "我的网络已用新密钥重新设置",
+  ],
+  "Tick this only if whoever runs your network has told you to in person. The maker of this plan can then read your emergency calls.":
+    [
+      "Marque esto solo si quien administra su red se lo ha indicado en persona. Quien hizo este plan podrá leer sus llamadas de emergencia.",
+      "Tcheke sa a sèlman si moun ki jere rezo w la di w fè sa an pèsòn. Moun ki fè plan sa a ap kapab li apèl ijans ou yo.",
+      "仅在网络管理员当面告知时才勾选。此方案的制作者随后可以读取您的紧急呼叫。",
+    ],
   "Region plan": ["Plan de la región", "Plan rejyon an", "地区网络方案"],
   "The file region.plan, from whoever runs your network. It lists the gateways and dispatch desks.": [
     "El archivo region.plan, de quien administra su red. Enumera los puntos de acceso y las centrales de emergencias.",
@@ -1368,11 +1379,11 @@ export default {
     "alèt sa a se yon egzèsis, kidonk fòk mizajou li make konsa tou; yon vrè avètisman se yon nouvo alèt",
     "该警报是演习，其更新也必须标为演习；真实警告须发布新警报",
   ],
-  "this app has nothing that the file cancels in force inside its area; to cancel it elsewhere too, apply the file to the whole region":
+  "the file lifts a warning at no gateway, as none is in force inside its area and over 2 km from what stays warned; to cancel it elsewhere too, apply the file to the whole region":
     [
-      "esta aplicación no tiene vigente dentro del área del archivo nada de lo que este cancela; para cancelarlo también en otras partes, aplique el archivo a toda la región",
-      "aplikasyon sa a pa gen anyen fichye a anile ki an vigè nan zòn li an; pou anile l lòt kote tou, aplike fichye a pou tout rejyon an",
-      "在该文件的区域内，本应用没有它要取消的生效警报；若要在其他地方也取消，请将文件应用于整个地区",
+      "el archivo no levanta el aviso en ningún punto de acceso, pues no hay ninguno vigente dentro de su área y a más de 2 km de lo que sigue bajo aviso; para cancelarlo también en otras partes, aplique el archivo a toda la región",
+      "fichye a pa leve avètisman an nan okenn pwen aksè, paske pa gen youn ki an vigè nan zòn li an epi ki a plis pase 2 km de sa ki rete anba avètisman; pou anile l lòt kote tou, aplike fichye a pou tout rejyon an",
+      "该文件未在任何接入点解除警报，因为其区域内没有距仍受警报范围 2 公里以上的生效警报；若要在其他地方也取消，请将文件应用于整个地区",
     ],
   "a part of it takes effect only in {minutes} minutes; issue it again then": [
     "una parte entra en vigor solo en {minutes} minutos; vuelva a emitirlo entonces",
@@ -1388,6 +1399,11 @@ export default {
     "esta zona no está cerca de ningún punto de acceso de la región",
     "zòn sa a pa toupre okenn pwen aksè nan rejyon an",
     "此区域附近没有本地区的接入点",
+  ],
+  "the plan doesn’t say where its gateways are, so name each one instead": [
+    "el plan no dice dónde están sus puntos de acceso; indique cada uno",
+    "plan an pa di ki kote pwen aksè li yo ye, kidonk bay non yo chak pito",
+    "网络规划未注明各接入点的位置，请改为逐个指定",
   ],
   "the plan doesn’t say where the region is on Earth, so name gateways instead": [
     "el plan no dice dónde está la región en la Tierra; indique puntos de acceso",

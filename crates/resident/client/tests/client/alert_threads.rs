@@ -160,7 +160,8 @@ fn split(desk: &mut Client) -> [Signed; 3] {
     let ours = desk.issue_alert(START, None, near(&[0], "Go north")).unwrap();
     let (begun_s, area) = (ours.issued_s, Area::from_iter([NodeId(0)]));
     let sequel = Sequel { area, begun_s, issued_s: begun_s, expires_s: begun_s + 3600 };
-    let theirs = desk.issue_alert_with(START, Some(both.issued_s), near(&[1], "Go south"), vec![sequel]);
+    let theirs =
+        desk.issue_alert_with(START, Some(both.issued_s), near(&[1], "Go south"), vec![sequel], None);
     [both, theirs.unwrap(), ours]
 }
 

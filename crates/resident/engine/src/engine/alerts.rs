@@ -47,7 +47,7 @@ impl Engine {
         let repeated = client.alerts(now).find(is_same).map(|alert| alert.signed.id);
         match repeated {
             Some(id) => Ok(self.alert_with(id)),
-            None => self.sign_new_alert(thread, warning, Vec::new()),
+            None => self.sign_new_alert(thread, warning, Vec::new(), None),
         }
     }
 
@@ -56,9 +56,10 @@ impl Engine {
         thread: Option<u32>,
         warning: Option<Warning>,
         sequels: Vec<Sequel>,
+        date: Option<Instant>,
     ) -> Result<Option<Alert>, Problem> {
         let now = self.now;
-        let id = self.resident()?.0.issue_alert_with(now, thread, warning, sequels)?.id;
+        let id = self.resident()?.0.issue_alert_with(now, thread, warning, sequels, date)?.id;
         Ok(self.alert_with(id))
     }
 

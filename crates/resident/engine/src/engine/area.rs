@@ -32,8 +32,24 @@ pub(super) fn resolve(region: &Region, shapes: &[Shape]) -> Result<Area, Problem
 }
 
 pub(super) fn nodes_in(region: &Region, shapes: &[Shape]) -> Result<BTreeSet<NodeId>, Problem> {
-    let zones = zones(region, shapes, MARGIN_KM)?;
-    Ok(region.homes().filter(|&node| zones.iter().any(|zone| zone.contains(place(region, node)))).collect())
+    let (mut nodes, mut drawn) = (BTreeSet::new(), Vec::new());
+    for shape in shapes {
+        match shape {
+            // Others may be at the same spot, as all are in a plan that gives no places.
+            Shape::Near { node, km } if *km <= 0.0 => _ = nodes.insert(region.home_named(node)?),
+            Shape::Near { .. }
+                if region.homes().count() > 1 && region.homes().all(|it| place(region, it) == [0.0; 2]) =>
+            {
+                return Err(Problem::invalid(
+                    "the plan doesn’t say where its gateways are, so name each one instead",
+                ));
+            }
+            _ => drawn.push(shape.clone()),
+        }
+    }
+    let zones = zones(region, &drawn, MARGIN_KM)?;
+    nodes.extend(region.homes().filter(|&node| zones.iter().any(|zone| zone.contains(place(region, node)))));
+    Ok(nodes)
 }
 
 pub(super) fn zones(region: &Region, shapes: &[Shape], margin_km: f64) -> Result<Vec<Zone>, Problem> {

@@ -212,6 +212,7 @@ impl Engine {
 
     fn tick(&mut self) -> Result<(), Problem> {
         self.store.review_room();
+        self.save_plan();
         if self.failure.is_some() {
             self.load()?;
         }

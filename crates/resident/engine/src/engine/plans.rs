@@ -4,7 +4,7 @@ use harbor_bundle::app::{BulletinId, BulletinRequest, ToNode};
 use harbor_region::delta::{self, Base, LARGEST_SPREAD_PLAN_BYTES};
 
 use super::{Engine, Order};
-use crate::api::{Cause, Problem};
+use crate::api::{Cause, Problem, Room};
 
 impl Engine {
     /// The node answers with a step towards its newest plan, or else with that plan's serial.
@@ -16,7 +16,7 @@ impl Engine {
     }
 
     pub(super) fn publish_plan(&mut self) -> Result<(), Problem> {
-        let signed = self.store.profile()?.plan.filter(|signed| signed.len() <= LARGEST_SPREAD_PLAN_BYTES);
+        let signed = self.signed_plan()?.filter(|signed| signed.len() <= LARGEST_SPREAD_PLAN_BYTES);
         let signed = signed
             .ok_or_else(|| Problem::new(Cause::Invalid, "this plan is too large to spread by itself"))?;
         self.network.gateway().ok_or_else(|| Problem::new(Cause::Invalid, "no gateway is in reach"))?;
@@ -50,15 +50,29 @@ impl Engine {
     }
 
     pub(super) fn apply_delta(&mut self, delta: &[u8]) -> Result<Outcome, Problem> {
-        let new = self.region.as_ref().zip(self.store.profile()?.plan).and_then(|(region, signed)| {
-            delta::apply(Base { serial: region.plan.serial, signed: &signed }, delta)
-                .filter(|new| *new != signed)
-        });
-        match new.map(|new| self.set_region(&new)) {
-            None => Ok(Outcome::Needless),
-            Some(Ok(())) => Ok(Outcome::Taken),
-            Some(Err(problem)) if problem.cause == Cause::Storage => Err(problem),
-            Some(Err(_)) => Ok(Outcome::Refused),
+        let Some((region, old)) = self.region.as_ref().zip(self.signed_plan()?) else {
+            return Ok(Outcome::Needless);
+        };
+        let new =
+            delta::apply(Base { serial: region.plan.serial, signed: &old }, delta).filter(|new| *new != old);
+        let Some(new) = new else { return Ok(Outcome::Needless) };
+        let Ok(mut region) = region.successor(&new) else { return Ok(Outcome::Refused) };
+        // The gateway gives it again after a restart, so a device with no room runs it from memory.
+        region.unsaved = self.store.set_plan(&new).is_err().then_some(new);
+        self.run_in(region).map(|()| Outcome::Taken)
+    }
+
+    pub(super) fn signed_plan(&self) -> Result<Option<Vec<u8>>, Problem> {
+        match self.region.as_ref().and_then(|region| region.unsaved.clone()) {
+            None => Ok(self.store.profile()?.plan),
+            unsaved => Ok(unsaved),
+        }
+    }
+
+    /// Once the device has room again.
+    pub(super) fn save_plan(&mut self) {
+        if let Some(region) = self.region.as_mut().filter(|_| self.store.room() != Room::OnlyEmergencies) {
+            region.unsaved.take_if(|signed| self.store.set_plan(signed).is_ok());
         }
     }
 }

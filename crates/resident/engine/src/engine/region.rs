@@ -20,19 +20,21 @@ const SAMPLED_HOMES: usize = 8;
 pub struct Region {
     pub plan: Arc<Plan>,
     operator: OperatorId,
+    /// The plan as it was signed, while a full device has no room for it.
+    pub unsaved: Option<Vec<u8>>,
 }
 
 impl Region {
     /// Trusts the operator that the plan names.
     pub fn open(signed: &[u8]) -> Result<Self, PlanError> {
         let operator = OperatorId::claimed_by(signed)?;
-        Ok(Self { plan: Plan::open(signed, &operator)?.into(), operator })
+        Ok(Self { plan: Plan::open(signed, &operator)?.into(), operator, unsaved: None })
     }
 
     pub fn successor(&self, signed: &[u8]) -> Result<Self, PlanError> {
         let plan = Plan::open(signed, &self.operator)?;
         plan.succeeds(&self.plan)?;
-        Ok(Self { plan: plan.into(), operator: self.operator })
+        Ok(Self { plan: plan.into(), operator: self.operator, unsaved: None })
     }
 
     /// Trusts another founding key. Nodes must have kept their places, as mail and contacts hold those.

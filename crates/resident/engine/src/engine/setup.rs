@@ -59,16 +59,20 @@ impl Engine {
         signed: &[u8],
         follow: fn(&Region, &[u8]) -> Result<Region, PlanError>,
     ) -> Result<(), Problem> {
-        let Profile { plan, identity, .. } = self.store.profile()?;
-        if plan.as_deref() == Some(signed) {
+        if self.signed_plan()?.as_deref() == Some(signed) {
             return Ok(());
         }
+        let identity = self.store.profile()?.identity;
         let region = match self.region.as_ref().filter(|_| identity.is_some()) {
             Some(current) => follow(current, signed),
             None => Region::open(signed),
         };
         let region = region.map_err(unusable_plan)?;
         self.store.set_plan(signed)?;
+        self.run_in(region)
+    }
+
+    pub(super) fn run_in(&mut self, region: Region) -> Result<(), Problem> {
         if self.network.gateway().is_some_and(|node| !region.vouches_for(node)) {
             self.close_link();
         }

@@ -112,8 +112,17 @@ function showRegion() {
 export function regionForm(action, onDone) {
   const plan = el("input", { type: "file", required: true });
   const hint = t("The file region.plan, from whoever runs your network. It lists the gateways and dispatch desks.");
-  return form([field(t("Region plan"), plan, hint)], action, async () => {
-    await ask("set_region", { plan: await encode(plan.files?.[0] ?? new Blob(), LARGEST_BACKUP_BYTES) });
+  const isFoundedAnew = el("input", { type: "checkbox" });
+  const caution = t(
+    "Tick this only if whoever runs your network has told you to in person. The maker of this plan can then read your emergency calls.",
+  );
+  const anew = status().me && [
+    choice(isFoundedAnew, t("My network has been set up again with a new key")),
+    el("p", { className: "hint" }, caution),
+  ];
+  return form([field(t("Region plan"), plan, hint), ...(anew ?? [])], action, async () => {
+    const fields = { plan: await encode(plan.files?.[0] ?? new Blob(), LARGEST_BACKUP_BYTES) };
+    await ask(isFoundedAnew.checked ? "trust_new_operator" : "set_region", fields);
     onDone?.();
   });
 }

@@ -21,16 +21,18 @@ impl<S: Storage> Client<S> {
         begun_s: Option<u32>,
         warning: Option<Warning>,
     ) -> Result<Signed, Error> {
-        self.issue_alert_with(now, begun_s, warning, Vec::new())
+        self.issue_alert_with(now, begun_s, warning, Vec::new(), None)
     }
 
-    /// The same for a revision that leaves some of those whom it warned to other threads.
+    /// The same for a revision that leaves some of those whom it warned to other threads, or for an alert whose lifetime
+    /// was worked out from a `date`, so as to end at a certain time whichever clock is right.
     pub fn issue_alert_with(
         &mut self,
         now: Instant,
         begun_s: Option<u32>,
         warning: Option<Warning>,
         sequels: Vec<Sequel>,
+        date: Option<Instant>,
     ) -> Result<Signed, Error> {
         if !self.is_alerter() {
             return Err(Error::NotAlerter);
@@ -50,7 +52,8 @@ impl<S: Storage> Client<S> {
                 return Err(Error::TooManyAlerts);
             }
         }
-        let signed = self.sign_alert(now, self.alert_date(now), begun_s, warning, sequels)?;
+        let extras = Extras { doubt_s: if date.is_some() { 0 } else { self.doubt_s(now) }, sequels };
+        let signed = self.sign_alert(date.unwrap_or(self.alert_date(now)), begun_s, warning, extras)?;
         self.keep_alert(now, signed.clone(), Note::own(now));
         self.put_alerts();
         let alert = signed.bytes().clone();
@@ -63,17 +66,22 @@ impl<S: Storage> Client<S> {
         own.filter(|alert| alert.standing.is_in_force()).map(|alert| alert.signed.thread)
     }
 
+    /// The Unix time by the clock of the last gateway in this run.
+    pub fn gateway_time(&self, now: Instant) -> Option<Instant> {
+        self.alerts.gateway_time(now)
+    }
+
     /// That of an alert which is issued now, in Unix time.
-    pub fn alert_date(&self, now: Instant) -> Instant {
+    fn alert_date(&self, now: Instant) -> Instant {
         self.wall(now) + self.lag_behind_gateway(now)
     }
 
     /// How far that date is behind a clock that may be the right one. It is as likely to be fast, so it dates nothing.
-    fn doubt(&self, now: Instant) -> Duration {
+    fn doubt_s(&self, now: Instant) -> u32 {
         let neighbours = self.alerts.neighbours_clock.map(|(then, time)| time + (now - then));
         let plans = self.alerts.plan.as_ref().map(|plan| Instant::ZERO + plan.signed_at());
         let lag = neighbours.max(plans).map(|time| time - self.alert_date(now));
-        lag.filter(|&lag| lag > TOLERANCE).unwrap_or_default()
+        lag.filter(|&lag| lag > TOLERANCE).map_or(0, |lag| lag.as_secs().try_into().unwrap_or(u32::MAX))
     }
 
     /// Readers take an alert that is dated too early for expired, while one that is dated too late ends by its age.
@@ -85,11 +93,10 @@ impl<S: Storage> Client<S> {
     /// Only a thread's own alerts are ranked by their dates, so one that a fast clock dated moves no other.
     fn sign_alert(
         &self,
-        now: Instant,
         date: Instant,
         begun_s: Option<u32>,
         warning: Option<Warning>,
-        sequels: Vec<Sequel>,
+        mut extras: Extras,
     ) -> Result<Signed, Error> {
         let (key, ledger) = (self.card().key, &self.alerts.ledger);
         let earlier = begun_s.and_then(|begun_s| ledger.get(Thread { key, begun_s }));
@@ -109,10 +116,7 @@ impl<S: Storage> Client<S> {
         };
         let revises_s = begun_s.map_or(0, |begun_s| issued_s - begun_s);
         let inherited = earlier.map(|(earlier, _)| earlier.alert().extras.sequels).unwrap_or_default();
-        let extras = Extras {
-            doubt_s: self.doubt(now).as_secs().try_into().unwrap_or(u32::MAX),
-            sequels: sequels::merge(inherited, sequels, warning.as_ref().map(|it| &it.area)),
-        };
+        extras.sequels = sequels::merge(inherited, extras.sequels, warning.as_ref().map(|it| &it.area));
         let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s, warning, extras };
         let sign = |alert| Signed::new(&self.identity.signing, alert);
         let signed = match sign(alert.clone()) {
@@ -137,8 +141,8 @@ impl<S: Storage> Client<S> {
                 sequels
                     .iter_mut()
                     .for_each(|it| it.expires_s = it.expires_s.saturating_add(lag.as_secs() as u32));
-                if let Ok(again) =
-                    self.sign_alert(now, issued + lag, Some(signed.thread.begun_s), warning, sequels)
+                let extras = Extras { doubt_s: self.doubt_s(now), sequels };
+                if let Ok(again) = self.sign_alert(issued + lag, Some(signed.thread.begun_s), warning, extras)
                 {
                     self.keep_alert(now, again, Note::own(heard));
                 }

@@ -100,12 +100,46 @@ impl<'a> Incident<'a> {
                         false => nodes.retain(|node| !area.contains(node)),
                     }
                 }
+            } else if later.is_cancellation && later.places.is_none() {
+                if is_sibling && self.has_carried_on(message, later) {
+                    nodes.clear();
+                }
             } else if is_sibling && speaks_of_it {
                 nodes.clear();
             }
         }
         nodes.retain(|&node| !message.is_lifted_at(node, &cancellations));
         nodes
+    }
+
+    /// Whether the message has taken the place of what a cancellation ends. An office may refer to a whole line of
+    /// messages, and the first may have been split since, so only the last of each line counts.
+    fn has_carried_on(&self, message: &Record, cancellation: &Record) -> bool {
+        let replaces = |later: &Record, earlier: &Record| {
+            let is_same_place = match (later.shapes, earlier.shapes) {
+                (Some(ours), Some(theirs)) => ours == theirs,
+                _ => later.places == earlier.places,
+            };
+            self.refers(later, earlier) || is_same_place && later.name.sent_s > earlier.name.sent_s
+        };
+        let mut warnings = Vec::from_iter(self.0.iter().copied().filter(|it| !it.is_cancellation));
+        warnings.sort_by_key(|it| it.name.sent_s);
+        let referred = Vec::from_iter(warnings.iter().copied().filter(|it| self.refers(cancellation, it)));
+        // One that this app has not read may be the last of any line.
+        let unread =
+            cancellation.references.iter().filter(|name| referred.iter().all(|it| it.name.id != name.id));
+        let unread_s = unread.filter_map(|name| name.sent_s).max();
+        let is_last = |it: &&Record| {
+            unread_s <= it.name.sent_s
+                && !referred.iter().any(|other| other.name != it.name && replaces(other, it))
+        };
+        let mut line = Vec::from_iter(referred.iter().copied().filter(is_last));
+        for warning in warnings {
+            if line.iter().any(|earlier| replaces(warning, earlier)) {
+                line.push(warning);
+            }
+        }
+        line.iter().any(|it| it.name == message.name)
     }
 
     /// Some tools give a reference the wrong time, so that counts only where it tells messages apart.
@@ -166,6 +200,29 @@ mod tests {
         let shapes = digest(["outline".into()]);
         let cancel = Record { is_cancellation: true, shapes, ..message(2, &[1], &[1]) };
         assert_eq!(remains(&Record { shapes, ..message(1, &[], &[0, 1, 2]) }, &[cancel]), nodes(&[]));
+    }
+
+    #[test]
+    fn a_cancellation_with_no_area_ends_the_line_that_it_refers_to_and_no_other() {
+        let drawn = |number, references: &[i64], area: &[u16]| Record {
+            shapes: digest([format!("{area:?}")]),
+            ..message(number, references, area)
+        };
+        let known =
+            [drawn(1, &[], &[0, 1]), drawn(2, &[1], &[0]), drawn(3, &[1], &[1]), drawn(4, &[1], &[0])];
+        let (north, south) = (&known[3], &known[2]);
+        for (references, stay) in [
+            (&[1][..], [false, false]),
+            (&[2], [false, true]),
+            (&[1, 2, 4], [false, true]),
+            (&[1, 3], [true, false]),
+            (&[1, 5], [true, true]),
+        ] {
+            let cancel =
+                Record { is_cancellation: true, nodes: None, cover: None, ..message(9, references, &[]) };
+            let known = [&known[..], &[cancel]].concat();
+            assert_eq!([north, south].map(|it| !remains(it, &known).is_empty()), stay, "{references:?}");
+        }
     }
 
     #[test]

@@ -10,6 +10,8 @@ mod parts;
 mod remarks;
 mod steps;
 
+use std::time::Duration;
+
 use harbor_alert::{MOST_CURRENT, Thread};
 use harbor_bundle::Instant;
 use harbor_cap::Message;
@@ -28,12 +30,14 @@ struct Reading {
     /// What has become of it, if it has been issued before. It then has no steps.
     issued: Option<Alert>,
     steps: Steps,
+    /// The Unix time from which its lifetimes count.
+    now_s: i64,
     cautions: Vec<String>,
 }
 
 impl Engine {
     pub(super) fn read_cap(&self, file: &[u8], everywhere: bool) -> Result<CapOrder, Problem> {
-        let (Reading { record, issued, steps, cautions }, (_, region)) =
+        let (Reading { record, issued, steps, cautions, .. }, (_, region)) =
             (self.study_cap(file, everywhere)?, self.viewer()?);
         let mut drafts = steps.issues.iter().map(|issue| issue.draft(region));
         let (draft, further_drafts) = (drafts.next(), drafts.collect());
@@ -42,13 +46,13 @@ impl Engine {
     }
 
     pub(super) fn issue_cap(&mut self, file: &[u8], everywhere: bool) -> Result<Vec<Alert>, Problem> {
-        let Reading { mut record, issued, steps, .. } = self.study_cap(file, everywhere)?;
+        let Reading { mut record, issued, steps, now_s, .. } = self.study_cap(file, everywhere)?;
         if let Some(issued) = issued {
             return Ok(vec![issued]);
         }
         // If its memo can't be kept, nothing is issued.
         memos::save(&self.store, &record)?;
-        let alerts = self.sign_steps(&steps)?;
+        let alerts = self.sign_steps(&steps, now_s as u32)?;
         let mut threads = alerts.iter().map(|alert| (alert.thread, alert.issued_s));
         (record.threads, record.outcome) = (threads.clone().take(steps.own_issues).collect(), threads.next());
         memos::save(&self.store, &record)?;
@@ -56,9 +60,8 @@ impl Engine {
     }
 
     /// Returns the issues' alerts in order, and then the cancellations.
-    fn sign_steps(&mut self, steps: &Steps) -> Result<Vec<Alert>, Problem> {
-        let now = self.now;
-        let date_s = (self.resident()?.0.alert_date(now) - Instant::ZERO).as_secs() as u32;
+    fn sign_steps(&mut self, steps: &Steps, date_s: u32) -> Result<Vec<Alert>, Problem> {
+        let date = Some(Instant::ZERO + Duration::from_secs(date_s.into()));
         let (mut signed, mut cancelled) = (vec![None; steps.issues.len()], Vec::new());
         // Cancellations make room, and leave nobody to a new thread, as that would have taken theirs.
         for Standing { alert, nodes } in &steps.cancels {
@@ -66,6 +69,7 @@ impl Engine {
                 Some(alert.thread),
                 None,
                 steps.sequels(nodes, &signed, date_s),
+                date,
             )?);
         }
         // New threads go first, so that revisions can name them.
@@ -75,15 +79,17 @@ impl Engine {
             let lost = issue.replaced.as_ref().map(|it| &it.nodes - &issue.part.nodes).unwrap_or_default();
             let (draft, sequels) = (issue.draft(self.viewer()?.1), steps.sequels(&lost, &signed, date_s));
             // Two files may have the same words, and the memos tell a repeat.
-            signed[place] = self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?), sequels)?;
+            signed[place] =
+                self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?), sequels, date)?;
         }
         Ok(signed.into_iter().chain(cancelled).flatten().collect())
     }
 
     fn study_cap(&self, file: &[u8], everywhere: bool) -> Result<Reading, Problem> {
         let (_, region) = self.viewer()?;
-        let now_s = (self.reading.wall - Instant::ZERO).as_secs().cast_signed();
         let mut message = Message::read(file).map_err(Problem::invalid)?;
+        let [now_s, latest_s] = self.possible_times_s(&message);
+        message.infos.iter_mut().for_each(|info| _ = info.effective_s.take_if(|at_s| *at_s <= latest_s));
         let own = Vec::from_iter(self.alerts().into_iter().filter(|alert| alert.is_own));
         let mut known = memos::load(&self.store, now_s, &own)?;
         let before = take_record(&mut known, &message);
@@ -106,8 +112,19 @@ impl Engine {
             return Err(remarks::why_no_warning(now_s, &message, &record));
         }
         self.ensure_all_can_be_issued(&steps, in_force.len())?;
-        let cautions = remarks::cautions(now_s, &message, &record, &steps);
-        Ok(Reading { record, issued: None, steps, cautions })
+        let cautions = remarks::cautions([now_s, latest_s], &message, &record, &steps);
+        Ok(Reading { record, issued: None, steps, now_s, cautions })
+    }
+
+    /// The earliest and the latest that it may be, by this device's clock, its gateway's and the file's own date. An
+    /// alert is dated by the same time that its lifetime counts from, so it expires when the file says, whichever is right.
+    /// That is the earliest, as its age also ends it.
+    fn possible_times_s(&self, message: &Message) -> [i64; 2] {
+        let gateways = self.client.as_ref().and_then(|client| client.gateway_time(self.now));
+        let [own_s, gateways_s] = [self.reading.wall, gateways.unwrap_or(self.reading.wall)]
+            .map(|it| (it - Instant::ZERO).as_secs().cast_signed());
+        let (earliest_s, latest_s) = (own_s.min(gateways_s), own_s.max(gateways_s));
+        [message.name.sent_s.unwrap_or(0).clamp(earliest_s, latest_s), latest_s]
     }
 
     /// The alert that stands for an earlier reading of the same message, if that was issued.
@@ -210,7 +227,7 @@ fn record_of(now_s: i64, message: &Message) -> Record {
         early_blocks: infos().filter_map(|info| parts::early_minutes(now_s, info)).count(),
         places: digest(infos().flat_map(|info| info.places.clone())),
         shapes: digest(shapes.map(|shape| serde_json::to_string(shape).expect("a shape has no map"))),
-        texts: digest(infos().flat_map(|info| info.paragraphs.clone())),
+        texts: digest(infos().flat_map(|info| [&*info.paragraphs, &info.captions].concat())),
         read_s: now_s,
         ..Record::default()
     }

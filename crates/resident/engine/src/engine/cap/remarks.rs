@@ -31,11 +31,22 @@ pub fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem
     }
 }
 
-pub fn cautions(now_s: i64, message: &Message, record: &Record, steps: &Steps) -> Vec<String> {
+pub fn cautions(
+    [now_s, latest_s]: [i64; 2],
+    message: &Message,
+    record: &Record,
+    steps: &Steps,
+) -> Vec<String> {
     let stays = |(thread, nodes): &(u32, usize)| {
         format!("alert {thread}, from an earlier file of this incident, stays in force at {nodes} gateways")
     };
     let mut cautions = Vec::from_iter(steps.staying.iter().map(stays));
+    let is_disputed = |info| parts::left_s(now_s, info) > 0 && parts::left_s(latest_s, info) <= 0;
+    if message.infos.iter().any(is_disputed) {
+        cautions.push(
+            "the clocks of this device and its gateway differ, and by the later one it has expired; if that is right, nobody is warned".into(),
+        );
+    }
     match steps.own_issues {
         _ if message.is_cancellation => {}
         0 => cautions

@@ -1,0 +1,79 @@
+"""One warning covers two shores, and the office gives each shore an Update of its own. It then cancels the north's Update with
+a Cancel that refers only to that, and has no <info>, as CAP allows. Right: the south keeps its warning.
+In the control, the Cancel draws the north's outline."""
+
+import os
+import time
+
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+
+CONTROL = os.environ.get("CONTROL")
+NORTH, SOUTH = (
+    "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
+    "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
+)
+START = time.time()
+
+
+def at(minutes):
+    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
+
+
+def info(headline, polygon, expires=180, more=""):
+    return (
+        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}<expires>{at(expires)}</expires>"
+        f"<headline>{headline}</headline><area><areaDesc>Shore</areaDesc><polygon>{polygon}</polygon></area></info>"
+    )
+
+
+def cap(name, sent, kind, references, *infos):
+    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
+    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
+    open("alert.xml", "w").write(
+        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
+        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
+        + (references and f"<references>{references}</references>")
+        + "".join(infos)
+        + "</alert>"
+    )
+    return app("desk", "alert", "cap", "alert.xml", must=False)
+
+
+def sirens(who):
+    """The texts of the alerts that are current where this resident is."""
+    time.sleep(2)
+    return [
+        a["wordings"][0]["text"]
+        for a in lines(who, "alert", "list")
+        if a["state"] == "current" and a["is_here"]
+    ]
+
+
+region(
+    gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
+    gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
+    link("north", "south"),
+)
+harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
+time.sleep(1)
+harbor("region", "sign", "cove.toml", "cove")
+app("desk", "--region", "cove/region.plan", "card")
+resident("nia", "north"), resident("sam", "south")
+node("north"), node("south")
+assert until(lambda: node_status(0) and node_status(1), 10)
+page("desk", 0), page("nia", 1), page("sam", 2)
+both = info("Flood warning", NORTH), info("Flood warning", SOUTH)
+north_update = info("The north shore should move upstairs", NORTH).replace("Shore", "North shore")
+south_update = info("The south shore must leave now", SOUTH).replace("Shore", "South shore")
+assert cap("gale-1", -30, "Alert", [], *both).returncode == 0
+assert cap("gale-2", -20, "Update", [("gale-1", -30)], north_update).returncode == 0
+assert cap("gale-3", -19, "Update", [("gale-1", -30)], south_update).returncode == 0
+assert until(lambda: sirens("nia") and "must leave" in "".join(sirens("sam")), 30)
+done = cap("gale-4", -1, "Cancel", [("gale-2", -20)], north_update if CONTROL else "")
+assert until(lambda: not sirens("nia"), 30)
+south = [(a["state"], a["wordings"][0]["text"]) for a in lines("sam", "alert", "list") if a["is_here"]]
+finish(
+    sirens("sam"),
+    "the south keeps its warning",
+    f"the Cancel gives {done.returncode, done.stderr}, and the south has {south}",
+)
