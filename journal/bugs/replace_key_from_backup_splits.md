@@ -10,4 +10,6 @@ Found by the tester `plans`, a model.
 
 **Tests.** `the_mending_plan_keeps_the_handovers_of_a_refused_one` in `crates/operator/setup/tests/restored.rs`, and the script.
 
-**Still open.** If the network has had another handover since the backup, the two lines have forked, and whoever took the refused plan can't follow. No plan can continue both.
+**Two lines of handovers.** If the network had also had a handover since the backup, the lines had forked, and whoever took the refused plan could never follow. A holder now also takes a line in which the key that it awaits has signed a later handover,
+as that key could as well have extended the holder's own line. `replace-key` makes such a line when it has both keys: the network's signer hands to the branch's, which hands back. Until then the folder keeps the refused plan as `branch.plan`, and `sign` says what is needed.
+With `--overrule` the folder's own key is not used for that, as the thief may have it. `two_lines_of_handovers_are_joined_by_the_keys_that_each_awaits` shows it. Joining uses up two or more of a region's 100 handovers.

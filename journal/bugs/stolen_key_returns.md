@@ -16,4 +16,9 @@ A refused plan may still be held by the app that published it, or by nodes that 
 
 **Tests.** `crates/operator/setup/tests/restored.rs`, `crates/node/stack/tests/bulletins/restored.rs`, and the script.
 
-**Cost.** 8 bytes of plan for each retired key. A dispatcher or alerter who is taken off the list needs a new identity to return, and a mistaken revocation or `--renew` can't be taken back. Keys that were dropped before format 4 are not on the list.
+**Cost.** 8 bytes of plan for each retired key. A dispatcher or alerter who is taken off the list needs a new identity to return, and a mistaken revocation or `--renew` can't be taken back.
+
+**Keys that an earlier release dropped** are on no list, so a backup's region file could list such a desk again. But the backup also has the plan that it signed, which those releases left in each node's folder. A desk or an alerter that this plan has, and a copied plan lacks,
+is now retired wherever the plans between them kept no list. `a_backup_lists_no_desk_again_that_an_earlier_release_dropped` shows it. A desk that only a refused plan had added then needs a new identity too.
+
+**Still open.** Where no plan in the folder has the key, no file anywhere says that it was ever listed, so it can't be told from a new desk's. `known_issue_a_desk_that_an_earlier_release_dropped_is_refused_where_no_plan_of_the_folder_has_it` shows it.

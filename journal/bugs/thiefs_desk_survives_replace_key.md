@@ -10,6 +10,15 @@ Found by the tester `plans`, a model.
 
 **Tests.** `overruling_leaves_out_whom_the_folder_never_signed_and_they_may_be_listed_again` in `crates/operator/setup/tests/restored.rs`, and the script.
 
-**Partly open.** With no backup at all, as in the script, nothing tells the thief's desk from the operator's. They are kept and named, which the script accepts, and the thief reads calls if the operator publishes regardless. Nodes that a thief has added or given new keys are kept from any copied plan.
+**Second fix.** With no backup, nothing told the thief's desk from the operator's, so it was kept and only named. The spare key's file is the one thing that the thief never had, so it now lists the keys that were trusted when it was made.
+With no plan of its own, `--overrule` leaves out every other desk and alerter, and revokes every other node, unless `--keep` names it. None is retired, so the command can be repeated.
+With a spare of an earlier release, it refuses until the operator names their desks. [A folder that has its own plan](overrule_keeps_thiefs_revocation.md) signs that.
 
-**What failed.** Leaving out every desk in that case gave a region in which nobody could call: `harbor app call` failed with "this plan has no desk that takes calls".
+**Tests.** `with_no_backup_only_the_keys_that_the_spare_vouches_for_or_that_are_named_stay` and `where_nothing_vouches_for_the_desks_the_operator_must_name_their_own`, in the same file.
+
+**Cost.** Version 3 of a spare's file. Whatever the operator has listed since it was made must be named.
+
+**What failed.** Leaving out every desk gave a region in which nobody could call: `harbor app call` failed with "this plan has no desk that takes calls".
+
+**Still open.** With no backup and a spare of an earlier release, a thief's nodes are kept. All that the operator then has is a plan that the thief signed with the operator's own key, so nothing can tell them apart, and revoking every node would leave no network.
+The command says so, and a node reads no mail. `known_issue_an_old_spare_key_and_no_backup_leave_out_a_thiefs_node` shows it.

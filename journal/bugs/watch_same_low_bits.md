@@ -8,10 +8,9 @@ Found by the tester `tools`, a model.
 
 **Fix.** If any gateway that answers runs another plan with the same low bits, the bits prove nothing, and only a node that has itself given the whole serial counts as having the plan.
 
-**What is left.** A node that can't be asked is still misjudged if it alone is behind by an exact multiple of 65,536 s. Two more bytes in every report on the air would close that, and were not tried.
+**Second fix.** That left `watch_one_node_same_low_bits`: a node that can't be asked was still misjudged if it alone was behind. A report now has 32 bits of the serial, and the first fix is gone.
+A hash in 16 bits would only have moved the same chance elsewhere.
 
-**Test.** `a_plan_whose_serial_ends_like_the_running_ones_is_not_taken_to_have_come` in `harbor-dashboard`, and the script.
+**Test.** `a_plan_whose_serial_ends_like_the_running_ones_is_not_taken_to_have_come` in `harbor-dashboard`, and both scripts.
 
-**Cost.** None.
-
-**What is still open** is shown by the script `watch_one_node_same_low_bits`.
+**Cost.** Version 3 of a report, which is two bytes longer. Where a channel's share sets the pace, reports come up to 8% less often.

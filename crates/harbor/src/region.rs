@@ -9,7 +9,7 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, bail};
 use harbor_region::input::quoted;
 use harbor_region::{Region, Survey};
-use harbor_setup::{Audit, Deployment, RegionFile, Replaced, SignOptions, audit};
+use harbor_setup::{Audit, Deployment, Overruled, RegionFile, Replaced, Replacement, SignOptions, audit};
 
 pub use self::convert::{kilometres, write_new};
 use crate::output::{self, complain, say, warn};
@@ -99,12 +99,15 @@ enum Command {
     ReplaceKey {
         /// The operator's private folder
         folder: PathBuf,
-        /// The spare key, if the region has one
+        /// The spare key, if the region has one; may be repeated, to join two lines of keys
         #[arg(long, value_name = "FILE")]
-        spare: Option<PathBuf>,
-        /// Undo whatever a thief has revoked or listed. The folder must have the newest plan that you signed yourself
+        spare: Vec<PathBuf>,
+        /// Undo whatever a thief has revoked or listed, by going back to the last plan that this folder signed
         #[arg(long)]
         overrule: bool,
+        /// A node, desk or alerter that you yourself have listed, renewed or revoked since; may be repeated
+        #[arg(long, value_name = "NAME", requires = "overrule")]
+        keep: Vec<String>,
     },
     /// Mark a lost or stolen node as revoked in the region file
     Revoke {
@@ -173,6 +176,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             RegionFile::open(&paths.region)?.check_cards(&deployment.founder())?;
             let serial = deployment.sign(region, SignOptions { least_serial, renumber, overrule: false })?;
             say!("Signed plan {serial}. Each node's folder is in {}.", paths.folder.join("nodes").display())?;
+            warn_of_branch(deployment.stranded_plan());
         }
         Command::Desk { region, name, card } => {
             let (_, card) = harbor_desktop::parse_card(&card, None)?;
@@ -196,19 +200,25 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let serial = Deployment::open(&folder)?.name_spare(&file, spare.as_deref(), least_serial)?;
             say!("Plan {serial} names the spare key. Publish it, and keep {} offline.", file.display())?;
         }
-        Command::ReplaceKey { folder, spare, overrule } => {
+        Command::ReplaceKey { folder, spare, overrule, keep } => {
             let options = SignOptions { least_serial, renumber: false, overrule };
-            let Replaced { serial, strangers, are_left_out } =
-                Deployment::replace_key(&folder, spare.as_deref(), options)?;
+            let Replaced { serial, overruled, strangers, stranded_plan } =
+                Deployment::replace_key(&folder, &Replacement { spares: spare, keep, options })?;
             say!("Signed plan {serial} with a new key. The old one is void wherever that plan arrives.")?;
+            if overrule {
+                say!(
+                    "Before you publish, sign your own region file, as its links and addresses may differ too."
+                )?;
+            }
             if !strangers.is_empty() {
-                let verb = if are_left_out { "leaves out" } else { "keeps" };
-                warn(format!(
-                    "it {verb} {}, which this folder never signed and a thief may have listed. Before you publish, \
-                     sign a region file that lists yours and no others",
+                warn(format_args!(
+                    "it keeps the key of {}, which this folder never signed. If a thief may have, don't publish this plan, \
+                     but revoke them first",
                     strangers.join(", ")
                 ));
             }
+            warn_of_overruling(&overruled);
+            warn_of_branch(stranded_plan);
         }
         Command::Revoke { region, name, desk, alerter } => {
             let mut file = RegionFile::open(&region)?;
@@ -224,6 +234,29 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn warn_of_branch(stranded_plan: Option<u64>) {
+    if let Some(serial) = stranded_plan {
+        warn(format_args!(
+            "this folder signed plan {serial} under keys that the network never had, so whoever took that plan refuses \
+             this one. To mend that, run `harbor region replace-key` with --spare for the network's spare key and for this folder's"
+        ));
+    }
+}
+
+fn warn_of_overruling(Overruled { left_out, trusted_again, keeps_every_node }: &Overruled) {
+    let differences = [("leaves out the key of", left_out), ("trusts again a key of", trusted_again)];
+    for (verb, holders) in differences.into_iter().filter(|(_, holders)| !holders.is_empty()) {
+        warn(format_args!(
+            "it {verb} {}. If the network's plan is right about any of them, copy that plan in again, and repeat this \
+             with --keep NAME",
+            holders.join(", ")
+        ));
+    }
+    if *keeps_every_node {
+        warn("it keeps every node and its key, as nothing here tells a thief's from yours");
+    }
 }
 
 fn counts(Region { nodes, links, channels, desks, .. }: &Region) -> String {

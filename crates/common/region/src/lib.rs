@@ -32,13 +32,13 @@ mod write;
 pub use band::{Band, Breach};
 pub use districts::Districts;
 pub use input::FileError;
-pub use key_file::KeyFile;
+pub use key_file::{KeyFile, Roll, SpareFile};
 pub use keys::{NodeKeys, PairKey, PublicKey};
 pub use likeness::{same_channel, same_link};
 pub use map::{
     Alerter, Channel, ChannelId, Desk, Link, LinkId, Medium, Node, NodeId, NodeKind, Region, Window,
 };
-pub use plan::{IslandId, Plan};
+pub use plan::{Holder, IslandId, Plan, Role};
 pub use position::{Axis, Position};
 pub use premises::Premises;
 pub use radio::{Airtime, ModemKind, Radio, Tuning};

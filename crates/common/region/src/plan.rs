@@ -13,6 +13,7 @@ use crate::map::index_type;
 use crate::{Link, NodeId, NodeKeys, PublicKey, Region, Succession, heirs};
 pub(crate) use dispatch::Dispatch;
 pub(crate) use past::Past;
+pub use past::{Holder, Role};
 
 index_type! {
     /// A set of nodes that reach each other without fiber, radio or windows. Most have one node.
@@ -76,6 +77,13 @@ impl Plan {
         let heirs = vec![OnceLock::new(); keys.len()];
         let (succession, dispatch, past) = Default::default();
         Self { region, serial: 0, succession, dispatch, past, keys, heirs, island_of, islands }
+    }
+
+    /// This plan with another region and keys, and with no note of what that drops.
+    pub fn amended(&self, region: Region, keys: Vec<Option<PublicKey>>) -> Self {
+        let (succession, dispatch, past) =
+            (self.succession.clone(), self.dispatch.clone(), self.past.clone());
+        Self { serial: self.serial, succession, dispatch, past, ..Self::new(region, keys) }
     }
 
     /// A plan whose keys all come from a seed, for the lab and for tests.

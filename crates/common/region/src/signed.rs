@@ -79,6 +79,11 @@ impl OperatorKey {
         NodeKeys::new(secret, self.gossip)
     }
 
+    /// Keys that prove to a node that the operator is asking.
+    pub fn watching_keys(&self) -> NodeKeys {
+        self.node_keys(self.signing.to_scalar_bytes())
+    }
+
     pub fn sign(&self, plan: &Plan) -> Vec<u8> {
         let Succession { founder, handovers } = &plan.succession;
         let header = [&MAGIC[..], &[VERSION], &founder.unwrap_or(self.id()).0].concat();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{OperatorId, OperatorKey, Plan, PlanError};
+use crate::{OperatorId, OperatorKey, Plan, PlanError, PublicKey};
 
 /// Each handover starts a new range of serials, so no serial that an old key has signed can outrank the new key's.
 /// A range is over 30,000 years of Unix time.
@@ -46,6 +46,18 @@ impl Succession {
         self.handovers.last()?.spare.map(OperatorId)
     }
 
+    /// The only key that can sign the next handover.
+    pub fn next_signer(&self) -> Option<OperatorId> {
+        self.signer_at(self.handovers.len())
+    }
+
+    fn signer_at(&self, place: usize) -> Option<OperatorId> {
+        self.handovers[..place]
+            .last()
+            .map(|last| OperatorId(last.spare.unwrap_or(last.operator)))
+            .or(self.founder)
+    }
+
     /// The serials that the present key may give.
     pub fn serials(&self) -> std::ops::Range<u64> {
         let first = self.handovers.len() as u64 * SERIALS_EACH;
@@ -60,7 +72,7 @@ impl Succession {
         spare: Option<OperatorId>,
     ) -> Result<(), PlanError> {
         let founder = *self.founder.get_or_insert(signer.id());
-        if self.spare().or(self.operator()) != Some(signer.id()) || self.handovers.len() == MOST_HANDOVERS {
+        if self.next_signer() != Some(signer.id()) || self.handovers.len() == MOST_HANDOVERS {
             return Err(PlanError::Handover);
         }
         let mut handover = Handover {
@@ -87,9 +99,40 @@ impl Succession {
         Ok(Self { founder: Some(founder), handovers })
     }
 
-    /// False for a line of keys that branches off, as one by a key that has since been replaced does.
+    /// False for a line of keys that branches off, as one by a key that has since been replaced does, unless the key
+    /// that `earlier` awaits has signed a later handover in it. That key could as well have handed `earlier` over.
     pub fn continues(&self, earlier: &Self) -> bool {
+        let mut later = earlier.handovers.len()..self.handovers.len();
         self.handovers.starts_with(&earlier.handovers)
+            || later.any(|place| self.signer_at(place) == earlier.next_signer())
+    }
+
+    /// Hands over as [`Self::hand_over`] does, in such a way that this line [continues](Self::continues) a branch too.
+    /// `signers` are those that each of the two awaits.
+    pub fn join(
+        &mut self,
+        branch: &Self,
+        signers: [&OperatorKey; 2],
+        operator: OperatorId,
+    ) -> Result<(), PlanError> {
+        let ([mut signer, theirs], spare) = (signers, self.spare());
+        while signer.id() != theirs.id() || self.handovers.len() < branch.handovers.len() {
+            self.hand_over(signer, operator, Some(theirs.id()))?;
+            signer = theirs;
+        }
+        self.hand_over(signer, operator, spare)
+    }
+
+    /// For one who has yet to get the plan that has it.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        postcard::to_allocvec(&self.handovers).expect("a vector always has room")
+    }
+
+    /// Undoes [`Self::to_bytes`], if that line continues this one.
+    pub fn continuation(&self, bytes: &[u8]) -> Option<Self> {
+        Self::check(self.founder?, postcard::from_bytes(bytes).ok()?)
+            .ok()
+            .filter(|later| later.continues(self))
     }
 }
 
@@ -108,6 +151,11 @@ impl Handover {
 }
 
 impl OperatorId {
+    /// The public key of [`OperatorKey::watching_keys`].
+    pub fn watching_key(&self) -> Option<PublicKey> {
+        Some(PublicKey(VerifyingKey::from_bytes(&self.0).ok()?.to_montgomery().to_bytes()))
+    }
+
     pub(crate) fn verify(&self, statement: &[u8], signature: &Signature) -> Result<(), PlanError> {
         VerifyingKey::from_bytes(&self.0)
             .and_then(|key| key.verify_strict(statement, signature))

@@ -1,6 +1,6 @@
 //! Replacing the operator's key, and the plans that earlier releases signed.
 
-use harbor_region::{OperatorId, OperatorKey, Plan, PlanError, Region, Succession};
+use harbor_region::{OperatorId, OperatorKey, Plan, PlanError, Region, Roll, SpareFile, Succession};
 
 fn key(number: u8) -> OperatorKey {
     OperatorKey::new([1; 32]).successor([number; 32])
@@ -86,4 +86,14 @@ fn a_version_4_plan_opens_with_the_keys_that_it_has_retired() {
     let retired = old.region.node_ids().filter(|&node| old.key(node).is_some_and(|key| new.has_retired(key)));
     assert_eq!(Vec::from_iter(retired), [harbor_region::NodeId(0)]);
     assert!(matches!(old.respects(&new), Err(PlanError::Retired(_))));
+}
+
+/// `spare-3.key` is the key of `operator-1.key`, with the keys that `version-3.plan` trusts.
+#[test]
+fn a_spare_key_of_version_3_opens_with_its_roll_and_an_earlier_one_has_none() {
+    let folder = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("tests");
+    let old = SpareFile::load(&folder.join("operator-1.key")).unwrap();
+    let plan = Plan::load(&folder.join("version-3.plan"), &old.key.id()).unwrap();
+    let new = SpareFile::load(&folder.join("spare-3.key")).unwrap();
+    assert_eq!((new.key.id(), new.roll, old.roll), (old.key.id(), Some(Roll::of(&plan)), None));
 }

@@ -100,7 +100,9 @@ impl Door {
         let stream = self.pages.divert(stream).await?;
         if overview::is_asking(&stream).await {
             let remote = Remote(self.events.clone());
-            if overview::answer(stream, &self.keys, remote.ask(Event::Overview)).await.is_err() {
+            let said =
+                async { Ok((remote.ask(Event::Overview).await?, remote.ask(Event::Setup).await?.plan)) };
+            if overview::answer(stream, &self.keys, said).await.is_err() {
                 self.tell(Input::Malformed("watch_refused")).await;
             }
             return None;

@@ -20,7 +20,7 @@ const RELAY_SHARE: f64 = 0.002;
 const HIDDEN_SPEAKERS: f64 = 3.0;
 /// The most of a modem's duty allowance that each part may take.
 const DUTY_SHARE: f64 = 0.02;
-const OWN_MESSAGE_BYTES: usize = 25;
+const OWN_MESSAGE_BYTES: usize = 27;
 const SHORTEST_PERIOD: Duration = Duration::from_secs(300);
 /// Only its silence on the air shows that a node with no link has died, so it speaks oftener where half its slice pays for that.
 const SHORTEST_UNLINKED_PERIOD: Duration = Duration::from_secs(120);

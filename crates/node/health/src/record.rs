@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// Counts are logarithms to this base, past the few that are exact. That keeps each within about 4%, up to 160 million.
 const COUNT_BASE: f64 = 1.07;
 const EXACT_COUNTS: u8 = 16;
@@ -13,8 +13,8 @@ const DRAINING: u8 = 0x80;
 pub struct Record {
     /// The program's major, minor and patch versions, of which 4, 6 and 6 bits are kept.
     pub release: [u8; 3],
-    /// The low bits of the plan's serial: enough to tell that two differ.
-    pub plan: u16,
+    /// The low bits of the plan's serial, which come round only after 136 years.
+    pub plan: u32,
     /// Of [`Trouble::bit`].
     pub troubles: u8,
     /// Emergencies that have yet to leave, and all bundles that have.
@@ -94,6 +94,8 @@ impl Record {
             release[1],
             plan[0],
             plan[1],
+            plan[2],
+            plan[3],
             troubles,
             emergencies,
             waiting,
@@ -116,6 +118,8 @@ impl Record {
             r1,
             p0,
             p1,
+            p2,
+            p3,
             troubles,
             emergencies,
             waiting,
@@ -132,7 +136,7 @@ impl Record {
         let percent = battery & !DRAINING;
         Some(Self {
             release: [release >> 12, release >> 6 & 63, release & 63].map(|part| part as u8),
-            plan: u16::from_be_bytes([p0, p1]),
+            plan: u32::from_be_bytes([p0, p1, p2, p3]),
             troubles,
             emergencies: grow(emergencies),
             waiting: grow(waiting),
@@ -169,10 +173,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn version_2_keeps_its_bytes_and_counts_stay_within_4_percent() {
+    fn version_3_keeps_its_bytes_and_counts_stay_within_4_percent() {
         let record = Record {
             release: [0, 2, 1],
-            plan: 0xABCD,
+            plan: 0x6789_ABCD,
             troubles: Trouble::Modem.bit(),
             emergencies: 3,
             waiting: 16,
@@ -183,10 +187,10 @@ mod tests {
             hindrance: 3,
             links_down: 0x0102,
         };
-        let bytes = [2, 0, 0x81, 0xAB, 0xCD, 2, 3, 16, 91, 7, 0xA8, 5, 3, 2, 1];
+        let bytes = [3, 0, 0x81, 0x67, 0x89, 0xAB, 0xCD, 2, 3, 16, 91, 7, 0xA8, 5, 3, 2, 1];
         assert_eq!((record.encode(), Record::decode(&bytes)), (bytes.to_vec(), Some(record)));
         assert_eq!(Record::decode(&Record::default().encode()), Some(Record::default()));
-        assert_eq!(Record::decode(&[1; 12]), None);
+        assert_eq!(Record::decode(&[2; 14]), None);
         for count in (0..3000).chain([100_000, 16_000_000]) {
             assert!(grow(shrink(count)).abs_diff(count) as f64 <= 0.04 * count as f64 + 0.5, "{count}");
         }

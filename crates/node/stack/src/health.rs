@@ -24,7 +24,7 @@ pub(crate) fn record(status: &Status, machine: Machine, plan_serial: u64, uptime
     let quota_percent = 100 * status.store.live_bytes / status.store.quota_bytes.max(1);
     Record {
         release: release.map(|part| part.parse().unwrap_or(u8::MAX)),
-        plan: plan_serial as u16,
+        plan: plan_serial as u32,
         troubles: machine.troubles,
         emergencies: status.queued[0],
         waiting: status.queued.iter().sum(),

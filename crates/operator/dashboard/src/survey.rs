@@ -58,15 +58,7 @@ impl<'a> Survey<'a> {
     pub(crate) fn of(plan: &'a Plan, answers: &[Answer]) -> Self {
         let region = &plan.region;
         let first = answers.first().and_then(|answer| Some((answer, answer.node(plan)?)));
-        // A report has only the low bits of a serial. If a gateway runs another plan with the same, those prove nothing.
-        let is_twin = |serial: u64| serial != plan.serial && serial as u16 == plan.serial as u16;
-        let is_in_doubt = answers.iter().any(|answer| is_twin(answer.plan_serial));
-        let sight = |node, heard| {
-            let is_own =
-                |answer: &Answer| answer.plan_serial == plan.serial && plan.key(node) == Some(&answer.key);
-            let bits = Some(plan.serial as u16).filter(|_| !is_in_doubt || answers.iter().any(is_own));
-            Sighting::of(bits, node, heard)
-        };
+        let sight = |node, heard| Sighting::of(plan.serial as u32, node, heard);
         let mut nodes = Vec::from_iter(
             region.node_ids().map(|node| sight(node, first.and_then(|(answer, _)| heard_of(answer, node)))),
         );
@@ -174,9 +166,9 @@ fn cut_links(region: &Region, nodes: &[Sighting]) -> BTreeSet<LinkId> {
 
 impl Sighting {
     /// `latest` is what a report must say of its plan to show that it has the latest.
-    fn of(latest: Option<u16>, node: NodeId, heard: Option<Heard>) -> Self {
+    fn of(latest: u32, node: NodeId, heard: Option<Heard>) -> Self {
         let record = heard.as_ref().and_then(|heard| Record::decode(&heard.record));
-        let has_latest_plan = record.is_some_and(|record| Some(record.plan) == latest);
+        let has_latest_plan = record.is_some_and(|record| record.plan == latest);
         let state = match &heard {
             None => State::Unheard,
             Some(heard) if heard.is_overdue() => State::Overdue,

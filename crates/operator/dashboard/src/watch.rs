@@ -22,7 +22,7 @@ const STRAGGLERS: Duration = Duration::from_secs(1);
 
 /// What lets someone watch a region.
 pub struct Pass {
-    /// Any node's, or others with the secret that all nodes share.
+    /// Any node's, or the operator's for watching.
     pub keys: NodeKeys,
     pub operator: OperatorId,
     /// Where a newer signed plan may appear.
@@ -41,7 +41,6 @@ pub struct Watch {
 pub(crate) struct Answer {
     pub address: String,
     pub key: PublicKey,
-    pub plan_serial: u64,
     pub heard: Vec<Heard>,
     pub at: Instant,
 }
@@ -116,27 +115,36 @@ impl Watch {
     async fn ask(&mut self, addresses: BTreeSet<String>) -> anyhow::Result<Vec<Answer>> {
         let mut asking = JoinSet::new();
         for address in addresses {
-            let (keys, serial) = (self.pass.keys.clone(), self.plan.serial);
-            asking.spawn(async move { (overview::fetch(&address, &keys, serial).await, address) });
+            let (keys, serial, line) =
+                (self.pass.keys.clone(), self.plan.serial, self.plan.succession.clone());
+            asking.spawn(async move { (overview::fetch(&address, &keys, (serial, &line)).await, address) });
         }
         let (mut answers, mut failure) =
             (Vec::<Answer>::new(), anyhow!("the plan gives no gateway's address"));
+        let mut refusal = None;
         loop {
             let patience =
                 answers.first().map_or(Duration::MAX, |first| STRAGGLERS.saturating_sub(first.at.elapsed()));
             let Ok(Some(outcome)) = tokio::time::timeout(patience, asking.join_next()).await else { break };
             match outcome? {
-                (Ok((key, overview)), address) => {
+                (Ok(overview::Answer { key, overview, trusts_asker }), address) => {
                     self.offer(
                         overview.signed_plan.and_then(|signed| Plan::open(&signed, &self.pass.operator).ok()),
                     );
                     let (plan_serial, heard) = (overview.plan_serial, overview.heard);
-                    answers.push(Answer { address, key, plan_serial, heard, at: Instant::now() });
+                    if trusts_asker {
+                        answers.push(Answer { address, key, heard, at: Instant::now() });
+                    } else {
+                        refusal = Some(anyhow!(
+                            "the node at {address} runs plan {plan_serial}, which doesn't trust this key: it has been \
+                             revoked or replaced, or that plan is older than the key"
+                        ));
+                    }
                 }
                 (Err(error), _) => failure = error,
             }
         }
-        if answers.is_empty() { Err(failure) } else { Ok(answers) }
+        if answers.is_empty() { Err(refusal.unwrap_or(failure)) } else { Ok(answers) }
     }
 
     fn read_plan_file(&mut self) {

@@ -1,8 +1,10 @@
 //! The operator's private folder: the signing key, the latest plan, and a folder for each node.
 
 mod node_keys;
+mod overruling;
 mod replacement;
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -10,12 +12,15 @@ use anyhow::{Context, bail, ensure};
 use harbor_region::input::quoted;
 use harbor_region::{NodeId, OperatorId, OperatorKey, Plan, Region};
 
-pub use self::replacement::Replaced;
+pub use self::overruling::Overruled;
+pub use self::replacement::{Replaced, Replacement};
 use crate::configure::{PLAN_FILE, configure};
 
 const OPERATOR_FILE: &str = "operator.key";
 /// The plan that this folder signed last, which differs from its latest once a newer one has been copied in.
 const SIGNED_HERE_FILE: &str = "signed-here.plan";
+/// One that it signed under handovers that the network never had, until a later plan continues those too.
+const BRANCH_FILE: &str = "branch.plan";
 const CONFIG_FILE: &str = "node.toml";
 const UNIT_FILE: &str = "harbor-node.service";
 const CONFIG_HEADER: &str =
@@ -63,7 +68,12 @@ impl Deployment {
         ensure!(key.exists(), "there is no {}; {remedy}", key.display());
         let operator = OperatorKey::load(&key)?;
         let is_signer = latest.as_ref().is_none_or(|plan| plan.succession.operator() == Some(operator.id()));
-        ensure!(is_signer, "the plan in {} was not signed by {}", folder.display(), key.display());
+        ensure!(
+            is_signer,
+            "the plan in {} was not signed by {}; if the key that did is lost, give `harbor region replace-key` the spare",
+            folder.display(),
+            key.display()
+        );
         let signed_here = latest.as_ref().and_then(|latest| signed_here(folder, latest));
         Ok(Self { folder: folder.to_owned(), operator, latest, signed_here })
     }
@@ -72,10 +82,15 @@ impl Deployment {
         self.latest.as_ref().and_then(|plan| plan.succession.founder()).unwrap_or(self.operator.id())
     }
 
-    /// The latest plan, and keys that are no node's but hold the secret that all nodes share.
+    /// The serial of a plan that was signed here, and whose holders can't follow the latest.
+    pub fn stranded_plan(&self) -> Option<u64> {
+        self.latest.as_ref().and_then(|latest| branch(&self.folder, latest)).map(|branch| branch.serial)
+    }
+
+    /// The latest plan, and keys that prove to nodes that the operator is asking.
     pub fn watching(self) -> anyhow::Result<(Plan, harbor_region::NodeKeys)> {
         let plan = self.latest.context("nothing has been signed yet; `harbor region sign` does that")?;
-        Ok((plan, self.operator.node_keys(fresh_secret()?)))
+        Ok((plan, self.operator.watching_keys()))
     }
 
     pub fn node_folder(&self, name: &str) -> PathBuf {
@@ -95,6 +110,9 @@ impl Deployment {
             earlier().map(|it| it.serial).filter(|&serial| serial < plan.succession.serials().end).max();
         plan.serial = (spent.unwrap_or(0) + 1).max(least_serial);
         plan.follow(earlier());
+        if let Some((own, latest)) = self.signed_here.as_ref().zip(self.latest.as_ref()) {
+            plan.follow_gap(own, latest);
+        }
         if options.overrule {
             plan.overrule();
         }
@@ -119,12 +137,24 @@ impl Deployment {
             ensure!(has_key, "node {} has no key yet; `harbor region keys` makes one", quoted(&node.name));
         }
         let signed = self.operator.sign(&plan);
+        self.keep_branch(&plan)?;
         // The serial is spent before any node's folder holds it, so no two plans ever share one.
         write_private(&self.folder.join(PLAN_FILE), &signed)?;
         write_private(&self.folder.join(SIGNED_HERE_FILE), &signed)?;
         plan.region.node_ids().try_for_each(|id| self.write_node(&plan, id, &signed))?;
+        if branch(&self.folder, &plan).is_none() {
+            harbor_lasting::remove(&self.folder.join(BRANCH_FILE))?;
+        }
         self.signed_here = Some(plan.clone());
         Ok(self.latest.insert(plan).serial)
+    }
+
+    fn keep_branch(&self, next: &Plan) -> anyhow::Result<()> {
+        let own = self.signed_here.as_ref().filter(|own| !next.succession.continues(&own.succession));
+        match own.and_then(|_| signed_file(&self.folder, next)) {
+            Some((signed, _)) => write_private(&self.folder.join(BRANCH_FILE), signed),
+            None => Ok(()),
+        }
     }
 
     fn write_node(&self, plan: &Plan, id: NodeId, signed: &[u8]) -> anyhow::Result<()> {
@@ -140,7 +170,28 @@ impl Deployment {
 }
 
 fn signed_here(folder: &Path, latest: &Plan) -> Option<Plan> {
-    Plan::load(&folder.join(SIGNED_HERE_FILE), &latest.succession.founder()?).ok()
+    Some(signed_file(folder, latest)?.1)
+}
+
+/// Release 0.3 and those before it kept the plan that they signed only in each node's folder.
+fn signed_file(folder: &Path, latest: &Plan) -> Option<(Vec<u8>, Plan)> {
+    let founder = latest.succession.founder()?;
+    Plan::load_signed(&folder.join(SIGNED_HERE_FILE), &founder).ok().or_else(|| {
+        let nodes = fs::read_dir(folder.join("nodes")).ok()?.flatten();
+        let copies = BTreeSet::from_iter(nodes.filter_map(|node| fs::read(node.path().join(PLAN_FILE)).ok()));
+        let plans = copies
+            .into_iter()
+            .filter_map(|signed| Plan::open(&signed, &founder).ok().map(|plan| (signed, plan)));
+        plans.max_by_key(|(_, plan)| plan.serial)
+    })
+}
+
+/// A plan that was signed here, under handovers that `latest` doesn't continue.
+fn branch(folder: &Path, latest: &Plan) -> Option<Plan> {
+    let kept = Plan::load(&folder.join(BRANCH_FILE), &latest.succession.founder()?).ok();
+    kept.into_iter()
+        .chain(signed_here(folder, latest))
+        .find(|own| !latest.succession.continues(&own.succession))
 }
 
 /// With any further handovers that were signed here before it was copied in. Whoever took one can follow no other line.

@@ -17,7 +17,7 @@ mod spectrum;
 mod tunings;
 
 pub use audit::{Audit, audit};
-pub use deployment::{Deployment, Replaced, SignOptions};
+pub use deployment::{Deployment, Overruled, Replaced, Replacement, SignOptions};
 pub use edit::RegionFile;
 pub use equip::{add_addresses, add_modems, fill_in, most_modems};
 pub use export::to_geojson;

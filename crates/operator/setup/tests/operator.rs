@@ -6,7 +6,7 @@ use std::path::Path;
 
 use harbor_config::Config;
 use harbor_region::{KeyFile, NodeId, Plan, Region};
-use harbor_setup::{Deployment, SignOptions, audit};
+use harbor_setup::{Deployment, Replacement, SignOptions, audit};
 
 const RING: &str = include_str!("../../../../docs/examples/three-nodes.toml");
 const FARM: &str = "[[node]]\nname = '../farm'\nkind = 'radio'\nstorage_mib = 16\nx_km = 10\n\
@@ -118,14 +118,18 @@ fn a_lost_key_is_replaced_with_the_spare_and_nodes_keep_their_key_files() {
     let (_, old_keys, first) = boot(&deployment, "school");
     deployment.name_spare(&spare, None, 100).unwrap();
     assert!(
-        Deployment::replace_key(folder.path(), None, SignOptions::default())
+        Deployment::replace_key(folder.path(), &Replacement::default())
             .unwrap_err()
             .to_string()
             .contains("--spare")
     );
 
     fs::remove_file(folder.path().join("operator.key")).unwrap();
-    Deployment::replace_key(folder.path(), Some(&spare), SignOptions::default()).unwrap();
+    Deployment::replace_key(
+        folder.path(),
+        &Replacement { spares: vec![spare.clone()], ..Replacement::default() },
+    )
+    .unwrap();
     let deployment = deploy(folder.path(), &format!("{RING}{FARM}")).unwrap();
     let (_, new_keys, last) = boot(&deployment, "../farm");
     assert_eq!((new_keys.operator, new_keys.keys.gossip()), (old_keys.operator, old_keys.keys.gossip()));

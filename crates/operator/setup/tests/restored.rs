@@ -7,7 +7,7 @@ use std::process::Command;
 use anyhow::Result;
 use ed25519_dalek::SigningKey;
 use harbor_region::{Alerter, Desk, Node, NodeId, OperatorId, Plan, PlanError, Region};
-use harbor_setup::{Deployment, SignOptions};
+use harbor_setup::{Deployment, Overruled, Replacement, SignOptions};
 use tempfile::TempDir;
 
 const RING: &str = include_str!("../../../../docs/examples/three-nodes.toml");
@@ -44,6 +44,30 @@ impl Office {
         deployment.make_keys(&region, renew)?;
         deployment.sign(region, options)?;
         plan_in(folder)
+    }
+
+    fn name_spare(&mut self, is_restored: bool, name: &str, old: Option<&Path>) -> Result<PathBuf> {
+        let (least_serial, file) = (self.options().least_serial, self.newest.with_file_name(name));
+        Deployment::open(if is_restored { &self.backup } else { &self.newest })?.name_spare(
+            &file,
+            old,
+            least_serial,
+        )?;
+        Ok(file)
+    }
+
+    fn overrule(&mut self, spares: &[PathBuf], keep: &[&str]) -> Result<(Plan, Overruled)> {
+        let options = SignOptions { overrule: true, ..self.options() };
+        let (spares, keep) = (spares.to_vec(), keep.iter().map(|&name| name.into()).collect());
+        let replaced = Deployment::replace_key(&self.backup, &Replacement { spares, keep, options })?;
+        Ok((plan_in(&self.backup)?, replaced.overruled))
+    }
+
+    /// The backup's folder then has nothing but the network's plan.
+    fn lose_backup(&self) -> Result<u64> {
+        fs::remove_dir_all(&self.backup)?;
+        fs::create_dir(&self.backup)?;
+        self.catch_up()
     }
 
     fn catch_up(&self) -> Result<u64> {
@@ -142,7 +166,7 @@ fn a_new_operators_key_undoes_a_revocation_only_when_told_to() -> Result<()> {
     let running = office.sign(false, without_clinic()?, &[])?;
     for overrule in [false, true] {
         let options = SignOptions { overrule, ..office.options() };
-        Deployment::replace_key(&office.backup, None, options)?;
+        Deployment::replace_key(&office.backup, &Replacement { options, ..Replacement::default() })?;
         assert_eq!(plan_in(&office.backup)?.succeeds(&running).is_ok(), overrule);
     }
     Ok(office.sign(true, ring(&[])?, &[])?.succeeds(&running)?)
@@ -191,13 +215,19 @@ fn the_mending_plan_keeps_the_handovers_of_a_refused_one() -> Result<()> {
         let options = office.options();
         Deployment::open(&office.backup)?.name_spare(&spare, None, options.least_serial)?;
         if is_replaced {
-            Deployment::replace_key(&office.backup, Some(&spare), options)?;
+            Deployment::replace_key(
+                &office.backup,
+                &Replacement { spares: vec![spare.clone()], options, ..Replacement::default() },
+            )?;
         }
         let stale = plan_in(&office.backup)?;
         office.catch_up()?;
         let mending = office.sign(true, without_clinic()?, &[])?;
         assert_eq!((mending.succeeds(&running), mending.succeeds(&stale)), (Ok(()), Ok(())));
-        Deployment::replace_key(&office.backup, Some(&spare), options)?;
+        Deployment::replace_key(
+            &office.backup,
+            &Replacement { spares: vec![spare.clone()], options, ..Replacement::default() },
+        )?;
     }
     Ok(())
 }
@@ -232,7 +262,7 @@ fn a_new_operators_key_forgets_no_desk_that_was_listed_or_revoked_since() -> Res
     let mut office = Office::new(ring(&[1])?)?;
     let held = [office.sign(false, ring(&[1, 2])?, &[])?, office.sign(false, ring(&[1])?, &[])?];
     let options = office.options();
-    Deployment::replace_key(&office.backup, None, options)?;
+    Deployment::replace_key(&office.backup, &Replacement { options, ..Replacement::default() })?;
     let stale = plan_in(&office.backup)?;
     assert_eq!(held.each_ref().map(|held| stale.succeeds(held)), [const { Err(PlanError::Behind) }; 2]);
     office.catch_up()?;
@@ -246,7 +276,10 @@ fn overruling_leaves_out_whom_the_folder_never_signed_and_they_may_be_listed_aga
     let thiefs = office.sign(false, ring(&[1, 2, 3])?, &[])?;
     office.catch_up()?;
     let options = SignOptions { overrule: true, ..office.options() };
-    let left_out = Deployment::replace_key(&office.backup, None, options)?.strangers;
+    let left_out =
+        Deployment::replace_key(&office.backup, &Replacement { options, ..Replacement::default() })?
+            .overruled
+            .left_out;
     let (rescue, own) = (plan_in(&office.backup)?, ring(&[1])?);
     assert_eq!(
         (&rescue.region.desks, &rescue.region.alerters, left_out.len()),
@@ -254,12 +287,7 @@ fn overruling_leaves_out_whom_the_folder_never_signed_and_they_may_be_listed_aga
     );
     let relisted = office.sign(true, ring(&[1, 3])?, &[])?;
     [&rescue, &relisted].iter().try_for_each(|plan| plan.succeeds(&thiefs))?;
-    relisted.succeeds(&rescue)?;
-
-    fs::remove_file(office.newest.join("signed-here.plan"))?;
-    let replaced = Deployment::replace_key(&office.newest, None, options)?;
-    assert!(!replaced.are_left_out && replaced.strangers.contains(&"the desk \"d2\"".to_owned()));
-    Ok(())
+    Ok(relisted.succeeds(&rescue)?)
 }
 
 #[test]
@@ -268,8 +296,151 @@ fn a_new_operators_key_drops_a_node_only_when_told_to() -> Result<()> {
     let running = office.sign(false, with(&["farm"])?, &[])?;
     for (overrule, expected) in [(false, Err(PlanError::NodeMoved("farm".into()))), (true, Ok(()))] {
         let options = SignOptions { overrule, ..office.options() };
-        Deployment::replace_key(&office.backup, None, options)?;
+        Deployment::replace_key(&office.backup, &Replacement { options, ..Replacement::default() })?;
         assert_eq!(plan_in(&office.backup)?.succeeds(&running), expected);
     }
     Ok(())
+}
+
+#[test]
+fn overruling_a_copied_plan_undoes_what_it_revoked_but_for_those_that_are_named() -> Result<()> {
+    let mut office = Office::new(ring(&[1, 2])?)?;
+    let own = plan_in(&office.newest)?;
+    let mut region = with(&["theirs", "farm"])?;
+    region.nodes[CLINIC.index()].revoked = true;
+    let thiefs = office.sign(false, region, &[])?;
+    office.catch_up()?;
+    let (rescue, said) = office.overrule(&[], &[])?;
+    assert_eq!((&rescue.region, rescue.key(CLINIC)), (&own.region, own.key(CLINIC)));
+    assert_eq!((said.left_out.len(), said.trusted_again.len(), rescue.succeeds(&thiefs)), (2, 5, Ok(())));
+    office.sign(true, ring(&[1, 2])?, &[])?.succeeds(&thiefs)?;
+
+    office.catch_up()?;
+    let (rescue, _) = office.overrule(&[], &["d2", "farm"])?;
+    assert_eq!((&rescue.region.desks, rescue.succeeds(&thiefs)), (&ring(&[1])?.desks, Ok(())));
+    assert_eq!([3, 4].map(|id| rescue.key(NodeId(id))), [None, thiefs.key(NodeId(4))]);
+    Ok(())
+}
+
+/// A thief has added a desk, an alerter and a node, and renewed the clinic's key. There is no backup.
+fn theft() -> Result<(Office, PathBuf, Plan)> {
+    let mut office = Office::new(ring(&[1])?)?;
+    let spare = office.name_spare(false, "spare", None)?;
+    let region = Region { nodes: with(&["theirs"])?.nodes, ..ring(&[1, 2])? };
+    let thiefs = office.sign(false, region, &["clinic".into()])?;
+    office.lose_backup()?;
+    Ok((office, spare, thiefs))
+}
+
+fn trusted(plan: &Plan) -> Vec<&str> {
+    plan.trusted().map(|holder| holder.name).collect()
+}
+
+#[test]
+fn with_no_backup_only_the_keys_that_the_spare_vouches_for_or_that_are_named_stay() -> Result<()> {
+    let (mut office, spare, thiefs) = theft()?;
+    let (rescue, said) = office.overrule(std::slice::from_ref(&spare), &[])?;
+    let ours = Vec::from_iter(
+        trusted(&thiefs).into_iter().filter(|it| !["clinic", "theirs", "d2", "a2"].contains(it)),
+    );
+    assert_eq!((trusted(&rescue), said.left_out.len(), rescue.succeeds(&thiefs)), (ours, 4, Ok(())));
+
+    office.catch_up()?;
+    let (again, said) = office.overrule(&[spare], &["clinic", "a2"])?;
+    assert_eq!(said.left_out, ["the node \"theirs\"", "the desk \"d2\""]);
+    [thiefs, rescue].iter().try_for_each(|held| Ok(again.succeeds(held)?))
+}
+
+/// The same, where an earlier release made the spare key.
+fn rescue_with_an_old_spare() -> Result<Plan> {
+    let (mut office, spare, _) = theft()?;
+    fs::write(&spare, harbor_region::OperatorKey::load(&spare)?.to_toml())?;
+    let refusal = office.overrule(std::slice::from_ref(&spare), &[]).err().map(|error| error.to_string());
+    anyhow::ensure!(refusal.is_some_and(|it| it.contains("the desk \"d2\"") && it.contains("--keep")));
+    Ok(office.overrule(&[spare], &["d1"])?.0)
+}
+
+#[test]
+fn where_nothing_vouches_for_the_desks_the_operator_must_name_their_own() -> Result<()> {
+    let region = rescue_with_an_old_spare()?.region;
+    assert_eq!((region.desks, region.alerters), (ring(&[1])?.desks, Vec::new()));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the thief's node is kept")]
+fn known_issue_an_old_spare_key_and_no_backup_leave_out_a_thiefs_node() {
+    assert!(!trusted(&rescue_with_an_old_spare().unwrap()).contains(&"theirs"), "the thief's node is kept");
+}
+
+#[test]
+fn two_lines_of_handovers_are_joined_by_the_keys_that_each_awaits() -> Result<()> {
+    for (has_own_spare, replacements) in [(true, 0), (true, 3), (false, 1), (false, 3)] {
+        let mut office = Office::new(ring(&[])?)?;
+        let mut spares = vec![office.name_spare(false, "network's", None)?];
+        let (running, options) = (office.sign(false, without_clinic()?, &[])?, office.options());
+        let own =
+            Vec::from_iter(has_own_spare.then(|| office.name_spare(true, "backup's", None)).transpose()?);
+        for _ in 0..replacements {
+            Deployment::replace_key(
+                &office.backup,
+                &Replacement { spares: own.clone(), keep: Vec::new(), options },
+            )?;
+        }
+        let stale = plan_in(&office.backup)?;
+        office.catch_up()?;
+        if replacements == 0 {
+            assert!(office.sign(true, without_clinic()?, &[])?.succeeds(&stale).is_err());
+            assert_eq!(Deployment::open(&office.backup)?.stranded_plan(), Some(stale.serial));
+        }
+        spares.extend(own);
+        let replaced =
+            Deployment::replace_key(&office.backup, &Replacement { spares, keep: Vec::new(), options })?;
+        let joined = office.sign(true, without_clinic()?, &[])?;
+        assert_eq!((joined.succeeds(&running), joined.succeeds(&stale)), (Ok(()), Ok(())));
+        assert_eq!((joined.succession.spare(), replaced.stranded_plan), (running.succession.spare(), None));
+    }
+    Ok(())
+}
+
+/// Writes a folder's plans as release 0.3 did, with no list of retired keys and no `signed-here.plan`.
+fn sign_as_of_old(folder: &Path, region: Region, serial: u64) -> Result<()> {
+    let latest = plan_in(folder)?;
+    let mut plan = Plan::new(region, latest.region.node_ids().map(|id| latest.key(id).copied()).collect());
+    plan.serial = serial;
+    let signed = harbor_region::OperatorKey::load(&folder.join("operator.key"))?.sign(&plan);
+    for node in fs::read_dir(folder.join("nodes"))? {
+        fs::write(node?.path().join("region.plan"), &signed)?;
+    }
+    fs::write(folder.join("region.plan"), &signed)?;
+    Ok(fs::remove_file(folder.join("signed-here.plan"))?)
+}
+
+/// The second desk was dropped after the backup, and before the upgrade.
+fn office_of_old() -> Result<Office> {
+    let office = Office::new(ring(&[1, 2])?)?;
+    sign_as_of_old(&office.backup, ring(&[1, 2])?, 210)?;
+    sign_as_of_old(&office.newest, ring(&[1])?, 220)?;
+    Ok(office)
+}
+
+#[test]
+fn a_backup_lists_no_desk_again_that_an_earlier_release_dropped() -> Result<()> {
+    for has_signed_first in [false, true] {
+        let mut office = office_of_old()?;
+        if has_signed_first {
+            office.sign(true, ring(&[1, 2])?, &[])?;
+        }
+        office.catch_up()?;
+        assert!(office.sign(true, ring(&[1, 2])?, &[]).unwrap_err().to_string().contains("the desk \"d2\""));
+        office.sign(true, ring(&[1, 3])?, &[])?.succeeds(&plan_in(&office.newest)?)?;
+    }
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "the desk is listed again")]
+fn known_issue_a_desk_that_an_earlier_release_dropped_is_refused_where_no_plan_of_the_folder_has_it() {
+    let signed = office_of_old().unwrap().sign(false, ring(&[1, 2]).unwrap(), &[]);
+    assert!(signed.is_err(), "the desk is listed again");
 }

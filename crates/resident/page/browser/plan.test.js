@@ -36,12 +36,18 @@ test("the plan says what to add, where, and what a lost site does", async (conte
   const card = (/** @type {string} */ name) => page.locator("section", { has: page.getByRole("heading", { name }) });
   const plan = (/** @type {number} */ scale, /** @type {number} */ steps) => {
     writeFileSync(join(cwd, "cove.csv"), sites(scale));
-    harbor(`region import cove.csv region-${scale}.toml --band eu868`);
-    harbor(`plan region-${scale}.toml --steps ${steps} --hours 2 --write planned-${scale}.toml`);
-    return page.goto(link);
+    harbor(`region import cove.csv region-${scale}-${steps}.toml --band eu868`);
+    const said = harbor(
+      `plan region-${scale}-${steps}.toml --steps ${steps} --hours 2 --write planned-${scale}-${steps}.toml`,
+    );
+    return page.goto(link).then(() => said.toString());
   };
 
-  // It is only judged: whether so small a region needs a link turns on the luck of its slowest emergency.
+  // Whether so small a region needs a link turns on the luck of its slowest emergency. It gets one just if it does.
+  const needsLink = !(await plan(1, 1)).includes("As it is: It carries the storm");
+  assert.equal(/takes 1 new Wi-Fi link/.test(await page.locator("body").innerText()), needsLink);
+  assert.match(harbor("region validate planned-1-1.toml").toString(), needsLink ? /links: 1/ : /links: 0/);
+
   await plan(1, 0);
   assert((await card("What the limit is").getByRole("rowheader").count()) > 0);
   assert.equal(await card("From where to where").getByRole("rowheader").count(), 2);
@@ -54,7 +60,7 @@ test("the plan says what to add, where, and what a lost site does", async (conte
   await plan(10, 1);
   await card("Where it all goes").getByText("Dale to Quay <b>").first().waitFor();
   assert.match(await card("The plan").innerText(), /takes 1 new Wi-Fi link/);
-  assert.match(harbor("region validate planned-10.toml").toString(), /links: 1/);
+  assert.match(harbor("region validate planned-10-1.toml").toString(), /links: 1/);
 
   // A network with a second channel is no draft, so it keeps what it has and gets ranked additions.
   writeFileSync(join(cwd, "built.csv"), BUILT);

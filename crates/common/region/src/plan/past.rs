@@ -2,6 +2,7 @@
 //! checks a new plan against its own, and a key that was revoked or replaced never comes back.
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -21,11 +22,45 @@ pub(crate) struct Past {
     renumbered_at: u64,
 }
 
-const NODE: &str = "node";
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Node,
+    Desk,
+    Alerter,
+}
 
-fn print(role: &str, key: &[u8; 32]) -> Print {
-    let hash = blake3::keyed_hash(key, role.as_bytes());
-    std::array::from_fn(|index| hash.as_bytes()[index])
+/// A key that a plan trusts.
+pub struct Holder<'a> {
+    pub role: Role,
+    pub name: &'a str,
+    pub key: &'a [u8; 32],
+}
+
+impl Role {
+    fn word(self) -> &'static str {
+        match self {
+            Self::Node => "node",
+            Self::Desk => "desk",
+            Self::Alerter => "alerter",
+        }
+    }
+
+    fn print(self, key: &[u8; 32]) -> Print {
+        let hash = blake3::keyed_hash(key, self.word().as_bytes());
+        std::array::from_fn(|index| hash.as_bytes()[index])
+    }
+}
+
+impl Holder<'_> {
+    fn print(&self) -> Print {
+        self.role.print(self.key)
+    }
+}
+
+impl fmt::Display for Holder<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "the {} {}", self.role.word(), quoted(self.name))
+    }
 }
 
 impl Plan {
@@ -40,6 +75,17 @@ impl Plan {
             past.retired
                 .extend(earlier.past.retired.iter().chain(earlier.trusted_prints().difference(&kept)));
             past.renumbered_at = past.renumbered_at.max(earlier.past.renumbered_at);
+        }
+    }
+
+    /// `copied` has come from the network into the folder that signed `own`. Plans between the two may have kept no
+    /// list, so a desk or an alerter that only `own` has is taken to have been dropped by one of those.
+    pub fn follow_gap(&mut self, own: &Self, copied: &Self) {
+        let accounted_from = |plan: &Self| plan.past.since.unwrap_or(plan.serial);
+        if accounted_from(own) < accounted_from(copied) {
+            let kept = copied.trusted_prints();
+            let staff = own.trusted().filter(|holder| holder.role != Role::Node).map(|holder| holder.print());
+            self.past.retired.extend(staff.filter(|print| !kept.contains(print)));
         }
     }
 
@@ -59,14 +105,13 @@ impl Plan {
     }
 
     pub fn has_retired(&self, key: &PublicKey) -> bool {
-        self.past.retired.contains(&print(NODE, &key.0))
+        self.past.retired.contains(&Role::Node.print(&key.0))
     }
 
     /// Fails if this plan trusts a key that `other`, which may be itself, has retired.
     pub fn respects(&self, other: &Self) -> Result<(), PlanError> {
-        let found = self.trusted().find(|(_, _, print)| other.past.retired.contains(print));
-        found
-            .map_or(Ok(()), |(role, name, _)| Err(PlanError::Retired(format!("the {role} {}", quoted(name)))))
+        let found = self.trusted().find(|holder| other.past.retired.contains(&holder.print()));
+        found.map_or(Ok(()), |holder| Err(PlanError::Retired(holder.to_string())))
     }
 
     /// False where this plan overrules `current`, or has no account of its time.
@@ -94,17 +139,16 @@ impl Plan {
         is_complete.then_some(()).ok_or(PlanError::Behind)
     }
 
-    /// Each key's role, and its holder's name.
-    fn trusted(&self) -> impl Iterator<Item = (&'static str, &str, Print)> {
+    pub fn trusted(&self) -> impl Iterator<Item = Holder<'_>> {
         let region = &self.region;
         let nodes = region.nodes.iter().zip(&self.keys);
-        let nodes = nodes.filter_map(|(node, key)| Some((NODE, &node.name, &key.as_ref()?.0)));
-        let desks = region.desks.iter().map(|desk| ("desk", &desk.name, &desk.key));
-        let alerters = region.alerters.iter().map(|alerter| ("alerter", &alerter.name, &alerter.key));
-        nodes.chain(desks).chain(alerters).map(|(role, name, key)| (role, &**name, print(role, key)))
+        let nodes = nodes.filter_map(|(node, key)| Some((Role::Node, &node.name, &key.as_ref()?.0)));
+        let desks = region.desks.iter().map(|desk| (Role::Desk, &desk.name, &desk.key));
+        let alerters = region.alerters.iter().map(|alerter| (Role::Alerter, &alerter.name, &alerter.key));
+        nodes.chain(desks).chain(alerters).map(|(role, name, key)| Holder { role, name, key })
     }
 
     fn trusted_prints(&self) -> BTreeSet<Print> {
-        self.trusted().map(|(_, _, print)| print).collect()
+        self.trusted().map(|holder| holder.print()).collect()
     }
 }

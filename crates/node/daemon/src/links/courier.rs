@@ -107,8 +107,7 @@ impl Courier {
         let is_trusted = setup.peer(link).is_some_and(|peer| setup.plan.key(peer).is_some());
         for address in addresses {
             let visit = async {
-                let (_, asked) =
-                    overview::ask(self.connect(address).await?, &self.keys, u64::MAX, 1 << 10).await?;
+                let asked = self.ask(self.connect(address).await?, u64::MAX, 1 << 10).await?;
                 let serials = [newest, asked.plan_serial];
                 if carried.is_some_and(|(last, at)| last == serials && at.elapsed() < REPEAT_AFTER) {
                     return Ok(());
@@ -132,17 +131,24 @@ impl Courier {
         Ok(timeout(PATIENCE, self.names.connect(address)).await??)
     }
 
+    async fn ask(&self, stream: TcpStream, serial: u64, most_bytes: usize) -> anyhow::Result<Overview> {
+        Ok(overview::ask(stream, &self.keys, (serial, &Default::default()), most_bytes).await?.overview)
+    }
+
     async fn give(&self, stream: TcpStream) -> anyhow::Result<()> {
         let plan = async {
             let Setup { plan, keepsake, .. } = self.remote.ask(Event::Setup).await?;
-            Ok(Overview { plan_serial: plan.serial, signed_plan: Some(keepsake.signed), heard: Vec::new() })
+            Ok((
+                Overview { plan_serial: plan.serial, signed_plan: Some(keepsake.signed), heard: Vec::new() },
+                plan,
+            ))
         };
         overview::answer(stream, &self.keys, plan).await
     }
 
     async fn take(&self, stream: TcpStream) -> anyhow::Result<()> {
         let newest = self.remote.report().await?.node.bulletins.newest_plan.unwrap_or(0);
-        let (_, answer) = overview::ask(stream, &self.keys, newest, LARGEST_ANSWER_BYTES).await?;
+        let answer = self.ask(stream, newest, LARGEST_ANSWER_BYTES).await?;
         let signed = answer.signed_plan.context("it has no newer plan")?;
         self.remote
             .0

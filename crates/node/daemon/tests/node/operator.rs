@@ -93,9 +93,9 @@ async fn health_keeps_crossing_a_link_after_a_new_plan() -> anyhow::Result<()> {
         harbor_health::Record::decode(&heard.record).is_some_and(|it| it.plan == 2)
     };
     let poll = async {
-        while !harbor_status::overview::fetch(&listen.apps.to_string(), &keys, 0)
+        while !harbor_status::overview::fetch(&listen.apps.to_string(), &keys, (0, &Default::default()))
             .await?
-            .1
+            .overview
             .heard
             .iter()
             .all(is_new)

@@ -35,16 +35,10 @@ fn answer(plan: &Plan, from: u16, reports: [(u64, u64); 5]) -> Answer {
         overdue_after: Duration::from_secs(if node == BARN { 900 } else { 180 }),
         by_radio: node == BARN,
         is_far: false,
-        record: Record { plan: plan.serial as u16, links_down, ..Record::default() }.encode().into(),
+        record: Record { plan: plan.serial as u32, links_down, ..Record::default() }.encode().into(),
     });
     let key = *plan.key(NodeId(from)).expect("every node has a key");
-    Answer {
-        address: String::new(),
-        key,
-        plan_serial: plan.serial,
-        heard: heard.collect(),
-        at: Instant::now(),
-    }
+    Answer { address: String::new(), key, heard: heard.collect(), at: Instant::now() }
 }
 
 /// In the plan's order.
@@ -96,7 +90,7 @@ fn a_stuck_emergency_comes_first_with_its_reason() {
     let plan = plan();
     let mut hall = answer(&plan, 0, [(0, 0), (5, 0), (5, 0), (0, 0), (0, 0)]);
     hall.heard[4].record =
-        Record { plan: plan.serial as u16, hindrance: 3, ..Record::default() }.encode().into();
+        Record { plan: plan.serial as u32, hindrance: 3, ..Record::default() }.encode().into();
     let said = Survey::of(&plan, &[hall]).to_string();
     let lines = Vec::from_iter(said.lines());
     assert!(lines[0].starts_with("1 node with a stuck emergency"), "{said}");
@@ -134,4 +128,9 @@ fn a_plan_whose_serial_ends_like_the_running_ones_is_not_taken_to_have_come() {
     plan.serial += 1 << 16;
     let survey = Survey::of(&plan, &hall);
     assert!(!survey.is_well() && survey.nodes.iter().all(|node| !node.has_latest_plan));
+
+    let mut alone = answer(&plan, 0, [(0, 0); 5]);
+    alone.heard[3] = hall[0].heard[3].clone();
+    let behind = Survey::of(&plan, &[alone]).nodes.into_iter().filter(|node| !node.has_latest_plan);
+    assert_eq!(Vec::from_iter(behind.map(|it| it.node)), [NodeId(3)]);
 }

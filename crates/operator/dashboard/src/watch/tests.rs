@@ -38,11 +38,12 @@ impl Theft {
                 is_far: false,
                 record: Record { plan: serial, ..Record::default() }.encode().into(),
             };
-            let signed_plan = Some(plans[usize::from(serial) - 1].clone().into());
+            let signed_plan = Some(plans[serial as usize - 1].clone().into());
             let said = Overview { plan_serial: serial.into(), signed_plan, heard: vec![own] };
+            let plan = std::sync::Arc::new(Plan::open(&plans[serial as usize - 1], &operator.id())?);
             tokio::spawn(async move {
                 while let Ok((stream, _)) = listener.accept().await {
-                    let _ = overview::answer(stream, &keys, async { Ok(said.clone()) }).await;
+                    let _ = overview::answer(stream, &keys, async { Ok((said.clone(), plan.clone())) }).await;
                 }
             });
         }
@@ -51,7 +52,7 @@ impl Theft {
 
     fn pass(&self) -> Pass {
         let plan_file = self.folder.path().join("plan");
-        Pass { keys: self.operator.node_keys([9; 32]), operator: self.operator.id(), plan_file }
+        Pass { keys: self.operator.watching_keys(), operator: self.operator.id(), plan_file }
     }
 
     fn plan(&self, serial: usize) -> anyhow::Result<Plan> {

@@ -1,22 +1,35 @@
 //! Replacing the operator's key, and the spare key that can do so once that is lost or stolen.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use harbor_region::input::quoted;
-use harbor_region::{OperatorKey, Plan, Region};
+use harbor_region::{OperatorKey, Plan, PlanError, Roll, SpareFile, Succession};
 
-use super::{Deployment, OPERATOR_FILE, SignOptions, fresh_secret, latest_plan, signed_here, write_private};
+use super::overruling::{Overruled, overrule, strangers};
+use super::{
+    Deployment, OPERATOR_FILE, SignOptions, branch, fresh_secret, latest_plan, signed_here, write_private,
+};
 
 /// The new key waits here until the plan that names it is on disk.
 const NEXT_OPERATOR_FILE: &str = "operator.key.next";
 
+#[derive(Clone, Debug, Default)]
+pub struct Replacement {
+    /// The region's spare key, and any other that a [branch](Deployment::stranded_plan) of its handovers awaits.
+    pub spares: Vec<PathBuf>,
+    /// The nodes, desks and alerters about which a plan that is overruled is right.
+    pub keep: Vec<String>,
+    pub options: SignOptions,
+}
+
 #[derive(Debug)]
 pub struct Replaced {
     pub serial: u64,
-    /// The desks and alerters of the folder's plan that were never signed here. A copied plan may be a thief's.
+    pub overruled: Overruled,
+    /// Unless it overrules, the holders of keys that it keeps although they were never signed here.
     pub strangers: Vec<String>,
-    pub are_left_out: bool,
+    /// See [`Deployment::stranded_plan`].
+    pub stranded_plan: Option<u64>,
 }
 
 impl Deployment {
@@ -29,36 +42,49 @@ impl Deployment {
     ) -> anyhow::Result<u64> {
         ensure!(!file.exists(), "{} exists already", file.display());
         let mut plan = latest_plan(&self.folder)?.context(UNSIGNED)?;
-        let (signer, spare) =
-            (signer(&self.folder, &plan, old_spare)?, self.operator.successor(fresh_secret()?));
-        plan.succession.hand_over(&signer, self.operator.id(), Some(spare.id()))?;
-        write_private(&std::path::absolute(file)?, spare.to_toml())?;
+        let spares = Vec::from_iter(old_spare.map(SpareFile::load).transpose()?);
+        let signer = signer(&plan.succession, &spares, Some(&self.operator))?;
+        let spare = self.operator.successor(fresh_secret()?);
+        plan.succession.hand_over(signer, self.operator.id(), Some(spare.id()))?;
+        write_private(&std::path::absolute(file)?, SpareFile::to_toml(&spare, &Roll::of(&plan)))?;
         self.sign_again(plan, SignOptions { least_serial, ..SignOptions::default() })
     }
 
-    /// Signs the latest plan again with a new key. With `spare`, the old key is not needed.
+    /// Signs the latest plan again with a new key. With a spare, the old key is not needed.
     pub fn replace_key(
         folder: &Path,
-        spare: Option<&Path>,
-        options: SignOptions,
+        Replacement { spares, keep, options }: &Replacement,
     ) -> anyhow::Result<Replaced> {
         let mut plan = latest_plan(folder)?.context(UNSIGNED)?;
         finish(folder, &plan)?;
-        let signer = signer(folder, &plan, spare)?;
-        let (operator, kept_spare) = (signer.successor(fresh_secret()?), plan.succession.spare());
-        plan.succession.hand_over(&signer, operator.id(), kept_spare)?;
-        write_private(&folder.join(NEXT_OPERATOR_FILE), operator.to_toml())?;
-        let (signed_here, mut vouched) = (signed_here(folder, &plan), plan.region.clone());
-        let strangers = take_strangers(&mut vouched, signed_here.as_ref().map(|own| &own.region));
-        // With nothing to go by, it would leave the region without a desk.
-        let are_left_out = options.overrule && signed_here.is_some();
-        if are_left_out {
-            // Their keys are not retired, so the operator may list them again.
-            plan.region = vouched;
+        let spares = spares.iter().map(|file| SpareFile::load(file)).collect::<Result<Vec<_>, _>>()?;
+        let own_key = OperatorKey::load(&folder.join(OPERATOR_FILE));
+        let own_key = if spares.is_empty() && plan.succession.spare().is_none() {
+            Some(own_key?)
+        } else {
+            own_key.ok()
+        };
+        let first = signer(&plan.succession, &spares, own_key.as_ref())?;
+        let (operator, signed_here) = (first.successor(fresh_secret()?), signed_here(folder, &plan));
+        // Joining lets the branch's key sign one handover, and a thief may have the folder's.
+        let safe_key = own_key.as_ref().filter(|_| !options.overrule);
+        let branch = branch(folder, &plan).map(|branch| branch.succession);
+        match branch.as_ref().and_then(|branch| Some((branch, signer(branch, &spares, safe_key).ok()?))) {
+            Some((branch, second)) => plan.succession.join(branch, [first, second], operator.id())?,
+            None => plan.succession.hand_over(first, operator.id(), plan.succession.spare())?,
         }
+        let roll =
+            spares.iter().find(|spare| spare.key.id() == first.id()).and_then(|spare| spare.roll.as_ref());
+        let strangers =
+            if options.overrule { Vec::new() } else { strangers(&plan, signed_here.as_ref(), roll) };
+        let (plan, overruled) = match options.overrule {
+            true => overrule(&plan, signed_here.as_ref(), roll, keep)?,
+            false => (plan, Overruled::default()),
+        };
+        write_private(&folder.join(NEXT_OPERATOR_FILE), operator.to_toml())?;
         let serial = Self { folder: folder.to_owned(), operator, latest: None, signed_here }
-            .sign_again(plan, options)?;
-        Self::open(folder).map(|_| Replaced { serial, strangers, are_left_out })
+            .sign_again(plan, *options)?;
+        Ok(Replaced { serial, overruled, strangers, stranded_plan: Self::open(folder)?.stranded_plan() })
     }
 
     fn sign_again(&mut self, plan: Plan, options: SignOptions) -> anyhow::Result<u64> {
@@ -68,27 +94,20 @@ impl Deployment {
     }
 }
 
-/// Removes and names the desks and alerters that `own` lacks.
-fn take_strangers(region: &mut Region, own: Option<&Region>) -> Vec<String> {
-    let desks = region
-        .desks
-        .extract_if(.., |desk| own.is_none_or(|own| own.desks.iter().all(|it| it.key != desk.key)));
-    let alerters = region
-        .alerters
-        .extract_if(.., |alerter| own.is_none_or(|own| own.alerters.iter().all(|it| it.key != alerter.key)));
-    let desks = desks.map(|desk| format!("the desk {}", quoted(&desk.name)));
-    desks.chain(alerters.map(|alerter| format!("the alerter {}", quoted(&alerter.name)))).collect()
-}
-
 const UNSIGNED: &str = "the folder has no region.plan; sign first, or copy the newest plan from a node";
 
-fn signer(folder: &Path, plan: &Plan, spare: Option<&Path>) -> anyhow::Result<OperatorKey> {
-    let is_guarded = plan.succession.spare().is_some();
+/// The key that can sign a line's next handover.
+fn signer<'a>(
+    line: &Succession,
+    spares: &'a [SpareFile],
+    own: Option<&'a OperatorKey>,
+) -> anyhow::Result<&'a OperatorKey> {
     ensure!(
-        spare.is_some() || !is_guarded,
+        !spares.is_empty() || line.spare().is_none(),
         "only the region's spare key can do this; give its file with --spare"
     );
-    Ok(OperatorKey::load(spare.unwrap_or(&folder.join(OPERATOR_FILE)))?)
+    let mut keys = spares.iter().map(|spare| &spare.key).chain(own);
+    Ok(keys.find(|key| Some(key.id()) == line.next_signer()).ok_or(PlanError::Handover)?)
 }
 
 /// Puts a new key in its place, if the plan names it.

@@ -1,0 +1,118 @@
+//! What to sign in place of a plan that may be a thief's.
+//!
+//! That is the folder's own last plan. With none, it is the thief's without the keys that the spare key's file doesn't
+//! vouch for. No key that is left out is retired, so the operator can still say that it is theirs.
+
+use std::collections::BTreeSet;
+
+use anyhow::{bail, ensure};
+use harbor_region::input::quoted;
+use harbor_region::{Holder, Node, NodeId, Plan, PublicKey, Region, Role, Roll};
+
+/// How the plan that is signed differs from the one that it overrules. Each is a role and a name.
+#[derive(Debug, Default)]
+pub struct Overruled {
+    pub left_out: Vec<String>,
+    pub trusted_again: Vec<String>,
+    /// Nothing told the operator's nodes from a thief's, so all have stayed.
+    pub keeps_every_node: bool,
+}
+
+/// `doubted` has the new handovers, and is right about those named in `keep`.
+pub(super) fn overrule(
+    doubted: &Plan,
+    own: Option<&Plan>,
+    roll: Option<&Roll>,
+    keep: &[String],
+) -> anyhow::Result<(Plan, Overruled)> {
+    let base = own.unwrap_or(doubted);
+    let mut draft = Draft::of(base);
+    if own.is_none() {
+        let staff = strangers(doubted, None, None);
+        ensure!(
+            roll.is_some() || staff.is_empty() || !keep.is_empty(),
+            "nothing here shows which of these a thief has listed: {}. Name each of your own with --keep",
+            staff.join(", ")
+        );
+        draft.retain(roll);
+    }
+    keep.iter().try_for_each(|name| draft.adopt(doubted, name))?;
+    let mut plan = base.amended(draft.region, draft.keys);
+    plan.succession = doubted.succession.clone();
+    let only_in = |one: &Plan, other: &Plan| {
+        let others = BTreeSet::from_iter(other.trusted().map(|it| (it.role, it.key)));
+        one.trusted().filter(|it| !others.contains(&(it.role, it.key))).map(|it| it.to_string()).collect()
+    };
+    let (left_out, trusted_again) = (only_in(doubted, &plan), only_in(&plan, doubted));
+    Ok((plan, Overruled { left_out, trusted_again, keeps_every_node: own.is_none() && roll.is_none() }))
+}
+
+/// The holders of a plan's keys for which nothing here vouches.
+pub(super) fn strangers(plan: &Plan, own: Option<&Plan>, roll: Option<&Roll>) -> Vec<String> {
+    let roll = own.map(Roll::of).or(roll.cloned());
+    let is_known = |holder: &Holder| match (&roll, holder.role) {
+        (None, role) => role == Role::Node,
+        (Some(roll), Role::Node) => roll.nodes.contains(holder.key),
+        (Some(roll), Role::Desk) => roll.desks.contains(holder.key),
+        (Some(roll), Role::Alerter) => roll.alerters.contains(holder.key),
+    };
+    plan.trusted().filter(|holder| !is_known(holder)).map(|holder| holder.to_string()).collect()
+}
+
+struct Draft {
+    region: Region,
+    keys: Vec<Option<PublicKey>>,
+}
+
+impl Draft {
+    fn of(plan: &Plan) -> Self {
+        Self {
+            region: plan.region.clone(),
+            keys: plan.region.node_ids().map(|id| plan.key(id).copied()).collect(),
+        }
+    }
+
+    /// With no roll the nodes stay, as there would be no network left to take the plan.
+    fn retain(&mut self, roll: Option<&Roll>) {
+        self.region.desks.retain(|desk| roll.is_some_and(|roll| roll.desks.contains(&desk.key)));
+        self.region.alerters.retain(|alerter| roll.is_some_and(|roll| roll.alerters.contains(&alerter.key)));
+        for (node, key) in self.region.nodes.iter_mut().zip(&self.keys) {
+            node.revoked |= roll.zip(*key).is_some_and(|(roll, key)| !roll.nodes.contains(&key.0));
+        }
+    }
+
+    /// Takes from another plan the keys that go by this name, or that there are none.
+    fn adopt(&mut self, other: &Plan, name: &str) -> anyhow::Result<()> {
+        let (ours, theirs) = (&mut self.region, &other.region);
+        let counts = |it: &Region| it.desks.len() + it.alerters.len();
+        let before = counts(ours);
+        ours.desks.retain(|desk| desk.name != name);
+        ours.alerters.retain(|alerter| alerter.name != name);
+        let without = counts(ours);
+        ours.desks.extend(theirs.desks.iter().filter(|desk| desk.name == name).cloned());
+        ours.alerters.extend(theirs.alerters.iter().filter(|alerter| alerter.name == name).cloned());
+        let is_staff = before > without || counts(ours) > without;
+        let node = theirs.node_ids().find(|&id| theirs.node(id).name == name);
+        if node.is_none() && !is_staff {
+            bail!(
+                "the plan has nobody named {}; copy the network's plan into the folder again",
+                quoted(name)
+            );
+        }
+        let homes = theirs.desks.iter().filter(|desk| desk.name == name).map(|desk| desk.home);
+        homes.chain(node).for_each(|id| self.reach(theirs, id));
+        if let Some(id) = node {
+            let ours = &mut self.region.nodes[id.index()];
+            ensure!(ours.name == name, "{} has the place of your node {}", quoted(name), quoted(&ours.name));
+            (ours.revoked, self.keys[id.index()]) = (theirs.node(id).revoked, other.key(id).copied());
+        }
+        Ok(())
+    }
+
+    /// Adds another region's further nodes up to this one, as revoked.
+    fn reach(&mut self, other: &Region, last: NodeId) {
+        let further = other.nodes[..=last.index()].iter().skip(self.keys.len());
+        self.region.nodes.extend(further.map(|node| Node { revoked: true, ..node.clone() }));
+        self.keys.resize(self.region.nodes.len(), None);
+    }
+}
