@@ -12,6 +12,8 @@ const LONGEST_QUERY_BYTES: usize = 1000;
 /// table would add too much to a phone's first load.
 const LOOK_ALIKES: [&str; 2] =
     ["АВЕКМНОРСТУХІЈЅавекмнорстухіјѕΑΒΕΖΗΙΚΜΝΟΡΤΥΧο‐–−", "ABEKMHOPCTYXIJSabekmhopctyxijsABEZHIKMNOPTYXo---"];
+/// These look the same only in this letter case, so Ian is not Lan.
+const SAME_SHAPES: [&str; 2] = ["Il1|", "O0"];
 
 pub struct Query(Vec<String>);
 
@@ -34,14 +36,21 @@ impl Query {
     }
 }
 
-/// The same for names that a reader would take for each other: spaces, accents, letter case, invisible
-/// characters and look-alike letters aside.
-pub fn skeleton(name: &str) -> String {
+/// Whether a reader would take one name for the other: spaces, accents, letter case, invisible characters and
+/// look-alike letters aside.
+pub fn looks_like(a: &str, b: &str) -> bool {
+    let (a, b) = (letters(a), letters(b));
+    let is_alike = |(a, b): (char, char)| {
+        a.eq_ignore_ascii_case(&b) || SAME_SHAPES.iter().any(|shape| shape.contains(a) && shape.contains(b))
+    };
+    fold(&a) == fold(&b) || a.len() == b.len() && a.chars().zip(b.chars()).all(is_alike)
+}
+
+fn letters(name: &str) -> String {
     let latin =
         |c| LOOK_ALIKES[0].chars().zip(LOOK_ALIKES[1].chars()).find(|pair| pair.0 == c).map_or(c, |it| it.1);
-    let letters: String =
-        name.nfkd().filter(|&c| !c.is_whitespace() && !is_invisible(c)).map(latin).collect();
-    fold(&letters)
+    let is_letter = |&c: &char| !c.is_whitespace() && !is_invisible(c) && canonical_combining_class(c) == 0;
+    name.nfkd().filter(is_letter).map(latin).collect()
 }
 
 /// Whether two texts spell one name. Letter case and spacing don't matter, but accents do: Hùng is not Hưng.
@@ -78,7 +87,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn names_that_look_the_same_have_one_skeleton() {
+    fn names_that_look_the_same_are_told() {
         for name in [
             "José  Peña",
             "Jose\u{301} Pen\u{303}a",
@@ -86,10 +95,14 @@ mod tests {
             "Jo\u{200b}sé Peña",
             "J\u{43e}sé \u{420}eña",
         ] {
-            assert_eq!(skeleton(name), skeleton("José Peña"), "{name}");
+            assert!(looks_like(name, "José Peña"), "{name}");
         }
-        assert_eq!(skeleton("Вера"), skeleton("вера"));
-        assert_ne!(skeleton("Josie Peña"), skeleton("José Peña"));
+        for (a, b) in [("Вера", "вера"), ("BiII", "bill"), ("T0WN Ha11", "TOWN Hall")] {
+            assert!(looks_like(a, b), "{a}");
+        }
+        for (a, b) in [("Josie Peña", "José Peña"), ("Ian", "Lan"), ("Mai", "Mal")] {
+            assert!(!looks_like(a, b), "{a}");
+        }
     }
 
     #[test]

@@ -7,7 +7,7 @@ use super::setup::checked_name;
 use super::{Engine, Region};
 use crate::api::{Cause, Conversation, Offer, Problem, Trust};
 use crate::store::Known;
-use crate::words::{is_same_name, skeleton};
+use crate::words::{is_same_name, looks_like};
 use crate::{card, party};
 
 impl Engine {
@@ -31,7 +31,7 @@ impl Engine {
     /// this one may be another person's.
     fn find_named(&self, name: &str) -> Result<Option<Card>, Problem> {
         let mut alike = self.store.contacts_named(name)?;
-        if skeleton(name) == skeleton(party::DISPATCH_NAME) {
+        if looks_like(name, party::DISPATCH_NAME) {
             let calls = self.store.contact(&party::DISPATCH)?;
             alike.extend(calls.map(|known| Known { name: party::DISPATCH_NAME.into(), ..known }));
         }
@@ -116,7 +116,7 @@ impl Engine {
         self.outdate_backup()?;
         let (now, (client, region)) = (self.now, self.resident()?);
         if region.desk_named(&name).is_some_and(|desk| desk.key != card.key)
-            || skeleton(&name) == skeleton(party::DISPATCH_NAME)
+            || looks_like(&name, party::DISPATCH_NAME)
         {
             return Err(Problem::invalid(
                 "that is the name of a dispatch desk, and this card is not the desk's",

@@ -8,7 +8,7 @@ use harbor_region::input::Names;
 use harbor_region::{NodeId, NodeKind, OperatorId, Plan, PlanError};
 
 use crate::api::{Desk, Problem};
-use crate::words::skeleton;
+use crate::words::looks_like;
 
 /// One desk may be flooded or cut off, but each copy costs airtime and a part of the sender's allowance.
 const DEFAULT_DESKS: usize = 3;
@@ -134,7 +134,7 @@ impl Region {
     }
 
     pub fn desk_named(&self, name: &str) -> Option<Card> {
-        self.desks().find(|(desk, _)| skeleton(desk) == skeleton(name)).map(|(_, card)| card)
+        self.desks().find(|(desk, _)| looks_like(desk, name)).map(|(_, card)| card)
     }
 
     pub fn desks_for(&self, resident: Card, here: NodeId) -> Vec<Desk> {

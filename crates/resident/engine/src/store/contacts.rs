@@ -8,7 +8,7 @@ use rusqlite::{Params, Row};
 
 use super::{Spelt, Store};
 use crate::api::Trust;
-use crate::words::skeleton;
+use crate::words::looks_like;
 
 pub struct Known {
     pub card: Card,
@@ -63,8 +63,8 @@ impl Store {
 
     /// Those whose names look like this one, the most alike first.
     pub fn contacts_named(&self, name: &str) -> rusqlite::Result<Vec<Known>> {
-        let (mut contacts, look) = (self.contacts_where("name != ''", [])?, skeleton(name));
-        contacts.retain(|known| skeleton(&known.name) == look);
+        let mut contacts = self.contacts_where("name != ''", [])?;
+        contacts.retain(|known| looks_like(&known.name, name));
         contacts.sort_by_key(|known| (known.name != name, known.name.to_lowercase() != name.to_lowercase()));
         Ok(contacts)
     }
