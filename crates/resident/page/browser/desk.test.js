@@ -118,7 +118,7 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await Promise.all([maria.hearsNothing(), dev.hearsAlarmGoOn()]);
     await maria.button("Take the call").dblclick({ delay: 80 });
     await maria.open("HYPERLINK");
-    await maria.button("Take the call").click();
+    await maria.screen.click(maria.button("Take the call"));
     await dev.screen.page.getByRole("button", { name: "Taken 2" }).waitFor();
     await dev.hearsNothing();
     await rosaIsTold(/Maria has taken your call/);
@@ -154,13 +154,13 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
   });
 
   await step("the plot points out a caller, and a click on one opens their call", async () => {
-    await maria.button("Plot").click();
+    await maria.screen.click(maria.button("Plot"));
     const plot = maria.screen.dialog.getByRole("img", { name: "Plot of gateways and open calls: 2" });
     await plot.waitFor();
     await maria.screen.inspect("plot");
     await maria.screen.press("Close");
     await maria.open("HYPERLINK");
-    await maria.button("Plot").click();
+    await maria.screen.click(maria.button("Plot"));
     await plot.click();
     await maria.screen.dialog.waitFor({ state: "detached" });
     await maria.panel.getByText("HYPERLINK").waitFor();
@@ -172,7 +172,7 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await cove.stopNodes();
     for (const each of [maria, dev]) {
       await each.screen.isTold(/No gateway in reach/);
-      await each.button("Take the call").click();
+      await each.screen.click(each.button("Take the call"));
       await each.panel.getByText(/Yours/).waitFor();
     }
     await dev.screen.page.waitForFunction(() => document.title.startsWith("No calls can reach this desk"));
@@ -187,7 +187,7 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     for (const each of [maria, dev]) await each.row(/Taken twice: (Maria, Dev|Dev, Maria)/).waitFor();
     await maria.row("Yours ×2", "Smoke from the mill").waitFor();
     await dev.screen.inspect("call-contested");
-    await dev.button("Keep it as mine").click();
+    await dev.screen.click(dev.button("Keep it as mine"));
     await maria.show("Taken");
     await maria.row("Taken by Dev", "HYPERLINK").waitFor();
   });
@@ -198,7 +198,7 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await rosaIsTold(/Maria has closed your call/);
     await maria.screen.press("Undo");
     await rosaIsTold(/Maria has taken your call/);
-    await maria.button("Close the call").click();
+    await maria.screen.click(maria.button("Close the call"));
     await dev.show("Closed");
     await dev.row("A child is inside", "Closed by Maria").waitFor();
     await dev.screen.inspect("closed");
@@ -265,7 +265,7 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await dev.screen.page.getByRole("searchbox").fill("");
     await dev.show("Taken");
     await dev.open("The fire is back");
-    await dev.button("Take over").click();
+    await dev.screen.click(dev.button("Take over"));
     cove.script("Maria", "mark", "closed", id);
     await dev.row("The fire is back").waitFor({ state: "detached" });
     await dev.screen.dialog.getByRole("button", { name: "Take over" }).click();
@@ -281,7 +281,7 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await rosa.say("The roof has gone");
     await maria.show("New");
     await maria.open("The roof has gone");
-    await maria.button("Take the call").click();
+    await maria.screen.click(maria.button("Take the call"));
     await rosaIsTold(/Maria has taken your call/);
   });
 

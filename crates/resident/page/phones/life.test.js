@@ -66,10 +66,9 @@ async function talk(words) {
 
 /** @param {string} text */
 async function callForHelp(text) {
-  await ana.page
-    .getByRole("button", { name: /^(Emergency|Send an emergency text)$/ })
-    .filter({ visible: true })
-    .click();
+  await ana.click(
+    ana.page.getByRole("button", { name: /^(Emergency|Send an emergency text)$/ }).filter({ visible: true }),
+  );
   await ana.dialog.getByLabel("Emergency text").fill(text);
   await ana.press("Send emergency text");
   await ana.sees(text, "Shown at a desk");

@@ -62,7 +62,7 @@ async function drawSquares() {
 test("a picture that crashes the decoder is no code, and the next one is read", async () => {
   const choose = (/** @type {Buffer} */ buffer) =>
     ana.pick("Read a photo of a QR code", { name: "a.png", mimeType: "image/png", buffer });
-  await ana.page.locator("#show-card").click();
+  await ana.click(ana.page.locator("#show-card"));
   const ownCode = await ana.dialog.getByRole("img").screenshot();
   await ana.page.keyboard.press("Escape");
   await ana.click(ana.page.locator("#add-contact"));
