@@ -37,7 +37,7 @@ pub(super) fn follow(session: &mut Session, args: FollowArgs) -> anyhow::Result<
     session.me()?;
     let deadline = args.timeout_s.map(|seconds| Instant::now() + Duration::from_secs(seconds.into()));
     let (mut seen, mut left) =
-        (args.after.unwrap_or(session.status().revision), args.count.unwrap_or(usize::MAX));
+        (args.after.unwrap_or(session.present_revision()), args.count.unwrap_or(usize::MAX));
     while left > 0 {
         let changes = session.next_changes(args.contact.as_deref(), &mut seen, deadline)?;
         if changes.is_empty() {

@@ -24,6 +24,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(200);
 
 /// The app runs for as long as this lives.
 pub struct Host {
+    /// As the store was opened, before any mail was collected.
+    pub(crate) first_revision: i64,
     stop: Option<oneshot::Sender<()>>,
     thread: Option<JoinHandle<()>>,
 }
@@ -38,7 +40,7 @@ impl Host {
             LocalSet::new().block_on(&runtime, async {
                 match open(&folder, shows_calls) {
                     Ok((driver, listener)) => {
-                        let _ = tell.send(Ok(()));
+                        let _ = tell.send(Ok(driver.status.borrow().revision));
                         run(driver, listener, stopped).await;
                     }
                     Err(error) => _ = tell.send(Err(error)),
@@ -47,8 +49,9 @@ impl Host {
             runtime.shutdown_background();
             drop(lock);
         })?;
-        let host = Self { stop: Some(stop), thread: Some(thread) };
-        told.recv()?.map(|()| Some(host))
+        let mut host = Self { first_revision: 0, stop: Some(stop), thread: Some(thread) };
+        host.first_revision = told.recv()??;
+        Ok(Some(host))
     }
 }
 

@@ -61,6 +61,12 @@ impl Session {
         self.host.is_some()
     }
 
+    /// Where to begin following, before anything else is asked. An app that was started for this session may have
+    /// collected mail before the session's first look, which nobody else would show.
+    pub fn present_revision(&self) -> i64 {
+        self.host.as_ref().map_or(self.status.revision, |host| host.first_revision)
+    }
+
     /// How long the app has run, whoever started it. Zero if that can't be told.
     pub fn uptime(&self) -> Duration {
         let started = self.folder.socket().metadata().and_then(|socket| socket.modified());
