@@ -10,4 +10,6 @@
 
 **Test.** `crates/resident/page/browser/drafts.test.js`.
 
-**What remains.** A tab that is closed for good in that moment leaves the draft as it was at the last pause in typing.
+**A tab that was closed for good** in that moment left only the draft of the last pause in typing, as a tab's storage goes with it. A phone's tab now copies its unanswered texts to the site's storage as it leaves the screen,
+and the next tab of that identity sends them under their labels. To copy each text as it is sent would leave all of them in one more file of the browser's. The test is `crates/resident/page/phones/leaving.test.js`.
+A browser that crashes in that moment still keeps only the draft.

@@ -14,4 +14,6 @@ The first fix at first left a page dead. A command that was written while an eng
 
 **Tests.** `crates/resident/page/phones/tabs.test.js`, the last step of `crates/resident/page/browser/drafts.test.js`, and `agreements_that_cross_are_each_shown_once`, in `crates/resident/desktop/tests/app/walk_up.rs`.
 
-**What remains.** Only Chromium tells a tab that it is being frozen. Elsewhere a suspended tab must be closed by hand, as no page can take files from another.
+**What remains.** Only Chromium tells a tab that it is being frozen. Elsewhere a suspended tab must be closed by hand. It runs no code, so it can't let go, and a Web Lock can be stolen but an open file of the private file system can't.
+Two ways round were weighed and not built. To copy the files can't tell a suspended tab from one that is in the middle of a write, and a torn copy would lose the identity. To let go whenever a tab is hidden would end calls and alerts in
+the background, where they work today. The test is the `known_issue_` in `crates/resident/page/phones/leaving.test.js`.

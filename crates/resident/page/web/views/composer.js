@@ -1,6 +1,6 @@
 // Where the resident writes. Each conversation keeps its own draft.
 
-import { newLabel, send } from "../backend.js";
+import { newLabel, send, status } from "../backend.js";
 import { showAttach } from "../dialogs/attach.js";
 import { byId } from "../dom.js";
 import { pickFiles } from "../files.js";
@@ -9,6 +9,7 @@ import { memo, setMemo } from "../memos.js";
 import { fromTab, keepInTab } from "../tab.js";
 import { LONGEST_EMERGENCY_BYTES, LONGEST_TEXT_BYTES } from "../types.js";
 import { bytesIn, sentence } from "../words.js";
+import { forgetSend, leaveSends, leftSends } from "./left-sends.js";
 
 /** @import {Conversation} from "../types.js" */
 
@@ -29,6 +30,9 @@ const NO_SENDING = { key: "", text: "", label: 0 };
 let unanswered = [];
 /** @type {Sending[]} What the page had left so before it was reloaded. */
 const interrupted = fromTab(UNANSWERED, []);
+/** @type {string | undefined} */
+let owner;
+let isLeaving = false;
 
 /** The app has yet to say that it has stored a text. */
 export function isSending() {
@@ -37,7 +41,11 @@ export function isSending() {
 
 /** Call once the memos are loaded. A text that the app did get has the same label, and so goes once. */
 export function resumeSends() {
-  interrupted.splice(0).forEach(handOver);
+  owner = status().me?.key;
+  const left = leftSends(owner).filter((it) => interrupted.every(({ label }) => label !== it.label));
+  // The app still has the draft as it was at the last pause in typing.
+  for (const { key, text } of left) if (text.startsWith(memo(`draft ${key}`).trim())) setMemo(`draft ${key}`, "");
+  [...left, ...interrupted.splice(0)].forEach(handOver);
   const { key, text, label } = fromTab(GIVEN_BACK, NO_SENDING);
   // An empty text is refused, unless the app has had its label.
   if (key)
@@ -63,7 +71,10 @@ async function handOver(sending) {
   keepInTab(UNANSWERED, (unanswered = [...unanswered, sending]));
   try {
     await send(key, { text }, label);
+    forgetSend(owner, label);
   } catch (error) {
+    // It is a draft again, unless the app was lost because this tab is going.
+    if (!(isLeaving && error instanceof Error && !error.cause)) forgetSend(owner, label);
     problem.textContent = `${t("Not sent")}. ${sentence(error)}`;
     setMemo(`draft ${key}`, [text, memo(`draft ${key}`)].filter(Boolean).join("\n"));
     // If the app was lost before it answered, it may have the text all the same.
@@ -132,6 +143,13 @@ draft.onpaste = (/** @type {ClipboardEvent} */ event) =>
   void (event.clipboardData?.types.includes("text/rtf") || takeFiles(event, event.clipboardData?.files));
 byId("attach").onclick = () => pickFiles({ multiple: true }, (files) => showAttach(to, files));
 byId("chat").ondrop = (event) => takeFiles(event, event.dataTransfer?.files);
+for (const name of ["visibilitychange", "pagehide"]) {
+  addEventListener(name, () => {
+    isLeaving = document.hidden || name === "pagehide";
+    if (isLeaving) leaveSends(owner, unanswered);
+    else forgetSend(owner, fromTab(GIVEN_BACK, NO_SENDING).label);
+  });
+}
 // A file that misses the conversation would replace the page.
 for (const drag of /** @type {const} */ (["dragover", "drop"])) {
   addEventListener(drag, (event) => event.dataTransfer?.types.includes("Files") && event.preventDefault());

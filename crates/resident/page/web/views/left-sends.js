@@ -1,0 +1,62 @@
+// Texts that a phone's tab had not yet stored as it left the screen. It may be closed for good, so the next tab sends them.
+
+/** @import {Sending} from "./composer.js" */
+
+const NAME = "left sends";
+/** A laptop's app has a text as soon as it is written to the socket, and its page's address may later be another's. */
+const isPhone = Boolean(document.querySelector("meta[name=way-in]"));
+
+/**
+ * @param {string | undefined} owner The identity that wrote them
+ * @returns {Sending[]}
+ */
+function read(owner) {
+  try {
+    const left = JSON.parse(localStorage.getItem(NAME) ?? "null");
+    return owner && left?.owner === owner ? left.sendings : [];
+  } catch {
+    return [];
+  }
+}
+
+/**
+ * @param {string | undefined} owner
+ * @param {Sending[]} sendings
+ */
+function write(owner, sendings) {
+  try {
+    if (sendings.length) localStorage.setItem(NAME, JSON.stringify({ owner, sendings }));
+    else localStorage.removeItem(NAME);
+  } catch {
+    // A browser may deny a page its storage, or have no room in it.
+  }
+}
+
+/**
+ * @param {string | undefined} owner
+ * @param {Sending[]} sendings
+ */
+export function leaveSends(owner, sendings) {
+  if (!isPhone || !sendings.length) return;
+  const others = read(owner).filter((left) => sendings.every(({ label }) => label !== left.label));
+  write(owner, [...others, ...sendings]);
+}
+
+/**
+ * @param {string | undefined} owner
+ * @param {number} label
+ */
+export function forgetSend(owner, label) {
+  const others = read(owner).filter((left) => left.label !== label);
+  write(owner, others);
+}
+
+/**
+ * Those of an identity that has been erased are dropped.
+ * @param {string | undefined} owner
+ */
+export function leftSends(owner) {
+  const sendings = read(owner);
+  write(owner, sendings);
+  return sendings;
+}
