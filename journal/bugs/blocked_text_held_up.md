@@ -7,13 +7,13 @@
 **Cause.** Only the nodes' count of its age could discard it, and they had counted none of that time. Its date said when it was written, but a sender who is slow together with their gateway gives the same date to a new text.
 
 **Fix.** The guess delays the text, and the sender settles it. A message whose date is over two minutes before a block's end is declined, so the nodes keep it, and the app makes an ordinary offer, which says nothing of a block. Every answer now
-ends with its sender's clock, or says that this has been set since an unsettled message was written. If it is not behind, the message is discarded. Otherwise it is shown, as is any later one of the kind.
+ends with its sender's clock, or says that this has been set since an unsettled message was written. If it agrees with ours, the message is discarded. Otherwise it is shown, as is any later one of the kind.
 
 **Not chosen.** The date alone, which loses mail. The clock in the sender's own offers, which lie on the same node that is down. Comparing with their earlier messages, which a power cut outdates.
 
 **Cost.** 6 bytes in each answer, and a handshake. A new text from a sender who is slow together with their gateway waits for that, and expires if their app stays closed for its lifetime, or if both clocks are put right unseen before they answer. They are told.
 
-**Tests.** `what_waited_in_a_closed_app_or_on_a_node_that_was_down_stays_away` and `a_text_that_only_a_slow_clock_puts_in_a_block_is_left_with_the_nodes_until_its_sender_answers`, in the client's `blocks.rs`.
+**Tests.** `what_waited_in_a_closed_app_or_on_a_node_that_was_down_stays_away` and `a_text_that_only_a_slow_clock_puts_in_a_block_is_left_with_the_nodes_until_its_sender_answers`, in the client's `blocks.rs`, and the script of this name.
 
 **Left.** An emergency is shown at once, as its sender may never answer, and it may be new. A text whose sender's clock is wrong has no date to go by, and nothing else tells it from a new one.
 The test is `known_issue_an_emergency_from_a_block_that_lay_on_a_node_that_was_down_stays_away`.

@@ -16,3 +16,6 @@ a fast clock and a slow one that were both put right a moment ago, where the lon
 **Test.** `a_clock_that_was_once_fast_makes_no_expiry_later`, in the client's `wrong_clocks.rs`.
 
 **What is still open** is shown by `known_issue_a_clock_that_is_put_back_two_days_while_the_app_is_closed_makes_no_expiry_later` in the same file.
+
+**An expiry with no gateway in reach** is late in the same way, as closed time counts only once one bears it out. There a step of the wall clock is the only reading, and it is the same for days that passed as for a correction.
+A laptop's steady clock could prove some of it, but not across the power cut in which this matters, and not on a phone. Nor would "expired" be known: the receipt may be waiting at the gateway.

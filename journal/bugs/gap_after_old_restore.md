@@ -12,4 +12,4 @@
 
 **Test.** `a_restored_app_awaits_the_gaps_of_those_whom_its_earlier_life_never_answered` in the client's `series.rs`, and the script of this name.
 
-**What is still open** is shown by the scripts `elsewhere_gap_never_missing` and `superseded_gap_never_missing`.
+That was changed later: see [elsewhere_gap_never_missing](elsewhere_gap_never_missing.md).

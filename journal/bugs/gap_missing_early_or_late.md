@@ -1,17 +1,19 @@
-# A gap can turn missing early or late
-
-**Open. No fix has been tried yet.**
+# A gap could turn missing early or late
 
 **Found** earlier, by the models that wrote the product, and listed as a limit.
 
-**How it shows.** A node that adds 71 hours to a message's age makes the gap before it missing within three hours, and not in three days. A message that lay for two days on a node that was off leaves its gap pending after the expiry.
-Either gap is filled if its message comes.
+**How it showed.** A node that added 71 hours to a message's age made the gap before it missing within three hours. A sender who was a day slow with their gateway made it a day early. A message that lay for two days on a node that was off left it pending after its expiry.
 
-The limit was listed for outages of over 45 minutes. With clocks that are right and a fast path, the gap is on time after 3 and 35 hours: `a_gap_turns_missing_on_time_after_an_outage_of_hours`.
+**Cause.** The nodes' count is not authenticated, and a date that was later than the count allowed was set aside. A date that is earlier means an outage or a slow clock, and the app guessed which by whether it came to 36 hours.
 
-**Cause,** as read. The nodes' count of an age is not authenticated, and a sender's date is sent only modulo some days, so the count chooses the period. A date that needs an outage of over 36 hours is taken for
-[a wrong clock's](fast_clock_ten_days_old.md), and the count alone then times the gap (`patience_for_gaps` in the client's `receive.rs`).
+**Fix.** For a gap, a message is no older than its date says, which is authentic. Where the date is an hour earlier than the count, both times are kept. If the gap is still open three hours before the first, the app makes an offer,
+and the clock in the answer says which holds. Most gaps close by themselves, so that costs the radios little.
 
-**To try.** A whole date on any message that can reveal a gap would bound what a node can add, for a few bytes. It would not tell a long outage from a slow clock.
+**A wrong turn.** At first an answer only had to show that its clock was not behind. One that is five days ahead makes a date look 5.6 days old, so it must agree both ways. That goes for [blocks](blocked_text_held_up.md) too.
 
-**Tests.** `known_issue_an_overstated_age_makes_no_gap_missing_early` and `known_issue_a_gap_turns_missing_on_time_after_an_outage_of_two_days`, in the client's `gap_times.rs`.
+**Cost.** A record, and a handshake for such a gap.
+
+**Tests.** `an_overstated_age_makes_no_gap_missing_early` and `the_senders_answer_tells_a_long_outage_from_a_slow_clock` in the client's `gap_times.rs`, and `a_sender_who_is_days_fast_with_their_gateway_loses_no_text_to_a_long_block` in its `blocks.rs`.
+
+**Left, with no fix.** If the sender never answers, a clock that is a day slow and an outage of a day give the same envelope with the same age, so one of the two must be mistimed. With no date that can be read, the count is all there is,
+and to ignore it would make every such gap late. The tests are the three `known_issue_` in `gap_times.rs`. A gap is filled whenever its message comes.

@@ -20,4 +20,6 @@ within the resident's own share of the air. A node mails a roster only once, so 
 
 **Tests.** `a_roster_outlasts_a_restart_of_its_node` and `a_roster_follows_an_app_that_is_restored_at_another_node`, in the fault tests' `rosters.rs`.
 
-**What is still open** is shown by the two `known_issue_a_restored_app_reads_a_newer_contact_although_` tests in `rosters.rs`.
+**Why the rest has no fix at the recipient.** Its envelope names the sender by a number that only the lost device and the roster could read, and its bundle names no origin. With no roster in reach, nothing that the app or its node has
+says whom to ask. Each way out is paid for by all mail: a name on every envelope, a roster mailed at every new contact, or a shorter timer at every sender. The mail is late and not lost.
+The tests are the two `known_issue_a_restored_app_reads_a_newer_contact_although_` in `rosters.rs`.

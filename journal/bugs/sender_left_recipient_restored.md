@@ -1,15 +1,18 @@
 # A restored recipient can't open a saved text whose sender has left
 
-**Open. No fix has been tried yet.**
+**He is now told. To open it has no safe fix.**
 
 **Found** earlier, by the models that wrote the product, and listed as a limit.
 
-**How it shows.** Ana's text is saved, and she closes her app. Ben is restored from a backup of before they met. No node has failed, but he is not shown the text, and is not told of it. If her app is running, he gets it.
+**How it shows.** Ana's text is saved, and she closes her app. Ben is restored from a backup of before they met. No node has failed, but he is not shown the text, and was not told of it.
 
-**Cause,** as read. The text is sealed under a ratchet that his backup lacks, and only her app can seal it anew.
+**Cause.** The text is sealed under a ratchet that his backup lacks, and only her app can seal it anew.
 
-**What a fix must keep.** Forward secrecy. If the backup's keys could open the text, so could a thief of that backup. So the script may ask for more than is safe: what is owed is that the text opens once she returns, or is reported expired.
+**Fix.** While a contact has yet to answer the word of a restore, mail that has their handle and doesn't open brings one pending line. It goes when a message of their new series comes, and otherwise turns missing when that mail expires. At first their answer took it away, which the fault checker refused: a line may go only for a message that is shown.
 
-**To try.** Tell Ben that a message waits which he can't open yet.
+**Cost.** Nothing vouches for that mail, so in that time a forgery can bring the line too.
 
-**Test.** The script of this name.
+**Tests.** `a_restored_app_says_that_mail_waits_which_only_its_sender_can_unlock` in the client's `roster.rs`, and the script `restored_recipient_is_told`.
+
+**Why it can't be opened.** All that the new device has comes from the backup and from the nodes. If that opened the text, so would a stolen backup and a recording, and a ratchet is there to prevent just that. To leave the ratchet
+with a node, sealed to the identity, is the same thing. The text opens once she returns, or she is told that it expired. The script of this name asks for more, and stays as the test.

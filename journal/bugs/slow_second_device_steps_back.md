@@ -22,4 +22,7 @@ On real processes, with a third device at a radio shelter, the first version had
 **Tests.** `the_first_device_steps_back_whatever_the_clock_of_the_second_says` and the two after it, in `crates/resident/client/tests/client/devices.rs`. They replace one that pinned the rule by clocks. A node's test now expects the note before `Attached`, and not after.
 
 **Cost.** The app link has a new packet, for a note that came by radio. A restored resident's note takes one or two more bytes on the air. A captured node that forges two notes in turn can make an app step back, where it could only divert the mail in silence before.
-Two copies that were restored from one backup, and are both in use across a partition, may still choose the earlier. The other says that it has stepped back.
+
+**Two restores of one backup** have the same era. The earlier, if it was cut off, still had its right to outbid once, and so the later stepped back. A take-over's stamp is now odd, and a device whose clock is borne out gives up that right
+to one that is dated within its own time. The test is `of_two_restores_of_one_backup_the_earlier_steps_back`. Across a partition nothing but their clocks orders the two, so with a wrong clock there is no fix, and a later note of a move doesn't say when its device
+took over. The one that steps back says so, and loses nothing: `known_issue_the_earlier_of_two_restores_steps_back_although_the_later_has_a_wrong_clock`.

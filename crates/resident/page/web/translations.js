@@ -651,11 +651,15 @@ export default {
     "{count} mesaj sou wout toujou",
     "有 {count} 条消息还在路上",
   ],
-  "A message never arrived": ["Un mensaje nunca llegó", "Yon mesaj pa janm rive", "有一条消息始终没有送到"],
-  "{count} messages never arrived": [
-    "{count} mensajes nunca llegaron",
-    "{count} mesaj pa janm rive",
-    "有 {count} 条消息始终没有送到",
+  "A message never arrived on this device": [
+    "Un mensaje nunca llegó a este dispositivo",
+    "Yon mesaj pa janm rive sou aparèy sa a",
+    "有一条消息始终没有送到此设备",
+  ],
+  "{count} messages never arrived on this device": [
+    "{count} mensajes nunca llegaron a este dispositivo",
+    "{count} mesaj pa janm rive sou aparèy sa a",
+    "有 {count} 条消息始终没有送到此设备",
   ],
   "A message is not in your backup. It may be on your old device.": [
     "Un mensaje no está en su copia de seguridad. Puede estar en su dispositivo anterior.",

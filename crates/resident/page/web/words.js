@@ -52,7 +52,10 @@ const OWN_STATES = {
 const NOTICES = {
   pending: (count) =>
     count > 1 ? t("{count} messages are still on their way", { count }) : t("A message is still on its way"),
-  missing: (count) => (count > 1 ? t("{count} messages never arrived", { count }) : t("A message never arrived")),
+  missing: (count) =>
+    count > 1
+      ? t("{count} messages never arrived on this device", { count })
+      : t("A message never arrived on this device"),
   superseded: () => t("Something may be missing here. It may have been sent again below, as a backup was restored."),
   elsewhere: (count) =>
     count > 1

@@ -18,7 +18,7 @@ use super::Client;
 use super::receive::{Incoming, Stop};
 use crate::clock::{LEAST_LEAP, TOLERANCE};
 use crate::state::{Block, BlockedRun, Conversation, Table, TheirClock};
-use crate::wire::Written;
+use crate::wire::{Place, Written};
 use crate::{Discard, Error, Event, Storage, Trust};
 
 /// A sender can begin any number of series. Past this the oldest run is judged by its age alone.
@@ -91,10 +91,7 @@ impl<S: Storage> Client<S> {
         let (blocks, utmost) = (self.blocks(handle)?, self.utmost(now));
         let otherwise = if lasts { Err(Discard::Blocked.into()) } else { Ok(()) };
         let Some(latest) = blocks.last() else { return otherwise };
-        if self.blocked_runs(handle)?.iter().any(|run| run.series == series && run.numbers.contains(&number))
-        {
-            return Err(Discard::Blocked.into());
-        }
+        self.check_runs(handle, series, number)?;
         // The start of the block that a message of at least this age was written in.
         let block_of = |least_age: Duration| {
             let covers = |&(place, Block { span, began, doubt, .. }): &(usize, &Block)| {
@@ -126,6 +123,16 @@ impl<S: Storage> Client<S> {
         };
         self.remember_blocked(conversation, block_start, (series, number))?;
         Err(Discard::Blocked.into())
+    }
+
+    /// A message that was discarded stays so when it is sealed anew.
+    pub(super) fn check_places_for_blocks(&self, handle: u32, places: &[Place]) -> Result<(), Stop> {
+        places.iter().try_for_each(|place| self.check_runs(handle, place.series, place.number))
+    }
+
+    fn check_runs(&self, handle: u32, series: u64, number: u32) -> Result<(), Stop> {
+        let has_it = |run: &BlockedRun| run.series == series && run.numbers.contains(&number);
+        if self.blocked_runs(handle)?.iter().any(has_it) { Err(Discard::Blocked.into()) } else { Ok(()) }
     }
 
     fn ask_their_clock(
@@ -160,19 +167,23 @@ impl<S: Storage> Client<S> {
         self.true_time(now).filter(|_| is_unset).map_or(Written::Unknown, Written::whole)
     }
 
+    /// Whether an answer shows that its sender's clock agrees with ours. One that is days ahead makes dates look old too.
+    pub(super) fn is_clock_right(&self, answer: &Incoming<'_>, clock: Written) -> bool {
+        let (Some(unix), Written::Whole(second)) = (self.true_time(answer.now), clock) else { return false };
+        let (ours, theirs) = (unix - Instant::ZERO, Duration::from_secs(second));
+        (ours.saturating_sub(answer.delivery.age.saturating_add(SKEW))..=ours + SKEW).contains(&theirs)
+    }
+
     /// For the answer to our latest offer.
     pub(super) fn hear_their_clock(
         &mut self,
+        now: Instant,
         handle: u32,
-        answer: &Incoming<'_>,
-        clock: Written,
+        is_right: bool,
     ) -> Result<(), Error> {
         if !self.awaits_their_clock(handle)? {
             return Ok(());
         }
-        let (now, counted) = (answer.now, answer.delivery.age);
-        let unix = self.true_time(now).filter(|_| clock != Written::Unknown);
-        let is_right = unix.is_some() && clock.age(unix, counted) <= counted + SKEW;
         self.link.held.has_answer = true;
         self.note_their_clock(handle, if is_right { TheirClock::Right(now) } else { TheirClock::Doubtful })
     }

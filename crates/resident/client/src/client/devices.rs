@@ -2,15 +2,18 @@
 //! first steps back, and stays away until its resident asks for the identity again.
 //!
 //! At one node, the node says which came first. Otherwise a device learns of another by a note of whereabouts that it
-//! didn't sign. No clock decides between them: a device that takes over signs its notes in a new era.
+//! didn't sign. A device that takes over signs its notes in a new era, so a clock decides only between two restores of one backup.
 
 use harbor_bundle::{Instant, Whereabouts};
 use harbor_region::NodeId;
 
 use super::Client;
+use crate::clock::TOLERANCE;
 use crate::{Error, Event, Storage};
 
 const ERA_MS: u64 = Whereabouts::ERA_MS;
+/// Set in the stamp with which a device takes over.
+const TAKES_OVER: u64 = 1;
 /// A node's word is not believed past this, or a false one could use up all eras.
 const MOST_ERAS_BY_WORD: u64 = 64;
 
@@ -75,6 +78,7 @@ impl<S: Storage> Client<S> {
     pub(super) fn stamp_for_new_note(&mut self, now: Instant, has_moved: bool) -> Option<u64> {
         let (last_ms, is_taking_over) = (self.own_stamp_ms(), self.profile.note_is_doubtful);
         let wall_ms = (now.max(self.wall(now)).as_micros() / 1000).min(ERA_MS / 2);
+        let wall_ms = wall_ms & !TAKES_OVER | if is_taking_over { TAKES_OVER } else { 0 };
         let rivalry = &mut self.link.rivalry;
         (rivalry.earlier_ms, rivalry.is_taking_over) = (last_ms, is_taking_over);
         if is_taking_over {
@@ -114,6 +118,12 @@ impl<S: Storage> Client<S> {
         // A test adds exactly one era, by which the other device knows it.
         let test_ms = their_ms.saturating_add(ERA_MS);
         let above_ms = their_ms.max(own_ms).saturating_add(ERA_MS + 1);
+        // Another restore of our backup, at a time when we already had the identity.
+        let is_after_us = their_era == own_era
+            && their_ms & TAKES_OVER != 0
+            && self
+                .true_time(now)
+                .is_some_and(|unix| their_ms % ERA_MS <= (unix + TOLERANCE).as_micros() / 1000);
         let rivalry = &mut self.link.rivalry;
         let (outbid_ms, has_missed) = if !is_attached {
             // The node knew it before we came, so we are the later device.
@@ -125,7 +135,7 @@ impl<S: Storage> Client<S> {
             return Ok(());
         } else if their_ms == own_ms.saturating_add(ERA_MS) {
             (above_ms, true)
-        } else if std::mem::take(&mut rivalry.has_claim) {
+        } else if std::mem::take(&mut rivalry.has_claim) && !is_after_us {
             (above_ms, false)
         } else if rivalry.has_tested || (is_signed && their_era > own_era) {
             self.step_back();

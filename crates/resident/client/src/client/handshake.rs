@@ -55,10 +55,11 @@ impl<S: Storage> Client<S> {
         (conversation.they_know_our_handle, conversation.told_at) = (false, None);
         let unsettled: Vec<_> = self.outbox.all_of(conversation.handle).collect();
         unsettled.iter().for_each(|&(serial, ..)| self.outbox.withdraw(serial));
-        for (serial, message, _) in unsettled {
+        for (serial, message, sealed) in unsettled {
             if message.is_expired {
                 self.outbox.remove(&mut self.records, serial);
             } else {
+                self.leave_place(serial, old.series, &sealed)?;
                 self.seal(now, conversation, serial, message)?;
             }
         }
@@ -158,7 +159,10 @@ impl<S: Storage> Client<S> {
             }
             Handshake::Answer(answer) => {
                 let agrees = self.take_up(incoming.now, conversation, &answer)?;
-                self.hear_their_clock(conversation.handle, incoming, their_clock)?;
+                self.supersede_locked(conversation);
+                let is_right = self.is_clock_right(incoming, their_clock);
+                self.hear_their_clock(incoming.now, conversation.handle, is_right)?;
+                self.settle_disputes(conversation, is_right);
                 !agrees
             }
             Handshake::Overtaken { stamp_ms, series } => {

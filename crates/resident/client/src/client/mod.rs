@@ -6,9 +6,12 @@ mod blocks;
 mod calls;
 mod contacts;
 mod devices;
+mod gap_times;
 mod handshake;
 mod link;
+mod locked;
 mod open;
+mod places;
 mod receipts;
 mod receive;
 mod releases;
@@ -58,6 +61,8 @@ pub struct Client<S = MemoryStorage> {
     book: Book,
     outbox: Outbox,
     releases: releases::Releases,
+    locked: locked::Locked,
+    disputes: gap_times::Disputes,
     plan: Option<Arc<Plan>>,
     calls: Calls,
     link: Link,
@@ -126,6 +131,8 @@ impl<S: Storage> Client<S> {
             book: Book::default(),
             outbox: Outbox::default(),
             releases: Default::default(),
+            locked: Default::default(),
+            disputes: Default::default(),
             plan: None,
             calls: Calls::default(),
             link: Link::default(),
@@ -139,6 +146,8 @@ impl<S: Storage> Client<S> {
         let keys = client.records.storage.keys()?;
         client.alerts = Alerts::load(&client.records, &keys)?;
         client.releases = releases::Releases::load(&client.records, &keys)?;
+        client.locked = locked::Locked::load(&client.records, &keys)?;
+        client.disputes = gap_times::Disputes::load(&client.records, &keys)?;
         client.calls = Calls::load(&client.records, &keys)?;
         for row in Table::Conversation.rows(&keys) {
             let conversation: Conversation = client.records.get(Table::Conversation, row)?;
@@ -172,6 +181,8 @@ impl<S: Storage> Client<S> {
             self.offer_alerts(now);
         }
         self.expire_due(now)?;
+        self.give_up_locked(now)?;
+        self.ask_about_gaps(now)?;
         for handle in std::mem::take(&mut self.prompt_receipts) {
             self.with(handle, |client, conversation| {
                 client.send_receipts(conversation, receipts::Path::Fast);
@@ -213,6 +224,8 @@ impl<S: Storage> Client<S> {
             .into_iter()
             .chain(self.book.deadline().map(|(at, _)| at))
             .chain(self.link.deadline())
+            .chain(self.locked.deadline())
+            .chain(self.disputes.deadline().map(|(at, _)| at))
             .chain(self.alerts.deadline())
             .chain(self.calls_deadline())
             .min()

@@ -33,6 +33,12 @@ pub enum OpenedWith {
     Header,
 }
 
+impl OpenedWith {
+    pub fn into_ratchet(self) -> Option<(usize, Step)> {
+        if let Self::Ratchet(index, step) = self { Some((index, step)) } else { None }
+    }
+}
+
 impl Incoming<'_> {
     pub fn binding(&self, Expected { series, digest, is_dated }: Expected) -> Binding<'_> {
         let Envelope { to, kind, lifetime, .. } = self.delivery.envelope;
@@ -91,12 +97,17 @@ impl<S: Storage> Client<S> {
         let unknown =
             named.filter(|&id| inbox.index_of(id).is_none() && inbox.can_begin(id)).map(Series::new);
         let known = inbox.series.iter().rev().filter(|series| named.is_none_or(|id| id == series.id));
-        let mut duplicate_in = None;
+        let (mut duplicate_in, seal) = (None, conversation.seal_of(incoming.delivery.envelope.id()));
         for series in known.chain(&unknown) {
             // The key of a message that has arrived is gone, so a duplicate is known by its print.
             if series.has(number) && (inbox.prints.has(print) || !inbox.prints.is_complete()) {
                 duplicate_in = duplicate_in.or(inbox.index_of(series.id));
-                continue;
+                // Unless only its replacement has come.
+                let is_replaced =
+                    series.id < inbox.latest_id() && inbox.prints.has(print) && !inbox.seals.has(seal);
+                if !is_replaced {
+                    continue;
+                }
             }
             if let Some(plain) = incoming.plain.clone() {
                 let expected = Expected { series: series.id, digest: Print::default(), is_dated: true };
@@ -126,7 +137,7 @@ impl<S: Storage> Client<S> {
         }
         let index = duplicate_in.ok_or(Discard::Unopened)?;
         let is_true = incoming.plain.is_some()
-            || inbox.seals.has(conversation.seal_of(incoming.delivery.envelope.id()))
+            || inbox.seals.has(seal)
             || (conversation.may_get_version_1
                 && try_key(&conversation.their_lasting_key(), inbox.series[index].id).is_some());
         if !is_true {

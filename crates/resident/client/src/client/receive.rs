@@ -1,21 +1,15 @@
 //! A delivery's way in: find its conversation, open it, and show it once, in its place.
 
-use std::time::Duration;
-
 use harbor_bundle::app::{Delivery, MAILED_DEPOSIT, ToNode};
-use harbor_bundle::{Class, Instant, Kind, Lifetime};
+use harbor_bundle::{Class, Instant, Kind};
 
 use super::Client;
 use super::blocks::Ages;
-use super::open::OpenedWith;
 use super::salt::print_of_draft;
 use crate::seal::{Print, TAG_BYTES, pair_secret};
 use crate::state::{Arrival, Conversation, Series};
-use crate::wire::{Extras, Form, GapExpiry, Header, Sender, Written};
+use crate::wire::{Extras, Form, Header, Place, Sender, Written};
 use crate::{Body, Card, Discard, Error, Event, Storage, Trust};
-
-/// A date that needs nodes to have been down for longer is more likely from a wrong clock, and makes no gap missing.
-const LONGEST_OUTAGE: Duration = Duration::from_secs(36 * 3600);
 
 /// Why the handling of a delivery stopped.
 #[derive(Debug, thiserror::Error)]
@@ -217,9 +211,15 @@ impl<S: Storage> Client<S> {
         let extras = Extras::take(incoming.header.extras, &mut packed)?;
         let age =
             written.unwrap_or(Written::Unknown).age(self.true_time(incoming.now), incoming.delivery.age);
+        let replaces = match incoming.header.form {
+            Form::Introduction { replaces, .. } => replaces,
+            _ => None,
+        };
+        let places = replaces.and(extras.salt).map_or(Ok(Vec::new()), |_| Place::take_all(&mut packed))?;
         let extras_bytes = opened.plain.len() - packed.len();
         let body = Body { class, packed: Some(bytes::Bytes::from(opened.plain).slice(extras_bytes..)) };
         let ages = Ages { counted: incoming.delivery.age, dated: age };
+        self.check_places_for_blocks(conversation.handle, &places)?;
         self.check_blocks(incoming, conversation, (opened.expected.series, number), class, ages)?;
         if harbor_text::awaits_model(body.packed()) {
             return Err(Stop::NoModel);
@@ -235,10 +235,6 @@ impl<S: Storage> Client<S> {
         let (seal, print) =
             (conversation.seal_of(incoming.delivery.envelope.id()), Print::of(incoming.sealed));
         let from = conversation.contact.card.key;
-        let replaces = match incoming.header.form {
-            Form::Introduction { replaces, .. } => replaces,
-            _ => None,
-        };
         // Only a restore makes two envelopes of one message, and either of them may come first.
         let is_superseded = index + 1 < conversation.inbox.series.len();
         let draft = extras.salt.map(|salt| print_of_draft(salt, body.packed()));
@@ -254,6 +250,13 @@ impl<S: Storage> Client<S> {
             // What came before it was sealed again too. A gap for that would stay, and be called missing.
             return Err(Discard::Duplicate.into());
         }
+        if is_superseded && inbox.series[index].has(number) && inbox.prints.has(print) {
+            // Its replacement has taken its place.
+            inbox.series[index].spend_key(number, opened.key.into_ratchet());
+            inbox.remember_seal(seal);
+            return Err(Discard::Duplicate.into());
+        }
+        let times = self.gap_times(incoming, extras.gap_expiry, written, age);
         let begins_series = inbox.series[index].is_empty();
         let arrival = if inbox.series[index].has(number) {
             // A sender that went back in time unawares has used this number twice.
@@ -265,17 +268,9 @@ impl<S: Storage> Client<S> {
             if begins_series && (!inbox.is_blank() || replaces.is_some()) {
                 self.events.push(Event::Restored { contact: from });
             }
-            let patience = self.patience_for_gaps(incoming, extras.gap_expiry, written, age);
-            let arrival = inbox.insert(index, number, print, incoming.now + patience, is_copy);
-            let series = &mut inbox.series[index];
-            let used = match opened.key {
-                OpenedWith::Ratchet(used, step) => {
-                    series.ratchets[used].advance(step);
-                    Some(used)
-                }
-                OpenedWith::Lasting(_) | OpenedWith::Header => None,
-            };
-            series.prune_ratchets(number, used);
+            let has_place = is_copy || places.iter().any(|place| inbox.awaits(place));
+            let arrival = inbox.insert(index, number, print, times.likelier, has_place);
+            inbox.series[index].spend_key(number, opened.key.into_ratchet());
             arrival
         } else {
             return Err(Discard::OverLimit.into());
@@ -284,7 +279,8 @@ impl<S: Storage> Client<S> {
         inbox.remember_seal(seal);
         self.file_prints(conversation)?;
 
-        let may_supersede = begins_series || is_superseded && !arrival.gap.is_empty();
+        let opens_old_gap = is_superseded && !arrival.gap.is_empty();
+        let may_supersede = begins_series || opens_old_gap;
         if !arrival.gap.is_empty() {
             let first = number - (arrival.gap.end - arrival.gap.start) as u32;
             self.events.push(Event::Pending { from, positions: arrival.gap.clone() });
@@ -294,35 +290,24 @@ impl<S: Storage> Client<S> {
             if self.first_series != 0 && is_new {
                 self.events.push(Event::Awaited { from, positions: arrival.gap });
             }
+            self.dispute_gap(incoming.now, conversation.handle, opened.expected.series, first..number, times);
             self.tell_of_discarded_among(conversation, opened.expected.series, first..number)?;
         }
+        let earlier = self.fill_places(conversation, &places)?;
+        let mut positions = earlier.into_iter().chain(arrival.pos);
+        let shown = (!is_copy).then(|| positions.next()).flatten();
+        let closed =
+            positions.chain(if opens_old_gap { self.fill_places_ahead(conversation)? } else { Vec::new() });
         if may_supersede {
             self.tell_of_superseded_gaps(conversation);
         }
-        self.events.staged.extend(arrival.pos.map(|pos| match is_copy {
-            true => Event::Vacant { from, pos },
-            false => Event::Shown { from, pos, body, age },
-        }));
+        self.events.staged.extend(shown.map(|pos| Event::Shown { from, pos, body, age }));
+        self.events.staged.extend(closed.map(|pos| Event::Vacant { from, pos }));
+        if replaces.is_some() || begins_series && opened.expected.series != 0 {
+            self.forget_locked(conversation);
+        }
         self.owe_receipt(conversation, incoming, index, number, age);
         Ok(self.take_news(conversation, incoming, &extras)?)
-    }
-
-    fn patience_for_gaps(
-        &self,
-        incoming: &Incoming<'_>,
-        code: Option<GapExpiry>,
-        written: Option<Written>,
-        age: Duration,
-    ) -> Duration {
-        let (lifetime, counted, is_dated) =
-            (incoming.delivery.envelope.lifetime, incoming.delivery.age, written.is_some());
-        let is_believed = age < counted + LONGEST_OUTAGE || matches!(written, Some(Written::Whole(_)));
-        let age = if is_believed { age } else { counted };
-        let patience = match code.zip(self.true_time(incoming.now)) {
-            Some((code, unix)) if !is_dated => code.left_in_version_1(unix, lifetime),
-            _ => GapExpiry::after_writing(code.filter(|_| is_dated), lifetime).saturating_sub(age),
-        };
-        patience.min(Lifetime::LONGEST.duration())
     }
 
     /// Acts on all that a new, authentic message or receipt says besides its main business.

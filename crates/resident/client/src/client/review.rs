@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbor_bundle::app::{Outlook, ToNode};
 use harbor_bundle::{Class, Instant, Mailbox, ResidentKey};
 
-use super::Client;
+use super::{Client, next_stamp_ms};
 use crate::state::{Conversation, Sending, Series, Waiting};
 use crate::{Error, Event, Storage};
 
@@ -65,11 +65,11 @@ impl<S: Storage> Client<S> {
 
     /// A receipt has come, so they are there and can read us.
     pub(super) fn note_progress(&mut self, now: Instant, conversation: &mut Conversation) {
-        let is_waiting = self.is_waiting(conversation);
+        let (is_waiting, is_nameless) = (self.is_waiting(conversation), conversation.wears_alias());
         let sending = &mut conversation.sending;
         sending.waiting =
             sending.waiting.filter(|_| is_waiting).map(|waiting| Waiting { since: now, ..waiting });
-        let is_due = wants_renewal(now, sending) || sending.restored_ms.is_some();
+        let is_due = wants_renewal(now, sending) || sending.restored_ms.is_some() || is_nameless;
         sending.review_at = if is_due { Some(now) } else { is_waiting.then_some(now + FAST_PATIENCE) };
     }
 
@@ -87,6 +87,7 @@ impl<S: Storage> Client<S> {
             return;
         }
         let is_waiting = self.is_waiting(conversation);
+        let is_nameless = conversation.wears_alias() && conversation.sending.is_confirmed;
         let sending = &mut conversation.sending;
         if let Some(waiting) = sending.waiting.as_mut().filter(|waiting| waiting.is_urgent) {
             let mut unsettled = self.outbox.all_of(conversation.handle);
@@ -117,7 +118,9 @@ impl<S: Storage> Client<S> {
         if is_waiting {
             sending.review_at = Some(now + waited.clamp(FAST_PATIENCE, LONGEST_REVIEW_GAP));
         }
-        if is_stuck || renews || (sending.restored_ms.is_some() && sending.offer.is_none()) {
+        // They have answered our alias, and shown no sign of the identity that followed it. An offer says it again.
+        let names_us = is_nameless && reminds(now, sending);
+        if is_stuck || renews || names_us || (sending.restored_ms.is_some() && sending.offer.is_none()) {
             let may_be_forgotten = is_stuck || sending.restored_ms.is_some() || sending.offer.is_some();
             self.offer(now, conversation, may_be_forgotten);
         }
@@ -130,6 +133,18 @@ fn offer_gap(sending: &Sending, age: Duration, outlook: Outlook) -> Duration {
     let least =
         if sending.offer.is_some() && outlook != Outlook::Fast { SLOW_ANSWER } else { Duration::ZERO };
     (age * 3 / 4).min(SLOW_PATIENCE).max(age / 2).max(least)
+}
+
+/// The identity may be as slow as a receipt, so it is given as long, from the first review that misses it.
+fn reminds(now: Instant, sending: &mut Sending) -> bool {
+    if sending.offered_ms == 0 {
+        sending.offered_ms = next_stamp_ms(now, 0);
+    }
+    let left = SLOW_PATIENCE.saturating_sub(sending.since_offer(now));
+    if !left.is_zero() {
+        sending.review_at = sending.review_at.into_iter().chain([now + left]).min();
+    }
+    left.is_zero()
 }
 
 fn wants_renewal(now: Instant, sending: &Sending) -> bool {

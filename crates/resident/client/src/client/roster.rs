@@ -122,6 +122,8 @@ impl<S: Storage> Client<S> {
             self.records.remove(Table::Forgotten, handle.into());
             suspects.push(recalled);
         }
+        // A handle that is in the roster was not theirs who has it now.
+        let likeliest = suspects.last().copied().filter(|_| incoming.class().is_some());
         for suspect in suspects {
             let (now, mut loan) = (incoming.now, self.book.lend(&self.records, suspect)?);
             let Conversation { contact, sending, inbox, .. } = &mut *loan.conversation;
@@ -140,10 +142,16 @@ impl<S: Storage> Client<S> {
                 && (sending.offer.is_none() || sending.since_offer(now) >= URGENT_GAP)
                 && contact.trust != Trust::Blocked
                 && !contact.card.key.is_stand_in();
+            let is_locked = Some(suspect) == likeliest
+                && sending.restored_ms.is_some()
+                && !is_revived
+                && contact.trust != Trust::Blocked
+                && !contact.card.key.is_stand_in();
+            let is_told = is_locked && self.tell_of_locked(&mut loan.conversation, incoming);
             if is_due {
                 self.offer_as(Kind::UrgentReceipt, now, &mut loan.conversation, true);
             }
-            self.book.take_back(loan, is_due || is_revived);
+            self.book.take_back(loan, is_due || is_revived || is_told);
         }
         Err(Discard::Unopened.into())
     }

@@ -11,7 +11,9 @@ use super::Client;
 use super::trains::Coupling;
 use crate::seal::{Binding, Key, Print, Recipe, TAG_BYTES, Veil};
 use crate::state::{Conversation, Outgoing, Sealed, Table};
-use crate::wire::{Car, Extras, Form, GapExpiry, Header, Horizon, ReturnAddress, Sender, Written};
+use crate::wire::{
+    self, Car, Extras, Form, GapExpiry, Header, Horizon, Place, ReturnAddress, Sender, Written,
+};
 use crate::{Body, Draft, Error, Event, MessageId, Purpose, Storage};
 
 /// An expired message is forgotten when another expires this many numbers later.
@@ -114,6 +116,11 @@ impl<S: Storage> Client<S> {
         self.stats.spend(Purpose::Written, written.len());
         plain.extend(written);
         plain.extend(extras.encode(&mut self.stats));
+        if matches!(form, Form::Introduction { replaces: Some(_), .. }) {
+            let places = wire::encode(&self.records.get::<Vec<Place>>(Table::PlacesLeft, serial)?);
+            self.stats.spend(Purpose::Handshake, places.len());
+            plain.extend(places);
+        }
         plain.extend(body.packed());
 
         let series = if alias_key.is_some() { 0 } else { conversation.sending.series };

@@ -22,7 +22,7 @@ pub struct Block {
 pub enum TheirClock {
     Unasked,
     Asked,
-    /// It was not behind ours at this steady time.
+    /// It agreed with ours at this steady time.
     Right(Instant),
     Doubtful,
 }

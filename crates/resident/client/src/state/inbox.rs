@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::series::{Place, Series};
 use crate::seal::Print;
+use crate::wire;
 
 /// A duplicate is known to be true if it was among this many latest arrivals.
 const LATEST: usize = 1024;
@@ -41,7 +42,7 @@ pub struct Prints(Bytes);
 pub struct Arrival {
     /// The positions that it shows to be pending.
     pub gap: Range<u64>,
-    /// A copy has one only if it was pending.
+    /// One that has a place elsewhere has one only if it was pending.
     pub pos: Option<u64>,
 }
 
@@ -105,16 +106,35 @@ impl Inbox {
         number: u32,
         print: Print,
         missing_at: Instant,
-        is_copy: bool,
+        has_place: bool,
     ) -> Arrival {
         self.prints.remember(print);
         match self.series[series].insert(number, print, missing_at, self.last_pos + 1) {
             Place::InGap { pos } => Arrival { gap: 0..0, pos: Some(pos) },
             Place::AtEnd { gap } => {
                 self.last_pos = gap.end - 1;
-                Arrival { gap, pos: (!is_copy).then(|| self.next_pos()) }
+                Arrival { gap, pos: (!has_place).then(|| self.next_pos()) }
             }
         }
+    }
+
+    /// It stands in a gap.
+    pub fn awaits(&self, &wire::Place { series, number, .. }: &wire::Place) -> bool {
+        let series = self.index_of(series).map(|index| &self.series[index]);
+        series.is_some_and(|series| {
+            number < series.next() && !series.has(number) && series.has_room_for(number)
+        })
+    }
+
+    /// A gap may yet open for it.
+    pub fn is_ahead(&self, &wire::Place { series, number, .. }: &wire::Place) -> bool {
+        self.index_of(series).map_or(self.can_begin(series), |index| number >= self.series[index].next())
+    }
+
+    /// The position of the gap that it stood in, if any.
+    pub fn fill(&mut self, place: &wire::Place) -> Option<u64> {
+        let index = self.index_of(place.series).filter(|_| self.awaits(place))?;
+        self.insert(index, place.number, place.print, Instant::from_micros(u64::MAX), true).pos
     }
 
     pub fn next_pos(&mut self) -> u64 {

@@ -122,6 +122,10 @@ impl Outbox {
         for table in [Table::Outgoing, Table::Body, Table::Envelope, Table::Recipe] {
             records.remove(table, serial);
         }
+        if self.get(serial).is_none_or(|message| message.sealed.is_some_and(|sealed| sealed.is_replacement()))
+        {
+            records.remove(Table::PlacesLeft, serial);
+        }
         self.unindex(serial);
         if self.messages.is_empty() {
             // An emptied tree keeps a node, and the lab has 100,000 idle apps.

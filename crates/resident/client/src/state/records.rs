@@ -52,8 +52,15 @@ pub enum Table {
     /// These two go by handle: the prints that have left a conversation's record, and when its latest series began.
     EarlierPrints = 40,
     SeriesBegun,
+    /// And these two: the earlier places of messages that have come, and the line for mail that a restore has locked.
+    PlacesAhead,
+    Locked,
+    /// By handle, the gaps whose times a date and the nodes' count disagree on.
+    Disputes,
     /// By serial, in place of a large message's envelope.
     Recipe = 48,
+    /// By serial, where a message stood before it was sealed anew.
+    PlacesLeft,
     /// In order of writing, the envelopes whose release a node has yet to hear.
     Release = 56,
 }

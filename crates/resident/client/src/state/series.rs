@@ -5,7 +5,7 @@ use std::ops::Range;
 use harbor_bundle::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::seal::{Print, Ratchet};
+use crate::seal::{Print, Ratchet, Step};
 use crate::wire::Run;
 
 /// Past this many gaps the oldest missing one is forgotten, and new ones wait while it is pending.
@@ -158,6 +158,16 @@ impl Series {
         })
     }
 
+    pub fn is_pending_among(&self, numbers: &Range<u32>) -> bool {
+        self.spans.iter().any(|span| span.missing_at.is_some() && numbers.contains(&span.gap_first))
+    }
+
+    /// For what is still pending of a gap that had these numbers.
+    pub fn await_until(&mut self, numbers: &Range<u32>, missing_at: Instant) {
+        let parts = self.spans.iter_mut().filter(|span| numbers.contains(&span.gap_first));
+        parts.filter_map(|span| span.missing_at.as_mut()).for_each(|at| *at = missing_at);
+    }
+
     /// The gaps that have just become missing.
     pub fn give_up(&mut self, now: Instant) -> impl Iterator<Item = Range<u64>> {
         let expired =
@@ -199,10 +209,14 @@ impl Series {
         }
     }
 
-    /// Deletes the keys that no message can need, now that `number` has opened with the ratchet at
-    /// `used`, or with none. A sender never goes back to an earlier ratchet.
-    pub fn prune_ratchets(&mut self, number: u32, used: Option<usize>) {
+    /// Deletes the keys that no message can need, now that `number` has opened with this step of the ratchet at
+    /// this index, or with none. A sender never goes back to an earlier ratchet.
+    pub fn spend_key(&mut self, number: u32, step: Option<(usize, Step)>) {
         let mut ratchets = std::mem::take(&mut self.ratchets);
+        let used = step.map(|(used, step)| {
+            ratchets[used].advance(step);
+            used
+        });
         ratchets[..used.unwrap_or(0)].iter_mut().for_each(|earlier| earlier.end_at(number));
         if used.is_none() || ratchets.len() > 1 {
             for ratchet in &mut ratchets {

@@ -15,6 +15,20 @@ pub struct Run {
     pub digest: Print,
 }
 
+/// Where a message stood in an earlier series. A replacement that has a salt lists these after its extras.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub series: u64,
+    pub number: u32,
+    pub print: Print,
+}
+
+impl Place {
+    pub fn take_all(bytes: &mut &[u8]) -> Result<Vec<Self>, Discard> {
+        Some(take::<Vec<Self>>(bytes)?).filter(|places| places.len() <= 2).ok_or(Discard::Malformed)
+    }
+}
+
 /// Tells a message from one with the same words that its sender has forgotten.
 pub type Salt = [u8; 3];
 

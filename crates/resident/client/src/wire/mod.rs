@@ -19,7 +19,7 @@ pub use call::{
     CallHeader, CallText, Enrolled, Enrolment, Fix, Retold, Sharing, ToCaller, ToDispatcher, decode, encode,
     words_of,
 };
-pub use extras::{Extras, Run, Salt};
+pub use extras::{Extras, Place, Run, Salt};
 pub use gap_expiry::{GapExpiry, Horizon};
 pub use handshake::{Answer, Handshake, MOST_RUNS, Offer};
 pub use header::{Form, Header, Sender};
@@ -53,6 +53,7 @@ pub fn check_parsers(bytes: &[u8]) {
         }
     }
     check(bytes, Header::take, Header::encode);
+    check(bytes, Place::take_all, encode);
     check(bytes, ReturnAddress::take, ReturnAddress::encode);
     for flags in 0..Extras::FLAGS_END {
         check(bytes, |bytes| Extras::take(flags, bytes), |extras| extras.encode(&mut Stats::default()));

@@ -78,6 +78,11 @@ impl Written {
         counted.clamp(since(span.end), since(span.start))
     }
 
+    /// How old it can be, if the date has not come round again. `None` if that is ahead of us.
+    pub fn most_age(self, unix: Instant) -> Option<Duration> {
+        self.span_s(unix, Duration::ZERO).map(|span| unix - (Instant::ZERO + Duration::from_secs(span.start)))
+    }
+
     fn span_s(self, unix: Instant, counted: Duration) -> Option<Range<u64>> {
         let latest = (seconds(unix) + LEEWAY_S).saturating_sub(counted.as_secs());
         let (code, unit_s, period, ahead_s) = match self {

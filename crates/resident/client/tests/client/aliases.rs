@@ -198,3 +198,20 @@ fn a_train_to_a_stand_in_is_shown_once_and_receipted_whenever_the_identity_comes
         assert!(ids.iter().all(|&id| world.is_delivered(B, id)) && !world.was_warned(A));
     }
 }
+
+#[test]
+fn an_identity_that_is_lost_on_the_way_is_told_again() {
+    let mut world = busy_strangers();
+    let (id, help, _lost) = call_out(&mut world, A, "help");
+    world.hand(B, &help);
+    world.flush();
+    assert!(world.is_delivered(A, id));
+    world.restart(A);
+    world.wait(secs(5 * 3600));
+    assert!(world.air.is_empty(), "it may still be on its way");
+    world.wait(secs(2 * 3600));
+    world.flush();
+    assert_eq!(identified(&world, B), [world.card(A).key]);
+    world.wait(secs(100 * 3600));
+    assert!(world.air.is_empty());
+}

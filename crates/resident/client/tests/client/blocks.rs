@@ -252,3 +252,29 @@ fn a_text_that_only_a_slow_clock_puts_in_a_block_is_left_with_the_nodes_until_it
     world.calm(70);
     assert!(shown(&world) == ["after"] && world.is_delivered(A, id));
 }
+
+#[test]
+fn a_sender_who_is_days_fast_with_their_gateway_loses_no_text_to_a_long_block() {
+    let mut world = World::on_devices(0);
+    set_trust(&mut world, Trust::Blocked);
+    world.wait(secs(9 * 86_400));
+    set_trust(&mut world, Trust::Accepted);
+    (world.wrong_s[A], world.gateway_wrong_s) = (5 * 86_400, 5 * 86_400);
+    world.restart(A);
+    world.send(A, B, "after");
+    world.flush();
+    assert_eq!(shown(&world), ["after"]);
+}
+
+#[test]
+fn what_a_block_took_stays_away_when_it_is_sealed_anew() {
+    let mut world = World::friends();
+    set_trust(&mut world, Trust::Blocked);
+    world.send(A, B, "during");
+    world.flush();
+    set_trust(&mut world, Trust::Accepted);
+    world.restore(A, world.backup(A), true);
+    world.send(A, B, "after");
+    world.calm(3);
+    assert_eq!(shown(&world), ["after"]);
+}

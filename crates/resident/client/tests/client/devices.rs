@@ -151,3 +151,27 @@ fn a_device_that_was_closed_while_another_was_used_catches_up_at_once() {
 fn secret(who: usize) -> [u8; 32] {
     blake3::hash(&(who as u64).to_le_bytes()).into()
 }
+
+/// One backup is restored at a shelter that is cut off, and an hour later in touch with home.
+fn restored_twice(later_wrong_s: i64, is_signed: bool) {
+    let ((_, mut first), mut second) = (phone_and_spare(0), World::on_devices(later_wrong_s));
+    let backup = second.backup(A);
+    second.wait(secs(3600));
+    second.restore(A, backup, true);
+    second.apps[A].ask_outlook(HOME);
+    second.pump(A);
+    first.wait(secs(7200));
+    contend(&mut first, &mut second, is_signed);
+    assert!(first.apps[A].is_displaced() && !second.apps[A].is_displaced(), "the later steps back");
+}
+
+#[test]
+fn of_two_restores_of_one_backup_the_earlier_steps_back() {
+    [true, false].into_iter().for_each(|is_signed| restored_twice(0, is_signed));
+}
+
+#[test]
+#[should_panic(expected = "the later steps back")]
+fn known_issue_the_earlier_of_two_restores_steps_back_although_the_later_has_a_wrong_clock() {
+    restored_twice(86_400, true);
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::Instant;
+use harbor_bundle::app::Outlook;
 use harbor_client::Draft;
 
 use crate::world::*;
@@ -17,15 +18,56 @@ fn after_a_loss(world: &mut World) -> Parcel {
     world.take_one()
 }
 
-#[test]
-#[should_panic(expected = "it is missing early")]
-fn known_issue_an_overstated_age_makes_no_gap_missing_early() {
-    let mut world = World::on_devices(0);
+fn is_awaited_despite_an_overstated_age(mut world: World) {
     let mut next = after_a_loss(&mut world);
     next.written = Instant::ZERO + (next.written - Instant::ZERO).saturating_sub(71 * HOUR);
     assert!(world.hand(B, &next));
-    world.wait(3 * HOUR);
+    world.wait(Draft::DEFAULT_LIFETIME - HOUR / 2);
     assert_ne!(world.screen(B, A), ["-", "next"], "it is missing early");
+    world.wait(2 * HOUR);
+    assert_eq!(world.screen(B, A), ["-", "next"]);
+}
+
+#[test]
+fn an_overstated_age_makes_no_gap_missing_early() {
+    for outlook in [Outlook::Fast, BUSY] {
+        let mut world = World::on_devices(0);
+        world.outlook = outlook;
+        is_awaited_despite_an_overstated_age(world);
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is missing early")]
+fn known_issue_an_overstated_age_makes_no_gap_missing_early_between_wrong_clocks() {
+    is_awaited_despite_an_overstated_age(World::on_devices(-7200));
+}
+
+/// Hours pass in which the two apps reach each other, though the lost message never comes.
+fn stay_in_touch(world: &mut World, hours: u32) {
+    for _ in 0..hours * 2 {
+        world.wait(HOUR / 2);
+        world.air.retain(|parcel| !parcel.is_message());
+        world.flush();
+    }
+}
+
+#[test]
+fn the_senders_answer_tells_a_long_outage_from_a_slow_clock() {
+    for (slow_hours, outage_hours) in [(0, 10), (0, 48), (0, 65), (2, 0), (24, 0), (48, 0), (-120, 0)] {
+        let mut world = World::on_devices(0);
+        (world.wrong_s[A], world.gateway_wrong_s) = (-3600 * slow_hours, -3600 * slow_hours);
+        world.restart(A);
+        let next = after_a_loss(&mut world);
+        world.wait(outage_hours * HOUR);
+        assert!(world.hand(B, &Parcel { written: world.now, ..next }));
+        world.gateway_wrong_s = 0;
+        world.restart(B);
+        stay_in_touch(&mut world, 71 - outage_hours);
+        assert_eq!(world.screen(B, A), ["?", "next"], "{slow_hours} {outage_hours}");
+        stay_in_touch(&mut world, 2);
+        assert_eq!(world.screen(B, A), ["-", "next"], "{slow_hours} {outage_hours}");
+    }
 }
 
 /// The node that holds the second message is down for this long, and so counts no age.

@@ -102,3 +102,25 @@ fn one_who_was_met_anew_is_not_also_recalled_under_their_alias() {
     assert_eq!(world.apps[B].contacts().unwrap().len(), 2);
     assert!(world.is_delivered(A, id));
 }
+
+#[test]
+fn a_restored_app_says_that_mail_waits_which_only_its_sender_can_unlock() {
+    for sender_returns in [true, false] {
+        let mut world = forgotten(Outlook::Fast, true);
+        world.send(A, B, "the road is open");
+        world.send(A, B, "come now");
+        world.move_to(A, None);
+        world.take_air().iter().for_each(|parcel| assert!(!world.hand(B, parcel)));
+        world.restart(B);
+        assert!(shown(&world).is_empty());
+        assert_eq!(world.screen(B, A), ["?"]);
+        if sender_returns {
+            world.move_to(A, Some(HOME));
+            world.calm(1);
+            assert_eq!(world.screen(B, A), ["the road is open", "come now"]);
+        } else {
+            world.wait(Draft::DEFAULT_LIFETIME + secs(3600));
+            assert_eq!(world.screen(B, A), ["-"]);
+        }
+    }
+}

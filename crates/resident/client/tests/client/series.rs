@@ -2,6 +2,7 @@
 
 use harbor_bundle::app::Outlook;
 use harbor_client::Draft;
+use rand::{RngExt, SeedableRng};
 
 use crate::world::*;
 
@@ -171,4 +172,76 @@ fn a_restored_app_awaits_the_gaps_of_those_whom_its_earlier_life_never_answered(
         let awaited = Event::Awaited { from: world.card(from).key, positions: 1..2 };
         assert_eq!(world.history(B).contains(&awaited), is_awaited);
     }
+}
+
+#[test]
+fn a_message_that_is_sealed_anew_fills_its_old_gap() {
+    for restored in [A, B] {
+        let mut world = World::friends();
+        world.send(A, B, "first");
+        let first = world.take_one();
+        world.send(A, B, "second");
+        world.flush();
+        world.restore(restored, world.backup(restored), true);
+        world.flush();
+        assert_eq!(world.screen(B, A), ["first", "second"]);
+        assert!(world.hand(B, &first), "the node may let go of it");
+        world.wait(Draft::DEFAULT_LIFETIME * 2);
+        assert_eq!(world.screen(B, A), ["first", "second"]);
+    }
+}
+
+#[test]
+fn no_gap_is_left_when_every_message_has_come() {
+    for seed in 0..300 {
+        let (mut world, mut rng) = (World::friends(), rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+        let restores = [rng.random_range(0..40), rng.random_range(0..80)];
+        let mut sent = Vec::new();
+        for step in 0..40 {
+            if restores.contains(&step) {
+                let who = rng.random_range(0..2);
+                world.wait(secs(1));
+                world.restore(who, world.backup(who), true);
+            } else if rng.random() || world.air.is_empty() {
+                sent.push(format!("text {step:02}"));
+                world.send(A, B, &sent[sent.len() - 1]);
+            } else {
+                let parcel = world.air.remove(rng.random_range(0..world.air.len()));
+                if rng.random_ratio(4, 5) {
+                    world.hand(world.recipient(&parcel), &parcel);
+                }
+            }
+        }
+        world.calm(10);
+        let mut screen = world.screen(B, A);
+        screen.sort();
+        assert_eq!(screen, sent, "seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "it stands below")]
+fn known_issue_a_text_from_before_a_restore_stands_above_those_after_it() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    world.send(A, B, "before");
+    let before = world.take_one();
+    world.restore(A, backup, true);
+    world.send(A, B, "after");
+    world.flush();
+    world.hand(B, &before);
+    assert_eq!(world.screen(B, A), ["before", "after"], "it stands below");
+}
+
+#[test]
+#[should_panic(expected = "she is told nothing")]
+fn known_issue_a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    let id = world.send(A, B, "lost");
+    world.take_air();
+    world.restore(A, backup, true);
+    world.flush();
+    world.wait(Draft::DEFAULT_LIFETIME * 2);
+    assert!(!world.fate(A, id).is_empty(), "she is told nothing");
 }

@@ -58,7 +58,11 @@ impl Store {
                 self.close_gap(from, positions.clone(), State::Superseded, revisions)
             }
             Event::Missing { from, positions } => {
-                self.close_gap(from, positions.clone(), State::Missing, revisions)
+                // Who has written since our restore has sent again all that the other device did not confirm.
+                let unexplained = Some(self.kind_of_gap(from)?).filter(|&kind| kind == State::Elsewhere);
+                [State::Pending, State::Superseded].into_iter().chain(unexplained).try_for_each(|old| {
+                    self.change_gap(from, positions.clone(), (old, State::Missing), revisions)
+                })
             }
             Event::Awaited { from, positions } => {
                 self.change_gap(from, positions.clone(), (State::Elsewhere, State::Pending), revisions)

@@ -115,7 +115,7 @@ mod tests {
     use std::time::Duration;
 
     use harbor_bundle::Class;
-    use harbor_client::{Body, Event, Storage, StorageError, Writes};
+    use harbor_client::{Body, Card, Contact, Event, Storage, StorageError, Trust, Writes};
 
     use super::*;
 
@@ -160,6 +160,34 @@ mod tests {
         let lines =
             Vec::from_iter(store.messages(&from, None, 100)?.iter().map(|line| (line.state, line.count)));
         assert_eq!(lines, [(Missing, 10), (Discarded, 20), (Missing, 30), (Discarded, 40)]);
+        Ok(())
+    }
+
+    #[test]
+    fn a_gap_from_before_a_restore_turns_missing_unless_the_other_device_has_confirmed_it()
+    -> Result<(), StorageError> {
+        use State::{Elsewhere, Missing};
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
+        let [restored, silent, heard] = [1, 2, 3].map(|fill| ResidentKey([fill; 32]));
+        for key in [restored, silent, heard] {
+            let card = Card { key, home: harbor_region::NodeId(0) };
+            let contact = Contact { card, name: String::new(), trust: Trust::Accepted, is_walk_up: false };
+            store.commit(
+                Writes::new(),
+                &[Event::Contact(contact), Event::Pending { from: key, positions: 1..2 }],
+            )?;
+        }
+        let body = Body::pack(Class::Normal, b"text");
+        let events = [
+            Event::Superseded { from: restored, positions: 1..2 },
+            Event::Returned,
+            Event::Shown { from: heard, pos: 2, body, age: Duration::ZERO },
+        ];
+        store.commit(Writes::new(), &events)?;
+        for (from, state) in [(restored, Missing), (silent, Missing), (heard, Elsewhere)] {
+            store.commit(Writes::new(), &[Event::Missing { from, positions: 1..2 }])?;
+            assert_eq!(store.messages(&from, None, 10)?[0].state, state);
+        }
         Ok(())
     }
 }

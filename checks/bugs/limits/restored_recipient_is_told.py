@@ -1,0 +1,38 @@
+"""Ana's text is saved, and she leaves. Ben is restored from a backup of before they met, and can't open it. He must be told that it
+waits, and have it in that line's place once she is back. (CONTROL: she stays.)"""
+
+import os
+import time
+
+from rig import app, finish, gateway, lines, node, node_status, page, region, resident, send, until
+
+region(gateway("hall", 0))
+node("hall")
+assert until(lambda: node_status(0), 20)
+ana, ben = resident("ana", "hall"), resident("ben", "hall")
+app("ben", "backup", "ben.backup", input="correct horse battery\n")
+phones = [page("ana", 0), page("ben", 1)]
+assert send("ana", ben, "hello")
+time.sleep(3)
+phones[1].terminate(), phones[1].wait()
+assert send("ana", ben, "the road is open", "saved")
+if not os.environ.get("CONTROL"):
+    phones[0].terminate(), phones[0].wait()
+app("new", "restore", "ben.backup", input="correct horse battery\n")
+page("new", 2)
+
+
+def shown():
+    found = (line for talk in lines("new", "list") for line in lines("new", "list", talk["key"]))
+    return [line["text"] or line["state"] for line in found if line["state"] != "restored"]
+
+
+is_told = bool(os.environ.get("CONTROL")) or until(lambda: shown() == ["pending"], 60)
+early = shown()
+if not os.environ.get("CONTROL"):
+    page("ana", 3)
+finish(
+    is_told and until(lambda: shown() == ["the road is open"], 120),
+    "Ben has a pending line, and then only the text",
+    f"he has {early}, and then {shown()}",
+)

@@ -1,0 +1,44 @@
+"""During a block, one text of Ben's lies on a gateway that is switched off, and another in his closed app. Ana unblocks him a day later. Both must
+stay away. Every clock is right, and libfaketime moves the days on. (CONTROL: both reach her app during the block.)"""
+
+import os
+import time
+
+from rig import app, finish, gateway, lines, node, page, region, resident, send, spawn, until, wrong_clock
+
+region(gateway("quay", 0))
+ana, ben = resident("ana", "quay"), resident("ben", "quay")
+app("ana", "add", ben), app("ben", "add", ana)
+is_control = bool(os.environ.get("CONTROL"))
+quay, running = node("quay"), page("ana", 0)
+assert send("ben", "ana", "Hello")
+app("ana", "trust", "ben", "blocked")
+time.sleep(3)
+if not is_control:
+    running.terminate(), running.wait()
+assert send("ben", "ana", "On the gateway", "saved")
+if not is_control:
+    quay.terminate(), quay.wait()
+assert send("ben", "ana", "In the app", "saved" if is_control else "waiting")
+time.sleep(3)
+for child in (running, quay):
+    child.terminate(), child.wait()
+later = wrong_clock("+1d")
+app("ana", "trust", "ben", "accepted", env=later)
+(
+    spawn("quay", "node", "cove/nodes/quay/node.toml", env=later),
+    page("ana", 1, env=later),
+    page("ben", 2, env=later),
+)
+assert send("ben", "ana", "After the block", seconds=60)
+
+
+def seen():
+    return [m["text"] or m["state"] for m in lines("ana", "list", "ben")]
+
+
+finish(
+    until(lambda: seen() == ["Hello", "discarded", "discarded", "After the block"], 60),
+    "Ana has nothing from the block",
+    f"she has {seen()}",
+)

@@ -1,0 +1,55 @@
+//! Keeping a message in its place when it is sealed anew.
+//!
+//! Its earlier numbers may stand in gaps, where it would otherwise be called missing while it is shown further down.
+//! So a replacement names them, fills the first such gap, and closes any other.
+
+use super::Client;
+use crate::state::{Conversation, Sealed, Table};
+use crate::wire::Place;
+use crate::{Error, Storage};
+
+/// Of one contact's messages that have come, and that no gap has yet been opened for.
+const MOST_AHEAD: usize = 1024;
+
+impl<S: Storage> Client<S> {
+    /// For a message that leaves this series. The first place and the latest are kept.
+    pub(super) fn leave_place(&mut self, serial: u64, series: u64, sealed: &Sealed) -> Result<(), Error> {
+        let mut places = self.places_left(serial, sealed)?;
+        places.truncate(1);
+        places.push(Place { series, number: sealed.number, print: sealed.digests[0] ^ sealed.digests[1] });
+        self.records.put(Table::PlacesLeft, serial, &places);
+        Ok(())
+    }
+
+    fn places_left(&self, serial: u64, sealed: &Sealed) -> Result<Vec<Place>, Error> {
+        if sealed.is_replacement() {
+            self.records.get_or_default(Table::PlacesLeft, serial)
+        } else {
+            Ok(Vec::new())
+        }
+    }
+
+    /// Notes that the message of these places has come, and returns the positions of the gaps that it stood in.
+    pub(super) fn fill_places(
+        &mut self,
+        conversation: &mut Conversation,
+        places: &[Place],
+    ) -> Result<Vec<u64>, Error> {
+        let (row, inbox) = (conversation.handle.into(), &mut conversation.inbox);
+        let filled = places.iter().filter_map(|place| inbox.fill(place)).collect();
+        if places.iter().any(|place| inbox.is_ahead(place)) {
+            let mut ahead: Vec<Place> = self.records.get_or_default(Table::PlacesAhead, row)?;
+            ahead.extend(places.iter().filter(|place| inbox.is_ahead(place)));
+            self.records.put(Table::PlacesAhead, row, &&ahead[ahead.len().saturating_sub(MOST_AHEAD)..]);
+        }
+        Ok(filled)
+    }
+
+    /// A gap has opened in a superseded series. Returns the positions in it whose messages have come already.
+    pub(super) fn fill_places_ahead(&mut self, conversation: &mut Conversation) -> Result<Vec<u64>, Error> {
+        let row = conversation.handle.into();
+        let ahead: Vec<Place> = self.records.get_or_default(Table::PlacesAhead, row)?;
+        self.records.remove(Table::PlacesAhead, row);
+        self.fill_places(conversation, &ahead)
+    }
+}
