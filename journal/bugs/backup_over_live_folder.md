@@ -11,6 +11,6 @@ becomes an orphan, whose mail is taken in (`store/strays.rs`). Where two files h
 
 **Tests.** The script, `node/store/tests/store/backups.rs`, and `the_mail_of_a_backup_that_is_copied_in_beside_a_newer_log_is_taken_in`.
 
-**Cost.** A file for each start that writes. An earlier release can't open a store that this one began. Of an orphan only the bundles are taken, so residents and alerts that only it knew are learnt again.
+**Cost.** A file for each start that writes. An earlier release can't open a store that this one began.
 
 **Limit.** Two copies of one log that have both run, and have no number in common any more, still look like one. So do two logs of version 1.

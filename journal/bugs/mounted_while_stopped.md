@@ -16,4 +16,4 @@ A sync now checks that its file still has its name, where it used to count the f
 
 **Cost.** A link and a sync of its folder for each new file. Data that was copied to the new disk is delivered once more, which apps don't show. A deleted data folder keeps its room until the node next starts.
 
-**Limit.** A node whose key is on a read-only disk, or on another than the bare folder, can make no links. The service that the guide installs has both in one folder.
+**Limit.** A node whose key is on another disk than the bare folder can make no links. The service that the guide installs has both in one folder.

@@ -12,10 +12,8 @@ A message that is taken while its home is away is *set aside* (`apps/aside.rs`).
 **Considered.** Keeping all that until it expires. An heir would then fill with delivered photos and refuse texts, in just the emergency that it is there for. So what is aside gives way, oldest first, when the store is a quarter full.
 No node can check a claim to an envelope, as that would take a mark by which nodes could tell recipients apart, in bytes that the radios can't spare.
 
-**What is left.** A twin whose app lies can still end a message if its origin is lost too, and the heir is over a quarter full or the home comes back only by radio. So can one at a home that doesn't know the owner, as after a wiped disk.
+A twin whose app lies is [another bug](lying_twin.md).
 
 **Test.** `mailboxes::nothing_that_a_twin_says_at_an_heir_or_a_shelter_destroys_a_message` and `mailboxes::what_an_heir_sets_aside_gives_way_to_other_mail` in `harbor-node`, and both scripts.
 
 **Cost.** When a home returns, what was delivered in its absence is delivered once more, in the lane of repairs. A duplicate train that no longer opens waits until it expires. `storm` with seed 1 on `sx1262` leaves about 4,000 such bundles over its 750 nodes.
-
-**What is still open** is shown by the two `known_issue_a_lying_twin_destroys_no_message_` tests in `mailboxes.rs`.

@@ -128,7 +128,12 @@ impl<D: Disk> Node<D> {
 
     /// Takes custody of one of the [`crate::Orphans`], unless there is no room. It is safe once the store's mark is durable.
     pub fn handle_orphan(&mut self, now: Instant, bundle: Bundle) -> bool {
-        self.custody.take_in(now, bundle, || true).is_some()
+        self.custody.take_in(now, bundle, || true).map(|key| self.custody.never_give_up(key)).is_some()
+    }
+
+    /// The same for a record of theirs that is no bundle.
+    pub fn handle_orphan_record(&mut self, now: Instant, record: &[u8]) {
+        self.whereabouts.take_in(context!(self, now), record);
     }
 
     /// Counts input that the driver could not decode.
@@ -186,6 +191,15 @@ impl<D: Disk> Node<D> {
                             self.custody.let_go(now, key, &entry);
                         }
                     }
+                }
+            }
+            for ack in self.custody.give_up_misfits(now) {
+                match ack {
+                    Ack::ToNode(carrier, arrival) => {
+                        carriers[carrier.index()].settle(now, arrival, Verdict::Full)
+                    }
+                    Ack::ToApp(app, _) => self.apps.tell(app, ToApp::Resubmit),
+                    Ack::Superseded(_) => {}
                 }
             }
             self.custody.pass_acks(now, |carrier, arrival| carriers[carrier.index()].pass(arrival));

@@ -262,6 +262,9 @@ impl Daemon {
             Event::Orphans(bundles, reply) => {
                 drop(reply.send(self.node.take_orphans(self.uptime.now(), bundles)))
             }
+            Event::OrphanRecords(records, reply) => {
+                _ = reply.send(self.node.take_orphan_records(self.uptime.now(), &records))
+            }
             Event::Durable(reply) => drop(reply.send(self.node.durable())),
             Event::Report(reply) => {
                 // The node's own rounds ask often enough for this.

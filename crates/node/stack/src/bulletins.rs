@@ -74,6 +74,14 @@ impl Bulletins {
         }
     }
 
+    /// Those of another log's records that are bulletins. Plans go first, as they may name more alerters.
+    pub fn take_in(&mut self, now: Instant, records: &[Vec<u8>]) {
+        let decode = |bytes: &Vec<u8>| postcard::from_bytes(bytes.strip_prefix(&[BULLETIN_RECORD])?).ok();
+        let mut records: Vec<Record> = records.iter().filter_map(decode).collect();
+        records.sort_by_key(|record| matches!(record, Record::Alert { .. }));
+        records.into_iter().for_each(|record| self.spread.get_mut().take_in(now, record));
+    }
+
     /// Sees each packet from an app, and gives back any that is for the node.
     pub fn handle_app(
         &mut self,

@@ -317,8 +317,17 @@ impl<D: Disk> Stack<D> {
         self.node.store_mut().stats().failing
     }
 
-    pub fn durable(&mut self) -> Mark {
-        self.node.store_mut().durable()
+    /// Takes in the alerts, plans and residents of [`Orphans`]. They are safe once [`Self::durable`] reaches the mark.
+    pub fn take_orphan_records(&mut self, now: Instant, records: &[Vec<u8>]) -> Mark {
+        records.iter().for_each(|record| self.node.handle_orphan_record(now, record));
+        self.bulletins.take_in(now, records);
+        self.node.store_mut().mark()
+    }
+
+    /// Ask it after a `drive`. `None` while an alert or a plan is not yet durable.
+    pub fn durable(&mut self) -> Option<Mark> {
+        let store = self.node.store_mut();
+        self.bulletins.are_durable(store).then(|| store.durable())
     }
 
     /// For the driver's syncs and faults. The files must be left to the node.

@@ -62,6 +62,11 @@ pub trait Disk {
         Ok(())
     }
 
+    /// What appends could take now, if that is known.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// Sets this much room aside, so that neither appends nor other programs take it. If there is less, it takes
     /// all that there is, unless that is under half. Zero gives it up.
     fn set_reserve(&mut self, _bytes: u64) {}

@@ -113,6 +113,7 @@ pub struct Store<D> {
     hangs_at_ms: Option<u64>,
     retry: Option<Retry>,
     rescue: Option<Rescue>,
+    is_out_of_room: bool,
     jotted: Option<Key>,
     /// What was unsynced when the tail was last tidied.
     tidy_bytes: u64,
@@ -150,6 +151,7 @@ impl<D: Disk> Store<D> {
             hangs_at_ms: None,
             retry: None,
             rescue: None,
+            is_out_of_room: false,
             jotted: None,
             tidy_bytes: 0,
             changed: true,
@@ -249,6 +251,11 @@ impl<D: Disk> Store<D> {
         self.room_for_lazy_changes().saturating_sub(self.log.segment_bytes)
     }
 
+    /// Whether what waits does not fit the disk, and the last try found no more waste to free.
+    pub fn is_out_of_room(&self) -> bool {
+        self.is_out_of_room && self.syncing.is_none()
+    }
+
     /// Writes what has gathered, and does a bounded step of compaction. Call it after each batch of
     /// operations, after [`Self::handle_sync`], and at the deadline.
     ///
@@ -268,7 +275,7 @@ impl<D: Disk> Store<D> {
     }
 
     fn write_out(&mut self, now_ms: u64) -> bool {
-        self.changed = false;
+        (self.changed, self.is_out_of_room) = (false, false);
         if self.retry.is_some()
             && self.log.unsynced_bytes > self.tidy_bytes + self.log.segment_bytes / TIDY_EVERY_PARTS
         {

@@ -1,6 +1,6 @@
 //! Messages that an app has taken while their home was away.
 //!
-//! Only a home knows all who share a mailbox, and anyone can make a key with another's hint and take its mail. So any
+//! Only a home is sure to know all who share a mailbox, and anyone can make a key with another's hint and take its mail. So any
 //! other node sets such a message aside, for a claimant whom it hears of later, and for the home once IP reaches that.
 //! Nearly all are needless, so they give way long before the store is crowded.
 

@@ -9,6 +9,7 @@ mod chains;
 mod clock;
 mod entry;
 mod index;
+mod misfits;
 mod moves;
 mod offers;
 mod orphans;
@@ -32,6 +33,7 @@ use aside::Aside;
 pub use clock::{Clock, Second};
 pub use entry::{Course, Entry, Fingerprint, Marks, Place, Role, Serial, Stage};
 pub use index::Index;
+use misfits::Misfits;
 use offers::Offers;
 pub use orphans::Orphans;
 pub use quota::Claim;
@@ -60,6 +62,7 @@ pub struct Custody<D> {
     held_bytes: FxHashMap<Sender, u64>,
     destinations: Destinations,
     aside: Aside,
+    misfits: Misfits,
     serial: u32,
     /// The earliest second at which some entry needs another look.
     next_review: Second,
@@ -117,6 +120,7 @@ impl<D: Disk> Custody<D> {
             held_bytes,
             destinations,
             aside: Aside::default(),
+            misfits: Misfits::default(),
             serial: 0,
             next_review: Second::default(),
         };
@@ -135,6 +139,9 @@ impl<D: Disk> Custody<D> {
             self.aside.is_in_the_way |= matches!(error, Error::Quota) && self.aside.bytes > 0;
         })?;
         self.timekeeper.note_bundle();
+        if quota::is_file(bytes.len() as u64) {
+            self.note_unsaved_file(key, entry.fingerprint);
+        }
         if let Some(sender) = record.sender {
             *self.held_bytes.entry(sender).or_default() += bytes.len() as u64;
         }

@@ -133,7 +133,7 @@ impl Destinations {
 }
 
 /// Whether it is longer than the record of any text.
-fn is_file(bytes: u64) -> bool {
+pub(super) fn is_file(bytes: u64) -> bool {
     bytes > Kind::Normal.largest_sealed_bytes() as u64 + OVERHEAD_BYTES
 }
 
@@ -258,6 +258,7 @@ impl<D: Disk> Custody<D> {
     fn leaves_free(&self, sealed_bytes: u64, claim: Claim) -> bool {
         self.store.room_bytes() + self.aside.bytes
             >= sealed_bytes + OVERHEAD_BYTES + claim.reserve_bytes(self.quota_bytes)
+            && (!is_file(sealed_bytes) || claim.is_emergency() || self.fits_disk(sealed_bytes))
     }
 
     /// The bytes of a sender's own bundles.

@@ -40,6 +40,10 @@ impl Sender {
     pub fn of(key: &ResidentKey) -> Self {
         Self(std::array::from_fn(|place| key.0[place]))
     }
+
+    pub fn mailbox(self, home: NodeId) -> Mailbox {
+        Mailbox { home, hint: u16::from_le_bytes([self.0[0], self.0[1]]) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -90,7 +90,12 @@ impl Resident {
 
     /// Whether this node may be the only one on its links to know of them.
     fn is_ours(&self, me: NodeId) -> bool {
-        self.home == me || self.place(me) == me || self.signed().is_none()
+        self.home == me || self.place(me) == me || self.signed().is_none() && !self.is_only_named()
+    }
+
+    /// They have neither been here nor been heard to move. Another node has said that they live at their home.
+    fn is_only_named(&self) -> bool {
+        self.note.is_none() && self.since.is_none()
     }
 
     /// A signature is as good as a hash of what it signs.
@@ -115,12 +120,8 @@ impl Directory {
     /// Takes up a record at the start. `None` if it is not a resident's. Otherwise, the key of a record
     /// that this one makes needless, if any: a crash can bring back one that had been removed.
     pub fn replay(&mut self, record: Key, bytes: &[u8]) -> Option<Option<Key>> {
-        let (id, home, note, since) = match postcard::from_bytes(bytes.strip_prefix(&[RESIDENT_V1])?).ok()? {
-            Saved::AtHome(key, home) => (Sender::of(&key), home, None, Some(Duration::ZERO)),
-            Saved::Moved(note) => (Sender::of(&note.key), note.home, Some(note.into()), None),
-            Saved::Known { id, home, note, since } => (Sender(id), home, note, since),
-        };
-        let resident = Resident { note, since, record: Some(record), ..Resident::new(home) };
+        let (id, resident) = decode(bytes)?;
+        let resident = Resident { record: Some(record), ..resident };
         let stamp = |resident: &Resident| resident.note.as_ref().map(|note| note.stamp_ms);
         if self.get(id).is_some_and(|known| stamp(known) >= stamp(&resident)) {
             return Some(Some(record));
@@ -140,12 +141,18 @@ impl Directory {
         self.residents.range((id.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
     }
 
+    /// Those who are only named count where there is someone who might take their mail. Alone they say nothing new.
     pub fn claimants(&self, mailbox: Mailbox) -> impl Iterator<Item = Claimant> {
         let hint = mailbox.hint.to_le_bytes();
         let filled = |fill| Sender(std::array::from_fn(|place| hint.get(place).copied().unwrap_or(fill)));
         let sharers = self.residents.range(filled(u8::MIN)..=filled(u8::MAX));
         let sharers = sharers.filter(move |(_, resident)| resident.home == mailbox.home);
-        sharers.map(|(&id, resident)| Claimant { id, at: resident.place(self.me), app: resident.app })
+        let is_claimed = sharers.clone().any(|(_, resident)| !resident.is_only_named());
+        sharers.take_while(move |_| is_claimed).map(|(&id, resident)| Claimant {
+            id,
+            at: resident.place(self.me),
+            app: resident.app,
+        })
     }
 
     /// The other nodes where people are staying away from home: first those with the most from this one.
@@ -220,6 +227,19 @@ impl Directory {
         }
     }
 
+    /// Takes another node's word that this resident lives there. True if they were unknown.
+    pub fn introduce<D: Disk>(&mut self, store: &mut Store<D>, id: Sender, home: NodeId) -> bool {
+        let is_new = !self.residents.contains_key(&id);
+        if is_new {
+            self.update(store, id, home, |_| {});
+            // They leave half of the heirs' part to those who have moved.
+            if self.records_left > self.own_records * 3 / 2 {
+                self.keep_as_heir(store, id);
+            }
+        }
+        is_new
+    }
+
     /// Keeps a resident on disk although they are elsewhere, as their mail comes here if their home is lost. The link that
     /// brought their note may be gone too by then.
     pub fn keep_as_heir<D: Disk>(&mut self, store: &mut Store<D>, id: Sender) {
@@ -250,6 +270,15 @@ impl Directory {
             self.records_left += i64::from(resident.record.inspect(|&record| store.remove(record)).is_some());
         }
     }
+}
+
+pub(super) fn decode(bytes: &[u8]) -> Option<(Sender, Resident)> {
+    let (id, home, note, since) = match postcard::from_bytes(bytes.strip_prefix(&[RESIDENT_V1])?).ok()? {
+        Saved::AtHome(key, home) => (Sender::of(&key), home, None, Some(Duration::ZERO)),
+        Saved::Moved(note) => (Sender::of(&note.key), note.home, Some(note.into()), None),
+        Saved::Known { id, home, note, since } => (Sender(id), home, note, since),
+    };
+    Some((id, Resident { note, since, ..Resident::new(home) }))
 }
 
 fn encode(Sender(id): Sender, Resident { home, note, since, .. }: &Resident) -> Vec<u8> {

@@ -4,13 +4,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Whereabouts as Signed};
+use harbor_bundle::{Instant, Lane, Whereabouts as Signed};
 use harbor_region::NodeId;
+use harbor_routing::Journey;
 use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
 use super::Whereabouts;
 use super::directory::PARTS;
+use super::register::Word;
 use super::releases::Release;
 use crate::context::Context;
 use crate::custody::Sender;
@@ -18,6 +20,9 @@ use crate::custody::Sender;
 /// The receiver checks each new note's signature, so a batch costs it about 3 ms.
 const BATCH: usize = 64;
 const PACE: Duration = Duration::from_millis(20);
+
+/// More than any path of links has. It ends a circle while nodes disagree.
+const MOST_HOPS: u8 = 64;
 
 /// The variant's number is the message's version.
 #[derive(Serialize, Deserialize)]
@@ -27,10 +32,33 @@ pub(super) enum Message {
     /// A home, and a batch that came for it over the air. It floods once, so that senders' nodes know whose
     /// mail needs the air, and is never sent to catch up.
     Batch(NodeId, Vec<u8>),
-    /// It goes only towards its node.
-    Release(Release),
+    Release(Address, Release),
     /// The answer to a digest that differs: that of each part that has notes.
     Parts(Vec<(u8, [u8; 8])>),
+    Register(Address, Word),
+}
+
+/// For a message that goes only towards one node, and only while IP reaches that.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Address {
+    node: NodeId,
+    hops_left: u8,
+}
+
+impl Address {
+    pub fn of(node: NodeId) -> Self {
+        Self { node, hops_left: MOST_HOPS }
+    }
+
+    pub fn send<D>(self, cx: &mut Context<D>, message: impl FnOnce(Self) -> Message) {
+        let journey = Journey { target: self.node, lane: Lane::Text, sealed_bytes: 0 };
+        if let Some(hops_left) = self.hops_left.checked_sub(1).filter(|_| cx.routes.reaches(self.node))
+            && let Some(step) = cx.routes.route(cx.now, journey)
+        {
+            let neighbour = cx.routes.graph().contact(step.hop).peer;
+            message(Self { hops_left, ..self }).send(cx, neighbour);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -92,7 +120,10 @@ impl Whereabouts {
                 notes.into_iter().for_each(|note| _ = self.learn_signed(cx, note, Some(neighbour)));
             }
             Ok(Message::Batch(home, batch)) => _ = self.open_batch(cx, home, &batch),
-            Ok(Message::Release(release)) => release.carry(cx),
+            Ok(Message::Release(to, release)) if to.node == cx.me => release.obey(cx),
+            Ok(Message::Release(to, release)) => to.send(cx, |to| Message::Release(to, release)),
+            Ok(Message::Register(to, word)) if to.node == cx.me => word.hear(cx),
+            Ok(Message::Register(to, word)) => to.send(cx, |to| Message::Register(to, word)),
             Ok(Message::Notes(_)) | Err(_) => cx.tally.drop("malformed_gossip"),
         }
     }

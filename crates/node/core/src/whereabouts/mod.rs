@@ -2,19 +2,20 @@
 //!
 //! The `directory` holds the residents who have attached here, and the latest note of each one who has
 //! moved. Notes reach every node by `gossip` over IP links, and by `announcing` elsewhere only the
-//! *keeper* of their resident's mail: the home, or its first standing heir.
+//! *keeper* of their resident's mail: the home, or its first standing heir. The `register` tells the heirs of the rest.
 
 pub mod addressing;
 mod announcing;
 pub mod detours;
 mod directory;
 mod gossip;
+mod register;
 pub mod releases;
 
 use std::time::Duration;
 
 use harbor_bundle::app::Attach;
-use harbor_bundle::{Instant, Mailbox, Whereabouts as Signed};
+use harbor_bundle::{Instant, Whereabouts as Signed};
 use harbor_region::NodeId;
 use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
@@ -23,8 +24,10 @@ use crate::apps::AppId;
 use crate::context::Context;
 use crate::custody::Sender;
 use announcing::Announcements;
+use directory::Resident;
 pub use directory::{Claimant, Directory};
 use gossip::Gossip;
+use register::Register;
 
 /// A node speaks for a visitor for this long after they were last attached. Its word lasts as long, so a
 /// false note with a high stamp does not outlive the node that forged it.
@@ -48,22 +51,32 @@ impl From<Signed> for Note {
 pub struct Whereabouts {
     gossip: Gossip,
     announcements: Announcements,
+    register: Register,
     /// Apps whose residents have since attached to another node.
     superseded: Vec<AppId>,
 }
 
 impl Whereabouts {
     pub fn new(now: Instant) -> Self {
-        Self { gossip: Gossip::default(), announcements: Announcements::new(now), superseded: Vec::new() }
+        Self {
+            gossip: Gossip::default(),
+            announcements: Announcements::new(now),
+            register: Register::default(),
+            superseded: Vec::new(),
+        }
     }
 
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.announcements.drive(cx);
         self.gossip(cx);
+        self.register.drive(cx);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
-        self.announcements.deadline().into_iter().chain(self.gossip.deadline()).min()
+        [self.announcements.deadline(), self.gossip.deadline(), self.register.deadline()]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn poll_superseded(&mut self) -> Option<AppId> {
@@ -75,6 +88,9 @@ impl Whereabouts {
         let (id, home, uptime) = (Sender::of(&attach.key), attach.home, cx.custody.clock.uptime(cx.now));
         // A restart may have swallowed their note before it left.
         let is_first_visit = cx.directory.get(id).is_none_or(|known| !known.has_attached);
+        if home == cx.me && cx.directory.get(id).is_none_or(|known| known.home != home) {
+            self.register.add(id);
+        }
         cx.directory.update(cx.custody.store_mut(), id, home, |known| {
             known.since.get_or_insert(uptime);
             known.previous = attach.previous;
@@ -90,6 +106,17 @@ impl Whereabouts {
         }
         cx.changes.note_arrival(attach.key.mailbox(home));
         is_news
+    }
+
+    /// Takes in a record of another log than this node's, if it is a resident's.
+    pub fn take_in<D: Disk>(&mut self, cx: &mut Context<D>, record: &[u8]) {
+        let Some((id, Resident { home, note, .. })) = directory::decode(record) else { return };
+        cx.directory.introduce(cx.custody.store_mut(), id, home);
+        match note {
+            Some(Note { signed: Some(signed), .. }) => _ = self.learn_signed(cx, *signed, None),
+            Some(note) => _ = self.learn(cx, id, home, note),
+            None => {}
+        }
     }
 
     fn learn_signed<D: Disk>(&mut self, cx: &mut Context<D>, note: Signed, from: Option<NodeId>) -> bool {
@@ -118,7 +145,7 @@ impl Whereabouts {
         }
         let app = known.and_then(|known| known.app);
         let superseded = app.filter(|_| note.at != cx.me);
-        let mailbox = Mailbox { home, hint: u16::from_le_bytes([id.0[0], id.0[1]]) };
+        let mailbox = id.mailbox(home);
         let (last_at, last_ms) =
             known.and_then(|known| known.note.as_ref()).map_or((home, 0), |last| (last.at, last.stamp_ms));
         if Signed::era_of(note.stamp_ms) > Signed::era_of(last_ms)

@@ -3,23 +3,16 @@
 //! Each of those keeps its copy for repair, as a move is no proof that any other node has one. The word goes only by IP,
 //! and only once. A copy that it misses costs room and some repairs until it expires.
 
-use harbor_bundle::{BundleId, Lane};
-use harbor_region::NodeId;
-use harbor_routing::Journey;
+use harbor_bundle::BundleId;
 use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
-use super::gossip::Message;
+use super::gossip::{Address, Message};
 use crate::context::Context;
 use crate::custody::{Entry, Place, Sender};
 
-/// More than any path of links has. It ends a circle while nodes disagree.
-const MOST_HOPS: u8 = 64;
-
 #[derive(Serialize, Deserialize)]
 pub struct Release {
-    node: NodeId,
-    hops_left: u8,
     sender: [u8; 8],
     id: BundleId,
 }
@@ -29,26 +22,13 @@ pub fn pass_back<D: Disk>(cx: &mut Context<D>, sender: Sender, id: BundleId) {
     if let Some(node) =
         cx.directory.get(sender).and_then(|known| known.previous).filter(|&node| node != cx.me)
     {
-        Release { node, hops_left: MOST_HOPS, sender: sender.0, id }.carry(cx);
+        Address::of(node).send(cx, |to| Message::Release(to, Release { sender: sender.0, id }));
     }
 }
 
 impl Release {
-    pub(super) fn carry<D: Disk>(self, cx: &mut Context<D>) {
-        if self.node == cx.me {
-            return self.obey(cx);
-        }
-        let journey = Journey { target: self.node, lane: Lane::Text, sealed_bytes: 0 };
-        if let Some(hops_left) = self.hops_left.checked_sub(1).filter(|_| cx.routes.reaches(self.node))
-            && let Some(step) = cx.routes.route(cx.now, journey)
-        {
-            let neighbour = cx.routes.graph().contact(step.hop).peer;
-            Message::Release(Self { hops_left, ..self }).send(cx, neighbour);
-        }
-    }
-
     /// It is only a node's word, so it counts only for a copy that has left, and a sender who has too.
-    fn obey<D: Disk>(self, cx: &mut Context<D>) {
+    pub(super) fn obey<D: Disk>(self, cx: &mut Context<D>) {
         let sender = Sender(self.sender);
         let is_spare =
             |entry: &Entry| entry.is_own() && (matches!(entry.place, Place::Kept(_)) || entry.tries > 0);

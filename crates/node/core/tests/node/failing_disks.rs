@@ -185,3 +185,32 @@ fn a_photo_goes_round_a_failing_relay_however_slow_the_other_way() {
     rig.run_s(30);
     assert!(rig.apps[bob].copies_of(&photo) > 0);
 }
+
+#[test]
+fn a_photo_that_does_not_fit_the_disk_is_left_with_its_bringer_and_texts_are_saved() {
+    for senders_node in [0, 1] {
+        let mut rig = Rig::line(&[64; 2]);
+        let (ann, bob, cyd) = (rig.resident(senders_node), rig.resident(0), rig.resident(0));
+        rig.detach(cyd);
+        rig.node(0).disk_mut().set_capacity(Some(1 << 20));
+        let photo = rig.seal(ann, cyd, Kind::Bulk, 2 << 20);
+        rig.submit(ann, &photo, None, false);
+        for _ in 0..20 {
+            rig.run_s(40);
+            rig.submit(ann, &photo, None, true);
+            let text = rig.post(bob, cyd, Kind::Normal);
+            rig.run_s(1);
+            assert!(rig.apps[bob].has_saved(&text), "from node {senders_node}");
+        }
+        assert_eq!(rig.apps[ann].has_saved(&photo), senders_node == 1);
+
+        rig.mend_disk(0);
+        rig.submit(ann, &photo, None, true);
+        rig.run_s(60);
+        rig.kill(1);
+        rig.restart(0);
+        rig.attach(cyd, 0);
+        rig.run_s(1);
+        assert!(rig.apps[ann].has_saved(&photo) && rig.apps[cyd].copies_of(&photo) > 0);
+    }
+}

@@ -312,8 +312,7 @@ fn a_copy_follows_its_owner_from_a_shelter_where_their_twin_has_stayed() {
 }
 
 #[test]
-#[should_panic(expected = "its owner never got it")]
-fn known_issue_a_lying_twin_destroys_no_message_at_an_heir_that_is_over_a_quarter_full() {
+fn a_lying_twin_destroys_no_message_at_an_heir_that_is_over_a_quarter_full() {
     let mut rig = Rig::new(region(&[4; 3], &[(0, 1, WIFI), (0, 2, WIFI), (1, 2, WIFI)]));
     let heir = rig.plan.heirs(NodeId(2))[1].index();
     let (ann, absent, (bob, ben)) = (rig.resident(1 - heir), rig.resident(heir), rig.twins(2));
@@ -339,11 +338,37 @@ fn known_issue_a_lying_twin_destroys_no_message_at_an_heir_that_is_over_a_quarte
 }
 
 #[test]
+fn a_lying_twin_destroys_no_message_at_a_home_that_was_wiped() {
+    lie_at_a_wiped_home(|_| {}, |_| {});
+}
+
+#[test]
+fn nor_where_the_owner_came_during_a_cut_and_the_heir_has_restarted() {
+    lie_at_a_wiped_home(
+        |rig| rig.cut(0),
+        |rig| {
+            rig.restore(0);
+            rig.run_s(60);
+            rig.restart(0);
+        },
+    );
+}
+
+#[test]
 #[should_panic(expected = "its owner never got it")]
-fn known_issue_a_lying_twin_destroys_no_message_at_a_home_that_was_wiped() {
+fn known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of() {
+    lie_at_a_wiped_home(|rig| rig.cut(0), |_| {});
+}
+
+fn lie_at_a_wiped_home(before_they_come: fn(&mut Rig), before_the_wipe: fn(&mut Rig)) {
     let mut rig = Rig::line(&[64; 2]);
-    let (ann, (bob, ben)) = (rig.resident(0), rig.twins(1));
+    let ann = rig.resident(0);
+    before_they_come(&mut rig);
+    let (bob, ben) = rig.twins(1);
+    before_the_wipe(&mut rig);
+    rig.attach(ann, 0);
     rig.wipe(1);
+    rig.restore(0);
     rig.apps[ben].manner = Manner::Greedy;
     rig.attach(ben, 1);
     rig.run_s(60);

@@ -1,8 +1,8 @@
-//! Second names for the log's files, beside the node's key.
+//! Second names for the log's files, at the node's outpost.
 //!
 //! A disk that is mounted over the data folder while the node is stopped hides the log, and only root could look beneath
 //! it. But hard links from outside the folder still lead there. They are possible, and needed, only while the folder is
-//! on the key's mount.
+//! on the outpost's mount.
 
 use std::fs::{self, File};
 use std::io;
@@ -11,38 +11,36 @@ use std::path::{Path, PathBuf};
 
 use harbor_store::{FileId, is_named};
 
+use super::outpost::Outpost;
 use super::{files_in, orphans};
 
 #[derive(Clone)]
 pub(super) struct Lifeline {
     links: PathBuf,
+    /// Where the links go once a mount has covered their files.
     orphans: PathBuf,
     data: PathBuf,
 }
 
-/// Where the links go once a mount has covered their files.
-pub(crate) fn orphans_beside(key: &Path) -> PathBuf {
-    key.with_extension("orphans")
-}
-
 impl Lifeline {
-    pub fn of(data: &Path, key: &Path) -> Self {
-        Self { links: key.with_extension("links"), orphans: orphans_beside(key), data: data.into() }
+    pub fn of(data: &Path, outpost: &Outpost) -> Self {
+        let [links, orphans] = ["links", "orphans"].map(|extension| outpost.in_use.with_extension(extension));
+        Self { links, orphans, data: data.into() }
     }
 
-    /// Brings the links into line with the folder, at its opening. A node whose key is on a read-only disk does without.
-    pub fn resume(&self, files: &[FileId], is_on_keys_mount: bool) {
+    /// Brings the links into line with the folder, at its opening.
+    pub fn resume(&self, files: &[FileId], is_on_one_mount: bool) {
         for file in files_in(&self.links) {
             let link = self.links.join(file.to_string());
             // What was deleted, or moved out of the folder, was meant to go.
             let is_gone = |it: fs::Metadata| {
-                it.nlink() == 1 || is_on_keys_mount && !is_named(&it, &self.data.join(file.to_string()))
+                it.nlink() == 1 || is_on_one_mount && !is_named(&it, &self.data.join(file.to_string()))
             };
             if fs::metadata(&link).is_ok_and(is_gone) {
                 self.remove(file);
             }
         }
-        if is_on_keys_mount {
+        if is_on_one_mount {
             let _ = fs::create_dir(&self.links).and_then(|()| harbor_lasting::sync_name(&self.links));
             self.add(files);
         } else if let Err(error) = self.hand_over() {
@@ -83,11 +81,11 @@ mod tests {
     #[test]
     fn only_files_that_a_mount_hides_become_orphans() -> io::Result<()> {
         // Moving the folder stands in for covering it, as either leaves its files their other name.
-        for (is_deleted, is_on_keys_mount, orphans) in [(false, false, 1), (false, true, 0), (true, false, 0)]
+        for (is_deleted, is_on_one_mount, orphans) in [(false, false, 1), (false, true, 0), (true, false, 0)]
         {
             let site = tempfile::tempdir()?;
             let [data, hidden, key] = ["data", "hidden", "node.key"].map(|name| site.path().join(name));
-            let lifeline = Lifeline::of(&data, &key);
+            let lifeline = Lifeline::of(&data, &Outpost::of(&key));
             fs::create_dir(&data)?;
             fs::write(data.join(FileId(1).to_string()), "mail")?;
             lifeline.resume(&[FileId(1)], true);
@@ -95,8 +93,8 @@ mod tests {
             if is_deleted {
                 fs::remove_dir_all(hidden)?;
             }
-            lifeline.resume(&[], is_on_keys_mount);
-            let logs = fs::read_dir(orphans_beside(&key)).into_iter().flatten().flatten();
+            lifeline.resume(&[], is_on_one_mount);
+            let logs = fs::read_dir(&lifeline.orphans).into_iter().flatten().flatten();
             assert_eq!(logs.flat_map(|log| files_in(&log.path())).count(), orphans);
             assert_eq!(files_in(&lifeline.links), []);
         }

@@ -6,6 +6,7 @@
 mod lifeline;
 mod mount;
 pub(crate) mod orphans;
+mod outpost;
 mod reader;
 pub(crate) mod remnants;
 pub(crate) mod roll;
@@ -30,6 +31,7 @@ use crate::problems::{Concern, Problems};
 use lifeline::Lifeline;
 use mount::MountNote;
 use orphans::Footing;
+use outpost::Outpost;
 use reader::Reader;
 use roll::Roll;
 use writer::Writer;
@@ -61,6 +63,8 @@ pub(crate) struct DataFolder {
 struct Site {
     path: PathBuf,
     mount: MountNote,
+    /// Raised while that note is needed, and can't be written.
+    unguarded: Concern,
     lifeline: Lifeline,
     roll: Roll,
 }
@@ -97,10 +101,11 @@ impl DataFolder {
         replaced: &Arc<Notify>,
         mut open: impl FnMut(Self) -> io::Result<T>,
     ) -> anyhow::Result<T> {
-        let (path, key) = (&config.data, &config.key);
-        let (mount, lifeline) = (MountNote::of(path, key), Lifeline::of(path, key));
-        let site = Arc::new(Site { path: path.clone(), mount, lifeline, roll: Roll::of(path) });
+        let (path, outpost) = (&config.data, &Outpost::of(&config.key));
+        let (mount, lifeline) = (MountNote::of(path, outpost), Lifeline::of(path, outpost));
         let name = path.display().to_string();
+        let unguarded = problems.concern("store_files", &name);
+        let site = Arc::new(Site { path: path.clone(), mount, unguarded, lifeline, roll: Roll::of(path) });
         let concern = problems.concern("store", &name);
         let watch = Arc::new(Watch {
             concern,
@@ -314,6 +319,11 @@ impl Disk for DataFolder {
         }
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::statvfs(&self.disk.as_ref()?.site.path).ok()?;
+        Some(disk.f_bavail * disk.f_frsize)
+    }
+
     fn set_reserve(&mut self, bytes: u64) {
         self.change_quietly(move |_, path| _ = spare::set_reserve(path, bytes));
     }
@@ -324,16 +334,18 @@ impl Disk for DataFolder {
 }
 
 /// Opens the folder if the store may use what is in it, and names the files that it must leave out.
-fn survey(Site { path, mount, lifeline, roll }: &Site) -> io::Result<(FileDisk, Vec<FileId>)> {
+fn survey(Site { path, mount, unguarded, lifeline, roll }: &Site) -> io::Result<(FileDisk, Vec<FileId>)> {
     mount.check()?;
     let mut disk = FileDisk::open(path)?;
-    let is_on_keys_mount = mount.update();
+    if !mount.update() {
+        unguarded.raise("a start without this disk would save mail where the disk then hides it; let the node write beside its key");
+    }
     let found = Strays::among(disk.list()?).map_err(io::Error::other)?;
     found.all().for_each(|stray| disk.ignore(stray));
     let unmoved = found.other_logs.into_iter().filter(|log| orphans::set_apart(path, log).is_err());
     let strays = unmoved.flatten().chain(found.foreign).collect();
     let files = Vec::from_iter(disk.list()?.into_iter().map(|(file, _)| file));
-    lifeline.resume(&files, is_on_keys_mount);
+    lifeline.resume(&files, mount.is_on_outposts_mount());
     roll.add(&files);
     let earlier = settled_folders().remove(path);
     if let Some(settled) = disk.settle_after(earlier) {

@@ -1,7 +1,7 @@
 //! Tells a data folder whose disk has yet to be mounted from one that was wiped or moved.
 //!
 //! Either may be empty or hold a log, and only the first must not be used: the mount would hide all that was saved. So
-//! where the folder is on another mount than the node's key, a note beside the key says so.
+//! where the folder is on another mount than the node's key, a note at its outpost says so.
 
 use std::ffi::OsStr;
 use std::fs;
@@ -12,26 +12,27 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 
+use super::outpost::{Outpost, resolve};
 use super::spare;
 
-#[derive(Clone)]
+/// Its file holds the data folder's path, its mount point and, if known, that mount's [`source`], a line each.
 pub(super) struct MountNote {
-    /// It holds the data folder's path, its mount point and, if known, that mount's [`source`], a line each.
-    file: PathBuf,
+    outpost: Outpost,
     data: PathBuf,
 }
 
 impl MountNote {
-    pub fn of(data: &Path, key: &Path) -> Self {
-        Self {
-            file: key.with_extension("mount"),
-            data: std::path::absolute(data).unwrap_or_else(|_| data.into()),
-        }
+    pub fn of(data: &Path, outpost: &Outpost) -> Self {
+        Self { outpost: outpost.clone(), data: std::path::absolute(data).unwrap_or_else(|_| data.into()) }
     }
 
     /// Fails if the disk that the folder was last on is not mounted.
     pub fn check(&self) -> io::Result<()> {
-        let Some((point, noted)) = self.read() else { return Ok(()) };
+        self.outpost.all("mount").iter().try_for_each(|file| self.check_with(file))
+    }
+
+    fn check_with(&self, file: &Path) -> io::Result<()> {
+        let Some((point, noted)) = self.read(file) else { return Ok(()) };
         let found = if !is_mount_point(&point) {
             "nothing"
         } else if noted.zip(source(&point)).is_some_and(|(noted, now)| !may_follow(&noted, &now)) {
@@ -39,35 +40,47 @@ impl MountNote {
         } else {
             return Ok(());
         };
-        let (point, note) = (point.display(), self.file.display());
+        let (point, note) = (point.display(), file.display());
         Err(io::Error::other(format!(
             "{found} is mounted at {point}; mount its disk, or delete {note} to do without"
         )))
     }
 
-    /// Call it once the folder is in use. A node whose key is on a read-only disk does without.
-    /// True if it is on the key's mount.
-    pub fn update(&self) -> bool {
-        let of_key = self.file.parent().and_then(mount_point);
-        let of_data = mount_point(&self.data);
-        match of_data.clone().filter(|point| of_key.as_ref().is_none_or(|key| !key.starts_with(point))) {
-            Some(point) => {
-                let source = source(&point);
-                let mut lines = vec![bytes(&self.data), bytes(&point)];
-                lines.extend(source.as_deref().map(bytes));
-                _ = spare::write(&self.file, &lines.join(&b'\n'));
-            }
-            None => _ = fs::remove_file(&self.file),
-        }
-        of_data == of_key
+    pub fn is_on_outposts_mount(&self) -> bool {
+        mount_point(&self.data) == self.outpost.in_use.parent().and_then(mount_point)
     }
 
-    fn read(&self) -> Option<(PathBuf, Option<PathBuf>)> {
-        let note = fs::read(&self.file).ok()?;
-        let rest = note.strip_prefix(bytes(&self.data))?.strip_prefix(b"\n")?;
-        let mut lines = rest.split(|byte| *byte == b'\n').map(|line| OsStr::from_bytes(line).into());
-        Some((lines.next()?, lines.next()))
+    /// Call it once the folder is in use. False if it is on another disk than the key, and that can't be noted.
+    pub fn update(&self) -> bool {
+        let Outpost { key, in_use, .. } = &self.outpost;
+        let (point, file) = (mount_point(&self.data), in_use.with_extension("mount"));
+        // What lies below the mount point would go missing with the disk.
+        let is_outside = |path: &Path| {
+            point.as_ref().is_some_and(|point| !resolve(path.parent().unwrap_or(path)).starts_with(point))
+        };
+        let point = point.as_ref().filter(|_| is_outside(in_use));
+        for stale in self.outpost.all("mount").iter().filter(|it| point.is_none() || **it != file) {
+            let _ = fs::remove_file(stale);
+        }
+        let is_noted = point.is_some_and(|point| {
+            let source = source(point);
+            let mut lines = vec![bytes(&self.data), bytes(point)];
+            lines.extend(source.as_deref().map(bytes));
+            spare::write(&file, &lines.join(&b'\n')).is_ok()
+        });
+        is_noted || !is_outside(key) || device(key) == device(&self.data)
     }
+
+    fn read(&self, file: &Path) -> Option<(PathBuf, Option<PathBuf>)> {
+        let note = fs::read(file).ok()?;
+        let mut lines = note.split(|byte| *byte == b'\n').map(|line| PathBuf::from(OsStr::from_bytes(line)));
+        let (noted_data, point, data) = (lines.next()?, lines.next()?, resolve(&self.data));
+        (data.starts_with(&point) || data == resolve(&noted_data)).then(|| (point, lines.next()))
+    }
+}
+
+fn device(path: &Path) -> Option<u64> {
+    fs::metadata(path).ok().map(|it| it.dev())
 }
 
 /// Which folder of its file system is mounted at `point`: `/` for a whole disk, even a new one. A sandbox or a
@@ -95,7 +108,6 @@ fn mount_point(folder: &Path) -> Option<PathBuf> {
 
 /// A bind mount has its parent's device, and Linux before 5.8 has no such attribute.
 fn is_mount_point(folder: &Path) -> bool {
-    let device = |folder: &Path| fs::metadata(folder).ok().map(|it| it.dev());
     rustix::fs::statx(CWD, folder, AtFlags::empty(), StatxFlags::empty())
         .is_ok_and(|it| it.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
         || device(folder).is_some_and(|own| Some(own) != folder.parent().and_then(device))

@@ -14,10 +14,11 @@ use std::time::Duration;
 
 use harbor_bundle::Bundle;
 use harbor_stack::Orphans;
-use harbor_store::{FileDisk, FileId, Key, is_named};
+use harbor_store::{FileDisk, FileId, Key, Mark, is_named};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
+use super::outpost::Outpost;
 use crate::clock::Uptime;
 use crate::event::Event;
 use crate::{Config, Remote};
@@ -135,9 +136,10 @@ fn copy(old: &Path, data: &Path) -> io::Result<()> {
 
 /// Takes in the mail of each log that is there now, or comes.
 pub(crate) async fn take_in(node: Remote, config: Config) -> Option<()> {
-    let mut known = Vec::new();
+    let (mut known, mut places) = (Vec::new(), Outpost::of(&config.key).all("orphans"));
+    places.push(config.data.join("orphans"));
     loop {
-        let places = [config.data.join("orphans"), super::lifeline::orphans_beside(&config.key)];
+        let places = places.clone();
         let list = move || {
             Vec::from_iter(places.into_iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path()))
         };
@@ -163,7 +165,8 @@ async fn insist(node: Remote, folder: PathBuf) {
 async fn empty(node: &Remote, folder: PathBuf) -> anyhow::Result<()> {
     let (uptime, path) = (Uptime::start(), folder.clone());
     let mut log = spawn_blocking(move || Orphans::open(uptime.now(), FileDisk::open(path)?)).await??;
-    let (mut left, mut pause) = (log.keys(), PAUSES[0]);
+    let (mut left, mut pause, records) = (log.keys(), PAUSES[0], log.take_other_records());
+    let records_mark = node.ask(|reply| Event::OrphanRecords(records, reply)).await?;
     loop {
         let mut refused = Vec::new();
         while !left.is_empty() {
@@ -173,16 +176,22 @@ async fn empty(node: &Remote, folder: PathBuf) -> anyhow::Result<()> {
             let (keys, bundles): (Vec<_>, _) = batch?.into_iter().unzip();
             let (taken, mark) = node.ask(|reply| Event::Orphans(bundles, reply)).await?;
             refused.extend(keys.into_iter().zip(taken).filter(|(_, is_taken)| !is_taken).map(|(key, _)| key));
-            while node.ask(Event::Durable).await? < mark {
-                tokio::time::sleep(LOOK_EVERY / 10).await;
-            }
+            until_durable(node, mark).await?;
         }
         if refused.is_empty() {
+            until_durable(node, records_mark).await?;
             return Ok(spawn_blocking(move || fs::remove_dir_all(folder)).await??);
         }
         tokio::time::sleep(pause).await;
         (left, pause) = (refused, (2 * pause).min(PAUSES[1]));
     }
+}
+
+async fn until_durable(node: &Remote, mark: Mark) -> anyhow::Result<()> {
+    while node.ask(Event::Durable).await? < Some(mark) {
+        tokio::time::sleep(LOOK_EVERY / 10).await;
+    }
+    Ok(())
 }
 
 fn read(uptime: Uptime, log: &mut Orphans<FileDisk>, left: &mut Vec<Key>) -> io::Result<Vec<(Key, Bundle)>> {

@@ -162,6 +162,19 @@ impl Spread {
         self.shelf.restore(now, record);
     }
 
+    /// A record of a log that was out of reach at the start. It is news, like a neighbour's.
+    pub fn take_in(&mut self, now: Instant, record: Record) {
+        let bulletin = match record {
+            Record::Plan { delta } => Ok(Bulletin::of_plan(&delta)),
+            Record::Alert { signed, age_s } => (self.shelf.alerts.open(signed))
+                .map(|signed| Bulletin::of_alert(now, &signed, Duration::from_secs(age_s.into()))),
+        };
+        if let Ok(bulletin) = bulletin {
+            let taken = self.shelf.take(now, bulletin);
+            _ = self.pass_on(now, taken, None);
+        }
+    }
+
     /// A signed plan from the operator or an app.
     pub fn publish(&mut self, now: Instant, signed: Bytes) -> Result<(), Rejection> {
         let taken = self.shelf.take_plan(now, signed);

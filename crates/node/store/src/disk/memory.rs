@@ -212,8 +212,7 @@ impl Disk for MemoryDisk {
     }
 
     fn append(&mut self, file: FileId, bytes: &[u8]) -> io::Result<()> {
-        let room =
-            self.capacity_bytes.map_or(u64::MAX, |capacity| capacity.saturating_sub(self.used_bytes()));
+        let room = self.free_bytes().unwrap_or(u64::MAX);
         let tried = if self.faults.writes { bytes.len() / 2 } else { bytes.len() };
         let taken = room.min(tried as u64);
         self.files.entry(file).or_default().bytes.extend_from_slice(&bytes[..taken as usize]);
@@ -269,6 +268,10 @@ impl Disk for MemoryDisk {
             }
         }
         Ok(())
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        self.capacity_bytes.map(|capacity| capacity.saturating_sub(self.used_bytes()))
     }
 
     fn set_reserve(&mut self, bytes: u64) {

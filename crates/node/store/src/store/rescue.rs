@@ -46,7 +46,8 @@ impl<D: Disk> Store<D> {
     pub(super) fn make_room(&mut self, now_ms: u64) -> bool {
         self.tidy_tail();
         self.shed_dead_segments();
-        self.begin_rescue(now_ms) || self.pass_jotted(now_ms)
+        self.is_out_of_room = !self.begin_rescue(now_ms);
+        !self.is_out_of_room || self.pass_jotted(now_ms)
     }
 
     pub(super) fn keep_reserve(&mut self) {

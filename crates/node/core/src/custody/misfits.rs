@@ -1,0 +1,86 @@
+//! Files that the quota has room for, and the disk has not.
+//!
+//! The log is written in order, so nothing behind such a file becomes durable. Nobody has been told that it is safe, so
+//! whoever brought it still has it. It is given up, and from then on a file is taken only if the disk has room.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_store::{Disk, Key, Mark};
+
+use super::{Ack, Custody, Fingerprint};
+
+/// Enough for the store to free its waste, and for a passing want of room to end.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// What a file must leave free, and what makes it worth giving one up: room for some hundred texts.
+const LEAST_FREE_BYTES: u64 = 32 << 10;
+
+#[derive(Default)]
+pub struct Misfits {
+    /// Files that are not yet durable, in the order of their marks.
+    unsaved: VecDeque<(Mark, Key, Fingerprint)>,
+    /// The waste that the store could not free, when a file was last given up.
+    stuck_bytes: Option<u64>,
+}
+
+impl<D: Disk> Custody<D> {
+    pub(super) fn note_unsaved_file(&mut self, key: Key, fingerprint: Fingerprint) {
+        self.forget_saved_files();
+        self.misfits.unsaved.push_back((self.store.mark(), key, fingerprint));
+    }
+
+    fn forget_saved_files(&mut self) {
+        let durable = self.store.durable();
+        while self.misfits.unsaved.pop_front_if(|(mark, ..)| *mark <= durable).is_some() {}
+    }
+
+    /// For a bundle whose bringer waits for the store's mark, and not for an acknowledgement.
+    pub fn never_give_up(&mut self, key: Key) {
+        self.misfits.unsaved.retain(|&(_, unsaved, _)| unsaved != key);
+    }
+
+    /// Returns the acknowledgements that may have been for those files, which must not be given.
+    pub fn give_up_misfits(&mut self, now: Instant) -> Vec<Ack> {
+        if !self.store.is_out_of_room() || self.failing_since.is_none_or(|since| now - since < PATIENCE) {
+            return Vec::new();
+        }
+        self.forget_saved_files();
+        let unsaved = &self.misfits.unsaved;
+        if unsaved.is_empty() || self.store.disk().free_bytes().is_none_or(|free| free < LEAST_FREE_BYTES) {
+            return Vec::new();
+        }
+        let is_unsaved = |key, whose| unsaved.iter().any(|&(_, other, its)| (other, its) == (key, whose));
+        // A copy may stand for one that was acknowledged.
+        let copies = |&(.., whose): &(Mark, Key, Fingerprint)| {
+            let copies = Vec::from_iter(self.index.with_fingerprint(whose).map(|(key, _)| (key, whose)));
+            copies.iter().all(|&(key, whose)| is_unsaved(key, whose)).then_some(copies)
+        };
+        let misfits = Vec::from_iter(unsaved.iter().filter_map(copies).flatten());
+        if misfits.is_empty() {
+            return Vec::new();
+        }
+        self.misfits.stuck_bytes = Some(self.waste_bytes());
+        misfits.iter().for_each(|&(key, _)| self.discard(key));
+        let may_be_theirs = |(_, ack): &(Mark, Ack)| match ack {
+            Ack::ToApp(_, id) => misfits.iter().any(|&(_, whose)| whose == Fingerprint::of(*id)),
+            Ack::ToNode(..) => true,
+            Ack::Superseded(_) => false,
+        };
+        let withheld: VecDeque<_>;
+        (withheld, self.acks) = std::mem::take(&mut self.acks).into_iter().partition(may_be_theirs);
+        withheld.into_iter().map(|(_, ack)| ack).collect()
+    }
+
+    pub(super) fn fits_disk(&self, file_bytes: u64) -> bool {
+        let Some(stuck_bytes) = self.misfits.stuck_bytes else { return true };
+        let waste_bytes = self.waste_bytes().saturating_sub(stuck_bytes);
+        let wanted_bytes = file_bytes + self.store.stats().unsynced_bytes + LEAST_FREE_BYTES;
+        self.store.disk().free_bytes().is_none_or(|free| free + waste_bytes >= wanted_bytes)
+    }
+
+    fn waste_bytes(&self) -> u64 {
+        let stats = self.store.stats();
+        stats.file_bytes.saturating_sub(stats.live_bytes)
+    }
+}
