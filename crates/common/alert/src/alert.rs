@@ -35,6 +35,24 @@ pub struct Extras {
     pub doubt_s: u32,
     /// No node is in two of them. Each later alert of the thread repeats them, for whoever missed this one.
     pub sequels: Vec<Sequel>,
+    /// Each later alert of the thread repeats it too, unless it has its own.
+    pub source: Option<Source>,
+}
+
+/// The CAP message that a thread carries. Only its signer reads this, after a restore has made it forget the message.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// Digests of its name, and of those of the first and the last message that it refers to.
+    pub name: [u8; 6],
+    pub references: Vec<[u8; 6]>,
+    /// Unix time.
+    pub sent_s: u32,
+    /// Digests of its areas' names, of their shapes, and of its texts.
+    pub places: Option<[u8; 8]>,
+    pub shapes: Option<[u8; 8]>,
+    pub texts: Option<[u8; 8]>,
+    /// How many of its blocks had yet to take effect.
+    pub early_blocks: u8,
 }
 
 /// For some whom a thread no longer warns, the warning has not ended, but goes on in another thread of the same key.

@@ -8,7 +8,7 @@ mod area;
 mod ledger;
 mod signed;
 
-pub use alert::{Alert, AlertError, Extras, LONGEST_LIFETIME, Sequel, Warning, Wording};
+pub use alert::{Alert, AlertError, Extras, LONGEST_LIFETIME, Sequel, Source, Warning, Wording};
 pub use area::Area;
 pub use ledger::{Ledger, MOST_CURRENT, THREADS_EACH, Thread};
 pub use signed::{LARGEST_BYTES, Signed};

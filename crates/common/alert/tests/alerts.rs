@@ -1,7 +1,9 @@
 //! Signatures, limits, and the ledger's answer to replays.
 
 use ed25519_dalek::SigningKey;
-use harbor_alert::{Alert, AlertError, Area, Extras, Ledger, Sequel, Signed, THREADS_EACH, Warning, Wording};
+use harbor_alert::{
+    Alert, AlertError, Area, Extras, Ledger, Sequel, Signed, Source, THREADS_EACH, Warning, Wording,
+};
 use harbor_bundle::ResidentKey;
 use harbor_region::NodeId;
 
@@ -83,9 +85,15 @@ fn short_alerts_never_displace_a_cancellation_that_is_still_needed() {
 fn an_alert_of_each_version_opens_and_only_one_with_extras_has_the_second() {
     let sequel =
         Sequel { area: Area::from_iter([NodeId(9)]), begun_s: 1010, issued_s: 1010, expires_s: 1610 };
+    let (places, references) = (Some([3; 8]), vec![[2; 6]]);
+    let source =
+        Source { name: [1; 6], references, sent_s: 900, places, shapes: None, texts: None, early_blocks: 1 };
     let samples = [
         (&include_bytes!("version-1.alert")[..], Extras::default()),
-        (include_bytes!("version-2.alert"), Extras { doubt_s: 7200, sequels: vec![sequel] }),
+        (
+            include_bytes!("version-2.alert"),
+            Extras { doubt_s: 7200, sequels: vec![sequel], source: Some(source) },
+        ),
     ];
     for (version, (sample, extras)) in (1..).zip(samples) {
         let signed =

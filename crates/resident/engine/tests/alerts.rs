@@ -259,6 +259,25 @@ mod cap {
     }
 
     #[test]
+    fn an_alerter_who_has_forgotten_its_files_still_updates_and_cancels_their_alerts() {
+        let (mut desk, mut ana) = coast();
+        let messages = [
+            (("Alert", 1), 0, &[("Stay indoors", COAST)][..], true, (AlertState::Current, "Stay indoors")),
+            (("Update", 3), 1, &[("Leave", COAST)], true, (AlertState::Current, "Leave")),
+            (("Update", 2), 1, &[("Wait", COAST)], false, (AlertState::Current, "Leave")),
+            (("Update", 4), 1, &[("Keep away", COAST)], true, (AlertState::Current, "Keep away")),
+            (("Cancel", 5), 4, &[], true, (AlertState::Cancelled, "Keep away")),
+            (("Update", 4), 1, &[("Keep away", COAST)], true, (AlertState::Cancelled, "Keep away")),
+        ];
+        for (name, refers_to, blocks, is_taken, news) in messages {
+            desk.database.1.execute_batch("DELETE FROM memo").unwrap();
+            assert_eq!(issue(&mut desk, name, refers_to, blocks), is_taken, "{name:?}");
+            ana.engine.handle_traffic(NOW, desk.issued());
+            assert_eq!(ana.news(), [news]);
+        }
+    }
+
+    #[test]
     fn a_gateway_stays_warned_until_cancellations_leave_nothing_within_two_kilometres() {
         // The gateway is inside the warning, and then a kilometre outside it.
         for south in [-9.0, 1.0] {

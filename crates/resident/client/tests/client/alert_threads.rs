@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_alert::{Area, LONGEST_LIFETIME, Sequel, Signed, Warning};
+use harbor_alert::{Area, Extras, LONGEST_LIFETIME, Sequel, Signed, Warning};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Bulletin, BulletinRequest, Challenge, GatewayClock, ToApp, ToNode};
 use harbor_client::AlertStanding::{Cancelled, Current, Expired, Unsure};
@@ -160,8 +160,13 @@ fn split(desk: &mut Client) -> [Signed; 3] {
     let ours = desk.issue_alert(START, None, near(&[0], "Go north")).unwrap();
     let (begun_s, area) = (ours.issued_s, Area::from_iter([NodeId(0)]));
     let sequel = Sequel { area, begun_s, issued_s: begun_s, expires_s: begun_s + 3600 };
-    let theirs =
-        desk.issue_alert_with(START, Some(both.issued_s), near(&[1], "Go south"), vec![sequel], None);
+    let theirs = desk.issue_alert_with(
+        START,
+        Some(both.issued_s),
+        near(&[1], "Go south"),
+        Extras { sequels: vec![sequel], ..Extras::default() },
+        None,
+    );
     [both, theirs.unwrap(), ours]
 }
 

@@ -106,3 +106,15 @@ fn records_of_the_first_version_open() {
         [(AlertStanding::Current, warning("Leave")), (AlertStanding::Cancelled, warning("Boil water"))]
     );
 }
+
+#[test]
+fn an_alert_is_offered_again_with_each_new_plan() {
+    let mut desk = app(DESK, Default::default(), &[DESK]);
+    desk.issue_alert(START, None, warning("Leave")).unwrap();
+    assert_eq!([(); 2].map(|()| offers(&mut desk, START)), [1, 0]);
+    let alerters = vec![Alerter { name: "desk".into(), key: desk.card().key.0 }];
+    let mut plan = Plan::unkeyed(Region { alerters, ..Region::default() });
+    plan.serial = 2;
+    desk.set_alerters(START, plan.into());
+    assert_eq!(offers(&mut desk, START), 1);
+}

@@ -1,6 +1,6 @@
 //! Showing alerts, and issuing them.
 
-use harbor_alert::{Sequel, Warning};
+use harbor_alert::{Extras, Warning};
 use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
 use harbor_client::{AlertStanding, KnownAlert};
@@ -47,7 +47,7 @@ impl Engine {
         let repeated = client.alerts(now).find(is_same).map(|alert| alert.signed.id);
         match repeated {
             Some(id) => Ok(self.alert_with(id)),
-            None => self.sign_new_alert(thread, warning, Vec::new(), None),
+            None => self.sign_new_alert(thread, warning, Extras::default(), None),
         }
     }
 
@@ -55,11 +55,11 @@ impl Engine {
         &mut self,
         thread: Option<u32>,
         warning: Option<Warning>,
-        sequels: Vec<Sequel>,
+        extras: Extras,
         date: Option<Instant>,
     ) -> Result<Option<Alert>, Problem> {
         let now = self.now;
-        let id = self.resident()?.0.issue_alert_with(now, thread, warning, sequels, date)?.id;
+        let id = self.resident()?.0.issue_alert_with(now, thread, warning, extras, date)?.id;
         Ok(self.alert_with(id))
     }
 

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_alert::{
-    Alert, AlertError, Extras, LONGEST_LIFETIME, MOST_CURRENT, Sequel, Signed, Thread, Warning,
-};
+use harbor_alert::{Alert, AlertError, Extras, LONGEST_LIFETIME, MOST_CURRENT, Signed, Thread, Warning};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{BulletinRequest, GatewayClock, ToNode};
 
@@ -21,17 +19,17 @@ impl<S: Storage> Client<S> {
         begun_s: Option<u32>,
         warning: Option<Warning>,
     ) -> Result<Signed, Error> {
-        self.issue_alert_with(now, begun_s, warning, Vec::new(), None)
+        self.issue_alert_with(now, begun_s, warning, Extras::default(), None)
     }
 
-    /// The same for a revision that leaves some of those whom it warned to other threads, or for an alert whose lifetime
-    /// was worked out from a `date`, so as to end at a certain time whichever clock is right.
+    /// The same with sequels or a source, or for an alert whose lifetime was worked out from a `date`, so as to end at
+    /// a certain time whichever clock is right.
     pub fn issue_alert_with(
         &mut self,
         now: Instant,
         begun_s: Option<u32>,
         warning: Option<Warning>,
-        sequels: Vec<Sequel>,
+        extras: Extras,
         date: Option<Instant>,
     ) -> Result<Signed, Error> {
         if !self.is_alerter() {
@@ -52,7 +50,7 @@ impl<S: Storage> Client<S> {
                 return Err(Error::TooManyAlerts);
             }
         }
-        let extras = Extras { doubt_s: if date.is_some() { 0 } else { self.doubt_s(now) }, sequels };
+        let extras = Extras { doubt_s: if date.is_some() { 0 } else { self.doubt_s(now) }, ..extras };
         let signed = self.sign_alert(date.unwrap_or(self.alert_date(now)), begun_s, warning, extras)?;
         self.keep_alert(now, signed.clone(), Note::own(now));
         self.put_alerts();
@@ -115,8 +113,10 @@ impl<S: Storage> Client<S> {
             _ => LONGEST_LIFETIME.as_secs() as u32,
         };
         let revises_s = begun_s.map_or(0, |begun_s| issued_s - begun_s);
-        let inherited = earlier.map(|(earlier, _)| earlier.alert().extras.sequels).unwrap_or_default();
-        extras.sequels = sequels::merge(inherited, extras.sequels, warning.as_ref().map(|it| &it.area));
+        let inherited = earlier.map(|(earlier, _)| earlier.alert().extras).unwrap_or_default();
+        extras.source = extras.source.or(inherited.source);
+        extras.sequels =
+            sequels::merge(inherited.sequels, extras.sequels, warning.as_ref().map(|it| &it.area));
         let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s, warning, extras };
         let sign = |alert| Signed::new(&self.identity.signing, alert);
         let signed = match sign(alert.clone()) {
@@ -141,7 +141,7 @@ impl<S: Storage> Client<S> {
                 sequels
                     .iter_mut()
                     .for_each(|it| it.expires_s = it.expires_s.saturating_add(lag.as_secs() as u32));
-                let extras = Extras { doubt_s: self.doubt_s(now), sequels };
+                let extras = Extras { doubt_s: self.doubt_s(now), sequels, source: None };
                 if let Ok(again) = self.sign_alert(issued + lag, Some(signed.thread.begun_s), warning, extras)
                 {
                     self.keep_alert(now, again, Note::own(heard));

@@ -113,6 +113,10 @@ impl<S: Storage> Client<S> {
     pub fn set_alerters(&mut self, now: Instant, plan: Arc<Plan>) {
         let was_current = Vec::from_iter(self.alerts(now).filter(|alert| alert.standing.is_in_force()));
         let old = self.alerts.plan.replace(Arc::clone(&plan));
+        // This plan, or one that the app has missed, may have had nodes drop its alerts for a while.
+        if old.as_ref().is_some_and(|old| old.serial != plan.serial) {
+            self.offer_alerts(now);
+        }
         if old.is_none_or(|old| old.region.alerters != plan.region.alerters) {
             self.tell_node(ToNode::Bulletin(BulletinRequest::Alerts));
         }

@@ -8,17 +8,20 @@ mod history;
 mod memos;
 mod parts;
 mod remarks;
+mod sources;
 mod steps;
 
 use std::time::Duration;
 
-use harbor_alert::{MOST_CURRENT, Thread};
+use harbor_alert::{Extras, MOST_CURRENT, Source, Thread};
 use harbor_bundle::Instant;
 use harbor_cap::Message;
+use harbor_client::KnownAlert;
 
 use self::cover::Cover;
 use self::history::{Incident, Nodes, Record, digest};
 use self::parts::Part;
+use self::sources::Carrier;
 use self::steps::{Standing, Steps};
 use super::{Engine, Region};
 use crate::api::{Alert, CapOrder, Problem};
@@ -52,7 +55,7 @@ impl Engine {
         }
         // If its memo can't be kept, nothing is issued.
         memos::save(&self.store, &record)?;
-        let alerts = self.sign_steps(&steps, now_s as u32)?;
+        let alerts = self.sign_steps(&steps, &sources::of(&record), now_s as u32)?;
         let mut threads = alerts.iter().map(|alert| (alert.thread, alert.issued_s));
         (record.threads, record.outcome) = (threads.clone().take(steps.own_issues).collect(), threads.next());
         memos::save(&self.store, &record)?;
@@ -60,17 +63,13 @@ impl Engine {
     }
 
     /// Returns the issues' alerts in order, and then the cancellations.
-    fn sign_steps(&mut self, steps: &Steps, date_s: u32) -> Result<Vec<Alert>, Problem> {
+    fn sign_steps(&mut self, steps: &Steps, source: &Source, date_s: u32) -> Result<Vec<Alert>, Problem> {
         let date = Some(Instant::ZERO + Duration::from_secs(date_s.into()));
         let (mut signed, mut cancelled) = (vec![None; steps.issues.len()], Vec::new());
         // Cancellations make room, and leave nobody to a new thread, as that would have taken theirs.
         for Standing { alert, nodes } in &steps.cancels {
-            cancelled.push(self.sign_new_alert(
-                Some(alert.thread),
-                None,
-                steps.sequels(nodes, &signed, date_s),
-                date,
-            )?);
+            let extras = Extras { sequels: steps.sequels(nodes, &signed, date_s), ..Extras::default() };
+            cancelled.push(self.sign_new_alert(Some(alert.thread), None, extras, date)?);
         }
         // New threads go first, so that revisions can name them.
         let mut issues = Vec::from_iter(steps.issues.iter().enumerate());
@@ -78,9 +77,10 @@ impl Engine {
         for (place, issue) in issues {
             let lost = issue.replaced.as_ref().map(|it| &it.nodes - &issue.part.nodes).unwrap_or_default();
             let (draft, sequels) = (issue.draft(self.viewer()?.1), steps.sequels(&lost, &signed, date_s));
+            let extras =
+                Extras { sequels, source: (place < steps.own_issues).then(|| source.clone()), doubt_s: 0 };
             // Two files may have the same words, and the memos tell a repeat.
-            signed[place] =
-                self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?), sequels, date)?;
+            signed[place] = self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?), extras, date)?;
         }
         Ok(signed.into_iter().chain(cancelled).flatten().collect())
     }
@@ -92,8 +92,10 @@ impl Engine {
         message.infos.iter_mut().for_each(|info| _ = info.effective_s.take_if(|at_s| *at_s <= latest_s));
         let own = Vec::from_iter(self.alerts().into_iter().filter(|alert| alert.is_own));
         let mut known = memos::load(&self.store, now_s, &own)?;
+        let mut record = record_of(now_s, &message);
+        sources::recall(&mut known, &record, self.carriers(region));
         let before = take_record(&mut known, &message);
-        let mut record = Record { threads: before.threads.clone(), ..record_of(now_s, &message) };
+        record.threads.clone_from(&before.threads);
         let issued = self.outcome_of(&before, &record, &own)?;
         if issued.is_some() && !message.is_cancellation && record.early_blocks >= before.early_blocks {
             return Ok(Reading { record, issued, ..Reading::default() });
@@ -141,6 +143,20 @@ impl Engine {
             ));
         }
         Ok(Some(alert.clone()))
+    }
+
+    fn carriers(&self, region: &Region) -> Vec<Carrier> {
+        let Some(client) = &self.client else { return Vec::new() };
+        let carrier = |KnownAlert { signed, last_warning, .. }| {
+            let (source, warning) = (signed.alert().extras.source?, last_warning.as_ref());
+            let nodes =
+                region.homes().filter(|&node| warning.is_some_and(|it| it.area.contains(node))).collect();
+            let (version, is_test) =
+                ((signed.thread.begun_s, signed.issued_s), warning.is_some_and(|it| it.is_test));
+            Some(Carrier { source, version, is_test, nodes })
+        };
+        let own = client.alerts(self.now).filter(|alert| alert.signed.thread.key == client.card().key);
+        own.filter_map(carrier).collect()
     }
 
     /// Whether the thread has a version of at least this date.

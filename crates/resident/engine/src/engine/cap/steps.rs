@@ -69,7 +69,7 @@ impl Steps {
             // An update takes the place of what it replaces, if it can for the same residents.
             let shared = |place: &usize| steps.cancels[*place].nodes.intersection(&part.nodes).count();
             let best = (0..steps.cancels.len()).rev().max_by_key(shared).filter(|place| shared(place) > 0);
-            // After a restore the app may have this alert, and no memo of the file.
+            // After a restore the app may have this alert, and nothing that says which file it was issued for.
             let is_orphan = |Standing { alert, nodes }: &&Standing| {
                 let mut threads = known.iter().chain([message]).flat_map(|it| &it.threads);
                 (&alert.wordings, alert.is_test, nodes) == (&part.wordings, message.is_test, &part.nodes)
