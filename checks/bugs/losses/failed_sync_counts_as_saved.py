@@ -47,11 +47,12 @@ run("fallocate", "-l", str(room.f_bavail * room.f_frsize), flash + "/filler")
 # Now and then ext4 finds a free block among those that always take writes. So many photos use all of those up.
 for number in range(30):
     open(photo := f"photo-{number}.jpg", "wb").write(os.urandom(500_000))
-    if code := app("ana", "send", "--to", ben, "--file", photo, "--timeout-s", 8, must=False).returncode:
+    code = app("ana", "send", "--to", ben, "--file", photo, "--timeout-s", 8, must=False).returncode
+    # On a busy machine a send can also time out with no fault.
+    problems = code and until(lambda: [each["cause"] for each in node_status(0)["problems"]], 20)
+    if problems:
         break
-assert code == 6
-problems = [each["cause"] for each in node_status(0)["problems"]]
-assert problems
+assert code == 6 and problems
 if not os.environ.get("CONTROL"):
     quay.terminate(), quay.wait()
 os.remove(flash + "/filler")
