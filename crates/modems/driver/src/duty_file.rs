@@ -6,9 +6,14 @@
 //!
 //! A wiped data folder looks like a new one. So before a modem first sends, empty `on-air-*` files are
 //! left beside the node's key, and a record counts as lost only where there is such a mark.
+//!
+//! A record is named for its channel, but the law is for a transmitter. So a `modem-*` file names the record that each
+//! port last kept, and a port that changes its channel brings that along.
 
+use std::ffi::OsStr;
 use std::fs::{self, File, OpenOptions};
 use std::io;
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -19,6 +24,9 @@ use serde::{Deserialize, Serialize};
 
 const HEADER: &[u8] = b"HARBORDU\x01";
 const MARK: &str = "on-air";
+/// For the last record of a modem that is closing. One that goes on is another port's by now.
+const HANDOVER: Duration = Duration::from_secs(2);
+const HANDOVER_LOOKS: u32 = 40;
 const FILE_BYTES: usize = 512;
 const CHECKSUM_BYTES: usize = 8;
 /// So many lumps of two five-byte numbers fit.
@@ -41,6 +49,8 @@ pub struct DutyFile {
     age: Duration,
     /// It is locked, so that a modem that is reopened waits for its predecessor's last record.
     file: Option<File>,
+    /// The port's file, while it names another record than this.
+    stale_pointer: Option<PathBuf>,
 }
 
 impl DutyFile {
@@ -50,21 +60,56 @@ impl DutyFile {
         let channel_mark = key_file.with_file_name(file_name(MARK, name));
         let written = fs::metadata(key_file).and_then(|key| key.modified());
         let age = written.ok().and_then(|written| written.elapsed().ok()).unwrap_or(Duration::MAX);
-        Self { path: data.join(file_name("duty", name)), channel_mark, age, file: None }
+        Self { path: data.join(file_name("duty", name)), channel_mark, age, file: None, stale_pointer: None }
     }
 
     /// A file that can't be written can't have been kept up to date, so it is not believed either.
     pub fn read(&mut self, port: &Port) -> Past {
-        let is_first_start = self.mark(port).unwrap_or(false);
-        let record = self.open().ok().and_then(|file| {
-            if is_first_start && file.metadata().ok()?.len() == 0 {
-                return Some(Record::default());
-            }
-            let mut bytes = [0; FILE_BYTES];
-            file.read_exact_at(&mut bytes, 0).ok()?;
-            Self::decode(&bytes, identity(file).ok()?)
+        let port = postcard::to_allocvec(port).expect("a Vec takes any number of bytes");
+        let [is_new_channel, is_new_port] = self.mark(&port).unwrap_or_default();
+        let former = self.former_record(self.path.with_file_name(file_name("modem", &port)));
+        let is_new = is_new_channel && (is_new_port || former.is_some());
+        let own = self.open().ok().and_then(|file| match is_new && file.metadata().ok()?.len() == 0 {
+            true => Some(Record::default()),
+            false => Self::load(file),
         });
+        // Whether the transmitter went with its port or with its channel can't be told.
+        let record = match former {
+            Some(path) => own.zip(Self::load_once_closed(&path)).map(|(own, former)| own.covering(&former)),
+            None => own,
+        };
         record.map_or(Past::Unknown { at_most: self.age }, Past::Recorded)
+    }
+
+    /// The record that the port last kept, if that is another.
+    fn former_record(&mut self, pointer: PathBuf) -> Option<PathBuf> {
+        let Ok(name) = fs::read(&pointer) else {
+            let _ = self.point(&pointer);
+            return None;
+        };
+        let former =
+            Some(self.path.with_file_name(OsStr::from_bytes(&name))).filter(|it| *it != self.path)?;
+        self.stale_pointer = Some(pointer);
+        Some(former)
+    }
+
+    fn point(&self, pointer: &Path) -> io::Result<()> {
+        let name = self.path.file_name().unwrap_or_default();
+        harbor_lasting::replace(pointer, harbor_lasting::PRIVATE, name.as_bytes())
+    }
+
+    fn load(file: &File) -> Option<Record> {
+        let mut bytes = [0; FILE_BYTES];
+        file.read_exact_at(&mut bytes, 0).ok()?;
+        Self::decode(&bytes, identity(file).ok()?)
+    }
+
+    fn load_once_closed(path: &Path) -> Option<Record> {
+        let file = OpenOptions::new().read(true).write(true).open(path).ok()?;
+        for _ in (0..HANDOVER_LOOKS).take_while(|_| file.try_lock().is_err()) {
+            std::thread::sleep(HANDOVER / HANDOVER_LOOKS);
+        }
+        Self::load(&file)
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -78,22 +123,24 @@ impl DutyFile {
             file.write_all_at(&Self::encode(record, identity(file)?)?, 0)?;
             file.sync_data()
         });
+        let written =
+            written.and_then(|()| self.stale_pointer.iter().try_for_each(|pointer| self.point(pointer)));
+        self.stale_pointer.take_if(|_| written.is_ok());
         written.map_err(|error| {
             self.file = None;
             io::Error::other(format!("cannot write {}: {error}", self.path.display()))
         })
     }
 
-    /// Says whether the modem had no mark before, and now has a durable one.
-    fn mark(&self, port: &Port) -> io::Result<bool> {
-        let port = postcard::to_allocvec(port).map_err(io::Error::other)?;
+    /// Says whether the channel and the port had no mark before. Both now have a durable one.
+    fn mark(&self, port: &[u8]) -> io::Result<[bool; 2]> {
         // Either the channel or the port may be renamed, and it is still the same transmitter.
-        let marks = [&self.channel_mark, &self.channel_mark.with_file_name(file_name(MARK, &port))];
-        let missing = Vec::from_iter(marks.iter().filter(|mark| !mark.exists()));
-        for mark in &missing {
+        let marks = [&self.channel_mark, &self.channel_mark.with_file_name(file_name(MARK, port))];
+        let are_new = marks.map(|mark| !mark.exists());
+        for (mark, _) in marks.into_iter().zip(are_new).filter(|&(_, is_new)| is_new) {
             harbor_lasting::replace(mark, harbor_lasting::PRIVATE, &[])?;
         }
-        Ok(missing.len() == marks.len())
+        Ok(are_new)
     }
 
     fn open(&mut self) -> io::Result<&File> {

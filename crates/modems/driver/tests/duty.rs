@@ -101,7 +101,7 @@ fn a_missing_damaged_or_copied_record_is_not_believed() {
 }
 
 #[test]
-fn a_first_start_or_a_new_modem_is_no_lost_record_but_a_renamed_one_is() {
+fn a_first_start_or_a_new_modem_is_no_lost_record_but_a_renamed_one_without_a_record_is() {
     let (site, unused) = (Site::new(), Past::Recorded(Record::default()));
     let past = |key: &str, name: &str, port: &str| {
         let (channel, folder) = (Channel { name: name.into(), ..site.channel.clone() }, site.folder.path());
@@ -113,6 +113,28 @@ fn a_first_start_or_a_new_modem_is_no_lost_record_but_a_renamed_one_is() {
     assert_ne!(past("key", "bay", "tnc:3"), unused);
     // Where no mark can be left, a wipe could not be told from a first start.
     assert_ne!(past("missing/key", "farm", "tnc:4"), unused);
+}
+
+#[test]
+fn a_record_follows_its_port_through_every_name_of_its_channel() {
+    let site = Site::new();
+    // What the modem finds spent, in seconds. It then records so many in all.
+    let live = |name: &str, port: &str, spent_s| {
+        let (channel, folder) = (Channel { name: name.into(), ..site.channel.clone() }, site.folder.path());
+        let mut file = DutyFile::new(folder, &folder.join("key"), &channel);
+        let past = file.read(&Port::Tcp(port.into()));
+        let lump = Lump { lapses_in: DAY, airtime: Duration::from_secs(spent_s) };
+        file.write(&Record { lumps: vec![lump], doubt: None }).unwrap();
+        let Past::Recorded(Record { lumps, doubt: None }) = past else { return None };
+        Some(lumps.iter().map(|lump| lump.airtime.as_secs()).sum::<u64>())
+    };
+    assert_eq!(live("bay", "tnc:1", 1), Some(0));
+    assert_eq!(live("sound", "tnc:1", 3), Some(1));
+    assert_eq!(live("bay", "tnc:1", 2), Some(3));
+    assert_eq!(live("bay", "tnc:1", 2), Some(2));
+    // Two modems change places, or only their ports' names do.
+    assert_eq!(live("hill", "tnc:2", 5), Some(0));
+    assert_eq!([live("bay", "tnc:2", 5), live("hill", "tnc:1", 5)], [Some(5); 2]);
 }
 
 #[test]

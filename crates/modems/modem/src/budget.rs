@@ -4,6 +4,7 @@
 //! little ahead of the truth, so that a frame seldom waits for a sync. A tenth of the allowance is
 //! never spent, and that is what a node that has lost its record lives on, or one that can't replace it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
@@ -43,6 +44,28 @@ pub struct Record {
     pub lumps: Vec<Lump>,
     /// A lower allowance, and for how much longer, because an earlier past is unknown.
     pub doubt: Option<Lump>,
+}
+
+impl Record {
+    /// At every moment, as much as the greater of the two.
+    pub fn covering(&self, other: &Self) -> Self {
+        let from = |span| {
+            let sum = |it: &Self| {
+                it.lumps.iter().filter(|lump| lump.lapses_in >= span).map(|lump| lump.airtime).sum()
+            };
+            Duration::max(sum(self), sum(other))
+        };
+        let spans = BTreeSet::from_iter(self.lumps.iter().chain(&other.lumps).map(|lump| lump.lapses_in));
+        let lump = |lapses_in| Lump {
+            lapses_in,
+            airtime: from(lapses_in) - from(lapses_in + Duration::from_nanos(1)),
+        };
+        let doubt = self.doubt.into_iter().chain(other.doubt).reduce(|a, b| Lump {
+            lapses_in: a.lapses_in.max(b.lapses_in),
+            airtime: a.airtime.min(b.airtime),
+        });
+        Self { lumps: spans.into_iter().map(lump).collect(), doubt }
+    }
 }
 
 pub(crate) struct Budget {
