@@ -257,6 +257,11 @@ impl<D: Disk> Node<D> {
         self.router.reaches(node)
     }
 
+    /// Such paths may go on behind these nodes, unknown to this one.
+    pub fn foreign_ends(&self) -> Vec<NodeId> {
+        self.router.foreign_ends()
+    }
+
     /// Sends the driver's own message one link along such a path, at the next drive. It may be lost.
     pub fn send_datagram(&mut self, now: Instant, target: NodeId, message: &[u8]) {
         self.router.send_datagram(now, target, message);

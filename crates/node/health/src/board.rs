@@ -267,11 +267,11 @@ impl Board {
     pub(crate) fn handle_contact(&mut self, port: PortId, state: ContactState) {
         match state {
             _ if self.graph.is_metered(port) => {}
-            ContactState::Up | ContactState::Suspect => {
+            ContactState::Up | ContactState::Suspect | ContactState::Foreign => {
                 let owed = || self.entries.keys().copied().collect();
                 self.links.entry(port).or_insert_with(|| Link { owed: owed(), ..Link::default() });
             }
-            ContactState::Down | ContactState::Foreign | ContactState::Unheard => {
+            ContactState::Down | ContactState::Unheard => {
                 self.links.remove(&port);
                 self.due.remove(&port);
             }

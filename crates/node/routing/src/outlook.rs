@@ -49,7 +49,17 @@ impl Router {
         self.reach().get(node.index()) == Some(&true)
     }
 
-    /// The same, by node.
+    /// The reached nodes at the far ends of foreign links. Only they know what lies behind them.
+    pub fn foreign_ends(&self) -> Vec<NodeId> {
+        let (graph, links) = (&self.topology.graph, &self.topology.links);
+        let foreign = links.hops().filter(|&hop| links.state(hop) == Some(crate::links::State::Foreign));
+        foreign
+            .filter(|hop| self.reaches(graph.port(hop.from).node))
+            .map(|hop| graph.port(hop.to).node)
+            .collect()
+    }
+
+    /// Whether a path of unmetered links is up, by node.
     pub fn reach(&self) -> &[bool] {
         self.topology.reach()
     }

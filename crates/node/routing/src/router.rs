@@ -99,7 +99,7 @@ impl Router {
         // The router of a new plan may first hear of a session while it is suspect.
         let is_up = matches!(state, ContactState::Up | ContactState::Suspect);
         if has_changed {
-            self.gossip.handle_session(&self.topology, hop.from, is_up);
+            self.gossip.handle_session(&self.topology, hop.from, state);
         }
         has_changed && is_up
     }
@@ -207,7 +207,7 @@ impl Router {
     /// Queues a message on the first link towards a node. It is lost if that is no unmetered link that is up.
     pub fn send_datagram(&mut self, now: Instant, target: NodeId, message: &[u8]) {
         if let Some(step) = self.route(now, Journey { target, lane: Lane::Text, sealed_bytes: 0 }) {
-            self.gossip.queue(step.hop.from, Bytes::from([&[DATAGRAM_TOPIC], message].concat()));
+            self.gossip.queue_datagram(step.hop.from, Bytes::from([&[DATAGRAM_TOPIC], message].concat()));
         }
     }
 

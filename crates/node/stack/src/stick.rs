@@ -1,8 +1,9 @@
 //! A USB stick's calls at this node, and through it at every node that IP links join it to.
 //!
 //! Each of those writes its own files under its own key. This node only passes on the command's questions and
-//! their answers, hop by hop.
+//! their answers, hop by hop. No link state crosses a foreign link, so the node at its far end is asked whom it reaches.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,8 @@ use crate::bulletins::Bulletins;
 const PIECE_BYTES: usize = 2 << 10;
 /// How long another node, or this one's disk, may be silent.
 const PATIENCE: Duration = Duration::from_secs(20);
+/// An asker counts up from a random number, so one that is this little behind is old, and no new start.
+const RECENT_SERIALS: u32 = 1 << 16;
 
 #[derive(Serialize, Deserialize)]
 struct Datagram {
@@ -42,12 +45,28 @@ enum Part {
         offset: usize,
         piece: Bytes,
     },
+    WhomDoYouReach,
+    Reach(Reach),
+}
+
+#[derive(Serialize, Deserialize)]
+struct Reach {
+    nodes: BTreeSet<NodeId>,
+    foreign_ends: BTreeSet<NodeId>,
+}
+
+/// The answer to [`Request::Nodes`], as it grows.
+struct Survey {
+    found: Reach,
+    asked: BTreeSet<NodeId>,
 }
 
 /// A question that is out.
 struct Pending {
     node: NodeId,
-    answer: Vec<u8>,
+    /// By offset, as a foreign node may reorder or repeat them.
+    pieces: BTreeMap<usize, Bytes>,
+    bytes: usize,
     give_up_at: Instant,
 }
 
@@ -63,12 +82,14 @@ pub(crate) struct Stick {
     /// The export that another node has asked for, so that it never disturbs a command here.
     lent: Files,
     borrower: Option<NodeId>,
+    last_question: Option<(NodeId, u32)>,
     plan: Arc<Plan>,
     id: NodeId,
     keys: NodeKeys,
     serial: u32,
     request: Option<Request>,
     pending: Option<Pending>,
+    survey: Option<Survey>,
     storing: Option<Storing>,
     output: Option<Output>,
 }
@@ -76,8 +97,22 @@ pub(crate) struct Stick {
 impl Stick {
     pub fn new(plan: Arc<Plan>, id: NodeId, keys: NodeKeys, serial: u32) -> Self {
         let [files, lent] = [(); 2].map(|()| Files::new(plan.clone(), id, keys.clone()));
-        let (borrower, request, pending, storing, output) = Default::default();
-        Self { files, lent, borrower, plan, id, keys, serial, request, pending, storing, output }
+        let (borrower, request, pending, survey, storing, output) = Default::default();
+        Self {
+            files,
+            lent,
+            borrower,
+            last_question: None,
+            plan,
+            id,
+            keys,
+            serial,
+            request,
+            pending,
+            survey,
+            storing,
+            output,
+        }
     }
 
     pub fn set_plan(&mut self, plan: Arc<Plan>) {
@@ -105,7 +140,7 @@ impl Stick {
     }
 
     pub fn handle(&mut self, now: Instant, request: Request, spread: &mut Spread) {
-        (self.pending, self.storing, self.output) = (None, None, None);
+        (self.pending, self.survey, self.storing, self.output) = Default::default();
         self.files.cancel();
         let give_up_at = now + PATIENCE;
         match request {
@@ -139,10 +174,35 @@ impl Stick {
             }
             has_sent = true;
         }
-        if let Some(Pending { node, .. }) = self.pending.take_if(|pending| pending.give_up_at <= now) {
+        // One that is silent in a survey stays on its list, and so is named when it is asked for its mail.
+        if let Some(Pending { node, .. }) = self.pending.take_if(|pending| pending.give_up_at <= now)
+            && self.survey.is_none()
+        {
             self.output = Some(Output::Refused(Refusal::Silent(self.plan.region.node(node).name.clone())));
         }
-        has_sent
+        self.drive_survey(now, node) || has_sent
+    }
+
+    /// True if it has asked another node.
+    fn drive_survey<D: Disk>(&mut self, now: Instant, node: &mut Node<D>) -> bool {
+        let Some(Survey { found, asked }) = self.survey.as_mut().filter(|_| self.pending.is_none()) else {
+            return false;
+        };
+        if let Some(&to) = found.foreign_ends.difference(asked).next() {
+            asked.insert(to);
+            self.put_question(now, node, to, Part::WhomDoYouReach);
+            return true;
+        }
+        let region = &self.plan.region;
+        let others = region.node_ids().filter(|id| *id != self.id && found.nodes.contains(id));
+        self.output = Some(Output::Nodes(others.map(|id| region.node(id).name.clone()).collect()));
+        self.survey = None;
+        false
+    }
+
+    fn reach<D: Disk>(&self, node: &Node<D>) -> Reach {
+        let nodes = self.plan.region.node_ids().filter(|&id| node.reaches(id)).collect();
+        Reach { nodes, foreign_ends: node.foreign_ends().into_iter().collect() }
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -181,23 +241,49 @@ impl Stick {
     fn ask<D: Disk>(&mut self, now: Instant, node: &mut Node<D>, request: Request) -> bool {
         let region = &self.plan.region;
         let Request::At(name, input) = request else {
-            let others = region.node_ids().filter(|&id| id != self.id && node.reaches(id));
-            self.output = Some(Output::Nodes(others.map(|id| region.node(id).name.clone()).collect()));
+            self.survey = Some(Survey { found: self.reach(node), asked: [self.id].into() });
             return false;
         };
         let Some(to) = region.find_node(&name).filter(|&to| to != self.id) else {
             self.output = Some(Output::Refused(Refusal::NoSuchNode(name)));
             return false;
         };
-        self.serial = self.serial.wrapping_add(1);
-        self.pending = Some(Pending { node: to, answer: Vec::new(), give_up_at: now + PATIENCE });
-        send(now, node, &self.datagram(to, self.serial, Part::Question(input)));
+        self.put_question(now, node, to, Part::Question(input));
         true
     }
 
+    fn put_question<D: Disk>(&mut self, now: Instant, node: &mut Node<D>, to: NodeId, question: Part) {
+        self.serial = self.serial.wrapping_add(1);
+        self.pending =
+            Some(Pending { node: to, pieces: BTreeMap::new(), bytes: 0, give_up_at: now + PATIENCE });
+        send(now, node, &self.datagram(to, self.serial, question));
+    }
+
     fn hear<D: Disk>(&mut self, now: Instant, node: &mut Node<D>, datagram: Datagram) {
+        let (from, serial) = (datagram.from, datagram.serial);
+        let is_repeat =
+            |(asker, last): (NodeId, u32)| asker == from && last.wrapping_sub(serial) < RECENT_SERIALS;
         match datagram.part {
+            Part::WhomDoYouReach => {
+                let answer = self.datagram(datagram.from, datagram.serial, Part::Reach(self.reach(node)));
+                send(now, node, &answer);
+            }
+            Part::Reach(Reach { nodes, foreign_ends }) => {
+                let Some(Survey { found, .. }) = &mut self.survey else { return };
+                if self
+                    .pending
+                    .take_if(|it| (it.node, self.serial) == (datagram.from, datagram.serial))
+                    .is_some()
+                {
+                    let is_known = |id: &NodeId| id.index() < self.plan.region.nodes.len();
+                    found.nodes.extend(nodes);
+                    found.foreign_ends.extend(foreign_ends.into_iter().filter(is_known));
+                }
+            }
+            // A question that a foreign node repeats would take a file that nobody waits for.
+            Part::Question(_) if self.last_question.is_some_and(is_repeat) => {}
             Part::Question(input) => {
+                self.last_question = Some((from, serial));
                 let Some(output) = self.lend(now, node, datagram.from, input) else { return };
                 let whole = Bytes::from(postcard::to_allocvec(&output).expect("a vector takes any output"));
                 for (offset, piece) in (0..).step_by(PIECE_BYTES).zip(whole.chunks(PIECE_BYTES)) {
@@ -211,15 +297,19 @@ impl Stick {
                 if datagram.serial != self.serial {
                     pending.give_up_at = now + PATIENCE;
                 }
-                let is_next = (datagram.from, datagram.serial, offset)
-                    == (pending.node, self.serial, pending.answer.len());
-                if !is_next || total > LARGEST_FILE_BYTES + PIECE_BYTES {
+                let is_new = (datagram.from, datagram.serial) == (pending.node, self.serial)
+                    && !pending.pieces.contains_key(&offset)
+                    && offset.is_multiple_of(PIECE_BYTES)
+                    && offset < total;
+                if !is_new || total > LARGEST_FILE_BYTES + PIECE_BYTES {
                     return;
                 }
-                pending.answer.extend(piece);
+                pending.bytes += piece.len();
+                pending.pieces.insert(offset, piece);
                 pending.give_up_at = now + PATIENCE;
-                if pending.answer.len() >= total {
-                    let output = postcard::from_bytes(&pending.answer);
+                if pending.bytes >= total {
+                    let output =
+                        postcard::from_bytes(&Vec::from_iter(pending.pieces.values().cloned()).concat());
                     (self.output, self.pending) =
                         (Some(output.unwrap_or(Output::Refused(Refusal::Forged))), None);
                 }

@@ -26,6 +26,8 @@ pub(crate) struct Link {
     pub owes_clock: bool,
     /// It asks the peer for all that it has, in case the peer has not seen the link drop.
     greets: bool,
+    /// Another make of node stands in it, and may delay or repeat anything. So it carries no link state.
+    pub is_foreign: bool,
     next_batch: Instant,
     /// Messages of the node's other parts.
     queued: VecDeque<Bytes>,
@@ -39,6 +41,10 @@ impl Link {
         link
     }
 
+    pub fn foreign() -> Self {
+        Self { is_foreign: true, ..Self::default() }
+    }
+
     pub fn owe_everything(&mut self, topology: &Topology) {
         self.facts.extend(topology.links.hops());
         self.loads.extend(topology.loads.iter().map(|(port, _)| port));
@@ -46,7 +52,7 @@ impl Link {
     }
 
     fn is_owed(&self) -> bool {
-        self.owes_clock || !self.facts.is_empty() || !self.loads.is_empty()
+        !self.is_foreign && (self.owes_clock || !self.facts.is_empty() || !self.loads.is_empty())
     }
 
     pub fn next_announcement(&self) -> Option<(Instant, Urgency)> {

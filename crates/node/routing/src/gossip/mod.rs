@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
-use harbor_carrier::{SegmentId, Urgency};
+use harbor_carrier::{ContactState, SegmentId, Urgency};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -40,10 +40,14 @@ impl Gossip {
     }
 
     /// A link's session has ended, and perhaps another has begun.
-    pub fn handle_session(&mut self, topology: &Topology, port: PortId, is_up: bool) {
+    pub fn handle_session(&mut self, topology: &Topology, port: PortId, state: ContactState) {
         self.deadline = AT_ONCE;
         self.links.remove(&port);
-        self.links.extend(is_up.then(|| (port, Link::new(topology))));
+        match state {
+            ContactState::Up | ContactState::Suspect => self.links.insert(port, Link::new(topology)),
+            ContactState::Foreign => self.links.insert(port, Link::foreign()),
+            ContactState::Down | ContactState::Unheard => None,
+        };
     }
 
     pub fn tell_clock(&mut self) {
@@ -51,8 +55,13 @@ impl Gossip {
         self.links.values_mut().for_each(|link| link.owes_clock = true);
     }
 
-    /// False if the link is down, or too much waits for it.
+    /// False if the link is down or foreign, or too much waits for it.
     pub fn queue(&mut self, port: PortId, message: Bytes) -> bool {
+        self.links.get(&port).is_some_and(|link| !link.is_foreign) && self.queue_datagram(port, message)
+    }
+
+    /// The same for a message that may be lost, repeated or overtaken, as on a foreign link.
+    pub fn queue_datagram(&mut self, port: PortId, message: Bytes) -> bool {
         self.deadline = AT_ONCE;
         self.links.get_mut(&port).is_some_and(|link| link.queue(message))
     }
