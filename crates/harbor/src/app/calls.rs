@@ -101,8 +101,12 @@ fn outcome(message: &Message, goal: Goal) -> Exit {
 }
 
 /// In order of writing.
-pub(super) fn list(session: &mut Session, with_closed: bool) -> anyhow::Result<()> {
-    super::mail::fetch(session)?;
+pub(super) fn list(session: &mut Session, with_closed: bool) -> anyhow::Result<Exit> {
+    let mut exit = super::mail::fetch(session)?;
+    if matches!(exit, Exit::Done) && session.status().gateway.is_none() {
+        crate::output::complain("No gateway is in reach, so newer calls may be waiting.");
+        exit = Exit::TimedOut;
+    }
     let mut calls = Vec::new();
     for skip in (0..).step_by(PAGE_ROWS) {
         let page: Vec<Found> = session.call(&Command::Emergencies { only_handled: false, skip })?;
@@ -113,15 +117,15 @@ pub(super) fn list(session: &mut Session, with_closed: bool) -> anyhow::Result<(
         }
     }
     calls.sort_by_key(|it| it.written_at_ms - it.call.as_ref().map_or(0, |call| call.clock_ahead_ms));
-    print(calls).map(drop)
+    print(calls).map(|_| exit)
 }
 
 pub(super) fn mark(
     session: &mut Session,
     MarkArgs { mark, calls, take_over }: MarkArgs,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Exit> {
     // A colleague's mark may be waiting at the gateway.
-    super::mail::fetch(session)?;
+    let exit = super::mail::fetch(session)?;
     let mark: Mark = serde_json::from_value(mark.into())?;
-    session.call::<()>(&Command::MarkCalls { messages: calls, mark, take_over, seen: None })
+    session.call::<()>(&Command::MarkCalls { messages: calls, mark, take_over, seen: None }).map(|()| exit)
 }

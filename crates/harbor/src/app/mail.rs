@@ -8,8 +8,10 @@ use harbor_desktop::api::{Command, Conversation, Message, PAGE_ROWS, PLAN_WAIT, 
 use super::{Exit, print};
 use crate::output::complain;
 
-/// A gateway that is in reach takes the app well within this.
-const ATTACH_WAIT: Duration = Duration::from_secs(4);
+/// A gateway that is in reach answers within this, as the app gives up a dial that takes longer.
+const ANSWER_WAIT: Duration = Duration::from_secs(5);
+/// Over a long path it then takes the app within this, which is the link's own patience for a proof and a greeting.
+const ATTACH_WAIT: Duration = Duration::from_secs(15);
 /// Mail that follows a resident from another gateway comes a moment after they attach.
 const LULL: Duration = Duration::from_millis(300);
 /// Mail may never stop coming.
@@ -95,16 +97,28 @@ pub(super) fn status(session: &mut Session) -> anyhow::Result<Exit> {
 /// there is nothing to wait for.
 fn await_gateway(session: &mut Session) -> anyhow::Result<bool> {
     let is_enough = |status: &Status| !matches!(status.network.pace, Pace::Offline | Pace::Unknown);
-    let wait = if session.is_host() { ATTACH_WAIT } else { Duration::ZERO };
-    session.wait_until(Some(Instant::now() + wait), is_enough)?;
+    let wait = if session.is_host() { ANSWER_WAIT } else { Duration::ZERO };
+    await_attachment(session, wait, is_enough)
+}
+
+/// Whether there is a gateway. It waits past `wait` only for one that has answered, and has not turned the app away.
+fn await_attachment(
+    session: &mut Session,
+    wait: Duration,
+    is_enough: fn(&Status) -> bool,
+) -> anyhow::Result<bool> {
+    if !session.wait_until(Some(Instant::now() + wait), is_enough)? && session.is_answered() {
+        let is_over = |status: &Status| status.gateway.is_some() || status.turned_away.is_some();
+        session.wait_until(Some(Instant::now() + ATTACH_WAIT), is_over)?;
+    }
     Ok(session.status().gateway.is_some())
 }
 
 /// Takes the newer plan that a gateway in reach may have. It waits longer if the app's own plan has no desk to send to.
 pub(super) fn await_plan(session: &mut Session, has_desk: bool) -> anyhow::Result<()> {
     // An app that another has only just started has not finished looking either.
-    let wait = if session.is_host() { ATTACH_WAIT } else { ATTACH_WAIT.saturating_sub(session.uptime()) };
-    if session.wait_until(Some(Instant::now() + wait), |status| status.gateway.is_some())? {
+    let wait = if session.is_host() { ANSWER_WAIT } else { ANSWER_WAIT.saturating_sub(session.uptime()) };
+    if await_attachment(session, wait, |status| status.gateway.is_some())? {
         let is_current =
             |status: &Status| status.gateway_plan.is_some() && status.plan >= status.gateway_plan;
         let wait = if has_desk { PLAN_WAIT } else { LONGEST_FETCH };
@@ -113,19 +127,27 @@ pub(super) fn await_plan(session: &mut Session, has_desk: bool) -> anyhow::Resul
     Ok(())
 }
 
+fn timed_out() -> Exit {
+    complain("Timed out. More mail may be waiting at the gateway.");
+    Exit::TimedOut
+}
+
 /// Collects the mail that came while the app was not running. It times out if a gateway has more than would come.
 pub(super) fn fetch(session: &mut Session) -> anyhow::Result<Exit> {
     session.me()?;
-    if !(session.is_host() && await_gateway(session)?) {
+    if !session.is_host() {
         return Ok(Exit::Done);
+    }
+    if !await_gateway(session)? {
+        let is_late = session.is_answered() && session.status().turned_away.is_none();
+        return Ok(if is_late { timed_out() } else { Exit::Done });
     }
     let (mut seen, gives_up) = (session.status().revision, Instant::now() + LONGEST_FETCH);
     while !session.next_changes(None, &mut seen, Some(gives_up.min(Instant::now() + LULL)))?.is_empty() {}
     let gives_up = Instant::now() + LONGEST_COLLECTION;
     while !session.call::<bool>(&Command::Collect)? {
         if Instant::now() > gives_up || !await_gateway(session)? {
-            complain("Timed out. More mail may be waiting at the gateway.");
-            return Ok(Exit::TimedOut);
+            return Ok(timed_out());
         }
         std::thread::sleep(ASK_EVERY);
     }

@@ -1,6 +1,8 @@
 //! Runs the engine on this machine's clocks, between the sessions and the sockets.
 
 use std::rc::Rc;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use harbor_bundle::Instant;
@@ -35,6 +37,8 @@ pub struct Driver {
     pub status: watch::Sender<Status>,
     /// Each session that shows calls has a clone, unless the app's host shows them itself.
     pub screens: Rc<()>,
+    /// Something has opened a socket as a gateway does.
+    pub is_answered: Arc<AtomicBool>,
     shows_calls: bool,
 }
 
@@ -54,7 +58,15 @@ impl Driver {
         let app = App::new(engine, DIALS_AT_ONCE, now());
         let ((sender, news), status) =
             (mpsc::channel(BATCH_RECORDS), watch::Sender::new(app.status().clone()));
-        Ok(Self { app, sockets: Sockets::new(sender), news, status, screens: Rc::default(), shows_calls })
+        Ok(Self {
+            app,
+            sockets: Sockets::new(sender),
+            news,
+            status,
+            screens: Rc::default(),
+            is_answered: Arc::default(),
+            shows_calls,
+        })
     }
 
     /// Safe to cancel.
@@ -91,6 +103,9 @@ impl Driver {
                 .await;
         if !self.shows_calls && Rc::strong_count(&self.screens) == 1 {
             self.app.hide_calls();
+        }
+        if batch.iter().any(|event| matches!(event, SocketEvent::Opened(_))) {
+            self.is_answered.store(true, Ordering::Relaxed);
         }
         self.app.handle_socket_events(now(), batch);
     }

@@ -1,6 +1,8 @@
 //! Runs a folder's engine and link on a thread, and serves the interface on the folder's socket.
 
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::sync_channel;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -28,6 +30,7 @@ pub struct Host {
     pub(crate) first_revision: i64,
     stop: Option<oneshot::Sender<()>>,
     thread: Option<JoinHandle<()>>,
+    is_answered: Arc<AtomicBool>,
 }
 
 impl Host {
@@ -40,7 +43,7 @@ impl Host {
             LocalSet::new().block_on(&runtime, async {
                 match open(&folder, shows_calls) {
                     Ok((driver, listener)) => {
-                        let _ = tell.send(Ok(driver.status.borrow().revision));
+                        let _ = tell.send(Ok((driver.status.borrow().revision, driver.is_answered.clone())));
                         run(driver, listener, stopped).await;
                     }
                     Err(error) => _ = tell.send(Err(error)),
@@ -49,9 +52,15 @@ impl Host {
             runtime.shutdown_background();
             drop(lock);
         })?;
-        let mut host = Self { first_revision: 0, stop: Some(stop), thread: Some(thread) };
-        host.first_revision = told.recv()??;
+        let mut host =
+            Self { first_revision: 0, stop: Some(stop), thread: Some(thread), is_answered: Arc::default() };
+        (host.first_revision, host.is_answered) = told.recv()??;
         Ok(Some(host))
+    }
+
+    /// Whether something has answered a dial as a gateway does, though it may be far from having taken the app.
+    pub fn is_answered(&self) -> bool {
+        self.is_answered.load(Ordering::Relaxed)
     }
 }
 

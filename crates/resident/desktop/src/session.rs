@@ -67,6 +67,11 @@ impl Session {
         self.host.as_ref().map_or(self.status.revision, |host| host.first_revision)
     }
 
+    /// See [`Host::is_answered`]. False if another session started the app.
+    pub fn is_answered(&self) -> bool {
+        self.host.as_ref().is_some_and(Host::is_answered)
+    }
+
     /// How long the app has run, whoever started it. Zero if that can't be told.
     pub fn uptime(&self) -> Duration {
         let started = self.folder.socket().metadata().and_then(|socket| socket.modified());

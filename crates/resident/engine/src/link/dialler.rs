@@ -105,7 +105,7 @@ impl Dialler {
         }
     }
 
-    /// A plan is coming from something that has proved no key yet.
+    /// Something that has proved no key yet has opened the socket, or is sending a plan.
     pub fn handle_progress(&mut self, now: Instant, socket: Socket) {
         self.tries.entry(socket).and_modify(|each| each.ends = now + TRY_TIMEOUT);
     }

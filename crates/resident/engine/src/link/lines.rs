@@ -59,6 +59,7 @@ impl Lines {
 
     pub fn handle_opened(&mut self, now: Instant, socket: Socket, plan: &Arc<Plan>) {
         if self.dialler.is_trying(socket) {
+            self.dialler.handle_progress(now, socket);
             let mut link = AppEnd::dial(now, crate::random(), plan.clone());
             if self.asks_strangers_at <= now {
                 link.ask_strangers_for_plans();
