@@ -34,7 +34,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let signed = Some(plan.serial).filter(|_| !config.exists());
     let runtime = harbor_daemon::runtime()?;
     let watch = runtime.block_on(Watch::start(pass, plan, args.gateway.or(own)));
-    let watch = watch.context("cannot reach a gateway; name one's app port")?;
+    let watch = watch.context("got no reports (you may name a gateway's app port)")?;
     let (folder, newest) = (args.folder.display(), watch.plan_serial());
     let behind = signed.filter(|&signed| signed < newest);
     if let Some(signed) = behind {
