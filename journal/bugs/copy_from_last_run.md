@@ -14,7 +14,7 @@ and looks for it only where a restore is plain: in a number that is used twice, 
 
 **Cost.** 4 or 5 bytes on a salted message, which on a phone is most of them. The lab's apps run from their first start, so its figures don't show that. Envelope 4 has a new prefix. One clash in 16 million remains.
 
-**Tests.** `the_same_words_at_the_same_place_are_a_new_message_after_an_untold_restore`, `a_copy_of_an_app_that_has_long_been_running_swallows_no_text` and `a_draft_that_both_lives_of_an_app_send_is_shown_once`, in the client's `restore.rs`, and the script of this name.
+**Tests.** `the_same_words_at_the_same_place_are_a_new_message_after_an_untold_restore`, `a_copy_of_an_app_that_has_long_been_running_swallows_no_text` and `a_draft_that_both_lives_of_an_app_send_is_shown_once`, in the client's `restore.rs`, the seeded `every_text_that_any_life_of_an_app_calls_delivered_is_shown_though_all_have_the_same_words` in its `series.rs`, and the script of this name.
 
 **Left.** If the new message overtakes a forgotten one with its number, it uses up their key: `known_issue_a_text_that_an_untold_restore_has_forgotten_opens_after_the_next`. To keep that key would let a stolen device open a recording of what it has read.
 A count of runs that the app leaves with its node would find some such restores in time, but not one to a copy of the last run, nor at another node, and would cost the node a write at every start of every app. It was not built.

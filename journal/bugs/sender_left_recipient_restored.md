@@ -10,9 +10,11 @@
 
 **Fix.** While a contact has yet to answer the word of a restore, mail that has their handle and doesn't open brings one pending line. It goes when a message of their new series comes, and otherwise turns missing when that mail expires. At first their answer took it away, which the fault checker refused: a line may go only for a message that is shown.
 
+A fresh fault trial then put the line in the wrong conversation, as the handle had since been given to someone else. Only a handle from the backup or from the roster now brings one.
+
 **Cost.** Nothing vouches for that mail, so in that time a forgery can bring the line too.
 
-**Tests.** `a_restored_app_says_that_mail_waits_which_only_its_sender_can_unlock` in the client's `roster.rs`, and the script `restored_recipient_is_told`.
+**Tests.** `a_restored_app_says_that_mail_waits_which_only_its_sender_can_unlock` and the one after it in the client's `roster.rs`, and the script `restored_recipient_is_told`.
 
 **Why it can't be opened.** All that the new device has comes from the backup and from the nodes. If that opened the text, so would a stolen backup and a recording, and a ratchet is there to prevent just that. To leave the ratchet
 with a node, sealed to the identity, is the same thing. The text opens once she returns, or she is told that it expired. The script of this name asks for more, and stays as the test.

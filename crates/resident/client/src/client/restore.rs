@@ -25,6 +25,7 @@ impl<S: Storage> Client<S> {
         self.records.put_profile(&self.profile);
         self.first_series = self.fresh_series(now, self.first_series);
         self.records.put_first_series(self.first_series);
+        self.records.put_kept_handles(self.book.handles().end);
         for handle in self.book.handles() {
             self.with(handle, |client, conversation| {
                 client.restart_series(now, conversation)?;

@@ -113,6 +113,7 @@ impl<S: Storage> Client<S> {
     /// Tells whoever had this handle that we were restored, so that they seal their messages again.
     pub(super) fn receive_unopened(&mut self, handle: u32, incoming: &Incoming<'_>) -> Result<(), Stop> {
         let mut suspects = Vec::from_iter(self.book.handles().contains(&handle).then_some(handle));
+        let mut sender = (handle < self.records.kept_handles()?).then_some(handle);
         let forgotten: Option<Entry> = self.records.find(Table::Forgotten, handle.into())?;
         if let Some(entry) = forgotten.filter(|entry| !entry.is_blocked) {
             let recalled = self.recall_contact(incoming.now, &entry)?;
@@ -121,9 +122,8 @@ impl<S: Storage> Client<S> {
             }
             self.records.remove(Table::Forgotten, handle.into());
             suspects.push(recalled);
+            sender = Some(recalled);
         }
-        // A handle that is in the roster was not theirs who has it now.
-        let likeliest = suspects.last().copied().filter(|_| incoming.class().is_some());
         for suspect in suspects {
             let (now, mut loan) = (incoming.now, self.book.lend(&self.records, suspect)?);
             let Conversation { contact, sending, inbox, .. } = &mut *loan.conversation;
@@ -142,7 +142,8 @@ impl<S: Storage> Client<S> {
                 && (sending.offer.is_none() || sending.since_offer(now) >= URGENT_GAP)
                 && contact.trust != Trust::Blocked
                 && !contact.card.key.is_stand_in();
-            let is_locked = Some(suspect) == likeliest
+            let is_locked = Some(suspect) == sender
+                && incoming.class().is_some()
                 && sending.restored_ms.is_some()
                 && !is_revived
                 && contact.trust != Trust::Blocked

@@ -16,6 +16,8 @@ const ROW_BITS: u32 = 56;
 const FIRST_SERIES_ROW: u64 = 1;
 /// And one that only an app on a real device has.
 const CLOCK_ROW: u64 = 2;
+/// How many conversations the latest restore brought back. A later handle may have been somebody else's.
+const KEPT_HANDLES_ROW: u64 = 3;
 
 #[derive(Clone, Copy)]
 pub enum Table {
@@ -126,6 +128,14 @@ impl<S: Storage> Records<S> {
 
     pub fn first_series(&self) -> Result<u64, Error> {
         Ok(self.get_optional(FIRST_SERIES_ROW)?.unwrap_or(0))
+    }
+
+    pub fn kept_handles(&self) -> Result<u32, Error> {
+        self.get_or_default(Table::Profile, KEPT_HANDLES_ROW)
+    }
+
+    pub fn put_kept_handles(&mut self, count: u32) {
+        self.put(Table::Profile, KEPT_HANDLES_ROW, &count);
     }
 
     pub fn clock(&self) -> Result<Option<Clock>, Error> {

@@ -124,3 +124,21 @@ fn a_restored_app_says_that_mail_waits_which_only_its_sender_can_unlock() {
         }
     }
 }
+
+#[test]
+fn locked_mail_is_not_put_down_to_someone_who_has_since_been_given_its_handle() {
+    for has_roster in [false, true] {
+        let mut world = World::strangers(4);
+        let backup = world.backup(B);
+        world.send(A, B, "before");
+        world.flush();
+        world.deposits.retain(|_, _| has_roster);
+        world.restore(B, backup, true);
+        world.send(B, C, "are you there?");
+        world.take_air();
+        (0..3).for_each(|_| _ = world.send(A, B, "after"));
+        world.take_air().iter().for_each(|parcel| assert!(!world.hand(B, parcel)));
+        assert!(world.screen(B, C).is_empty());
+        assert_eq!(world.screen(B, A).len(), usize::from(has_roster));
+    }
+}

@@ -1,5 +1,7 @@
 //! Series, offers and copies, which must not rest on any clock or on how much has come since.
 
+use std::collections::BTreeSet;
+
 use harbor_bundle::app::Outlook;
 use harbor_client::Draft;
 use rand::{RngExt, SeedableRng};
@@ -244,4 +246,39 @@ fn known_issue_a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks() 
     world.flush();
     world.wait(Draft::DEFAULT_LIFETIME * 2);
     assert!(!world.fate(A, id).is_empty(), "she is told nothing");
+}
+
+#[test]
+fn every_text_that_any_life_of_an_app_calls_delivered_is_shown_though_all_have_the_same_words() {
+    for seed in 0..300 {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut world = if rng.random() { World::friends() } else { World::strangers(3) };
+        // Texts by radio are dated to 20 minutes.
+        world.outlook = BUSY;
+        let (mut backup, mut sent, mut delivered) = (world.backup(A), Vec::new(), BTreeSet::new());
+        for _ in 0..40 {
+            match rng.random_range(0..12) {
+                0 => backup = world.backup(A),
+                1 => world.restore(A, backup.clone(), false),
+                2 => world.wait(secs(rng.random_range(0..120))),
+                3..7 => sent.push(world.send(A, B, "ok")),
+                _ if world.air.is_empty() => {}
+                _ => {
+                    let parcel = world.air.remove(rng.random_range(0..world.air.len()));
+                    world.hand(world.recipient(&parcel), &parcel);
+                }
+            }
+            delivered.extend(sent.iter().copied().filter(|&id| world.is_delivered(A, id)));
+        }
+        world.outlook = Outlook::Fast;
+        world.calm(20);
+        delivered.extend(sent.iter().copied().filter(|&id| world.is_delivered(A, id)));
+        let shown = world.screen(B, A).iter().filter(|line| *line == "ok").count();
+        assert!(
+            (delivered.len()..=sent.len()).contains(&shown),
+            "seed {seed}: {shown} {} {}",
+            delivered.len(),
+            sent.len()
+        );
+    }
 }
