@@ -10,4 +10,6 @@ Found by the tester `desks`, a model.
 
 **Test.** `the_caller_hears_that_desk_and_it_shows_the_call_once` in `crates/resident/client/src/client/calls/earlier_desk.rs`.
 
-**Cost.** A forged answer costs two decryptions for each call. Two desks that showed one call under different releases don't see each other's marks on it. Its caller sees both.
+**Cost.** A forged answer costs two decryptions for each call.
+
+**A second fix.** Two desks that showed one call under different releases didn't see each other's marks. A desk now notes a call's other id, gives it when it says that it keeps the call, and sends its marks under both once a dispatcher has used the other. That costs a small record for each call, and 8 bytes in that word. The test is `desks_that_showed_one_call_under_different_releases_see_each_others_marks` in `crates/resident/client/tests/client/calls.rs`. It rewrites a desk's records as 0.3.0 left them.

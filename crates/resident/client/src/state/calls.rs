@@ -19,6 +19,8 @@ pub const HEARD_ROW: u64 = 2;
 pub const OUTSET_ROW: u64 = 3;
 pub const FORMER_ROW: u64 = 4;
 pub const ERASED_ROW: u64 = 5;
+/// When the app was last restored, as a mark's version.
+pub const RESTORED_ROW: u64 = 6;
 
 /// The part that is in memory. A dispatcher's calls and callers are read when they are used.
 #[derive(Default)]

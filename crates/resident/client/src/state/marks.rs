@@ -57,6 +57,16 @@ impl Marks {
         self.0.is_empty()
     }
 
+    /// Whether none stands.
+    pub fn is_void(&self) -> bool {
+        self.0.iter().all(|entry| entry.mark.is_none())
+    }
+
+    /// This dispatcher's alone.
+    pub fn only(&self, by: Initials) -> Self {
+        Self(self.0.iter().copied().filter(|entry| entry.by == by).collect())
+    }
+
     pub fn mark(&self) -> Mark {
         self.0.iter().filter_map(|entry| entry.mark).max().unwrap_or(Mark::New)
     }

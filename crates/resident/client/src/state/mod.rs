@@ -17,7 +17,7 @@ pub use blocks::{Block, BlockedRun, TheirClock};
 pub use book::Book;
 pub use calls::{
     CallCopy, Caller, Calls, Chore, DeskCall, ERASED_ROW, FORMER_ROW, HEARD_ROW, Heard, Letter, OUTSET_ROW,
-    Outset, OwnCall, Pursuit, REGISTRATION_ROW, ROLES_ROW, Registration, SealedCall, SentReply,
+    Outset, OwnCall, Pursuit, REGISTRATION_ROW, RESTORED_ROW, ROLES_ROW, Registration, SealedCall, SentReply,
 };
 pub use conversation::{AliasUse, Conversation, Hold, PendingOffer, Sending, Waiting};
 pub use inbox::{Arrival, Inbox, Prints};

@@ -49,6 +49,8 @@ pub enum Table {
     HeardReplies,
     /// By id, the calls that a dispatcher's gateway must be told of, each with the node that has it as open.
     Standby,
+    /// By a call's id that this dispatcher doesn't use, the one that they do. The reverse too, if others use the first.
+    OtherId,
     /// By its id. The number leaves room for the tables above to grow.
     Alert = 32,
     /// These two go by handle: the prints that have left a conversation's record, and when its latest series began.

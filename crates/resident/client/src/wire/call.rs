@@ -152,6 +152,8 @@ pub enum ToDispatcher {
     /// It came by way of the dispatchers at these places in the plan, who need pass it on no more.
     Keeps {
         call: CallId,
+        /// Its id under the other release.
+        other: CallId,
         tried: Vec<u8>,
     },
     /// For colleagues: a person is at the desk, and these calls are on their screen.
@@ -191,11 +193,20 @@ pub struct Retold {
     pub is_walk_up: bool,
 }
 
-/// After a [`super::ReturnAddress`]. One more byte follows if the app may have forgotten some of its calls.
+/// After a [`super::ReturnAddress`]. An [`Errand`] may follow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Enrolment {
     pub stamp_ms: u64,
     pub name: String,
+}
+
+/// Why an app enrols again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Errand {
+    /// It may have forgotten some of its calls.
+    Forgot,
+    /// It has later marks than this dispatcher has just sent.
+    Remind(CallId, Marks),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

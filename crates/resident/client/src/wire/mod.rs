@@ -16,8 +16,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use call::{
-    CallHeader, CallText, Enrolled, Enrolment, Fix, Retold, Sharing, ToCaller, ToDispatcher, decode, encode,
-    words_of,
+    CallHeader, CallText, Enrolled, Enrolment, Errand, Fix, Retold, Sharing, ToCaller, ToDispatcher, decode,
+    encode, words_of,
 };
 pub use extras::{Extras, Place, Run, Salt};
 pub use gap_expiry::{GapExpiry, Horizon};

@@ -6,7 +6,8 @@ use harbor_bundle::app::Outlook;
 use harbor_bundle::{Call, Class, Envelope, Lifetime, ResidentKey};
 use harbor_client::CallState::{Closed, Expired, NobodyYet, Saved, Shown, Taken};
 use harbor_client::{
-    Body, CallDraft, CallEvent, CallId, CallState, Error, Event, Mark, MessageId, ShownCall, Spot,
+    Body, CallDraft, CallEvent, CallId, CallState, Error, Event, Mark, MessageId, ShownCall, Spot, Storage,
+    Writes,
 };
 use harbor_region::{Desk, NodeId, OperatorKey, Plan, Region};
 
@@ -190,9 +191,8 @@ fn a_name_that_is_held_back_or_taken_back_is_not_shown() {
     world.pump(A);
     world.flush();
     let records = &world.apps[DAY].storage().records;
-    let holds_name =
-        |key| harbor_client::Storage::get(records, key).unwrap().unwrap().windows(3).any(|it| it == b"Ana");
-    assert!(!harbor_client::Storage::keys(records).unwrap().into_iter().any(holds_name));
+    let holds_name = |key| Storage::get(records, key).unwrap().unwrap().windows(3).any(|it| it == b"Ana");
+    assert!(!Storage::keys(records).unwrap().into_iter().any(holds_name));
 }
 
 #[test]
@@ -569,4 +569,55 @@ fn a_caller_whose_answer_was_lost_has_another_within_a_minute() {
     world.hand(FAR, &reminder);
     world.flush();
     assert_eq!((states(&world), shown(&world, FAR).len()), (vec![Saved, NobodyYet, Shown], 1));
+}
+
+#[test]
+fn a_reply_that_overtakes_its_call_at_a_colleague_is_shown_after_it() {
+    let mut world = county(Outlook::Fast);
+    let call = press(&mut world, draft(1, "help"));
+    world.hand(DAY, &call);
+    world.take_air();
+    let id = shown(&world, DAY)[0].call;
+    world.apps[DAY].reply(world.now, id, MessageId(9), draft(9, "stay").words).unwrap();
+    world.pump(DAY);
+    world.flush();
+    assert!(events(&world, NIGHT).next().is_none());
+    world.calm(2);
+    let order = Vec::from_iter(events(&world, NIGHT).take(2));
+    assert!(matches!(order[..], [CallEvent::Shown(_), CallEvent::Replied { .. }]), "{order:?}");
+}
+
+/// Leaves a dispatcher's records as 0.3.0 would have: the call under the start of its tag, with no copy.
+fn as_shown_by_version_3(world: &mut World, who: usize, call: &Parcel) -> CallId {
+    let (id, mut phone) = (shown(world, who)[0].call, world.backup(who));
+    let tag = &Call::of(&call.envelope).unwrap().sealed[7..];
+    let by_tag = CallId(u64::from_be_bytes(*tag.first_chunk().unwrap()) >> 8);
+    let newer = phone.keys().unwrap().into_iter().filter(|key| (24..32).contains(&(key >> 56)));
+    let mut writes = Writes::from_iter(newer.map(|key| (key, None)));
+    writes.extend([(10 << 56 | by_tag.0, phone.get(10 << 56 | id.0).unwrap()), (10 << 56 | id.0, None)]);
+    phone.commit(writes, &[]).unwrap();
+    world.restore(who, phone, false);
+    by_tag
+}
+
+#[test]
+fn desks_that_showed_one_call_under_different_releases_see_each_others_marks() {
+    for (is_put_back_first, is_taken_first) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = county(Outlook::Fast);
+        let call = press(&mut world, draft(1, "help"));
+        world.hand(DAY, &call);
+        let by_tag = as_shown_by_version_3(&mut world, DAY, &call);
+        is_put_back_first.then(|| mark(&mut world, DAY, by_tag, Mark::New));
+        is_taken_first.then(|| mark(&mut world, DAY, by_tag, Mark::Taken));
+        world.flush();
+        world.hand(FAR, &if is_put_back_first { call.clone() } else { moved(&world, &call, FAR) });
+        world.flush();
+        (!is_taken_first).then(|| mark(&mut world, DAY, by_tag, Mark::Taken));
+        world.flush();
+        assert_eq!(marked(&world, FAR), Some((Mark::Taken, vec![world.card(DAY).key])));
+        let id = shown(&world, FAR)[0].call;
+        mark(&mut world, FAR, id, Mark::Closed);
+        world.flush();
+        assert_eq!(marked(&world, DAY), Some((Mark::Closed, vec![world.card(FAR).key])));
+    }
 }

@@ -197,3 +197,21 @@ fn a_call_that_an_earlier_release_showed_can_be_put_back() {
     assert_eq!(county.standing(ana, "help"), by(Stage::Taken, "Pat"));
     assert_eq!((county.replies(ana), county.log(pat).len()), (vec!["We are coming".into()], 1));
 }
+
+#[test]
+fn a_call_that_was_reopened_by_a_dispatcher_who_is_then_revoked_is_new_for_a_colleague_who_missed_that() {
+    for again in [Mark::Taken, Mark::New] {
+        let (mut county, [maria, dev, pat, ana]) = County::staffed();
+        county.stop(pat);
+        county.call(ana, "help");
+        county.mark(dev, "help", Mark::Closed);
+        county.stop(maria);
+        county.mark(dev, "help", again);
+        county.stop(dev);
+        county.revoke(dev);
+        county.run_s(10);
+        county.start(maria);
+        county.run_s(10);
+        assert_eq!(county.queue(maria, Section::New), [["help"]]);
+    }
+}

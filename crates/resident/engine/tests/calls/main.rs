@@ -9,4 +9,5 @@ mod random;
 mod restores;
 mod shifts;
 mod standby;
+mod storms;
 mod words;

@@ -134,3 +134,23 @@ fn no_desk_gives_back_a_call_that_its_caller_has_erased() {
     county.run_s(5);
     assert!(county.own_lines(ana).is_empty());
 }
+
+#[test]
+fn a_restored_dispatchers_mark_reaches_the_caller_whatever_her_lost_devices_clock_said() {
+    for (ahead_s, lost) in [(0, Mark::Closed), (3600, Mark::Closed), (3600, Mark::New)] {
+        let mut county = County::new(REGION);
+        let [maria, ana] = [("Maria", HALL), ("Ana", QUAY)].map(|(name, home)| county.settle(name, home));
+        county.list(maria);
+        county.begin();
+        county.call(ana, "help");
+        let backup = county.back_up(maria);
+        county.apps[maria].wall_ahead = Duration::from_secs(ahead_s);
+        [Mark::Taken, lost].into_iter().for_each(|mark| county.mark(maria, "help", mark));
+        county.apps[maria].wall_ahead = Duration::ZERO;
+        county.restore(maria, backup);
+        county.start(maria);
+        county.run_s(5);
+        county.mark(maria, "help", Mark::Taken);
+        assert_eq!([maria, ana].map(|who| county.stage(who, "help")), [Some(Stage::Taken); 2]);
+    }
+}

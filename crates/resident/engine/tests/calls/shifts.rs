@@ -163,3 +163,22 @@ fn an_app_that_shows_calls_to_nobody_leaves_them_with_its_gateway() {
     county.run_s(1);
     assert_eq!(county.standing(ana, "help"), by(Stage::Shown, "Maria"));
 }
+
+#[test]
+fn two_unattended_desks_that_hear_of_each_other_still_pass_it_to_the_third() {
+    let mut county = County::new(REGION);
+    let people = [("Maria", HALL), ("Tom", QUAY), ("Pat", HILL), ("Ana", HALL)];
+    let [maria, tom, pat, ana] = people.map(|(name, home)| county.settle(name, home));
+    [maria, tom, pat].into_iter().for_each(|who| county.list(who));
+    county.begin();
+    // Both get it from the nodes within seconds, as Ana's node keeps it for want of an answer.
+    county.stop(maria);
+    county.apps[ana].misses_next = true;
+    county.call(ana, "help");
+    county.stop(ana);
+    county.start(maria);
+    county.run_s(2);
+    assert!(county.shown(maria, "help").is_some() && county.shown(tom, "help").is_some());
+    county.run_s(65);
+    assert_eq!(county.stage(pat, "help"), Some(Stage::Shown));
+}

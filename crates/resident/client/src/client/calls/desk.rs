@@ -32,6 +32,8 @@ const COMPANY_TIME: Duration = Duration::from_secs(12);
 /// An authentic call.
 pub(super) struct Opened {
     pub id: CallId,
+    /// Its id under the other release. It may be the same.
+    other: CallId,
     whole: Bytes,
     role: usize,
     pub secret: Secret,
@@ -89,7 +91,7 @@ impl<S: Storage> Client<S> {
                 self.tell_dispatchers(now, Audience::Colleagues, Kind::Emergency, &ToDispatcher::Unseen(id));
             }
         }
-        let keeps = ToDispatcher::Keeps { call: id, tried: tried.clone() };
+        let keeps = ToDispatcher::Keeps { call: id, other: opened.other, tried: tried.clone() };
         self.tell_dispatchers(now, Audience::Among(&tried), Kind::Emergency, &keeps);
         if is_spread {
             self.spread(now, id, is_new, &keeps)?;
@@ -139,8 +141,9 @@ impl<S: Storage> Client<S> {
             // An earlier release may have shown it here, by its tag.
             let is_shown =
                 |&id: &CallId| matches!(self.stored_desk_call(id), Ok(Some(it)) if it.caller.is_some());
-            let id = [id, CallId::starting(sealed)].into_iter().find(is_shown).unwrap_or(id);
-            return Ok(Opened { id, whole, role: index, secret, mailbox, ticket, keyed, text });
+            let by_tag = CallId::starting(sealed);
+            let (id, other) = if !is_shown(&id) && is_shown(&by_tag) { (by_tag, id) } else { (id, by_tag) };
+            return Ok(Opened { id, other, whole, role: index, secret, mailbox, ticket, keyed, text });
         }
         Err(Discard::Unopened)
     }
@@ -170,6 +173,7 @@ impl<S: Storage> Client<S> {
             _ => ToCaller::Shown,
         };
         self.note_for_gateway(id);
+        self.note_other_id(id, opened.other, &mut record)?;
         let was_shown = record.caller.replace((mailbox, secret.clone())).is_some();
         if was_shown && self.records.find::<CallCopy>(Table::CallCopy, id.0)?.is_some() {
             return Ok((answer, false));

@@ -9,13 +9,12 @@ use bytes::Bytes;
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 use harbor_region::Desk;
 
-use super::desk::Way;
+use super::Client;
 use super::unseen::ALARM_TIME;
-use super::{Arrived, Client, Stop};
 use crate::seal::{Key, Secret, pair_secret};
 use crate::state::{Chore, DeskCall, Marks, Table, initials};
 use crate::wire::{self, CallHeader, ToCaller, ToDispatcher};
-use crate::{CallEvent, CallId, Discard, Error, Mark, Purpose, Storage};
+use crate::{CallEvent, CallId, Error, Mark, Purpose, Storage};
 
 /// A caller who has not acknowledged a mark by then may have closed their app before the first answer came.
 const CALLER_AWAY_AFTER: Duration = Duration::from_secs(15);
@@ -30,7 +29,7 @@ pub(super) enum Audience<'a> {
 }
 
 /// Each direction has its own, apart from those of the two dispatchers' conversation.
-fn key_between(pair: &Secret, from: &ResidentKey) -> Key {
+pub(super) fn key_between(pair: &Secret, from: &ResidentKey) -> Key {
     Key::derive(pair, &[&b"to dispatcher"[..], &from.0].concat())
 }
 
@@ -56,6 +55,10 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    pub(super) fn version_at(&self, now: Instant) -> u32 {
+        (self.fresh_stamp_ms(now, 0) / 1000).try_into().unwrap_or(u32::MAX)
+    }
+
     pub(super) fn change_marks(
         &mut self,
         now: Instant,
@@ -63,8 +66,7 @@ impl<S: Storage> Client<S> {
         change: impl FnOnce(&mut Marks, [u8; 4], u32),
     ) -> Result<(), Error> {
         let mut record = self.shown_call(call)?;
-        let unix_s = (self.fresh_stamp_ms(now, 0) / 1000).try_into().unwrap_or(u32::MAX);
-        change(&mut record.marks, initials(&self.card().key), unix_s);
+        change(&mut record.marks, initials(&self.card().key), self.version_at(now));
         let is_put_back = self.mark_of(&record.marks) == Mark::New;
         self.stop_passing_on(call, &record)?;
         self.tell_marks(call, &record);
@@ -191,14 +193,17 @@ impl<S: Storage> Client<S> {
         kind: Kind,
         word: &ToDispatcher,
     ) -> Vec<u64> {
-        let mut rows = Vec::new();
+        let (twin, mut rows) = (self.under_other_id(word), Vec::new());
         let lifetime =
             if matches!(word, ToDispatcher::Seen(_) | ToDispatcher::Holds(_) | ToDispatcher::Unseen(_)) {
                 Lifetime::at_least(ALARM_TIME)
             } else {
                 Lifetime::DEFAULT
             };
-        for (key, to) in self.audience(audience) {
+        let audience = self.audience(audience);
+        for (word, &(key, to)) in
+            [word].into_iter().chain(&twin).flat_map(|word| audience.iter().map(move |to| (word, to)))
+        {
             let Some((sealed, pair)) = self.seal_to_dispatcher(&key, word) else { continue };
             self.stats.spend(Purpose::Dispatch, sealed.len());
             rows.push(self.send_letter(now, Envelope { to, kind, lifetime, sealed }, &pair, None));
@@ -233,124 +238,6 @@ impl<S: Storage> Client<S> {
                 self.tell_dispatchers(now, Audience::OtherDesks, Kind::Emergency, &word);
             }
             self.records.put(Table::DeskCall, call.0, &record);
-        }
-        Ok(())
-    }
-
-    /// Only a dispatcher whom the present plan lists is heard.
-    pub(super) fn receive_from_dispatcher(&mut self, arrived: Arrived<'_>, hint: u16) -> Result<(), Stop> {
-        let mut senders =
-            self.desks().iter().filter(|desk| self.is_dispatcher() && Mailbox::of(desk).hint == hint);
-        let opened = senders.find_map(|desk| {
-            let pair = pair_secret(&self.identity, &ResidentKey(desk.key))?;
-            let plain =
-                key_between(&pair, &ResidentKey(desk.key)).open_loose(arrived.header, 0, arrived.sealed)?;
-            Some((desk.clone(), pair, plain))
-        });
-        let (now, (desk, pair, plain)) = (arrived.now, opened.ok_or(Discard::Unopened)?);
-        match wire::decode(&plain)? {
-            ToDispatcher::Call { sealed, age_s, is_spread, may_be_elsewhere } => {
-                let age = Duration::from_secs(age_s.into()) + arrived.delivery.age;
-                let opened = self.open_call(now, arrived.delivery, &sealed)?;
-                self.show_shared_call(arrived, &opened, Way { age, is_spread, may_be_elsewhere })?;
-            }
-            ToDispatcher::Mine { sealed, marks } => {
-                let opened = self.open_call(now, arrived.delivery, &sealed)?;
-                super::await_model(opened.text.words.packed())?;
-                self.hear_of(now, &desk, opened.id, Some(&marks))?;
-                let way = Way { age: arrived.delivery.age, is_spread: false, may_be_elsewhere: false };
-                // A node has sent it, and awaits no acknowledgement.
-                return self.show_shared_call(arrived, &opened, way);
-            }
-            ToDispatcher::Has(call) => self.hear_of(now, &desk, call, None)?,
-            ToDispatcher::Keeps { call, tried } => {
-                // Any other call is told of as it spreads.
-                let is_untold = |it: DeskCall| it.caller.is_some() && it.is_spread && it.elsewhere.is_none();
-                if !self.is_colleague(&desk) && self.stored_desk_call(call)?.is_some_and(is_untold) {
-                    self.tell_dispatchers(
-                        now,
-                        Audience::Only(desk.key),
-                        Kind::Normal,
-                        &ToDispatcher::Has(call),
-                    );
-                }
-                self.hear_of(now, &desk, call, None)?;
-                self.hear_kept(now, call, &desk, &tried)?;
-            }
-            ToDispatcher::Marks(call, marks) => self.hear_of(now, &desk, call, Some(&marks))?,
-            ToDispatcher::Replied { call, words, .. } => {
-                self.hear_of_reply(arrived, &desk, call, None, words)?
-            }
-            ToDispatcher::Said { call, nonce, words } => {
-                self.hear_of_reply(arrived, &desk, call, Some(nonce), words)?
-            }
-            ToDispatcher::Retold(retold) => self.hear_retold(arrived, *retold)?,
-            ToDispatcher::Seen(calls) => self.hear_of_person(&calls, arrived.delivery.age),
-            ToDispatcher::Holds(call) if arrived.delivery.age < ALARM_TIME => {
-                let is_shown = self.stored_desk_call(call)?.is_some_and(|record| record.caller.is_some());
-                is_shown.then(|| self.tell(CallEvent::WithHolder { call }));
-            }
-            ToDispatcher::Unseen(call) if arrived.delivery.age < ALARM_TIME => {
-                let is_untaken =
-                    |record: DeskCall| record.caller.is_some() && self.mark_of(&record.marks) == Mark::New;
-                self.stored_desk_call(call)?
-                    .is_some_and(is_untaken)
-                    .then(|| self.back_colleague_up(now, call));
-            }
-            ToDispatcher::Holds(_) | ToDispatcher::Unseen(_) => {}
-            ToDispatcher::CatchUp => self.brief(now, &desk, true)?,
-        }
-        self.acknowledge(arrived, Mailbox::of(&desk), &pair);
-        Ok(())
-    }
-
-    fn hear_of(
-        &mut self,
-        now: Instant,
-        from: &Desk,
-        call: CallId,
-        marks: Option<&Marks>,
-    ) -> Result<(), Stop> {
-        let mut record = self.desk_call(call)?;
-        let (is_shown, is_far, before) =
-            (record.caller.is_some(), !self.is_colleague(from), record.marks.clone());
-        if is_far && record.elsewhere.is_none() {
-            record.elsewhere = Some(ResidentKey(from.key));
-            if is_shown {
-                self.tell(CallEvent::Elsewhere { call, desk: ResidentKey(from.key) });
-            }
-        }
-        if let Some(marks) = marks {
-            record.marks.merge(marks);
-            // They may have been restored, or have missed a dispatcher whom their plan lacked.
-            if record.marks != *marks {
-                let word = ToDispatcher::Marks(call, record.marks.clone());
-                self.tell_dispatchers(now, Audience::Only(from.key), Kind::Emergency, &word);
-            }
-        }
-        if is_shown && record.marks != before {
-            self.tell_marks(call, &record);
-            if self.mark_of(&record.marks) == Mark::New && self.mark_of(&before) != Mark::New {
-                self.tell(CallEvent::PutBack { call });
-            }
-            match self.mark_of(&record.marks) {
-                Mark::New if !is_far => self.back_colleague_up(now, call),
-                Mark::New => {}
-                Mark::Taken | Mark::Closed => {
-                    // The colleague may not know that it has gone on from here.
-                    if !is_far && record.elsewhere.is_none() && self.is_passing_on(call, &record)? {
-                        let word = ToDispatcher::Marks(call, record.marks.clone());
-                        self.tell_dispatchers(now, Audience::OtherDesks, Kind::Emergency, &word);
-                    }
-                    self.stop_passing_on(call, &record)?
-                }
-            }
-        }
-        // One that has been put back is on its way, and may pass this desk by.
-        record.is_spread |= is_far && !is_shown || marks.is_some_and(|marks| marks.mark() == Mark::New);
-        self.records.put(Table::DeskCall, call.0, &record);
-        if is_far && is_shown {
-            self.spread(now, call, false, &ToDispatcher::Has(call))?;
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use harbor_region::NodeKind;
 use super::{Arrived, Client, ENROLMENT, Stop, TO_CALLER};
 use crate::seal::{Alias, Grant, Key, Secret, pair_secret};
 use crate::state::{FORMER_ROW, REGISTRATION_ROW, Registration, Table};
-use crate::wire::{self, CallHeader, Enrolled, Enrolment, ReturnAddress};
+use crate::wire::{self, CallHeader, Enrolled, Enrolment, Errand, ReturnAddress};
 use crate::{CallEvent, Discard, Error, LONGEST_CALLER_NAME_BYTES, Purpose, Storage};
 
 /// Between looks for a cheap way to the desks, on average. A radio node's apps must not all choose one moment.
@@ -145,7 +145,7 @@ impl<S: Storage> Client<S> {
             self.calls.enrol_at = Some(now + REPEAT_AFTER);
             self.note_told()?;
             let desks = Vec::from_iter(self.desks().iter().map(Mailbox::of));
-            self.enrol_with(desks, Kind::Receipt, self.first_series != 0)?;
+            self.enrol_with(desks, Kind::Receipt, (self.first_series != 0).then_some(Errand::Forgot))?;
         }
         Ok(())
     }
@@ -165,12 +165,14 @@ impl<S: Storage> Client<S> {
         &mut self,
         desks: impl IntoIterator<Item = Mailbox>,
         kind: Kind,
-        has_forgotten: bool,
+        errand: Option<Errand>,
     ) -> Result<(), Error> {
         let Some(alias) = self.alias_for_desks() else { return Ok(()) };
         let Registration { name, stamp_ms, .. } = self.registration()?;
         let enrolment = Enrolment { stamp_ms, name };
-        let plain = [self.return_address(), wire::encode(&enrolment), vec![1; has_forgotten.into()]].concat();
+        let plain =
+            [self.return_address(), wire::encode(&enrolment), errand.iter().flat_map(wire::encode).collect()]
+                .concat();
         let header = CallHeader::Enrolment(alias.public).encode();
         let sealed = Key::derive(&alias.secret, ENROLMENT).seal_loose(&header, 0, &plain);
         for to in desks {
@@ -190,9 +192,12 @@ impl<S: Storage> Client<S> {
         let mut rest = &plain[..];
         let to = ReturnAddress::take(&mut rest)?.mailbox;
         let enrolment: Enrolment = wire::decode(rest)?;
-        let has_forgotten = rest.len() > wire::encode(&enrolment).len();
+        let errand = rest.get(wire::encode(&enrolment).len()..).and_then(|it| wire::decode(it).ok());
         let enrolled = self.note_enrolment(role, &secret, to, enrolment)?;
-        self.repeat_marks(arrived.now, to, has_forgotten)?;
+        match errand {
+            Some(Errand::Remind(call, marks)) => self.hear_reminder(arrived.now, to, call, &marks)?,
+            _ => self.repeat_marks(arrived.now, to, errand.is_some())?,
+        }
         let sealed = Key::derive(&secret, TO_CALLER).seal_loose(
             &CallHeader::Enrolled.encode(),
             0,

@@ -1,9 +1,9 @@
 //! Calls: emergencies that any dispatcher can open, with no conversation and no state about the caller.
 //!
 //! A resident's side is in `caller`, `sealing` and `pursuit`, and what goes ahead of a call in `enrolment`. A dispatcher
-//! opens a call in `desk`, gives it to colleagues in `sharing`, and works it in `dispatchers` and `replies`. `unseen`
+//! opens a call in `desk`, gives it to colleagues in `sharing`, and works it in `dispatchers`, `hearing` and `replies`. `unseen`
 //! passes it on if nobody is there, and `standby` has the gateway do so if this app has gone. `letters` carries whatever must arrive.
-//! `recalling` gives a restored caller her calls back.
+//! `recalling` gives a restored caller her calls back, and in `reminding` she tells a desk of marks that it lacks.
 
 mod caller;
 mod desk;
@@ -11,14 +11,17 @@ mod dispatchers;
 #[cfg(test)]
 mod earlier_desk;
 mod enrolment;
+mod hearing;
 mod letters;
 mod pursuit;
 mod recalling;
+mod reminding;
 mod replies;
 mod retelling;
 mod sealing;
 mod sharing;
 mod standby;
+mod two_ids;
 mod unseen;
 
 use std::sync::Arc;
@@ -112,7 +115,7 @@ impl<S: Storage> Client<S> {
     /// Makes up for whatever another copy of this app may have said or heard of calls.
     pub(super) fn start_calls_afresh(&mut self, now: Instant) -> Result<(), Error> {
         self.doubt_enrolment(now)?;
-        self.doubt_queue()?;
+        self.doubt_queue(now)?;
         self.review_queue(now)
     }
 

@@ -12,7 +12,7 @@ use super::replies::Said;
 use super::{Arrived, Client, Stop, TO_CALLER};
 use crate::seal::{Key, Print, Secret};
 use crate::state::OwnCall;
-use crate::wire::{self, ToCaller};
+use crate::wire::{self, Errand, ToCaller};
 use crate::{CallEvent, CallId, CallState, Discard, Draft, Error, Mark, Storage};
 
 /// A call goes again after as long as it has had its stage. This is the least, and leaves a desk its minute.
@@ -32,7 +32,7 @@ fn state_of(mark: Mark) -> CallState {
 }
 
 impl<S: Storage> Client<S> {
-    fn listed(&self, key: &ResidentKey) -> Option<Mailbox> {
+    pub(super) fn listed(&self, key: &ResidentKey) -> Option<Mailbox> {
         self.desks().iter().find(|desk| desk.key == key.0).map(Mailbox::of)
     }
 
@@ -210,12 +210,12 @@ impl<S: Storage> Client<S> {
                     let age = Duration::from_secs(60 * u64::from(age_min)) + arrived.delivery.age;
                     self.recall_call(now, (id, &secret, Mailbox { home, hint }), sealed, age)?
                 }
-                _ => self.enrol_with(listed, Kind::UrgentReceipt, true)?,
+                _ => self.enrol_with(listed, Kind::UrgentReceipt, Some(Errand::Forgot))?,
             }
         }
         match word {
             ToCaller::Shown => {}
-            ToCaller::ShownUnnamed => self.enrol_with(listed, Kind::UrgentReceipt, false)?,
+            ToCaller::ShownUnnamed => self.enrol_with(listed, Kind::UrgentReceipt, None)?,
             ToCaller::ShownAndGranted(grant) => {
                 sealing.into_iter().try_for_each(|(_, call_key)| self.take_grant(call_key, grant))?
             }
@@ -235,6 +235,9 @@ impl<S: Storage> Client<S> {
             client.note_marks(now, call, desk, &word);
             client.review_pursuit(now, call);
         });
+        if let (ToCaller::Marks { marks, .. }, Some(desk)) = (&word, desk) {
+            self.remind_desk(id, desk, marks)?;
+        }
         Ok(said.iter().try_for_each(|said| self.show_reply(arrived, said))?)
     }
 

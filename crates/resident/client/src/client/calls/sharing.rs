@@ -9,7 +9,7 @@ use super::desk::{Opened, Way};
 use super::dispatchers::Audience;
 use super::{Arrived, Client, Stop};
 use crate::seal::{Key, TAG_BYTES};
-use crate::state::{CallCopy, DeskCall, OUTSET_ROW, Outset, Table};
+use crate::state::{CallCopy, DeskCall, OUTSET_ROW, Outset, RESTORED_ROW, Table};
 use crate::wire::{self, CallHeader, Sharing, ToCaller, ToDispatcher};
 use crate::{CallEvent, CallId, Discard, Draft, Error, Mark, Purpose, Storage};
 
@@ -122,7 +122,8 @@ impl<S: Storage> Client<S> {
     }
 
     /// Another copy of this app may have worked the desk since these records were written.
-    pub(super) fn doubt_queue(&mut self) -> Result<(), Error> {
+    pub(super) fn doubt_queue(&mut self, now: Instant) -> Result<(), Error> {
+        self.records.put(Table::Dispatch, RESTORED_ROW, &self.version_at(now));
         let outset: Outset = self.records.get_or_default(Table::Dispatch, OUTSET_ROW)?;
         self.records.put(Table::Dispatch, OUTSET_ROW, &Outset { is_behind: true, ..outset });
         Ok(())
