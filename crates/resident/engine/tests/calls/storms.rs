@@ -120,14 +120,14 @@ impl Day {
     fn check_stages(&mut self) {
         let county = &mut self.county;
         for who in self.dispatchers.iter().copied().chain(self.revoked.iter().map(|&(who, _)| who)) {
-            for (words, call) in county.is_running(who).then(|| calls_in(county.log(who))).unwrap_or_default()
-            {
+            let log = if county.is_running(who) { county.log(who) } else { Vec::new() };
+            for (words, call) in calls_in(log) {
                 let stages = [Stage::Shown].into_iter().chain(call.is_mine.then_some(call.stage));
                 self.deeds.extend(stages.map(|it| (county.apps[who].name.into(), words.clone(), it as u8)));
             }
         }
         for &who in &self.callers {
-            let lines = county.is_running(who).then(|| county.own_lines(who)).unwrap_or_default();
+            let lines = if county.is_running(who) { county.own_lines(who) } else { Vec::new() };
             for (words, Call { stage, by, .. }) in calls_in(lines) {
                 let has_had_it =
                     |name: &String| self.deeds.contains(&(name.clone(), words.clone(), stage as u8));
