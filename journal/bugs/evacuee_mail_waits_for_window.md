@@ -18,4 +18,5 @@ the island could stay ashore for good. A fixed order in the plan doesn't help ei
 
 **Cost.** One more copy of each such message, and one more receipt when the first copy follows. Files take a detour only by IP.
 
-**Left.** If a note and the mail wait at two different windows, on nodes that no IP path joins, the mail still waits.
+**Two windows.** If a note and the mail waited at two different windows, on nodes that no IP path joins, the mail still waited. Now the node with the note sends a copy by radio to as many as four others that have a window.
+`news_of_a_move_that_waits_at_one_window_reaches_mail_that_waits_at_another` shows it. It costs a journey by radio for each of those, and only where a note waits for a window.

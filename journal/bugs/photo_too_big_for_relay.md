@@ -10,6 +10,6 @@ Found by the tester `core`, a model.
 
 **Test.** `paths::a_photo_goes_round_a_relay_that_could_never_hold_it_or_is_refused` in `harbor-node`, and the script of this name.
 
-**What is left.** A relay that is large enough, and is full, still keeps a file waiting until it has room, as no node knows how full another is.
+A relay that is large enough, and is full, is [another bug](photo_waits_for_full_relay.md).
 
 **Cost.** One more search for each size of store under 10 MiB.

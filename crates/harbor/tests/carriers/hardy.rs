@@ -1,10 +1,12 @@
 //! A Hardy bundle node stands in the middle of a link.
 
 use std::net::{SocketAddr, TcpStream};
+use std::process::Command;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
+use harbor_bench::NodeProcess;
 use harbor_bundle::Class;
 use harbor_daemon::Config;
 use harbor_region::NodeId;
@@ -31,7 +33,7 @@ async fn start_hardy() -> Result<(Bpa, SocketAddr)> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn hardy_relays_messages_and_receipts_and_the_far_end_releases_our_copies() -> Result<()> {
+async fn hardy_relays_messages_and_receipts_and_only_the_far_end_releases_our_copies() -> Result<()> {
     let [origin_id, near_id, far_id] = [0, 1, 2].map(NodeId);
     let rig = rig(&["origin", "near", "far"], &[["origin", "near"], ["near", "far"]]);
     let (_hardy, address) = start_hardy().await?;
@@ -60,11 +62,36 @@ async fn hardy_relays_messages_and_receipts_and_the_far_end_releases_our_copies(
     }
 
     // `near` only carried them, and lets go on the word of `far`.
+    until_photo_is_held(&near, false).await?;
+    tap.check_with_tshark()?;
+
+    // Hardy's word alone releases nothing.
+    signal(&far, "-STOP")?;
+    sender.send(card(far_id), Class::Bulk, &photo(100_001)).await?;
+    until_photo_is_held(&near, true).await?;
+    for _ in 0..50 {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        ensure!(holds_photo(&near)?, "the photo was let go while `far` was stopped");
+    }
+    Ok(())
+}
+
+fn signal(node: &NodeProcess, signal: &str) -> Result<()> {
+    let status = Command::new("sh").args(["-c", &format!("kill {signal} {}", node.pid())]).status()?;
+    ensure!(status.success());
+    Ok(())
+}
+
+fn holds_photo(node: &NodeProcess) -> Result<bool> {
+    Ok(node.report()?.node.store.live_bytes > 100_000)
+}
+
+async fn until_photo_is_held(node: &NodeProcess, is_held: bool) -> Result<()> {
     for _ in 0..3000 {
-        if near.report()?.node.store.live_bytes < 100_000 {
-            return tap.check_with_tshark();
+        if holds_photo(node)? == is_held {
+            return Ok(());
         }
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    Err(anyhow!("the photo is still kept: {:?}", near.report()?.node))
+    Err(anyhow!("held should be {is_held}: {:?}", node.report()?.node))
 }

@@ -234,7 +234,7 @@ fn an_emergency_that_a_neighbour_keeps_refusing_is_tried_ever_less_often() {
     sky.run_s(1800);
     let before = sky.nodes[0].1.sent;
     sky.run_s(1800);
-    assert!((5..=15).contains(&(sky.nodes[0].1.sent - before)), "{before} to {}", sky.nodes[0].1.sent);
+    assert!((5..10).contains(&(sky.nodes[0].1.sent - before)), "{before} to {}", sky.nodes[0].1.sent);
     sky.nodes[1].1.is_full = false;
     sky.run_s(260);
     assert_eq!(sky.shown_at(1).first(), Some(&9));

@@ -36,6 +36,8 @@ pub(crate) enum State {
     Ailing,
     /// Up as far as a foreign bundle node, beyond which nobody answers.
     Unheard,
+    /// Up, but this end has no room for files that would pass.
+    Crowded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,7 +87,7 @@ pub(crate) struct Links {
 
 impl State {
     /// In the order of their numbers on the wire.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::Up,
         Self::Survived,
         Self::Restored,
@@ -95,6 +97,7 @@ impl State {
         Self::Down,
         Self::Ailing,
         Self::Unheard,
+        Self::Crowded,
     ];
 
     pub fn is_up(self) -> bool {

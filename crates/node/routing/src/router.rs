@@ -51,7 +51,7 @@ pub(crate) struct Trees(BTreeMap<Class, (Instant, Tree)>);
 
 impl Trees {
     pub fn get(&mut self, now: Instant, topology: &Topology, journey: Journey, terms: Terms) -> &Tree {
-        let class = Class::of(&topology.graph, journey, terms);
+        let class = Class::of(topology, journey, terms);
         // The wait for a window changes with no news at all.
         if topology.graph.has_windows && self.0.get(&class).is_some_and(|(at, _)| now - *at >= REPRICE_EVERY)
         {
@@ -109,6 +109,11 @@ impl Router {
         self.topology.handle_ailing(now, is_ailing);
     }
 
+    /// The same for files, where it only lacks room. Only links tell of that.
+    pub fn handle_crowded(&mut self, now: Instant, is_crowded: bool) {
+        self.topology.handle_crowded(now, is_crowded);
+    }
+
     pub fn handle_news(&mut self, now: Instant, came_by: Hop, bytes: &[u8]) -> Result<(), Error> {
         self.gossip.hear(now, &mut self.topology, came_by, Message::decode(bytes)?, bytes.len());
         Ok(())
@@ -132,9 +137,9 @@ impl Router {
         self.gossip.retell(now, &self.topology, port, lane.is_urgent());
     }
 
-    /// A neighbour has refused an urgent bundle.
-    pub fn handle_refusal(&mut self, now: Instant, hop: Hop) {
-        self.topology.shun(now, hop.to);
+    /// A neighbour has refused an emergency, or else an urgent receipt.
+    pub fn handle_refusal(&mut self, now: Instant, hop: Hop, is_emergency: bool) {
+        self.topology.shun(now, hop.to, is_emergency);
     }
 
     /// `None` for this node itself, and for a target that is unknown or has no way.

@@ -47,6 +47,8 @@ pub(crate) struct Topology {
     pub suspects: BTreeMap<Hop, Instant>,
     /// Neighbours' ports that have lately refused urgent bundles or kept them waiting, and until when that counts.
     pub shunned: BTreeMap<PortId, Instant>,
+    /// The same for those that have refused only receipts, which have less room than emergencies.
+    pub shunned_by_receipts: BTreeMap<PortId, Instant>,
     pub changes: Changes,
     /// Contacts that the carriers should try.
     pub probes: Vec<Hop>,
@@ -73,6 +75,7 @@ impl Topology {
             fiber,
             suspects,
             shunned,
+            shunned_by_receipts: BTreeMap::new(),
             changes,
             probes,
             reach,
@@ -106,8 +109,9 @@ impl Topology {
         self.suspects.keys().any(|hop| self.graph.layout(hop.from).is_fragile())
     }
 
-    pub fn shun(&mut self, now: Instant, port: PortId) {
-        self.changes.routes |= self.shunned.insert(port, now + SHUNNING).is_none();
+    pub fn shun(&mut self, now: Instant, port: PortId, is_emergency: bool) {
+        let shunned = if is_emergency { &mut self.shunned } else { &mut self.shunned_by_receipts };
+        self.changes.routes |= shunned.insert(port, now + SHUNNING).is_none();
     }
 
     /// True if a session has begun or ended.
@@ -138,6 +142,12 @@ impl Topology {
             self.reviews.extend(self.ailing_on_air);
             self.advertise(now);
             self.review_modems(now);
+        }
+    }
+
+    pub fn handle_crowded(&mut self, now: Instant, is_crowded: bool) {
+        if std::mem::replace(&mut self.watch.is_crowded, is_crowded) != is_crowded {
+            self.advertise(now);
         }
     }
 
@@ -268,7 +278,9 @@ impl Topology {
                 self.changes.routes |= self.shunned.insert(hop.to, now + SHUNNING).is_none();
             }
         }
-        self.changes.routes |= self.shunned.extract_if(.., |_, until| *until <= now).count() > 0;
+        for shunned in [&mut self.shunned, &mut self.shunned_by_receipts] {
+            self.changes.routes |= shunned.extract_if(.., |_, until| *until <= now).count() > 0;
+        }
         self.review_fiber(now);
     }
 

@@ -34,6 +34,8 @@ pub(crate) struct Watch {
     started: Instant,
     /// This node can't take custody, so others should go round it where they can.
     pub is_ailing: bool,
+    /// The same for files alone.
+    pub is_crowded: bool,
     /// When time alone may change a state.
     pub deadline: Option<Instant>,
 }
@@ -43,7 +45,7 @@ impl Watch {
         let ports = graph.ports_of(me).iter().filter(|&&port| !graph.is_metered(port));
         let hops = ports.flat_map(|&from| graph.neighbours(from).map(move |to| Hop { from, to }));
         let links = hops.map(|hop| (hop, Link::default())).collect();
-        Self { links, started: now, is_ailing: false, deadline: None }
+        Self { links, started: now, is_ailing: false, is_crowded: false, deadline: None }
     }
 
     /// True if a session has begun or ended, also one beyond a foreign bundle node.
@@ -96,7 +98,10 @@ impl Watch {
             let state = match link.is_up && link.is_heard {
                 true if self.is_ailing => State::Ailing,
                 true if now < link.unstable_until => State::Unstable,
-                true => word.filter(|_| layout.is_fragile()).unwrap_or(State::Up),
+                true => word
+                    .filter(|_| layout.is_fragile())
+                    .or(self.is_crowded.then_some(State::Crowded))
+                    .unwrap_or(State::Up),
                 false if is_expected => State::Down,
                 false => State::Closed,
             };

@@ -48,11 +48,19 @@ fn go(node: impl Into<Option<NodeId>>) -> Action {
 
 /// When Ben, who lives at the quay, has his receipt.
 fn delivered_s(anas_home: NodeId, steps: impl IntoIterator<Item = (u64, Action)>) -> Option<u64> {
+    delivered_s_in(REGION, anas_home, steps)
+}
+
+fn delivered_s_in(
+    region: &str,
+    anas_home: NodeId,
+    steps: impl IntoIterator<Item = (u64, Action)>,
+) -> Option<u64> {
     let steps = steps.into_iter().chain([(6 * 3600, Action::End)]);
     let steps = steps.map(|(at_s, action)| Step { at: Duration::from_secs(at_s), action }).collect();
     let residents =
         [("ana", anas_home), ("ben", QUAY)].map(|(name, home)| Resident { name: name.into(), home });
-    let region = Region::parse(REGION).expect("a sound region");
+    let region = Region::parse(region).expect("a sound region");
     let scenario = Scenario::new(region, residents.into(), vec![(ANA, BEN)], steps);
     let history = play_with(&scenario, &Options::default(), &mut (), false, &[]).0.history;
     history.iter().find(|event| matches!(event.what, What::Delivered { .. })).map(|event| event.at.as_secs())
@@ -83,5 +91,20 @@ fn an_heir_behind_a_window_holds_up_nothing_for_one_whom_the_radio_reaches() {
         let at_s =
             delivered_s(HOME, [(1000, Action::Kill(vec![HOME])), (1001, go(CROFT)), (2000, send(class))]);
         assert!(at_s.is_some_and(|at_s| at_s < 2300), "{class:?}: {at_s:?}");
+    }
+}
+
+#[test]
+fn news_of_a_move_that_waits_at_one_window_reaches_mail_that_waits_at_another() {
+    let daily = REGION.lines().find(|line| line.contains("daily")).expect("the link is there");
+    let second = daily.replace("daily", "second").replace("quay", "croft");
+    let region = REGION.replace(daily, &format!("{daily}\n{second}"));
+    for class in [Class::Emergency, Class::Normal] {
+        for [sent_s, moved_s] in [[1000, 2000], [2000, 1000]] {
+            let mut steps = [(1, go(None)), (sent_s, send(class)), (moved_s, go(CROFT))];
+            steps.sort_by_key(|step| step.0);
+            let at_s = delivered_s_in(&region, ISLE, steps);
+            assert!(at_s.is_some_and(|at_s| at_s < 2300), "{class:?} at {sent_s} s: {at_s:?}");
+        }
     }
 }

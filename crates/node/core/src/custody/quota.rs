@@ -5,7 +5,7 @@ use harbor_region::NodeId;
 use harbor_store::{Disk, RECORD_OVERHEAD_BYTES};
 use rustc_hash::FxHashMap;
 
-use super::{Custody, Entry, Fingerprint, Role, Sender, record};
+use super::{Custody, Entry, Fingerprint, Place, Role, Sender, record};
 
 /// Memory grows with the count of bundles, so a store is also full at this many: about 200 MiB.
 const MAX_BUNDLES: u64 = 4_000_000;
@@ -19,8 +19,9 @@ const SHARE_PERCENT: u64 = 10;
 const SEALED_SHARE_PERCENT: u64 = 60;
 
 /// Files that only pass may fill the store this far, and beyond it they pass one at a time. Any of them may stay after
-/// all, and the largest then still leaves a usual gateway some room for texts.
+/// all, so what they take beyond it does not count against other mail, and they leave that this much of the quota free.
 const PASSING_FILES_PERCENT: u64 = 62;
+const BESIDE_PASSING_FILE_PERCENT: u64 = 6;
 
 /// Emergencies that hold this much have had more than any other mail leaves them.
 const FLOOD_PERCENT: u64 = 3;
@@ -59,6 +60,7 @@ pub struct Destinations {
     held: FxHashMap<(Mailbox, Holding), Held>,
     /// Of all emergencies, the count and the bytes.
     emergencies: (u64, u64),
+    file_bytes: u64,
     /// The last file that was let in to pass through a store with no room for it.
     pub(super) passing_file: Option<Fingerprint>,
 }
@@ -100,6 +102,7 @@ impl Destinations {
             self.emergencies = (self.emergencies.0 + 1, self.emergencies.1 + bytes as u64);
         }
         let held = self.held.entry(Self::of(entry)).or_default();
+        self.file_bytes += bytes as u64 - u64::from(short_bytes(bytes));
         held.count += 1;
         held.short_bytes = held.short_bytes.saturating_add(short_bytes(bytes));
         held.bytes += bytes as u64;
@@ -121,6 +124,9 @@ impl Destinations {
             };
             self.held.insert(Self::of(entry), rest);
         }
+        let gone_bytes =
+            if self.held.is_empty() { u64::MAX } else { bytes as u64 - u64::from(short_bytes(bytes)) };
+        self.file_bytes = self.file_bytes.saturating_sub(gone_bytes);
     }
 
     pub(super) fn shrink(&mut self) {
@@ -133,7 +139,7 @@ impl Destinations {
 }
 
 /// Whether it is longer than the record of any text.
-pub(super) fn is_file(bytes: u64) -> bool {
+pub fn is_file(bytes: u64) -> bool {
     bytes > Kind::Normal.largest_sealed_bytes() as u64 + OVERHEAD_BYTES
 }
 
@@ -200,12 +206,33 @@ impl<D: Disk> Custody<D> {
 
     /// Whether it is too full for anybody's short text, and not just waiting for compaction.
     pub fn refuses_texts(&self) -> bool {
-        self.percent_full_with(SHORT_TEXT_BYTES) >= Claim::Text.full_percent()
+        !self.is_under(Claim::Text, SHORT_TEXT_BYTES)
     }
 
     /// Whether this many more sealed bytes fit the part of the quota that is open to the claim.
     pub fn has_room(&self, claim: Claim, sealed_bytes: u64) -> bool {
-        self.percent_full_with(sealed_bytes) < claim.full_percent() && self.leaves_free(sealed_bytes, claim)
+        self.is_under(claim, sealed_bytes) && self.leaves_free(sealed_bytes, claim)
+    }
+
+    fn is_under(&self, claim: Claim, sealed_bytes: u64) -> bool {
+        self.percent_full_with(sealed_bytes) < claim.full_percent()
+            || claim != Claim::Bulk && !is_file(sealed_bytes) && {
+                let beyond = self
+                    .destinations
+                    .file_bytes
+                    .saturating_sub(self.quota_bytes / 100 * PASSING_FILES_PERCENT);
+                self.percent_full_without(beyond.max(self.passing_file_bytes()), sealed_bytes)
+                    < claim.full_percent()
+            }
+    }
+
+    /// Zero once it has left.
+    fn passing_file_bytes(&self) -> u64 {
+        let mut copies =
+            self.destinations.passing_file.into_iter().flat_map(|file| self.index.with_fingerprint(file));
+        let file =
+            copies.find(|(_, entry)| entry.role == Role::Transit && !matches!(entry.place, Place::Kept(_)));
+        file.and_then(|(key, _)| self.store.record_len(key)).unwrap_or(0) as u64
     }
 
     /// Whether the store is past all but emergencies' part of it, and not just waiting for compaction.
@@ -220,11 +247,17 @@ impl<D: Disk> Custody<D> {
             let is_fresh = claim != Claim::FurtherEmergency;
             return self.has_room(if is_fresh { Claim::FirstEmergency } else { claim }, sealed_bytes);
         }
-        let is_here = |file| self.index.with_fingerprint(file).any(|(_, entry)| entry.role == Role::Transit);
-        let must_wait =
-            self.passes_alone(sealed_bytes) && self.destinations.passing_file.is_some_and(is_here);
-        !must_wait && !self.is_nearly_full() && self.leaves_free(sealed_bytes, Claim::Relief)
-            || !is_file(sealed_bytes) && self.has_room_past_flood(sealed_bytes)
+        if !is_file(sealed_bytes) {
+            return self.is_under(Claim::Relief, 0) && self.leaves_free(sealed_bytes, Claim::Relief)
+                || self.has_room_past_flood(sealed_bytes);
+        }
+        // One that is still here when the store has emptied again is like any other.
+        let must_wait = self.percent_full_with(0) >= PASSING_FILES_PERCENT && self.passing_file_bytes() > 0;
+        let wanted_bytes = sealed_bytes + self.quota_bytes / 100 * BESIDE_PASSING_FILE_PERCENT;
+        !must_wait
+            && !self.is_nearly_full()
+            && self.leaves_free(sealed_bytes, Claim::Relief)
+            && self.store.room_bytes() + self.aside.bytes >= wanted_bytes
     }
 
     /// Whether a text would have room, were it not for a flood of emergencies.
@@ -251,7 +284,7 @@ impl<D: Disk> Custody<D> {
             && self.store.room_bytes() >= sealed_bytes + OVERHEAD_BYTES + fresh + (further - fresh) / 4
     }
 
-    pub(super) fn passes_alone(&self, sealed_bytes: u64) -> bool {
+    pub fn passes_alone(&self, sealed_bytes: u64) -> bool {
         is_file(sealed_bytes) && self.percent_full_with(sealed_bytes) >= PASSING_FILES_PERCENT
     }
 
@@ -306,8 +339,13 @@ impl<D: Disk> Custody<D> {
     }
 
     fn percent_full_with(&self, sealed_bytes: u64) -> u64 {
-        let bytes =
-            self.store.stats().live_bytes.saturating_sub(self.aside.bytes) + sealed_bytes + OVERHEAD_BYTES;
+        self.percent_full_without(0, sealed_bytes)
+    }
+
+    fn percent_full_without(&self, ignored_bytes: u64, sealed_bytes: u64) -> u64 {
+        let bytes = self.store.stats().live_bytes.saturating_sub(self.aside.bytes + ignored_bytes)
+            + sealed_bytes
+            + OVERHEAD_BYTES;
         (bytes * 100 / self.quota_bytes.max(1)).max(self.index.len() as u64 * 100 / MAX_BUNDLES)
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbor_bundle::{Bundle, Kind};
 use harbor_carrier::{Arrival, Event, Ticket, Verdict};
-use harbor_routing::{CarrierId, Hop};
+use harbor_routing::{CarrierId, Hop, Journey};
 use harbor_store::Disk;
 
 use super::refusals::SHORTEST_REST;
@@ -24,7 +24,9 @@ impl Transit {
         match event {
             Event::Refused(_) => {
                 self.refusals.note(cx.now, key, &entry);
-                hop.filter(|_| entry.lane.is_urgent()).inspect(|&hop| cx.routes.handle_refusal(cx.now, hop));
+                if let Some(hop) = hop.filter(|_| entry.lane.is_urgent()) {
+                    cx.routes.handle_refusal(cx.now, hop, entry.marks.is_emergency());
+                }
                 cx.changes.mailboxes.insert(entry.to);
             }
             Event::Passed(_) => {
@@ -72,12 +74,17 @@ impl Transit {
                 cx.custody.take_in(now, bundle, || true);
             }
         } else {
-            let is_backed_up = target == cx.me
-                && bundle.envelope.kind != Kind::Emergency
-                && cx.is_backed_up(to, bundle.envelope.sealed.len() as u32);
+            let sealed_bytes = bundle.envelope.sealed.len() as u32;
+            let is_backed_up = match target == cx.me {
+                true => bundle.envelope.kind != Kind::Emergency && cx.is_backed_up(to, sealed_bytes),
+                false => self.has_file_ahead(cx, Journey { target, lane: bundle.lane(), sealed_bytes }),
+            };
             let (held, budget) = (cx.custody.index.len(), bundle.route.budget);
             let taken = if is_backed_up { None } else { cx.take_in(bundle.clone()) };
             let Some(key) = taken else {
+                if target != cx.me {
+                    self.crowding.note_refusal(now, sealed_bytes.into());
+                }
                 apps.preview(cx, &bundle);
                 cx.tally.drop("pushed_back");
                 return Some(Verdict::Full);

@@ -2,10 +2,12 @@
 //!
 //! `forwarding` puts it in the router's queue for its next hop, and a carrier draws it from there through the
 //! `backlog`. At the next node it comes in through `arrivals`. `refusals` holds back what a neighbour has no room for,
-//! `passed` what a neighbour has only in memory, and `stuck` tells the operator of an emergency that can't leave.
+//! `passed` what a neighbour has only in memory, `crowding` the files that this node has little room for, and
+//! `stuck` tells the operator of an emergency that can't leave.
 
 mod arrivals;
 mod backlog;
+mod crowding;
 mod forwarding;
 mod passed;
 mod refusals;
@@ -26,6 +28,7 @@ use crate::context::Context;
 use crate::custody::Entry;
 use crate::whereabouts::Whereabouts;
 use backlog::CarrierBacklog;
+use crowding::Crowding;
 use forwarding::Handed;
 use passed::Passed;
 use refusals::Refusals;
@@ -48,6 +51,7 @@ pub struct Transit {
     was_cut_off: bool,
     refusals: Refusals,
     passed: Passed,
+    crowding: Crowding,
     /// Messages from neighbours for the node's driver.
     pub datagrams: VecDeque<Bytes>,
 }
@@ -57,6 +61,7 @@ impl Transit {
     pub fn send<D: Disk>(&mut self, cx: &mut Context<D>, carriers: &mut [&mut dyn Carrier]) {
         let (now, graph) = (cx.now, cx.routes.graph().clone());
         cx.routes.handle_ailing(now, cx.custody.store_stats().failing);
+        cx.routes.handle_crowded(now, self.crowding.review(now, cx.custody));
         cx.routes.drive(now, |port| {
             let (carrier, segment) = graph.owner(port);
             carriers[carrier.index()].spent(now, segment)
@@ -134,6 +139,7 @@ impl Transit {
                     self.passed.forget(hop);
                 }
                 if cx.routes.handle_contact(cx.now, hop, state) {
+                    self.crowding.linked_at = cx.now;
                     whereabouts.greet(cx, contact.peer);
                 }
             }

@@ -67,6 +67,13 @@ impl Refusals {
         destination(entry).is_some_and(|it| self.0.contains_key(&it))
     }
 
+    /// How long its destination's mail has been refused.
+    pub fn age(&self, now: Instant, entry: &Entry) -> Duration {
+        destination(entry)
+            .and_then(|it| self.0.get(&it))
+            .map_or(Duration::ZERO, |refusal| now - refusal.since)
+    }
+
     /// Lets a bundle try for the rest, or else says how long it must wait.
     pub fn take_turn(&mut self, now: Instant, key: Key, entry: &Entry) -> Result<(), Duration> {
         let Some(refusal) = destination(entry).and_then(|it| self.0.get_mut(&it)) else { return Ok(()) };

@@ -156,6 +156,14 @@ impl Repair {
         cx.custody.send_on(key, course);
     }
 
+    /// For one whose recipient has just come. The copy that waited for them should bring a receipt now, unless it is lost.
+    pub fn begin_again<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps, key: Key, entry: &Entry) {
+        let since = cx.custody.clock.second(cx.now);
+        let entry = Entry { tries: 1, place: Place::Kept(since), ..*entry };
+        cx.custody.index.update(key, |held| *held = entry);
+        self.review(cx, apps, key, &entry, since);
+    }
+
     /// False if repairs of this size have used up their share. What has been tried least goes first.
     fn charge<D: Disk>(
         &mut self,
@@ -257,6 +265,11 @@ impl Repair {
         }
         due.min(next_look)
     }
+}
+
+/// Whether a message's waits have grown, though another copy would cost little.
+pub fn is_slack<D>(cx: &Context<D>, entry: &Entry) -> bool {
+    entry.tries > 1 && entry.lane != Lane::Bulk && addressing::far_end(cx, entry.to, entry.to.home).is_none()
 }
 
 fn class_of(entry: &Entry) -> usize {

@@ -9,7 +9,7 @@ use harbor_routing::Router;
 use harbor_store::{Disk, Key};
 use rustc_hash::FxHashSet;
 
-use super::repair::Repair;
+use super::repair::{self, Repair};
 use crate::apps::Apps;
 use crate::context::Context;
 use crate::custody::{Custody, Entry, Place, Second, Sender};
@@ -163,6 +163,11 @@ impl Sweep {
             Place::Leaving(_) => round.has_new_router,
             Place::Kept(since) if !entry.is_own() => {
                 return apps.review_aside(cx, key, entry, since, has_news);
+            }
+            Place::Kept(_)
+                if has_news && round.arrivals.contains(&entry.to) && repair::is_slack(cx, entry) =>
+            {
+                return self.repair.begin_again(cx, apps, key, entry);
             }
             Place::Kept(since) => return self.repair.review(cx, apps, key, entry, since),
         };

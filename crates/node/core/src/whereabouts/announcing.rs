@@ -214,6 +214,11 @@ fn post<D: Disk>(cx: &mut Context<D>, to: Mailbox, target: NodeId, sealed: Vec<u
         .is_some()
 }
 
+/// Sends a copy of a batch that its node only reads.
+pub(super) fn pass_on<D: Disk>(cx: &mut Context<D>, batch: &Envelope, node: NodeId) {
+    post(cx, Mailbox { hint: 1, ..batch.to }, node, batch.sealed.to_vec());
+}
+
 fn bundle(to: Mailbox, target: NodeId, sealed: Vec<u8>) -> Bundle {
     let envelope =
         Envelope { to, kind: Kind::Note, lifetime: Lifetime::at_least(WORD_LIFE), sealed: sealed.into() };
@@ -294,11 +299,10 @@ impl Whereabouts {
         envelope.to.hint == 0 && envelope.to.home != cx.me
     }
 
-    /// Reads notes that are bound for another node.
-    pub(super) fn overhear<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) {
-        if let Some((&BATCH_V2, batch)) = envelope.sealed.split_first() {
-            self.open_batch(cx, envelope.to.home, batch);
-        }
+    /// Reads notes that are bound for another node. True if they are a batch for a keeper.
+    pub(super) fn overhear<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) -> bool {
+        let Some((&BATCH_V2, batch)) = envelope.sealed.split_first() else { return false };
+        self.open_batch(cx, envelope.to.home, batch).is_some() && envelope.to.hint == 0
     }
 
     /// Reads notes in the store that have reached their node, which are discarded unless they are kept.

@@ -1,7 +1,8 @@
 //! Spare copies for a recipient who is nearer than the node that their mail is bound for.
 //!
 //! Only a keeper may take mail off its way, and it may lie behind a link that opens once a day, or a failing disk. So the node
-//! where the mail waits sends a spare to each resident who may own it, and reads the notes that wait there too.
+//! where the mail waits sends a spare to each resident who may own it, and reads the notes that wait there too. The mail may
+//! wait at another window, so the nodes at those are sent the notes as well.
 
 use harbor_bundle::{Bundle, Call, Lane, Route, Standing};
 use harbor_region::NodeId;
@@ -9,9 +10,13 @@ use harbor_routing::{Hindrance, Journey};
 use harbor_store::{Disk, Key};
 
 use super::Whereabouts;
+use super::announcing::pass_on;
 use crate::context::Context;
 use crate::custody::{Course, Entry, Role, Stage};
 use crate::transit::journey;
+
+/// Each costs a journey by radio.
+const MOST_WINDOWS: usize = 4;
 
 impl Whereabouts {
     /// Looks for a detour, once, if this bundle's next hop is a window that is closed, or a failing disk bars its way.
@@ -22,7 +27,13 @@ impl Whereabouts {
             return;
         }
         let is_done = if entry.role == Role::Note {
-            cx.custody.bundle(cx.now, key).map(|bundle| self.overhear(cx, &bundle.envelope)).is_some()
+            let Some(Bundle { envelope, .. }) = cx.custody.bundle(cx.now, key) else { return };
+            if self.overhear(cx, &envelope) {
+                other_windows(cx, entry.course.target)
+                    .into_iter()
+                    .for_each(|node| pass_on(cx, &envelope, node));
+            }
+            true
         } else {
             send_spares(cx, key, entry)
         };
@@ -37,6 +48,27 @@ fn awaits_window<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> bool 
             .route(cx.now, journey)
             .is_some_and(|step| cx.routes.hindrance(step.hop) == Hindrance::Window)
     }
+}
+
+/// Whether the way to a node has a window. `None` if it has no way.
+fn has_window<D>(cx: &mut Context<D>, journey: Journey, target: NodeId) -> Option<bool> {
+    cx.routes.route(cx.now, Journey { target, ..journey }).map(|step| step.has_window)
+}
+
+/// The nodes at which mail for this target may also wait for a window, and that only the air reaches. Gossip tells the rest.
+fn other_windows<D>(cx: &mut Context<D>, target: NodeId) -> Vec<NodeId> {
+    let (graph, journey) = (cx.routes.graph().clone(), Journey { target, lane: Lane::Text, sealed_bytes: 0 });
+    let windows = graph.plan().region.links.iter().filter(|link| link.window.is_some());
+    let mut ends = Vec::from_iter(windows.flat_map(|link| [(link.a, link.b), (link.b, link.a)]));
+    ends.retain(|&(near, far)| {
+        !cx.routes.reaches(near)
+            && has_window(cx, journey, near) == Some(false)
+            && has_window(cx, journey, far) == Some(true)
+    });
+    let plan = graph.plan();
+    ends.sort_by_key(|&(near, far)| (plan.island_of(far) != plan.island_of(target), near));
+    ends.dedup_by_key(|&mut (near, _)| near);
+    ends.into_iter().map(|(near, _)| near).take(MOST_WINDOWS).collect()
 }
 
 fn is_barred<D>(cx: &mut Context<D>, entry: &Entry, node: NodeId) -> bool {
@@ -55,14 +87,10 @@ pub fn send_spares<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> boo
         return false;
     }
     let mut places: Vec<_> = cx.directory.claimants(entry.to).map(|claimant| claimant.at).collect();
-    places.retain(|&at| {
-        let journey = journey(cx, key, entry);
-        let mut has_window =
-            |target| cx.routes.route(cx.now, Journey { target, ..journey }).map(|step| step.has_window);
-        let is_worth_air =
-            entry.lane != Lane::Bulk && has_window(target) == Some(true) && has_window(at) == Some(false);
-        is_worth_air || is_near(cx, entry, at)
-    });
+    let journey = journey(cx, key, entry);
+    let is_worth_air =
+        !places.is_empty() && entry.lane != Lane::Bulk && has_window(cx, journey, target) == Some(true);
+    places.retain(|&at| is_worth_air && has_window(cx, journey, at) == Some(false) || is_near(cx, entry, at));
     let bundle = (!places.is_empty()).then(|| cx.custody.bundle(cx.now, key)).flatten();
     // A call moves on to another desk by itself.
     let Some(bundle) = bundle.filter(|bundle| Call::of(&bundle.envelope).is_none()) else { return false };

@@ -313,3 +313,19 @@ fn an_app_that_asks_is_told_whether_its_envelope_is_still_saved() {
         assert_eq!(rig.apps[ann].heard.last(), Some(&answer));
     }
 }
+
+#[test]
+fn a_text_that_its_home_has_lost_is_repaired_soon_after_its_recipient_is_heard_of() {
+    for place in [0, 2] {
+        let mut rig = Rig::line(&[64; 3]);
+        let (ann, bob) = (rig.resident(0), rig.resident(1));
+        rig.detach(bob);
+        let text = rig.post(ann, bob, Kind::Normal);
+        rig.run_s(1400);
+        rig.wipe(1);
+        rig.run_s(30);
+        rig.attach(bob, place);
+        rig.run_s(30);
+        assert!(rig.apps[bob].copies_of(&text) > 0, "at node {place}");
+    }
+}

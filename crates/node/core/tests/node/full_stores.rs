@@ -63,6 +63,12 @@ fn one_sender_cannot_use_up_a_node() {
         assert!(rig.apps[ann].has_saved(&call));
     }
 
+    for _ in 0..10 {
+        let caller = rig.resident(0);
+        let call = rig.send(caller, bob, Class::Emergency, 199).unwrap();
+        assert!(rig.apps[caller].has_saved(&call));
+    }
+
     // Another's texts are still taken, and arrive when their recipients are here.
     let cai = rig.resident(0);
     let [near, far] = [cai, bob].map(|to| rig.send(ann, to, Class::Normal, 8000).unwrap());

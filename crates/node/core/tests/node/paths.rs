@@ -184,3 +184,24 @@ fn a_photo_goes_round_a_relay_that_could_never_hold_it_or_is_refused() {
     rig.run_s(9);
     assert_eq!(rig.apps[bob].copies_of(&smaller), 1);
 }
+
+#[test]
+fn a_photo_goes_round_a_relay_for_as_long_as_that_is_full() {
+    let links =
+        [(0, 1, WIFI), (1, 2, WIFI), (2, 5, WIFI), (0, 3, WIFI), (3, 4, WIFI), (4, 6, WIFI), (6, 5, WIFI)];
+    let mut rig = Rig::new(region(&[64, 64, 4, 64, 64, 64, 64], &links));
+    let (ann, bob, gone) = (rig.resident(0), rig.resident(5), rig.resident(2));
+    rig.detach(gone);
+    for _ in 0..4 {
+        let neighbour = rig.resident(2);
+        rig.send(neighbour, gone, Class::Bulk, 500_000).unwrap();
+    }
+    for is_full in [true, false] {
+        let (before, photo) = (rig.tally(6, "received"), rig.send(ann, bob, Class::Bulk, 2 << 20).unwrap());
+        rig.run_s(60);
+        assert_eq!((rig.apps[bob].copies_of(&photo) > 0, rig.tally(6, "received") > before), (true, is_full));
+        rig.release(ann, photo.id());
+        rig.wipe(2);
+        rig.run_s(120);
+    }
+}

@@ -6,7 +6,7 @@ use harbor_store::Faults;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, WIFI, region};
 
 fn absent(rig: &mut Rig, home: usize) -> usize {
     let resident = rig.resident(home);
@@ -297,5 +297,89 @@ fn texts_that_are_submitted_again_for_someone_present_take_no_room_from_emergenc
     for _ in 0..30 {
         let emergency = rig.send(ann, bob, Class::Emergency, 199).unwrap();
         assert!(rig.apps[ann].has_saved(&emergency));
+    }
+}
+
+#[test]
+fn files_that_were_to_pass_and_have_stayed_leave_room_for_texts_also_after_a_restart() {
+    let mut rig = Rig::line(&[64, 16, 16]);
+    let (ann, bob) = (rig.resident(0), rig.resident(2));
+    for _ in 0..3 {
+        let gone = absent(&mut rig, 2);
+        rig.send(ann, gone, Class::Bulk, 7_000_000).unwrap();
+        rig.run_s(120);
+    }
+    assert!(percent_full(&rig, 1) > 82);
+    for _ in 0..2 {
+        let cai = rig.resident(1);
+        let (text, receipt) = (rig.post(ann, bob, Kind::Normal), rig.post(bob, ann, Kind::UrgentReceipt));
+        let local = rig.send(cai, bob, Class::Normal, 100).unwrap();
+        rig.run_s(5);
+        assert!(rig.apps[bob].copies_of(&text) > 0 && rig.apps[ann].copies_of(&receipt) > 0);
+        assert!(rig.apps[cai].has_saved(&local));
+        rig.restart(1);
+        rig.run_s(60);
+    }
+}
+
+#[test]
+fn small_neighbours_never_wait_on_each_other_for_good() {
+    cross_two_small_relays(false);
+}
+
+#[test]
+#[should_panic(expected = "the relays are")]
+fn known_issue_neighbours_with_tiny_stores_never_wait_on_each_other_for_good() {
+    cross_two_small_relays(true);
+}
+
+fn cross_two_small_relays(is_tiny: bool) {
+    for seed in 0..60 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut line = region(&[64, 1, 1, 64], &[(0, 1, WIFI), (1, 2, WIFI), (2, 3, WIFI)]);
+        line.nodes[1..3].iter_mut().filter(|_| is_tiny).for_each(|relay| relay.storage_bytes = 30 << 10);
+        let mut rig = Rig::new(line);
+        let people = [0, 3].map(|home| Vec::from_iter((0..4).map(|_| rig.resident(home))));
+        let (kind, sizes, count) = match seed % 3 {
+            _ if is_tiny => (Kind::Normal, 100..8000, 40),
+            0 => (Kind::Bulk, 400_000..440_000, 12),
+            1 => (Kind::Bulk, 20_000..440_000, 20),
+            _ => (Kind::Normal, 2000..8000, 600),
+        };
+        // The relays fill while their link is cut, or as the mail comes.
+        let is_cut = seed % 2 == 0;
+        if is_cut {
+            rig.cut(1);
+        }
+        let mut sent = Vec::new();
+        for number in 0..count {
+            let [from, to] = [number % 2, 1 - number % 2].map(|side| people[side][rng.random_range(0..4)]);
+            let envelope = rig.seal(from, to, kind, rng.random_range(sizes.clone()));
+            rig.submit(from, &envelope, None, false);
+            sent.push((from, to, envelope));
+            rig.run_ms(rng.random_range(0..20));
+        }
+        rig.run_s(10);
+        rig.restore(1);
+        // What they hold then has long been refused when more comes.
+        if seed % 4 == 0 {
+            [0, 2].into_iter().for_each(|link| rig.cut(link));
+            rig.run_s(120);
+            [0, 2].into_iter().for_each(|link| rig.restore(link));
+        }
+        for _ in 0..240 {
+            rig.run_s(1);
+            for (from, _, envelope) in
+                Vec::from_iter(sent.extract_if(.., |(_, to, it)| rig.apps[*to].copies_of(it) > 0))
+            {
+                rig.say(from, ToNode::Release(envelope.id()));
+            }
+        }
+        assert_eq!(
+            sent.len(),
+            0,
+            "seed {seed}: the relays are {:?}% full",
+            [1, 2].map(|node| percent_full(&rig, node))
+        );
     }
 }

@@ -65,6 +65,8 @@ pub(crate) struct Class {
     fits: u32,
     /// Bulk within a quarter in size shares a search, and the time of anything else is slight.
     timed_bytes: u32,
+    /// It is an urgent receipt, and some neighbour has refused those.
+    is_refused_receipt: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -132,11 +134,13 @@ impl Class {
         self.terms == Terms::Priced || self.tier == Tier::Urgent
     }
 
-    pub fn of(graph: &Graph, Journey { lane, sealed_bytes, .. }: Journey, terms: Terms) -> Self {
+    pub fn of(topology: &Topology, Journey { lane, sealed_bytes, .. }: Journey, terms: Terms) -> Self {
+        let Topology { graph, shunned_by_receipts, .. } = topology;
+        let is_refused_receipt = lane == Lane::UrgentReceipt && !shunned_by_receipts.is_empty();
         let fits = graph.size_limits.iter().copied().find(|&limit| sealed_bytes <= limit).unwrap_or(u32::MAX);
         let step = 1 << sealed_bytes.max(1).ilog2().saturating_sub(2);
         let timed_bytes = if lane == Lane::Bulk { sealed_bytes.next_multiple_of(step) } else { 0 };
-        Self { tier: Tier::of(lane), terms, fits, timed_bytes }
+        Self { tier: Tier::of(lane), terms, fits, timed_bytes, is_refused_receipt }
     }
 }
 
@@ -250,7 +254,10 @@ impl<'a> Search<'a> {
     fn relax(&mut self, hop: Hop, mut label: Label, is_blocked: bool) {
         let graph = self.view.graph;
         let node = graph.port(hop.to).node;
-        if self.class.tier == Tier::Urgent && self.view.topology.shunned.contains_key(&hop.to) {
+        let Topology { shunned, shunned_by_receipts, .. } = self.view.topology;
+        if self.class.tier == Tier::Urgent && shunned.contains_key(&hop.to)
+            || self.class.is_refused_receipt && shunned_by_receipts.contains_key(&hop.to)
+        {
             label.cost += SHUNNED;
         }
         if self.labels[node.index()].is_some_and(|known| known.cost <= label.cost) {

@@ -8,6 +8,10 @@ use crate::loads::Tier;
 
 /// Any steady path beats an unstable link, which still serves when it is the only way.
 const UNSTABLE: u64 = 2_000_000;
+/// For a file that would pass a node with no room for it. A slow link is better, and a usual radio or a window is not.
+const CROWDED: u64 = 300_000_000;
+/// Anything smaller may well find room, and would be cheap enough to take the air.
+const CROWDING_BYTES: u32 = 16 << 10;
 /// Fiber that is probably cut, or a link whose far side is. It is tried when nothing else is left.
 const DOUBTFUL: u64 = 1 << 52;
 /// Others' bookings of a window are old news, so a node leaves this margin on them.
@@ -44,6 +48,12 @@ impl Search<'_> {
             .any(|&hop| matches!(links.state(hop), Some(State::Unstable | State::Ailing)))
         {
             penalty += UNSTABLE;
+        }
+        if self.class.timed_bytes > CROWDING_BYTES
+            && graph.port(hop.from).node != self.view.me
+            && links.state(hop) == Some(State::Crowded)
+        {
+            penalty += CROWDED;
         }
         let mut span = (1e6 * self.sending_s(layout)) as i64;
         let window =

@@ -246,7 +246,10 @@ fn a_bundle_that_comes_with_too_few_hops_has_its_sender_told_of_the_fault() {
 fn emergencies_take_a_longer_way_for_a_while_past_a_neighbour_that_refuses_them() {
     let mut net = ring();
     let hop = net.hop(AIR, 0, NodeId(0), NodeId(1));
-    net.routers[0].handle_refusal(net.now, hop);
+    net.routers[0].handle_refusal(net.now, hop, false);
+    let ways = [harbor_bundle::Lane::UrgentReceipt, Emergency].map(|lane| net.walk(0, 3, lane));
+    assert_eq!(ways, [vec![0, 2, 4, 3], vec![0, 1, 3]], "a refused receipt turns only receipts away");
+    net.routers[0].handle_refusal(net.now, hop, true);
     assert_eq!([Emergency, Text].map(|lane| net.walk(0, 3, lane)), [vec![0, 2, 4, 3], vec![0, 1, 3]]);
     net.run(31.0);
     net.routers[0].drive(net.now, |_| 0.0);
