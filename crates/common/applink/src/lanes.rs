@@ -48,6 +48,9 @@ pub trait Speech: Serialize + DeserializeOwned {
     }
 }
 
+/// An emergency may wait behind these, which are about a kilobyte.
+const MOST_PROMPT_RELEASES: usize = 64;
+
 fn is_urgent(kind: Kind) -> bool {
     matches!(kind, Kind::Emergency | Kind::UrgentReceipt)
 }
@@ -133,6 +136,10 @@ impl Lanes {
                 .into_iter()
                 .for_each(|file| file.rest.clear());
         }
+        // A request that passed a release could be refused for the room that it gives back.
+        let keeps_place = packet.body.releases().is_some()
+            && self.ordinary.is_empty()
+            && self.prompt.len() < MOST_PROMPT_RELEASES;
         let bytes = packet.encode();
         if bytes.len() > SHORT_PACKET_BYTES {
             let (total_bytes, shows_progress) = (bytes.len(), packet.body.shows_progress());
@@ -144,7 +151,7 @@ impl Lanes {
                 shows_progress,
                 turn: Turn::Unasked,
             });
-        } else if packet.body.can_wait() {
+        } else if packet.body.can_wait() && !keeps_place {
             self.ordinary.push_back(bytes);
         } else {
             self.prompt.push_back(bytes);

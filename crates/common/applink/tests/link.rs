@@ -327,3 +327,17 @@ fn a_file_that_is_held_lets_texts_pass_and_goes_on_from_where_it_was() -> Result
     assert!(pair.node.written.len() < 1_100_000 && pair.node.end.unsent_file_bytes() == 0);
     Ok(())
 }
+
+#[test]
+fn a_request_does_not_pass_the_release_that_makes_room_for_it() {
+    let mut pair = Pair::new();
+    let Envelope { to, lifetime, .. } = envelope(Kind::Normal, 100);
+    let said = [
+        ToNode::Release(envelope(Kind::Bulk, 100).id()),
+        ToNode::Admit { request: 1, class: harbor_bundle::Class::Normal, body_bytes: 100, to, lifetime },
+    ];
+    said.iter().for_each(|packet| pair.app.send(packet.clone()));
+    assert!(pair.run(1.0).is_ok());
+    let heard = pair.node.heard.into_iter().filter_map(|(_, event)| event.into_packet());
+    assert_eq!(Vec::from_iter(heard.map(|packet| packet.body)), said);
+}

@@ -77,6 +77,8 @@ pub enum ToNode {
     /// Stands for submitting this envelope again, if the node has it. The answer is `Saved` or `Lacks`.
     AskSaved(BundleId),
     Standby(Standby),
+    /// The file of this request will not be submitted after all.
+    Forgo(u64),
 }
 
 /// The same at every dispatcher.

@@ -141,9 +141,10 @@ impl Graph {
         graph
     }
 
-    /// The most sealed bytes that a node could take in passing, were its store empty.
-    pub(crate) fn largest_to_relay(&self, node: NodeId) -> u32 {
-        let bytes = self.plan.region.node(node).storage_bytes / 100 * RELAYED_PERCENT;
+    /// The most sealed bytes that a node could take in passing, were its store empty. No limit is known for one that the plan lacks.
+    pub fn largest_to_relay(&self, node: NodeId) -> u32 {
+        let Some(node) = self.plan.region.nodes.get(node.index()) else { return u32::MAX };
+        let bytes = node.storage_bytes / 100 * RELAYED_PERCENT;
         if bytes < Kind::Bulk.largest_sealed_bytes() as u64 { bytes as u32 } else { u32::MAX }
     }
 

@@ -110,7 +110,7 @@ test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
     await ines.pick("Attach a photo or file", { ...survey, name: "film.bin", buffer: randomBytes(8_300_000) });
     await ines.dialog.waitFor();
     await ines.press("Send");
-    await ines.sees("film.bin", "Not sent", /too large for the links that work now. Send up to \d/);
+    await ines.sees("film.bin", "Not sent", /too large for the gateways and links that work now. Send up to \d/);
     await ines.list.getByText("Not delivered").waitFor();
     await ines.inspect("refused");
   });

@@ -1108,10 +1108,10 @@ export default {
     "Ou kanpe l. Si li te deja kite aparèy sa a, li ka rive toujou.",
     "您已停止发送。如果它已离开本设备，仍可能送达。",
   ],
-  "it is too large for the links that work now": [
-    "es demasiado grande para las conexiones que funcionan ahora",
-    "li twò gwo pou koneksyon ki mache kounye a",
-    "它太大了，目前可用的连接传不了",
+  "it is too large for the gateways and links that work now": [
+    "es demasiado grande para los puntos de acceso y las conexiones que funcionan ahora",
+    "li twò gwo pou pwen aksè ak koneksyon ki mache kounye a",
+    "它太大了，目前可用的接入点和连接传不了",
   ],
   "an earlier message": ["un mensaje anterior", "yon mesaj anvan", "较早的一条消息"],
 

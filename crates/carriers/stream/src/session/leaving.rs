@@ -57,6 +57,11 @@ impl Leaving {
         })
     }
 
+    /// For a ticket that has become void. Any that replaces it sends only the rest.
+    pub fn abandon(&self, head_starts: &mut HeadStarts) {
+        head_starts.add(self.id, self.offset);
+    }
+
     /// The last transfer, with the bundle's age as it now is. `None` if the ticket has become void, as
     /// it does when another copy reaches our node. The ticket that replaces it then sends only the rest.
     pub fn finish(

@@ -186,6 +186,9 @@ impl Sender {
             piece_bytes = self::piece_bytes(self.ramp.limit_bytes);
         }
         let state = &mut self.lanes[lane as usize];
+        if let Some(leaving) = state.leaving.take_if(|leaving| backlog.is_void(leaving.ticket)) {
+            leaving.abandon(&mut self.head_starts);
+        }
         loop {
             if state.leaving.is_some() && self.awaited_piece.is_some() {
                 return None;

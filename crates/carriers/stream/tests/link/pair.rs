@@ -80,6 +80,10 @@ impl Backlog for Held {
         self.bundles.get(&ticket).cloned()
     }
 
+    fn is_void(&self, ticket: Ticket) -> bool {
+        !self.bundles.contains_key(&ticket)
+    }
+
     fn announcements(&self) -> &[(SegmentId, Urgency)] {
         if self.news.is_empty() { &[] } else { &[(SegmentId(0), Urgency::Prompt)] }
     }

@@ -199,3 +199,15 @@ fn a_file_of_remnants_of_version_1_is_read() {
     pair.run_until(seconds(200), is_handed).unwrap();
     assert!(written(&pair) < PHOTO_BYTES / 2);
 }
+
+#[test]
+fn a_photo_that_is_cancelled_on_the_way_gives_up_the_link() {
+    let mut pair = Pair::up(SLOW);
+    let video = pair.send(Kind::Bulk, 10 * PHOTO_BYTES);
+    pair.run(seconds(10));
+    let (small, before) = (pair.send(Kind::Bulk, 5000), written(&pair));
+    pair.a.held.bundles.remove(&video);
+    pair.run(seconds(30));
+    assert_eq!(pair.a.fates, [Event::Handed(small)]);
+    assert!(written(&pair) - before < 10_000 && pair.b.faults("bad_pieces") == 0);
+}

@@ -13,6 +13,7 @@ use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 
+use super::submission::RESUBMISSION_TIME;
 use super::{AppId, Apps};
 use crate::context::Context;
 use crate::custody::{Claim, Course, Entry, Sender, Stage};
@@ -49,21 +50,30 @@ pub struct Request {
 
 /// One app's admitted requests whose envelopes have yet to come, oldest first.
 #[derive(Default)]
-pub struct Leaves(VecDeque<(u64, u64, Instant)>);
+pub struct Leaves(VecDeque<Leave>);
+
+struct Leave {
+    request: u64,
+    class: Class,
+    sealed_bytes: u64,
+    until: Instant,
+}
 
 impl Leaves {
     /// The sealed bytes that the request was admitted for.
     pub fn redeem(&mut self, request: u64) -> Option<u64> {
-        let leave = self.0.remove(self.0.iter().position(|&(number, ..)| number == request)?);
+        let leave = self.0.remove(self.0.iter().position(|leave| leave.request == request)?);
         self.0.shrink_to(2 * self.0.len());
-        leave.map(|(_, bytes, _)| bytes)
+        leave.map(|leave| leave.sealed_bytes)
     }
 
-    fn bytes(&mut self, now: Instant) -> u64 {
-        while self.0.len() >= MAX_LEAVES || self.0.front().is_some_and(|&(.., until)| until <= now) {
+    /// What counts against a request of this class. A file that is going up may never come, and is no reason to refuse a text.
+    fn bytes(&mut self, now: Instant, class: Class) -> u64 {
+        while self.0.len() >= MAX_LEAVES || self.0.front().is_some_and(|leave| leave.until <= now) {
             self.0.pop_front();
         }
-        self.0.iter().map(|(_, bytes, _)| bytes).sum()
+        let counted = self.0.iter().filter(|leave| class == Class::Bulk || leave.class != Class::Bulk);
+        counted.map(|leave| leave.sealed_bytes).sum()
     }
 }
 
@@ -77,10 +87,17 @@ impl Apps {
     ) {
         let &Request { number: request, class, body_bytes, to, lifetime } = asked;
         let sealed_bytes = u64::from(body_bytes) + Kind::SEALING_BYTES as u64;
-        let leaves = self.sessions.get_mut(app).map_or(0, |session| session.leaves.bytes(cx.now));
+        let Some(session) = self.sessions.get_mut(app) else { return };
+        // An app asks again for all that it has yet to seal, whenever it is told to resubmit.
+        session.leaves.redeem(request);
+        let leaves = session.leaves.bytes(cx.now, class);
+        // An app asks as soon as it attaches, before it has read the receipts that will release what it holds here.
+        let may_be_settled =
+            cx.now - session.since < RESUBMISSION_TIME && cx.custody.has_short_mail_for(session.mailbox);
         let has_room = |claim| {
             let bytes = sealed_bytes + leaves;
             cx.custody.has_room(claim, bytes) && cx.custody.is_within_share(sender, claim, bytes)
+                || may_be_settled && cx.custody.lacks_room_only_for_own(sender, claim, bytes)
         };
         let has_room = match class {
             // It passes whatever else its sender has leave for, and can wait for compaction.
@@ -101,6 +118,12 @@ impl Apps {
         // The size is that of the packed body, and packing may add a byte.
         let refusal = if body_bytes as usize > class.largest_body_bytes() + 1 {
             Some(Refusal::Invalid)
+        } else if class == Class::Bulk && sealed_bytes > cx.custody.largest_file_bytes() {
+            let most = cx.custody.largest_file_bytes() as u32;
+            match self.refuse_bulk(cx, to, most, lifetime) {
+                smaller @ Some(Refusal::TooLarge { .. }) => smaller,
+                _ => Some(too_large(most)),
+            }
         } else if !has_room {
             Some(Refusal::Quota { retry_after: RETRY_AFTER })
         } else if class == Class::Bulk {
@@ -110,7 +133,12 @@ impl Apps {
         };
         let Some(refusal) = refusal else {
             if let Some(session) = self.sessions.get_mut(app) {
-                session.leaves.0.push_back((request, sealed_bytes, cx.now + LEAVE_LIFE));
+                session.leaves.0.push_back(Leave {
+                    request,
+                    class,
+                    sealed_bytes,
+                    until: cx.now + LEAVE_LIFE,
+                });
             }
             return self.tell(app, ToApp::Admitted { request });
         };
@@ -204,6 +232,13 @@ pub(super) fn estimate_file<D>(cx: &mut Context<D>, home: NodeId, bytes: u32) ->
 
 /// With no route at all, nothing is known against the way that will appear.
 fn refuse_way<D>(cx: &mut Context<D>, target: NodeId, sealed_bytes: u32, life: Duration) -> Option<Refusal> {
+    let store = cx.routes.graph().plan().region.nodes.get(target.index()).map(|node| node.storage_bytes);
+    if target != cx.me && store.is_some_and(|store_bytes| u64::from(sealed_bytes) > store_bytes) {
+        // An estimate may be asked for more than any file.
+        let most = cx.routes.graph().largest_to_relay(target).min(Kind::Bulk.largest_sealed_bytes() as u32);
+        let smaller = refuse_way(cx, target, most, life).filter(|it| matches!(it, Refusal::TooLarge { .. }));
+        return smaller.or(Some(too_large(most)));
+    }
     let mut step = |lane, sealed_bytes| cx.routes.route(cx.now, Journey { target, lane, sealed_bytes });
     // An emergency waits only for its windows.
     let idle = step(Lane::Emergency, 0)?.wait;
@@ -224,5 +259,9 @@ fn refuse_way<D>(cx: &mut Context<D>, target: NodeId, sealed_bytes: u32, life: D
         let middle = fits.midpoint(fails);
         *(if idle_wait(middle).is_some() { &mut fits } else { &mut fails }) = middle;
     }
-    Some(Refusal::TooLarge { largest_bytes: fits.saturating_sub(Kind::SEALING_BYTES as u32) })
+    Some(too_large(fits))
+}
+
+fn too_large(most_sealed_bytes: u32) -> Refusal {
+    Refusal::TooLarge { largest_bytes: most_sealed_bytes.saturating_sub(Kind::SEALING_BYTES as u32) }
 }

@@ -119,6 +119,9 @@ impl Apps {
                 self.admit(cx, app, sender, &Request { number: request, class, body_bytes, to, lifetime });
             }
             (ToNode::Submit(submit), Some(sender)) => self.submit(cx, app, sender, submit),
+            (ToNode::Forgo(request), Some(_)) => {
+                self.sessions.get_mut(app).and_then(|session| session.leaves.redeem(request));
+            }
             (ToNode::AskSaved(id), Some(_)) => {
                 if !self.save_again(cx, app, id) {
                     self.tell(app, ToApp::Lacks(id));

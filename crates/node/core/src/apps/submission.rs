@@ -29,7 +29,7 @@ const SHORTCUT_WAIT: Duration = Duration::from_secs(2);
 const OLD_AGE: Duration = Duration::from_secs(600);
 
 /// An app that has attached submits all that it still cares about within this time.
-const RESUBMISSION_TIME: Duration = Duration::from_secs(30);
+pub(super) const RESUBMISSION_TIME: Duration = Duration::from_secs(30);
 
 impl Apps {
     pub(super) fn submit<D: Disk>(

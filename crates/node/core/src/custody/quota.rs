@@ -304,7 +304,26 @@ impl<D: Disk> Custody<D> {
         claim.is_emergency() || self.is_fair(self.held_by(sender), more_bytes)
     }
 
-    /// The same for an envelope that is sealed, and so can't be refused.
+    /// Whether a sender has bundles here, and would have room and be within their share if those were gone.
+    pub fn lacks_room_only_for_own(&self, sender: Sender, claim: Claim, more_bytes: u64) -> bool {
+        let own_percent = self.held_by(sender) * 100 / self.quota_bytes.max(1);
+        self.held_by(sender) > 0
+            && self.percent_full_with(more_bytes).saturating_sub(own_percent) < claim.full_percent()
+    }
+
+    /// Whether anything but files waits here for a mailbox. Some of it may be receipts.
+    pub fn has_short_mail_for(&self, mailbox: Mailbox) -> bool {
+        let holdings = [Holding::BoundFor(self.me), Holding::OwnReceipts];
+        holdings.into_iter().any(|holding| self.destinations.bytes(mailbox, holding, 0) > 0)
+    }
+
+    /// The most sealed bytes that a resident's file may have. It leaves a little for records that never go.
+    pub fn largest_file_bytes(&self) -> u64 {
+        let bytes = self.quota_bytes * Claim::Bulk.full_percent() / 100;
+        bytes.saturating_sub(OVERHEAD_BYTES + self.quota_bytes / 1000)
+    }
+
+    /// As `is_within_share`, for an envelope that is sealed, and so can't be refused.
     pub fn may_submit(&self, sender: Sender, claim: Claim, to: Mailbox, more_bytes: u64) -> bool {
         let holding = if claim.is_relief() { Holding::OwnReceipts } else { Holding::OwnMessages };
         // It may itself be larger than a share, and what little else they have here may stay for days.

@@ -49,6 +49,10 @@ impl Transit {
                 cx.tally.count("sent_to_heir");
                 course = Course { target: keeper, ..course };
             }
+            if entry.lane == Lane::Bulk {
+                let sealed_bytes = cx.custody.sealed_bytes(key, &entry);
+                course = addressing::avoid_small_store(cx, &entry, sealed_bytes, course);
+            }
             // A copy was for whoever is at its target. Anywhere else, their twin's answer must not end it.
             if course.target != entry.course.target && course.stage == Stage::Copy && !is_spare(&entry) {
                 course.stage = Stage::Open;

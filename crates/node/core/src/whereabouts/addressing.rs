@@ -1,7 +1,9 @@
 //! Which node a bundle is for.
 //!
 //! Anyone can make a key with another's 16-bit hint, and only the keeper hears of all who share one. So
-//! no other node takes a bundle off its way to the keeper on the word of a note.
+//! no other node takes a bundle off its way to the keeper on the word of a note, unless the keeper could never hold it.
+
+use std::time::Duration;
 
 use harbor_bundle::Mailbox;
 use harbor_bundle::app::Outlook;
@@ -10,6 +12,9 @@ use harbor_store::Disk;
 
 use crate::context::Context;
 use crate::custody::{Course, Entry, Stage};
+
+/// Those who share a mailbox have a file in turns of this length, if their keeper can't hold it.
+const CLAIMANTS_TURN: Duration = Duration::from_secs(600);
 
 /// The course of a new bundle. Only its true recipient can have told the sender's app where they are,
 /// but that may have been long ago.
@@ -27,6 +32,25 @@ pub fn address<D: Disk>(cx: &mut Context<D>, entry: &Entry) -> Course {
         && !cx.routes.has_route(cx.now, entry.course.target)
         && cx.routes.keeper_for(cx.now, entry.to.home, entry.needs_disk()).is_none();
     if stands_in { Course::to(cx.me, entry.course.stage) } else { entry.course }
+}
+
+/// A file that is too large for its target's whole store goes straight to where a claimant is, as the keeper would send it.
+pub fn avoid_small_store<D: Disk>(
+    cx: &mut Context<D>,
+    entry: &Entry,
+    sealed_bytes: u32,
+    course: Course,
+) -> Course {
+    let fits =
+        |cx: &Context<D>, node| node == cx.me || sealed_bytes <= cx.routes.graph().largest_to_relay(node);
+    if course.stage == Stage::Copy || fits(cx, course.target) {
+        return course;
+    }
+    let mut places = Vec::from_iter(cx.directory.claimants(entry.to).map(|claimant| claimant.at));
+    places.retain(|&at| fits(cx, at) && cx.routes.takes(cx.now, at, entry.needs_disk()));
+    let turn = entry.age(cx.custody.clock.second(cx.now)).as_secs() / CLAIMANTS_TURN.as_secs();
+    let place = (turn as usize + usize::from(entry.tries)).checked_rem(places.len());
+    place.map_or(course, |place| Course::to(places[place], Stage::Forwarded))
 }
 
 /// The course of a further copy. Every other one asks the keeper, even if there is a shortcut.

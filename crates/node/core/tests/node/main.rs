@@ -7,6 +7,7 @@ mod custody;
 mod failing_disks;
 mod full_stores;
 mod guards;
+mod large_files;
 mod mailboxes;
 mod moves;
 mod old_store;

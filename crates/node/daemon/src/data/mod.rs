@@ -7,6 +7,7 @@ mod lifeline;
 mod mount;
 pub(crate) mod orphans;
 mod outpost;
+mod read_faults;
 mod reader;
 pub(crate) mod remnants;
 pub(crate) mod roll;
@@ -32,6 +33,7 @@ use lifeline::Lifeline;
 use mount::MountNote;
 use orphans::Footing;
 use outpost::Outpost;
+use read_faults::ReadFaults;
 use reader::Reader;
 use roll::Roll;
 use writer::Writer;
@@ -53,10 +55,11 @@ fn settled_folders() -> MutexGuard<'static, BTreeMap<PathBuf, Settled>> {
 pub(crate) struct DataFolder {
     disk: Option<Opened>,
     watch: Arc<Watch>,
-    /// Raised for as long as the node runs with files that it leaves out, or has read only in part.
+    /// Raised for as long as the node runs with files that it leaves out, or read only in part at its start.
     damage: Concern,
     /// Raised from a read that hangs until the next that finds none still hanging.
     hang: Concern,
+    read_faults: ReadFaults,
 }
 
 /// The folder, and what is noted of it elsewhere.
@@ -118,6 +121,7 @@ impl DataFolder {
             watch: watch.clone(),
             damage: problems.concern("store_files", &name),
             hang: problems.concern("store_files", &name),
+            read_faults: ReadFaults::new(problems.concern("store_files", &name)),
         };
         let (error, awaited) = match Opened::within_patience(site.clone()) {
             // Two processes with one key would take each other's links.
@@ -259,17 +263,21 @@ impl Disk for DataFolder {
         if !reader.has_hung() {
             self.hang.clear();
         }
-        let Err(error) = outcome else { return Ok(()) };
+        let Err(error) = outcome else {
+            self.read_faults.end(file, offset..offset + buffer.len() as u64);
+            return Ok(());
+        };
         if error.kind() == ErrorKind::TimedOut {
             self.hang.raise("a read does not end, so some mail waits");
             self.watch.read_has_hung.store(true, Ordering::Relaxed);
             return Err(error);
         }
-        self.damage.raise(format_args!("cannot read all of {file}: {error}"));
         if first_probe.is_some() {
+            self.damage.raise(format_args!("cannot read all of {file}: {error}"));
             let _ = orphans::keep(&site.path, file);
             return salvage::read(&mut reader.disk, file, offset, buffer);
         }
+        self.read_faults.note(file, offset..offset + buffer.len() as u64, &error);
         self.watch.notice_loss(&error);
         Err(error)
     }
@@ -289,6 +297,7 @@ impl Disk for DataFolder {
     }
 
     fn punch(&mut self, file: FileId, bytes: Range<u64>) {
+        self.read_faults.end(file, bytes.clone());
         self.change_quietly(move |disk, _| disk.punch(file, bytes));
     }
 
@@ -300,6 +309,7 @@ impl Disk for DataFolder {
         let disk = self.disk.as_mut().ok_or(ErrorKind::NotConnected)?;
         // An open file keeps its room.
         disk.reader.disk.ignore(file);
+        self.read_faults.end(file, 0..u64::MAX);
         disk.begun.remove(&file);
         disk.unnoted.retain(|&unnoted| unnoted != file);
         let site = disk.site.clone();

@@ -357,6 +357,9 @@ impl<S: Storage> Client<S> {
     }
 
     fn abandon(&mut self, serial: u64, message: Outgoing, let_go: fn(&mut Self, BundleId)) {
+        if message.class == Class::Bulk && !message.is_accepted {
+            self.tell_node(ToNode::Forgo(serial));
+        }
         let Some(sealed) = message.sealed else {
             return self.outbox.remove(&mut self.records, serial);
         };

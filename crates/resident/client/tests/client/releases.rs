@@ -71,3 +71,14 @@ fn the_sender_hears_why_a_message_waits_for_as_long_as_that_is_so() {
     });
     assert_eq!(Vec::from_iter(causes), [Some(Obstacle::Room), Some(Obstacle::Disk), None]);
 }
+
+#[test]
+fn a_file_that_is_cancelled_on_its_way_up_gives_back_its_leave() {
+    let mut world = World::friends();
+    world.saves = false;
+    let id = world.send_as(A, B, harbor_bundle::Class::Bulk, "the roof", secs(3600));
+    world.take_one();
+    assert!(world.forgone.is_empty() && world.apps[A].cancel(world.now, id).unwrap());
+    world.pump(A);
+    assert_eq!(world.forgone.len(), 1);
+}

@@ -76,6 +76,8 @@ pub struct World {
     pub kept: BTreeMap<BundleId, Parcel>,
     /// The apps that have asked for what they declined.
     pub reconsidering: Vec<usize>,
+    /// The requests whose leave has been given back.
+    pub forgone: Vec<u64>,
     /// What the apps have offered in place of their latest texts.
     pub trains: Vec<Parcel>,
     pub attaches: Vec<Attach>,
@@ -141,6 +143,7 @@ impl World {
             trains: Vec::new(),
             attaches: Vec::new(),
             reconsidering: Vec::new(),
+            forgone: Vec::new(),
             outlook: Outlook::Fast,
             refuses_bulk: false,
             saves: true,
@@ -282,6 +285,7 @@ impl World {
                 return Some(ToApp::Desk { to, outlook: self.outlook });
             }
             ToNode::Bulletin(_) | ToNode::Standby(_) => {}
+            ToNode::Forgo(request) => self.forgone.push(request),
             ToNode::Reconsider => self.reconsidering.push(who),
             ToNode::Release(id) => drop(self.kept.remove(&id)),
             ToNode::Taken(_) => self.last_answer = Some(true),

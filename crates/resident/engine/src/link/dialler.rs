@@ -91,8 +91,8 @@ impl Dialler {
         self.roaming.observe(now, self.chosen.as_ref().map(|(address, _)| &**address), connectivity);
     }
 
-    pub fn set_uploading(&mut self, is_uploading: bool) {
-        self.roaming.is_uploading = is_uploading;
+    pub fn set_transferring(&mut self, is_transferring: bool) {
+        self.roaming.is_transferring = is_transferring;
     }
 
     pub fn is_trying(&self, socket: Socket) -> bool {

@@ -121,7 +121,8 @@ impl Lines {
     /// The engine must have heard all earlier traffic, and its orders must have been obeyed. So nothing
     /// that it says of one link goes to the next.
     pub fn poll_traffic(&mut self, now: Instant, is_attached: bool) -> Vec<Traffic> {
-        self.dialler.set_uploading(!self.is_drained());
+        let is_downloading = self.link().is_some_and(|link| link.incoming_file_bytes().0 > 0);
+        self.dialler.set_transferring(is_downloading || !self.is_drained());
         while self.traffic.is_empty()
             && let Some(step) = self.dialler.poll(now, is_attached)
         {
@@ -227,3 +228,6 @@ impl Lines {
         self.actions.push_back(Action::Close(socket));
     }
 }
+
+#[cfg(test)]
+mod tests;

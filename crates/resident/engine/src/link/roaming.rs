@@ -10,8 +10,8 @@ use harbor_bundle::Instant;
 const SETTLING: Duration = Duration::from_secs(10);
 /// A gateway that was cut off or failing is worth another look after this long.
 const MEMORY: Duration = Duration::from_secs(600);
-/// Each look ends an upload, which must have time to finish where no gateway is any better.
-const MEMORY_WHILE_UPLOADING: Duration = Duration::from_secs(1800);
+/// Each look ends an upload or a download, which must have time to finish where no gateway is any better.
+const MEMORY_WHILE_TRANSFERRING: Duration = Duration::from_secs(1800);
 
 /// What the gateway in use says of the region.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,7 +57,7 @@ pub struct Roaming {
     since: Instant,
     /// By address: when it was last seen so, and what it was worth then.
     found: BTreeMap<String, (Instant, Worth)>,
-    pub is_uploading: bool,
+    pub is_transferring: bool,
 }
 
 impl Roaming {
@@ -67,7 +67,7 @@ impl Roaming {
             self.since = now;
         }
         self.connectivity = connectivity;
-        let memory = if self.is_uploading { MEMORY_WHILE_UPLOADING } else { MEMORY };
+        let memory = if self.is_transferring { MEMORY_WHILE_TRANSFERRING } else { MEMORY };
         self.found.retain(|_, (at, _)| now - *at < memory);
         match (address, connectivity.shortfall()) {
             (Some(address), Some(worth)) => _ = self.found.insert(address.to_owned(), (now, worth)),
@@ -76,9 +76,9 @@ impl Roaming {
         }
     }
 
-    /// An upload is not given up merely to be at home. But no call must wait for one at a gateway that is cut off.
+    /// A transfer is not given up merely to be at home. But no call must wait for one at a gateway that is cut off.
     pub fn may_leave(&self) -> bool {
-        !self.is_uploading || self.connectivity.shortfall().is_some()
+        !self.is_transferring || self.connectivity.shortfall().is_some()
     }
 
     /// From when an attached app would rather be at this other address, if ever.

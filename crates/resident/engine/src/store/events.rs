@@ -204,7 +204,7 @@ fn explain(refusal: app::Refusal, now_ms: i64) -> Refusal {
     let (reason, retry_after) = match refusal {
         app::Refusal::Overload { retry_after } => ("the network is too busy for files", Some(retry_after)),
         app::Refusal::Quota { retry_after } => ("there is no room to store it", Some(retry_after)),
-        app::Refusal::TooLarge { .. } => ("it is too large for the links that work now", None),
+        app::Refusal::TooLarge { .. } => ("it is too large for the gateways and links that work now", None),
         app::Refusal::Invalid => ("the gateway does not take this message or address", None),
     };
     let after_ms = |wait: Duration| now_ms.saturating_add(wait.as_millis().try_into().unwrap_or(i64::MAX));

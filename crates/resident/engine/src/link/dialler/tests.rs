@@ -179,9 +179,9 @@ fn a_home_that_can_save_nothing_is_left_and_only_now_and_then_tried_again() {
 fn an_upload_is_given_up_to_leave_a_gateway_that_is_cut_off_but_not_to_go_home() {
     let mut town = Town::new(2, &[(0, 0), (1, 1)]);
     assert_eq!(town.choice_within(0.1), Some(0));
-    town.dialler.set_uploading(true);
+    town.dialler.set_transferring(true);
     assert_eq!(town.choice_when(ALONE, 15), Some(1));
     assert_eq!(town.choice_when(Connectivity::Connected { reaches_home: true }, 300), None);
-    town.dialler.set_uploading(false);
+    town.dialler.set_transferring(false);
     assert_eq!(town.choice_when(Connectivity::Connected { reaches_home: true }, 40), Some(0));
 }

@@ -1,0 +1,84 @@
+use harbor_applink::NodeEnd;
+use harbor_bundle::app::{Delivery, GatewayClock, Packet};
+use harbor_bundle::{Envelope, Kind, Lifetime, Mailbox};
+use harbor_region::Region;
+
+use super::*;
+use crate::link::{Candidate, Connectivity};
+
+const TICK: Duration = Duration::from_millis(20);
+
+#[test]
+fn a_download_of_twenty_minutes_ends_where_two_gateways_are_cut_off() {
+    assert_eq!(attachments_for_video(50_000).ok(), Some(3), "it looks at the other gateway once");
+}
+
+#[test]
+#[should_panic(expected = "the video never came")]
+fn known_issue_a_download_of_forty_minutes_ends_where_two_gateways_are_cut_off() {
+    let outcome = attachments_for_video(25_000);
+    assert!(outcome.is_ok(), "{outcome:?}");
+}
+
+/// The home has 7.5 MB for the app, and hands it over anew on each link.
+fn attachments_for_video(rate_bps: u64) -> Result<u32, Box<dyn std::error::Error>> {
+    let node = |n| format!("{{ name = 'n{n}', kind = 'gateway', x_km = 0, y_km = 0, storage_mib = 64 }}");
+    let (plan, keys) = Plan::with_seeded_keys(
+        Region::parse(&format!("name = 'two'\nnode = [{}, {}]", node(0), node(1)))?,
+        1,
+    );
+    let (plan, home, mut now) = (Arc::new(plan), NodeId(0), Instant::ZERO);
+    let candidate =
+        |n: u16| Candidate { address: n.to_string(), is_home: n == 0, is_likely: n == 0, is_guess: false };
+    let (to, sealed) = (Mailbox { home, hint: 1 }, vec![7; 7_500_000].into());
+    let envelope = Envelope { to, kind: Kind::Bulk, lifetime: Lifetime::DEFAULT, sealed };
+    let video = ToApp::Deliver(Delivery { number: 1, envelope, age: Duration::ZERO, urgent: false });
+    let mut lines = Lines::new(8);
+    lines.dialler.aim(now, home, &[0, 1].map(candidate));
+
+    let (mut ends, mut busy_until, mut choices) = (BTreeMap::new(), now, 0);
+    while now < Instant::ZERO + Duration::from_secs(3 * 3600) {
+        now += TICK;
+        lines.handle_timeout(now);
+        lines.dialler.handle_connectivity(now, Connectivity::CutOff { reached_percent: 0 });
+        for traffic in lines.poll_traffic(now, true) {
+            match traffic {
+                Traffic::Opened(_) => choices += 1,
+                Traffic::Packet(packet) if packet == video => return Ok(choices),
+                _ => {}
+            }
+        }
+        while let Some(action) = lines.actions.pop_front() {
+            match action {
+                Action::Dial(socket, candidate) => {
+                    let node = NodeId(candidate.address.parse()?);
+                    let clock = GatewayClock { unix: now, run: 1, uptime: now };
+                    let mut end = NodeEnd::answer(
+                        now,
+                        [2; 32],
+                        &keys[node.index()],
+                        Gateway { node, plan_serial: 0, clock },
+                    );
+                    if node == home {
+                        end.send(&Packet { slot: 0, body: video.clone() });
+                    }
+                    ends.insert(socket, end);
+                    lines.handle_opened(now, socket, &plan);
+                }
+                Action::Write(socket, record) => {
+                    ends.get_mut(&socket).map(|end| end.handle_message(now, &record)).transpose()?;
+                }
+                Action::Close(socket) => drop(ends.remove(&socket)),
+                Action::Resolve(_) => {}
+            }
+        }
+        for (&socket, end) in ends.iter_mut().rev() {
+            end.handle_timeout(now)?;
+            if let Some(record) = (busy_until <= now).then(|| end.poll_message(now)).flatten() {
+                busy_until = now + Duration::from_micros(record.len() as u64 * 8_000_000 / rate_bps);
+                lines.handle_record(now, socket, &record);
+            }
+        }
+    }
+    Err(format!("the video never came, in {choices} attachments").into())
+}
