@@ -13,4 +13,5 @@ becomes an orphan, whose mail is taken in (`store/strays.rs`). Where two files h
 
 **Cost.** A file for each start that writes. An earlier release can't open a store that this one began.
 
-**Limit.** Two copies of one log that have both run, and have no number in common any more, still look like one. So do two logs of version 1.
+**Still open.** Two copies of one log that have both run, and have no number in common any more, still look like one. So do two logs of version 1. `known_issue_two_copies_of_a_log_that_share_no_number_are_told_apart` shows it.
+A name can't tell them apart, as both inherit it. A list of the log's files that is renamed at each start could, and was not built.

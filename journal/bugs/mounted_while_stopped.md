@@ -16,4 +16,4 @@ A sync now checks that its file still has its name, where it used to count the f
 
 **Cost.** A link and a sync of its folder for each new file. Data that was copied to the new disk is delivered once more, which apps don't show. A deleted data folder keeps its room until the node next starts.
 
-**Limit.** A node whose key is on another disk than the bare folder can make no links. The service that the guide installs has both in one folder.
+**Still open.** A hard link can't cross mounts, so a node whose key is on another than the bare folder can make none. `mounted_beyond_key` shows it. Links in the user's folder for state would help where that is on the right mount, and were not tried. The service that the guide installs has both in one folder.

@@ -128,7 +128,12 @@ impl<D: Disk> Node<D> {
 
     /// Takes custody of one of the [`crate::Orphans`], unless there is no room. It is safe once the store's mark is durable.
     pub fn handle_orphan(&mut self, now: Instant, bundle: Bundle) -> bool {
-        self.custody.take_in(now, bundle, || true).map(|key| self.custody.never_give_up(key)).is_some()
+        let is_taken = self.custody.take_in_for_good(now, bundle.clone());
+        if !is_taken {
+            let cx = context!(self, now);
+            self.apps.preview(cx, &bundle);
+        }
+        is_taken
     }
 
     /// The same for a record of theirs that is no bundle.

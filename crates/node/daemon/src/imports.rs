@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use crate::data::roll::Roll;
+use crate::data::roll::{Lengths, Roll};
 use crate::data::spare;
 
 const MAGIC: &[u8] = b"HARBORI1";
@@ -23,6 +23,8 @@ pub(crate) type FileId = [u8; 32];
 pub(crate) struct Imports {
     path: PathBuf,
     roll: Roll,
+    /// When `left` was last saved. In the file they follow it.
+    lengths: Lengths,
     /// For each file of which something is in, the places in it of the bundles that are not.
     left: BTreeMap<FileId, Vec<u32>>,
     /// The files of the import that is under way, and whether it has left anything out.
@@ -35,9 +37,20 @@ pub(crate) struct Imports {
 impl Imports {
     pub fn open(data: &Path) -> Self {
         let path = spare::imports(data);
-        let read = |bytes: Vec<u8>| postcard::from_bytes(bytes.strip_prefix(MAGIC)?).ok();
-        let left = std::fs::read(&path).ok().and_then(read).unwrap_or_default();
-        Self { path, roll: Roll::of(data), left, files: BTreeSet::new(), is_partial: false, damage: 0 }
+        let read = |bytes: Vec<u8>| {
+            let (left, rest) = postcard::take_from_bytes(bytes.strip_prefix(MAGIC)?).ok()?;
+            Some((left, postcard::from_bytes(rest).unwrap_or_default()))
+        };
+        let (left, lengths) = std::fs::read(&path).ok().and_then(read).unwrap_or_default();
+        Self {
+            path,
+            roll: Roll::of(data),
+            lengths,
+            left,
+            files: BTreeSet::new(),
+            is_partial: false,
+            damage: 0,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -51,12 +64,13 @@ impl Imports {
         }
     }
 
-    /// The same for a file of the log that somebody has deleted, at any time since the last look.
+    /// The same for a file of the log that somebody has deleted or cut, at any time since the last look.
     pub async fn look_for_missing_files(&mut self) {
-        let roll = self.roll.clone();
-        match patiently(move || roll.missing()).await {
-            Some(missing) if missing.is_empty() => {}
-            missing => {
+        let (roll, lengths) = (self.roll.clone(), self.lengths.clone());
+        match patiently(move || (roll.missing(), roll.has_shrunk(&lengths))).await {
+            Some((missing, false)) if missing.is_empty() => {}
+            found => {
+                let missing = found.map(|(missing, _)| missing);
                 self.forget().await;
                 let roll = self.roll.clone();
                 patiently(move || missing.into_iter().flatten().for_each(|file| roll.remove(file))).await;
@@ -97,8 +111,13 @@ impl Imports {
         self.save().await;
     }
 
-    async fn save(&self) {
-        let bytes = postcard::to_extend(&self.left, MAGIC.to_vec()).expect("a vector always has room");
+    async fn save(&mut self) {
+        let roll = self.roll.clone();
+        if let Some(lengths) = patiently(move || roll.lengths()).await {
+            self.lengths = lengths;
+        }
+        let bytes = postcard::to_extend(&(&self.left, &self.lengths), MAGIC.to_vec())
+            .expect("a vector always has room");
         let (path, roll) = (self.path.clone(), self.roll.clone());
         let write = move || {
             let _ = roll.sync();

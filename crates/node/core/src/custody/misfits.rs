@@ -6,10 +6,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use harbor_bundle::Instant;
+use harbor_bundle::{Bundle, Instant};
 use harbor_store::{Disk, Key, Mark};
 
-use super::{Ack, Custody, Fingerprint};
+use super::{Ack, Custody, Fingerprint, is_file};
 
 /// Enough for the store to free its waste, and for a passing want of room to end.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -35,9 +35,14 @@ impl<D: Disk> Custody<D> {
         while self.misfits.unsaved.pop_front_if(|(mark, ..)| *mark <= durable).is_some() {}
     }
 
-    /// For a bundle whose bringer waits for the store's mark, and not for an acknowledgement.
-    pub fn never_give_up(&mut self, key: Key) {
+    /// For a bundle whose bringer waits for the store's mark, and not for an acknowledgement. It can't be given up,
+    /// so a file is taken only if the disk has room now.
+    pub fn take_in_for_good(&mut self, now: Instant, bundle: Bundle) -> bool {
+        let bytes = bundle.envelope.sealed.len() as u64;
+        let fits = !is_file(bytes) || self.has_free(bytes, 0);
+        let Some(key) = fits.then(|| self.take_in(now, bundle, || true)).flatten() else { return false };
         self.misfits.unsaved.retain(|&(_, unsaved, _)| unsaved != key);
+        true
     }
 
     /// Returns the acknowledgements that may have been for those files, which must not be given.
@@ -74,7 +79,10 @@ impl<D: Disk> Custody<D> {
 
     pub(super) fn fits_disk(&self, file_bytes: u64) -> bool {
         let Some(stuck_bytes) = self.misfits.stuck_bytes else { return true };
-        let waste_bytes = self.waste_bytes().saturating_sub(stuck_bytes);
+        self.has_free(file_bytes, self.waste_bytes().saturating_sub(stuck_bytes))
+    }
+
+    fn has_free(&self, file_bytes: u64, waste_bytes: u64) -> bool {
         let wanted_bytes = file_bytes + self.store.stats().unsynced_bytes + LEAST_FREE_BYTES;
         self.store.disk().free_bytes().is_none_or(|free| free + waste_bytes >= wanted_bytes)
     }

@@ -293,7 +293,11 @@ impl Disk for DataFolder {
     }
 
     fn truncate(&mut self, file: FileId, len: u64) -> io::Result<()> {
-        self.write(move |disk| disk.truncate(file, len))
+        let site = self.disk.as_ref().ok_or(ErrorKind::NotConnected)?.site.clone();
+        self.write(move |disk| {
+            site.roll.note_cut(file);
+            disk.truncate(file, len)
+        })
     }
 
     fn punch(&mut self, file: FileId, bytes: Range<u64>) {

@@ -1,5 +1,5 @@
 //! An empty file for each of the log's, which goes only when the store deletes that. So one that is left over says that
-//! somebody else has.
+//! somebody else has. It is given a length when the store cuts its file, so a cut by anybody else shows too.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -8,6 +8,13 @@ use std::path::{Path, PathBuf};
 use harbor_store::FileId;
 
 use super::{files_in, spare};
+
+/// Of the log's files, by their ids.
+pub(crate) type Lengths = Vec<(u128, u64)>;
+
+fn len(folder: &Path, file: FileId) -> Option<u64> {
+    fs::metadata(folder.join(file.to_string())).ok().map(|it| it.len())
+}
 
 #[derive(Clone)]
 pub(crate) struct Roll {
@@ -37,6 +44,23 @@ impl Roll {
         // The store may have deleted both meanwhile, and it takes a file off the roll first.
         files.retain(|&file| self.lacks(file) && self.folder.join(file.to_string()).exists());
         files
+    }
+
+    pub fn note_cut(&self, file: FileId) {
+        let _ =
+            File::options().write(true).open(self.folder.join(file.to_string())).and_then(|it| it.set_len(1));
+    }
+
+    pub fn lengths(&self) -> Lengths {
+        files_in(&self.data).into_iter().filter_map(|file| Some((file.0, len(&self.data, file)?))).collect()
+    }
+
+    /// Whether a file is shorter than it was, and not by the store's doing.
+    pub fn has_shrunk(&self, before: &Lengths) -> bool {
+        before.iter().map(|&(file, was)| (FileId(file), was)).any(|(file, was)| {
+            len(&self.data, file).is_some_and(|now| now < was)
+                && len(&self.folder, file).is_none_or(|mark| mark == 0)
+        })
     }
 
     pub fn sync(&self) -> io::Result<()> {

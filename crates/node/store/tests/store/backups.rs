@@ -71,3 +71,14 @@ fn version_2_opens() -> Result<(), Error> {
     assert!(found.eq([(&b"kept"[..], false), (b"flagged", true), (b"later", false)]));
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "a record is lost")]
+fn known_issue_two_copies_of_a_log_that_share_no_number_are_told_apart() {
+    let old = live(&MemoryDisk::default(), 1, "old");
+    let mut rig = Rig::open(live(&old, 2, "gone"), QUOTA, 3).0;
+    rig.store.remove(harbor_store::Key(1));
+    rig.settle();
+    let later_backup = live(rig.store.disk(), 4, "other");
+    assert!(restore(later_backup, live(&old, 5, "new")).unwrap().contains("new"), "a record is lost");
+}
