@@ -3,7 +3,6 @@ plan. No modem may pass the limit. Needs nft. In the control the channel keeps i
 
 import os
 import shutil
-import signal
 import subprocess
 import time
 
@@ -32,11 +31,13 @@ class Timed(list):
         super().append((*frame, time.monotonic()))
 
 
-def reload(name, child):
+def install(name):
+    """With a restart, as after a reload a new tuning waits for five minutes."""
     for file in "node.toml", "region.plan":
         shutil.copy(f"cove/nodes/{name}/{file}", f"sites/nodes/{name}")
     count = len(air.modems)
-    child.send_signal(signal.SIGHUP)
+    children[name].terminate(), children[name].wait()
+    children[name] = node(name, "sites")
     assert until(lambda: len(air.modems) > count, 30)
     return air.modems[-1]
 
@@ -45,7 +46,7 @@ def rename(old, new):
     text = open("cove.toml").read()
     open("cove.toml", "w").write(text if CONTROL else text.replace(old, new))
     harbor("region", "sign", "cove.toml", "cove")
-    towns.add(reload("town", town)), reload("isle", isle)
+    towns.add(install("town")), install("isle")
 
 
 air, radio = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
@@ -53,14 +54,14 @@ air.frames = Timed()
 region(gateway("town", 0), radio, gateway("isle", 1), radio, channel("town", "isle") + "duty_window_s = 60\n")
 shutil.copytree("cove/nodes", "sites/nodes")
 resident("ana", "town")
-ben, town = resident("ben", "isle"), node("town", "sites")
+ben, children = resident("ben", "isle"), {"town": node("town", "sites")}
 towns = set(until(lambda: air.modems, 30))
 page("ana", 0)
 assert until(lambda: node_status(0)["app_connections"], 30)
 rule = f"tcp dport {BASE + 4} tcp flags syn reject with tcp reset"
 table = f"table ip t {{\nchain c {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n"
 subprocess.run(["nft", "-f", "-"], text=True, check=True, input=table)
-isle = node("isle", "sites")
+children["isle"] = node("isle", "sites")
 assert until(lambda: len(air.modems) == 2, 30)
 rename('"bay"', '"sound"')
 time.sleep(66)

@@ -23,7 +23,7 @@ use std::sync::Arc;
 
 use harbor_bundle::Instant;
 use harbor_carrier::{Arrival, Backlog, Carrier, ContactState, Event, Verdict};
-use harbor_region::{LinkId, NodeId, NodeKeys, Plan};
+use harbor_region::{LinkId, NodeId, NodeKeys, Plan, same_link};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -46,6 +46,7 @@ const MOST_UNPROVEN: usize = 256;
 /// Every IP link of one node.
 pub struct Streams {
     id: NodeId,
+    plan: Arc<Plan>,
     credentials: Credentials,
     links: Vec<Link>,
     /// Oldest first.
@@ -66,6 +67,7 @@ impl Streams {
             id,
             credentials: Credentials { keys, rng: ChaCha20Rng::from_seed(seed) },
             links: Neighbour::all(&plan, id).map(Link::new).collect(),
+            plan,
             handshakes: Vec::new(),
             next_tick: now,
             last_serial: 0,
@@ -82,12 +84,9 @@ impl Streams {
         let mut old = std::mem::take(&mut self.links);
         for mut neighbour in Neighbour::all(&plan, self.id) {
             let same = old.iter().position(|link| link.neighbour.is_same(&neighbour));
-            let is_renamed = |old: &Neighbour| {
-                (old.link, old.node) == (neighbour.link, neighbour.node)
-                    && plan.region.links.iter().all(|link| link.name != old.spec.name)
-            };
+            let earlier = same_link(neighbour.link, &plan.region.links, &self.plan.region.links);
             let mut foreign = old.iter().map(|link| &link.neighbour).filter(|old| old.is_foreign);
-            if let Some(old) = foreign.find(|old| old.spec.name == neighbour.spec.name || is_renamed(old)) {
+            if let Some(old) = foreign.find(|old| Some(old.link) == earlier) {
                 (neighbour.is_foreign, neighbour.news_lifetime) = (true, old.news_lifetime);
                 neighbour.plan = old.plan.clone();
             }
@@ -99,6 +98,7 @@ impl Streams {
         self.outbox.events.retain(|event| !matches!(event, Event::Changed(..)));
         self.outbox.events.extend(self.links.iter().map(Link::report));
         self.outbox.other_versions.clear();
+        self.plan = plan;
         self.revision = None;
     }
 

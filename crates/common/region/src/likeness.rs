@@ -1,6 +1,8 @@
 //! Finding a link or channel of one plan in another, where it may have a new name or a new place.
 
-use crate::{Channel, ChannelId, Link, LinkId};
+use std::cmp::Reverse;
+
+use crate::{Channel, ChannelId, Link, LinkId, NodeId};
 
 /// A link keeps its ends. Of several between the same two nodes, it is the one of its name, or else one of a new name.
 ///
@@ -10,23 +12,53 @@ pub fn same_link(id: LinkId, from: &[Link], to: &[Link]) -> Option<LinkId> {
     let ends = |it: &Link| (it.a.min(it.b), it.a.max(it.b));
     let [before, after] = [from, to]
         .map(|links| Vec::from_iter((0..).map(LinkId).zip(links).filter(|(_, it)| ends(it) == ends(link))));
-    let mut pairs = Vec::from_iter(before.iter().flat_map(|old| after.iter().map(move |new| (old, new))));
-    pairs.sort_by_key(|((old_id, old), (new_id, new))| {
-        (old.name != new.name, old.medium != new.medium, old_id != new_id, *old_id, *new_id)
+    let pairs = before.iter().flat_map(|old| after.iter().map(move |new| (old, new)));
+    let ranked = pairs.map(|((old_id, old), (new_id, new))| {
+        ((old.name != new.name, old.medium != new.medium, old_id != new_id), *old_id, *new_id)
     });
-    let mut matched: Vec<(LinkId, LinkId)> = Vec::new();
-    for (&(old, _), &(new, _)) in pairs {
+    partner(id, ranked.collect())
+}
+
+/// The channel of its name. Or else, of those with new names, the one with the most of its members, or the one in its place.
+pub fn same_channel(id: ChannelId, from: &[Channel], to: &[Channel]) -> Option<ChannelId> {
+    let name = &from.get(id.index())?.name;
+    if let Some((id, _)) = (0..).map(ChannelId).zip(to).find(|(_, other)| other.name == *name) {
+        return Some(id);
+    }
+    let [before, after] = [(from, to), (to, from)].map(|(own, others)| {
+        let is_alone = |it: &Channel| others.iter().all(|other| other.name != it.name);
+        Vec::from_iter((0..).map(ChannelId).zip(own).filter(|(_, it)| is_alone(it)))
+    });
+    let pairs = before.iter().flat_map(|old| after.iter().map(move |new| (old, new)));
+    let ranked = pairs.filter_map(|((old_id, old), (new_id, new))| {
+        let shared = old.members.iter().filter(|member| new.members.contains(member)).count();
+        let rank = (Reverse(shared), old.members.len() + new.members.len(), old_id != new_id);
+        (shared > 0 || old_id == new_id).then_some((rank, *old_id, *new_id))
+    });
+    partner(id, ranked.collect())
+}
+
+/// Each channel of `new` on which a modem of this node could miss those that are still on `old`, and that one.
+pub fn retuned<'a>(
+    node: NodeId,
+    old: &'a [Channel],
+    new: &'a [Channel],
+) -> impl Iterator<Item = (ChannelId, &'a Channel)> {
+    let tuning = |it: &'a Channel| (&it.name, it.rate_bps, it.frame_bytes, it.radio);
+    (0..).map(ChannelId).zip(new).filter_map(move |(id, channel)| {
+        let earlier = &old[same_channel(id, new, old)?.index()];
+        (earlier.members.contains(&node) && tuning(earlier) != tuning(channel)).then_some((id, earlier))
+    })
+}
+
+/// Pairs old with new, the lowest rank first, and uses each once.
+fn partner<Rank: Ord, Id: Copy + Ord>(id: Id, mut ranked: Vec<(Rank, Id, Id)>) -> Option<Id> {
+    ranked.sort();
+    let mut matched: Vec<(Id, Id)> = Vec::new();
+    for (_, old, new) in ranked {
         if matched.iter().all(|taken| taken.0 != old && taken.1 != new) {
             matched.push((old, new));
         }
     }
     matched.into_iter().find(|&(old, _)| old == id).map(|(_, new)| new)
-}
-
-/// The channel of its name, or else one of a new name in its place.
-pub fn same_channel(id: ChannelId, from: &[Channel], to: &[Channel]) -> Option<ChannelId> {
-    let name = &from.get(id.index())?.name;
-    let is_renamed = || to.get(id.index()).is_some_and(|other| from.iter().all(|old| old.name != other.name));
-    let named = (0..).map(ChannelId).zip(to).find(|(_, other)| other.name == *name);
-    named.map(|(id, _)| id).or_else(|| is_renamed().then_some(id))
 }

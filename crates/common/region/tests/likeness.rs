@@ -1,6 +1,6 @@
-//! A link is found again in another plan.
+//! A link or a channel is found again in another plan.
 
-use harbor_region::{Link, LinkId, Region, same_link};
+use harbor_region::{Channel, ChannelId, Link, LinkId, Region, same_channel, same_link};
 
 fn links(named: &[(&str, &str)]) -> Vec<Link> {
     let mut text = String::new();
@@ -34,4 +34,24 @@ fn two_links_that_are_renamed_and_swapped_stay_apart() {
     let (before, after) = (links(&[("a", "fiber"), ("b", "wifi")]), links(&[("c", "wifi"), ("d", "fiber")]));
     let found = [0, 1].map(|id| same_link(LinkId(id), &before, &after));
     assert_eq!(found, [Some(LinkId(1)), Some(LinkId(0))]);
+}
+
+fn channels(named: &[(&str, [&str; 2])]) -> Vec<Channel> {
+    let mut text = String::new();
+    for (x_km, node) in ["town", "isle", "rock"].into_iter().enumerate() {
+        text += &format!("[[node]]\nname = '{node}'\nkind = 'gateway'\nx_km = {x_km}\nstorage_mib = 1\n");
+    }
+    for (name, members) in named {
+        text += &format!("[[channel]]\nname = '{name}'\nmembers = {members:?}\n");
+        text += "rate_bps = 3000\nframe_bytes = 200\noverhead_ms = 40\nduty = 1\n";
+    }
+    Region::parse(&text).expect("the region is valid").channels
+}
+
+#[test]
+fn a_channel_that_is_renamed_and_moved_is_known_by_its_members() {
+    let before = channels(&[("bay", ["town", "isle"]), ("cape", ["town", "rock"])]);
+    let after = channels(&[("sound", ["town", "rock"])]);
+    assert_eq!([0, 1].map(|id| same_channel(ChannelId(id), &before, &after)), [None, Some(ChannelId(0))]);
+    assert_eq!(same_channel(ChannelId(0), &after, &before), Some(ChannelId(1)));
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::ensure;
 use bytes::Bytes;
-use harbor_region::{KeyFile, OperatorId, Plan, PlanError};
+use harbor_region::{KeyFile, NodeId, OperatorId, Plan, PlanError, retuned};
 
 use crate::Config;
 use crate::data::spare;
@@ -50,15 +50,15 @@ pub(crate) struct Chosen {
     pub installed: Option<Opened>,
     /// Why that was passed over for the node's own copy, unless a newer one has simply spread to the node.
     pub fault: Option<String>,
-    /// An installed plan that is sound, and that the node can't run for want of its key. It still passes it on.
-    pub keyless: Option<Bytes>,
+    /// An installed plan that is sound, and that the node only passes on for now, as it lacks its key or would retune.
+    pub passed_on: Option<Bytes>,
 }
 
 pub(crate) fn at_start(config: &Config, key: &KeyFile, held: &[Bytes]) -> anyhow::Result<Chosen> {
     let operator = &key.operator;
     let offered = Opened::load(&config.region, operator);
     let installed = |running: Opened| {
-        Ok(Chosen { installed: Some(running.clone()), running, fault: None, keyless: None })
+        Ok(Chosen { installed: Some(running.clone()), running, fault: None, passed_on: None })
     };
     // The copy is signed, so unlike the bare serial it can't be damaged into a lie.
     let Ok(kept) = Opened::load(&spare::plan(&config.data), operator) else {
@@ -72,14 +72,14 @@ pub(crate) fn at_start(config: &Config, key: &KeyFile, held: &[Bytes]) -> anyhow
         ensure!(offered.plan.serial >= current || is_superseded, stale);
         return installed(offered);
     };
-    let mut keyless = None;
+    let mut passed_on = None;
     let fault = match offered {
         Ok(offered) if offered.signed == kept.signed => return installed(offered),
         Ok(offered) if offered.plan.serial >= kept.plan.serial => {
             match offered.may_replace(&kept).and_then(|()| offered.agrees_with(held, operator)) {
                 // As if it had been published. Its neighbours may not have it yet, and its key file may be on its way.
                 Ok(()) if awaits_key(&offered.plan, &kept.plan, key) => {
-                    keyless = Some(offered.signed);
+                    passed_on = Some(offered.signed);
                     lacks_key(&offered.plan)
                 }
                 Ok(()) => return installed(offered),
@@ -87,7 +87,7 @@ pub(crate) fn at_start(config: &Config, key: &KeyFile, held: &[Bytes]) -> anyhow
             }
         }
         Ok(offered) if recorded(&spare::superseded(&config.data)) == Some(offered.plan.serial) => {
-            return Ok(Chosen { running: kept, installed: Some(offered), fault: None, keyless });
+            return Ok(Chosen { running: kept, installed: Some(offered), fault: None, passed_on });
         }
         Ok(offered) => {
             PlanError::Stale { offered: offered.plan.serial, current: kept.plan.serial }.to_string()
@@ -95,7 +95,7 @@ pub(crate) fn at_start(config: &Config, key: &KeyFile, held: &[Bytes]) -> anyhow
         Err(error) => error.to_string(),
     };
     let fault = Some(format!("{fault}; running on the node's own copy of plan {}", kept.plan.serial));
-    Ok(Chosen { running: kept, installed: None, fault, keyless })
+    Ok(Chosen { running: kept, installed: None, fault, passed_on })
 }
 
 fn awaits_key(offered: &Plan, kept: &Plan, key: &KeyFile) -> bool {
@@ -140,9 +140,22 @@ impl Chosen {
         }
         if awaits_key(&running.plan, &self.running.plan, key) {
             let fault = Some(lacks_key(&running.plan));
-            return Ok(Self { fault, keyless: Some(running.signed), ..self.clone() });
+            return Ok(Self { fault, passed_on: Some(running.signed), ..self.clone() });
         }
-        Ok(Self { running, installed: Some(offered), fault: None, keyless: None })
+        // A plan that retunes a radio must first cross it, so it is taken up as if it had been published.
+        let (old, new) = (&self.running.plan.region.channels, &running.plan.region.channels);
+        let has_modem =
+            |&me: &NodeId| !config.modem.is_empty() || !running.plan.region.node(me).site.modems.is_empty();
+        if running
+            .plan
+            .node_with(&key.keys)
+            .filter(has_modem)
+            .is_some_and(|me| retuned(me, old, new).next().is_some())
+        {
+            let (installed, passed_on) = (Some(offered), Some(running.signed));
+            return Ok(Self { running: self.running.clone(), installed, fault: None, passed_on });
+        }
+        Ok(Self { running, installed: Some(offered), fault: None, passed_on: None })
     }
 
     pub fn successor(&self, new: Opened) -> anyhow::Result<Opened> {

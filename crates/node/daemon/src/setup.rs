@@ -164,9 +164,9 @@ impl Setup {
         harbor_stack::Input::SignedPlan { signed: self.chosen.running.signed.clone(), installed }
     }
 
-    /// A plan that was installed for the node to pass on, as it can't run it.
+    /// A plan that was installed for the node to pass on, as it doesn't run it yet.
     pub fn offered_plan(&self) -> Option<harbor_stack::Input> {
-        self.chosen.keyless.clone().map(harbor_stack::Input::OfferedPlan)
+        self.chosen.passed_on.clone().map(harbor_stack::Input::OfferedPlan)
     }
 
     /// Whether an address in the plan is one that this node may dial unasked.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_carrier::{Contact, SegmentId};
-use harbor_region::{Channel, ChannelId, NodeId, OperatorId, Plan, same_channel};
+use harbor_region::{Channel, ChannelId, NodeId, OperatorId, Plan, retuned};
 
 /// A new plan restarts the radios, so they get this long to pass it on first.
 const PASS_ON: Duration = Duration::from_secs(15);
@@ -53,21 +53,6 @@ impl Adoption {
 
 fn with_members(channel: &Channel, other: &Channel) -> Channel {
     Channel { members: other.members.clone(), ..channel.clone() }
-}
-
-/// Whether modems on the one could miss those on the other.
-fn is_retuned(old: &Channel, new: &Channel) -> bool {
-    let tuning = |it: &Channel| (it.name.clone(), it.rate_bps, it.frame_bytes, it.radio);
-    tuning(old) != tuning(new)
-}
-
-/// Each new channel that is one of the old, with its number and that one.
-fn pairs<'a>(
-    old: &'a [Channel],
-    new: &'a [Channel],
-) -> impl Iterator<Item = (ChannelId, &'a Channel, &'a Channel)> {
-    let numbered = (0..).map(ChannelId).zip(new);
-    numbered.filter_map(|(id, channel)| Some((id, &old[same_channel(id, new, old)?.index()], channel)))
 }
 
 struct Trial {
@@ -133,8 +118,8 @@ impl Rollout {
         self.waiting
             .take_if(|(_, waiting)| reopen(waiting).is_none_or(|waiting| waiting.serial <= new.serial));
         self.trials.clear();
-        for (id, old, new) in pairs(&worked, &new.region.channels) {
-            if old.members.contains(&self.me) && new.members.contains(&self.me) && is_retuned(old, new) {
+        for (id, old) in retuned(self.me, &worked, &new.region.channels) {
+            if new.region.channels[id.index()].members.contains(&self.me) {
                 let old = old.clone();
                 let changes_at = Some(now + SPELL);
                 self.trials.insert(
@@ -163,8 +148,7 @@ impl Rollout {
             return;
         }
         let old = self.running.as_deref().and_then(reopen).map_or(Vec::new(), |old| old.region.channels);
-        let retunes = pairs(&old, &new.region.channels)
-            .any(|(_, old, new)| old.members.contains(&self.me) && is_retuned(old, new));
+        let retunes = retuned(self.me, &old, &new.region.channels).next().is_some();
         self.waiting = Some((now + if retunes { PASS_ON_BEFORE_RETUNING } else { PASS_ON }, signed));
     }
 

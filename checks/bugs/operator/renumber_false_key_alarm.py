@@ -1,0 +1,74 @@
+"""Three nodes share a channel. While one is off, the operator takes the first off the channel, as it now has a link, signs with --renumber and publishes. The one
+that was off comes back. No node may then say that its key is in other hands. In the control the last member is the one that goes."""
+
+import os
+import shutil
+import time
+
+from rig import (
+    BASE,
+    Air,
+    app,
+    channel,
+    finish,
+    gateway,
+    harbor,
+    link,
+    modem,
+    node,
+    node_status,
+    region,
+    resident,
+    until,
+)
+
+CONTROL = os.environ.get("CONTROL") == "1"
+
+
+class NoEcho(Air):
+    """A modem that is reopened must not hear what it sent before."""
+
+    def write(self, fd, frame):
+        if frame[:1] != b"\0" or self.frames[-1][0] not in self.closed:
+            super().write(fd, frame)
+
+    def read(self, fd):
+        super().read(fd)
+        self.closed |= {fd}
+
+    closed = frozenset()
+
+
+names, air, radio = ["farm", "isle", "town"], NoEcho(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
+
+
+def parts(*members):
+    nodes = [gateway(name, i) + radio * (name in members) for i, name in enumerate(names)]
+    return *nodes, link("farm", "town"), channel(*members)
+
+
+def runs_newest(name):
+    return (
+        open(f"sites/nodes/{name}/data/spare/region.plan", "rb").read()
+        == open("cove/region.plan", "rb").read()
+    )
+
+
+region(*(parts("isle", "town", "farm") if CONTROL else parts("farm", "isle", "town")))
+shutil.copytree("cove/nodes", "sites/nodes")
+resident("operator", "town"), node("town", "sites"), node("farm", "sites")
+assert until(lambda: node_status(0) and node_status(2), 30)
+open("cove.toml", "w").write('name = "cove"\n' + "".join(parts("isle", "town")))
+harbor("region", "sign", "cove.toml", "cove", "--renumber")
+app("operator", "--region", "cove/region.plan", "publish")
+assert until(lambda: runs_newest("town"), 60)
+node("isle", "sites")
+assert until(lambda: node_status(1), 30)
+time.sleep(30)
+alarms = {
+    name: it["cause"]
+    for i, name in enumerate(names)
+    for it in node_status(i)["problems"]
+    if it["part"] == "key"
+}
+finish(not alarms, "no problem with a key", alarms)

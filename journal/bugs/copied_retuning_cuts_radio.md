@@ -1,0 +1,15 @@
+# A retuning that was copied to one node cut its radio for ten minutes
+
+Found by the tester `steward`, a model.
+
+**How it showed.** At the reload the node changed over at once. Its neighbours got neither the plan nor an emergency.
+
+**Cause.** Only a published plan waited to be passed on. The fix that let a reload take a renamed channel exposed this.
+
+**Fix.** At a reload, a plan that retunes a channel of a node with a modem is passed on and taken up as a published one is.
+
+**Rejected.** Waiting at a start too. A visit to a node that missed a retuning would then leave it deaf for five more minutes.
+
+**Test.** The script. `channel_named_back_passes_duty` now installs its plans with a restart, and still fails without its own fix.
+
+**Cost.** Whatever else that plan changes waits the five minutes too.
