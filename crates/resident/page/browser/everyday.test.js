@@ -66,6 +66,7 @@ test("a resident's day", { timeout: 900_000 }, async (context) => {
       unseen_emergencies: 1,
       new_callers: 1,
       taken_callers: 0,
+      own_callers_with_news: 0,
     });
     await me.setFocus(true);
     await me.page.waitForFunction(() => document.title.startsWith("(1) "));
