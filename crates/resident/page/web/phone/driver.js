@@ -1,9 +1,10 @@
 // On a phone, the app is the engine in a worker of this page.
 
 import { hideAlerts } from "../alerts/board.js";
-import { listen, post, started } from "./engine.js";
+import { listen, post, restart, started } from "./engine.js";
 import { install } from "./install.js";
 import { explain, showNotes } from "./notes.js";
+import { StandIn, rememberName } from "./stand-in.js";
 import { SITE, isWalkUp } from "./way.js";
 
 /** @type {import("./notes.js").Facts} */
@@ -20,10 +21,21 @@ export async function attach(listener) {
       () => note({ storing: "failed" }),
     );
   }
+  /** @type {string[]} */
+  let unanswered = [];
+  /** @type {StandIn | undefined} */
+  let standIn;
+  const write = (/** @type {string} */ line) => {
+    if (standIn?.isBusy()) return;
+    unanswered.push(line);
+    post({ line });
+  };
   listen((news) => {
     if ("ready" in news) {
-      if (news.isFleeting) note({ storing: "blocked" });
-      return listener.onOpen((line) => post({ line }));
+      if (news.fleeting) note({ storing: news.fleeting });
+      unanswered = [];
+      standIn = news.fleeting === "full" ? new StandIn(origin.here, () => listener.onOpen(write)) : undefined;
+      return standIn ? undefined : listener.onOpen(write);
     }
     if ("stop" in news) {
       note({ stop: news.stop, detail: news.detail });
@@ -32,7 +44,13 @@ export async function attach(listener) {
     }
     /** @type {import("../types.js").Output} */
     const output = JSON.parse(news.line);
-    if ("status" in output) {
+    if (standIn?.takes(output)) return;
+    if (!("status" in output)) {
+      const line = unanswered.shift() ?? "";
+      const isUnstored = "problem" in output && output.problem.cause === "storage";
+      if (isWalkUp && isUnstored && !standIn && JSON.parse(line).do === "call") return restart({ isTooFull: true });
+    } else {
+      if (isWalkUp && output.status.me && !standIn) rememberName(output.status.me);
       // Without this, a phone that runs low on space may erase the identity.
       if (output.status.me && !facts.status?.me && !isWalkUp) navigator.storage.persist?.();
       note({ status: Object.assign(output.status, origin) });

@@ -4,7 +4,7 @@ import { takeUpdate } from "./install.js";
 import { dial } from "./sockets.js";
 import { SITE, isWalkUp, script } from "./way.js";
 
-/** @import {Stop, ToPage, ToWorker} from "./messages.js" */
+/** @import {Restart, Stop, ToPage, ToWorker} from "./messages.js" */
 /** @typedef {Extract<ToPage, {ready: true} | {line: string} | {stop: Stop}>} News */
 
 const tabs = otherTabs();
@@ -51,13 +51,20 @@ function otherTabs() {
   }
 }
 
-function start(isReadOnly = false) {
-  worker = new Worker(script("engine"), { type: "module" });
-  worker.onmessage = ({ data }) => /** @type {ToPage[]} */ (data).forEach(obey);
+/** @param {Restart} last */
+export function restart(last) {
+  end();
+  start(last);
+}
+
+/** @param {Restart} last */
+function start(last = {}) {
+  const own = (worker = new Worker(script("engine"), { type: "module" }));
+  // One order may end it, and the rest of its batch are then void.
+  worker.onmessage = ({ data }) => /** @type {ToPage[]} */ (data).forEach((order) => worker === own && obey(order));
   worker.onerror = ({ message }) => obey(message ? { stop: "broken", detail: message } : { stop: "unreachable" });
-  const receiver = worker;
-  started.then(() => receiver.postMessage({ isWalkUp, isReadOnly }));
-  compiledEngine().then((module) => receiver.postMessage({ module }));
+  started.then(() => own.postMessage({ isWalkUp, ...last }));
+  compiledEngine().then((module) => own.postMessage({ module }));
 }
 
 export function compiledEngine() {
@@ -98,8 +105,7 @@ function obey(order) {
     sockets.get(order.close)?.close();
     sockets.delete(order.close);
   } else if ("restart" in order) {
-    end();
-    start(order.restart.isReadOnly);
+    restart(order.restart);
   } else {
     if ("stop" in order) end();
     isReady ||= "ready" in order;

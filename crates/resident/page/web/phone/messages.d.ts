@@ -8,23 +8,34 @@ export type ToWorker =
   // The phone may be on another network now.
   | { moved: true };
 
+// What the last worker found.
+export type Restart = {
+  // The browser takes no write at all.
+  isReadOnly?: boolean;
+  // The browser closed the store, as it does both when it erases it and when the disk is full.
+  wasClosed?: boolean;
+  // The store can't keep even a call, so it is left alone.
+  isTooFull?: boolean;
+};
+
 // Before or after it comes `{ module }`: the compiled engine, if the page could get it.
-export type Start = {
+export type Start = Restart & {
   isWalkUp: boolean;
-  // The last worker found that the browser takes no write at all.
-  isReadOnly: boolean;
   // It has no store and no region, and only reads pictures.
   isScratch?: boolean;
 };
 
+// Why nothing outlasts the page.
+export type Fleeting = "blocked" | "full";
+
 export type Stop = "elsewhere" | "erased" | "unsupported" | "no_webassembly" | "unreachable" | "broken";
 
 export type ToPage =
-  | { ready: true; isFleeting: boolean }
+  | { ready: true; fleeting?: Fleeting }
   | { line: string }
   | { dial: number; address: string }
   | { write: number; record: Uint8Array<ArrayBuffer> }
   | { close: number }
   // A save failed, so the engine is ahead of the store, and must start again from it.
-  | { restart: { isReadOnly: boolean } }
+  | { restart: Restart }
   | { stop: Stop; detail?: string };

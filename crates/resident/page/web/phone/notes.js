@@ -8,7 +8,7 @@ import { isWalkUp } from "./way.js";
 
 /**
  * @typedef {object} Facts
- * @property {"busy" | "done" | "failed" | "altered" | "blocked"} storing Whether the phone has kept what it needs
+ * @property {"busy" | "done" | "failed" | "altered" | import("./messages.js").Fleeting} storing Whether the phone has kept what it needs
  * @property {string} [alteredFile]
  * @property {import("../types.js").Status} [status]
  * @property {import("./messages.js").Stop} [stop]
@@ -64,6 +64,12 @@ export function showNotes(facts) {
       line(
         t(
           "This browser blocks storage, so your identity and messages are lost if this page closes or reloads. Keep it open, or allow cookies and site data in the browser’s settings.",
+        ),
+      ),
+    storing === "full" &&
+      line(
+        t(
+          "This phone is too full to store anything, so this page uses a temporary identity. You can call for help. Keep the page open for the answer. Your own messages are back once you free some space and reload.",
         ),
       ),
     storing === "altered" &&

@@ -35,7 +35,7 @@ function start() {
   const started = new Worker(script("engine"), { type: "module" });
   started.onmessage = ({ data }) => data.forEach(hear);
   started.onerror = end;
-  started.postMessage({ isWalkUp: true, isReadOnly: false, isScratch: true });
+  started.postMessage({ isWalkUp: true, isScratch: true });
   compiledEngine().then((module) => started.postMessage({ module }));
   return started;
 }

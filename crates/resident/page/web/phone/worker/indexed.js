@@ -11,6 +11,8 @@ import { FOLDERS, findFiles } from "./sqlite.js";
 const VERSION = 1;
 /** What browsers throw where storage is turned off, or is absent. */
 const BLOCKED = /^(Security|InvalidState|Reference)Error|denied permission/;
+/** And where the disk is too full for the store even to open. */
+const FULL = /^QuotaExceededError|full disk/;
 const STORES = ["notes", "sizes", "blocks"];
 /** Chromium lets a full origin run some way over its quota, and counts each rewritten block anew for a while. */
 const RESERVE_BYTES = 6 << 20;
@@ -109,6 +111,9 @@ class Store {
       const transaction = this.database.transaction(STORES, "readwrite", { durability: "strict" });
       transaction.oncomplete = resolve;
       transaction.onabort = () => reject(transaction.error);
+      // Firefox would report each request that goes down with it as an error of the page.
+      transaction.onerror = (event) =>
+        /** @type {IDBRequest} */ (event.target).error?.name === "AbortError" && event.preventDefault();
       work(STORES.map((name) => transaction.objectStore(name))).catch((error) => {
         reject(error);
         transaction.abort();
@@ -133,10 +138,12 @@ async function save(store, volume) {
         if (file.blocks[number]) blocks.put(file.blocks[number], [path, number]);
         else if (number * BLOCK_BYTES < file.savedSize) blocks.delete([path, number]);
       }
-      file.changed.clear();
-      file.savedSize = file.size;
     }
   });
+  for (const [, file] of changed) {
+    file.changed.clear();
+    file.savedSize = file.size;
+  }
 }
 
 /** @param {Volume} volume */
@@ -148,11 +155,12 @@ function filesIn(volume) {
 
 /**
  * A browser that blocks storage can still call for help, as in a private tab. All is lost with the page.
+ * @param {import("../messages.js").Fleeting} [fleeting]
  * @returns {Promise<import("./main.js").Disk>}
  */
-export async function openFleeting() {
+export async function openFleeting(fleeting) {
   const files = await filesIn(new Volume());
-  return { ...files, isFleeting: true, commit: async () => {}, topUp: () => true, left: () => 0, spend: () => false };
+  return { ...files, fleeting, commit: async () => {}, topUp: () => true, left: () => 0, spend: () => false };
 }
 
 async function openDatabase() {
@@ -162,20 +170,24 @@ async function openDatabase() {
 }
 
 /**
- * @param {boolean} isReadOnly
+ * @param {import("../messages.js").Restart} last
  * @param {(error: Halt) => void} halt
  * @returns {Promise<import("./main.js").Disk>}
  */
-export async function openIndexed(isReadOnly, halt) {
+export async function openIndexed({ isReadOnly, wasClosed, isTooFull }, halt) {
+  if (isTooFull) return openFleeting("full");
   // Any other failure may be of a store that holds an identity.
   const database = await openDatabase().catch((error) =>
-    BLOCKED.test(String(error)) ? undefined : Promise.reject(error),
+    BLOCKED.test(String(error)) ? "blocked" : FULL.test(String(error)) ? "full" : Promise.reject(error),
   );
-  if (!database) return openFleeting();
-  database.onclose = database.onversionchange = () => halt(new Halt({ stop: "erased" }));
+  if (typeof database === "string") return openFleeting(database);
+  database.onversionchange = () => halt(new Halt({ stop: "erased" }));
+  database.onclose = () => halt(new Halt({ restart: wasClosed ? { isTooFull: true } : { wasClosed: true } }));
   const store = new Store(database);
+  if (wasClosed) await store.giveUpReserve();
   const isOurs = (await store.claim()) || (await store.giveUpReserve().then(() => store.claim()));
   const { volume, hasReserve, fullAt } = await store.load();
+  if (wasClosed && !volume.files.size) throw new Halt({ stop: "erased" });
   const files = await filesIn(volume);
   volume.isReadOnly = isReadOnly || !isOurs;
 
@@ -193,7 +205,7 @@ export async function openIndexed(isReadOnly, halt) {
   const probe = async () => {
     try {
       // Another tab may have written since this one read.
-      if (!isOurs) return (await store.claim()) ? halt(new Halt({ restart: { isReadOnly: false } })) : probeLater();
+      if (!isOurs) return (await store.claim()) ? halt(new Halt({ restart: {} })) : probeLater();
       await store.tryRoom(AMPLE_BYTES);
       await keepReserve();
       [isAmple, volume.roomBytes, volume.isReadOnly, spareBytes] = [true, Infinity, false, USABLE_BYTES];
@@ -216,15 +228,24 @@ export async function openIndexed(isReadOnly, halt) {
     keepReserve().catch(() => {});
   }
 
+  let isSaving = false;
+  database.onclose = () => halt(new Halt({ restart: { wasClosed: true, isReadOnly: isSaving && !isAmple } }));
+
   return {
     ...files,
-    commit() {
+    async commit() {
       [volume.roomBytes, lentBytes] = [Math.max(volume.roomBytes - lentBytes, 0), 0];
-      return save(store, volume).catch(async (error) => {
+      isSaving = true;
+      await save(store, volume).catch(async (error) => {
         if (error instanceof Halt) throw error;
         await store.giveUpReserve();
-        throw new Halt({ restart: { isReadOnly: !isAmple } });
+        if (isAmple) throw new Halt({ restart: {} });
+        // The room that a failed probe took may have come back only now.
+        await save(store, volume).catch((error) => {
+          throw error instanceof Halt ? error : new Halt({ restart: { isReadOnly: true } });
+        });
       });
+      isSaving = false;
     },
     topUp: () => isAmple,
     left: () => spareBytes / USABLE_BYTES,

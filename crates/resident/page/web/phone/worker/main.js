@@ -13,7 +13,7 @@ import { openOpfs } from "./opfs.js";
  * @typedef {object} Disk
  * @property {SqliteFile} database
  * @property {SqliteFile | RoomyJournal} journal
- * @property {boolean} [isFleeting] Nothing outlasts the page.
+ * @property {import("../messages.js").Fleeting} [fleeting]
  * @property {() => Promise<void>} commit Resolves once all that was written is stored, and is still ours.
  * @property {() => boolean} topUp As the engine's `Reserve`.
  * @property {() => number} left
@@ -53,10 +53,10 @@ function unreachable() {
 }
 
 /** @param {Start} start */
-async function run({ isWalkUp, isReadOnly, isScratch }) {
+async function run({ isWalkUp, isScratch, ...last }) {
   if (typeof WebAssembly === "undefined") throw new Halt({ stop: "no_webassembly" });
   const [disk, plan, names] = await Promise.all([
-    isScratch ? openFleeting() : isWalkUp ? openIndexed(isReadOnly, halt) : openOpfs(),
+    isScratch ? openFleeting() : isWalkUp ? openIndexed(last, halt) : openOpfs(),
     isScratch ? undefined : download("region.plan").catch(unreachable),
     isWalkUp ? undefined : download("names.json").catch(unreachable),
     compiled
@@ -80,7 +80,7 @@ async function run({ isWalkUp, isReadOnly, isScratch }) {
     disk.journal,
     isWalkUp,
   );
-  held.push({ ready: true, isFleeting: Boolean(disk.isFleeting) });
+  held.push({ ready: true, fleeting: disk.fleeting });
   if (plan) {
     phone.introduce(plan, isWalkUp ? location.origin : undefined, new TextDecoder().decode(names));
     setTimeout(() => loadModel(SITE).then(() => wake()), MODEL_DELAY_MS);

@@ -1,0 +1,67 @@
+"""A walk-up phone has 12 MB of its storage free, and Ben sends it a photo of 5 MB. He goes on to send texts for up to two minutes, and Ana then calls for help.
+Right: the desk has the call. Needs unshare. (CONTROL: no photo is sent.)"""
+
+import atexit
+import json
+import os
+import subprocess
+import time
+
+import isolated  # noqa: F401
+from rig import (
+    BASE,
+    TMP,
+    Browser,
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    until,
+)
+
+region(gateway("quay", 0))
+harbor("region", "desk", "cove.toml", "maria", resident("maria", "quay"))
+time.sleep(1.1)
+harbor("region", "sign", "cove.toml", "cove")
+app("maria", "--region", "cove/region.plan", "card")
+node("quay")
+assert until(lambda: node_status(0), 30)
+page("maria", 0)
+os.mkdir("device")
+subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m", "none", "device"], check=True)
+atexit.register(subprocess.run, ["umount", "-l", TMP + "/device"])
+phone = Browser("device/phone", f"http://127.0.0.1:{BASE + 1}/")
+phone.fill_in("form input", "Ana")
+assert until(lambda: "Ana · at quay" in phone.words(), 60), phone.words()
+ben = resident("ben", "quay")
+page("ben", 1)
+status = phone.js("import('./main.js').then(it => JSON.stringify(it.status()))")
+app("ben", "add", json.loads(status)["me"]["card"], "--name", "Ana")
+phone.js(f"import('./main.js').then(it => it.ask('agree', {{ contact: {json.dumps(ben)} }}))")
+app("ben", "agree", "Ana")
+assert until(lambda: app("ben", "send", "--to", "Ana", "Hello", must=False).returncode == 0, 30)
+time.sleep(5)
+subprocess.run("cat /dev/zero > device/videos", shell=True, stderr=subprocess.DEVNULL)
+os.truncate("device/videos", os.path.getsize("device/videos") - (12 << 20))
+if not os.environ.get("CONTROL"):
+    open("photo.jpg", "wb").write(os.urandom(5_000_000))
+    app("ben", "send", "--to", "Ana", "--file", "photo.jpg")
+start = time.monotonic()
+while time.monotonic() < start + 110 and "erased" not in phone.words():
+    app("ben", "send", "--to", "Ana", "Are you there?")
+    time.sleep(0.4)
+waited = time.monotonic() - start
+phone.js("document.getElementById('emergency').click()")
+phone.fill_in("dialog textarea", "The roof is off")
+room = os.statvfs("device")
+finish(
+    until(lambda: lines("maria", "calls"), 20),
+    "the desk has the call",
+    f"after {waited:.0f} s, with {room.f_bavail * room.f_frsize >> 20} MB free, the phone says {phone.words()[:90]!r}",
+)
