@@ -12,4 +12,6 @@ Found by the tester `shifts`, a model. The models that wrote the product had lis
 
 **Cost.** A call goes on 15 to 60 s after Ctrl-C, and not at once. Each call is written to the desk's gateway up to twice more. That gateway learns when a call is taken and closed. There is a new packet on the app link, a new type of record at nodes, and a new table in the client.
 
+A desk that goes dark now has all its untaken calls sent on, which takes air from new ones. On `calls`, `grid`, seed 201 with `--modem sx1262`, where no call is ever taken, later calls had a p99 of 28 s, against 16 s with this turned off. The burst's was 2.2 s against 2.4 s. Two builds from the same hour, both with it on, gave 34 s and 71 s for later calls, so one run says little, and the target of 60 s is not assured.
+
 **Limit.** If the gateway and all the desk's apps are gone while the caller's app is closed, nothing that knows of the call is running. It goes on when any of them starts.

@@ -57,6 +57,16 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    /// A message that has yet to be sealed stands for one that was written this long before it.
+    pub fn backdate(&mut self, now: Instant, id: MessageId, by: Duration) {
+        let unsealed =
+            self.outbox.unexpired(now).into_iter().find(|(_, it)| it.id == id && it.sealed.is_none());
+        if let Some((serial, message)) = unsealed {
+            let written = message.written.map(|at| Instant::ZERO + (at - Instant::ZERO).saturating_sub(by));
+            self.outbox.put(&mut self.records, serial, Outgoing { written, ..message });
+        }
+    }
+
     /// A node answers in order, so positions follow the order of sending.
     fn ask_admission(&mut self, serial: u64, message: &Outgoing, to: Mailbox) {
         if message.class != Class::Bulk {

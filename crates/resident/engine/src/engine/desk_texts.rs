@@ -53,9 +53,18 @@ impl Engine {
             if let Some(words) =
                 astray.iter().find_map(|(_, it)| it.text.clone()).filter(|_| !nearest.is_empty())
             {
-                kept.extend(Vec::from_iter(nearest.into_iter().filter(|desk| !kept.contains(desk))));
+                let added = Vec::from_iter(nearest.into_iter().filter(|desk| !kept.contains(desk)));
+                kept.extend(added.iter().cloned());
+                let waited = self.store.time_since(astray[0].1.written_at_ms);
                 match self.send_to_desks(text, &words, &kept) {
-                    Ok(_) => astray.iter().try_for_each(|(_, it)| self.cancel(it.id).map(drop))?,
+                    Ok(_) => {
+                        for label in added.iter().map(|desk| label_for(text, desk)) {
+                            self.store.backdate(label, waited)?;
+                            let now = self.now;
+                            self.resident()?.0.backdate(now, label.into(), waited);
+                        }
+                        astray.iter().try_for_each(|(_, it)| self.cancel(it.id).map(drop))?
+                    }
                     Err(problem) if problem.cause == Cause::Storage => return Err(problem),
                     Err(_) => {}
                 }

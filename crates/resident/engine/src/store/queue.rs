@@ -58,6 +58,12 @@ impl Store {
         self.messages_where(&clause, [hex::encode(party::DISPATCH.0)])
     }
 
+    /// Our message stands for one that was written this long before it.
+    pub fn backdate(&self, label: Label, by: Duration) -> rusqlite::Result<()> {
+        let sql = "UPDATE message SET written_at_ms = written_at_ms - ? WHERE label = ?";
+        self.run(sql, (by.as_millis() as i64, label.0))
+    }
+
     /// The wall clock has gone back by at least this much, and by enough that no open call has come in the future.
     pub fn note_clock_gone_back(&self, step: Duration) -> rusqlite::Result<()> {
         let sql = "SELECT max(at_ms - clock_ahead_ms) FROM message INDEXED BY message_open WHERE is_open";

@@ -32,6 +32,7 @@ fn one_that_waited_goes_to_the_dispatchers_of_the_new_plan_and_not_to_a_removed_
     assert!(county.shown(pat, "help").is_some() && county.log(maria).is_empty());
     let [message] = &text_desks(&mut county, ana)[..] else { panic!("it has one dispatcher") };
     assert_eq!((message.state, county.log(pat).len()), (State::Delivered, 1));
+    assert!(county.log(pat)[0].travelled_s >= 4, "it keeps its time of writing");
 }
 
 #[test]

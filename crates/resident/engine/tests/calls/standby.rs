@@ -225,3 +225,35 @@ fn it_goes_on_from_an_app_that_runs_on_and_shows_it_to_nobody() {
     county.run_s(90);
     assert_eq!(county.queue(pat, Section::New), [["help"]]);
 }
+
+#[test]
+fn a_close_at_another_gateway_than_the_one_that_keeps_it_leaves_it_new_nowhere() {
+    for visitor in 0..2 {
+        let (mut county, people @ [maria, dev, pat, ana]) = County::staffed();
+        county.go(people[visitor], HILL);
+        county.run_s(30);
+        county.go(ana, HALL);
+        county.call(ana, "help");
+        county.run_s(2);
+        county.stop(maria);
+        county.mark(dev, "help", Mark::Closed);
+        county.stop(dev);
+        county.run_s(600);
+        assert!(county.queue(pat, Section::New).is_empty(), "{visitor}");
+    }
+}
+
+#[test]
+fn a_close_by_a_script_follows_the_copy_that_the_gateway_has_sent_meanwhile() {
+    let (mut county, [maria, dev, pat]) = seen();
+    [maria, dev, pat].into_iter().for_each(|who| county.stop(who));
+    county.run_s(90);
+    county.open(maria);
+    county.engine(maria).hide_calls();
+    county.start(maria);
+    county.mark(maria, "help", Mark::Closed);
+    county.stop(maria);
+    county.start(pat);
+    county.run_s(5);
+    assert!(county.queue(pat, Section::New).is_empty());
+}

@@ -3,11 +3,12 @@
 //! The gateway sends an untaken call on once no app that has it is attached. It gives a taken one back to an app that has
 //! forgotten it, and sends that on if its dispatcher is revoked.
 
-use harbor_bundle::Instant;
 use harbor_bundle::app::{CallName, OpenCall, Standby, ToNode};
+use harbor_bundle::{Instant, Kind};
 use harbor_region::NodeId;
 
 use super::Client;
+use super::dispatchers::Audience;
 use crate::state::{CallCopy, Table};
 use crate::wire::ToDispatcher;
 use crate::{CallId, Error, Mark, Storage};
@@ -48,14 +49,24 @@ impl<S: Storage> Client<S> {
         }
         let tells_all = self.standbys_deadline().is_some_and(|due| due <= now);
         let untold = std::mem::take(&mut self.calls.untold);
+        let is_back = self.calls.must_tell_all;
         for call in if tells_all { self.calls.standbys.clone() } else { untold.clone() } {
             let word = self.standby_of(now, call)?;
             let is_open = matches!(word, Some(Standby::Open(_)));
             let (left_at, here): (Option<NodeId>, _) =
                 (self.records.get(Table::Standby, call.0)?, self.away_at().unwrap_or(self.card().home));
-            // The gateway that this app has left hears no more of it.
-            if left_at.is_some_and(|node| node != here) && self.is_dispatcher() {
+            // A gateway that this app has left hears no more of it, and one that it is back at may have sent it on.
+            let is_still_mine = matches!(word, Some(Standby::Open(OpenCall { letter: Some(_), .. })))
+                && !untold.contains(&call);
+            let was_left = left_at.is_some_and(|node| node != here || is_back && !is_still_mine);
+            // Nor does a gateway hear of marks that colleagues make at another.
+            let is_visiting = is_open && left_at != Some(here) && self.away_at().is_some();
+            if (was_left || is_visiting) && self.is_dispatcher() {
                 self.announce_marks(now, call)?;
+                if is_visiting {
+                    let word = ToDispatcher::Marks(call, self.shown_call(call)?.marks);
+                    self.tell_dispatchers(now, Audience::Colleagues, Kind::Normal, &word);
+                }
             }
             // That it is over is said on two attachments, as a link or a node may lose the first.
             if !is_open && !untold.contains(&call) {

@@ -1,0 +1,60 @@
+"""Ana sends an emergency text to the desks while Maria is off shift, and closes her app at "saved". A minute later Tom takes Maria's
+place in the plan. When Ana opens her app, the text goes to him. Right: he is told when she wrote it, which orders his queue.
+(Control: Maria stays, and is the one who gets it.)"""
+
+import os
+import time
+
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+
+CONTROL = os.environ.get("CONTROL")
+
+
+def sign():
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+
+
+def stop(child):
+    child.terminate(), child.wait()
+
+
+def queue(who):
+    return [(line["text"], line["call"]["stage"]) for line in lines(who, "calls", "--all")]
+
+
+def attach(who, i):
+    child = page(who, i)
+    assert until(lambda: lines(who, "status")[0]["gateway"], 60)
+    return child
+
+
+region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
+DESKS = {"maria": "hall"}
+for name, home in DESKS.items():
+    harbor("region", "desk", "cove.toml", name, resident(name, home))
+sign()
+for name in DESKS:
+    app(name, "--region", "cove/region.plan", "card")
+resident("ana", "hall")
+node("hall"), node("hill")
+assert until(lambda: node_status(0) and node_status(1), 60)
+sent = lines("ana", "send", "--emergency", "--until", "saved", "The water is rising now")[0]
+time.sleep(60)
+reader = "maria" if CONTROL else "tom"
+if not CONTROL:
+    harbor("region", "desk", "cove.toml", "tom", resident("tom", "hall"))
+    harbor("region", "revoke", "--desk", "cove.toml", "maria")
+    sign()
+    app("tom", "--region", "cove/region.plan", "publish")
+attach(reader, 0)
+time.sleep(15)
+attach("ana", 1)
+assert until(lambda: queue(reader), 60)
+got = lines(reader, "calls")[0]
+late_s = (got["written_at_ms"] - sent["written_at_ms"]) / 1000
+finish(
+    abs(late_s) < 30,
+    "the desk has the time of writing",
+    f"it is dated {late_s:.0f} s after that, and is said to have travelled {got['travelled_s']} s",
+)

@@ -1,0 +1,61 @@
+"""Maria's page has shown a call, and she stops it. After a minute her gateway sends the call on to Tom, who is off shift. She then closes it
+with `mark`, and no app running. Tom comes on shift. Right: the call is not new for him. (Control: her page runs while she closes it.)"""
+
+import os
+import time
+
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+
+CONTROL = os.environ.get("CONTROL")
+
+
+def sign():
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+
+
+def stop(child):
+    child.terminate(), child.wait()
+
+
+def queue(who):
+    return [(line["text"], line["call"]["stage"]) for line in lines(who, "calls", "--all")]
+
+
+def attach(who, i):
+    child = page(who, i)
+    assert until(lambda: lines(who, "status")[0]["gateway"], 60)
+    return child
+
+
+region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
+DESKS = {"maria": "hall", "tom": "hill"}
+for name, home in DESKS.items():
+    harbor("region", "desk", "cove.toml", name, resident(name, home))
+sign()
+for name in DESKS:
+    app(name, "--region", "cove/region.plan", "card")
+resident("ana", "hall")
+node("hall"), node("hill")
+assert until(lambda: node_status(0) and node_status(1), 60)
+maria, _ = attach("maria", 0), attach("ana", 1)
+time.sleep(5)
+app("ana", "call", "The water is in the house")
+call = lines("maria", "calls")[0]["id"]
+time.sleep(3)
+stop(maria)
+time.sleep(70)
+if CONTROL:
+    maria = attach("maria", 3)
+    time.sleep(5)
+app("maria", "mark", "closed", call)
+time.sleep(5)
+stop(maria)
+attach("tom", 2)
+time.sleep(20)
+said = [line["call"] for talk in lines("ana", "list") for line in lines("ana", "list", talk["key"])]
+finish(
+    all(stage == "closed" for _, stage in queue("tom")),
+    "the closed call is new nowhere",
+    f"Tom has {queue('tom')}, and Ana reads {[(call['stage'], call['by']) for call in said if call]}",
+)
