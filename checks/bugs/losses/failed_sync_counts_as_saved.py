@@ -49,7 +49,9 @@ for number in range(30):
     open(photo := f"photo-{number}.jpg", "wb").write(os.urandom(500_000))
     code = app("ana", "send", "--to", ben, "--file", photo, "--timeout-s", 8, must=False).returncode
     # On a busy machine a send can also time out with no fault.
-    problems = code and until(lambda: [each["cause"] for each in node_status(0)["problems"]], 20)
+    problems = code and until(
+        lambda: [it["cause"] for it in node_status(0)["problems"] if it["part"] == "store"], 20
+    )
     if problems:
         break
 assert code == 6 and problems

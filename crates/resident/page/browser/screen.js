@@ -11,6 +11,8 @@ import { chromium } from "playwright-core";
 const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 180_000);
 /** The page takes two quicker taps for one. */
 const TAP_GAP_MS = 400;
+/** As a phone starts, three notes come or go above its list. */
+const MOST_PRESSES = 4;
 export const LAPTOP = { viewport: { width: 1100, height: 700 } };
 export const PHONE = { viewport: { width: 375, height: 700 }, isMobile: true, hasTouch: true };
 
@@ -93,13 +95,16 @@ export class Screen {
 
   /** @param {import("playwright-core").Locator} target */
   async click(target) {
-    do {
+    for (let presses = 0; presses < MOST_PRESSES; presses++) {
       await this.page.waitForTimeout(Math.max(0, this.#pressedAt + TAP_GAP_MS - performance.now()));
       // The page may be loading anew, before the press or because of it.
       await this.page.evaluate(watchPress).catch(() => {});
       await target.click();
       this.#pressedAt = performance.now();
-    } while (await this.page.evaluate("window.hasSlidAway").catch(() => false));
+      if (!(await this.page.evaluate("window.hasSlidAway").catch(() => false))) return;
+      console.warn(`This slid away under a press: ${target}`);
+    }
+    assert.fail("the page keeps moving under the pointer");
   }
 
   /**

@@ -21,9 +21,10 @@ fn an_emergency_finds_a_dead_or_mute_neighbour_within_seconds() {
         }
         let emergency = rig.send(0, 1, Kind::Emergency, 50);
         assert!(rig.run_until(secs(2), |rig| rig.hosts[0].found(1, Suspect).is_some()));
-        assert!(rig.hosts[0].returned.is_empty());
+        assert!(rig.hosts[0].has_given_none_back());
         assert!(rig.run_until(secs(6), |rig| rig.hosts[0].found(1, Down).is_some()));
         assert_eq!(rig.hosts[0].returned, [emergency]);
+        assert!(rig.hosts[0].passed.is_empty());
     }
 }
 

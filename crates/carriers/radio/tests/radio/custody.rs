@@ -147,6 +147,7 @@ fn a_modem_that_is_unplugged_returns_the_bundles_that_awaited_word_of_custody() 
     rig.radio(0).handle_modem(now, ChannelId(0), ModemEvent::Detached);
     rig.drive(0);
     assert_eq!(rig.hosts[0].returned, [text]);
+    assert!(rig.hosts[0].passed.is_empty());
 }
 
 #[test]

@@ -165,7 +165,7 @@ fn two_nodes_that_start_long_turns_at_one_instant_fall_out_of_step() {
         rig.run(Duration::from_millis(seed / 2));
         rig.send_texts(1, 0, 12);
         rig.finish(secs(60));
-        assert!(rig.hosts.iter().all(|host| host.returned.is_empty()));
+        assert!(rig.hosts.iter().all(|host| host.has_given_none_back()));
     }
 }
 
@@ -191,7 +191,7 @@ fn nodes_with_long_bundles_for_each_other_never_stay_in_step() {
         }
         rig.finish(secs(3600));
         // A hidden sender is now and then jammed for long enough to give up.
-        if rig.hosts.iter().any(|host| !host.returned.is_empty()) {
+        if rig.hosts.iter().any(|host| !host.has_given_none_back()) {
             jammed += 1;
             assert!(is_hidden && count > 2 && jammed <= 5);
         }

@@ -104,6 +104,7 @@ fn noise_in_the_place_of_an_answer_costs_an_emergency_only_a_question() {
     rig.garbles = |_, _| false;
     rig.finish(secs(2));
     assert_eq!(rig.hosts[0].returned.len(), 1);
+    assert!(rig.hosts[0].passed.is_empty());
 }
 
 #[test]

@@ -131,6 +131,10 @@ pub struct Host {
 }
 
 impl Host {
+    pub fn has_given_none_back(&self) -> bool {
+        self.returned.is_empty() && self.passed.is_empty()
+    }
+
     pub fn new(id: NodeId, routes: BTreeMap<NodeId, Contact>) -> Self {
         Self {
             id,

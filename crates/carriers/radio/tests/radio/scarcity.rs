@@ -45,7 +45,7 @@ fn an_emergency_that_needs_more_than_one_allowance_goes_on_where_it_stopped() {
     let mut rig = row(1, &[0, 1], secs(400));
     rig.send(0, 1, Kind::Emergency, 350);
     rig.finish(secs(HOUR_S));
-    assert!(rig.hosts[0].returned.is_empty());
+    assert!(rig.hosts[0].has_given_none_back());
 }
 
 #[test]
@@ -56,7 +56,7 @@ fn a_neighbour_that_has_spent_its_duty_is_not_taken_for_dead() {
         rig.run(secs(60));
         rig.send(0, 1, kind, 20);
         rig.finish(secs(2 * HOUR_S));
-        assert!(rig.hosts[0].returned.is_empty(), "{kind:?}");
+        assert!(rig.hosts[0].has_given_none_back(), "{kind:?}");
     }
 }
 
