@@ -42,7 +42,7 @@ pub struct Extras {
 /// The CAP message that a thread carries. Only its signer reads this, after a restore has made it forget the message.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
-    /// Digests of its name, and of those of the first and the last message that it refers to.
+    /// Digests of its name, and of those of the messages that it has replaced, the latest first.
     pub name: [u8; 6],
     pub references: Vec<[u8; 6]>,
     /// Unix time.

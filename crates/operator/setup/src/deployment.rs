@@ -19,6 +19,8 @@ use crate::configure::{PLAN_FILE, configure};
 const OPERATOR_FILE: &str = "operator.key";
 /// The plan that this folder signed last, which differs from its latest once a newer one has been copied in.
 const SIGNED_HERE_FILE: &str = "signed-here.plan";
+/// The folder's own last plan, while the one that it signed last is only a copied one signed again. Empty if it had none.
+const OWN_FILE: &str = "own.plan";
 /// One that it signed under handovers that the network never had, until a later plan continues those too.
 const BRANCH_FILE: &str = "branch.plan";
 const CONFIG_FILE: &str = "node.toml";
@@ -98,7 +100,13 @@ impl Deployment {
     }
 
     /// Signs the region, and brings every node's folder up to date. Returns the plan's serial.
-    pub fn sign(&mut self, mut region: Region, options: SignOptions) -> anyhow::Result<u64> {
+    pub fn sign(&mut self, region: Region, options: SignOptions) -> anyhow::Result<u64> {
+        let serial = self.sign_region(region, options)?;
+        harbor_lasting::remove(&self.folder.join(OWN_FILE))?;
+        Ok(serial)
+    }
+
+    fn sign_region(&mut self, mut region: Region, options: SignOptions) -> anyhow::Result<u64> {
         self.latest.iter().for_each(|latest| keep_grid(&mut region, &latest.region));
         let keys = region.node_ids().zip(&region.nodes).map(|(id, node)| self.public_key(id, node));
         let keys = keys.collect::<anyhow::Result<_>>()?;
@@ -150,8 +158,7 @@ impl Deployment {
     }
 
     fn keep_branch(&self, next: &Plan) -> anyhow::Result<()> {
-        let own = self.signed_here.as_ref().filter(|own| !next.succession.continues(&own.succession));
-        match own.and_then(|_| signed_file(&self.folder, next)) {
+        match signed_file(&self.folder, next).filter(|(_, own)| !next.succession.continues(&own.succession)) {
             Some((signed, _)) => write_private(&self.folder.join(BRANCH_FILE), signed),
             None => Ok(()),
         }
@@ -171,6 +178,14 @@ impl Deployment {
 
 fn signed_here(folder: &Path, latest: &Plan) -> Option<Plan> {
     Some(signed_file(folder, latest)?.1)
+}
+
+/// The last plan whose keys the operator chose.
+fn own_plan(folder: &Path, latest: &Plan) -> Option<Plan> {
+    match folder.join(OWN_FILE) {
+        path if path.exists() => Plan::load(&path, &latest.succession.founder()?).ok(),
+        _ => signed_here(folder, latest),
+    }
 }
 
 /// Release 0.3 and those before it kept the plan that they signed only in each node's folder.

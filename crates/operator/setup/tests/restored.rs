@@ -291,6 +291,30 @@ fn overruling_leaves_out_whom_the_folder_never_signed_and_they_may_be_listed_aga
 }
 
 #[test]
+fn signing_a_copied_plan_again_does_not_keep_it_from_being_overruled() -> Result<()> {
+    for (has_backup, renews_spare) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut office = Office::new(ring(&[1])?)?;
+        let mut spare = office.name_spare(false, "spare.key", None)?;
+        let own = plan_in(&office.newest)?;
+        let thiefs = office.sign(false, ring(&[1, 2])?, &[])?;
+        _ = if has_backup { office.catch_up()? } else { office.lose_backup()? };
+        for _ in 0..2 {
+            let (spares, options) = (vec![spare.clone()], office.options());
+            let plain = Replacement { spares, options, ..Replacement::default() };
+            assert_eq!(Deployment::replace_key(&office.backup, &plain)?.strangers.len(), 2);
+        }
+        if renews_spare {
+            spare = office.name_spare(true, "next.key", Some(&spare))?;
+        }
+        let signed_again = plan_in(&office.backup)?;
+        let (rescue, said) = office.overrule(&[spare], &[])?;
+        assert_eq!((&rescue.region, said.left_out.len()), (&own.region, 2));
+        [thiefs, signed_again].iter().try_for_each(|held| rescue.succeeds(held))?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_new_operators_key_drops_a_node_only_when_told_to() -> Result<()> {
     let mut office = Office::new(ring(&[])?)?;
     let running = office.sign(false, with(&["farm"])?, &[])?;

@@ -258,6 +258,92 @@ mod cap {
         }
     }
 
+    const DAY: Duration = Duration::from_secs(86_400);
+
+    fn days_ago(days: u32) -> Instant {
+        Instant::ZERO + (WALL - Instant::ZERO - days * DAY)
+    }
+
+    /// A file that was sent two days ago.
+    fn issue_old(desk: &mut App, expires: &str) -> Result<(), Problem> {
+        let file = format!(
+            "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>1</identifier><sender>office</sender>\
+             <sent>2027-01-13T08:00:00-00:00</sent><status>Actual</status><msgType>Alert</msgType><scope>Public</scope>\
+             <info>{expires}<headline>Boil water</headline></info></alert>"
+        );
+        desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: true })
+    }
+
+    #[test]
+    fn a_file_with_no_end_lasts_a_day_from_its_issue_at_a_slow_gateway() {
+        let (mut desk, mut ana) = coast();
+        desk.attach(days_ago(3));
+        issue_old(&mut desk, "").unwrap();
+        ana.engine.handle_traffic(NOW, desk.issued());
+        assert_eq!(ana.news(), [(AlertState::Current, "Boil water")]);
+        assert_eq!(
+            ana.engine.status().alerts[0].expires_s,
+            Some((WALL + DAY - Instant::ZERO).as_secs() as u32)
+        );
+    }
+
+    #[test]
+    fn an_expired_file_is_refused_where_a_neighbour_or_the_plan_shows_the_gateway_to_be_slow() {
+        for (neighbours, plans, is_issued) in
+            [(Some(WALL), None, false), (None, Some(WALL), false), (Some(WALL + DAY), Some(WALL + DAY), true)]
+        {
+            let (mut desk, _) = coast();
+            if let Some(signed_at) = plans {
+                let mut plan = desk.plan.clone();
+                plan.serial = (signed_at - Instant::ZERO).as_secs();
+                desk.take(&plan);
+            }
+            desk.attach(days_ago(3));
+            desk.engine
+                .handle_traffic(NOW, [Traffic::Packet(ToApp::Bulletin(Bulletin::LaterClock(neighbours)))]);
+            assert_eq!(
+                issue_old(&mut desk, "<expires>2027-01-14T08:00:00-00:00</expires>").is_ok(),
+                is_issued
+            );
+        }
+    }
+
+    #[test]
+    fn a_revoked_gateway_keeps_its_place_in_an_area() {
+        let (mut desk, mut ana) = coast();
+        assert!(issue(&mut desk, ("Alert", 1), 0, &[("Leave", SOUTH)]));
+        ana.engine.handle_traffic(NOW, desk.issued());
+        let mut region = desk.plan.region.clone();
+        region.nodes[0].revoked = true;
+        let mut plan = desk.plan.amended(region, vec![None, desk.plan.key(NodeId(1)).copied()]);
+        plan.serial = desk.plan.serial + 1;
+        desk.take(&plan);
+        assert_eq!(desk.engine.status().alerts[0].nodes, ["south"]);
+        desk.orders();
+        assert!(!issue(&mut desk, ("Cancel", 2), 1, &[("All clear", NORTH)]));
+        assert!(issue(&mut desk, ("Update", 3), 1, &[("Do not go back", SOUTH)]));
+        ana.engine.handle_traffic(NOW, desk.issued());
+        assert_eq!(ana.news(), [(AlertState::Current, "Do not go back")]);
+        assert!(desk.engine.status().alerts.iter().all(|alert| !alert.is_here));
+    }
+
+    #[test]
+    fn an_alerter_who_has_forgotten_a_line_of_updates_issues_none_of_them_again() {
+        let (mut desk, _) = coast();
+        let open = |desk: &mut App, number| {
+            let kind = if number == 1 { "Alert" } else { "Update" };
+            issue(desk, (kind, number), number - 1, &[(&format!("Step {number}"), COAST)])
+        };
+        for last in 1..=5 {
+            assert!(open(&mut desk, last));
+            for earlier in 1..last {
+                desk.database.1.execute_batch("DELETE FROM memo").unwrap();
+                assert!(!open(&mut desk, earlier), "{earlier} after {last}");
+            }
+        }
+        assert_eq!(desk.engine.status().alerts.len(), 1);
+    }
+
     #[test]
     fn an_alerter_who_has_forgotten_its_files_still_updates_and_cancels_their_alerts() {
         let (mut desk, mut ana) = coast();

@@ -7,7 +7,8 @@ use harbor_region::{OperatorKey, Plan, PlanError, Roll, SpareFile, Succession};
 
 use super::overruling::{Overruled, overrule, strangers};
 use super::{
-    Deployment, OPERATOR_FILE, SignOptions, branch, fresh_secret, latest_plan, signed_here, write_private,
+    Deployment, OPERATOR_FILE, OWN_FILE, SignOptions, branch, fresh_secret, latest_plan, own_plan,
+    signed_file, signed_here, write_private,
 };
 
 /// The new key waits here until the plan that names it is on disk.
@@ -46,7 +47,16 @@ impl Deployment {
         let signer = signer(&plan.succession, &spares, Some(&self.operator))?;
         let spare = self.operator.successor(fresh_secret()?);
         plan.succession.hand_over(signer, self.operator.id(), Some(spare.id()))?;
-        write_private(&std::path::absolute(file)?, SpareFile::to_toml(&spare, &Roll::of(&plan)))?;
+        let mut roll = Roll::of(&plan);
+        let own = own_plan(&self.folder, &plan).map(|own| Roll::of(&own));
+        if let Some(known) = own.as_ref().or(spares.first().and_then(|old| old.roll.as_ref())) {
+            roll = Roll {
+                nodes: &roll.nodes & &known.nodes,
+                desks: &roll.desks & &known.desks,
+                alerters: &roll.alerters & &known.alerters,
+            };
+        }
+        write_private(&std::path::absolute(file)?, SpareFile::to_toml(&spare, &roll))?;
         self.sign_again(plan, SignOptions { least_serial, ..SignOptions::default() })
     }
 
@@ -65,7 +75,7 @@ impl Deployment {
             own_key.ok()
         };
         let first = signer(&plan.succession, &spares, own_key.as_ref())?;
-        let (operator, signed_here) = (first.successor(fresh_secret()?), signed_here(folder, &plan));
+        let (operator, own) = (first.successor(fresh_secret()?), own_plan(folder, &plan));
         // Joining lets the branch's key sign one handover, and a thief may have the folder's.
         let safe_key = own_key.as_ref().filter(|_| !options.overrule);
         let branch = branch(folder, &plan).map(|branch| branch.succession);
@@ -75,22 +85,29 @@ impl Deployment {
         }
         let roll =
             spares.iter().find(|spare| spare.key.id() == first.id()).and_then(|spare| spare.roll.as_ref());
-        let strangers =
-            if options.overrule { Vec::new() } else { strangers(&plan, signed_here.as_ref(), roll) };
+        let strangers = if options.overrule { Vec::new() } else { strangers(&plan, own.as_ref(), roll) };
         let (plan, overruled) = match options.overrule {
-            true => overrule(&plan, signed_here.as_ref(), roll, keep)?,
+            true => overrule(&plan, own.as_ref(), roll, keep)?,
             false => (plan, Overruled::default()),
         };
+        let signed_here = if options.overrule { own } else { signed_here(folder, &plan) };
         write_private(&folder.join(NEXT_OPERATOR_FILE), operator.to_toml())?;
         let serial = Self { folder: folder.to_owned(), operator, latest: None, signed_here }
             .sign_again(plan, *options)?;
         Ok(Replaced { serial, overruled, strangers, stranded_plan: Self::open(folder)?.stranded_plan() })
     }
 
+    /// That makes a copied plan the folder's own only if it overrules, as a thief may have signed it.
     fn sign_again(&mut self, plan: Plan, options: SignOptions) -> anyhow::Result<u64> {
         let region = plan.region.clone();
+        let (own_file, last) = (self.folder.join(OWN_FILE), signed_file(&self.folder, &plan));
+        let is_copied =
+            last.as_ref().is_none_or(|(_, last)| Roll::of(last) != Roll::of(&plan) || last.region != region);
+        if is_copied && !options.overrule && !own_file.exists() {
+            write_private(&own_file, last.map(|(signed, _)| signed).unwrap_or_default())?;
+        }
         self.latest = Some(plan);
-        self.sign(region, options)
+        if options.overrule { self.sign(region, options) } else { self.sign_region(region, options) }
     }
 }
 

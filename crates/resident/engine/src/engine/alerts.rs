@@ -95,7 +95,8 @@ impl Engine {
                 (is_recent || standing.is_in_force()).then_some(())?;
                 let signer =
                     region.plan.region.alerters.iter().find(|alerter| alerter.key == signed.thread.key.0);
-                let nodes = region.homes().filter(|&node| !area.is_region() && area.contains(node));
+                let nodes =
+                    region.plan.region.node_ids().filter(|&node| !area.is_region() && area.contains(node));
                 Some(Alert {
                     id: hex::encode(signed.id.0),
                     thread: signed.thread.begun_s,

@@ -28,7 +28,7 @@ pub(super) fn resolve(region: &Region, shapes: &[Shape]) -> Result<Area, Problem
     if nodes.is_empty() && !shapes.is_empty() {
         return Err(Problem::invalid(NO_GATEWAY));
     }
-    Ok(if nodes.len() == region.homes().count() { Area::default() } else { Area::from_iter(nodes) })
+    Ok(if nodes.len() == region.warnable().count() { Area::default() } else { Area::from_iter(nodes) })
 }
 
 pub(super) fn nodes_in(region: &Region, shapes: &[Shape]) -> Result<BTreeSet<NodeId>, Problem> {
@@ -36,7 +36,7 @@ pub(super) fn nodes_in(region: &Region, shapes: &[Shape]) -> Result<BTreeSet<Nod
     for shape in shapes {
         match shape {
             // Others may be at the same spot, as all are in a plan that gives no places.
-            Shape::Near { node, km } if *km <= 0.0 => _ = nodes.insert(region.home_named(node)?),
+            Shape::Near { node, km } if *km <= 0.0 => _ = nodes.insert(region.warnable_named(node)?),
             Shape::Near { .. }
                 if region.homes().count() > 1 && region.homes().all(|it| place(region, it) == [0.0; 2]) =>
             {
@@ -48,7 +48,9 @@ pub(super) fn nodes_in(region: &Region, shapes: &[Shape]) -> Result<BTreeSet<Nod
         }
     }
     let zones = zones(region, &drawn, MARGIN_KM)?;
-    nodes.extend(region.homes().filter(|&node| zones.iter().any(|zone| zone.contains(place(region, node)))));
+    nodes.extend(
+        region.warnable().filter(|&node| zones.iter().any(|zone| zone.contains(place(region, node)))),
+    );
     Ok(nodes)
 }
 
@@ -73,7 +75,7 @@ fn zone(region: &Region, shape: &Shape, margin_km: f64) -> Result<Zone, Problem>
         )),
     };
     Ok(match shape {
-        Shape::Near { node, km } => Zone::new(&[place(region, region.home_named(node)?)], km.max(0.0)),
+        Shape::Near { node, km } => Zone::new(&[place(region, region.warnable_named(node)?)], km.max(0.0)),
         Shape::Circle { centre, km } => Zone::new(&[on_grid(centre)?], km + margin_km),
         Shape::Polygon(corners) => {
             Zone::new(&corners.iter().map(on_grid).collect::<Result<Vec<_>, _>>()?, margin_km)

@@ -86,7 +86,20 @@ impl Region {
     }
 
     pub fn home_named(&self, name: &str) -> Result<NodeId, Problem> {
-        let homes: Vec<_> = self.homes().collect();
+        self.named_among(self.homes().collect(), name)
+    }
+
+    /// The nodes that an alert's area may hold. Residents keep a revoked one as their home.
+    pub fn warnable(&self) -> impl Iterator<Item = NodeId> {
+        let region = &self.plan.region;
+        region.node_ids().filter(|&node| region.node(node).kind != NodeKind::Relay)
+    }
+
+    pub fn warnable_named(&self, name: &str) -> Result<NodeId, Problem> {
+        self.named_among(self.warnable().collect(), name)
+    }
+
+    fn named_among(&self, homes: Vec<NodeId>, name: &str) -> Result<NodeId, Problem> {
         let names = Names::of("home", homes.iter().map(|&home| &*self.plan.region.node(home).name));
         Ok(homes[names.find(name).map_err(Problem::invalid)?])
     }

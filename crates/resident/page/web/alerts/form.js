@@ -85,7 +85,9 @@ function wordingRow(wording) {
 function areaFields(homes, chosen) {
   const isLocal = el("input", { type: "checkbox", checked: chosen.length > 0 });
   const places = el("select", { multiple: true, size: 6 });
-  fill(places, ...homes.map((value) => el("option", { value, selected: chosen.includes(value) }, value)));
+  // An earlier alert may be for a gateway that has been revoked since.
+  const offered = [...new Set([...homes, ...chosen])];
+  fill(places, ...offered.map((value) => el("option", { value, selected: chosen.includes(value) }, value)));
   const km = el("input", { type: "number", min: "0", step: "any", value: "0" });
   const local = el(
     "div",

@@ -69,6 +69,11 @@ impl<S: Storage> Client<S> {
         self.alerts.gateway_time(now)
     }
 
+    /// The same by the latest clock among that gateway's neighbours, if it is ahead.
+    pub fn neighbours_time(&self, now: Instant) -> Option<Instant> {
+        self.alerts.neighbours_clock.map(|(then, time)| time + (now - then))
+    }
+
     /// That of an alert which is issued now, in Unix time.
     fn alert_date(&self, now: Instant) -> Instant {
         self.wall(now) + self.lag_behind_gateway(now)
@@ -76,9 +81,8 @@ impl<S: Storage> Client<S> {
 
     /// How far that date is behind a clock that may be the right one. It is as likely to be fast, so it dates nothing.
     fn doubt_s(&self, now: Instant) -> u32 {
-        let neighbours = self.alerts.neighbours_clock.map(|(then, time)| time + (now - then));
         let plans = self.alerts.plan.as_ref().map(|plan| Instant::ZERO + plan.signed_at());
-        let lag = neighbours.max(plans).map(|time| time - self.alert_date(now));
+        let lag = self.neighbours_time(now).max(plans).map(|time| time - self.alert_date(now));
         lag.filter(|&lag| lag > TOLERANCE).map_or(0, |lag| lag.as_secs().try_into().unwrap_or(u32::MAX))
     }
 

@@ -40,7 +40,7 @@ impl Cover {
             let shapes = parts::shapes(info);
             let near = area::zones(region, &shapes, f64::from(REACH_CELLS) * CELL_KM + margin_km)?;
             for (zone, near) in area::zones(region, &shapes, margin_km)?.iter().zip(near) {
-                for node in region.homes().filter(|&node| near.contains(area::place(region, node))) {
+                for node in region.warnable().filter(|&node| near.contains(area::place(region, node))) {
                     cells.entry(node).or_default().extend(cells_in(zone, area::place(region, node)));
                 }
             }

@@ -33,8 +33,9 @@ struct Reading {
     /// What has become of it, if it has been issued before. It then has no steps.
     issued: Option<Alert>,
     steps: Steps,
-    /// The Unix time from which its lifetimes count.
-    now_s: i64,
+    /// The Unix time from which its lifetimes count, and the latest that it may be.
+    times_s: [i64; 2],
+    source: Source,
     cautions: Vec<String>,
 }
 
@@ -49,13 +50,13 @@ impl Engine {
     }
 
     pub(super) fn issue_cap(&mut self, file: &[u8], everywhere: bool) -> Result<Vec<Alert>, Problem> {
-        let Reading { mut record, issued, steps, now_s, .. } = self.study_cap(file, everywhere)?;
+        let Reading { mut record, issued, steps, times_s, source, .. } = self.study_cap(file, everywhere)?;
         if let Some(issued) = issued {
             return Ok(vec![issued]);
         }
         // If its memo can't be kept, nothing is issued.
         memos::save(&self.store, &record)?;
-        let alerts = self.sign_steps(&steps, &sources::of(&record), now_s as u32)?;
+        let alerts = self.sign_steps(&steps, &source, times_s.map(|it| it as u32))?;
         let mut threads = alerts.iter().map(|alert| (alert.thread, alert.issued_s));
         (record.threads, record.outcome) = (threads.clone().take(steps.own_issues).collect(), threads.next());
         memos::save(&self.store, &record)?;
@@ -63,12 +64,17 @@ impl Engine {
     }
 
     /// Returns the issues' alerts in order, and then the cancellations.
-    fn sign_steps(&mut self, steps: &Steps, source: &Source, date_s: u32) -> Result<Vec<Alert>, Problem> {
-        let date = Some(Instant::ZERO + Duration::from_secs(date_s.into()));
+    fn sign_steps(
+        &mut self,
+        steps: &Steps,
+        source: &Source,
+        times_s: [u32; 2],
+    ) -> Result<Vec<Alert>, Problem> {
+        let date = Some(Instant::ZERO + Duration::from_secs(times_s[0].into()));
         let (mut signed, mut cancelled) = (vec![None; steps.issues.len()], Vec::new());
         // Cancellations make room, and leave nobody to a new thread, as that would have taken theirs.
         for Standing { alert, nodes } in &steps.cancels {
-            let extras = Extras { sequels: steps.sequels(nodes, &signed, date_s), ..Extras::default() };
+            let extras = Extras { sequels: steps.sequels(nodes, &signed, times_s), ..Extras::default() };
             cancelled.push(self.sign_new_alert(Some(alert.thread), None, extras, date)?);
         }
         // New threads go first, so that revisions can name them.
@@ -76,9 +82,10 @@ impl Engine {
         issues.sort_by_key(|(_, issue)| issue.replaced.is_some());
         for (place, issue) in issues {
             let lost = issue.replaced.as_ref().map(|it| &it.nodes - &issue.part.nodes).unwrap_or_default();
-            let (draft, sequels) = (issue.draft(self.viewer()?.1), steps.sequels(&lost, &signed, date_s));
+            let (draft, sequels) = (issue.draft(self.viewer()?.1), steps.sequels(&lost, &signed, times_s));
             let extras =
                 Extras { sequels, source: (place < steps.own_issues).then(|| source.clone()), doubt_s: 0 };
+            let date = date.filter(|_| !issue.part.is_open);
             // Two files may have the same words, and the memos tell a repeat.
             signed[place] = self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?), extras, date)?;
         }
@@ -101,7 +108,7 @@ impl Engine {
             return Ok(Reading { record, issued, ..Reading::default() });
         }
 
-        let parts = place(now_s, region, everywhere, &mut message, &mut record, &known)?;
+        let parts = place([now_s, latest_s], region, everywhere, &mut message, &mut record, &known)?;
         let in_force = self.standing_among(own)?;
         let steps = Steps::new(now_s, &record, parts, &known, &in_force);
         if steps.is_empty() && issued.is_some() {
@@ -115,18 +122,27 @@ impl Engine {
         }
         self.ensure_all_can_be_issued(&steps, in_force.len())?;
         let cautions = remarks::cautions([now_s, latest_s], &message, &record, &steps);
-        Ok(Reading { record, issued: None, steps, now_s, cautions })
+        let source = sources::of(&record, &known);
+        Ok(Reading { record, issued: None, steps, times_s: [now_s, latest_s], source, cautions })
     }
 
     /// The earliest and the latest that it may be, by this device's clock, its gateway's and the file's own date. An
     /// alert is dated by the same time that its lifetime counts from, so it expires when the file says, whichever is right.
-    /// That is the earliest, as its age also ends it.
+    /// That is the earliest, as its age also ends it. A neighbour of the gateway may bear out the later clock.
     fn possible_times_s(&self, message: &Message) -> [i64; 2] {
         let gateways = self.client.as_ref().and_then(|client| client.gateway_time(self.now));
-        let [own_s, gateways_s] = [self.reading.wall, gateways.unwrap_or(self.reading.wall)]
-            .map(|it| (it - Instant::ZERO).as_secs().cast_signed());
+        let unix_s = |time: Instant| (time - Instant::ZERO).as_secs().cast_signed();
+        let [own_s, gateways_s] = [self.reading.wall, gateways.unwrap_or(self.reading.wall)].map(unix_s);
         let (earliest_s, latest_s) = (own_s.min(gateways_s), own_s.max(gateways_s));
-        [message.name.sent_s.unwrap_or(0).clamp(earliest_s, latest_s), latest_s]
+        let neighbours_s =
+            self.client.as_ref().and_then(|client| client.neighbours_time(self.now)).map(unix_s);
+        // This device's clock may have dated the plan too, so that date can only have a file refused, and ends no warning.
+        let plans_s = self.region.as_ref().map(|region| unix_s(Instant::ZERO + region.plan.signed_at()));
+        let has_expired = |&at_s: &i64| message.infos.iter().all(|info| parts::left_s(at_s, info) <= 0);
+        let plans_s = plans_s.filter(|_| message.references.is_empty()).filter(has_expired);
+        let witnesses = neighbours_s.into_iter().chain(plans_s);
+        let passed_s = witnesses.filter(|&at_s| at_s <= latest_s + parts::CLOCK_SLACK_S).max();
+        [passed_s.max(message.name.sent_s).unwrap_or(0).clamp(earliest_s, latest_s), latest_s]
     }
 
     /// The alert that stands for an earlier reading of the same message, if that was issued.
@@ -150,7 +166,7 @@ impl Engine {
         let carrier = |KnownAlert { signed, last_warning, .. }| {
             let (source, warning) = (signed.alert().extras.source?, last_warning.as_ref());
             let nodes =
-                region.homes().filter(|&node| warning.is_some_and(|it| it.area.contains(node))).collect();
+                region.warnable().filter(|&node| warning.is_some_and(|it| it.area.contains(node))).collect();
             let (version, is_test) =
                 ((signed.thread.begun_s, signed.issued_s), warning.is_some_and(|it| it.is_test));
             Some(Carrier { source, version, is_test, nodes })
@@ -174,7 +190,7 @@ impl Engine {
         let threads =
             Vec::from_iter(self.client.iter().flat_map(|client| client.own_alerts_in_force(self.now)));
         let in_force = own.into_iter().filter(|alert| threads.iter().any(|it| it.begun_s == alert.thread));
-        in_force.map(|alert| Standing::new(region, alert)).collect()
+        Ok(in_force.map(|alert| Standing::new(region, alert)).collect())
     }
 
     fn ensure_all_can_be_issued(&self, steps: &Steps, in_force: usize) -> Result<(), Problem> {
@@ -203,7 +219,7 @@ fn take_record(known: &mut Vec<Record>, message: &Message) -> Record {
 
 /// Notes where the message applies, and returns what it says to the nodes at which no other has replaced it.
 fn place(
-    now_s: i64,
+    [now_s, latest_s]: [i64; 2],
     region: &Region,
     everywhere: bool,
     message: &mut Message,
@@ -215,14 +231,14 @@ fn place(
         message.infos.iter_mut().for_each(|info| info.shapes.clear());
     }
     let areas = parts::locate(region, &message.infos, everywhere)?;
-    record.nodes = everywhere.then(|| region.homes().collect()).or(union(&areas));
+    record.nodes = everywhere.then(|| region.warnable().collect()).or(union(&areas));
     if record.nodes.is_some() && !everywhere {
         record.cover = Some(Cover::of(region, &message.infos, message.is_cancellation)?);
     }
-    parts::fill_in_expiry(now_s, message, &areas);
+    parts::fill_in_expiry([now_s, latest_s], message, &areas);
     let warnings = if message.is_cancellation { &[][..] } else { &message.infos };
     parts::ensure_effective(now_s, warnings)?;
-    let unreplaced = Incident::of(record, known).remains(record, region.homes().collect());
+    let unreplaced = Incident::of(record, known).remains(record, region.warnable().collect());
     Ok(parts::divide(now_s, warnings, &areas, unreplaced))
 }
 

@@ -11,12 +11,14 @@ use crate::engine::{Region, area};
 /// For a block that has no `expires`.
 const DEFAULT_LIFETIME_S: i64 = 86_400;
 /// The clocks of the tool that wrote a file and of this device may differ by this much.
-const CLOCK_SLACK_S: i64 = 300;
+pub const CLOCK_SLACK_S: i64 = 300;
 
 pub struct Part {
     pub nodes: Nodes,
     pub wordings: Vec<Wording>,
     pub lifetime_s: u32,
+    /// The file gives it no end, so its lifetime counts from its issue.
+    pub is_open: bool,
 }
 
 pub fn shapes(info: &Info) -> Vec<Shape> {
@@ -34,7 +36,7 @@ pub fn locate(region: &Region, infos: &[Info], everywhere: bool) -> Result<Vec<O
         // Each language repeats the outline.
         let twin = infos.iter().zip(&areas).find(|(other, _)| other.shapes == info.shapes);
         areas.push(match twin {
-            _ if everywhere => Some(region.homes().collect()),
+            _ if everywhere => Some(region.warnable().collect()),
             Some((_, nodes)) => nodes.clone(),
             None if info.shapes.is_empty() => None,
             None => Some(area::nodes_in(region, &shapes(info))?),
@@ -61,8 +63,9 @@ pub fn ensure_effective(now_s: i64, infos: &[Info]) -> Result<(), Problem> {
 }
 
 /// A translation that gives no `expires` anywhere lasts as long as the blocks for its area. Any other block with none
-/// can be issued only for as long after it was sent as any alert can last.
-pub fn fill_in_expiry(now_s: i64, message: &mut Message, areas: &[Option<Nodes>]) {
+/// can be issued only for as long after it was sent as any alert can last. If the clocks disagree on that, it goes by
+/// the earlier.
+pub fn fill_in_expiry([now_s, latest_s]: [i64; 2], message: &mut Message, areas: &[Option<Nodes>]) {
     let end_s =
         message.name.sent_s.map(|sent_s| sent_s + harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed());
     let blocks = || message.infos.iter().zip(areas);
@@ -72,7 +75,8 @@ pub fn fill_in_expiry(now_s: i64, message: &mut Message, areas: &[Option<Nodes>]
             |other: &Option<Nodes>| area.as_ref().zip(other.as_ref()).is_none_or(|(a, b)| !a.is_disjoint(b));
         let originals = blocks().filter(|(_, other)| meets(other) && !message.infos.iter().any(is_dated));
         let inherited_s = originals.filter_map(|(other, _)| other.expires_s).max();
-        info.expires_s.or(inherited_s).or(end_s.filter(|&end_s| end_s < now_s))
+        let disputed_s = end_s.filter(|&end_s| end_s < latest_s).map(|_| now_s + DEFAULT_LIFETIME_S);
+        info.expires_s.or(inherited_s).or(end_s.filter(|&end_s| end_s < now_s)).or(disputed_s)
     };
     let expiries = Vec::from_iter(blocks().map(expiry));
     message.infos.iter_mut().zip(expiries).for_each(|(info, expires_s)| info.expires_s = expires_s);
@@ -101,9 +105,11 @@ pub fn divide(now_s: i64, infos: &[Info], areas: &[Option<Nodes>], nodes: Nodes)
             left_s(now_s, longest).min(harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed()) as u32;
         let texts = harbor_cap::texts(blocks).into_iter();
         let wordings = Vec::from_iter(texts.map(|(language, text)| Wording { language, text }));
-        match parts.iter_mut().find(|part| (&part.wordings, part.lifetime_s) == (&wordings, lifetime_s)) {
+        let is_open = longest.expires_s.is_none();
+        let said = (&wordings, lifetime_s, is_open);
+        match parts.iter_mut().find(|part| (&part.wordings, part.lifetime_s, part.is_open) == said) {
             Some(part) => part.nodes.extend(nodes),
-            None => parts.push(Part { nodes, wordings, lifetime_s }),
+            None => parts.push(Part { nodes, wordings, lifetime_s, is_open }),
         }
     }
     parts

@@ -44,7 +44,7 @@ pub fn cautions(
     let is_disputed = |info| parts::left_s(now_s, info) > 0 && parts::left_s(latest_s, info) <= 0;
     if message.infos.iter().any(is_disputed) {
         cautions.push(
-            "the clocks of this device and its gateway differ, and by the later one it has expired; if that is right, nobody is warned".into(),
+            "the clocks of this device and its gateway differ, and by the later one it has expired; if that is right, it still sounds at any gateway whose clock is slow, and nowhere else".into(),
         );
     }
     match steps.own_issues {

@@ -1,24 +1,47 @@
 //! What an alert says of the message that it carries. A restored app gets its alerts back from the network, but not its
 //! memos, and works out from this which files they were issued for.
 
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
 use harbor_alert::Source;
 use harbor_cap::Name;
 
 use super::history::{Nodes, Record};
 
+/// Each takes air. A longer line keeps its first message and its latest.
+const MOST_REFERENCES: usize = 32;
+
+/// A message that was only recalled has its digest for an id, and any other id has a comma.
 fn digest(name: &Name) -> [u8; 6] {
     let hash = blake3::hash(name.id.as_bytes());
-    std::array::from_fn(|place| hash.as_bytes()[place])
+    hex::FromHex::from_hex(&name.id).unwrap_or_else(|_| std::array::from_fn(|place| hash.as_bytes()[place]))
 }
 
-pub fn of(record: &Record) -> Source {
-    let by_date = || record.references.iter().map(|name| (name.sent_s, digest(name)));
-    let mut references =
-        Vec::from_iter(by_date().min().into_iter().chain(by_date().max()).map(|(_, digest)| digest));
-    references.dedup();
+/// What the message refers to, and what those have replaced in turn. A cancellation may have left a part in force.
+fn replaced(record: &Record, known: &[Record]) -> Vec<[u8; 6]> {
+    let mut unvisited =
+        Vec::from_iter(known.iter().filter(|it| it.is_test == record.is_test && !it.is_cancellation));
+    let (mut line, mut digests) = (VecDeque::from([record]), Vec::new());
+    while let Some(later) = line.pop_front() {
+        let mut references = Vec::from_iter(&later.references);
+        references.sort_by_key(|name| Reverse(name.sent_s));
+        for name in references {
+            let is_meant = |it: &mut &Record| it.name.id == name.id && it.name.sent_s <= later.name.sent_s;
+            line.extend(unvisited.extract_if(.., is_meant));
+            digests.extend(Some(digest(name)).filter(|it| !digests.contains(it)));
+        }
+    }
+    if digests.len() > MOST_REFERENCES {
+        digests.drain(MOST_REFERENCES - 1..digests.len() - 1);
+    }
+    digests
+}
+
+pub fn of(record: &Record, known: &[Record]) -> Source {
     Source {
         name: digest(&record.name),
-        references,
+        references: replaced(record, known),
         sent_s: record.name.sent_s.and_then(|sent_s| sent_s.try_into().ok()).unwrap_or(0),
         places: record.places,
         shapes: record.shapes,

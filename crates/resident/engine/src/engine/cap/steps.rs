@@ -6,7 +6,7 @@ use harbor_alert::{Area, Sequel};
 
 use super::history::{Incident, Nodes, Record};
 use super::parts::Part;
-use crate::api::{Alert, AlertDraft, Problem, Shape};
+use crate::api::{Alert, AlertDraft, Shape};
 use crate::engine::Region;
 
 /// One of this app's alerts that is in force.
@@ -34,22 +34,22 @@ pub struct Steps {
 }
 
 impl Standing {
-    pub fn new(region: &Region, alert: Alert) -> Result<Self, Problem> {
-        let named = alert.nodes.iter().map(|name| region.home_named(name)).collect::<Result<Nodes, _>>()?;
-        Ok(Self { nodes: if named.is_empty() { region.homes().collect() } else { named }, alert })
+    pub fn new(region: &Region, alert: Alert) -> Self {
+        let is_warned = |&node: &_| alert.nodes.is_empty() || alert.nodes.contains(&region.node_name(node));
+        Self { nodes: region.warnable().filter(is_warned).collect(), alert }
     }
 }
 
 impl Issue {
     pub fn draft(&self, region: &Region) -> AlertDraft {
-        let Part { nodes, wordings, lifetime_s } = &self.part;
+        let Part { nodes, wordings, lifetime_s, .. } = &self.part;
         let near = nodes.iter().map(|&node| Shape::Near { node: region.node_name(node), km: 0.0 });
         AlertDraft {
             thread: self.replaced.as_ref().map(|it| it.alert.thread),
             wordings: wordings.clone(),
             lifetime_s: *lifetime_s,
             is_test: self.is_test,
-            area: near.filter(|_| nodes.len() < region.homes().count()).collect(),
+            area: near.filter(|_| nodes.len() < region.warnable().count()).collect(),
         }
     }
 }
@@ -111,7 +111,12 @@ impl Steps {
             if nodes != standing.nodes {
                 let alert = &standing.alert;
                 let left_s = alert.expires_s.map_or(0, i64::from) - now_s.max(alert.issued_s.into());
-                let part = Part { nodes, wordings: alert.wordings.clone(), lifetime_s: left_s.max(1) as u32 };
+                let part = Part {
+                    nodes,
+                    wordings: alert.wordings.clone(),
+                    lifetime_s: left_s.max(1) as u32,
+                    is_open: false,
+                };
                 narrowed.push(Issue { replaced: Some(standing.clone()), part, is_test: alert.is_test });
             }
         }
@@ -129,12 +134,18 @@ impl Steps {
     }
 
     /// Where the message warns the nodes that a thread loses. `signed` has the alerts of the issues that begin threads.
-    pub fn sequels(&self, lost: &Nodes, signed: &[Option<Alert>], date_s: u32) -> Vec<Sequel> {
+    pub fn sequels(
+        &self,
+        lost: &Nodes,
+        signed: &[Option<Alert>],
+        [now_s, latest_s]: [u32; 2],
+    ) -> Vec<Sequel> {
         let sequel = |(Issue { replaced, part, .. }, signed): (&Issue, &Option<Alert>)| {
             let (begun_s, issued_s) = match replaced {
                 Some(Standing { alert, .. }) => (alert.thread, alert.issued_s.saturating_add(1)),
                 None => signed.as_ref().map(|alert| (alert.thread, alert.issued_s))?,
             };
+            let date_s = if part.is_open { latest_s } else { now_s };
             let expires_s = date_s.max(issued_s).saturating_add(part.lifetime_s);
             let area = Area::from_iter(lost & &part.nodes);
             (!lost.is_disjoint(&part.nodes)).then_some(Sequel { area, begun_s, issued_s, expires_s })

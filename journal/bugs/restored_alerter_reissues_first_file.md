@@ -1,0 +1,14 @@
+# A restored alerter issued the first file of a line of updates again
+
+Found by the tester `standby`, a model.
+
+**How it showed.** After an Alert and two Updates, each referring only to the one before, and a restore, the Alert was issued again beside the last Update.
+
+**Cause.** An alert named only two of its own file's references, so nothing joined older files to it.
+
+**Fix.** It names all that its file has replaced, directly or through earlier updates, also those that it only recalls from an alert.
+Taking every earlier file of the incident for replaced was rejected, as that would discard another shore's update which was never issued.
+
+**Tests.** `an_alerter_who_has_forgotten_a_line_of_updates_issues_none_of_them_again` in the engine's `alerts.rs`, and the script.
+
+**Cost.** 6 bytes of air for each earlier file, up to 32. A longer line keeps its first file and its latest 31, so a restored app can still issue one from between, if that has not expired.
