@@ -52,8 +52,11 @@ class Story:
         day.start()
 
     def radio(self) -> None:
-        """It comes first, as texts keep off the air for a while after emergencies."""
+        """Texts and files keep off the air for a while after emergencies, and must then come."""
         dee, cai = self.people["dee"], self.people["cai"]
+        for sender, recipient in ((dee, cai), (cai, dee)):
+            sender.send(recipient, "emergency", self.town.words())
+            sender.send_file(recipient, self.town.file(1500))
         for turn in range(30):
             dee.send(cai, "text", self.town.words())
             cai.send(dee, "text", self.town.words())
@@ -61,7 +64,7 @@ class Story:
             if turn % 10 == 5:
                 self.nodes["isle"].kill()
                 self.nodes["isle"].start()
-        self.expect("durable", "texts cross the radio through three crashes", self.is_mail_settled)
+        self.expect("durable", "mail crosses the radio through three crashes", self.is_mail_settled)
 
     def custody_alone(self) -> None:
         """Senders repair what nodes lose, so here the sender is gone."""

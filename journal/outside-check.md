@@ -27,6 +27,10 @@ The limit of 10 minutes for a step was set before the first run, and stands. The
 - Three rules were wrong about the interface. A mark is not among an app's changes. A name that comes late is on the conversation and not on the call. A long gap's line
   stands at the last of its places and not the first, which made one run at 3578884 report 25 breaches. The mended rule passed the same record.
 
+Since then the radio act again has what those changes took out: it begins with an emergency and a file each way, and all its mail must come after the hush. That takes about 42 s.
+Restored residents are no longer exempt from the rule on gaps. Files for the radio node still stay out of the chatter, where disks are wiped, as their repair still waits 50 minutes.
+The wait for the trains' receipts stays, since an app that is closed can't be told of one.
+
 ## Trains, deputies and calls that nobody sees
 
 A rule that never fires passes every check. So the story now waits for a node's count of `trains` to rise, and on LoRa for the bytes of a deputy's answer, which were given a name of their own for this.
