@@ -19,6 +19,9 @@ Each file in [bugs/](bugs) has its own fix's cost. These are their sum, in the s
 On seed 1, part of the way through the fixes, the run ended with 2 files unshown and 47 messages unsettled, against 0 and 1. That was a backlog at a few radios, and was not traced.
 
 Calls cost more. In one run that was stopped early, after the first rework of [calls](calls.md), their p99 on `mesh` went from 13 to 26 s and the emergencies' from 20 to 27 s. On `grid` it stayed at 2.2 s, with 1.06 desks for each call in place of 0.89.
-Fault trial 31000321, with untaken calls on 1% radios, settled in 4.4 hours at 85cb530 and takes about 16 now. Neither was traced.
+Fault trial 31000321, with untaken calls on 1% radios, settled in 4.4 hours at 85cb530 and takes 13 to 18 now.
+At 82c17c2e its eight calls and five dispatchers led to 534 submissions as emergencies in the first four hours, most of them about 30 B long and addressed to dispatchers' homes. Three dispatchers live behind a channel of 18 frames
+in ten minutes, which those bundles and their receipts still filled in the ninth hour, with the texts behind them. They appear to be the desks' words to each other about each call. We did not count them at 85cb530, and have not reduced them.
+The cost on `mesh` was not traced.
 
 The manual's figures are still those of 0.3.0.

@@ -110,6 +110,17 @@ Fresh seeds then found these:
 Seeds 304530, 1036346, 1057025, 1062880 and 1085811, and seven from 2015412 to 2083462, still failed at 469e908 and were not traced. Most have tiny stores.
 Two (2047030 and 2049995) have about a megabyte for windows that may be unable to carry it.
 
+## Narrower excuses, and harsher faults
+
+One damaged disk used to excuse every message whose sender had left. The audit now follows each bundle, and excuses only those that a fault touched. The history names messages and the audit bundles,
+so they are matched by the moment of acceptance, and messages that were accepted within a millisecond share an excuse. Short-lived bundles are now held to custody until they expire.
+
+`--with` adds what trials had never drawn. They are not in the default draw, as two of them meet known issues, and a test of fixed seeds would then pass only by luck.
+
+RESULTS
+
+`full-stores` still can't end at 900 s: that test was wrong, as [custody-audit.md](custody-audit.md) shows. One modem is given 600 s of air, and the law allows it 360 in the hour.
+
 ## Where the test was changed, and not the system
 
 Each was later reviewed by a model that had not made the change.

@@ -19,3 +19,6 @@ a fast clock and a slow one that were both put right a moment ago, where the lon
 
 **An expiry with no gateway in reach** is late in the same way, as closed time counts only once one bears it out. There a step of the wall clock is the only reading, and it is the same for days that passed as for a correction.
 A laptop's steady clock could prove some of it, but not across the power cut in which this matters, and not on a phone. Nor would "expired" be known: the receipt may be waiting at the gateway.
+
+The fault simulator met that with no wrong clock at all (`--with clocks`, seed 43000067): an app restarts out of reach, and goes on from its last write. The device's steady clock can't make up the difference, as nothing says
+that it is the same run of the same device. `known_issue_an_app_that_restarts_out_of_reach_reports_an_expiry_on_time` shows it.

@@ -1,13 +1,35 @@
 # A fault trial settles only after more than a day
 
-**Open. No fix has been tried yet,** and the trial has not been traced.
+**Traced and shortened, and still open.**
 
 **Found** earlier, by the random fault tests.
 
-**How it shows.** At 85cb530, trials 21051351 and 21096015 settled only after 27 and 50 hours. The first is still late: at 33bd507a it settles after 46 hours, as the receipt for message 71 comes late. Nothing is lost.
+**How it shows.** At 85cb530, trials 21051351 and 21096015 settled only after 27 and 50 hours. At 82c17c2e the first took 55, as the receipt for message 71 came late. Nothing is lost.
+The second took 12.5 hours at 33bd507a, and is among the saved trials in `tests/stranded`. No change was aimed at it, so its cause may only have been dodged.
 
-**The second** now settles in 12.5 hours, and is among the saved trials in `tests/stranded`. No change was aimed at it, so its cause may only have been dodged.
+**Cause.** In 21051351 one node joins two channels, and may send about 100 frames of 32 B an hour on the slower. Its lane for receipts held 50 to 80 bundles from the third hour to the 28th.
+Four apps are restored, eight times in all. Handshakes and first contacts then take 27 KB, where all texts take 4.5. Nodes also go on repairing what those apps have forgotten, as no app can open its receipts.
+There were 240 repairs by radio. Those of emergencies, and the receipts that they earn, went ahead of that lane every four hours, whatever the backlog.
 
-**Cause.** Unknown.
+**Fix, in part.** Once an emergency has been sent again and its wait has grown to an hour, a backlog explains its delay as it does a text's. A node on its way that is down still brings a copy at once.
+Hours until all had settled, on the trial's own seed and the next two or three:
 
-**Test.** `known_issue_a_trial_settles_only_after_more_than_a_day` in the fault tests' `stranded.rs` plays `tests/late/21051351`. It fails on anything worse than lateness, and only prints a pass, since any change to the protocol moves a trial's history.
+| a backlog explains an emergency's wait | 21051351 | 3033701 | 31000321 |
+| --- | --- | --- | --- |
+| Never, as before | 43 to 55 | 14 to 22 | 13 to 18 |
+| From an hour, after two copies | | 14 to 19 | 14 to 18 |
+| **From an hour, after one copy** | 36 to 42 | 12 to 14 | 13 to 18 |
+| The same, and it explains 24 hours in place of 12 | 34 to 36 | | |
+| From an hour, even before the first copy | 35 to 40 | 10 to 12 | 9 to 19 |
+
+The last row is the fastest. We left it, because on a slow channel the first wait is already over an hour, so an emergency that was lost with no sign would wait 12.
+
+**Cost.** An emergency that is lost twice with no sign, under a backlog that lasts, can wait up to 12 hours longer for its next copy.
+
+**Left.** A restored app could release mail that it has forgotten only on a receipt that it can't open, and so can't trust. Fewer handshakes were tried in [late-seeds.md](../late-seeds.md).
+
+**Earlier seeds.** Of 22 that had left the lists untraced, 20 pass and are in `seeds.rs`. Seed 2049995, with about a megabyte for its windows, takes 28 hours, and 7334035 takes 17. Neither has been traced,
+and `known_issue_two_seeds_take_about_a_day_and_lose_nothing` holds them to losing nothing. Three more from 2015412 to 2083462 were never named.
+
+**Tests.** `an_emergency_is_probed_only_once_under_a_backlog_of_hours` counted 7 or 8 copies of three emergencies before the fix, and allows 3. `known_issue_a_trial_settles_only_after_more_than_a_day` plays `tests/late/21051351`.
+It fails on anything worse than lateness, and only prints a pass, since any change to the protocol moves a trial's history.

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use anyhow::Context;
-use harbor_faults::{Script, Settings, Trial, play_seeds};
+use harbor_faults::{Harsh, Script, Settings, Trial, play_seeds};
 use indicatif::ProgressBar;
 
 use crate::output::say;
@@ -22,6 +22,10 @@ pub struct Args {
     /// How many to play at once [default: one for each core]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
+    /// Add these faults: clocks (devices' clocks are wrong), restores (apps aren't told of them), callers (who leave),
+    /// disks (that hang)
+    #[arg(long, value_name = "KINDS", value_delimiter = ',')]
+    with: Vec<Harsh>,
     /// Play only the first seed, and write its scenario into this folder
     #[arg(long, value_name = "FOLDER")]
     save: Option<PathBuf>,
@@ -29,7 +33,7 @@ pub struct Args {
     #[arg(long, requires = "save")]
     shrink: bool,
     /// Play a trial that --save wrote, in place of any seed
-    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["seed", "count", "save"])]
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["seed", "count", "save", "with"])]
     replay: Option<PathBuf>,
 }
 
@@ -49,13 +53,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn play_many(args: &Args) -> anyhow::Result<bool> {
     let (began, bar) = (Instant::now(), ProgressBar::new(args.count.into()));
     let jobs = args.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
-    let verdicts =
-        play_seeds(args.seed..args.seed.saturating_add(args.count.into()), jobs, |seed, verdict| {
+    let verdicts = play_seeds(
+        args.seed..args.seed.saturating_add(args.count.into()),
+        &args.with,
+        jobs,
+        |seed, verdict| {
             bar.inc(1);
             if let Err(failure) = verdict {
                 bar.suspend(|| say!("seed {seed} ({}): {failure}", Trial::draw(seed).modem.word()).ok());
             }
-        });
+        },
+    );
     bar.finish_and_clear();
     let mut passes: Vec<_> =
         verdicts.iter().filter_map(|(seed, verdict)| Some((verdict.as_ref().ok()?, seed))).collect();
@@ -72,15 +80,17 @@ fn play_many(args: &Args) -> anyhow::Result<bool> {
 }
 
 fn save(args: &Args, folder: &Path) -> anyhow::Result<Script> {
-    let trial = Trial::draw(args.seed);
+    let trial = Trial::draw(args.seed).with(&args.with);
     let script = if args.shrink { trial.shrink() } else { trial }.script();
     script.save(folder).with_context(|| format!("can't write {}", folder.display()))?;
     Ok(script)
 }
 
 fn play_one(script: &Script, folder: &Path) -> anyhow::Result<bool> {
-    let (Settings { seed, sync_ms, modem_jitter_ms, forged, lost_duty_records }, verdict) =
-        (&script.settings, script.play());
+    let (
+        Settings { seed, sync_ms, modem_jitter_ms, forged, lost_duty_records, untold, device_clocks },
+        verdict,
+    ) = (&script.settings, script.play());
     match &verdict {
         Ok(pass) => say!("seed {seed} passed, and had settled by {} s", pass.settled.as_secs())?,
         Err(failure) => say!("seed {seed}: {failure}")?,
@@ -93,6 +103,9 @@ fn play_one(script: &Script, folder: &Path) -> anyhow::Result<bool> {
     )?;
     if forged.is_some() {
         say!("That plays it without this seed's forger, which only --replay brings back.")?;
+    }
+    if !untold.is_empty() || !device_clocks.is_empty() {
+        say!("That plays it with true clocks and told restores, unlike --replay.")?;
     }
     Ok(verdict.is_ok())
 }

@@ -1,29 +1,34 @@
 //! A tap that checks custody itself, since a sender's repair would hide a lapse from the history.
 //!
 //! From the moment that a node says `Saved`, some disk must hold the bundle as its custodian, however the power
-//! might fail, until its recipient's app has answered for it or its sender has released it. That is checked after every
-//! turn of every node, so at every acknowledgement, and also when the node that was acknowledged lets go.
+//! might fail, until its recipient's app has answered for it, its sender has released it or its lifetime is over.
+//! That is checked after every turn of every node, so at every acknowledgement, and also when the node that was acknowledged lets go.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::app::{Submit, ToApp, ToNode};
-use harbor_bundle::{BundleId, Call, Envelope, Lifetime, Mailbox};
+use harbor_bundle::{BundleId, Call, Envelope, Mailbox};
 use harbor_node::bundles_in_custody;
 use harbor_region::{ChannelId, LinkId, NodeId};
+use harbor_scenario::MessageId;
 use harbor_sim::Tap;
 use harbor_store::{Key, MemoryDisk};
 
+use crate::trail::Trail;
+
 /// The start of a bundle's id, which is enough among the few thousand of a trial.
-type Name = [u8; 4];
+pub(crate) type Name = [u8; 4];
 
 /// It stands in front of another tap, which may be a forger.
 pub struct Audit<'a> {
     inner: &'a mut dyn Tap,
     owed: BTreeSet<Name>,
-    /// Answered, released, too short-lived to last the trial, or once on a disk that was damaged.
+    /// Answered, released, expired, or once on a disk that was damaged.
     excused: BTreeSet<Name>,
+    expiries: BTreeSet<(Duration, Name)>,
+    trail: Trail,
     deliveries: BTreeMap<(NodeId, u64), Name>,
     mailboxes: BTreeSet<Mailbox>,
     /// A node may readdress a call to a colleague of its dispatcher, or send a train for some texts. Each such form,
@@ -55,16 +60,47 @@ struct Holdings {
 impl<'a> Audit<'a> {
     pub fn new(inner: &'a mut dyn Tap) -> Self {
         let (owed, excused, deliveries, mailboxes, forms, disks) = Default::default();
-        Self { inner, owed, excused, deliveries, mailboxes, forms, disks, has_changed: false, lapse: None }
+        let (expiries, trail) = Default::default();
+        Self {
+            inner,
+            owed,
+            excused,
+            expiries,
+            trail,
+            deliveries,
+            mailboxes,
+            forms,
+            disks,
+            has_changed: false,
+            lapse: None,
+        }
     }
 
     pub fn lapse(&self) -> Option<Lapse> {
         self.lapse
     }
 
-    fn excuse(&mut self, bundle: Name) {
+    /// The `destroyed` nodes never started again.
+    pub(crate) fn into_trail(mut self, destroyed: &[NodeId]) -> Trail {
+        for node in destroyed {
+            let held = self.disks.remove(node).unwrap_or_default();
+            held.written.1.union(&held.synced.1).for_each(|&(bundle, _)| self.harm(bundle));
+        }
+        self.trail
+    }
+
+    /// It, and all that it is a form of.
+    fn meant_by(&self, bundle: Name) -> Vec<Name> {
         let sent = self.forms.range((bundle, [0; 4])..=(bundle, [u8::MAX; 4])).map(|&(_, sent)| sent);
-        for bundle in sent.chain([bundle]) {
+        sent.chain([bundle]).collect()
+    }
+
+    fn harm(&mut self, bundle: Name) {
+        self.trail.harmed.extend(self.meant_by(bundle));
+    }
+
+    fn excuse(&mut self, bundle: Name) {
+        for bundle in self.meant_by(bundle) {
             self.owed.remove(&bundle);
             self.excused.insert(bundle);
         }
@@ -112,11 +148,12 @@ impl Tap for Audit<'_> {
         self.inner.heard(at, channel, by, frames);
     }
 
-    fn to_node(&mut self, _: Duration, node: NodeId, packet: &mut ToNode) {
+    fn to_node(&mut self, at: Duration, node: NodeId, packet: &mut ToNode) {
+        if let ToNode::Submit(Submit { envelope, age, .. }) = packet {
+            self.expiries
+                .insert((at + envelope.lifetime.duration().saturating_sub(*age), name(envelope.id())));
+        }
         match packet {
-            ToNode::Submit(submit) if submit.envelope.lifetime < Lifetime::DEFAULT => {
-                self.excuse(name(submit.envelope.id()))
-            }
             ToNode::Attach(attach) => _ = self.mailboxes.insert(attach.key.mailbox(attach.home)),
             ToNode::Submit(Submit { envelope, train: Some(train), .. }) => {
                 let form = name(Envelope { sealed: train.sealed.clone(), ..*envelope }.id());
@@ -129,7 +166,10 @@ impl Tap for Audit<'_> {
                 });
                 self.forms.extend(Vec::from_iter(forms.map(|form| (form, name(envelope.id())))));
             }
-            ToNode::Release(id) => self.excuse(name(*id)),
+            ToNode::Release(id) => {
+                self.trail.released.insert(name(*id));
+                self.excuse(name(*id))
+            }
             ToNode::Taken(number) | ToNode::NotMine(number) | ToNode::Stale(number) => {
                 self.deliveries.remove(&(node, *number)).into_iter().for_each(|bundle| self.excuse(bundle))
             }
@@ -139,18 +179,36 @@ impl Tap for Audit<'_> {
 
     fn to_app(&mut self, at: Duration, node: NodeId, packet: &mut ToApp) {
         match packet {
-            ToApp::Saved(id) if !self.excused.contains(&name(*id)) => {
-                self.has_changed |= self.owed.insert(name(*id))
+            ToApp::Saved(id) => {
+                self.trail.saved.insert((at, name(*id)));
+                self.has_changed |= !self.excused.contains(&name(*id)) && self.owed.insert(name(*id));
             }
             ToApp::Deliver(delivery) => {
-                _ = self.deliveries.insert((node, delivery.number), name(delivery.envelope.id()))
+                let bundle = name(delivery.envelope.id());
+                self.deliveries.insert((node, delivery.number), bundle);
+                self.trail.delivered.extend(self.meant_by(bundle).into_iter().map(|meant| (meant, at)));
+                let honest = packet.clone();
+                self.inner.to_app(at, node, packet);
+                if *packet != honest {
+                    self.harm(bundle);
+                }
+                return;
             }
             _ => {}
         }
         self.inner.to_app(at, node, packet);
     }
 
+    fn call_saved(&mut self, at: Duration, id: &MessageId) {
+        self.trail.saved_calls.push((id.clone(), at));
+    }
+
     fn driven(&mut self, at: Duration, node: NodeId, disk: &MemoryDisk) {
+        while let Some(&(_, bundle)) = self.expiries.first().filter(|(expiry, _)| *expiry <= at) {
+            self.expiries.pop_first();
+            self.owed.remove(&bundle);
+            self.excused.insert(bundle);
+        }
         self.has_changed |= self.disks.entry(node).or_default().update(disk);
         if std::mem::take(&mut self.has_changed) && self.lapse.is_none() {
             let is_held = |bundle: &Name| self.disks.values().any(|disk| disk.sure.contains(bundle));
@@ -163,6 +221,9 @@ impl Tap for Audit<'_> {
 
     fn damaging(&mut self, node: NodeId, disk: &MemoryDisk) {
         self.disks.remove(&node);
-        read(disk.as_written()).into_iter().for_each(|(bundle, _)| self.excuse(bundle));
+        for (bundle, _) in read(disk.as_written()) {
+            self.harm(bundle);
+            self.excuse(bundle);
+        }
     }
 }

@@ -1,12 +1,13 @@
 //! Draws a trial's desks and calls, and judges what came of them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use harbor_scenario::{Action, Event, MessageId, Notice, ResidentId, Scenario, Step, What};
+use harbor_scenario::{Action, Event, FileError, MessageId, Notice, ResidentId, Scenario, Step, What};
 
 use crate::Failure;
 use crate::dice::Dice;
+use crate::trail::Trail;
 
 /// Of all trials. The rest have no desk, as a region need not.
 const SHARE: f64 = 0.3;
@@ -19,8 +20,8 @@ pub(crate) struct Dispatch {
     pub unattended: Vec<ResidentId>,
 }
 
-/// The checker wants each call shown. So one desk stays, though others may leave for good, and no caller leaves or
-/// forgets. `steps` are the trial's so far.
+/// One desk stays, though others may leave for good. These callers neither leave nor forget, as those of `harsh` do.
+/// `steps` are the trial's so far.
 pub(crate) fn draw(
     dice: &mut Dice,
     residents: usize,
@@ -48,15 +49,66 @@ pub(crate) fn draw(
     (Dispatch { desks, newcomers, unattended }, (0..MOST_CALLS).map(call).collect())
 }
 
-/// Every caller must have an answer by the end of the calm.
-pub(crate) fn judge(scenario: &Scenario, history: &[Event]) -> Result<(), Failure> {
+/// The calls whose callers have left for good, gone back to a backup from before them, or withheld them.
+pub(crate) fn abandoned(
+    scenario: &Scenario,
+    history: &[Event],
+    departed: &[ResidentId],
+) -> Result<HashSet<MessageId>, FileError> {
+    let (mut calls, mut backups, mut abandoned) = (Vec::<Notice>::new(), HashMap::new(), HashSet::new());
+    for step in scenario.timeline()? {
+        match step?.action {
+            Action::Call(call) => calls.push(call),
+            Action::BackupApp(who) => _ = backups.insert(who, calls.len()),
+            Action::RestoreApp(who) => {
+                let forgotten = calls[backups[&who]..].iter().filter(|call| call.from == who);
+                abandoned.extend(forgotten.map(|call| call.id.clone()));
+            }
+            _ => {}
+        }
+    }
+    let is_withheld =
+        |call: &Notice| history.iter().any(|it| matches!(&it.what, What::Withheld { id } if *id == call.id));
+    let left = calls.into_iter().filter(|call| departed.contains(&call.from) || is_withheld(call));
+    abandoned.extend(left.map(|call| call.id));
+    Ok(abandoned)
+}
+
+/// The checker wants each call shown. This leaves out the abandoned ones that no desk showed, if no node ever had
+/// them or a fault touched them. Nor does it know that a call can be withheld.
+pub(crate) fn without_hopeless(
+    scenario: &Scenario,
+    history: &[Event],
+    abandoned: &HashSet<MessageId>,
+    trail: &Trail,
+) -> Result<(Scenario, Vec<Event>), FileError> {
+    let is_hopeless = |call: &MessageId| {
+        let mut saved = trail.saved_calls.iter().filter(|(id, _)| id == call);
+        abandoned.contains(call)
+            && saved.all(|&(_, at)| trail.is_harmed(at))
+            && !history.iter().any(|it| matches!(&it.what, What::Called { id, .. } if id == call))
+    };
+    let mut steps = scenario.timeline()?.collect::<Result<Vec<_>, _>>()?;
+    steps.retain(|step| !matches!(&step.action, Action::Call(call) if is_hopeless(&call.id)));
+    let is_kept = |event: &&Event| !matches!(&event.what, What::Withheld { id } if abandoned.contains(id));
+    Ok((scenario.with_steps(steps), history.iter().filter(is_kept).cloned().collect()))
+}
+
+/// Every caller who still waits must have an answer by the end of the calm.
+pub(crate) fn judge(
+    scenario: &Scenario,
+    history: &[Event],
+    abandoned: &HashSet<MessageId>,
+) -> Result<(), Failure> {
     let answered: HashSet<_> = history
         .iter()
         .filter_map(|event| if let What::Answered { id } = &event.what { Some(id) } else { None })
         .collect();
     for step in scenario.timeline()? {
         match step?.action {
-            Action::Call(call) if !answered.contains(&call.id) => return Err(Failure::Unreceipted(call.id)),
+            Action::Call(call) if !answered.contains(&call.id) && !abandoned.contains(&call.id) => {
+                return Err(Failure::Unreceipted(call.id));
+            }
             _ => {}
         }
     }

@@ -6,9 +6,11 @@
 //! | `terrain` | Draws the region |
 //! | `traffic` | Draws the residents and their messages |
 //! | `mishaps` | Draws the faults |
+//! | `harsh` | Draws the faults that a trial has only on request |
 //! | `bulletins` | Draws and judges the alerts and plans |
 //! | `forger` | Tampers with frames, link bytes and deliveries |
 //! | `audit` | Reads the disks as the trial plays, for a bundle that has no custodian |
+//! | `trail` | What the audit saw befall each bundle |
 //! | `trial` | Joins those into a scenario, adds the calm, and shrinks a failure |
 //! | `script` | Plays, saves and loads such a scenario |
 //! | `verdict` | Judges the history: the checker's promises, and then liveness |
@@ -18,10 +20,12 @@ mod bulletins;
 mod calls;
 mod dice;
 mod forger;
+mod harsh;
 mod mishaps;
 mod script;
 mod terrain;
 mod traffic;
+mod trail;
 mod trial;
 mod verdict;
 
@@ -30,20 +34,22 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 pub use forger::{Forger, Target};
-pub use script::{Script, Settings};
+pub use harsh::Harsh;
+pub use script::{DeviceClock, Script, Settings};
 pub use trial::Trial;
 pub use verdict::{Failure, Pass};
 
 /// Plays the seeds on this many threads. `watch` sees each verdict as soon as it is known.
 pub fn play_seeds(
     seeds: Range<u64>,
+    harsh: &[Harsh],
     threads: NonZeroUsize,
     watch: impl Fn(u64, &Result<Pass, Failure>) + Sync,
 ) -> Vec<(u64, Result<Pass, Failure>)> {
     let seeds = Mutex::new(seeds);
     let work = || {
         let turns = std::iter::from_fn(|| seeds.lock().ok()?.next());
-        let verdicts = turns.map(|seed| (seed, Trial::draw(seed).play()));
+        let verdicts = turns.map(|seed| (seed, Trial::draw(seed).with(harsh).play()));
         verdicts.inspect(|(seed, verdict)| watch(*seed, verdict)).collect::<Vec<_>>()
     };
     std::thread::scope(|scope| {

@@ -5,8 +5,8 @@ use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
 
-use harbor_scenario::{Action, FileError, Scenario, Step};
-use harbor_sim::{Options, Tap};
+use harbor_scenario::{Action, FileError, ResidentId, Scenario, Step};
+use harbor_sim::{ClockStep, Devices, Options, Tap};
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{Audit, Lapse};
@@ -40,11 +40,34 @@ pub struct Settings {
     /// The nodes that start with no record of their airtime.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub lost_duty_records: Vec<harbor_region::NodeId>,
+    /// The residents, by number, whose apps are not told that they come from a backup.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub untold: Vec<u32>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub device_clocks: Vec<DeviceClock>,
+}
+
+/// A step of the wall clock on the device of the resident with this number.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeviceClock {
+    pub at_ms: u64,
+    pub resident: u32,
+    pub shift_s: i64,
 }
 
 impl Settings {
     pub fn options(&self) -> Options {
+        let step = |&DeviceClock { at_ms, resident, shift_s }| ClockStep {
+            at: Duration::from_millis(at_ms),
+            resident: ResidentId(resident),
+            shift_s,
+        };
         Options {
+            devices: Devices {
+                clock_steps: self.device_clocks.iter().map(step).collect(),
+                untold: self.untold.iter().copied().map(ResidentId).collect(),
+            },
             seed: self.seed,
             sync_time: Duration::from_millis(self.sync_ms),
             modem_jitter: Duration::from_millis(self.modem_jitter_ms),
@@ -83,13 +106,15 @@ impl Script {
 
     fn play_with(&self, calm: Duration) -> Result<Pass, Failure> {
         let mut steps = self.scenario.timeline()?.collect::<Result<Vec<_>, FileError>>()?;
-        let (mut storm, mut departed) = (Duration::ZERO, Vec::new());
+        let (mut storm, mut departed, mut dead) = (Duration::ZERO, Vec::new(), Vec::new());
         for Step { at, action } in &mut steps {
             match *action {
                 Action::Move { resident, node } => {
                     departed.retain(|&other| other != resident);
                     departed.extend(node.is_none().then_some(resident));
                 }
+                Action::Kill(ref nodes) => dead.extend(nodes),
+                Action::Start { ref nodes, .. } => dead.retain(|node| !nodes.contains(node)),
                 Action::End => {
                     storm = at.saturating_sub(CALM);
                     *at = storm + calm;
@@ -110,6 +135,6 @@ impl Script {
             let (node, bundle) = (scenario.region.node(node).name.clone(), u32::from_be_bytes(bundle));
             return Err(Failure::NoCustodian { at, node, bundle });
         }
-        judge(&scenario, &outcome, &departed, forged)
+        judge(&scenario, &outcome, &departed, &audit.into_trail(&dead))
     }
 }

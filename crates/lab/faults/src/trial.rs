@@ -7,6 +7,7 @@ use harbor_scenario::{Action, DiskState, Paths, Resident, ResidentId, Scenario, 
 
 use crate::calls::{self, Dispatch};
 use crate::dice::Dice;
+use crate::harsh::{self, Harsh};
 use crate::mishaps::{Episode, Fates, Scars};
 use crate::script::CALM;
 use crate::{Failure, Pass, Script, Settings, Target, terrain, traffic};
@@ -65,6 +66,8 @@ impl Trial {
             sync_ms: dice.pick(&[1, 5, 5, 60, 400]),
             modem_jitter_ms: dice.pick(&[0, 0, 3, 20]),
             forged: dice.chance(0.2).then(|| dice.pick(&Target::ALL)),
+            untold: Vec::new(),
+            device_clocks: Vec::new(),
             lost_duty_records: {
                 let share = dice.pick(&[0.0, 0.0, 0.0, 0.3, 1.0]);
                 region.node_ids().filter(|_| dice.chance(share)).collect()
@@ -72,6 +75,37 @@ impl Trial {
         };
         let dispatch = Dispatch::default();
         Self { region, residents, contacts, dispatch, episodes, storm, refuges, settings, modem }
+    }
+
+    /// The same trial, with these kinds of fault besides.
+    pub fn with(mut self, kinds: &[Harsh]) -> Self {
+        let (residents, storm) = (self.residents.len(), self.storm);
+        let others = (0..residents as u32).map(ResidentId).filter(|who| !self.dispatch.desks.contains(who));
+        let others = Vec::from_iter(others);
+        for &kind in kinds {
+            let dice = &mut Dice::new(self.settings.seed.rotate_left(32) ^ kind as u64);
+            match kind {
+                Harsh::DeviceClocks => {
+                    self.settings.device_clocks = harsh::device_clocks(dice, residents, storm)
+                }
+                Harsh::UntoldRestores if !others.is_empty() => {
+                    self.settings.untold = Vec::from_iter(0..residents as u32);
+                    let (resident, at) = (dice.pick(&others), dice.time(storm));
+                    self.episodes
+                        .push(Episode { steps: harsh::restore(dice, resident, at), ..Episode::default() });
+                }
+                Harsh::LostCallers if !self.dispatch.desks.is_empty() => {
+                    self.episodes.extend(others.iter().map(|&from| harsh::lost_caller(dice, from, storm)))
+                }
+                Harsh::HungDisks => {
+                    let count = dice.pick(&[1, 1, 3]);
+                    self.episodes
+                        .extend((0..count).map(|_| harsh::hung_disk(dice, self.region.nodes.len(), storm)))
+                }
+                Harsh::UntoldRestores | Harsh::LostCallers => {}
+            }
+        }
+        self
     }
 
     pub fn script(&self) -> Script {
@@ -112,6 +146,10 @@ impl Trial {
             still_fails
         };
         try_out(&mut self, &|trial| trial.settings.forged = None);
+        try_out(&mut self, &|trial| trial.settings.untold.clear());
+        for step in (0..self.settings.device_clocks.len()).rev() {
+            try_out(&mut self, &|trial| _ = trial.settings.device_clocks.remove(step));
+        }
         for chunk in [64, 16, 4, 1, 1] {
             let mut first = 0;
             while first < self.episodes.len() {

@@ -2,15 +2,16 @@
 //! nothing would satisfy it. This adds what must happen by the end of the calm.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use harbor_check::Fault;
 use harbor_scenario::{
-    Action, Digest, DiskState, FileError, Message, MessageId, ResidentId, Scenario, StartDisk, What,
+    Action, Digest, DiskState, Event, FileError, Message, MessageId, ResidentId, Scenario, Step, What,
 };
 use harbor_sim::Outcome;
 
-use crate::Target;
+use crate::trail::Trail;
 
 /// No trial's traffic can fill a store of this size.
 const AMPLE_STORE_BYTES: u64 = 16 << 20;
@@ -56,9 +57,8 @@ struct Prospects {
     messages: Vec<Message>,
     /// The messages that were sent after a backup to which their sender then went back.
     forgotten: HashSet<MessageId>,
-    restored: HashSet<ResidentId>,
-    /// Some node lost what it had synced, so only a sender's app can be sure to have a copy.
-    loses_custody: bool,
+    /// Each restore, with the times of its backup and of itself.
+    restores: Vec<(ResidentId, Range<Duration>)>,
     fills_disks: bool,
 }
 
@@ -74,15 +74,16 @@ pub(crate) fn judge(
     scenario: &Scenario,
     outcome: &Outcome,
     departed: &[ResidentId],
-    forged: Option<Target>,
+    trail: &Trail,
 ) -> Result<Pass, Failure> {
-    let mut prospects = Prospects::read(scenario)?;
-    prospects.loses_custody |= forged == Some(Target::Deliveries);
+    let prospects = Prospects::read(scenario)?;
+    let abandoned = crate::calls::abandoned(scenario, &outcome.history, departed)?;
+    let (scenario, history) = &crate::calls::without_hopeless(scenario, &outcome.history, &abandoned, trail)?;
     let nodes = &scenario.region.nodes;
     let full_stores =
         prospects.fills_disks || nodes.iter().any(|node| node.storage_bytes < AMPLE_STORE_BYTES);
     let options = harbor_check::Options { full_stores, limits: Vec::new() };
-    let report = harbor_check::check(scenario, &outcome.history, &outcome.summary, options)?;
+    let report = harbor_check::check(scenario, history, &outcome.summary, options)?;
     let is_excused = |fault| fault == Fault::NothingAnswered && prospects.has_no_sender(departed);
     if let Some((fault, breach)) = report.broken.iter().find(|(fault, _)| !is_excused(**fault)) {
         return Err(Failure::Broken(format!("{fault}: {}", breach.example)));
@@ -93,36 +94,34 @@ pub(crate) fn judge(
     let peak_bytes = |name| outcome.summary.nodes.get(name).map_or(0, |node| node.peak_store_bytes);
     match nodes.iter().find(|node| peak_bytes(&node.name) > node.storage_bytes) {
         Some(node) => Err(Failure::OverQuota(node.name.clone())),
-        None => crate::calls::judge(scenario, &outcome.history)
+        None => crate::calls::judge(scenario, history, &abandoned)
             .and(crate::bulletins::judge(scenario, &outcome.history, &report.figures, departed))
-            .and(prospects.judge(outcome, departed)),
+            .and(prospects.judge(history, departed, trail)),
     }
 }
 
 impl Prospects {
     fn read(scenario: &Scenario) -> Result<Self, FileError> {
-        let (mut prospects, mut backups, mut dead) = (Self::default(), BTreeMap::new(), HashSet::new());
+        let (mut prospects, mut backups) = (Self::default(), BTreeMap::new());
         for step in scenario.timeline()? {
-            match step?.action {
+            let Step { at, action } = step?;
+            match action {
                 Action::Send(message) => prospects.messages.push(message),
-                Action::BackupApp(resident) => _ = backups.insert(resident, prospects.messages.len()),
+                Action::BackupApp(resident) => _ = backups.insert(resident, (prospects.messages.len(), at)),
                 Action::RestoreApp(resident) => {
-                    let since = prospects.messages[backups[&resident]..].iter();
+                    let (known, backed_up) = backups[&resident];
+                    let since = prospects.messages[known..].iter();
                     prospects
                         .forgotten
                         .extend(since.filter(|sent| sent.from == resident).map(|sent| sent.id.clone()));
-                    prospects.restored.insert(resident);
+                    prospects.restores.push((resident, backed_up..at));
                 }
                 Action::Disk { state: DiskState::Full | DiskState::Failing, .. } => {
                     prospects.fills_disks = true
                 }
-                Action::Kill(nodes) => dead.extend(nodes),
-                Action::Start { nodes, disk: StartDisk::Kept } => dead.retain(|node| !nodes.contains(node)),
-                Action::Start { .. } | Action::Corrupt(_) => prospects.loses_custody = true,
                 _ => {}
             }
         }
-        prospects.loses_custody |= !dead.is_empty();
         Ok(prospects)
     }
 
@@ -131,16 +130,25 @@ impl Prospects {
         self.messages.iter().all(|sent| departed.contains(&sent.from) || self.forgotten.contains(&sent.id))
     }
 
-    fn judge(&self, outcome: &Outcome, departed: &[ResidentId]) -> Result<Pass, Failure> {
-        let (mut accepted, mut delivered, mut shown) = <(HashSet<_>, HashSet<_>, HashSet<_>)>::default();
+    /// Whether a fault has touched a message that nobody is left to send again.
+    fn may_be_lost(&self, to: ResidentId, accepted: Duration, trail: &Trail) -> bool {
+        // It reached an app that had gone back to before it was sealed, and so may lack its key.
+        let is_locked = |(who, span): &(ResidentId, Range<Duration>)| {
+            *who == to && span.start <= accepted && trail.is_delivered_since(accepted, span.end)
+        };
+        trail.is_harmed(accepted) || trail.is_released(accepted) || self.restores.iter().any(is_locked)
+    }
+
+    fn judge(&self, history: &[Event], departed: &[ResidentId], trail: &Trail) -> Result<Pass, Failure> {
+        let (mut accepted, mut delivered, mut shown) = <(HashMap<_, _>, HashSet<_>, HashSet<_>)>::default();
         let senders: HashMap<_, _> = self.messages.iter().map(|sent| (&sent.id, sent.from)).collect();
         // What each app knows at the end. It must learn again whatever a restore takes from it.
         let (mut fates, mut backups) = <(BTreeMap<_, HashMap<_, _>>, BTreeMap<_, _>)>::default();
         let mut settled = Duration::ZERO;
-        for event in &outcome.history {
+        for event in history {
             let mut tell = |id, fate| fates.entry(senders[id]).or_default().insert(id, fate);
             match &event.what {
-                What::Accepted { id, .. } => _ = accepted.insert(id),
+                What::Accepted { id, .. } => _ = accepted.entry(id).or_insert(event.at),
                 What::Refused { id, .. } => _ = tell(id, Fate::Refused),
                 What::Withheld { id } => _ = tell(id, Fate::Withheld),
                 What::Delivered { id } => {
@@ -160,9 +168,7 @@ impl Prospects {
             }
             let is_shown = shown.contains(&Digest::of(&message.body_bytes()));
             if departed.contains(from) || self.forgotten.contains(id) || fate == Some(Fate::Withheld) {
-                // Nobody is left to seal it anew for a recipient whose backup lacks its key.
-                let may_be_lost = self.loses_custody || self.restored.contains(to);
-                if !is_shown && accepted.contains(id) && !may_be_lost {
+                if !is_shown && accepted.get(id).is_some_and(|&at| !self.may_be_lost(*to, at, trail)) {
                     return Err(Failure::Orphaned(id.clone()));
                 }
             } else if !is_shown {

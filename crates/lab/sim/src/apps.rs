@@ -11,7 +11,7 @@ use harbor_town::{Error, Note, Town, UserAction};
 use crate::agenda::earlier;
 
 /// Fast enough to count as free, yet leaves a moment in which a power loss can swallow a packet.
-const HOP: Duration = Duration::from_micros(200);
+pub const HOP: Duration = Duration::from_micros(200);
 /// What apps' clocks read when the simulator's starts: a day in 2027.
 const EPOCH: Duration = Duration::from_secs(1_800_000_000);
 
@@ -35,8 +35,15 @@ impl Apps {
     /// Apps see at once that their node has started or lost power.
     pub(crate) fn set_link(&mut self, now: Instant, node: NodeId, is_open: bool) {
         self.to_nodes.retain(|&(_, to, _)| to != node);
+        if is_open {
+            self.town.handle_node_start(unix_time(now), node);
+        }
         self.town.handle_link(node, is_open);
         self.town_due = Some(now);
+    }
+
+    pub(crate) fn step_node_clock(&mut self, node: NodeId, shift_s: f64) {
+        self.town.handle_node_clock_step(node, shift_s as i64);
     }
 
     pub(crate) fn act(&mut self, now: Instant, user_action: UserAction) -> Result<(), Error> {

@@ -37,11 +37,13 @@ use harbor_bundle::Instant;
 use harbor_region::NodeId;
 use harbor_scenario::{Event, FileError, HistoryWriter, Scenario, Summary};
 
+pub use crate::apps::HOP;
 use crate::chronicle::Chronicle;
 pub use crate::tap::{Progress, Tap};
 pub use crate::trace::ChannelTrace;
 use crate::world::World;
 pub use harbor_physics::{Assumed, Transmission};
+pub use harbor_town::{ClockStep, Devices};
 
 /// The scenario's time zero on the simulator's clock. Nodes boot and links settle before it.
 pub const ZERO: Instant = Instant::from_micros(10_000_000);
@@ -60,6 +62,7 @@ pub struct Options {
     pub health: bool,
     /// These nodes start with no record of the airtime that they have spent.
     pub lost_duty_records: Vec<NodeId>,
+    pub devices: Devices,
     /// Stops the run at this time, if it has not stopped before.
     pub until: Option<Duration>,
 }
@@ -74,6 +77,7 @@ impl Default for Options {
             doubled: Vec::new(),
             health: true,
             lost_duty_records: Vec::new(),
+            devices: Devices::default(),
             until: None,
         }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use harbor_bundle::app::{ToApp, ToNode};
 use harbor_physics::Transmission;
 use harbor_region::{ChannelId, LinkId, NodeId};
-use harbor_scenario::{AirLog, Outline};
+use harbor_scenario::{AirLog, MessageId, Outline};
 use harbor_stack::Status;
 use harbor_store::MemoryDisk;
 
@@ -45,6 +45,9 @@ pub trait Tap {
     fn to_node(&mut self, at: Duration, node: NodeId, packet: &mut ToNode) {}
 
     fn to_app(&mut self, at: Duration, node: NodeId, packet: &mut ToApp) {}
+
+    /// Comes at the end, for each time that a caller was told that a node has their call.
+    fn call_saved(&mut self, at: Duration, id: &MessageId) {}
 
     /// Comes before each sync, before each power loss, and at the end.
     fn disk(&mut self, at: Duration, node: NodeId, disk: &mut MemoryDisk) {}

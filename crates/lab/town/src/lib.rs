@@ -4,11 +4,12 @@
 //! apps talk to nodes through the driver, and leave [`Note`]s that become the history. [`Ending`]
 //! says when to stop, and [`Tally`] makes the summary.
 //!
-//! A town's time is Unix time, as apps' clocks are true.
+//! A town's time is Unix time, and true. So are its apps' clocks, unless it is given [`Devices`].
 
 mod bulletins;
 mod calls;
 mod charter;
+mod devices;
 mod ending;
 mod founding;
 mod memo;
@@ -21,6 +22,7 @@ mod town;
 use std::sync::LazyLock;
 
 pub use charter::{lab_plan, operator};
+pub use devices::{ClockStep, Devices};
 pub use ending::Ending;
 pub use harbor_client::Error;
 pub use note::Note;

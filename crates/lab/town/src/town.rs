@@ -17,9 +17,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::bulletins::Bulletins;
 use crate::calls::{self, CallIds};
+use crate::devices::Clocks;
 use crate::note::Sight;
 use crate::script::Task;
-use crate::{Note, UserAction, founding};
+use crate::{Devices, Note, UserAction, founding};
 
 /// A timeline's id is its own label if it is a number below this. Others are numbered from here.
 const FIRST_LISTED_LABEL: u64 = 1 << 63;
@@ -89,6 +90,13 @@ pub struct Town {
     unsettled: FxHashMap<Label, usize>,
     /// The counters of apps that have since restarted.
     earlier_stats: Stats,
+    /// The true time of the latest input.
+    now: Instant,
+    clocks: Option<Clocks>,
+    untold: Vec<ResidentId>,
+    saved_calls: Vec<(MessageId, Instant)>,
+    /// The calls that desks have given back to restored apps, under labels that no timeline has.
+    recalled: FxHashSet<Label>,
     rng: ChaCha8Rng,
     packets: VecDeque<(NodeId, Packet<ToNode>)>,
     notes: VecDeque<Note>,
@@ -135,6 +143,11 @@ impl Town {
             listed_ids: Vec::new(),
             unsettled: FxHashMap::default(),
             earlier_stats: Stats::default(),
+            now,
+            clocks: None,
+            untold: Vec::new(),
+            saved_calls: Vec::new(),
+            recalled: FxHashSet::default(),
             rng: ChaCha8Rng::from_seed(rng.random()),
             packets: VecDeque::new(),
             notes: VecDeque::new(),
@@ -160,6 +173,31 @@ impl Town {
             });
         }
         Ok(towns)
+    }
+
+    /// Call before any link opens. The clocks' steps count from `zero`.
+    pub fn set_devices(&mut self, devices: Devices, zero: Instant) -> Result<(), Error> {
+        self.untold = devices.untold;
+        if devices.clock_steps.is_empty() {
+            return Ok(());
+        }
+        self.clocks = Some(Clocks::new(devices.clock_steps, zero));
+        (0..self.apps.len()).try_for_each(|app| self.restart(app, None))
+    }
+
+    /// Only devices with clocks of their own need this, before [`Self::handle_link`].
+    pub fn handle_node_start(&mut self, now: Instant, node: NodeId) {
+        self.now = now;
+        self.clocks.iter_mut().for_each(|clocks| clocks.start_gateway(now, node));
+    }
+
+    pub fn handle_node_clock_step(&mut self, node: NodeId, shift_s: i64) {
+        self.clocks.iter_mut().for_each(|clocks| clocks.step_gateway(node, shift_s));
+    }
+
+    /// Each time that a caller was told that a node has their call, which the history has no line for.
+    pub fn saved_calls(&self) -> &[(MessageId, Instant)] {
+        &self.saved_calls
     }
 
     /// As it was when the run began.
@@ -190,11 +228,15 @@ impl Town {
 
     pub fn handle_packet(&mut self, now: Instant, packet: Packet<ToApp>) -> Result<(), Error> {
         let Some(&app) = self.slots.get(&packet.slot) else { return Ok(()) };
-        self.touch(app).handle_packet(now, packet.body)
+        self.now = now;
+        let own = self.own_time(app);
+        self.touch(app).handle_packet(own, packet.body)
     }
 
     pub fn act(&mut self, now: Instant, user_action: UserAction) -> Result<(), Error> {
         let app = user_action.resident.index() / self.shards;
+        self.now = now;
+        let own = self.own_time(app);
         if !matches!(user_action.task, Task::Send { .. }) {
             // A send earlier in this instant has been committed by the time of a crash or a move.
             self.drive_app(now, app)?;
@@ -204,7 +246,7 @@ impl Town {
                 let draft =
                     Draft { id: self.label(id), to: self.directory.cards[to.index()], body, lifetime };
                 self.unsettled.insert(draft.id, app);
-                self.touch(app).send(now, draft)?;
+                self.touch(app).send(own, draft)?;
             }
             Task::Call { id, words } => {
                 let (id, who) = (self.label(id), user_action.resident);
@@ -214,7 +256,7 @@ impl Town {
                     .node(self.apps[app].at.unwrap_or(self.directory.cards[who.index()].home));
                 let draft = calls::draft(id, words, (who, &self.directory.names[who.index()]), near);
                 self.unsettled.insert(id, app);
-                self.touch(app).call(now, draft)?;
+                self.touch(app).call(own, draft)?;
             }
             Task::Move(to) => {
                 self.leave(app);
@@ -227,13 +269,13 @@ impl Town {
                 self.open_slot(app);
             }
             Task::Alert(notice) => {
-                Arc::clone(&self.directory).bulletins.issue(now, self.touch(app), notice)?
+                Arc::clone(&self.directory).bulletins.issue(own, self.touch(app), notice)?
             }
             Task::Publish(revoke) => {
                 self.published.insert(app, self.directory.bulletins.sign_plan(&revoke));
                 self.offer_plan(app);
             }
-            Task::Restart => self.restart(now, app, None)?,
+            Task::Restart => self.restart(app, None)?,
             Task::Backup => self.back_up(now, app),
             Task::Restore => self.restore(now, app)?,
         }
@@ -241,6 +283,7 @@ impl Town {
     }
 
     pub fn drive(&mut self, now: Instant) -> Result<(), Error> {
+        self.now = now;
         while let Some(&(_, app)) = self.timers.first().filter(|(due, _)| *due <= now) {
             self.timers.pop_first();
             self.apps[app].timer = None;
@@ -281,8 +324,19 @@ impl Town {
         &mut self.apps[app].client
     }
 
+    /// The time as this app reckons it.
+    fn own_time(&mut self, app: usize) -> Instant {
+        let App { client, resident, .. } = &mut self.apps[app];
+        let reading = self.clocks.as_ref().map(|clocks| clocks.of_device(self.now, *resident));
+        reading.map_or(self.now, |reading| client.read_clocks(reading))
+    }
+
     fn open_slot(&mut self, app: usize) {
-        if self.apps[app].at.is_some_and(|node| self.links[node.index()].is_open) {
+        if let Some(node) = self.apps[app].at.filter(|node| self.links[node.index()].is_open) {
+            if let Some(said) = self.clocks.as_ref().map(|clocks| clocks.of_gateway(self.now, node)) {
+                let own = self.own_time(app);
+                self.touch(app).handle_gateway_clock(own, said);
+            }
             self.last_slot = self.last_slot.wrapping_add(1);
             self.slots.insert(self.last_slot, app);
             self.apps[app].slot = Some(self.last_slot);
@@ -324,44 +378,50 @@ impl Town {
 
     /// The app must settle again whatever it has settled since its backup.
     fn restore(&mut self, at: Instant, app: usize) -> Result<(), Error> {
-        let Some(backup) = self.backups.get(&app).cloned() else { return self.restart(at, app, None) };
+        let Some(backup) = self.backups.get(&app).cloned() else { return self.restart(app, None) };
         let reopened = backup.unsettled.iter().filter(|&&id| self.unsettled.insert(id, app).is_none());
         let sight = Sight::Other(What::RestoreApp(self.apps[app].resident));
         self.notes.push_back(Note { at, settles: false, unsettles: reopened.count() as u64, sight });
-        self.restart(at, app, Some(backup.storage))
+        self.restart(app, Some(backup.storage))
     }
 
-    fn restart(&mut self, now: Instant, app: usize, backup: Option<MemoryStorage>) -> Result<(), Error> {
+    fn restart(&mut self, app: usize, backup: Option<MemoryStorage>) -> Result<(), Error> {
         self.leave(app);
         // The last app stands in while this one is taken apart.
         let (mut taken, last) = (self.apps.swap_remove(app), self.apps.len());
         self.earlier_stats = [&self.earlier_stats, taken.client.stats()].into_iter().sum();
         let (identity, storage) = taken.client.into_parts();
-        let is_restored = backup.is_some();
-        taken.client = Client::open(identity, backup.unwrap_or(storage), self.rng.random(), now)?;
-        taken.client.set_plan(now, Arc::clone(&self.plan))?;
+        let is_told = backup.is_some() && !self.untold.contains(&taken.resident);
+        let (storage, seed) = (backup.unwrap_or(storage), self.rng.random());
+        taken.client = match self.clocks.as_ref().map(|clocks| clocks.of_device(self.now, taken.resident)) {
+            Some(reading) => Client::open_on_device(identity, storage, seed, reading)?,
+            None => Client::open(identity, storage, seed, self.now)?,
+        };
         self.apps.push(taken);
         self.apps.swap(app, last);
+        let own = self.own_time(app);
+        self.apps[app].client.set_plan(own, Arc::clone(&self.plan))?;
         let client = self.touch(app);
-        if is_restored {
-            client.restored_from_backup(now)?;
+        if is_told {
+            client.restored_from_backup(own)?;
         }
         self.open_slot(app);
         Ok(())
     }
 
     fn drive_app(&mut self, now: Instant, index: usize) -> Result<(), Error> {
+        let own = self.own_time(index);
         let app = &mut self.apps[index];
         if app.is_attended {
-            app.client.attend(now);
+            app.client.attend(own);
         }
-        app.client.drive(now)?;
+        app.client.drive(own)?;
         while let Some(body) = app.client.poll_packet() {
             if let (Some(node), Some(slot)) = (app.at, app.slot) {
                 self.packets.push_back((node, Packet { slot, body }));
             }
         }
-        let timer = app.client.deadline();
+        let timer = app.client.deadline().map(|due| if own == now { due } else { now + (due - own) });
         if timer != app.timer {
             if let Some(due) = std::mem::replace(&mut app.timer, timer) {
                 self.timers.remove(&(due, index));
@@ -419,6 +479,12 @@ impl Town {
             Event::Withheld { id } => What::Withheld { id: self.id(id) },
             Event::Vacant { from, pos } => What::Vacant(place(from, pos)?),
             Event::Restored { contact } => What::Restored { from: self.directory.owner(&contact)?, to },
+            Event::Call(CallEvent::Recalled { draft, .. }) => {
+                self.recalled.insert(draft.id);
+                return None;
+            }
+            Event::Call(CallEvent::Progress { id, .. }) if self.recalled.contains(&id) => return None,
+            Event::Call(CallEvent::Sealed { id, .. }) if self.recalled.contains(&id) => return None,
             Event::Call(CallEvent::Sealed { id, call }) => {
                 self.directory.calls.add(call, self.id(id));
                 return None;
@@ -432,6 +498,10 @@ impl Town {
             }
             Event::Call(CallEvent::Progress { id, state: CallState::Shown, .. }) => {
                 What::Answered { id: self.id(id) }
+            }
+            Event::Call(CallEvent::Progress { id, state: CallState::Saved, .. }) => {
+                self.saved_calls.push((self.id(id), at));
+                return None;
             }
             Event::Aliased { stand_in, .. } => {
                 self.directory.stand_ins.write().unwrap_or_else(PoisonError::into_inner).insert(stand_in, to);

@@ -163,7 +163,7 @@ pub enum Event {
         contact: ResidentKey,
     },
 
-    /// An alert or an update has come, has been checked, and is current. See [`crate::Client::alerts`].
+    /// An alert or an update has come, has been checked, and is in force. See [`crate::Client::alerts`].
     Alert(harbor_alert::Signed),
     Call(CallEvent),
 

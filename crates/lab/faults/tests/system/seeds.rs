@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use harbor_faults::{Script, Trial, play_seeds};
+use harbor_faults::{Failure, Script, Trial, play_seeds};
 use harbor_region::ModemKind;
 
 /// Each of these once failed for a reason of its own, on the ideal modem. journal/fault-simulator.md says which.
@@ -16,7 +16,7 @@ const ONCE_FAILED: &[u64] = &[
 #[test]
 fn the_first_seeds_pass() {
     let threads = std::thread::available_parallelism().unwrap_or(NonZeroUsize::MIN);
-    let verdicts = play_seeds(1..61, threads, |_, _| {});
+    let verdicts = play_seeds(1..61, &[], threads, |_, _| {});
     let failures: Vec<_> = verdicts.iter().filter(|(_, verdict)| verdict.is_err()).collect();
     assert!(failures.is_empty(), "{failures:?}");
 }
@@ -37,5 +37,28 @@ fn a_saved_trial_plays_the_same_history() {
         let [drawn, saved] = [drawn, Script::load(folder.path()).unwrap()]
             .map(|it| harbor_sim::play(&it.scenario, &it.settings.options(), &mut ()).unwrap().history);
         assert!(drawn == saved);
+    }
+}
+
+/// These failed at some time, on the ideal modem, and were never traced.
+const ONCE_UNTRACED: &[u64] = &[
+    51, 929, 1774, 2513, 2825, 3387, 4960, 5243, 8022, 9444, 304_530, 1_036_346, 1_057_025, 1_062_880,
+    1_085_811, 2_015_412, 2_047_030, 2_083_462,
+];
+
+#[test]
+fn the_seeds_that_once_failed_untraced_pass() {
+    let ideal = ONCE_UNTRACED.iter().map(|&seed| (seed, Trial::draw_on(seed, ModemKind::Ideal)));
+    for (seed, trial) in ideal.chain([7_306_474, 7_328_808].map(|seed| (seed, Trial::draw(seed)))) {
+        trial.play().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}
+
+/// They take about 28 and 17 hours, and any change to the protocol may move either past the calm or within it.
+#[test]
+fn known_issue_two_seeds_take_about_a_day_and_lose_nothing() {
+    for trial in [Trial::draw_on(2_049_995, ModemKind::Ideal), Trial::draw(7_334_035)] {
+        let verdict = trial.play();
+        assert!(matches!(verdict, Ok(_) | Err(Failure::Late { .. })), "{verdict:?}");
     }
 }

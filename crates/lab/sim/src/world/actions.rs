@@ -34,7 +34,10 @@ impl World<'_> {
             Action::Pause(nodes) => nodes.into_iter().for_each(|node| self.touch(node).pause()),
             Action::Resume(nodes) => nodes.into_iter().for_each(|node| self.touch(node).resume(now)),
             Action::Clock { nodes, shift_s } => {
-                nodes.into_iter().for_each(|node| self.touch(node).step_clock(now, shift_s));
+                for node in nodes {
+                    self.touch(node).step_clock(now, shift_s);
+                    self.apps.step_node_clock(node, shift_s);
+                }
             }
             Action::Disk { nodes, state } => {
                 nodes.into_iter().for_each(|node| self.touch(node).set_disk_state(state))

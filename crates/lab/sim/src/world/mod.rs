@@ -72,7 +72,8 @@ impl<'a> World<'a> {
         let apps_seed = rng.random();
         let (plan, keys) = harbor_town::lab_plan(scenario, apps_seed, rng.random());
         let plan = Arc::new(plan);
-        let town = Town::found(scenario, &plan, apps_seed, 1, unix_time(Instant::ZERO))?.remove(0);
+        let mut town = Town::found(scenario, &plan, apps_seed, 1, unix_time(Instant::ZERO))?.remove(0);
+        town.set_devices(options.devices.clone(), unix_time(ZERO))?;
         let installed = Edition::new(harbor_town::operator(apps_seed).sign(&plan).into(), Arc::clone(&plan));
         let host = |(id, keys)| {
             let (plan, atlas) = (Arc::clone(&plan), Arc::clone(&installed.atlas));
@@ -329,6 +330,9 @@ impl<'a> World<'a> {
         }
         for (channel, radios) in self.region.channels.iter().zip(&self.channels) {
             self.tally.add_channel(self.region, channel, radios.totals());
+        }
+        for (id, at) in self.apps.town().saved_calls() {
+            self.tap.call_saved(*at - unix_time(ZERO), id);
         }
         self.tally.add_apps(&self.apps.town().stats());
         self.tally.finish(self.now - ZERO, self.region, self.air)

@@ -29,6 +29,9 @@ const PROBE_FACTOR: u32 = 5;
 const PROBE_TOLLS: u32 = 32;
 const LONGEST_BY_IP: Duration = Duration::from_secs(900);
 const LONGEST_BY_AIR: Duration = Duration::from_secs(4 * 3600);
+/// A backlog explains no emergency's wait, until it has had one copy and its copies are this far apart. More of them
+/// would take the air from the very receipts that end them.
+const LONGEST_PRESSING: Duration = Duration::from_secs(3600);
 
 /// The share of one port's duty, or of a link's time, that repairs may use, and how long that may be saved up.
 const SHARE: f64 = 0.05;
@@ -247,8 +250,9 @@ impl Repair {
             first_wait = (first_wait * PROBE_FACTOR).max(toll * PROBE_TOLLS);
         }
         let patience = backoff(first_wait.as_secs(), entry.tries);
+        let is_pressing = entry.lane.is_urgent() && (entry.tries == 0 || patience < LONGEST_PRESSING);
         let busy_until = match cx.routes.quiet_since() {
-            _ if suspicion == Suspicion::LikelyLost || entry.lane.is_urgent() => since,
+            _ if suspicion == Suspicion::LikelyLost || is_pressing => since,
             Some(quiet) => clock.second(quiet).max(self.slow_receipt_at),
             None => second,
         };

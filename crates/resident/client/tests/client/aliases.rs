@@ -215,3 +215,15 @@ fn an_identity_that_is_lost_on_the_way_is_told_again() {
     world.wait(secs(100 * 3600));
     assert!(world.air.is_empty());
 }
+
+#[test]
+#[should_panic(expected = "still a stand-in")]
+fn known_issue_an_identity_that_is_lost_on_the_way_is_told_again_within_an_hour() {
+    let mut world = busy_strangers();
+    let (_, help, _lost) = call_out(&mut world, A, "help");
+    world.hand(B, &help);
+    world.flush();
+    world.wait(secs(3600));
+    world.flush();
+    assert_eq!(identified(&world, B), [world.card(A).key], "still a stand-in");
+}

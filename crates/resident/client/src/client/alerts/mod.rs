@@ -161,7 +161,7 @@ impl<S: Storage> Client<S> {
         let Some(signed) = opened.filter(|signed| self.alerts.ledger.admits(signed)) else { return };
         let note =
             Note { heard: Instant::ZERO + (now - Instant::ZERO).saturating_sub(age), ..Note::default() };
-        if self.standing(now, &signed, &note) == AlertStanding::Current {
+        if self.standing(now, &signed, &note).is_in_force() {
             self.alerts.unwritten.events.push(Event::Alert(signed.clone()));
         }
         self.keep_alert(now, signed, note);

@@ -1,0 +1,77 @@
+//! Draws the faults that a trial has only on request, as some of them break a promise in a way that is known.
+
+use std::time::Duration;
+
+use harbor_region::NodeId;
+use harbor_scenario::{Action, DiskState, MessageId, Notice, ResidentId, Step};
+
+use crate::dice::Dice;
+use crate::mishaps::{Episode, Scars};
+use crate::script::DeviceClock;
+
+/// From a clock that has drifted, through a wrong time zone, to one that has lost its battery.
+const CLOCK_STEPS_S: [i64; 8] = [-1_700_000_000, -345_600, -3600, -90, 90, 3600, 345_600, 31_536_000];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harsh {
+    /// Apps keep time by their devices' clocks, which are set wrong, and some put right.
+    DeviceClocks,
+    /// No app is told that it comes from a backup.
+    UntoldRestores,
+    /// Just after their calls, callers leave for good or go back to a backup.
+    LostCallers,
+    /// A sync takes as long as all the faults.
+    HungDisks,
+}
+
+impl std::str::FromStr for Harsh {
+    type Err = &'static str;
+
+    fn from_str(word: &str) -> Result<Self, Self::Err> {
+        match word {
+            "clocks" => Ok(Self::DeviceClocks),
+            "restores" => Ok(Self::UntoldRestores),
+            "callers" => Ok(Self::LostCallers),
+            "disks" => Ok(Self::HungDisks),
+            _ => Err("expected clocks, restores, callers or disks"),
+        }
+    }
+}
+
+pub(crate) fn device_clocks(dice: &mut Dice, residents: usize, storm: Duration) -> Vec<DeviceClock> {
+    let mut steps = Vec::new();
+    for _ in 0..dice.pick(&[1, 2, 4]) {
+        let (resident, shift_s) = (dice.within(0..residents) as u32, dice.pick(&CLOCK_STEPS_S));
+        let wrong = if dice.chance(0.3) { Duration::ZERO } else { dice.time(storm) };
+        let step = |at: Duration, shift_s| DeviceClock { at_ms: at.as_millis() as u64, resident, shift_s };
+        steps.push(step(wrong, shift_s));
+        steps.extend(dice.chance(0.6).then(|| step(wrong + dice.time(storm), -shift_s)));
+    }
+    steps
+}
+
+pub(crate) fn restore(dice: &mut Dice, resident: ResidentId, at: Duration) -> Vec<Step> {
+    let backup = Step { at: dice.time(at), action: Action::BackupApp(resident) };
+    vec![backup, Step { at, action: Action::RestoreApp(resident) }]
+}
+
+pub(crate) fn lost_caller(dice: &mut Dice, from: ResidentId, storm: Duration) -> Episode {
+    let (id, text) = (MessageId::Text(format!("last-call-{}", from.0).into()), "help".to_owned());
+    let called = dice.time(storm);
+    let at = storm.min(called + dice.span(Duration::from_secs(90)));
+    let (mut steps, mut scars) =
+        (vec![Step { at: called, action: Action::Call(Notice { id, from, text }) }], Scars::default());
+    if dice.chance(0.6) {
+        scars.departed.push(from);
+        steps.push(Step { at, action: Action::Move { resident: from, node: None } });
+    } else {
+        steps.extend(restore(dice, from, at));
+    }
+    Episode { steps, scars }
+}
+
+pub(crate) fn hung_disk(dice: &mut Dice, nodes: usize, storm: Duration) -> Episode {
+    let (nodes, at) = (vec![NodeId(dice.within(0..nodes) as u16)], dice.time(storm));
+    let state = DiskState::Slow(storm.max(Duration::from_secs(600)));
+    Episode { steps: vec![Step { at, action: Action::Disk { nodes, state } }], ..Episode::default() }
+}
