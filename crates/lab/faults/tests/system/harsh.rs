@@ -28,10 +28,15 @@ fn script(steps: impl IntoIterator<Item = (u64, Action)>) -> Script {
         [("ana", 0), ("ben", 1)].map(|(name, home)| Resident { name: name.into(), home: NodeId(home) });
     let steps = steps.into_iter().chain([(DAY_S as u64 + 1000, Action::End)]);
     let steps = steps.map(|(at_s, action)| Step { at: Duration::from_secs(at_s), action }).collect();
-    let mut scenario =
-        Scenario::new(Region::parse(REGION).unwrap(), residents.into(), vec![(ANA, BEN)], steps);
+    let mut scenario = Scenario::new(
+        Region::parse(REGION).expect("a sound region"),
+        residents.into(),
+        vec![(ANA, BEN)],
+        steps,
+    );
     scenario.desks = vec![BEN];
-    let settings: Settings = toml::from_str("seed = 1\nsync_ms = 5\nmodem_jitter_ms = 0").unwrap();
+    let settings: Settings =
+        toml::from_str("seed = 1\nsync_ms = 5\nmodem_jitter_ms = 0").expect("sound settings");
     Script { scenario, settings }
 }
 
@@ -49,7 +54,7 @@ fn go(resident: ResidentId, node: Option<u16>) -> Action {
 }
 
 fn history(script: &Script) -> Vec<Event> {
-    harbor_sim::play(&script.scenario, &script.settings.options(), &mut ()).unwrap().history
+    harbor_sim::play(&script.scenario, &script.settings.options(), &mut ()).expect("it plays").history
 }
 
 #[test]
