@@ -40,12 +40,12 @@ def cap(name, sent, kind, references, *infos):
 
 
 def sirens(who):
-    """The texts of the alerts that are current where this resident is."""
+    """The texts of the alerts that are in force where this resident is."""
     time.sleep(2)
     return [
         a["wordings"][0]["text"]
         for a in lines(who, "alert", "list")
-        if a["state"] == "current" and a["is_here"]
+        if a["state"] in ("current", "unsure") and a["is_here"]
     ]
 
 
