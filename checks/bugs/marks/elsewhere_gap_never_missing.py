@@ -42,7 +42,11 @@ def stop(*children):
 region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))
 ana, ben = resident("ana", "quay"), resident("ben", "hill")
 app("ana", "add", ben), app("ben", "add", ana)
-quay, hill, running = node("quay"), node("hill"), page("ana", 0)
+# An app takes any gateway while its own is starting, and her mail would then wait at the hill.
+quay, running = node("quay"), page("ana", 0)
+assert until(lambda: (status := node_status(0)) and status["node"]["attached_apps"], 60)
+hill = node("hill")
+assert until(lambda: node_status(1), 60)
 assert send("ben", "ana", "Hello", "delivered", 60)
 stop(running)
 leave_at_quay("Take the north road")
