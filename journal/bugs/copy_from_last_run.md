@@ -7,8 +7,7 @@
 **Cause.** Sealing has no nonce, to save air. The same words at the same number made the same envelope if the time of writing was the same too: the same second, the same 20 minutes by radio, or any time on a clock that no gateway bears out.
 
 **Fix.** It needs no noticing. Every start from stored records may be from a copy, so messages carry a salt of 3 bytes until one that was written in this run has had a receipt, and the app has been attached for 20 minutes.
-A number that is used twice then gets no receipt, and the next handshake seals the message anew. The salt is a keyed hash of the draft's id, and every draft that has waited a second has it. The recipient remembers a print of salt and words,
-and looks for it only where a restore is plain: in a number that is used twice, a superseded series, or the introduction of a later one.
+A number that is used twice then gets no receipt, and the next handshake seals the message anew. The salt is a keyed hash of the draft's id, and every draft that has waited a second has a long one, by which its recipient knows it again: see [copied_draft_shown_twice](copied_draft_shown_twice.md).
 
 **Not chosen.** A salt on every message, which costs a train 5 bytes a text where it now costs 1. A new series at each start, which costs 85 bytes a message and the ratchet. A finer time of writing, which rests on a clock.
 

@@ -159,7 +159,7 @@ impl<S: Storage> Client<S> {
         for serial in Table::Outgoing.rows(&keys) {
             client.outbox.index(serial, client.records.get(Table::Outgoing, serial)?);
         }
-        client.doubt = (!keys.is_empty()).then(|| salt::Doubt::new(client.outbox.unused_serial()));
+        client.doubt = (!keys.is_empty()).then(|| salt::Doubt::new(&client.outbox));
         Ok(client)
     }
 

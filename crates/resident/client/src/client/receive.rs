@@ -5,7 +5,7 @@ use harbor_bundle::{Class, Instant, Kind};
 
 use super::Client;
 use super::blocks::Ages;
-use super::salt::print_of_draft;
+use super::salt::prints_of_draft;
 use crate::seal::{Print, TAG_BYTES, pair_secret};
 use crate::state::{Arrival, Conversation, Series};
 use crate::wire::{Extras, Form, Header, Place, Sender, Written};
@@ -237,13 +237,13 @@ impl<S: Storage> Client<S> {
         let from = conversation.contact.card.key;
         // Only a restore makes two envelopes of one message, and either of them may come first.
         let is_superseded = index + 1 < conversation.inbox.series.len();
-        let draft = extras.salt.map(|salt| print_of_draft(salt, body.packed()));
-        let follows_restore = is_superseded
-            || conversation.inbox.series[index].has(number)
-            || matches!(incoming.header.form, Form::Introduction { series: 1.., .. });
-        let mut is_copy = false;
-        for known in [replaces.or(is_superseded.then_some(print)), draft.filter(|_| follows_restore)] {
-            is_copy |= known.map_or(Ok(false), |known| self.has_come(conversation, known))?;
+        let mut is_copy = match replaces.or(is_superseded.then_some(print)) {
+            Some(original) => self.has_come(conversation, original)?,
+            None => false,
+        };
+        let draft = extras.salt.and_then(|salt| prints_of_draft(salt, body.packed()));
+        if let Some([first, second]) = draft {
+            is_copy |= self.has_come(conversation, first)? && self.has_come(conversation, second)?;
         }
         let inbox = &mut conversation.inbox;
         if is_copy && is_superseded && number > inbox.series[index].next() {
@@ -275,7 +275,10 @@ impl<S: Storage> Client<S> {
         } else {
             return Err(Discard::OverLimit.into());
         };
-        replaces.into_iter().chain(draft).for_each(|alike| inbox.prints.remember(alike));
+        replaces
+            .into_iter()
+            .chain(draft.into_iter().flatten())
+            .for_each(|alike| inbox.prints.remember(alike));
         inbox.remember_seal(seal);
         self.file_prints(conversation)?;
 

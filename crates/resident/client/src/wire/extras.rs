@@ -30,7 +30,34 @@ impl Place {
 }
 
 /// Tells a message from one with the same words that its sender has forgotten.
-pub type Salt = [u8; 3];
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Salt {
+    Short([u8; 3]),
+    /// Enough to tell it from all other messages, whatever their numbers.
+    Long([u8; 7]),
+}
+
+impl Salt {
+    /// In the first byte.
+    const LONG: u8 = 0x80;
+
+    pub fn new(mut bytes: [u8; 7], is_long: bool) -> Self {
+        bytes[0] = bytes[0] & !Self::LONG | if is_long { Self::LONG } else { 0 };
+        if is_long { Self::Long(bytes) } else { Self::Short([bytes[0], bytes[1], bytes[2]]) }
+    }
+
+    fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Short(bytes) => bytes,
+            Self::Long(bytes) => bytes,
+        }
+    }
+
+    fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
+        let is_long = bytes.first().is_some_and(|first| first & Self::LONG != 0);
+        if is_long { take(bytes).map(Self::Long) } else { take(bytes).map(Self::Short) }
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Extras {
@@ -77,7 +104,7 @@ impl Extras {
             field(Purpose::Move, &|bytes| put(bytes, &at));
         }
         if let Some(salt) = self.salt {
-            field(Purpose::Session, &|bytes| put(bytes, &salt));
+            field(Purpose::Session, &|bytes| bytes.extend(salt.bytes()));
         }
         bytes
     }
@@ -89,7 +116,7 @@ impl Extras {
             gap_expiry: has(1).then(|| take(bytes).map(GapExpiry)).transpose()?,
             handle: has(2).then(|| take(bytes)).transpose()?,
             at: has(3).then(|| take(bytes).map(NodeId)).transpose()?,
-            salt: has(4).then(|| take(bytes)).transpose()?,
+            salt: has(4).then(|| Salt::take(bytes)).transpose()?,
         })
     }
 }

@@ -323,3 +323,26 @@ fn known_issue_a_text_that_an_untold_restore_has_forgotten_opens_after_the_next(
     world.hand(B, &slow);
     assert!(world.screen(B, A).contains(&"slow".into()), "it is lost");
 }
+
+#[test]
+fn so_is_one_that_has_another_number_in_each_life() {
+    both_ways(|mut world, is_reversed| {
+        world.wrong_s = vec![0; 3];
+        [A, B, C].into_iter().for_each(|who| world.restart(who));
+        world.move_to(A, None);
+        let ids = ["four cans", "two cans"].map(|text| world.send(A, B, text));
+        world.wait(secs(5));
+        let backup = world.backup(A);
+        let now = world.time(A);
+        assert!(world.apps[A].cancel(now, ids[0]).unwrap());
+        world.move_to(A, Some(HOME));
+        world.flush();
+        world.restore(A, backup, false);
+        if is_reversed {
+            world.air.reverse();
+        }
+        world.calm(5);
+        assert_eq!(world.screen(B, A), ["two cans", "four cans"]);
+        assert!(ids.iter().all(|&id| world.is_delivered(A, id)));
+    });
+}
