@@ -8,6 +8,6 @@ Also `script_close_misses_sent_copy`. Found by the tester `standby`, a model. Th
 
 **Fix.** A call's marks go to all desks if a dispatcher has it away from home, who also tells her colleagues to send theirs so. They do too if it was left untaken on an earlier attachment.
 
-**Test.** Both scripts, and the last two tests in `crates/resident/engine/tests/calls/standby.rs`.
+**Test.** Both scripts, and `a_close_at_another_gateway_than_the_one_that_keeps_it_leaves_it_new_nowhere` and the test after it, in `crates/resident/engine/tests/calls/standby.rs`.
 
 **Cost.** A letter to every dispatcher for each mark on such a call, also after a mere restart of the app.

@@ -67,6 +67,8 @@ struct Held {
     /// The attachments that have said that they have it.
     apps: Vec<AppId>,
     alone_since: Option<Instant>,
+    /// Its letter has gone to its dispatcher, who may never read it.
+    is_mailed: bool,
 }
 
 impl Record {
@@ -85,7 +87,14 @@ impl Standbys {
         let record = bytes.strip_prefix(&[STANDBY_V1]).map(postcard::from_bytes::<Record>);
         let Some(Ok(record)) = record else { return false };
         self.disk_bytes += bytes.len() as u64;
-        let mut held = Held { record, key: Some(key), since: now, apps: Vec::new(), alone_since: None };
+        let mut held = Held {
+            record,
+            key: Some(key),
+            since: now,
+            apps: Vec::new(),
+            alone_since: None,
+            is_mailed: false,
+        };
         // A crash may have undone the removal of an earlier one.
         if let Some(mut other) = self.held.remove(&held.record.name) {
             if other.record.written > held.record.written {
@@ -109,11 +118,19 @@ impl Standbys {
             }
             _ => {
                 self.spent.extend(old.and_then(|old| old.key).map(|key| (Mark::default(), key)));
-                Held { record, key: None, since: cx.now, apps: Vec::new(), alone_since: None }
+                Held {
+                    record,
+                    key: None,
+                    since: cx.now,
+                    apps: Vec::new(),
+                    alone_since: None,
+                    is_mailed: false,
+                }
             }
         };
         held.apps.retain(|&it| it != app);
         held.apps.push(app);
+        held.is_mailed = false;
         held.alone_since = held.alone_since.filter(|_| self.unseeing.contains(&app));
         if held.key.is_none() && self.disk_bytes < cx.custody.quota_bytes() / QUOTA_DIVISOR {
             let bytes = held.record.encode();
@@ -241,7 +258,7 @@ impl Apps {
         let note = cx.directory.get(sender).and_then(|known| known.note.as_ref());
         if desk_of(cx, sender).is_none() {
             Some(cx.now)
-        } else if note.is_some_and(|note| note.at != cx.me) {
+        } else if note.is_some_and(|note| note.at != cx.me) && !held.is_mailed {
             // Nobody would say here what became of it, so it follows them while they are there to get it.
             Some(rest_until)
         } else if held.record.letter.is_none() {
@@ -277,9 +294,11 @@ impl Apps {
             return false;
         }
         cx.tally.count("standbys_sent");
-        self.standbys.let_go(cx.custody.store_mut(), name);
         if kind == Kind::Emergency {
+            self.standbys.let_go(cx.custody.store_mut(), name);
             self.standbys.rests.insert(name, (cx.now, last_rest.map_or(DESKS_TIME, |rest| 2 * rest)));
+        } else if let Some(held) = self.standbys.held.get_mut(&name) {
+            held.is_mailed = true;
         }
         true
     }

@@ -21,6 +21,8 @@ pub const FORMER_ROW: u64 = 4;
 pub const ERASED_ROW: u64 = 5;
 /// When the app was last restored, as a mark's version.
 pub const RESTORED_ROW: u64 = 6;
+/// The ids and labels of the calls that restores have kept back.
+pub const WITHHELD_ROW: u64 = 7;
 
 /// The part that is in memory. A dispatcher's calls and callers are read when they are used.
 #[derive(Default)]

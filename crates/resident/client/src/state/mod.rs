@@ -18,6 +18,7 @@ pub use book::Book;
 pub use calls::{
     CallCopy, Caller, Calls, Chore, DeskCall, ERASED_ROW, FORMER_ROW, HEARD_ROW, Heard, Letter, OUTSET_ROW,
     Outset, OwnCall, Pursuit, REGISTRATION_ROW, RESTORED_ROW, ROLES_ROW, Registration, SealedCall, SentReply,
+    WITHHELD_ROW,
 };
 pub use conversation::{AliasUse, Conversation, Hold, PendingOffer, Sending, Waiting};
 pub use inbox::{Arrival, Inbox, Prints};

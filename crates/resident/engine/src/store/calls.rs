@@ -16,6 +16,10 @@ impl Store {
         match event {
             CallEvent::Queued { draft, .. } => self.put_own_call(draft, revisions).map(drop),
             CallEvent::Recalled { draft, is_named, age } => {
+                // It was withheld, and its progress follows.
+                if self.message_labelled(Label(draft.id.0.cast_signed()))?.is_some() {
+                    return Ok(());
+                }
                 let name = if *is_named && draft.name.is_empty() {
                     self.profile()?.name
                 } else {

@@ -107,6 +107,8 @@ fn a_restored_caller_sees_the_stage_of_a_call_that_her_backup_lacks() {
         assert_eq!(call.name.is_some(), with_name);
         county.mark(maria, "forgotten", Mark::Taken);
         assert_eq!(county.standing(ana, "forgotten"), by(Stage::Taken, "Maria"));
+        county.reply(maria, "forgotten", "We are coming");
+        assert_eq!(county.replies(ana), ["We are coming"]);
         county.say(ana, DISPATCH, "more");
         assert_eq!(county.queue(maria, Section::Mine), [["forgotten", "more"]]);
     }
@@ -153,4 +155,34 @@ fn a_restored_dispatchers_mark_reaches_the_caller_whatever_her_lost_devices_cloc
         county.mark(maria, "help", Mark::Taken);
         assert_eq!([maria, ana].map(|who| county.stage(who, "help")), [Some(Stage::Taken); 2]);
     }
+}
+
+#[test]
+fn a_restored_caller_gets_a_reply_and_a_take_that_are_made_as_she_comes_back() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    let backup = county.back_up(ana);
+    county.call(ana, "forgotten");
+    county.restore(ana, backup);
+    county.start(ana);
+    county.mark(maria, "forgotten", Mark::Taken);
+    county.reply(maria, "forgotten", "We are coming");
+    county.run_s(60);
+    assert_eq!(county.replies(ana), ["We are coming"]);
+    assert_eq!(county.standing(ana, "forgotten"), by(Stage::Taken, "Maria"));
+}
+
+#[test]
+fn a_call_that_waited_in_her_backup_and_went_later_has_one_line() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    county.leave(ana);
+    county.call(ana, "help");
+    let backup = county.back_up(ana);
+    county.start(ana);
+    county.run_s(2);
+    county.mark(maria, "help", Mark::Taken);
+    county.restore(ana, backup);
+    county.start(ana);
+    county.run_s(5);
+    let [line] = &county.own_lines(ana)[..] else { panic!("it stands once") };
+    assert_eq!((line.state, county.stage(ana, "help")), (State::Delivered, Some(Stage::Taken)));
 }

@@ -257,3 +257,23 @@ fn a_close_by_a_script_follows_the_copy_that_the_gateway_has_sent_meanwhile() {
     county.run_s(5);
     assert!(county.queue(pat, Section::New).is_empty());
 }
+
+#[test]
+fn a_taken_call_that_was_mailed_to_its_absent_holder_still_goes_on_when_she_is_revoked() {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    county.run_s(30);
+    let backup = county.back_up(maria);
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Taken);
+    county.stop(ana);
+    county.kill_node(HALL);
+    county.restore(maria, backup);
+    county.go(maria, HILL);
+    county.run_s(6);
+    county.stop(maria);
+    county.start_node(HALL);
+    county.run_s(60);
+    county.revoke(maria);
+    county.run_s(30);
+    assert_eq!(county.queue(pat, Section::New), [["help"]]);
+}

@@ -129,7 +129,8 @@ impl<S: Storage> Client<S> {
     }
 
     /// One that was waiting in a backup may have been sent, and even closed, since. So may one that was shown.
-    pub(super) fn withhold_calls(&mut self) {
+    pub(super) fn withhold_calls(&mut self) -> Result<(), Error> {
+        self.note_withheld()?;
         let waiting = self.calls.own.iter().filter(|(_, call)| call.state.is_none());
         for (row, id) in Vec::from_iter(waiting.map(|(&row, call)| (row, call.draft.id))) {
             self.forget_call(row);
@@ -141,6 +142,7 @@ impl<S: Storage> Client<S> {
                 (pursuit.is_from_backup, pursuit.is_asking, pursuit.ask_at) = (true, false, None)
             },
         );
+        Ok(())
     }
 
     pub(super) fn ask_desk_for_calls(&mut self) {

@@ -108,7 +108,7 @@ impl<S: Storage> Client<S> {
 
     /// Keeps back the calls and replies that were waiting when a backup was made.
     pub(super) fn withhold_about_calls(&mut self) -> Result<(), Error> {
-        self.withhold_calls();
+        self.withhold_calls()?;
         self.withhold_replies()
     }
 

@@ -10,7 +10,7 @@ use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox};
 use super::caller::MEMORY;
 use super::{CALL, Client, Stop};
 use crate::seal::{Key, Secret};
-use crate::state::{CallCopy, ERASED_ROW, OwnCall, Pursuit, SealedCall, Table};
+use crate::state::{CallCopy, ERASED_ROW, OwnCall, Pursuit, SealedCall, Table, WITHHELD_ROW};
 use crate::wire::{CallHeader, CallText, ReturnAddress, ToCaller};
 use crate::{CallDraft, CallEvent, CallId, Discard, Error, Mark, MessageId, Storage};
 
@@ -41,6 +41,24 @@ impl<S: Storage> Client<S> {
                 envelope.kind = Kind::Normal;
             }
             self.send_letter(now, envelope, secret, None);
+        }
+        Ok(())
+    }
+
+    /// A call that is waiting in a backup may have gone since, and then comes back as the line that it has.
+    pub(super) fn note_withheld(&mut self) -> Result<(), Error> {
+        let mut withheld: Vec<(CallId, MessageId)> =
+            self.records.get_or_default(Table::Dispatch, WITHHELD_ROW)?;
+        let (me, before) = (self.card().mailbox(), withheld.len());
+        for OwnCall { draft, pursuit, .. } in self.calls.own.values().filter(|call| call.state.is_none()) {
+            withheld.extend(pursuit.nonce.map(|nonce| (CallId::hashed(me, nonce, &draft.words), draft.id)));
+        }
+        if withheld.len() > before {
+            self.records.put(
+                Table::Dispatch,
+                WITHHELD_ROW,
+                &&withheld[withheld.len().saturating_sub(MOST_ERASED)..],
+            );
         }
         Ok(())
     }
@@ -77,8 +95,10 @@ impl<S: Storage> Client<S> {
         let first = text.follows.and_then(|first| self.calls.own.values().find(|it| it.is_known_as(first)));
         let is_named = text.name.as_ref().map_or(!is_keyed, |name| !name.is_empty());
         let gateway = self.node(text.gateway.unwrap_or(self.card().home));
+        let withheld: Vec<(CallId, MessageId)> =
+            self.records.get_or_default(Table::Dispatch, WITHHELD_ROW)?;
         let draft = CallDraft {
-            id: MessageId(id.0),
+            id: withheld.iter().find(|it| it.0 == id).map_or(MessageId(id.0), |it| it.1),
             words: text.words,
             name: text.name.unwrap_or_default(),
             position: text.position.and_then(|fix| fix.spot(gateway)),

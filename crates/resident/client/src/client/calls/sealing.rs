@@ -12,7 +12,7 @@ use super::{CALL, Client};
 use crate::seal::{Key, Secret};
 use crate::state::{OwnCall, SealedCall};
 use crate::wire::{self, CallHeader, CallText, Fix, Written};
-use crate::{CallEvent, CallId, CallState, Draft, Error, Purpose, Spot, Storage};
+use crate::{Body, CallEvent, CallId, CallState, Draft, Error, Purpose, Spot, Storage};
 
 /// Each takes four bytes. Calls of earlier releases have lower numbers, which count repeats.
 pub(super) const NONCES: Range<u32> = 1 << 21..1 << 28;
@@ -158,9 +158,16 @@ impl CallId {
     /// It is the same under any key, and only those who can read the call can work it out. A call of an earlier
     /// release goes by its tag, with which `sealed` begins.
     pub(super) fn of(caller: Mailbox, text: &CallText, sealed: &[u8]) -> Self {
-        let named = wire::encode(&(caller.home, caller.hint, text.nonce, text.words.packed()));
-        let hash = blake3::derive_key("harbor call id 1", &named);
-        Self::starting(if NONCES.contains(&text.nonce) { &hash[..] } else { sealed })
+        if NONCES.contains(&text.nonce) {
+            Self::hashed(caller, text.nonce, &text.words)
+        } else {
+            Self::starting(sealed)
+        }
+    }
+
+    pub(super) fn hashed(caller: Mailbox, nonce: u32, words: &Body) -> Self {
+        let named = wire::encode(&(caller.home, caller.hint, nonce, words.packed()));
+        Self::starting(&blake3::derive_key("harbor call id 1", &named))
     }
 
     pub(super) fn starting(bytes: &[u8]) -> Self {

@@ -1,0 +1,60 @@
+"""Maria takes Ana's call, and then her laptop and her gateway lose power. She starts an older backup at the hill for a while, and leaves. Her gateway
+comes back, and she is taken off the list. Right: Tom gets the call. (Control: the backup is never started.)"""
+
+import os
+import time
+
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+
+CONTROL = os.environ.get("CONTROL")
+
+
+def sign():
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+
+
+def stop(child):
+    child.terminate(), child.wait()
+
+
+def queue(who):
+    return [(line["text"], line["call"]["stage"]) for line in lines(who, "calls", "--all")]
+
+
+def attach(who, i):
+    child = page(who, i)
+    assert until(lambda: lines(who, "status")[0]["gateway"], 60)
+    return child
+
+
+region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
+DESKS = {"maria": "hall", "tom": "hill"}
+for name, home in DESKS.items():
+    harbor("region", "desk", "cove.toml", name, resident(name, home))
+sign()
+for name in DESKS:
+    app(name, "--region", "cove/region.plan", "card")
+resident("ana", "hall")
+hall, _ = node("hall"), node("hill")
+assert until(lambda: node_status(0) and node_status(1), 60)
+maria, _ = attach("maria", 0), attach("tom", 1)
+time.sleep(5)
+app("maria", "backup", "maria.backup", input="correct horse\n")
+app("ana", "call", "The water is in the house")
+app("maria", "mark", "taken", lines("maria", "calls")[0]["id"])
+time.sleep(3)
+for each in maria, hall:
+    each.kill(), each.wait()
+if not CONTROL:
+    app("spare", "restore", "maria.backup", input="correct horse\n")
+    spare = attach("spare", 2)
+    time.sleep(6)
+    stop(spare)
+node("hall")
+time.sleep(20)
+harbor("region", "revoke", "--desk", "cove.toml", "maria")
+sign()
+app("tom", "--region", "cove/region.plan", "publish")
+until(lambda: time.sleep(1) or queue("tom"), 75)
+finish(queue("tom"), "Tom has the call", f"he has {queue('tom')}")
