@@ -37,3 +37,18 @@ fn known_issue_a_trial_settles_only_after_more_than_a_day() {
         Ok(pass) => println!("it passes now, and belongs in tests/stranded: {pass:?}"),
     }
 }
+
+/// As above, a pass is only printed. It fails on a wrong answer or a lapse of custody.
+#[test]
+fn known_issue_a_receipt_never_comes_after_many_restores_at_a_small_store() {
+    match Script::load(&folder().with_file_name("late").join("42001084")).unwrap().play() {
+        Err(
+            stuck @ (Failure::Unreceipted(_)
+            | Failure::Unshown(_)
+            | Failure::Orphaned(_)
+            | Failure::Late { .. }),
+        ) => println!("as expected: {stuck}"),
+        Err(worse) => panic!("{worse}"),
+        Ok(pass) => println!("it passes now, and belongs in tests/stranded: {pass:?}"),
+    }
+}
