@@ -11,9 +11,11 @@ ends with its sender's clock, or says that this has been set since an unsettled 
 
 **Not chosen.** The date alone, which loses mail. The clock in the sender's own offers, which lie on the same node that is down. Comparing with their earlier messages, which a power cut outdates.
 
-**Cost.** 6 bytes in each answer, and a handshake. A new text from a sender who is slow together with their gateway waits for that, and expires if their app stays closed for its lifetime, or if both clocks are put right unseen before they answer. They are told.
+**Cost.** 6 bytes in each answer, and a handshake. A new text from a sender who is slow together with their gateway waits for that, and expires if their app stays closed for its lifetime. They are told.
 
-**Tests.** `what_waited_in_a_closed_app_or_on_a_node_that_was_down_stays_away` and `a_text_that_only_a_slow_clock_puts_in_a_block_is_left_with_the_nodes_until_its_sender_answers`, in the client's `blocks.rs`, and the script of this name.
+**Tests.** `what_waited_in_a_closed_app_or_on_a_node_that_was_down_stays_away` and `a_text_that_only_a_slow_clock_puts_in_a_block_is_left_with_the_nodes_until_its_sender_answers`, in the client's `blocks.rs`.
 
 **Left.** An emergency is shown at once, as its sender may never answer, and it may be new. A text whose sender's clock is wrong has no date to go by, and nothing else tells it from a new one.
 The test is `known_issue_an_emergency_from_a_block_that_lay_on_a_node_that_was_down_stays_away`.
+
+The script of this name passed at first, and is open again: its sender's app is closed while the gateway restarts, and to believe such an app [lost new texts](corrected_sender_loses_held_text.md).

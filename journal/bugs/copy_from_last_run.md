@@ -18,4 +18,4 @@ A number that is used twice then gets no receipt, and the next handshake seals t
 **Left.** If the new message overtakes a forgotten one with its number, it uses up their key: `known_issue_a_text_that_an_untold_restore_has_forgotten_opens_after_the_next`. To keep that key would let a stolen device open a recording of what it has read.
 A count of runs that the app leaves with its node would find some such restores in time, but not one to a copy of the last run, nor at another node, and would cost the node a write at every start of every app. It was not built.
 
-The script first reached its fault only if both texts fell in one second. Its gateway's clock is now off, so that neither has a date, and it asserts that the copy went unnoticed.
+The script first reached its fault only if both texts fell in one second. Its gateway's clock is now off, so that neither has a date, and it asserts that the copy went unnoticed. A right clock is covered by the second of the tests above, where it needs no race.

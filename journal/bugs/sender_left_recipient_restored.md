@@ -18,3 +18,5 @@ A fresh fault trial then put the line in the wrong conversation, as the handle h
 
 **Why it can't be opened.** All that the new device has comes from the backup and from the nodes. If that opened the text, so would a stolen backup and a recording, and a ratchet is there to prevent just that. To leave the ratchet
 with a node, sealed to the identity, is the same thing. The text opens once she returns, or she is told that it expired. The script of this name asks for more, and stays as the test.
+
+**The forgery's line is open.** Fault seed 7700312 shows it, as does `known_issue_a_forgery_brings_no_line_just_after_a_restore`. Without the key, a forgery and a locked text are the same bytes to him, so he is told of both or of neither.

@@ -42,7 +42,7 @@ def texts():
 
 
 finish(
-    until(lambda: texts().count("ok") == 2, 120),
+    until(lambda: texts().count("ok") == 2, 60),
     'Ben has "ok" twice',
     f"he has {texts()}, and Ana's last is {lines('ana', 'list', 'ben')[-1]['state']}",
 )

@@ -163,7 +163,9 @@ impl<S: Storage> Client<S> {
     /// What an answer says of our clock. It vouches for the dates of all that has no receipt, or for none.
     pub(super) fn own_clock(&self, now: Instant, conversation: &Conversation) -> Written {
         let mut unsettled = self.outbox.all_of(conversation.handle);
-        let is_unset = unsettled.all(|(_, message, _)| message.written.is_some() || message.is_expired);
+        let is_unset = unsettled.all(|(_, message, _)| {
+            message.is_expired || message.written.is_some() && self.is_timed_since(message.sent)
+        });
         self.true_time(now).filter(|_| is_unset).map_or(Written::Unknown, Written::whole)
     }
 

@@ -278,3 +278,19 @@ fn what_a_block_took_stays_away_when_it_is_sealed_anew() {
     world.calm(3);
     assert_eq!(shown(&world), ["after"]);
 }
+
+#[test]
+fn a_sender_whose_clock_may_have_been_put_right_unseen_vouches_for_no_date() {
+    let mut world = World::on_devices(0);
+    (world.wrong_s[A], world.gateway_wrong_s) = (-600, -600);
+    world.restart(A);
+    set_trust(&mut world, Trust::Blocked);
+    world.wait(secs(7200));
+    set_trust(&mut world, Trust::Accepted);
+    world.send(A, B, "after");
+    (world.wrong_s[A], world.gateway_wrong_s, world.gateway_started) = (0, 0, world.now);
+    world.restart(A);
+    world.air.truncate(1);
+    world.flush();
+    assert_eq!(shown(&world), ["after"]);
+}

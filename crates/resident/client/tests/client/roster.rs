@@ -142,3 +142,15 @@ fn locked_mail_is_not_put_down_to_someone_who_has_since_been_given_its_handle() 
         assert_eq!(world.screen(B, A).len(), usize::from(has_roster));
     }
 }
+
+#[test]
+#[should_panic(expected = "it has brought a line")]
+fn known_issue_a_forgery_brings_no_line_just_after_a_restore() {
+    let mut world = World::friends();
+    world.send(A, B, "true");
+    let mut forged = world.take_one();
+    forged.envelope.sealed = [&forged.envelope.sealed[..], &[0]].concat().into();
+    world.restore(B, world.backup(B), true);
+    world.hand(B, &forged);
+    assert!(world.screen(B, A).is_empty(), "it has brought a line");
+}

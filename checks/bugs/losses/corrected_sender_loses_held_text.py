@@ -1,0 +1,69 @@
+"""Ana blocks Ben, and unblocks him ten minutes later. He then writes, on a laptop that is five minutes slow, as is his gateway. Both are put right, and his
+gateway restarts, before he next opens his app. Ana must be shown the text. Needs libfaketime. (CONTROL: the clocks stay slow.)"""
+
+import os
+import time
+
+from rig import (
+    TMP,
+    app,
+    finish,
+    gateway,
+    lines,
+    link,
+    page,
+    region,
+    resident,
+    send,
+    spawn,
+    until,
+    wrong_clock,
+)
+
+
+def clock(name, seconds):
+    env = wrong_clock(f"{seconds:+}")
+    os.rename("clock", name)
+    return {**env, "FAKETIME_TIMESTAMP_FILE": f"{TMP}/{name}"}
+
+
+def start(name, env):
+    return spawn(name, "node", f"cove/nodes/{name}/node.toml", env=env)
+
+
+def seen():
+    return [m["text"] or m["state"] for m in lines("ana", "list", "ben")]
+
+
+region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
+ana, ben = resident("ana", "quay"), resident("ben", "hall")
+app("ana", "add", ben), app("ben", "add", ana)
+right, slow = clock("right", 0), clock("slow", 0)
+quay, running = start("quay", right), page("ana", 0, env=right)
+hall = start("hall", slow)
+assert send("ben", "ana", "Hello", seconds=60)
+app("ana", "trust", "ben", "blocked")
+for child in (running, quay, hall):
+    child.terminate(), child.wait()
+clock("right", 600), clock("slow", 300)
+_, running = start("quay", right), page("ana", 2, env=right)
+time.sleep(5)
+app("ana", "trust", "ben", "accepted")
+running.terminate(), running.wait()
+hall = start("hall", slow)
+time.sleep(8)
+app("ben", "send", "--to", "ana", "The road is open", env=slow)
+page("ana", 3, env=right)
+time.sleep(8)
+hall.terminate(), hall.wait()
+if not os.environ.get("CONTROL"):
+    clock("slow", 600)
+start("hall", slow)
+time.sleep(5)
+page("ben", 1, env=slow)
+assert send("ben", "ana", "Did you get that?", seconds=60)
+finish(
+    until(lambda: "The road is open" in seen(), 30),
+    "Ana has the text that was written after the block",
+    f"she has {seen()}",
+)

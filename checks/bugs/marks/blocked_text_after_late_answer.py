@@ -1,0 +1,66 @@
+"""A text that Ben wrote during a block lies on a gateway that is switched off. A day later Ana unblocks him, and her app holds the text and asks for his
+clock. She closes it, he answers, and the gateways are off for another ten minutes. The text must stay away. Every clock is right, and libfaketime moves
+the time on. (CONTROL: the second time, they only restart.)"""
+
+import os
+import time
+
+from rig import (
+    app,
+    finish,
+    gateway,
+    lines,
+    link,
+    node,
+    page,
+    region,
+    resident,
+    send,
+    spawn,
+    until,
+    wrong_clock,
+)
+
+
+def stop(*children):
+    for child in children:
+        child.terminate(), child.wait()
+
+
+def start():
+    return [spawn(name, "node", f"cove/nodes/{name}/node.toml", env=later) for name in ("quay", "hall")]
+
+
+def seen():
+    return [m["text"] or m["state"] for m in lines("ana", "list", "ben")]
+
+
+region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
+ana, ben = resident("ana", "quay"), resident("ben", "hall")
+app("ana", "add", ben), app("ben", "add", ana)
+nodes, running = [node("quay"), node("hall")], page("ana", 0)
+assert send("ben", "ana", "Hello")
+app("ana", "trust", "ben", "blocked")
+time.sleep(3)
+stop(running)
+assert send("ben", "ana", "From the block", "saved")
+time.sleep(3)
+stop(*nodes)
+later = wrong_clock("+86400")
+app("ana", "trust", "ben", "accepted", env=later)
+nodes = start()
+for i, who in enumerate(["ana", "ben"], 1):
+    running = page(who, i, env=later)
+    assert until(lambda who=who: app(who, "status", must=False).returncode == 0, 30)
+    time.sleep(8)
+    stop(running)
+stop(*nodes)
+later = wrong_clock("+86400" if os.environ.get("CONTROL") else "+87000")
+start()
+page("ana", 3, env=later), page("ben", 4, env=later)
+assert send("ben", "ana", "After the block", seconds=60)
+finish(
+    until(lambda: seen() == ["Hello", "discarded", "After the block"], 30),
+    "Ana has nothing from the block",
+    f"she has {seen()}",
+)

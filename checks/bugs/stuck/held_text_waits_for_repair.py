@@ -1,0 +1,56 @@
+"""Ana lifts a block. Ben then writes to her at their common gateway, which is ten minutes slow, as is his laptop. The gateway's clock is put right.
+Ana opens her app, which holds the text and asks for Ben's clock, and she closes it. Ben opens his, and she opens hers again. She must be shown the text.
+Needs libfaketime. (CONTROL: her app stays open.)"""
+
+import os
+import time
+
+from rig import TMP, app, finish, gateway, lines, page, region, resident, send, spawn, until, wrong_clock
+
+
+def clock(name, seconds):
+    env = wrong_clock(f"{seconds:+}")
+    os.rename("clock", name)
+    return {**env, "FAKETIME_TIMESTAMP_FILE": f"{TMP}/{name}"}
+
+
+def start(seconds):
+    return spawn("quay", "node", "cove/nodes/quay/node.toml", env=clock("gateway", seconds))
+
+
+def stop(*children):
+    for child in children:
+        child.terminate(), child.wait()
+
+
+def seen():
+    return [m["text"] or m["state"] for m in lines("ana", "list", "ben")]
+
+
+DAY = 86400
+region(gateway("quay", 0))
+ana, ben = resident("ana", "quay"), resident("ben", "quay")
+app("ana", "add", ben), app("ben", "add", ana)
+quay, running = start(0), page("ana", 0)
+assert send("ben", "ana", "Hello", seconds=60)
+app("ana", "trust", "ben", "blocked")
+stop(running, quay)
+right, slow = clock("right", DAY), clock("slow", DAY - 600)
+app("ana", "trust", "ben", "accepted", env=right)
+start(DAY - 600)
+app("ben", "send", "--to", "ana", "The road is open", env=slow)
+clock("gateway", DAY)
+time.sleep(3)
+running = page("ana", 1, env=right)
+time.sleep(8)
+if not os.environ.get("CONTROL"):
+    stop(running)
+page("ben", 2, env=slow)
+time.sleep(8)
+if not os.environ.get("CONTROL"):
+    page("ana", 3, env=right)
+finish(
+    until(lambda: "The road is open" in seen(), 60),
+    "Ana has the text that was written after the block",
+    f"she has {seen()}",
+)
