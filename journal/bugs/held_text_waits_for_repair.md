@@ -1,13 +1,11 @@
-# A held text waits for a repair if the app restarts before the answer
+# A declined text waited five minutes at a gateway with no links
 
-**Open. No fix has been tried.**
+**Found by** the tester `restore`, a model.
 
-**Found by** the tester `restore`, a model. The fix of [blocked_text_held_up](blocked_text_held_up.md) made it.
+**How it showed.** An app held a text after an unblock, and was closed. With both residents attached at its origin, it was shown only after 283 s.
 
-**How it shows.** Ana's app holds a new text from a slow clock, and is closed before Ben answers. The text is shown only 283 s after both are back.
+**Cause.** Repair learnt which nodes IP reaches only when routes changed. At a node with no links they never do, so it did not count itself as reached, and waited as for the radio.
 
-**Cause,** as read. The app's copy is only in memory. A gateway that is the text's origin keeps a declined one only for repair, which `Reconsider` doesn't reach.
-
-**To try.** Store what is held, or have `Reconsider` bring such repairs forward.
+**Fix.** For texts and emergencies a node always counts itself as reached. A first version did so for files too, and a test showed a photo being handed over four times in 100 s.
 
 **Test.** The script of this name.

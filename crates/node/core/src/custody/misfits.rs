@@ -45,6 +45,15 @@ impl<D: Disk> Custody<D> {
         true
     }
 
+    /// The same goes for a second copy of a file that is here.
+    pub(super) fn is_copy_too_many(&mut self, whose: Fingerprint, file_bytes: u64) -> bool {
+        let is_misfit = self.index.with_fingerprint(whose).next().is_some() && !self.has_free(file_bytes, 0);
+        if is_misfit {
+            self.misfits.stuck_bytes = Some(self.waste_bytes());
+        }
+        is_misfit
+    }
+
     /// Returns the acknowledgements that may have been for those files, which must not be given.
     pub fn give_up_misfits(&mut self, now: Instant) -> Vec<Ack> {
         if !self.store.is_out_of_room() || self.failing_since.is_none_or(|since| now - since < PATIENCE) {

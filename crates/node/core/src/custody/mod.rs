@@ -135,6 +135,10 @@ impl<D: Disk> Custody<D> {
     /// The bundle can be sent on at once, but is safe only when the store says that it is durable.
     fn insert(&mut self, record: &Record) -> Result<Key, Error> {
         let (bytes, entry) = (record.encode(), record.entry());
+        if quota::is_file(bytes.len() as u64) && self.is_copy_too_many(entry.fingerprint, bytes.len() as u64)
+        {
+            return Err(Error::Quota);
+        }
         let key = self.store.put(&bytes).inspect_err(|error| {
             self.aside.is_in_the_way |= matches!(error, Error::Quota) && self.aside.bytes > 0;
         })?;

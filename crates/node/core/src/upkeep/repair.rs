@@ -123,6 +123,8 @@ impl Repair {
         let target = addressing::far_end(cx, entry.to, entry.course.target).unwrap_or(course.target);
         let journey = Journey { target, lane: entry.lane, sealed_bytes: cx.custody.sealed_bytes(key, entry) };
         let (is_reached, changed) = self.reach.get(target.index()).copied().unwrap_or_default();
+        // The routes of a node with no links may never change. Its files keep the longer waits, as they are dear to repeat.
+        let is_reached = is_reached || target == cx.me && entry.lane != Lane::Bulk;
         let class = class_of(entry);
         let due = if is_reached {
             // A path that has just returned first carries the backlog, which holds most first copies.
