@@ -24,4 +24,23 @@ At 82c17c2e its eight calls and five dispatchers led to 534 submissions as emerg
 in ten minutes, which those bundles and their receipts still filled in the ninth hour, with the texts behind them. They appear to be the desks' words to each other about each call. We did not count them at 85cb530, and have not reduced them.
 The cost on `mesh` was not traced.
 
+## The later fixes
+
+These came after the run above. Each figure is from its bug's own file, and they were not measured together.
+
+| fix | cost |
+| --- | --- |
+| [A desk's gateway keeps its calls](bugs/colleagues_stop_together.md) | On `calls`, `grid`, seed 201, later calls had a p99 of 28 s against 16 s. Two other builds gave 34 and 71 s, so the target of 60 s is not assured. A call goes on 15 to 60 s after Ctrl-C |
+| [Duty is kept for alerts](bugs/alert_waits_for_duty.md) | All else loses about 1.5% of the allowance at a duty of 10%, and 8% at 1% |
+| [Fewer copies of emergencies](bugs/late_trials.md) | One that is lost twice under a lasting backlog can wait up to 12 hours longer |
+| [Salted messages](bugs/copy_from_last_run.md) | 4 or 5 bytes on most of a phone's messages, and [4 more](bugs/copied_draft_shown_twice.md) on a draft that has waited. The lab's figures don't show it |
+| [Dated calls](bugs/replayed_call_looks_fresh.md) | 3 bytes on a call, and [about 13](bugs/restored_caller_misses_answers.md) on a mark |
+| [Alerts name their CAP files](bugs/restored_alerter_update_leaves_warning.md) | About 50 bytes, [6 for each earlier file](bugs/restored_alerter_reissues_first_file.md), and [about 20 for each sequel](bugs/cap_update_says_cancelled.md) |
+| [Longer health reports](bugs/watch_same_low_bits.md) | 2 bytes, so up to 8% fewer reports by radio |
+| [Sealed keepalives](bugs/forged_keepalive_hides_cut.md) | About 1,000 B a second while an urgent bundle waits for a disk |
+| [Uploads on long paths](bugs/long_path_uploads_slowly.md) | In a model, twelve uploads on 48 kbit/s keep a queue of 2.0 s, where it was 1.2 |
+| [A quick turn for uploads](bugs/slow_uploads_take_all_turns.md) | Uploads may take 36 MiB of a gateway's memory, where it was 28 |
+| [Long links stay up](bugs/long_link_stalls_under_photo.md) | A hung disk is found 5 s later |
+| [Downloads outlast roaming](bugs/roaming_restarts_download.md) | During one, an app looks at another gateway again after 30 minutes, where it was 10 |
+
 The manual's figures are still those of 0.3.0.

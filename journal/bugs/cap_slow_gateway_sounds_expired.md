@@ -12,3 +12,5 @@ With neither witness, a slow gateway looks just like a fast laptop, so no rule i
 **Tests.** `an_expired_file_is_refused_where_a_neighbour_or_the_plan_shows_the_gateway_to_be_slow` in the engine's `alerts.rs`, and the script.
 
 **Cost.** Two clocks that are both fast outvote a right one. A fast laptop that has signed the plan refuses, with the cause, a file that ends before the plan's date.
+
+**Still open.** `known_issue_an_expired_file_is_refused_at_a_slow_gateway_that_is_alone` shows the case with neither witness.

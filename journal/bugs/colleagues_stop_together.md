@@ -15,3 +15,5 @@ Found by the tester `shifts`, a model. The models that wrote the product had lis
 A desk that goes dark now has all its untaken calls sent on, which takes air from new ones. On `calls`, `grid`, seed 201 with `--modem sx1262`, where no call is ever taken, later calls had a p99 of 28 s, against 16 s with this turned off. The burst's was 2.2 s against 2.4 s. Two builds from the same hour, both with it on, gave 34 s and 71 s for later calls, so one run says little, and the target of 60 s is not assured.
 
 **Limit.** If the gateway and all the desk's apps are gone while the caller's app is closed, nothing that knows of the call is running. It goes on when any of them starts.
+
+`known_issue_a_call_goes_on_while_its_desks_gateway_and_apps_are_all_down` shows that wait.

@@ -13,3 +13,5 @@
 **Cost.** About 100 B in place of one, ten times a second, while an urgent bundle waits for a disk. A slow link sends them more seldom, and is suspected later by the time of one piece.
 
 **Left.** Texts still wait 30 s on such a link. Sealing every heartbeat would make an idle link cost 100 B a second where it costs one, and would gain little: whoever can forge them can as well pass them and drop the rest.
+
+`known_issue_forged_heartbeats_keep_no_text_on_a_cut_link` shows that wait.

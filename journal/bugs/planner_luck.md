@@ -9,3 +9,5 @@ The 750-node `shore`, where it happened, was not run again. Since then the searc
 Pooling several storms would steady it, at that many times the cost, and was not built. The manual says to try other seeds.
 
 **The page's test** plans that region again, and requires a new link just if the region fails as it is. That holds for any draw.
+
+**Still open.** `known_issue_a_small_region_gets_the_same_verdict_from_every_seed` shows the verdict's luck.

@@ -12,3 +12,5 @@ Taking every earlier file of the incident for replaced was rejected, as that wou
 **Tests.** `an_alerter_who_has_forgotten_a_line_of_updates_issues_none_of_them_again` in the engine's `alerts.rs`, and the script.
 
 **Cost.** 6 bytes of air for each earlier file, up to 32. A longer line keeps its first file and its latest 31, so a restored app can still issue one from between, if that has not expired.
+
+**Still open.** `known_issue_an_alerter_who_has_forgotten_forty_updates_issues_none_of_them_again` shows that.

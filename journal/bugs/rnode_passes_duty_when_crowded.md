@@ -11,3 +11,5 @@
 **Test.** `an_rnode_on_a_crowded_channel_keeps_no_frame_for_longer_than_that_counts_against_its_duty` in `modems/kiss/tests/dialects.rs`. No real RNode has been tried.
 
 **Left.** The firmware reports its airtime over 15 s, so frames that are given just after a burst pass for sent. If they then wait for over a minute and no later frame follows, they leave uncounted. A plain KISS modem reports nothing and can't be emptied, so no host can bound its wait: use ACKMODE there.
+
+`known_issue_an_rnode_keeps_no_frame_that_it_is_given_just_after_a_burst` shows the RNode's case.

@@ -251,6 +251,26 @@ fn an_rnode_on_a_crowded_channel_keeps_no_frame_for_longer_than_that_counts_agai
     }
 }
 
+/// The first frame leaves at once, and is all the airtime that is shown for 15 s. The second never leaves.
+#[test]
+#[should_panic(expected = "the RNode keeps the frame")]
+fn known_issue_an_rnode_keeps_no_frame_that_it_is_given_just_after_a_burst() {
+    let mut host = started_rnode();
+    host.handle_bytes(at(0), &rnode_settings()).unwrap();
+    host.handle_command(at(0), transmit(b"a"));
+    let is_restarted = (1..200).any(|second| {
+        let (now, airtime) = (at(1000 * second), if second <= 15 { 48 } else { 0 });
+        if second == 5 {
+            host.handle_command(now, transmit(b"b"));
+        }
+        host.handle_bytes(now, &[&rnode_settings()[..], &[0xC0, 0x00, 7, 0xC0]].concat()).unwrap();
+        host.drive(now).unwrap();
+        host.handle_bytes(now, &[0xC0, 0x25, 0, airtime, 0, 0, 0xC0]) == Err(KissError::Mute)
+    });
+    assert!(host.take_bytes().windows(4).any(|bytes| bytes == [0xC0, 0x00, b'b', 0xC0]));
+    assert!(is_restarted, "the RNode keeps the frame");
+}
+
 #[test]
 fn meshcore_is_tuned_and_asked_before_each_frame() {
     const RADIO: [u8; 10] = [0x00, 0xA1, 0xBC, 0x33, 0x48, 0xE8, 0x01, 0x00, 8, 5];

@@ -308,6 +308,16 @@ mod cap {
         }
     }
 
+    /// The gateway has heard no neighbour, and the plan is older than the file's end.
+    #[test]
+    #[should_panic(expected = "an expired file was issued")]
+    fn known_issue_an_expired_file_is_refused_at_a_slow_gateway_that_is_alone() {
+        let (mut desk, _) = coast();
+        desk.attach(days_ago(3));
+        let issued = issue_old(&mut desk, "<expires>2027-01-14T08:00:00-00:00</expires>");
+        assert!(issued.is_err(), "an expired file was issued");
+    }
+
     #[test]
     fn a_revoked_gateway_keeps_its_place_in_an_area() {
         let (mut desk, mut ana) = coast();
@@ -342,6 +352,21 @@ mod cap {
             }
         }
         assert_eq!(desk.engine.status().alerts.len(), 1);
+    }
+
+    #[test]
+    #[should_panic(expected = "a replaced file was issued again")]
+    fn known_issue_an_alerter_who_has_forgotten_forty_updates_issues_none_of_them_again() {
+        let (mut desk, _) = coast();
+        assert!(issue(&mut desk, ("Alert", 1), 0, &[("Step 1", COAST)]));
+        let update = |desk: &mut App, number| {
+            issue(desk, ("Update", number), number - 1, &[(&format!("Step {number}"), COAST)])
+        };
+        for number in 2..=41 {
+            assert!(update(&mut desk, number));
+        }
+        desk.database.1.execute_batch("DELETE FROM memo").unwrap();
+        assert!(!update(&mut desk, 5), "a replaced file was issued again");
     }
 
     #[test]

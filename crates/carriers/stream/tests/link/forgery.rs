@@ -198,3 +198,17 @@ fn forged_heartbeats_keep_no_emergency_on_a_cut_link() {
     let states = Vec::from_iter(pair.a.states.iter().map(|change| change.1));
     assert_eq!(states, [ContactState::Up, ContactState::Suspect]);
 }
+
+#[test]
+#[should_panic(expected = "the cut link is still up")]
+fn known_issue_forged_heartbeats_keep_no_text_on_a_cut_link() {
+    let mut pair = Pair::up(FIBER);
+    let connection = pair.writes.last().expect("a heartbeat").1;
+    pair.set_cut(true);
+    pair.send(Kind::Normal, 100);
+    for _ in 0..400 {
+        pair.a.streams.handle(pair.now, Input::Received { connection, bytes: Bytes::from_static(&[4]) });
+        pair.run(millis(50));
+    }
+    assert_ne!(pair.a.state(), ContactState::Up, "the cut link is still up");
+}

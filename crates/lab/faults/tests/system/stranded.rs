@@ -52,3 +52,11 @@ fn known_issue_a_receipt_never_comes_after_many_restores_at_a_small_store() {
         Ok(pass) => println!("it passes now, and belongs in tests/stranded: {pass:?}"),
     }
 }
+
+/// It is seed 43000253 with wrong clocks on devices.
+#[test]
+#[should_panic(expected = "never saw the alert")]
+fn known_issue_everyone_sees_the_alert_of_an_alerter_who_is_days_slow() {
+    let verdict = Script::load(&folder().with_file_name("late").join("43000253")).unwrap().play();
+    verdict.unwrap_or_else(|failure| panic!("{failure}"));
+}

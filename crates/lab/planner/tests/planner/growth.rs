@@ -154,3 +154,31 @@ fn a_built_region_keeps_its_addresses_and_a_new_link_dials_the_end_that_has_one(
     assert_eq!(written.nodes, built.nodes);
     assert_eq!(Vec::from_iter(written.links.iter().map(|link| (link.a.0, link.b.0))), [(0, 1), (2, 1)]);
 }
+
+/// So few emergencies cross the hill that their p99 is the slowest one.
+#[test]
+#[should_panic(expected = "the verdict turns on the seed")]
+fn known_issue_a_small_region_gets_the_same_verdict_from_every_seed() {
+    const MESH: &str = r#"
+[[channel]]
+name = "mesh"
+modem = "sx1262"
+band = "eu868"
+frequency_hz = 869525000
+bandwidth_hz = 125000
+spreading_factor = 8
+coding_rate = 5
+power_dbm = 22
+frame_bytes = 200
+loss = 0.05
+duty = 0.1
+range_km = 6.0
+members = ["<n0>", "<n1>", "<n2>"]
+"#;
+    let passes = |seed| {
+        let options = Options { seed, steps: Some(0), ..options(15.0, 6.0) };
+        findings(region(&[0.0, 4.5, 9.0], &[], MESH), &[300, 10, 200], options).today.waits().passes()
+    };
+    let first = passes(1);
+    assert!((2..=40).all(|seed| passes(seed) == first), "the verdict turns on the seed");
+}

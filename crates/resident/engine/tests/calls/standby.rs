@@ -53,6 +53,16 @@ fn it_goes_on_from_a_gateway_that_lost_power_with_its_desk() {
 }
 
 #[test]
+#[should_panic(expected = "no other desk has the call")]
+fn known_issue_a_call_goes_on_while_its_desks_gateway_and_apps_are_all_down() {
+    let (mut county, [maria, dev, pat]) = seen();
+    county.kill_node(HALL);
+    [maria, dev].into_iter().for_each(|who| county.stop(who));
+    county.run_s(3600);
+    assert_eq!(county.queue(pat, Section::New), [["help"]], "no other desk has the call");
+}
+
+#[test]
 fn it_goes_on_from_the_gateway_that_its_dispatcher_had_moved_to() {
     let (mut county, [maria, dev, pat]) = seen();
     county.stop(dev);
