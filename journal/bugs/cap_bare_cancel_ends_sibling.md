@@ -11,3 +11,5 @@ Found by the tester `pocket`, a model.
 **Tests.** `a_cancellation_with_no_area_ends_the_line_that_it_refers_to_and_no_other` in `engine/cap/history.rs`, and the script.
 
 **Cost.** If it refers to a later message that this app never read, an update that it doesn't name stays in force, as that may be another shore's.
+
+**Still open.** `known_issue_a_cancellation_with_no_area_ends_a_line_whose_last_file_was_missed` shows what is left.

@@ -15,3 +15,5 @@
 **Left.** A removed dispatcher can still read it if a node has it before the app has the plan. If she had read it and her receipt comes after the plan, her successor gets it too.
 
 **Test.** `an_emergency_text_goes_to_the_dispatchers_of_the_gateways_plan`, in `crates/harbor/tests/restored.rs`.
+
+**Still open.** `known_issue_a_removed_dispatcher_reads_no_emergency_text_that_a_node_held` shows what is left.

@@ -14,3 +14,5 @@ message that only an alert remembers (`engine/cap/sources.rs`), so updates, canc
 **Tests.** `an_alerter_who_has_forgotten_its_files_still_updates_and_cancels_their_alerts` in the engine's `alerts.rs`, and the script.
 
 **Cost.** About 50 bytes of each such alert. Its outline is not kept, so after a restore a partial cancellation lifts it at every gateway that it draws. An alert that 0.3.0 issued carries no digests.
+
+**Still open.** `known_issue_a_gateway_beside_what_stays_warned_keeps_its_warning_after_a_restore` shows what is left.

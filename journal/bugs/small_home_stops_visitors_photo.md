@@ -13,3 +13,5 @@
 **Rejected.** A spare copy, which needs twice the room where the visitor is at the sender's gateway. The home's heir as keeper, which would hold the file for good from a resident who has gone home. Refusing from 85% on, as `photos_that_can_never_fit_do_not_keep_smaller_ones_from_trying` showed that an empty store takes a little more.
 
 **Cost.** A resident of such a store whose app is always attached used to be shown the file unsaved. Its sender is now told the size that would go. A file of between 55% and all of the recipient's gateway is still admitted, and reaches them only if they are attached when a neighbour tries, which it does every 15 s or so.
+
+**Still open.** `known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient` shows what is left.

@@ -389,6 +389,32 @@ mod cap {
     }
 
     #[test]
+    #[should_panic(expected = "the warning was lifted")]
+    fn known_issue_a_gateway_beside_what_stays_warned_keeps_its_warning_after_a_restore() {
+        let (mut desk, mut ana) = coast();
+        assert!(issue(&mut desk, ("Alert", 1), 0, &[("Leave", [-9.0, 9.0, -9.0, 9.0])]));
+        desk.database.1.execute_batch("DELETE FROM memo").unwrap();
+        issue(&mut desk, ("Cancel", 2), 1, &[("Clear", [-9.0, 1.0, -9.0, 9.0])]);
+        ana.engine.handle_traffic(NOW, desk.issued());
+        assert_eq!(ana.news(), [(AlertState::Current, "Leave")], "the warning was lifted");
+    }
+
+    /// The app never reads the third message, which replaced the second.
+    #[test]
+    #[should_panic(expected = "the update stays in force")]
+    fn known_issue_a_cancellation_with_no_area_ends_a_line_whose_last_file_was_missed() {
+        let (mut desk, mut ana) = coast();
+        assert!(issue(&mut desk, ("Alert", 1), 0, &[("Stay indoors", COAST)]));
+        assert!(issue(&mut desk, ("Update", 2), 1, &[("Leave", COAST)]));
+        let file = "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>4</identifier><sender>office</sender>\
+             <sent>2027-01-15T07:04:00-00:00</sent><status>Actual</status><msgType>Cancel</msgType><scope>Public</scope>\
+             <references>office,1,2027-01-15T07:01:00-00:00 office,3,2027-01-15T07:03:00-00:00</references></alert>";
+        let _: Result<(), _> = desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: false });
+        ana.engine.handle_traffic(NOW, desk.issued());
+        assert_eq!(ana.news(), [(AlertState::Cancelled, "Leave")], "the update stays in force");
+    }
+
+    #[test]
     fn a_gateway_stays_warned_until_cancellations_leave_nothing_within_two_kilometres() {
         // The gateway is inside the warning, and then a kilometre outside it.
         for south in [-9.0, 1.0] {

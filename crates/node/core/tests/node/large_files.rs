@@ -112,3 +112,17 @@ fn a_photo_leaves_a_slow_link_when_the_fiber_is_back() {
     rig.run_s(12);
     assert_eq!((rig.tally(0, "hedged"), rig.apps[ben].copies_of(&photo)), (1, 1));
 }
+
+#[test]
+#[should_panic(expected = "his gateway does not have it")]
+fn known_issue_a_file_that_is_admitted_for_a_small_gateway_waits_there_for_its_recipient() {
+    let mut rig = Rig::line(&[64, 4]);
+    let (ana, ben) = (rig.resident(0), rig.resident(1));
+    rig.detach(ben);
+    let photo = rig.send(ana, ben, Class::Bulk, 4_100_000).unwrap();
+    rig.run_s(600);
+    rig.kill(0);
+    rig.attach(ben, 1);
+    rig.run_s(60);
+    assert!(rig.apps[ben].copies_of(&photo) > 0, "his gateway does not have it");
+}

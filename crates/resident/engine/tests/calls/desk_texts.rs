@@ -73,3 +73,17 @@ fn one_that_waited_in_a_backup_goes_to_no_new_dispatcher() {
         assert_eq!(county.log(pat).len(), 1);
     }
 }
+
+#[test]
+#[should_panic(expected = "a removed dispatcher has read it")]
+fn known_issue_a_removed_dispatcher_reads_no_emergency_text_that_a_node_held() {
+    let (mut county, [maria, ..]) = replaced(|county, [maria, ana]| {
+        county.stop(maria);
+        county.start(ana);
+        text_desks(county, ana);
+        county.run_s(5);
+    });
+    county.start(maria);
+    county.run_s(5);
+    assert!(county.shown(maria, "help").is_none(), "a removed dispatcher has read it");
+}
