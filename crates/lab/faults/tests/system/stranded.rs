@@ -53,7 +53,7 @@ fn known_issue_a_receipt_never_comes_after_many_restores_at_a_small_store() {
     }
 }
 
-/// It is seed 43000253 with wrong clocks on devices.
+/// It is seed 43000253 with wrong clocks on devices, shrunk. The alerter has no gateway until the calm.
 #[test]
 #[should_panic(expected = "never saw the alert")]
 fn known_issue_everyone_sees_the_alert_of_an_alerter_who_is_days_slow() {

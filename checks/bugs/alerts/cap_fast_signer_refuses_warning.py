@@ -1,0 +1,86 @@
+"""One laptop is the operator's and the alerter's, and its clock is five hours fast. It signs the plan, and opens a tsunami warning that was sent a minute
+ago and has three hours to run. Both gateways' clocks are right. Right: the resident is warned. Needs libfaketime. (Control: the plan is signed by a right clock.)"""
+
+import os
+import time
+
+from rig import (
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    until,
+    wrong_clock,
+)
+
+CONTROL = os.environ.get("CONTROL")
+NORTH, SOUTH = (
+    "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
+    "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
+)
+START = time.time()
+
+
+def at(minutes):
+    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
+
+
+def info(headline, polygon, expires=180, more=""):
+    return (
+        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}<expires>{at(expires)}</expires>"
+        f"<headline>{headline}</headline><area><areaDesc>Shore</areaDesc><polygon>{polygon}</polygon></area></info>"
+    )
+
+
+def cap(name, sent, kind, references, *infos):
+    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
+    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
+    open("alert.xml", "w").write(
+        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
+        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
+        + (references and f"<references>{references}</references>")
+        + "".join(infos)
+        + "</alert>"
+    )
+    return app("desk", "alert", "cap", "alert.xml", must=False, env=FAST)
+
+
+def sirens(who):
+    """The texts of the alerts that are in force where this resident is."""
+    time.sleep(2)
+    return [
+        a["wordings"][0]["text"]
+        for a in lines(who, "alert", "list")
+        if a["state"] in ("current", "unsure") and a["is_here"]
+    ]
+
+
+FAST = wrong_clock("+5h")
+region(
+    gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
+    gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
+    link("north", "south"),
+)
+harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
+time.sleep(1.1)
+harbor("region", "sign", "cove.toml", "cove", env=None if CONTROL else FAST)
+app("desk", "--region", "cove/region.plan", "card", env=FAST)
+resident("nia", "north")
+node("north"), node("south")
+assert until(lambda: node_status(0) and node_status(1), 60)
+page("desk", 0, env=FAST), page("nia", 1)
+assert until(lambda: all(lines(who, "status")[0]["gateway"] for who in ("desk", "nia")), 60)
+time.sleep(5)
+done = cap("wave-1", -1, "Alert", [], info("Tsunami: leave now", NORTH))
+finish(
+    until(lambda: sirens("nia"), 10),
+    "the resident is warned",
+    f"the command gives {done.returncode, done.stderr}, and the resident has {sirens('nia')}",
+)

@@ -1,0 +1,66 @@
+"""Maria takes Ana's call, and her gateway loses power. She goes on at the hill, closes the call there, and ends her shift. Her gateway comes back, and
+Tom replaces her on the list. Right: the closed call is not new at his desk. (Control: she closes it before the power cut.)"""
+
+import os
+import time
+
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+
+CONTROL = os.environ.get("CONTROL")
+
+
+def sign():
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+
+
+def stop(child):
+    child.terminate(), child.wait()
+
+
+def queue(who):
+    return [(line["text"], line["call"]["stage"]) for line in lines(who, "calls", "--all")]
+
+
+def attach(who, i):
+    child = page(who, i)
+    assert until(lambda: lines(who, "status")[0]["gateway"], 60)
+    return child
+
+
+region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
+harbor("region", "desk", "cove.toml", "maria", resident("maria", "hall"))
+sign()
+app("maria", "--region", "cove/region.plan", "card")
+resident("ana", "hall")
+hall, _ = node("hall"), node("hill")
+assert until(lambda: node_status(0) and node_status(1), 60)
+maria, _ = attach("maria", 0), attach("ana", 2)
+time.sleep(5)
+app("ana", "call", "The water is in the house")
+assert until(lambda: queue("maria"), 30)
+call = lines("maria", "calls")[0]["id"]
+app("maria", "mark", "taken", call)
+CONTROL and app("maria", "mark", "closed", call)
+time.sleep(3)
+hall.kill(), hall.wait()
+assert until(lambda: lines("maria", "status")[0]["gateway"] == "hill", 60)
+time.sleep(5)
+CONTROL or app("maria", "mark", "closed", call)
+time.sleep(5)
+stop(maria)
+node("hall")
+time.sleep(20)
+harbor("region", "desk", "cove.toml", "tom", resident("tom", "hill"))
+harbor("region", "revoke", "--desk", "cove.toml", "maria")
+sign()
+app("tom", "--region", "cove/region.plan", "publish")
+attach("tom", 1)
+until(lambda: time.sleep(1) or queue("tom"), 40)
+time.sleep(10)
+said = [line["call"] for talk in lines("ana", "list") for line in lines("ana", "list", talk["key"])]
+finish(
+    all(stage == "closed" for _, stage in queue("tom")),
+    "the closed call is new nowhere",
+    f"Tom has {queue('tom')}, and Ana reads {[(call['stage'], call['by']) for call in said if call]}",
+)
