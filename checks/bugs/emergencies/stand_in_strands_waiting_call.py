@@ -51,7 +51,7 @@ if not os.environ.get("CONTROL"):
 node("quay")
 has_come = bool(until(lambda: lines("maria", "calls"), 75))
 finish(
-    has_come or "The roof is off" not in phone.words(),
+    has_come,
     "the desk has the call",
     f"it has it: {has_come}; the phone says {phone.words()[-260:]!r}",
 )

@@ -41,12 +41,14 @@ table = f"table ip t {{\nchain c {{\ntype filter hook output priority 0\n{rule}\
 subprocess.run(["nft", "-f", "-"], text=True, check=True, input=table)
 text = open("cove.toml").read()
 open("cove.toml", "w").write(text if CONTROL else text.replace('"bay"', '"sound"'))
-harbor("region", "sign", "cove.toml", "cove")
+serial = int(harbor("region", "sign", "cove.toml", "cove").stdout.split()[2].rstrip("."))
 time.sleep(5)
 for name, child in zip(names, nodes, strict=True):
     for file in "node.toml", "region.plan":
         shutil.copy(f"cove/nodes/{name}/{file}", f"sites/nodes/{name}")
     child.send_signal(signal.SIGHUP)
+# A new name waits for five minutes.
+assert until(lambda: time.sleep(1) or all(node_status(i)["plan_serial"] == serial for i in range(2)), 420)
 time.sleep(5)
 finish(
     send("ana", ben, "The road is open", "delivered", 90),

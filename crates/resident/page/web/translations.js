@@ -1143,11 +1143,11 @@ export default {
       "WebAssembly fèmen nan navigatè sa a, epi aplikasyon an bezwen l. Sou yon iPhone, fèmen Lockdown Mode pou sit sa a. Sinon, limen l nan reglaj navigatè a, oswa eseye yon lòt navigatè.",
       "此浏览器已关闭本应用所需的 WebAssembly。在 iPhone 上，请为此网站关闭锁定模式。其他手机请在浏览器设置中开启，或换一个浏览器。",
     ],
-  "This phone is too full to store anything, so this page uses a temporary identity. You can call for help. Keep the page open for the answer. Your own messages are back once you free some space and reload.":
+  "This phone can’t store anything, most likely as it is full, so this page uses a temporary identity. If you need help, call now, even if you have called before. Keep the page open for the answer. Your own messages are back once you free some space and reload.":
     [
-      "Este teléfono está demasiado lleno para guardar nada, así que esta página usa una identidad temporal. Puede pedir ayuda. Deje la página abierta para recibir la respuesta. Sus mensajes vuelven cuando libere espacio y la recargue.",
-      "Telefòn sa a twò plen pou l kenbe anyen, kidonk paj sa a sèvi ak yon idantite tanporè. Ou ka rele sekou. Kite paj la louvri pou repons lan. Mesaj pa ou yo ap tounen lè ou fè plas epi rechaje l.",
-      "这部手机空间已满，无法保存任何内容，因此本页面使用临时身份。你仍可以求助，请保持页面打开以接收回复。释放一些空间并刷新后，你自己的消息就会恢复。",
+      "Este teléfono no puede guardar nada, seguramente porque está lleno, así que esta página usa una identidad temporal. Si necesita ayuda, pídala ahora, aunque ya lo haya hecho. Deje la página abierta para recibir la respuesta. Sus mensajes vuelven cuando libere espacio y la recargue.",
+      "Telefòn sa a pa ka kenbe anyen, sanble li plen, kidonk paj sa a sèvi ak yon idantite tanporè. Si ou bezwen èd, rele sekou kounye a, menm si ou te deja rele. Kite paj la louvri pou repons lan. Mesaj pa ou yo ap tounen lè ou fè plas epi rechaje l.",
+      "这部手机无法保存任何内容，很可能是空间已满，因此本页面使用临时身份。如需帮助，请现在求助，即使之前已求助过。请保持页面打开以接收回复。释放一些空间并刷新后，你自己的消息就会恢复。",
     ],
   "This browser blocks storage, so your identity and messages are lost if this page closes or reloads. Keep it open, or allow cookies and site data in the browser’s settings.":
     [

@@ -1,10 +1,11 @@
 // On a phone, the app is the engine in a worker of this page.
 
 import { hideAlerts } from "../alerts/board.js";
+import { closeChat } from "../route.js";
 import { listen, post, restart, started } from "./engine.js";
 import { install } from "./install.js";
 import { explain, showNotes } from "./notes.js";
-import { StandIn, rememberName } from "./stand-in.js";
+import { StandIn, asCall, rememberDispatch, rememberName } from "./stand-in.js";
 import { SITE, isWalkUp } from "./way.js";
 
 /** @type {import("./notes.js").Facts} */
@@ -28,14 +29,15 @@ export async function attach(listener) {
   const write = (/** @type {string} */ line) => {
     if (standIn?.isBusy()) return;
     unanswered.push(line);
-    post({ line });
+    post({ line: (standIn && asCall(line)) || line });
   };
   listen((news) => {
     if ("ready" in news) {
       if (news.fleeting) note({ storing: news.fleeting });
       unanswered = [];
       standIn = news.fleeting === "full" ? new StandIn(origin.here, () => listener.onOpen(write)) : undefined;
-      return standIn ? undefined : listener.onOpen(write);
+      // What is open is the other identity's, and would go on saying that its call is on its way.
+      return standIn ? closeChat() : listener.onOpen(write);
     }
     if ("stop" in news) {
       note({ stop: news.stop, detail: news.detail });
@@ -46,9 +48,10 @@ export async function attach(listener) {
     const output = JSON.parse(news.line);
     if (standIn?.takes(output)) return;
     if (!("status" in output)) {
-      const line = unanswered.shift() ?? "";
+      const line = unanswered.shift() ?? "{}";
+      if ("answer" in output) rememberDispatch(output.answer);
       const isUnstored = "problem" in output && output.problem.cause === "storage";
-      if (isWalkUp && isUnstored && !standIn && JSON.parse(line).do === "call") return restart({ isTooFull: true });
+      if (isWalkUp && isUnstored && !standIn && asCall(line)) return restart({ isTooFull: true });
     } else {
       if (isWalkUp && output.status.me && !standIn) rememberName(output.status.me);
       // Without this, a phone that runs low on space may erase the identity.

@@ -13,28 +13,32 @@ const VERSION_BYTES = 8;
 const NOT_FOUND = 404;
 
 /**
+ * The start of a file's hash, if the site has it.
+ * @param {string} name
+ */
+async function versionOf(name) {
+  const response = await fetch(SITE + name, { cache: "no-cache" });
+  if (response.status === NOT_FOUND) return;
+  if (!response.ok) throw new Error(`${name}: ${response.status}`);
+  // An upload in text mode changes line ends.
+  const bytes = new TextEncoder().encode((await response.text()).replaceAll("\r", ""));
+  const hash = new Uint8Array(await crypto.subtle.digest("SHA-256", bytes), 0, VERSION_BYTES);
+  return Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("");
+}
+
+/**
  * @param {ServiceWorker | null} [running]
  * @returns {Promise<import("./way.js").Script | undefined>} Nothing unless it is known to be whole
  */
 async function newestService(running) {
-  const read = async (/** @type {string} */ name) => {
-    const response = await fetch(SITE + name, { cache: "no-cache" });
-    if (response.status === NOT_FOUND) return;
-    if (!response.ok) throw new Error(`${name}: ${response.status}`);
-    // An upload in text mode changes line ends.
-    return (await response.text()).replaceAll("\r", "");
-  };
-  const source = await read(POINTER);
-  if (!source) return;
-  const hash = new Uint8Array(
-    await crypto.subtle.digest("SHA-256", new TextEncoder().encode(source)),
-    0,
-    VERSION_BYTES,
-  );
-  const version = Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("");
-  if ((await read(`service-${version}.js`)) === source) return `service-${version}`;
-  // The same version is being uploaded again, and the browser would take the cut copy for an update.
-  if (running?.scriptURL.includes(version)) return "service";
+  const isWhole = async (/** @type {string} */ version) => (await versionOf(`service-${version}.js`)) === version;
+  const newest = await versionOf(POINTER);
+  if (newest && (await isWhole(newest))) return `service-${newest}.js`;
+  // The same version is being uploaded again, and the browser would take a cut file for an update. So it gets the other.
+  const [own] = /[0-9a-f]{16}(?=(\.js)?$)/.exec(running?.scriptURL ?? "") ?? [];
+  if (!own) return;
+  if (own === newest) return `service.js?${own}`;
+  if (await isWhole(own)) return `service-${own}.js`;
 }
 
 /**

@@ -69,7 +69,7 @@ export function showNotes(facts) {
     storing === "full" &&
       line(
         t(
-          "This phone is too full to store anything, so this page uses a temporary identity. You can call for help. Keep the page open for the answer. Your own messages are back once you free some space and reload.",
+          "This phone can’t store anything, most likely as it is full, so this page uses a temporary identity. If you need help, call now, even if you have called before. Keep the page open for the answer. Your own messages are back once you free some space and reload.",
         ),
       ),
     storing === "altered" &&

@@ -11,6 +11,28 @@ export function rememberName({ name, shares_name }) {
   keepInTab(KEY, { name, shares_name });
 }
 
+/** @type {string | undefined} The key of the conversation with the desks */
+let dispatch;
+
+/** @param {unknown} answer */
+export function rememberDispatch(answer) {
+  dispatch ??= [answer]
+    .flat()
+    .map(Object)
+    .find((it) => it.party === "dispatch")?.key;
+}
+
+/**
+ * The command that calls for help with the same words, if this one does or adds to a call. A new identity has no call to add to.
+ * @param {string} line
+ */
+export function asCall(line) {
+  const { do: name, contact, label, content } = JSON.parse(line);
+  if (name === "call") return line;
+  const words = name === "send" && contact === dispatch && (content.text ?? content.emergency);
+  return words ? JSON.stringify({ do: "call", label, words, with_name: false, position: null }) : undefined;
+}
+
 /** Makes that identity, before the page asks the engine anything. */
 export class StandIn {
   #here;

@@ -3,12 +3,12 @@
 export const isWalkUp = document.querySelector("meta[name=way-in]")?.getAttribute("content") === "walk-up";
 export const SITE = new URL(".", location.href).href;
 
-/** @typedef {"engine" | "service" | `service-${string}`} Script */
+/** @typedef {"engine" | `service-${string}.js` | `service.js?${string}`} Script */
 
 /** @param {string} name */
 function createScriptURL(name) {
   if (name === "engine") return `${SITE}phone/worker/main.js`;
-  if (/^service(-[0-9a-f]+)?$/.test(name)) return `${SITE}${name}.js`;
+  if (/^service(-[0-9a-f]+\.js|\.js\?[0-9a-f]+)$/.test(name)) return SITE + name;
   throw new Error(`no script is named ${name}`);
 }
 

@@ -11,8 +11,8 @@ import { FOLDERS, findFiles } from "./sqlite.js";
 const VERSION = 1;
 /** What browsers throw where storage is turned off, or is absent. */
 const BLOCKED = /^(Security|InvalidState|Reference)Error|denied permission/;
-/** And where the disk is too full for the store even to open. */
-const FULL = /^QuotaExceededError|full disk/;
+/** And where the disk is too full for the store even to open, for which Chromium has no name. */
+const FULL = /^(QuotaExceeded|Unknown)Error/;
 const STORES = ["notes", "sizes", "blocks"];
 /** Chromium lets a full origin run some way over its quota, and counts each rewritten block anew for a while. */
 const RESERVE_BYTES = 6 << 20;
