@@ -10,10 +10,12 @@ const LONGEST_QUERY_BYTES: usize = 1000;
 
 /// Cyrillic and Greek letters and dashes, and the Latin ones that most fonts draw the same. Unicode's whole
 /// table would add too much to a phone's first load.
-const LOOK_ALIKES: [&str; 2] =
-    ["АВЕКМНОРСТУХІЈЅавекмнорстухіјѕΑΒΕΖΗΙΚΜΝΟΡΤΥΧο‐–−", "ABEKMHOPCTYXIJSabekmhopctyxijsABEZHIKMNOPTYXo---"];
+const LOOK_ALIKES: [&str; 2] = [
+    "АВЕКМНОРСТУХІЈЅавекмнорстухіјѕΑΒΕΖΗΙΚΜΝΟΡΤΥΧοӀӏǀ‐–−",
+    "ABEKMHOPCTYXIJSabekmhopctyxijsABEZHIKMNOPTYXoIll---",
+];
 /// These look the same only in this letter case, so Ian is not Lan.
-const SAME_SHAPES: [&str; 2] = ["Il1|", "O0"];
+const SAME_SHAPES: [&str; 2] = ["Il1|", "Oo0"];
 
 pub struct Query(Vec<String>);
 
