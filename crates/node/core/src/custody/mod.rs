@@ -159,6 +159,10 @@ impl<D: Disk> Custody<D> {
     fn rewrite(&mut self, key: Key, record: &Record) -> Result<(), Error> {
         let (bytes, old_len) = (record.encode(), self.store.record_len(key).unwrap_or(0));
         let entry = self.index.get(key).ok_or(Error::NoSuchKey)?;
+        if quota::is_file(bytes.len() as u64) && self.is_copy_too_many(entry.fingerprint, bytes.len() as u64)
+        {
+            return Err(Error::Quota);
+        }
         self.store.replace(key, &bytes)?;
         self.count_again(key);
         // A record of version 1 becomes shorter.
