@@ -6,8 +6,6 @@
 
 **Cause.** A change of routes took back only what was on the air. It would not have helped to take back more, as the link went on sending a void ticket (`cancelled_file_holds_slow_link`).
 
-**Fix.** A change of routes also takes back a bundle that needs 30 s or more on its link, if another way, with no radio, is eight times as quick.
+**Tried, and undone.** A change of routes also took back a bundle that needed 30 s or more on its link, if another way was eight times as quick. That way could be a full relay, and the photo then [never came](photo_recalled_to_full_relay.md), which is worse than late. The router would have to know that the quick way has room.
 
-**Tests.** `a_photo_leaves_a_slow_link_when_the_fiber_is_back` in `node/core/tests/node/large_files.rs`, and the script of this name.
-
-**Cost.** The node doesn't know how much has crossed, so a file that was nearly over may arrive later, by up to an eighth of its time on the slow link.
+**Tests.** `known_issue_a_photo_leaves_a_slow_link_when_the_fiber_is_back` in `node/core/tests/node/large_files.rs`, and the script of this name. Both are expected to fail.

@@ -37,11 +37,6 @@ pub use stuck::Stuck;
 /// A second copy on the air buys seconds. A bundle that is older than this is short of duty, which copies only spend.
 const HEDGING_AGE: Duration = Duration::from_secs(60);
 
-/// A file that needs this long on its link starts again by a way that is so many times quicker. So little is lost if
-/// it was nearly across.
-const SLOW_CROSSING: Duration = Duration::from_secs(30);
-const QUICKER_BY: u32 = 8;
-
 /// The bundles that carriers have, each with its hop and what that leaves of its budget.
 type InFlight = FxHashMap<Ticket, (Hop, Budget)>;
 
@@ -167,8 +162,8 @@ impl Transit {
         }
     }
 
-    /// Sends urgent bundles round a suspect hop, takes any off the air that IP can carry again, and a file off a
-    /// slow link when a quick one is back. What the carrier was given is on its way, and may yet arrive.
+    /// Sends urgent bundles round a suspect hop, and takes any off the air that IP can carry again. What the
+    /// carrier was given is on its way, and may yet arrive.
     fn recall<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.in_flight.retain(|&ticket, &mut (hop, _)| {
             let Some((key, entry)) = cx.custody.redeem(ticket) else { return false };
@@ -177,15 +172,7 @@ impl Transit {
             let may_hedge = !is_metered || entry.age(cx.custody.clock.second(cx.now)) < HEDGING_AGE;
             let has_cause = lane.is_urgent() && may_hedge && cx.routes.is_suspect(hop)
                 || is_metered && cx.routes.reaches(target);
-            let bytes_per_s = cx.routes.graph().segment(hop.from).bytes_per_s;
-            let crossing = Duration::from_secs_f64(f64::from(journey.sealed_bytes) / bytes_per_s);
-            let is_slow = !is_metered && crossing >= SLOW_CROSSING;
-            let leaves = (has_cause || is_slow)
-                && cx.routes.route(cx.now, journey).is_some_and(|step| {
-                    let is_quicker =
-                        !step.is_blocked && step.metered_hops == 0 && step.wait < crossing / QUICKER_BY;
-                    step.hop != hop && (has_cause || is_quicker)
-                });
+            let leaves = has_cause && cx.routes.route(cx.now, journey).is_some_and(|step| step.hop != hop);
             if leaves {
                 cx.tally.count("hedged");
                 cx.custody.requeue(key);
