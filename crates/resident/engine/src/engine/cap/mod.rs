@@ -139,7 +139,9 @@ impl Engine {
         // This device's clock may have dated the plan too, so that date can only have a file refused, and ends no warning.
         let plans_s = self.region.as_ref().map(|region| unix_s(Instant::ZERO + region.plan.signed_at()));
         let has_expired = |&at_s: &i64| message.infos.iter().all(|info| parts::left_s(at_s, info) <= 0);
-        let plans_s = plans_s.filter(|_| message.references.is_empty()).filter(has_expired);
+        // And it counts only where the file, too, says that the earlier clock is slow.
+        let is_slow = message.name.sent_s.is_some_and(|sent_s| sent_s > earliest_s + parts::CLOCK_SLACK_S);
+        let plans_s = plans_s.filter(|_| is_slow && message.references.is_empty()).filter(has_expired);
         let witnesses = neighbours_s.into_iter().chain(plans_s);
         let passed_s = witnesses.filter(|&at_s| at_s <= latest_s + parts::CLOCK_SLACK_S).max();
         [passed_s.max(message.name.sent_s).unwrap_or(0).clamp(earliest_s, latest_s), latest_s]
