@@ -42,12 +42,7 @@ fn known_issue_a_trial_settles_only_after_more_than_a_day() {
 #[test]
 fn known_issue_a_receipt_never_comes_after_many_restores_at_a_small_store() {
     match Script::load(&folder().with_file_name("late").join("42001084")).unwrap().play() {
-        Err(
-            stuck @ (Failure::Unreceipted(_)
-            | Failure::Unshown(_)
-            | Failure::Orphaned(_)
-            | Failure::Late { .. }),
-        ) => println!("as expected: {stuck}"),
+        Err(stuck @ (Failure::Unreceipted(_) | Failure::Late { .. })) => println!("as expected: {stuck}"),
         Err(worse) => panic!("{worse}"),
         Ok(pass) => println!("it passes now, and belongs in tests/stranded: {pass:?}"),
     }
