@@ -1,5 +1,5 @@
 """Ana calls for help from a walk-up phone while its gateway is off, so the call waits on the phone. Its storage then really fills up, but for 20 kB, and the
-gateway comes back. Right: the call goes by itself, or the page stops saying that it will. Needs unshare. (CONTROL: the storage is not filled.)"""
+gateway comes back. Right: the call goes by itself, once, and she sees that it is taken. Needs unshare. (CONTROL: the storage is not filled.)"""
 
 import atexit
 import os
@@ -49,9 +49,13 @@ if not os.environ.get("CONTROL"):
     subprocess.run("cat /dev/zero > device/videos", shell=True, stderr=subprocess.DEVNULL)
     os.truncate("device/videos", os.path.getsize("device/videos") - 20_000)
 node("quay")
-has_come = bool(until(lambda: lines("maria", "calls"), 75))
+calls = until(lambda: lines("maria", "calls"), 75)
+if calls:
+    app("maria", "mark", "taken", calls[0]["id"])
+is_told = calls and until(lambda: "maria has taken" in phone.words(), 60)
+heard = [call["text"] for call in lines("maria", "calls", "--all")]
 finish(
-    has_come,
-    "the desk has the call",
-    f"it has it: {has_come}; the phone says {phone.words()[-260:]!r}",
+    heard == ["The roof is off"] and is_told,
+    "the desk has the call once, and she is told who took it",
+    f"the desk has {heard}; the phone says {phone.words()[-260:]!r}",
 )

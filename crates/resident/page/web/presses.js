@@ -27,4 +27,24 @@ addEventListener(
   (event) => event.detail > 0 && !(event.target instanceof HTMLInputElement) && isRepeat(event) && swallow(event),
   true,
 );
+
+/** @type {HTMLButtonElement?} */
+let pressed = null;
+
+/** @param {MouseEvent} event */
+function buttonUnder({ button, target }) {
+  return button === 0 && target instanceof Element ? target.closest("button") : null;
+}
+
+// A browser sends no click if the button was drawn anew while it was down. If it looks the same, the press counts,
+// for what was on the screen when it began.
+addEventListener("mousedown", (event) => (pressed = event.detail > 1 ? null : buttonUnder(event)), true);
+addEventListener(
+  "mouseup",
+  (event) => {
+    if (pressed && !pressed.isConnected && pressed.isEqualNode(buttonUnder(event))) pressed.click();
+    pressed = null;
+  },
+  true,
+);
 addEventListener("keydown", (event) => event.repeat && event.key === "Enter" && swallow(event), true);

@@ -1,11 +1,12 @@
 // On a phone, the app is the engine in a worker of this page.
 
 import { hideAlerts } from "../alerts/board.js";
-import { closeChat } from "../route.js";
+import { closeChat, openChat } from "../route.js";
 import { listen, post, restart, started } from "./engine.js";
 import { install } from "./install.js";
 import { explain, showNotes } from "./notes.js";
 import { StandIn, asCall, rememberDispatch, rememberName } from "./stand-in.js";
+import { callAgain, forgetCalls, noteCall, noteProgress } from "./waiting-calls.js";
 import { SITE, isWalkUp } from "./way.js";
 
 /** @type {import("./notes.js").Facts} */
@@ -31,13 +32,18 @@ export async function attach(listener) {
     unanswered.push(line);
     post({ line: (standIn && asCall(line)) || line });
   };
+  const open = async () => {
+    listener.onOpen(write);
+    const call = await callAgain();
+    if (call && standIn) openChat(call.contact);
+  };
   listen((news) => {
     if ("ready" in news) {
       if (news.fleeting) note({ storing: news.fleeting });
       unanswered = [];
-      standIn = news.fleeting === "full" ? new StandIn(origin.here, () => listener.onOpen(write)) : undefined;
+      standIn = news.fleeting === "full" ? new StandIn(origin.here, open) : undefined;
       // What is open is the other identity's, and would go on saying that its call is on its way.
-      return standIn ? closeChat() : listener.onOpen(write);
+      return standIn ? closeChat() : open();
     }
     if ("stop" in news) {
       note({ stop: news.stop, detail: news.detail });
@@ -49,17 +55,34 @@ export async function attach(listener) {
     if (standIn?.takes(output)) return;
     if (!("status" in output)) {
       const line = unanswered.shift() ?? "{}";
-      if ("answer" in output) rememberDispatch(output.answer);
+      if (isWalkUp && "answer" in output) followCalls(line, output.answer);
       const isUnstored = "problem" in output && output.problem.cause === "storage";
       if (isWalkUp && isUnstored && !standIn && asCall(line)) return restart({ isTooFull: true });
     } else {
       if (isWalkUp && output.status.me && !standIn) rememberName(output.status.me);
+      if (!output.status.me) forgetCalls();
       // Without this, a phone that runs low on space may erase the identity.
       if (output.status.me && !facts.status?.me && !isWalkUp) navigator.storage.persist?.();
       note({ status: Object.assign(output.status, origin) });
     }
     listener.onOutput(output);
   });
+}
+
+/**
+ * @param {string} line A command
+ * @param {unknown} answer
+ */
+function followCalls(line, answer) {
+  const call = asCall(line);
+  if (call) return noteCall(call, /** @type {import("../types.js").Message} */ (answer));
+  const dispatch = [answer]
+    .flat()
+    .map(Object)
+    .find((it) => it.party === "dispatch");
+  if (!dispatch) return;
+  rememberDispatch(dispatch);
+  noteProgress(dispatch);
 }
 
 function gatewayName() {

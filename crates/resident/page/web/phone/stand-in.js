@@ -14,12 +14,9 @@ export function rememberName({ name, shares_name }) {
 /** @type {string | undefined} The key of the conversation with the desks */
 let dispatch;
 
-/** @param {unknown} answer */
-export function rememberDispatch(answer) {
-  dispatch ??= [answer]
-    .flat()
-    .map(Object)
-    .find((it) => it.party === "dispatch")?.key;
+/** @param {import("../types.js").Conversation} conversation */
+export function rememberDispatch({ key }) {
+  dispatch = key;
 }
 
 /**
