@@ -5,6 +5,7 @@ In the control, the Cancel draws the north's outline."""
 import os
 import time
 
+from office import cap, in_force, info
 from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
@@ -12,41 +13,6 @@ NORTH, SOUTH = (
     "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
     "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
 )
-START = time.time()
-
-
-def at(minutes):
-    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
-
-
-def info(headline, polygon, expires=180, more=""):
-    return (
-        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}<expires>{at(expires)}</expires>"
-        f"<headline>{headline}</headline><area><areaDesc>Shore</areaDesc><polygon>{polygon}</polygon></area></info>"
-    )
-
-
-def cap(name, sent, kind, references, *infos):
-    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
-    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
-        + (references and f"<references>{references}</references>")
-        + "".join(infos)
-        + "</alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False)
-
-
-def sirens(who):
-    """The texts of the alerts that are in force where this resident is."""
-    time.sleep(2)
-    return [
-        a["wordings"][0]["text"]
-        for a in lines(who, "alert", "list")
-        if a["state"] in ("current", "unsure") and a["is_here"]
-    ]
 
 
 region(
@@ -68,12 +34,12 @@ south_update = info("The south shore must leave now", SOUTH).replace("Shore", "S
 assert cap("gale-1", -30, "Alert", [], *both).returncode == 0
 assert cap("gale-2", -20, "Update", [("gale-1", -30)], north_update).returncode == 0
 assert cap("gale-3", -19, "Update", [("gale-1", -30)], south_update).returncode == 0
-assert until(lambda: sirens("nia") and "must leave" in "".join(sirens("sam")), 30)
+assert until(lambda: in_force("nia") and "must leave" in "".join(in_force("sam")), 30)
 done = cap("gale-4", -1, "Cancel", [("gale-2", -20)], north_update if CONTROL else "")
-assert until(lambda: not sirens("nia"), 30)
+assert until(lambda: not in_force("nia"), 30)
 south = [(a["state"], a["wordings"][0]["text"]) for a in lines("sam", "alert", "list") if a["is_here"]]
 finish(
-    sirens("sam"),
+    in_force("sam"),
     "the south keeps its warning",
     f"the Cancel gives {done.returncode, done.stderr}, and the south has {south}",
 )

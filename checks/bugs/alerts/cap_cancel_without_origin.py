@@ -4,26 +4,14 @@ Right: the south's warning stays in force, or the file is refused. (Control: the
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from office import at, headlines, placed_info
+from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
-START = time.time()
 
 
 def box(south, north):
     return f"<polygon>{south},-68.1 {north},-68.1 {north},-67.9 {south},-67.9 {south},-68.1</polygon>"
-
-
-def at(minutes):
-    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
-
-
-def info(headline, place, area, expires=180, more=""):
-    more += f"<expires>{at(expires)}</expires>" if expires is not None else ""
-    return (
-        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}"
-        f"<headline>{headline}</headline><area><areaDesc>{place}</areaDesc>{area}</area></info>"
-    )
 
 
 def cap(name, sent, kind, references, *infos):
@@ -45,15 +33,6 @@ def degrees(latitude):
     return {"x_km": None, "latitude": latitude, "longitude": -68.0} if CONTROL else {}
 
 
-def sirens(who):
-    """The headlines of the alerts that are current where this resident is."""
-    return [
-        a["wordings"][0]["text"].split("\n")[0]
-        for a in lines(who, "alert", "list")
-        if a["state"] == "current" and a["is_here"]
-    ]
-
-
 region(gateway("north", 0, **degrees(44.3)), gateway("south", 1, **degrees(44.0)), link("north", "south"))
 harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
 time.sleep(1)
@@ -64,26 +43,30 @@ node("north"), node("south")
 assert until(lambda: node_status(0) and node_status(1), 30)
 page("nia", 1), page("sam", 2)
 north, south = box(44.2, 44.4), box(43.9, 44.1)
-assert cap("flood", -30, "Alert", [], info("Be ready", "Both shores", box(43.9, 44.4))).returncode == 0
+assert cap("flood", -30, "Alert", [], placed_info("Be ready", "Both shores", box(43.9, 44.4))).returncode == 0
 assert (
-    cap("north", -20, "Update", [("flood", -30)], info("Leave the north shore", "North", north)).returncode
+    cap(
+        "north", -20, "Update", [("flood", -30)], placed_info("Leave the north shore", "North", north)
+    ).returncode
     == 0
 )
 assert (
-    cap("south", -19, "Update", [("flood", -30)], info("Leave the south shore", "South", south)).returncode
+    cap(
+        "south", -19, "Update", [("flood", -30)], placed_info("Leave the south shore", "South", south)
+    ).returncode
     == 0
 )
-assert until(lambda: len(sirens("sam")) == 2, 30), sirens("sam")
+assert until(lambda: len(headlines("sam")) == 2, 30), headlines("sam")
 done = cap(
     "end",
     -1,
     "Cancel",
     [("north", -20)],
-    info("All clear", "North", north if os.environ.get("DRAWN") else ""),
+    placed_info("All clear", "North", north if os.environ.get("DRAWN") else ""),
 )
 time.sleep(4)
 finish(
-    "Leave the south shore" in sirens("sam"),
+    "Leave the south shore" in headlines("sam"),
     "the south's warning stays",
-    f"exit {done.returncode} {done.stderr!r}; the south has {sirens('sam')}",
+    f"exit {done.returncode} {done.stderr!r}; the south has {headlines('sam')}",
 )

@@ -4,6 +4,7 @@ ago and has three hours to run. Both gateways' clocks are right. Right: the resi
 import os
 import time
 
+from office import at, in_force, info
 from rig import (
     app,
     finish,
@@ -25,18 +26,6 @@ NORTH, SOUTH = (
     "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
     "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
 )
-START = time.time()
-
-
-def at(minutes):
-    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
-
-
-def info(headline, polygon, expires=180, more=""):
-    return (
-        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}<expires>{at(expires)}</expires>"
-        f"<headline>{headline}</headline><area><areaDesc>Shore</areaDesc><polygon>{polygon}</polygon></area></info>"
-    )
 
 
 def cap(name, sent, kind, references, *infos):
@@ -50,16 +39,6 @@ def cap(name, sent, kind, references, *infos):
         + "</alert>"
     )
     return app("desk", "alert", "cap", "alert.xml", must=False, env=FAST)
-
-
-def sirens(who):
-    """The texts of the alerts that are in force where this resident is."""
-    time.sleep(2)
-    return [
-        a["wordings"][0]["text"]
-        for a in lines(who, "alert", "list")
-        if a["state"] in ("current", "unsure") and a["is_here"]
-    ]
 
 
 FAST = wrong_clock("+5h")
@@ -80,7 +59,7 @@ assert until(lambda: all(lines(who, "status")[0]["gateway"] for who in ("desk", 
 time.sleep(5)
 done = cap("wave-1", -1, "Alert", [], info("Tsunami: leave now", NORTH))
 finish(
-    until(lambda: sirens("nia"), 10),
+    until(lambda: in_force("nia"), 10),
     "the resident is warned",
-    f"the command gives {done.returncode, done.stderr}, and the resident has {sirens('nia')}",
+    f"the command gives {done.returncode, done.stderr}, and the resident has {in_force('nia')}",
 )

@@ -4,48 +4,14 @@ The south must not be told to leave yet, or the file must be refused. In the con
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from office import at, cap, headlines, placed_info
+from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
-START = time.time()
 
 
 def box(south, north):
     return f"<polygon>{south},-68.1 {north},-68.1 {north},-67.9 {south},-67.9 {south},-68.1</polygon>"
-
-
-def at(minutes):
-    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
-
-
-def info(headline, place, area, expires=180, more=""):
-    more += f"<expires>{at(expires)}</expires>" if expires is not None else ""
-    return (
-        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}"
-        f"<headline>{headline}</headline><area><areaDesc>{place}</areaDesc>{area}</area></info>"
-    )
-
-
-def cap(name, sent, kind, references, *infos):
-    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
-    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
-        + (references and f"<references>{references}</references>")
-        + "".join(infos)
-        + "</alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False)
-
-
-def sirens(who):
-    """The headlines of the alerts that are current where this resident is."""
-    return [
-        a["wordings"][0]["text"].split("\n")[0]
-        for a in lines(who, "alert", "list")
-        if a["state"] == "current" and a["is_here"]
-    ]
 
 
 region(
@@ -61,18 +27,18 @@ resident("nia", "north"), resident("sam", "south")
 node("north"), node("south")
 assert until(lambda: node_status(0) and node_status(1), 30)
 page("nia", 1), page("sam", 2)
-south = info("Leave now", "South shore", box(43.9, 44.1), 900, f"<effective>{at(720)}</effective>")
+south = placed_info("Leave now", "South shore", box(43.9, 44.1), 900, f"<effective>{at(720)}</effective>")
 done = cap(
     "tide-1",
     -1,
     "Alert",
     [],
-    *([] if CONTROL else [info("Flood watch", "North shore", box(44.2, 44.4))]),
+    *([] if CONTROL else [placed_info("Flood watch", "North shore", box(44.2, 44.4))]),
     south,
 )
 time.sleep(4)
 finish(
-    not sirens("sam"),
+    not headlines("sam"),
     "the south has no siren 12 hours early",
-    f"exit {done.returncode}, warnings {done.stderr.strip()!r}; south has {sirens('sam')}",
+    f"exit {done.returncode}, warnings {done.stderr.strip()!r}; south has {headlines('sam')}",
 )

@@ -4,48 +4,14 @@ Right: the north stays warned. (Control: the gateway is inside the eastern half.
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from office import cap, headlines, placed_info
+from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
-START = time.time()
 
 
 def box(south, north):
     return f"<polygon>{south},-68.1 {north},-68.1 {north},-67.9 {south},-67.9 {south},-68.1</polygon>"
-
-
-def at(minutes):
-    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
-
-
-def info(headline, place, area, expires=180, more=""):
-    more += f"<expires>{at(expires)}</expires>" if expires is not None else ""
-    return (
-        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}"
-        f"<headline>{headline}</headline><area><areaDesc>{place}</areaDesc>{area}</area></info>"
-    )
-
-
-def cap(name, sent, kind, references, *infos):
-    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
-    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
-        + (references and f"<references>{references}</references>")
-        + "".join(infos)
-        + "</alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False)
-
-
-def sirens(who):
-    """The headlines of the alerts that are current where this resident is."""
-    return [
-        a["wordings"][0]["text"].split("\n")[0]
-        for a in lines(who, "alert", "list")
-        if a["state"] == "current" and a["is_here"]
-    ]
 
 
 region(
@@ -68,12 +34,14 @@ def shape(west, east):
     return f"<polygon>44.2,{west} {top},{west} {top},{east} 44.2,{east} 44.2,{west}</polygon>"
 
 
-assert cap("flood", -30, "Alert", [], info("Leave", "Both banks", shape(-68.1, -67.9))).returncode == 0
-assert until(lambda: sirens("nia"), 30)
-done = cap("west", -1, "Cancel", [("flood", -30)], info("All clear", "West bank", shape(-68.1, -68.015)))
+assert cap("flood", -30, "Alert", [], placed_info("Leave", "Both banks", shape(-68.1, -67.9))).returncode == 0
+assert until(lambda: headlines("nia"), 30)
+done = cap(
+    "west", -1, "Cancel", [("flood", -30)], placed_info("All clear", "West bank", shape(-68.1, -68.015))
+)
 time.sleep(4)
 finish(
-    sirens("nia"),
+    headlines("nia"),
     "the gateway beside the east bank stays warned",
-    f"exit {done.returncode}; north has {sirens('nia')}",
+    f"exit {done.returncode}; north has {headlines('nia')}",
 )

@@ -4,6 +4,7 @@ cancels the north's part. Right: the isle, which no file has drawn, is not warne
 import os
 import time
 
+from office import cap, in_force, info
 from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
@@ -11,41 +12,6 @@ NORTH, SOUTH = (
     "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
     "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
 )
-START = time.time()
-
-
-def at(minutes):
-    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
-
-
-def info(headline, polygon, expires=180, more=""):
-    return (
-        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}<expires>{at(expires)}</expires>"
-        f"<headline>{headline}</headline><area><areaDesc>Shore</areaDesc><polygon>{polygon}</polygon></area></info>"
-    )
-
-
-def cap(name, sent, kind, references, *infos):
-    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
-    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
-        + (references and f"<references>{references}</references>")
-        + "".join(infos)
-        + "</alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False)
-
-
-def sirens(who):
-    """The texts of the alerts that are in force where this resident is."""
-    time.sleep(2)
-    return [
-        a["wordings"][0]["text"]
-        for a in lines(who, "alert", "list")
-        if a["state"] in ("current", "unsure") and a["is_here"]
-    ]
 
 
 region(
@@ -66,16 +32,16 @@ page("desk", 0), page("nia", 1), page("ida", 2)
 assert until(lambda: lines("ida", "status")[0]["gateway"] == "isle", 60)
 north, south = info("Stay indoors", NORTH), info("Leave now", SOUTH)
 assert cap("gale-1", -30, "Alert", [], north, south).returncode == 0
-assert until(lambda: sirens("nia"), 30) and not sirens("ida")
+assert until(lambda: in_force("nia"), 30) and not in_force("ida")
 CONTROL or harbor("region", "revoke", "cove.toml", "south")
 time.sleep(1.1)
 harbor("region", "sign", "cove.toml", "cove")
 app("desk", "--region", "cove/region.plan", "publish")
 time.sleep(18)
 done = cap("gale-2", -1, "Cancel", [("gale-1", -30)], north)
-assert until(lambda: not sirens("nia"), 30)
+assert until(lambda: not in_force("nia"), 30)
 finish(
-    not sirens("ida"),
+    not in_force("ida"),
     "the isle is not warned",
-    f"the Cancel gives {done.returncode, done.stderr}, and the isle has {sirens('ida')}",
+    f"the Cancel gives {done.returncode, done.stderr}, and the isle has {in_force('ida')}",
 )

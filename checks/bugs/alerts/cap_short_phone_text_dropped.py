@@ -4,48 +4,14 @@ In the control, the parameter is CMAMlongtext."""
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from office import cap, info, sirens
+from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
 NORTH, SOUTH = (
     "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
     "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
 )
-START = time.time()
-
-
-def at(minutes):
-    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
-
-
-def info(headline, polygon, expires=180, more=""):
-    return (
-        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}<expires>{at(expires)}</expires>"
-        f"<headline>{headline}</headline><area><areaDesc>Shore</areaDesc><polygon>{polygon}</polygon></area></info>"
-    )
-
-
-def cap(name, sent, kind, references, *infos):
-    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
-    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
-        + (references and f"<references>{references}</references>")
-        + "".join(infos)
-        + "</alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False)
-
-
-def sirens(who):
-    """The texts of the alerts that are current where this resident is."""
-    time.sleep(2)
-    return [
-        a["wordings"][0]["text"]
-        for a in lines(who, "alert", "list")
-        if a["state"] == "current" and a["is_here"]
-    ]
 
 
 region(

@@ -5,6 +5,7 @@ import os
 import re
 import time
 
+from office import cap, in_force, info
 from rig import (
     app,
     finish,
@@ -27,41 +28,6 @@ NORTH, SOUTH = (
     "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
     "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
 )
-START = time.time()
-
-
-def at(minutes):
-    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
-
-
-def info(headline, polygon, expires=180, more=""):
-    return (
-        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}<expires>{at(expires)}</expires>"
-        f"<headline>{headline}</headline><area><areaDesc>Shore</areaDesc><polygon>{polygon}</polygon></area></info>"
-    )
-
-
-def cap(name, sent, kind, references, *infos):
-    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
-    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
-        + (references and f"<references>{references}</references>")
-        + "".join(infos)
-        + "</alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False)
-
-
-def sirens(who):
-    """The texts of the alerts that are in force where this resident is."""
-    time.sleep(2)
-    return [
-        a["wordings"][0]["text"]
-        for a in lines(who, "alert", "list")
-        if a["state"] in ("current", "unsure") and a["is_here"]
-    ]
 
 
 region(
@@ -84,8 +50,8 @@ assert until(lambda: all(lines(who, "status")[0]["gateway"] for who in ("desk", 
 time.sleep(5)
 done = cap("boil-1", -1500, "Alert", [], re.sub("<expires>.*</expires>", "", info("Boil your water", SOUTH)))
 assert done.returncode == 0, done.stderr
-until(lambda: sirens("sam"), 20)
+until(lambda: in_force("sam"), 20)
 seen = [(it["wordings"][0]["text"], it["state"]) for it in lines("sam", "alert", "list")]
 finish(
-    sirens("sam"), "it is in force", f"the command gives {done.returncode, done.stderr}, and Sam has {seen}"
+    in_force("sam"), "it is in force", f"the command gives {done.returncode, done.stderr}, and Sam has {seen}"
 )

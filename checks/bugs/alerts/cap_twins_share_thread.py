@@ -4,48 +4,14 @@ The first is then cancelled, and the second must stay in force. In the control, 
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from office import cap, headlines, placed_info
+from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
-START = time.time()
 
 
 def box(south, north):
     return f"<polygon>{south},-68.1 {north},-68.1 {north},-67.9 {south},-67.9 {south},-68.1</polygon>"
-
-
-def at(minutes):
-    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
-
-
-def info(headline, place, area, expires=180, more=""):
-    more += f"<expires>{at(expires)}</expires>" if expires is not None else ""
-    return (
-        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}"
-        f"<headline>{headline}</headline><area><areaDesc>{place}</areaDesc>{area}</area></info>"
-    )
-
-
-def cap(name, sent, kind, references, *infos):
-    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
-    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
-        + (references and f"<references>{references}</references>")
-        + "".join(infos)
-        + "</alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False)
-
-
-def sirens(who):
-    """The headlines of the alerts that are current where this resident is."""
-    return [
-        a["wordings"][0]["text"].split("\n")[0]
-        for a in lines(who, "alert", "list")
-        if a["state"] == "current" and a["is_here"]
-    ]
 
 
 region(
@@ -64,13 +30,16 @@ page("nia", 1), page("sam", 2)
 for n, area in enumerate([box(44.2, 44.4), box(44.25, 44.6)]):
     text = f"<parameter><valueName>CMAMlongtext</valueName><value>Flash flood. Move to high ground{n if CONTROL else ''}</value></parameter>"
     assert (
-        cap(f"river-{n}", -30 + n, "Alert", [], info("Flood", f"River {n}", area, None, text)).returncode == 0
+        cap(
+            f"river-{n}", -30 + n, "Alert", [], placed_info("Flood", f"River {n}", area, None, text)
+        ).returncode
+        == 0
     )
-assert until(lambda: sirens("nia"), 30)
+assert until(lambda: headlines("nia"), 30)
 done = cap("end-0", -1, "Cancel", [("river-0", -30)])
 time.sleep(4)
 finish(
-    sirens("nia"),
+    headlines("nia"),
     "the second warning stays in force",
-    f"exit {done.returncode}, warnings {done.stderr.strip()!r}; north has {sirens('nia')}",
+    f"exit {done.returncode}, warnings {done.stderr.strip()!r}; north has {headlines('nia')}",
 )

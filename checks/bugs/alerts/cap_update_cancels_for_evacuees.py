@@ -4,6 +4,7 @@ with the same outline. Right: Sam is not told that the warning is cancelled. (Co
 import os
 import time
 
+from office import cap, in_force, info
 from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
@@ -11,41 +12,6 @@ NORTH, SOUTH = (
     "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
     "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
 )
-START = time.time()
-
-
-def at(minutes):
-    return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
-
-
-def info(headline, polygon, expires=180, more=""):
-    return (
-        f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}<expires>{at(expires)}</expires>"
-        f"<headline>{headline}</headline><area><areaDesc>Shore</areaDesc><polygon>{polygon}</polygon></area></info>"
-    )
-
-
-def cap(name, sent, kind, references, *infos):
-    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
-    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
-        + (references and f"<references>{references}</references>")
-        + "".join(infos)
-        + "</alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False)
-
-
-def sirens(who):
-    """The texts of the alerts that are in force where this resident is."""
-    time.sleep(2)
-    return [
-        a["wordings"][0]["text"]
-        for a in lines(who, "alert", "list")
-        if a["state"] in ("current", "unsure") and a["is_here"]
-    ]
 
 
 region(
@@ -64,18 +30,18 @@ node("north"), node("isle")
 assert until(lambda: node_status(0) and node_status(2), 60)
 page("desk", 0), page("sam", 1)
 assert cap("gale-1", -30, "Alert", [], info("Leave now", SOUTH)).returncode == 0
-assert until(lambda: sirens("sam"), 60)
+assert until(lambda: in_force("sam"), 60)
 CONTROL or harbor("region", "revoke", "cove.toml", "south")
 time.sleep(1.1)
 harbor("region", "sign", "cove.toml", "cove")
 app("desk", "--region", "cove/region.plan", "publish")
 time.sleep(18)
-assert sirens("sam")
+assert in_force("sam")
 done = cap("gale-2", -1, "Update", [("gale-1", -30)], info("Do not go back", SOUTH))
 time.sleep(3)
 seen = [(it["wordings"][0]["text"], it["state"]) for it in lines("sam", "alert", "list")]
 finish(
-    sirens("sam"),
+    in_force("sam"),
     "a warning stays in force for him",
     f"the Update gives {done.returncode, done.stderr}, and he has {seen}",
 )

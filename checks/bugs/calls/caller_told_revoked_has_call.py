@@ -4,6 +4,7 @@ Right: she reads each stage. (Control: Maria never takes it.)"""
 import os
 import time
 
+from desks import queue_with_holders, stages
 from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
@@ -16,18 +17,6 @@ def sign():
 
 def stop(child):
     child.terminate(), child.wait()
-
-
-def stages(who):
-    """What a caller sees."""
-    said = [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
-    return [(line["call"]["stage"], line["call"]["by"]) for line in said if line["call"]]
-
-
-def queue(who):
-    return [
-        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
-    ]
 
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
@@ -50,7 +39,7 @@ maria.kill(), maria.wait()
 harbor("region", "revoke", "cove.toml", "maria", "--desk")
 sign()
 app("tom", "--region", "cove/region.plan", "publish")
-assert until(lambda: queue("tom") == [("The water is in the house", "shown", [])], 90)
+assert until(lambda: queue_with_holders("tom") == [("The water is in the house", "shown", [])], 90)
 until(lambda: stages("ana")[0][0] == "shown", 30)
 seen = [stages("ana")]
 call = lines("tom", "calls")[0]["id"]

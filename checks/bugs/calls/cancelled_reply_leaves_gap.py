@@ -18,18 +18,6 @@ def stop(child):
     child.terminate(), child.wait()
 
 
-def stages(who):
-    """What a caller sees."""
-    said = [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
-    return [(line["call"]["stage"], line["call"]["by"]) for line in said if line["call"]]
-
-
-def queue(who):
-    return [
-        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
-    ]
-
-
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 for name, home in (("maria", "hall"), ("tom", "hill")):
     harbor("region", "desk", "cove.toml", name, resident(name, home))

@@ -5,6 +5,7 @@ import os
 import signal
 import time
 
+from desks import queue_with_holders
 from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
@@ -20,12 +21,6 @@ def said(who):
 
 def stages(who):
     return [(line["call"]["stage"], line["call"]["by"]) for line in said(who) if line["call"]]
-
-
-def queue(who):
-    return [
-        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
-    ]
 
 
 def start(*desks):
@@ -46,7 +41,7 @@ nodes = start(("maria", "hall"), ("dev", "hall"), ("tom", "hill"))
 maria, dev, _, _ = page("maria", 0), page("dev", 1), page("tom", 2), page("ana", 3)
 time.sleep(4)
 app("ana", "call", "The water is in the house")
-assert until(lambda: queue("maria") and queue("dev"), 30)
+assert until(lambda: queue_with_holders("maria") and queue_with_holders("dev"), 30)
 time.sleep(2)
 if CONTROL:
     stop(dev)
@@ -67,5 +62,5 @@ time.sleep(30)
 finish(
     not lines("tom", "calls"),
     "the closed call is new nowhere",
-    f"Tom's desk has {queue('tom')}, and the caller sees {stages('ana')}",
+    f"Tom's desk has {queue_with_holders('tom')}, and the caller sees {stages('ana')}",
 )

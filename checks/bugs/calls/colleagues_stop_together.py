@@ -4,6 +4,7 @@ Right: the staffed desk gets it. (Control: they stop five seconds apart.)"""
 import os
 import time
 
+from desks import queue_with_holders
 from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
@@ -19,12 +20,6 @@ def said(who):
 
 def stages(who):
     return [(line["call"]["stage"], line["call"]["by"]) for line in said(who) if line["call"]]
-
-
-def queue(who):
-    return [
-        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
-    ]
 
 
 def start(*desks):
@@ -45,10 +40,14 @@ nodes = start(("maria", "hall"), ("dev", "hall"), ("tom", "hill"))
 maria, dev, _ = page("maria", 0), page("dev", 1), page("tom", 2)
 time.sleep(4)
 app("ana", "call", "The water is in the house")
-assert until(lambda: queue("maria") and queue("dev"), 30)
+assert until(lambda: queue_with_holders("maria") and queue_with_holders("dev"), 30)
 time.sleep(3)
 maria.terminate()
 time.sleep(5 if CONTROL else 0.5)
 stop(dev), maria.wait()
-until(lambda: queue("tom"), 100)
-finish(queue("tom"), "the staffed desk has the call", f"100 s later it has {queue('tom')}")
+until(lambda: queue_with_holders("tom"), 100)
+finish(
+    queue_with_holders("tom"),
+    "the staffed desk has the call",
+    f"100 s later it has {queue_with_holders('tom')}",
+)

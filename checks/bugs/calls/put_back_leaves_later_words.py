@@ -4,6 +4,7 @@ Right: both reach it. (Control: she marks the later words as taken first.)"""
 import os
 import time
 
+from desks import queue_with_holders
 from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
@@ -16,18 +17,6 @@ def sign():
 
 def stop(child):
     child.terminate(), child.wait()
-
-
-def stages(who):
-    """What a caller sees."""
-    said = [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
-    return [(line["call"]["stage"], line["call"]["by"]) for line in said if line["call"]]
-
-
-def queue(who):
-    return [
-        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
-    ]
 
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
@@ -51,5 +40,9 @@ if CONTROL:
 app("maria", "mark", "new", *calls), time.sleep(5)
 if not os.environ.get("STAY"):
     stop(maria)
-until(lambda: len(queue("tom")) == 2, 120)
-finish(len(queue("tom")) == 2, "the staffed desk has the call and its later words", f"it has {queue('tom')}")
+until(lambda: len(queue_with_holders("tom")) == 2, 120)
+finish(
+    len(queue_with_holders("tom")) == 2,
+    "the staffed desk has the call and its later words",
+    f"it has {queue_with_holders('tom')}",
+)

@@ -4,6 +4,7 @@ Right: she gets it again, or it is new for Tom. (Control: the backup is from aft
 import os
 import time
 
+from desks import queue_with_holders, stages
 from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
@@ -16,18 +17,6 @@ def sign():
 
 def stop(child):
     child.terminate(), child.wait()
-
-
-def stages(who):
-    """What a caller sees."""
-    said = [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
-    return [(line["call"]["stage"], line["call"]["by"]) for line in said if line["call"]]
-
-
-def queue(who):
-    return [
-        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
-    ]
 
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
@@ -44,17 +33,21 @@ if not CONTROL:
     app("maria", "backup", "maria.backup", input="correct horse battery\n")
 time.sleep(4)
 app("ana", "call", "The water is in the house")
-assert until(lambda: queue("maria") and queue("tom"), 100)  # Nobody touches it for a minute.
+assert until(
+    lambda: queue_with_holders("maria") and queue_with_holders("tom"), 100
+)  # Nobody touches it for a minute.
 app("maria", "mark", "taken", lines("maria", "calls")[0]["id"])
-assert until(lambda: stages("ana") == [("taken", ["maria"])] and queue("tom")[0][1] == "taken", 30)
+assert until(
+    lambda: stages("ana") == [("taken", ["maria"])] and queue_with_holders("tom")[0][1] == "taken", 30
+)
 if CONTROL:
     app("maria", "backup", "maria.backup", input="correct horse battery\n")
 maria.kill(), maria.wait()
 app("spare", "restore", "maria.backup", input="correct horse battery\n")
 page("spare", 3)
-until(lambda: queue("spare") or queue("tom")[0][1] == "shown", 70)
+until(lambda: queue_with_holders("spare") or queue_with_holders("tom")[0][1] == "shown", 70)
 finish(
-    bool(queue("spare")) or queue("tom")[0][1] == "shown",
+    bool(queue_with_holders("spare")) or queue_with_holders("tom")[0][1] == "shown",
     "Maria has her call again, or it is new at Tom's desk",
-    f"Maria has {queue('spare')}, Tom has {queue('tom')}, and the caller sees {stages('ana')}",
+    f"Maria has {queue_with_holders('spare')}, Tom has {queue_with_holders('tom')}, and the caller sees {stages('ana')}",
 )

@@ -5,6 +5,7 @@ import json
 import os
 import time
 
+from desks import queue_with_holders, stages
 from rig import (
     app,
     finish,
@@ -33,18 +34,6 @@ def stop(child):
     child.terminate(), child.wait()
 
 
-def stages(who):
-    """What a caller sees."""
-    said = [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
-    return [(line["call"]["stage"], line["call"]["by"]) for line in said if line["call"]]
-
-
-def queue(who):
-    return [
-        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
-    ]
-
-
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
 for name, home in (("maria", "hall"), ("dev", "hall"), ("tom", "hill")):
     harbor("region", "desk", "cove.toml", name, resident(name, home))
@@ -57,19 +46,19 @@ assert until(lambda: node_status(0) and node_status(1), 60)
 maria, dev, _, _ = page("maria", 0), page("dev", 1), page("tom", 2), page("ana", 3)
 time.sleep(4)
 app("ana", "call", "The water is in the house")
-assert until(lambda: queue("maria") and queue("dev"), 30)
+assert until(lambda: queue_with_holders("maria") and queue_with_holders("dev"), 30)
 if not CONTROL:
     stop(dev)
 call = lines("maria", "calls")[0]["id"]
 app("maria", "mark", "taken", call), time.sleep(2), app("maria", "mark", "closed", call)
 assert until(lambda: stages("ana") == [("closed", ["maria"])], 30)
 if CONTROL:
-    assert until(lambda: queue("dev")[0][1] == "closed", 30)
+    assert until(lambda: queue_with_holders("dev")[0][1] == "closed", 30)
     stop(dev)
 time.sleep(20)
 stop(maria)
 time.sleep(60)
-assert not queue("tom")
+assert not queue_with_holders("tom")
 spawn("pager", "app", "--folder", "tom", "follow")
 time.sleep(2)
 if os.environ.get("STAY"):
@@ -81,5 +70,5 @@ paged = [json.loads(line)["call"]["stage"] for line in open("pager.log") if "The
 finish(
     "shown" not in paged and not lines("tom", "calls"),
     "the closed call is new nowhere",
-    f"Tom's desk has {queue('tom')}, its `follow` printed {paged}, and the caller sees {stages('ana')}",
+    f"Tom's desk has {queue_with_holders('tom')}, its `follow` printed {paged}, and the caller sees {stages('ana')}",
 )

@@ -4,6 +4,7 @@ Right: the calls that she had taken are new again. (Control: the caller's app st
 import os
 import time
 
+from desks import queue_with_holders, stages
 from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
@@ -16,18 +17,6 @@ def sign():
 
 def stop(child):
     child.terminate(), child.wait()
-
-
-def stages(who):
-    """What a caller sees."""
-    said = [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
-    return [(line["call"]["stage"], line["call"]["by"]) for line in said if line["call"]]
-
-
-def queue(who):
-    return [
-        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
-    ]
 
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
@@ -49,14 +38,14 @@ time.sleep(25)
 if not CONTROL:
     page("ana", 3)
 assert until(lambda: stages("ana") == [("taken", ["maria"])], 30)
-assert not queue("tom")
+assert not queue_with_holders("tom")
 maria.kill(), maria.wait()
 harbor("region", "revoke", "cove.toml", "maria", "--desk")
 sign()
 app("tom", "--region", "cove/region.plan", "publish")
-until(lambda: [it for it in queue("tom") if it[1] == "shown"], 90)
+until(lambda: [it for it in queue_with_holders("tom") if it[1] == "shown"], 90)
 finish(
-    queue("tom") == [("The water is in the house", "shown", [])],
+    queue_with_holders("tom") == [("The water is in the house", "shown", [])],
     "the call is new at the staffed desk",
-    f"it has {queue('tom')}, and the caller sees {stages('ana')}",
+    f"it has {queue_with_holders('tom')}, and the caller sees {stages('ana')}",
 )

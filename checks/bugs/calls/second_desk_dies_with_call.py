@@ -4,7 +4,8 @@ Right: it does. (Control: Tom's device lives.)"""
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from desks import queue_with_holders
+from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
 
@@ -16,18 +17,6 @@ def sign():
 
 def stop(child):
     child.terminate(), child.wait()
-
-
-def stages(who):
-    """What a caller sees."""
-    said = [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
-    return [(line["call"]["stage"], line["call"]["by"]) for line in said if line["call"]]
-
-
-def queue(who):
-    return [
-        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
-    ]
 
 
 region(gateway("hall", 0), gateway("hill", 1), gateway("quay", 2), link("hall", "hill"), link("hill", "quay"))
@@ -42,13 +31,13 @@ assert until(lambda: all(map(node_status, range(3))), 60)
 _, tom, _ = page("maria", 0), page("tom", 1), page("pat", 2)
 time.sleep(4)
 app("ana", "call", "The water is in the house")
-assert until(lambda: queue("tom"), 90)
+assert until(lambda: queue_with_holders("tom"), 90)
 time.sleep(3)
 if not CONTROL:
     tom.kill(), tom.wait()
-until(lambda: queue("pat"), int(os.environ.get("WAIT", 100)))
+until(lambda: queue_with_holders("pat"), int(os.environ.get("WAIT", 100)))
 finish(
-    bool(queue("pat")),
+    bool(queue_with_holders("pat")),
     "the third desk has the call",
-    f"it has {queue('pat')}, and Maria's running app has {queue('maria')}",
+    f"it has {queue_with_holders('pat')}, and Maria's running app has {queue_with_holders('maria')}",
 )

@@ -6,6 +6,7 @@ import json
 import os
 import time
 
+from desks import queue_with_holders
 from rig import (
     app,
     finish,
@@ -37,12 +38,6 @@ def stages(who):
     return [(line["call"]["stage"], line["call"]["by"]) for line in said(who) if line["call"]]
 
 
-def queue(who):
-    return [
-        (line["text"], line["call"]["stage"], line["call"]["by"]) for line in lines(who, "calls", "--all")
-    ]
-
-
 def start(*desks):
     region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
     for name, home in desks:
@@ -61,7 +56,7 @@ nodes = start(("maria", "hall"), ("dev", "hall"), ("tom", "hill"))
 maria, dev, _, _ = page("maria", 0), page("dev", 1), page("tom", 2), page("ana", 3)
 time.sleep(4)
 app("ana", "call", "The water is in the house")
-assert until(lambda: queue("maria") and queue("dev"), 30)
+assert until(lambda: queue_with_holders("maria") and queue_with_holders("dev"), 30)
 time.sleep(2)
 if CONTROL:
     stop(dev)
@@ -73,7 +68,7 @@ assert until(lambda: stages("ana") == [("closed", ["maria"])], 30)
 time.sleep(5)
 stop(maria)
 time.sleep(25)
-assert not queue("tom")
+assert not queue_with_holders("tom")
 spawn("pager", "app", "--folder", "tom", "follow")
 time.sleep(2)
 page("dev", 4)
@@ -82,5 +77,5 @@ paged = [json.loads(line)["call"]["stage"] for line in open("pager.log") if "The
 finish(
     "shown" not in paged and not lines("tom", "calls"),
     "the closed call is new nowhere",
-    f"Tom's desk has {queue('tom')}, its `follow` printed {paged}, and the caller sees {stages('ana')}",
+    f"Tom's desk has {queue_with_holders('tom')}, its `follow` printed {paged}, and the caller sees {stages('ana')}",
 )

@@ -5,7 +5,8 @@ not new at Tom's desk. (Control: Dev doesn't look.)"""
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from desks import attach, queue
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
 
@@ -17,16 +18,6 @@ def sign():
 
 def stop(child):
     child.terminate(), child.wait()
-
-
-def queue(who):
-    return [(line["text"], line["call"]["stage"]) for line in lines(who, "calls", "--all")]
-
-
-def attach(who, i):
-    child = page(who, i)
-    assert until(lambda: lines(who, "status")[0]["gateway"], 60)
-    return child
 
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))

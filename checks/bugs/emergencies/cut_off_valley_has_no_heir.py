@@ -11,6 +11,7 @@ if not os.environ.get("HR_ISOLATED"):
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import time
 
+from line import keep_apps_where_they_are
 from rig import (
     BASE,
     Air,
@@ -28,18 +29,6 @@ from rig import (
     send,
     until,
 )
-
-
-def keep_apps_where_they_are(*gateways):
-    ports = ", ".join(str(BASE + 3 * i + 1) for i in gateways)
-    rule = f"tcp dport {{ {ports} }} tcp flags syn reject with tcp reset"
-    subprocess.run(
-        ["nft", "-f", "-"],
-        input=f"table ip t {{\nchain c {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n",
-        text=True,
-        check=True,
-    )
-
 
 air, radio = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
 trunk, towns = (

@@ -8,10 +8,10 @@ import sys
 if not os.environ.get("HR_ISOLATED"):
     os.execvpe("unshare", ["unshare", "-rn", sys.executable, *sys.argv], {**os.environ, "HR_ISOLATED": "1"})
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-import socket
-import threading
 import time
 
+from line import keep_apps_where_they_are
+from proxies import Cable
 from rig import (
     BASE,
     Air,
@@ -30,50 +30,7 @@ from rig import (
     until,
 )
 
-
-class Wire:
-    """Stands in a link. It has a rate, and can be cut in silence."""
-
-    def __init__(self, port, far):
-        self.far, self.is_up, self.bytes_per_s, self.bytes = far, True, None, 0
-        threading.Thread(
-            target=self.accept, args=[socket.create_server(("127.0.0.1", port))], daemon=True
-        ).start()
-
-    def accept(self, server):
-        while near := server.accept()[0]:
-            far = socket.socket()
-            if not self.is_up or far.connect_ex(("127.0.0.1", self.far)):
-                near.close(), far.close()
-                continue
-            for ends in [(near, far), (far, near)]:
-                ends[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(target=self.carry, args=ends, daemon=True).start()
-
-    def carry(self, source, sink):
-        try:
-            while data := source.recv(8192):
-                time.sleep(len(data) / self.bytes_per_s if self.bytes_per_s else 0)
-                if self.is_up:
-                    sink.sendall(data)
-                    self.bytes += len(data)
-            sink.shutdown(socket.SHUT_RDWR)
-        except OSError:
-            pass
-
-
-def keep_apps_where_they_are(*gateways):
-    ports = ", ".join(str(BASE + 3 * i + 1) for i in gateways)
-    rule = f"tcp dport {{ {ports} }} tcp flags syn reject with tcp reset"
-    subprocess.run(
-        ["nft", "-f", "-"],
-        input=f"table ip t {{\nchain c {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n",
-        text=True,
-        check=True,
-    )
-
-
-air, radio, wire = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}"), Wire(BASE + 3, BASE + 13)
+air, radio, wire = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}"), Cable(BASE + 3, BASE + 13)
 region(
     gateway("quay", 0) + radio,
     gateway("hill", 1, listen=f"127.0.0.1:{BASE + 13}") + radio,

@@ -1,51 +1,12 @@
 """Ana's photo is saved for Ben, who then restores his backup. Ana opens her app for 5 s, on a Wi-Fi of 1 Mbit/s. No node fails, so the photo
 should still be on the gateway's disk, and Ben should get it. In the control Ana leaves her app closed."""
 
-import contextlib
 import json
 import os
-import socket
-import threading
 import time
 
-from rig import BASE, app, finish, gateway, lines, node, node_status, page, region, resident, send, until
-
-
-class Wifi:
-    """Stands between the apps and a gateway, which is told to listen on another port. It has a rate, and can be out of reach."""
-
-    def __init__(self, name, i):
-        self.is_up, self.bytes_per_s, self.port, path = (
-            True,
-            None,
-            BASE + 12 + i,
-            f"cove/nodes/{name}/node.toml",
-        )
-        config = open(path).read()
-        open(path, "w").write(config.replace(f":{BASE + 3 * i + 1}", f":{self.port}"))
-        server = socket.create_server(("127.0.0.1", BASE + 3 * i + 1))
-        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768)
-        threading.Thread(target=self.accept, args=[server], daemon=True).start()
-
-    def accept(self, server):
-        while near := server.accept()[0]:
-            far = socket.socket()
-            if not self.is_up or far.connect_ex(("127.0.0.1", self.port)):
-                near.close(), far.close()
-                continue
-            for ends in [(near, far), (far, near)]:
-                threading.Thread(target=self.carry, args=ends, daemon=True).start()
-
-    def carry(self, source, sink):
-        try:
-            while (data := source.recv(8192)) and self.is_up:
-                time.sleep(len(data) / self.bytes_per_s if self.bytes_per_s else 0)
-                sink.sendall(data)
-        except OSError:
-            pass
-        with contextlib.suppress(OSError):
-            sink.shutdown(socket.SHUT_RDWR)
-
+from proxies import Wifi
+from rig import app, finish, gateway, lines, node, node_status, page, region, resident, send, until
 
 region(gateway("quay", 0))
 wifi = Wifi("quay", 0)

@@ -1,52 +1,13 @@
 """Ana's photo is saved at hall, and waits for Ben at his home, quay. She opens her app again at hall, on a Wi-Fi too slow to upload it once more
 in 100 s, and closes it. Quay then gets a new card. Hall is sound, and should send its copy again. (CONTROL: she leaves her app closed.)"""
 
-import contextlib
 import json
 import os
 import shutil
-import socket
-import threading
 import time
 
-from rig import BASE, app, finish, gateway, lines, link, node, node_status, page, region, resident, until
-
-
-class Wifi:
-    """Stands between the apps and a gateway, which is told to listen on another port. It has a rate, and can be out of reach."""
-
-    def __init__(self, name, i):
-        self.is_up, self.bytes_per_s, self.port, path = (
-            True,
-            None,
-            BASE + 12 + i,
-            f"cove/nodes/{name}/node.toml",
-        )
-        config = open(path).read()
-        open(path, "w").write(config.replace(f":{BASE + 3 * i + 1}", f":{self.port}"))
-        server = socket.create_server(("127.0.0.1", BASE + 3 * i + 1))
-        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32768)
-        threading.Thread(target=self.accept, args=[server], daemon=True).start()
-
-    def accept(self, server):
-        while near := server.accept()[0]:
-            far = socket.socket()
-            if not self.is_up or far.connect_ex(("127.0.0.1", self.port)):
-                near.close(), far.close()
-                continue
-            for ends in [(near, far), (far, near)]:
-                threading.Thread(target=self.carry, args=ends, daemon=True).start()
-
-    def carry(self, source, sink):
-        try:
-            while (data := source.recv(8192)) and self.is_up:
-                time.sleep(len(data) / self.bytes_per_s if self.bytes_per_s else 0)
-                sink.sendall(data)
-        except OSError:
-            pass
-        with contextlib.suppress(OSError):
-            sink.shutdown(socket.SHUT_RDWR)
-
+from proxies import Wifi
+from rig import app, finish, gateway, lines, link, node, node_status, page, region, resident, until
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
 hall_wifi = Wifi("hall", 0)

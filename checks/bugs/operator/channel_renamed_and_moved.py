@@ -24,6 +24,7 @@ from rig import (
     send,
     until,
 )
+from sites import runs_newest
 
 CONTROL = os.environ.get("CONTROL") == "1"
 airs = Air(BASE + 12), Air(BASE + 13)
@@ -37,13 +38,6 @@ def parts(has_first, second):
     nodes = gateway("town", 0) + bay + other, gateway("isle", 1) + bay, gateway("rock", 2) + other
     channels = channel("town", "isle") * has_first, channel("town", "rock").replace("bay", second)
     return *nodes, link("isle", "town"), *channels
-
-
-def runs_newest(name):
-    return (
-        open(f"sites/nodes/{name}/data/spare/region.plan", "rb").read()
-        == open("cove/region.plan", "rb").read()
-    )
 
 
 region(*parts(True, "cape"))

@@ -7,15 +7,9 @@ import time
 
 from relay import Relay
 from rig import BASE, app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from sites import runs_newest
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def runs_newest(name):
-    return (
-        open(f"sites/nodes/{name}/data/spare/region.plan", "rb").read()
-        == open("cove/region.plan", "rb").read()
-    )
 
 
 def is_up():

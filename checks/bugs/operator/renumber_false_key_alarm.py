@@ -21,6 +21,7 @@ from rig import (
     resident,
     until,
 )
+from sites import runs_newest
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -45,13 +46,6 @@ names, air, radio = ["farm", "isle", "town"], NoEcho(BASE + 12), modem(tcp=f"127
 def parts(*members):
     nodes = [gateway(name, i) + radio * (name in members) for i, name in enumerate(names)]
     return *nodes, link("farm", "town"), channel(*members)
-
-
-def runs_newest(name):
-    return (
-        open(f"sites/nodes/{name}/data/spare/region.plan", "rb").read()
-        == open("cove/region.plan", "rb").read()
-    )
 
 
 region(*(parts("isle", "town", "farm") if CONTROL else parts("farm", "isle", "town")))

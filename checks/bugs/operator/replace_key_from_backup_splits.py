@@ -7,6 +7,7 @@ import shutil
 import time
 
 from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from sites import runs_newest
 
 CONTROL = os.environ.get("CONTROL") == "1"
 
@@ -18,12 +19,6 @@ def sign(*more, must=True):
 
 def publish(who):
     return app(who, "--region", "cove/region.plan", "publish", must=False)
-
-
-def runs_newest(i):
-    return (
-        open(f"sites/nodes/{i}/data/spare/region.plan", "rb").read() == open("cove/region.plan", "rb").read()
-    )
 
 
 region(

@@ -20,12 +20,6 @@ def publish(who):
     return app(who, "--region", "cove/region.plan", "publish", must=False)
 
 
-def runs_newest(i):
-    return (
-        open(f"sites/nodes/{i}/data/spare/region.plan", "rb").read() == open("cove/region.plan", "rb").read()
-    )
-
-
 region(gateway("town", 0), gateway("isle", 1), link("isle", "town"))
 shutil.copytree("cove", "backup")
 resident("operator", "town")

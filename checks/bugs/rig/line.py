@@ -68,7 +68,12 @@ class Wire:
 def pin_apps(*gateways: int) -> None:
     """The apps can reach no gateway but the ones that they are attached to, as on separate shores."""
     assert until(lambda: all(node_status(i)["app_connections"] == 1 for i in gateways), 20)
-    rule = f"tcp dport {{ {', '.join(str(BASE + 3 * i + 1) for i in gateways)} }} tcp flags syn reject with tcp reset"
+    keep_apps_where_they_are(*gateways)
+
+
+def keep_apps_where_they_are(*gateways: int) -> None:
+    ports = ", ".join(str(BASE + 3 * i + 1) for i in gateways)
+    rule = f"tcp dport {{ {ports} }} tcp flags syn reject with tcp reset"
     subprocess.run(
         ["nft", "-f", "-"],
         input=f"table ip t {{\nchain c {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n",

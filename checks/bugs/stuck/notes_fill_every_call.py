@@ -15,6 +15,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from line import keep_apps_where_they_are
 from rig import (
     BASE,
     app,
@@ -30,17 +31,6 @@ from rig import (
     send,
     until,
 )
-
-
-def keep_apps_where_they_are(*gateways):
-    ports = ", ".join(str(BASE + 3 * i + 1) for i in gateways)
-    rule = f"tcp dport {{ {ports} }} tcp flags syn reject with tcp reset"
-    subprocess.run(
-        ["nft", "-f", "-"],
-        input=f"table ip t {{\nchain c {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n",
-        text=True,
-        check=True,
-    )
 
 
 class Satellite:
