@@ -54,17 +54,17 @@ class Story:
     def radio(self) -> None:
         """Texts and files keep off the air for a while after emergencies, and must then come."""
         dee, cai = self.people["dee"], self.people["cai"]
+        mail = []
         for sender, recipient in ((dee, cai), (cai, dee)):
-            sender.send(recipient, "emergency", self.town.words())
-            sender.send_file(recipient, self.town.file(1500))
+            mail.append(sender.send(recipient, "emergency", self.town.words()))
+            mail.append(sender.send_file(recipient, self.town.file(1500)))
         for turn in range(30):
-            dee.send(cai, "text", self.town.words())
-            cai.send(dee, "text", self.town.words())
+            mail += [dee.send(cai, "text", self.town.words()), cai.send(dee, "text", self.town.words())]
             time.sleep(0.05)
             if turn % 10 == 5:
                 self.nodes["isle"].kill()
                 self.nodes["isle"].start()
-        self.expect("durable", "mail crosses the radio through three crashes", self.is_mail_settled)
+        self.expect("durable", "mail crosses the radio through three crashes", self.town.are_delivered(mail))
 
     def custody_alone(self) -> None:
         """Senders repair what nodes lose, so here the sender is gone."""
@@ -72,8 +72,7 @@ class Story:
         gil.leave()
         mail = [ana.send(gil, "text", self.town.words()) for _ in range(20)]
         mail.append(ana.send_file(gil, self.town.file(100_000)))
-        self.expect("durable", "mail is accepted", lambda: all(ana.state_of(it) != "waiting" for it in mail))
-        accepted = [it for it in mail if ana.state_of(it) != "refused"]
+        self.expect("durable", "mail is accepted", lambda: all(ana.state_of(it) == "saved" for it in mail))
         ana.leave()
         for node in self.nodes.values():
             node.kill()
@@ -81,9 +80,7 @@ class Story:
         for node in self.nodes.values():
             node.start()
         gil.start()
-        self.expect(
-            "durable", "mail outlives its sender and every node", lambda: all(map(gil.shows, accepted))
-        )
+        self.expect("durable", "mail outlives its sender and every node", lambda: all(map(gil.shows, mail)))
         gil.leave()
         ana.start()
 
@@ -106,8 +103,7 @@ class Story:
     def is_mail_settled(self) -> bool:
         mail = [sent for sent in self.record.of(Sent) if sent.recipient not in (None, "gil")]
         current = (sent for sent in mail if sent.device == self.people[sent.sender].device)
-        settled = ("delivered", "refused", "cancelled")
-        return all(self.people[it.sender].state_of(it) in settled for it in current)
+        return all(self.people[it.sender].state_of(it) in ("delivered", "cancelled") for it in current)
 
     def fiber_cut(self) -> None:
         eve, fay, day = self.people["eve"], self.people["fay"], self.people["day"]

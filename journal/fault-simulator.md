@@ -112,8 +112,8 @@ Two (2047030 and 2049995) have about a megabyte for windows that may be unable t
 
 ## Narrower excuses, and harsher faults
 
-One damaged disk used to excuse every message whose sender had left. The audit now follows each bundle, and excuses only those that a fault touched. The history names messages and the audit bundles,
-so they are matched by the moment of acceptance, and messages that were accepted within a millisecond share an excuse. Short-lived bundles are now held to custody until they expire.
+One damaged disk used to excuse every message whose sender had left. The audit now follows each bundle, and excuses only those that a fault touched. At first messages and bundles were matched by the moment of acceptance,
+and a release or a withheld call was an excuse by itself. That was an eased test: it would have passed an app that released its only copy. Now each app says which message a saved bundle carries, and a release only leaves that bundle out of the count. Short-lived bundles are now held to custody until they expire.
 
 `--with` adds what trials had never drawn. They are not in the default draw, as two of them meet known issues, and a test of fixed seeds would then pass only by luck.
 

@@ -28,8 +28,8 @@ The last row is the fastest. We left it, because on a slow channel the first wai
 
 **Left.** A restored app could release mail that it has forgotten only on a receipt that it can't open, and so can't trust. Fewer handshakes were tried in [late-seeds.md](../late-seeds.md).
 
-**Earlier seeds.** Of 22 that had left the lists untraced, 20 pass and are in `seeds.rs`. Seed 2049995, with about a megabyte for its windows, takes 28 hours, and 7334035 takes 17. Neither has been traced,
-and `known_issue_two_seeds_take_about_a_day_and_lose_nothing` holds them to losing nothing. Three more from 2015412 to 2083462 were never named.
+**Earlier seeds.** Of 22 that had left the lists untraced, 21 pass and are in `seeds.rs`. Seed 2049995, with about a megabyte for its windows, takes 28 hours.
+`known_issue_a_megabyte_crosses_its_windows_within_a_day` plays it. Three more from 2015412 to 2083462 were never named.
 
 **Tests.** `an_emergency_is_probed_only_once_under_a_backlog_of_hours` counted 7 or 8 copies of three emergencies before the fix, and allows 3. `known_issue_a_trial_settles_only_after_more_than_a_day` plays `tests/late/21051351`.
-It fails on anything worse than lateness, and only prints a pass, since any change to the protocol moves a trial's history.
+It fails on anything but lateness, a pass too.

@@ -180,7 +180,7 @@ impl Tap for Audit<'_> {
     fn to_app(&mut self, at: Duration, node: NodeId, packet: &mut ToApp) {
         match packet {
             ToApp::Saved(id) => {
-                self.trail.saved.insert((at, name(*id)));
+                self.trail.released.remove(&name(*id));
                 self.has_changed |= !self.excused.contains(&name(*id)) && self.owed.insert(name(*id));
             }
             ToApp::Deliver(delivery) => {
@@ -199,8 +199,8 @@ impl Tap for Audit<'_> {
         self.inner.to_app(at, node, packet);
     }
 
-    fn call_saved(&mut self, at: Duration, id: &MessageId) {
-        self.trail.saved_calls.push((id.clone(), at));
+    fn saved(&mut self, at: Duration, id: &MessageId, bundle: BundleId) {
+        self.trail.saved.entry(id.clone()).or_default().entry(name(bundle)).or_insert(at);
     }
 
     fn driven(&mut self, at: Duration, node: NodeId, disk: &MemoryDisk) {

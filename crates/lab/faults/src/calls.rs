@@ -49,28 +49,40 @@ pub(crate) fn draw(
     (Dispatch { desks, newcomers, unattended }, (0..MOST_CALLS).map(call).collect())
 }
 
-/// The calls whose callers have left for good, gone back to a backup from before them, or withheld them.
+/// The calls whose callers have left for good, or gone back to a backup from before them. A restore may also withhold
+/// a call that no node had saved by its backup.
 pub(crate) fn abandoned(
     scenario: &Scenario,
     history: &[Event],
     departed: &[ResidentId],
-) -> Result<HashSet<MessageId>, FileError> {
+    trail: &Trail,
+) -> Result<HashSet<MessageId>, Failure> {
     let (mut calls, mut backups, mut abandoned) = (Vec::<Notice>::new(), HashMap::new(), HashSet::new());
+    let mut may_be_withheld = HashSet::new();
     for step in scenario.timeline()? {
-        match step?.action {
+        let Step { at, action } = step?;
+        match action {
             Action::Call(call) => calls.push(call),
-            Action::BackupApp(who) => _ = backups.insert(who, calls.len()),
+            Action::BackupApp(who) => _ = backups.insert(who, (calls.len(), at)),
             Action::RestoreApp(who) => {
-                let forgotten = calls[backups[&who]..].iter().filter(|call| call.from == who);
-                abandoned.extend(forgotten.map(|call| call.id.clone()));
+                let (known, backed_up) = backups[&who];
+                let ids = |calls: &[Notice]| {
+                    Vec::from_iter(calls.iter().filter(|call| call.from == who).map(|call| call.id.clone()))
+                };
+                abandoned.extend(ids(&calls[known..]));
+                let was_waiting = |id: &MessageId| trail.first_saved(id).is_none_or(|at| at >= backed_up);
+                may_be_withheld.extend(ids(&calls[..known]).into_iter().filter(was_waiting));
             }
             _ => {}
         }
     }
-    let is_withheld =
-        |call: &Notice| history.iter().any(|it| matches!(&it.what, What::Withheld { id } if *id == call.id));
-    let left = calls.into_iter().filter(|call| departed.contains(&call.from) || is_withheld(call));
-    abandoned.extend(left.map(|call| call.id));
+    for Notice { id, from, .. } in calls {
+        let is_withheld = history.iter().any(|it| matches!(&it.what, What::Withheld { id: it } if *it == id));
+        if is_withheld && !may_be_withheld.contains(&id) {
+            return Err(Failure::Broken(format!("call {id} was withheld, and had waited in no backup")));
+        }
+        abandoned.extend((is_withheld || departed.contains(&from)).then_some(id));
+    }
     Ok(abandoned)
 }
 
@@ -83,9 +95,8 @@ pub(crate) fn without_hopeless(
     trail: &Trail,
 ) -> Result<(Scenario, Vec<Event>), FileError> {
     let is_hopeless = |call: &MessageId| {
-        let mut saved = trail.saved_calls.iter().filter(|(id, _)| id == call);
         abandoned.contains(call)
-            && saved.all(|&(_, at)| trail.is_harmed(at))
+            && (trail.first_saved(call).is_none() || trail.is_lost_to_faults(call, |_, _| false))
             && !history.iter().any(|it| matches!(&it.what, What::Called { id, .. } if id == call))
     };
     let mut steps = scenario.timeline()?.collect::<Result<Vec<_>, _>>()?;

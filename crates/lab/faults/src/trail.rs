@@ -1,47 +1,54 @@
 //! What befell each bundle, so that the verdict excuses only a message that a fault really touched.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use harbor_scenario::MessageId;
-use harbor_sim::HOP;
 
 use crate::audit::Name;
 
-/// The history's times are rounded to this.
-const GRAIN: Duration = Duration::from_millis(1);
-
 #[derive(Default)]
 pub(crate) struct Trail {
-    /// Each `Saved` that a node has said.
-    pub saved: BTreeSet<(Duration, Name)>,
-    /// When a caller was told of one.
-    pub saved_calls: Vec<(MessageId, Duration)>,
+    /// The bundles of each message or call that its sender was told are saved, each with when that first was.
+    pub saved: HashMap<MessageId, BTreeMap<Name, Duration>>,
     /// In the custody of a disk that was damaged or destroyed, or forged on the way to an app.
     pub harmed: BTreeSet<Name>,
-    /// Given up by their senders, who may have left before a node had what took their place.
+    /// Given up by their senders, and not saved again since.
     pub released: BTreeSet<Name>,
     /// When each was last handed to an app.
     pub delivered: BTreeMap<Name, Duration>,
 }
 
 impl Trail {
-    /// The bundles that an acceptance at this time may have been for. Only a node's word of that moment leads to one.
-    pub fn bundles(&self, accepted: Duration) -> impl Iterator<Item = Name> + '_ {
-        let said = accepted.saturating_sub(HOP);
-        let span = (said.saturating_sub(GRAIN), Name::default())..=(said + GRAIN, [u8::MAX; 4]);
-        self.saved.range(span).map(|&(_, bundle)| bundle)
+    pub fn first_saved(&self, id: &MessageId) -> Option<Duration> {
+        self.saved.get(id)?.values().min().copied()
     }
 
-    pub fn is_harmed(&self, accepted: Duration) -> bool {
-        self.bundles(accepted).any(|bundle| self.harmed.contains(&bundle))
+    /// Whether faults have touched every bundle that was left to carry it. A release alone excuses nothing.
+    /// `is_locked` says if a bundle that was saved at that time met a recipient who had lost its key.
+    pub fn is_lost_to_faults(&self, id: &MessageId, is_locked: impl Fn(Name, Duration) -> bool) -> bool {
+        let is_touched =
+            |(&bundle, &at): (&Name, &Duration)| self.harmed.contains(&bundle) || is_locked(bundle, at);
+        let Some(bundles) = self.saved.get(id) else { return false };
+        let mut kept = bundles.iter().filter(|(bundle, _)| !self.released.contains(*bundle)).peekable();
+        kept.peek().is_some() && kept.all(is_touched)
     }
+}
 
-    pub fn is_released(&self, accepted: Duration) -> bool {
-        self.bundles(accepted).any(|bundle| self.released.contains(&bundle))
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    pub fn is_delivered_since(&self, accepted: Duration, since: Duration) -> bool {
-        self.bundles(accepted).any(|bundle| self.delivered.get(&bundle).is_some_and(|&at| at + HOP >= since))
+    #[test]
+    fn a_loss_is_excused_only_if_a_fault_touched_all_that_its_sender_left() {
+        let (id, [first, second, another]) = (MessageId::Number(1), [[1; 4], [2; 4], [3; 4]]);
+        let is_excused = |harmed: &[Name], released: &[Name]| {
+            let saved = [(id.clone(), [first, second].map(|it| (it, Duration::ZERO)).into())].into();
+            let [harmed, released] = [harmed, released].map(|names| names.iter().copied().collect());
+            Trail { saved, harmed, released, ..Trail::default() }.is_lost_to_faults(&id, |_, _| false)
+        };
+        assert!(is_excused(&[first, second], &[]) && is_excused(&[second], &[first]));
+        assert!(!is_excused(&[first], &[]) && !is_excused(&[another], &[first]));
+        assert!(!is_excused(&[first], &[first]) && !is_excused(&[], &[first, second]));
     }
 }

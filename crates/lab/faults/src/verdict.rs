@@ -9,7 +9,7 @@ use harbor_check::Fault;
 use harbor_scenario::{
     Action, Digest, DiskState, Event, FileError, Message, MessageId, ResidentId, Scenario, Step, What,
 };
-use harbor_sim::Outcome;
+use harbor_sim::{HOP, Outcome};
 
 use crate::trail::Trail;
 
@@ -77,7 +77,7 @@ pub(crate) fn judge(
     trail: &Trail,
 ) -> Result<Pass, Failure> {
     let prospects = Prospects::read(scenario)?;
-    let abandoned = crate::calls::abandoned(scenario, &outcome.history, departed)?;
+    let abandoned = crate::calls::abandoned(scenario, &outcome.history, departed, trail)?;
     let (scenario, history) = &crate::calls::without_hopeless(scenario, &outcome.history, &abandoned, trail)?;
     let nodes = &scenario.region.nodes;
     let full_stores =
@@ -131,16 +131,18 @@ impl Prospects {
     }
 
     /// Whether a fault has touched a message that nobody is left to send again.
-    fn may_be_lost(&self, to: ResidentId, accepted: Duration, trail: &Trail) -> bool {
+    fn may_be_lost(&self, Message { id, to, .. }: &Message, trail: &Trail) -> bool {
         // It reached an app that had gone back to before it was sealed, and so may lack its key.
-        let is_locked = |(who, span): &(ResidentId, Range<Duration>)| {
-            *who == to && span.start <= accepted && trail.is_delivered_since(accepted, span.end)
-        };
-        trail.is_harmed(accepted) || trail.is_released(accepted) || self.restores.iter().any(is_locked)
+        trail.is_lost_to_faults(id, |bundle, saved| {
+            let delivered = trail.delivered.get(&bundle);
+            self.restores.iter().any(|(who, span)| {
+                who == to && span.start <= saved && delivered.is_some_and(|&at| at + HOP >= span.end)
+            })
+        })
     }
 
     fn judge(&self, history: &[Event], departed: &[ResidentId], trail: &Trail) -> Result<Pass, Failure> {
-        let (mut accepted, mut delivered, mut shown) = <(HashMap<_, _>, HashSet<_>, HashSet<_>)>::default();
+        let (mut accepted, mut delivered, mut shown) = <(HashSet<_>, HashSet<_>, HashSet<_>)>::default();
         let senders: HashMap<_, _> = self.messages.iter().map(|sent| (&sent.id, sent.from)).collect();
         // What each app knows at the end. It must learn again whatever a restore takes from it.
         let (mut fates, mut backups) = <(BTreeMap<_, HashMap<_, _>>, BTreeMap<_, _>)>::default();
@@ -148,7 +150,7 @@ impl Prospects {
         for event in history {
             let mut tell = |id, fate| fates.entry(senders[id]).or_default().insert(id, fate);
             match &event.what {
-                What::Accepted { id, .. } => _ = accepted.entry(id).or_insert(event.at),
+                What::Accepted { id, .. } => _ = accepted.insert(id),
                 What::Refused { id, .. } => _ = tell(id, Fate::Refused),
                 What::Withheld { id } => _ = tell(id, Fate::Withheld),
                 What::Delivered { id } => {
@@ -168,7 +170,7 @@ impl Prospects {
             }
             let is_shown = shown.contains(&Digest::of(&message.body_bytes()));
             if departed.contains(from) || self.forgotten.contains(id) || fate == Some(Fate::Withheld) {
-                if !is_shown && accepted.get(id).is_some_and(|&at| !self.may_be_lost(*to, at, trail)) {
+                if !is_shown && accepted.contains(id) && !self.may_be_lost(message, trail) {
                     return Err(Failure::Orphaned(id.clone()));
                 }
             } else if !is_shown {

@@ -9,6 +9,7 @@ use harbor_region::NodeId;
 use harbor_town::{Error, Note, Town, UserAction};
 
 use crate::agenda::earlier;
+use crate::{Tap, ZERO};
 
 /// Fast enough to count as free, yet leaves a moment in which a power loss can swallow a packet.
 pub const HOP: Duration = Duration::from_micros(200);
@@ -56,8 +57,11 @@ impl Apps {
         self.to_apps.push_back((now + HOP, packet));
     }
 
-    pub(crate) fn drive(&mut self, now: Instant) -> Result<(), Error> {
+    pub(crate) fn drive(&mut self, now: Instant, tap: &mut dyn Tap) -> Result<(), Error> {
         while let Some((_, packet)) = self.to_apps.pop_front_if(|(due, _)| *due <= now) {
+            if let Some((id, bundle)) = self.town.saved_by(&packet) {
+                tap.saved(now - ZERO, &id, bundle);
+            }
             self.town.handle_packet(unix_time(now), packet)?;
         }
         self.town.drive(unix_time(now))?;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use harbor_bundle::BundleId;
 use harbor_bundle::app::{ToApp, ToNode};
 use harbor_physics::Transmission;
 use harbor_region::{ChannelId, LinkId, NodeId};
@@ -46,8 +47,8 @@ pub trait Tap {
 
     fn to_app(&mut self, at: Duration, node: NodeId, packet: &mut ToApp) {}
 
-    /// Comes at the end, for each time that a caller was told that a node has their call.
-    fn call_saved(&mut self, at: Duration, id: &MessageId) {}
+    /// An app is told that its node has saved this message or call, in this bundle.
+    fn saved(&mut self, at: Duration, id: &MessageId, bundle: BundleId) {}
 
     /// Comes before each sync, before each power loss, and at the end.
     fn disk(&mut self, at: Duration, node: NodeId, disk: &mut MemoryDisk) {}

@@ -5,7 +5,7 @@ use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
 use harbor_bundle::app::{BulletinRequest, Packet, Refusal, ToApp, ToNode};
-use harbor_bundle::{Instant, ResidentKey};
+use harbor_bundle::{BundleId, Instant, ResidentKey};
 use harbor_client::{
     CallEvent, CallState, Card, Client, Draft, Error, Event, MemoryStorage, MessageId as Label, Stats,
 };
@@ -94,7 +94,6 @@ pub struct Town {
     now: Instant,
     clocks: Option<Clocks>,
     untold: Vec<ResidentId>,
-    saved_calls: Vec<(MessageId, Instant)>,
     /// The calls that desks have given back to restored apps, under labels that no timeline has.
     recalled: FxHashSet<Label>,
     rng: ChaCha8Rng,
@@ -146,7 +145,6 @@ impl Town {
             now,
             clocks: None,
             untold: Vec::new(),
-            saved_calls: Vec::new(),
             recalled: FxHashSet::default(),
             rng: ChaCha8Rng::from_seed(rng.random()),
             packets: VecDeque::new(),
@@ -195,9 +193,11 @@ impl Town {
         self.clocks.iter_mut().for_each(|clocks| clocks.step_gateway(node, shift_s));
     }
 
-    /// Each time that a caller was told that a node has their call, which the history has no line for.
-    pub fn saved_calls(&self) -> &[(MessageId, Instant)] {
-        &self.saved_calls
+    /// If this packet tells an app that a message or a call of its own is saved, which one, and in which bundle.
+    pub fn saved_by(&self, packet: &Packet<ToApp>) -> Option<(MessageId, BundleId)> {
+        let ToApp::Saved(bundle) = packet.body else { return None };
+        let label = self.apps[*self.slots.get(&packet.slot)?].client.message_in(bundle)?;
+        (!self.recalled.contains(&label)).then(|| (self.id(label), bundle))
     }
 
     /// As it was when the run began.
@@ -498,10 +498,6 @@ impl Town {
             }
             Event::Call(CallEvent::Progress { id, state: CallState::Shown, .. }) => {
                 What::Answered { id: self.id(id) }
-            }
-            Event::Call(CallEvent::Progress { id, state: CallState::Saved, .. }) => {
-                self.saved_calls.push((self.id(id), at));
-                return None;
             }
             Event::Aliased { stand_in, .. } => {
                 self.directory.stand_ins.write().unwrap_or_else(PoisonError::into_inner).insert(stand_in, to);

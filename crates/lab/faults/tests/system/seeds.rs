@@ -2,7 +2,7 @@
 
 use std::num::NonZeroUsize;
 
-use harbor_faults::{Failure, Script, Trial, play_seeds};
+use harbor_faults::{Script, Trial, play_seeds};
 use harbor_region::ModemKind;
 
 /// Each of these once failed for a reason of its own, on the ideal modem. journal/fault-simulator.md says which.
@@ -49,16 +49,14 @@ const ONCE_UNTRACED: &[u64] = &[
 #[test]
 fn the_seeds_that_once_failed_untraced_pass() {
     let ideal = ONCE_UNTRACED.iter().map(|&seed| (seed, Trial::draw_on(seed, ModemKind::Ideal)));
-    for (seed, trial) in ideal.chain([7_306_474, 7_328_808].map(|seed| (seed, Trial::draw(seed)))) {
+    for (seed, trial) in ideal.chain([7_306_474, 7_328_808, 7_334_035].map(|seed| (seed, Trial::draw(seed))))
+    {
         trial.play().unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
     }
 }
 
-/// They take about 28 and 17 hours, and any change to the protocol may move either past the calm or within it.
 #[test]
-fn known_issue_two_seeds_take_about_a_day_and_lose_nothing() {
-    for trial in [Trial::draw_on(2_049_995, ModemKind::Ideal), Trial::draw(7_334_035)] {
-        let verdict = trial.play();
-        assert!(matches!(verdict, Ok(_) | Err(Failure::Late { .. })), "{verdict:?}");
-    }
+#[should_panic(expected = "only late")]
+fn known_issue_a_megabyte_crosses_its_windows_within_a_day() {
+    Trial::draw_on(2_049_995, ModemKind::Ideal).play().unwrap_or_else(|failure| panic!("{failure}"));
 }

@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use harbor_faults::{Failure, Script};
+use harbor_faults::Script;
 
 fn folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stranded")
@@ -28,30 +28,26 @@ fn a_text_that_needs_many_allowances_is_sent_once() {
     assert!(pass.settled.as_secs() < 6 * 3600, "{pass:?}");
 }
 
-/// Any change to the protocol moves a trial's history, so a pass is no proof of a fix, and is only printed.
-#[test]
-fn known_issue_a_trial_settles_only_after_more_than_a_day() {
-    match Script::load(&folder().with_file_name("late").join("21051351")).unwrap().play() {
-        Err(late @ Failure::Late { .. }) => println!("as expected: {late}"),
-        Err(worse) => panic!("{worse}"),
-        Ok(pass) => println!("it passes now, and belongs in tests/stranded: {pass:?}"),
-    }
+fn play_open(trial: &str) {
+    let verdict = Script::load(&folder().with_file_name("late").join(trial)).expect("a saved trial").play();
+    verdict.unwrap_or_else(|failure| panic!("{failure}"));
 }
 
-/// As above, a pass is only printed. It fails on a wrong answer or a lapse of custody.
 #[test]
+#[should_panic(expected = "only late")]
+fn known_issue_a_trial_settles_only_after_more_than_a_day() {
+    play_open("21051351");
+}
+
+#[test]
+#[should_panic(expected = "never had the receipt")]
 fn known_issue_a_receipt_never_comes_after_many_restores_at_a_small_store() {
-    match Script::load(&folder().with_file_name("late").join("42001084")).unwrap().play() {
-        Err(stuck @ (Failure::Unreceipted(_) | Failure::Late { .. })) => println!("as expected: {stuck}"),
-        Err(worse) => panic!("{worse}"),
-        Ok(pass) => println!("it passes now, and belongs in tests/stranded: {pass:?}"),
-    }
+    play_open("42001084");
 }
 
 /// It is seed 43000253 with wrong clocks on devices, shrunk. The alerter has no gateway until the calm.
 #[test]
 #[should_panic(expected = "never saw the alert")]
 fn known_issue_everyone_sees_the_alert_of_an_alerter_who_is_days_slow() {
-    let verdict = Script::load(&folder().with_file_name("late").join("43000253")).unwrap().play();
-    verdict.unwrap_or_else(|failure| panic!("{failure}"));
+    play_open("43000253");
 }

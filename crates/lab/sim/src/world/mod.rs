@@ -207,7 +207,7 @@ impl<'a> World<'a> {
             self.tap.to_node(now - ZERO, node, &mut packet.body);
             self.touch(node).handle(now, Input::App(APPS_CONNECTION, packet));
         }
-        self.apps.drive(now)?;
+        self.apps.drive(now, self.tap)?;
         while let Some(note) = self.apps.poll_note() {
             self.ending.observe(&note);
             chronicle.add(note)?;
@@ -330,9 +330,6 @@ impl<'a> World<'a> {
         }
         for (channel, radios) in self.region.channels.iter().zip(&self.channels) {
             self.tally.add_channel(self.region, channel, radios.totals());
-        }
-        for (id, at) in self.apps.town().saved_calls() {
-            self.tap.call_saved(*at - unix_time(ZERO), id);
         }
         self.tally.add_apps(&self.apps.town().stats());
         self.tally.finish(self.now - ZERO, self.region, self.air)

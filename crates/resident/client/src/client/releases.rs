@@ -11,8 +11,8 @@ use harbor_bundle::{BundleId, Instant};
 use serde::{Deserialize, Serialize};
 
 use super::Client;
-use crate::state::{Records, Table};
-use crate::{Error, RecordKey, Storage};
+use crate::state::{Outgoing, OwnCall, Records, Table};
+use crate::{Error, MessageId, RecordKey, Storage};
 
 /// If a link lasts this long after a release, that has reached the node's disk.
 const HEARD_AFTER: Duration = Duration::from_secs(60);
@@ -58,6 +58,24 @@ impl Releases {
 }
 
 impl<S: Storage> Client<S> {
+    /// The message or call that this bundle carries, while the app waits to hear that its node has saved it.
+    pub fn message_in(&self, bundle: BundleId) -> Option<MessageId> {
+        let is_it = |message: &Outgoing| message.sealed.is_some_and(|sealed| sealed.bundle == bundle);
+        let message = if self.link.repeated.contains(&bundle) {
+            self.outbox.unexpired(Instant::ZERO).into_iter().map(|(_, message)| message).find(is_it)
+        } else {
+            self.outbox.unaccepted(&bundle).and_then(|serial| self.outbox.get(serial))
+        };
+        message.map(|message| message.id).or_else(|| self.call_carried_by(bundle))
+    }
+
+    fn call_carried_by(&self, bundle: BundleId) -> Option<MessageId> {
+        let has_it = |call: &&OwnCall| {
+            call.sealed.iter().chain(&call.pursuit.earlier).any(|sealed| sealed.envelope.id() == bundle)
+        };
+        self.calls.own.values().find(has_it).map(|call| call.draft.id)
+    }
+
     /// For a message that is settled or given up.
     pub(super) fn release(&mut self, bundle: BundleId) {
         let mut next = Some(bundle);
