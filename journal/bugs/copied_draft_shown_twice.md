@@ -8,6 +8,13 @@
 
 **Fix.** A draft that has waited or is from an earlier run, and so may be in a copy, has a salt of 7 bytes. Its recipient keeps 8 bytes of a hash of salt and words, and looks for those in every such message.
 
-**Cost.** 4 more bytes on a draft that has waited a second, and on a replacement. A copy that is made in the second between the writing of a text and its sealing can still bring it twice.
+**Cost.** 4 more bytes on a draft that has waited a second, and on a replacement.
 
 **Test.** `so_is_one_that_has_another_number_in_each_life` in the client's `restore.rs`, and the script of this name.
+
+**A copy from the second before the sealing.** The first life seals such a draft with no long salt, so it was still shown twice. Both lives now give it the same [branch](forgotten_text_overtaken.md), and the recipient remembers
+the branch and the length that each number has had. The test is `a_draft_that_was_copied_just_before_it_was_sealed_is_shown_once`, in `untold.rs`.
+
+**Left.** That fails if the lives give the draft different numbers, or if the first life named no branch, as in an app's first run or under an alias. To match 23 bits at any number would now and then swallow a new message: with 900 fresh and
+100 waiting texts of "ok", one conversation in a hundred. A long salt on every message would close it, for 7 more bytes on each. We judged that too dear for a repeat that needs a copy made within one second.
+The test is `known_issue_a_draft_that_was_copied_just_before_it_was_sealed_is_shown_once_under_another_number`.

@@ -15,7 +15,7 @@ A number that is used twice then gets no receipt, and the next handshake seals t
 
 **Tests.** `the_same_words_at_the_same_place_are_a_new_message_after_an_untold_restore`, `a_copy_of_an_app_that_has_long_been_running_swallows_no_text` and `a_draft_that_both_lives_of_an_app_send_is_shown_once`, in the client's `restore.rs`, the seeded `every_text_that_any_life_of_an_app_calls_delivered_is_shown_though_all_have_the_same_words` in its `series.rs`, and the script of this name.
 
-**Left.** If the new message overtakes a forgotten one with its number, it uses up their key: `known_issue_a_text_that_an_untold_restore_has_forgotten_opens_after_the_next`. To keep that key would let a stolen device open a recording of what it has read.
+**Since then** a [branch](forgotten_text_overtaken.md) has taken the short salt's place, for the whole run.
 A count of runs that the app leaves with its node would find some such restores in time, but not one to a copy of the last run, nor at another node, and would cost the node a write at every start of every app. It was not built.
 
 The script first reached its fault only if both texts fell in one second. Its gateway's clock is now off, so that neither has a date, and it asserts that the copy went unnoticed. A right clock is covered by the second of the tests above, where it needs no race.

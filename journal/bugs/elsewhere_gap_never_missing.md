@@ -12,7 +12,11 @@ With `superseded_gap_never_missing`.
 and turns missing. So does one that is elsewhere, unless its sender has written since the restore: they have then sent again all that the other device had not confirmed. A gap that a silent sender leaves may be on that device or nowhere,
 so the page now says "never arrived on this device". A message that a block took is known by its places too.
 
-**Cost.** 7 to 30 more bytes in a replacement, and two kinds of record. After three restores while one message is on its way, a gap in a middle series may be called missing though the message is shown.
+**Cost.** 7 to 30 more bytes in a replacement, and two kinds of record.
+
+**After three restores** a gap in a middle series was called missing though its message was shown, as a replacement named only two places. It now names all that fit, at about 14 bytes each.
+A random test found a second way to such a gap: a first envelope that came after its replacement was let go with no note of its place, and a text of a forgotten life then opened a gap over it. Its place is now noted.
+The tests are `a_text_that_is_sealed_anew_many_times_leaves_no_gap_in_any_series` and `every_text_of_every_life_is_shown_once_in_whatever_order_they_come`, in the client's `untold.rs`.
 
 **Tests.** `a_message_that_is_sealed_anew_fills_its_old_gap` and the seeded `no_gap_is_left_when_every_message_has_come` in the client's `series.rs`, `what_a_block_took_stays_away_when_it_is_sealed_anew` in its `blocks.rs`,
 `a_gap_from_before_a_restore_turns_missing_unless_the_other_device_has_confirmed_it` in the engine's `gaps.rs`, and both scripts.

@@ -50,7 +50,7 @@ impl<S: Storage> Client<S> {
             return None;
         }
         let alias = Alias::heard(&self.identity, *public)?;
-        let header = Header { extras: 0, form: Form::Known { handle: 0, number: 1 } };
+        let header = Header { extras: 0, branch: None, form: Form::Known { handle: 0, number: 1 } };
         let mut incoming = Incoming { now, delivery, header, header_bytes: public, sealed, plain: None };
         let expected = Expected { is_dated: true, ..Expected::default() };
         let plain = self.try_key(&Key::derive(&alias.secret, LABEL), &incoming, expected)?;
@@ -58,7 +58,7 @@ impl<S: Storage> Client<S> {
         let address = ReturnAddress::take(&mut rest).ok()?;
         let ReturnAddress { handle, series, number, extras, .. } = address;
         let form = Form::Introduction { from: Sender::Aliased, handle, series, number, replaces: None };
-        (incoming.header, incoming.plain) = (Header { extras, form }, Some(rest.to_vec()));
+        (incoming.header, incoming.plain) = (Header { extras, branch: None, form }, Some(rest.to_vec()));
         Some(Aliased { alias, address, incoming })
     }
 

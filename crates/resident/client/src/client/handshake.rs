@@ -128,7 +128,7 @@ impl<S: Storage> Client<S> {
             to: conversation.contact.card.mailbox(),
             kind,
             lifetime: Lifetime::DEFAULT,
-            header: &Header { extras: 0, form }.encode(),
+            header: &Header { extras: 0, branch: None, form }.encode(),
             series: 0,
             digest: Print::default(),
             is_dated: false,
@@ -146,7 +146,7 @@ impl<S: Storage> Client<S> {
         their_handle: u32,
     ) -> Result<(), Stop> {
         let plain = self.try_key(&conversation.their_lasting_key(), incoming, Expected::default());
-        let (handshake, their_clock) = Handshake::decode(&plain.ok_or(Discard::Unopened)?)?;
+        let (handshake, their_clock, answered) = Handshake::decode(&plain.ok_or(Discard::Unopened)?)?;
         conversation.shed_alias();
         let must_restart = match handshake {
             // It has no stamp, so a replay of it must change nothing.
@@ -158,7 +158,7 @@ impl<S: Storage> Client<S> {
                 offer.restored_ms.is_some_and(|at| conversation.inbox.restored_ms.replace(at) != Some(at))
             }
             Handshake::Answer(answer) => {
-                let agrees = self.take_up(incoming.now, conversation, &answer)?;
+                let agrees = self.take_up(incoming.now, conversation, &answer, answered)?;
                 self.supersede_locked(conversation);
                 let is_right = self.is_clock_right(incoming, their_clock);
                 self.hear_their_clock(incoming.now, conversation.handle, is_right)?;
@@ -213,7 +213,8 @@ impl<S: Storage> Client<S> {
             runs: Vec::new(),
         };
         if let Some(series) = index.map(|index| &mut conversation.inbox.series[index]) {
-            series.add_ratchet(Ratchet::new(answer.ratchet_id(), offer.next, root), offer.ratchet);
+            let left = series.add_ratchet(Ratchet::new(answer.ratchet_id(), offer.next, root), offer.ratchet);
+            self.retire(conversation.handle, series.id, left)?;
             let (oldest, ratchet) = offer.oldest.unwrap_or((offer.next, None));
             let has_key =
                 |id| series.ratchets.iter().any(|known| known.id == id && known.step(oldest).is_some());
@@ -221,7 +222,8 @@ impl<S: Storage> Client<S> {
                 series.has(oldest) || (series.has_room_for(oldest) && ratchet.is_none_or(has_key));
             answer.runs = series.runs_from(oldest).take(MOST_RUNS).collect();
         }
-        let plain = [Handshake::Answer(answer).encode(), self.own_clock(now, conversation).encode()].concat();
+        let (clock, answered) = (self.own_clock(now, conversation).encode(), Print::of(&offer.public));
+        let plain = [&Handshake::Answer(answer).encode()[..], &clock, &answered.0].concat();
         self.post_encoded((Kind::Receipt, Purpose::Handshake), conversation, Some(their_handle), &plain);
         Ok(())
     }
@@ -241,6 +243,7 @@ impl<S: Storage> Client<S> {
         now: Instant,
         conversation: &mut Conversation,
         answer: &Answer,
+        answered: Option<Print>,
     ) -> Result<bool, Discard> {
         let sending = &mut conversation.sending;
         let offer = sending
@@ -248,6 +251,11 @@ impl<S: Storage> Client<S> {
             .as_ref()
             .filter(|_| answer.stamp_ms == sending.offered_ms)
             .ok_or(Discard::Duplicate)?;
+        // A life that we have forgotten may have made an offer with the same stamp.
+        let public = self.fresh_public(&offer.secret);
+        if answered.is_some_and(|print| print != Print::of(&public)) {
+            return Err(Discard::Duplicate);
+        }
         let root =
             self.fresh_root(&conversation.pair, &offer.secret, answer.public).ok_or(Discard::Malformed)?;
         // They keep only a few ratchets, so unexpired messages must never span more than two.

@@ -22,6 +22,7 @@ mod roster;
 mod salt;
 mod send;
 mod series;
+mod spare_keys;
 mod time;
 mod trains;
 

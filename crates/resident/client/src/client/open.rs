@@ -3,8 +3,8 @@
 use harbor_bundle::Envelope;
 
 use super::Client;
-use super::receive::Incoming;
-use crate::seal::{Binding, Key, Print, Step};
+use super::receive::{Incoming, Stop};
+use crate::seal::{Binding, Key, Leaf, Print};
 use crate::state::{Conversation, Series};
 use crate::wire::{Form, Sender};
 use crate::{Discard, Storage, Trust};
@@ -25,8 +25,8 @@ pub struct Opened {
 }
 
 pub enum OpenedWith {
-    /// The ratchet at this index of its series.
-    Ratchet(usize, Step),
+    /// The ratchet of its series that has this id.
+    Ratchet(u64),
     /// A key that serves every number: the lasting one of the two identities, or of an alias.
     Lasting(Key),
     /// The alias that the envelope begins with.
@@ -34,8 +34,8 @@ pub enum OpenedWith {
 }
 
 impl OpenedWith {
-    pub fn into_ratchet(self) -> Option<(usize, Step)> {
-        if let Self::Ratchet(index, step) = self { Some((index, step)) } else { None }
+    pub fn ratchet(&self) -> Option<u64> {
+        if let Self::Ratchet(id) = self { Some(*id) } else { None }
     }
 }
 
@@ -78,7 +78,7 @@ impl<S: Storage> Client<S> {
         conversation: &mut Conversation,
         incoming: &Incoming<'_>,
         number: u32,
-    ) -> Result<Opened, Discard> {
+    ) -> Result<Opened, Stop> {
         let (inbox, print) = (&conversation.inbox, Print::of(incoming.sealed));
         // The ways in which the message may have been sealed: with a time of writing, or by version 1.
         let (named, datings) = match incoming.header.form {
@@ -88,41 +88,55 @@ impl<S: Storage> Client<S> {
             _ => (None, &[true][..]),
         };
         let (me, was_restored) = (self.card().key, self.first_series != 0);
-        let mut try_key = |key: &Key, series| {
+        let try_key = |client: &mut Self, key: &Key, series| {
             datings.iter().find_map(|&is_dated| {
                 let expected = Expected { series, digest: Print::default(), is_dated };
-                Some((self.try_key(key, incoming, expected)?, expected))
+                Some((client.try_key(key, incoming, expected)?, expected))
             })
+        };
+        let try_leaf = |client: &mut Self, (ratchet, leaf): (u64, Leaf), series| {
+            let (plain, expected) = try_key(client, &leaf.key(incoming.header.branch)?, series)?;
+            Some(Opened { plain, expected, key: OpenedWith::Ratchet(ratchet) })
         };
         let unknown =
             named.filter(|&id| inbox.index_of(id).is_none() && inbox.can_begin(id)).map(Series::new);
         let known = inbox.series.iter().rev().filter(|series| named.is_none_or(|id| id == series.id));
         let (mut duplicate_in, seal) = (None, conversation.seal_of(incoming.delivery.envelope.id()));
+        let mut may_be_new_in = Vec::new();
         for series in known.chain(&unknown) {
             // The key of a message that has arrived is gone, so a duplicate is known by its print.
-            if series.has(number) && (inbox.prints.has(print) || !inbox.prints.is_complete()) {
+            let mut may_be_old =
+                series.has(number) && (inbox.prints.has(print) || !inbox.prints.is_complete());
+            if may_be_old {
                 duplicate_in = duplicate_in.or(inbox.index_of(series.id));
                 // Unless only its replacement has come.
                 let is_replaced =
                     series.id < inbox.latest_id() && inbox.prints.has(print) && !inbox.seals.has(seal);
-                if !is_replaced {
+                if !is_replaced && self.has_come(conversation, print)? {
                     continue;
                 }
+                may_be_old = !is_replaced;
             }
+            may_be_new_in.push(series.id);
             if let Some(plain) = incoming.plain.clone() {
+                if may_be_old {
+                    continue;
+                }
                 let expected = Expected { series: series.id, digest: Print::default(), is_dated: true };
                 conversation.shed_alias();
                 return Ok(Opened { plain, expected, key: OpenedWith::Header });
             }
-            for (index, ratchet) in series.ratchets.iter().enumerate().rev() {
-                if let Some(step) = ratchet.step(number)
-                    && let Some((plain, expected)) = try_key(&step.key, series.id)
-                {
-                    return Ok(Opened { plain, expected, key: OpenedWith::Ratchet(index, step) });
-                }
+            let ratchets = series.ratchets.iter().rev();
+            let mut leaves = ratchets.filter_map(|ratchet| Some((ratchet.id, ratchet.step(number)?.leaf())));
+            if let Some(opened) = leaves.find_map(|leaf| try_leaf(self, leaf, series.id)) {
+                return Ok(opened);
+            }
+            // A ratchet's key opens only once, but a lasting one would open a message whose print is forgotten.
+            if may_be_old {
+                continue;
             }
             let mut try_lasting = |key: Key| {
-                let (plain, expected) = try_key(&key, series.id)?;
+                let (plain, expected) = try_key(self, &key, series.id)?;
                 Some(Opened { plain, expected, key: OpenedWith::Lasting(key) })
             };
             if let Some(opened) = try_lasting(conversation.their_lasting_key()) {
@@ -135,19 +149,25 @@ impl<S: Storage> Client<S> {
                 return Ok(opened);
             }
         }
+        for series in may_be_new_in {
+            let leaves = self.spare_leaves(conversation.handle, series, number)?;
+            if let Some(opened) = leaves.into_iter().find_map(|leaf| try_leaf(self, leaf, series)) {
+                return Ok(opened);
+            }
+        }
         let index = duplicate_in.ok_or(Discard::Unopened)?;
         let is_true = incoming.plain.is_some()
             || inbox.seals.has(seal)
             || (conversation.may_get_version_1
-                && try_key(&conversation.their_lasting_key(), inbox.series[index].id).is_some());
+                && try_key(self, &conversation.their_lasting_key(), inbox.series[index].id).is_some());
         if !is_true {
             // If it is true after all, a later receipt or the answer to their next offer settles it.
             let is_known_false = inbox.seals.is_complete() && !conversation.may_get_version_1;
-            return Err(if is_known_false { Discard::Unopened } else { Discard::Stale });
+            return Err(if is_known_false { Discard::Unopened } else { Discard::Stale }.into());
         }
         if conversation.contact.trust != Trust::Blocked {
             self.owe_receipt(conversation, incoming, index, number, incoming.delivery.age);
         }
-        Err(Discard::Duplicate)
+        Err(Discard::Duplicate.into())
     }
 }

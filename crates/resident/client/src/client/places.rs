@@ -5,20 +5,31 @@
 
 use super::Client;
 use crate::state::{Conversation, Sealed, Table};
-use crate::wire::Place;
+use crate::wire::{self, Place};
 use crate::{Error, Storage};
 
 /// Of one contact's messages that have come, and that no gap has yet been opened for.
 const MOST_AHEAD: usize = 1024;
 
 impl<S: Storage> Client<S> {
-    /// For a message that leaves this series. The first place and the latest are kept.
+    /// For a message that leaves this series.
     pub(super) fn leave_place(&mut self, serial: u64, series: u64, sealed: &Sealed) -> Result<(), Error> {
         let mut places = self.places_left(serial, sealed)?;
-        places.truncate(1);
+        if places.len() == Place::MOST {
+            places.remove(1);
+        }
         places.push(Place { series, number: sealed.number, print: sealed.digests[0] ^ sealed.digests[1] });
         self.records.put(Table::PlacesLeft, serial, &places);
         Ok(())
+    }
+
+    /// As a replacement lists them. Where a full-sized body leaves too little room, the first and the latest stay.
+    pub(super) fn encode_places(&self, serial: u64, room_bytes: usize) -> Result<Vec<u8>, Error> {
+        let mut places: Vec<Place> = self.records.get(Table::PlacesLeft, serial)?;
+        while places.len() > 2 && wire::encode(&places).len() > room_bytes {
+            places.remove(1);
+        }
+        Ok(wire::encode(&places))
     }
 
     fn places_left(&self, serial: u64, sealed: &Sealed) -> Result<Vec<Place>, Error> {

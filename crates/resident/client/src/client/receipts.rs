@@ -126,7 +126,7 @@ impl<S: Storage> Client<S> {
                 Run { first, last, .. } => Form::Range { handle, first, last },
             };
             let extras = self.news_for(conversation);
-            let header = Header { extras: extras.flags(), form }.encode();
+            let header = Header { extras: extras.flags(), branch: None, form }.encode();
             let plain = extras.encode(&mut self.stats);
             let (to, lifetime) = (conversation.contact.card.mailbox(), hold.lifetime);
             let binding =
@@ -201,7 +201,6 @@ impl<S: Storage> Client<S> {
         let delivered: Vec<_> = self.outbox.among(conversation.handle, run.first..=run.last).collect();
         for (serial, message, sealed) in delivered {
             self.accept(serial);
-            self.doubt.iter_mut().for_each(|doubt| doubt.note_receipt(message.handle, serial));
             self.outbox.remove(&mut self.records, serial);
             self.events.push(Event::Delivered { id: message.id });
             self.release(sealed.bundle);

@@ -245,15 +245,25 @@ impl<S: Storage> Client<S> {
         if let Some([first, second]) = draft {
             is_copy |= self.has_come(conversation, first)? && self.has_come(conversation, second)?;
         }
+        // Two lives that send a fresh draft give it the same number, though only one knows that it has waited.
+        let branch = incoming.header.branch;
+        let fresh_draft = branch.map(|branch| (branch.of_draft(), body.packed().len() as u32));
+        let stands = places.iter().map(|place| (place.series, place.number));
+        let stands = Vec::from_iter(stands.chain([(opened.expected.series, number)]));
+        for (&stand, draft) in stands.iter().zip(fresh_draft.into_iter().cycle()) {
+            is_copy |= self.has_draft_come(conversation.handle, stand, draft)?;
+        }
         let inbox = &mut conversation.inbox;
         if is_copy && is_superseded && number > inbox.series[index].next() {
             // What came before it was sealed again too. A gap for that would stay, and be called missing.
+            // One may still open, for a message of a forgotten life, and this one must not stand in it.
+            self.fill_places(conversation, &[Place { series: opened.expected.series, number, print }])?;
             return Err(Discard::Duplicate.into());
         }
         if is_superseded && inbox.series[index].has(number) && inbox.prints.has(print) {
             // Its replacement has taken its place.
-            inbox.series[index].spend_key(number, opened.key.into_ratchet());
             inbox.remember_seal(seal);
+            self.spend_key(conversation, (index, number), opened.key.ratchet(), branch)?;
             return Err(Discard::Duplicate.into());
         }
         let times = self.gap_times(incoming, extras.gap_expiry, written, age);
@@ -269,9 +279,7 @@ impl<S: Storage> Client<S> {
                 self.events.push(Event::Restored { contact: from });
             }
             let has_place = is_copy || places.iter().any(|place| inbox.awaits(place));
-            let arrival = inbox.insert(index, number, print, times.likelier, has_place);
-            inbox.series[index].spend_key(number, opened.key.into_ratchet());
-            arrival
+            inbox.insert(index, number, print, times.likelier, has_place)
         } else {
             return Err(Discard::OverLimit.into());
         };
@@ -281,6 +289,10 @@ impl<S: Storage> Client<S> {
             .for_each(|alike| inbox.prints.remember(alike));
         inbox.remember_seal(seal);
         self.file_prints(conversation)?;
+        self.spend_key(conversation, (index, number), opened.key.ratchet(), branch)?;
+        for (&stand, draft) in stands.iter().zip(fresh_draft.into_iter().cycle()) {
+            self.note_draft(conversation, stand, draft)?;
+        }
 
         let opens_old_gap = is_superseded && !arrival.gap.is_empty();
         let may_supersede = begins_series || opens_old_gap;

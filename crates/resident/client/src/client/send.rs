@@ -11,9 +11,7 @@ use super::Client;
 use super::trains::Coupling;
 use crate::seal::{Binding, Key, Print, Recipe, TAG_BYTES, Veil};
 use crate::state::{Conversation, Outgoing, Sealed, Table};
-use crate::wire::{
-    self, Car, Extras, Form, GapExpiry, Header, Horizon, Place, ReturnAddress, Sender, Written,
-};
+use crate::wire::{Car, Extras, Form, GapExpiry, Header, Horizon, ReturnAddress, Sender, Written};
 use crate::{Body, Draft, Error, Event, MessageId, Purpose, Storage};
 
 /// An expired message is forgotten when another expires this many numbers later.
@@ -111,6 +109,7 @@ impl<S: Storage> Client<S> {
         let form = self.form_for(conversation, number, &message);
         let since_writing = self.since_writing(now, &message);
         let extras = self.extras_for(now, conversation, &message, since_writing, &form);
+        let branch = self.branch_for(now, &message);
         let (header, mut plain, alias_key) = match form {
             Form::Introduction { from: Sender::Aliased, handle, series, .. } => {
                 let (mailbox, is_walk_up) = (self.card().mailbox(), self.identity.is_walk_up);
@@ -119,7 +118,7 @@ impl<S: Storage> Client<S> {
                 let (public, key) = self.wear_alias(conversation);
                 (public.to_vec(), address.encode(), Some(key))
             }
-            _ => (Header { extras: extras.flags(), form }.encode(), Vec::new(), None),
+            _ => (Header { extras: extras.flags(), branch, form }.encode(), Vec::new(), None),
         };
         self.stats.spend(Purpose::FirstContact, plain.len());
         let written = self.date(now, &message, since_writing, &extras).encode();
@@ -127,7 +126,9 @@ impl<S: Storage> Client<S> {
         plain.extend(written);
         plain.extend(extras.encode(&mut self.stats));
         if matches!(form, Form::Introduction { replaces: Some(_), .. }) {
-            let places = wire::encode(&self.records.get::<Vec<Place>>(Table::PlacesLeft, serial)?);
+            let taken_bytes = header.len() + TAG_BYTES + plain.len() + body.packed().len();
+            let places =
+                self.encode_places(serial, kind.largest_sealed_bytes().saturating_sub(taken_bytes))?;
             self.stats.spend(Purpose::Handshake, places.len());
             plain.extend(places);
         }
@@ -136,8 +137,8 @@ impl<S: Storage> Client<S> {
         let series = if alias_key.is_some() { 0 } else { conversation.sending.series };
         let ratcheted =
             conversation.sending.ratchet.as_mut().filter(|_| alias_key.is_none()).and_then(|ratchet| {
-                let key = ratchet.advance(ratchet.step(number)?);
-                ratchet.forget(|numbers| numbers.end <= number.into());
+                let key = ratchet.take(number)?.key(branch)?;
+                ratchet.split_off(|numbers| numbers.end <= number.into());
                 Some((key, ratchet.id))
             });
         let (key, ratchet) = ratcheted.unzip();
@@ -184,7 +185,7 @@ impl<S: Storage> Client<S> {
                 let contact = conversation.contact.card.key;
                 let coupling = Coupling { contact, ratchet, series, lifetime, their_handle, number };
                 let car = Car { extras: extras.flags(), plain };
-                self.offer_train((&key, &binding), coupling, sealed.bundle, car)
+                self.offer_train((&key, &binding), coupling, sealed.bundle, car, branch)
             }
             _ => None,
         };
@@ -264,7 +265,9 @@ impl<S: Storage> Client<S> {
         since_writing: Duration,
         form: &Form,
     ) -> Extras {
-        let mut extras = Extras { salt: self.salt_for(now, message), ..self.news_for(conversation) };
+        let is_aliased = matches!(form, Form::Introduction { from: Sender::Aliased, .. });
+        let mut extras =
+            Extras { salt: self.salt_for(now, message, is_aliased), ..self.news_for(conversation) };
         if matches!(form, Form::Introduction { .. }) {
             extras.handle = None;
         }

@@ -10,7 +10,7 @@ use harbor_bundle::{BundleId, Envelope, Kind, Lifetime, Mailbox, ResidentKey};
 use super::Client;
 use super::open::OpenedWith;
 use super::receive::{Incoming, Stop};
-use crate::seal::{Binding, Key};
+use crate::seal::{Binding, Branch, Key};
 use crate::state::Conversation;
 use crate::wire::{Car, Form, Header, MOST_CARS};
 use crate::{Discard, Storage};
@@ -36,18 +36,21 @@ pub struct Coupling {
 
 impl<S: Storage> Client<S> {
     /// What the node may send in place of a new text and those that wait there. `key` and `binding` are the text's.
+    /// In one run of the app all texts have a branch or none has. On a train, each one's follows its plaintext.
     pub(super) fn offer_train(
         &mut self,
         (key, binding): (&Key, &Binding<'_>),
         coupling: Coupling,
         id: BundleId,
-        car: Car,
+        mut car: Car,
+        branch: Option<Branch>,
     ) -> Option<Train> {
         let is_slow =
             matches!(self.link.outlook, Some((home, Outlook::Slow { .. })) if home == binding.to.home);
         if binding.kind != Kind::Normal || !is_slow {
             return None;
         }
+        car.plain.extend(branch.iter().flat_map(|branch| branch.0));
         let has_room = |waiting: &Waiting| {
             let bytes: usize = waiting.cars.iter().chain([&car]).map(|car| car.plain.len()).sum();
             waiting.cars.len() < MOST_CARS && bytes <= Train::LARGEST_BYTES / 2
@@ -59,7 +62,7 @@ impl<S: Storage> Client<S> {
         waiting.cars.push(car);
         let Coupling { their_handle: handle, number: last, .. } = coupling;
         let form = Form::Range { handle, first: last - earlier.len() as u32, last };
-        let header = Header { extras: waiting.cars[0].extras, form }.encode();
+        let header = Header { extras: waiting.cars[0].extras, branch, form }.encode();
         let seal = || key.seal(&Binding { header: &header, ..*binding }, &Car::join(&waiting.cars));
         let sealed = if earlier.is_empty() { Default::default() } else { seal() };
         waiting.ids.push(id);
@@ -104,29 +107,39 @@ impl<S: Storage> Client<S> {
         &mut self,
         conversation: &mut Conversation,
         incoming: &Incoming<'_>,
-    ) -> Result<Vec<Envelope>, Discard> {
+    ) -> Result<Vec<Envelope>, Stop> {
         let Form::Range { handle, first, last } = incoming.header.form else {
-            return Err(Discard::Malformed);
+            return Err(Discard::Malformed.into());
         };
         let opened = match self.open_message(conversation, incoming, last) {
             // Its last text has come before it, as a repair or in a copy of the train. So will any others.
-            Err(Discard::Unopened) if conversation.inbox.series.iter().any(|series| series.has(last)) => {
-                return Err(Discard::Stale);
+            Err(Stop::Discard(Discard::Unopened))
+                if conversation.inbox.series.iter().any(|series| series.has(last)) =>
+            {
+                return Err(Discard::Stale.into());
             }
             opened => opened?,
         };
         let cars = Car::split((last - first) as usize + 1, incoming.header.extras, &opened.plain)?;
         let series = conversation.inbox.index_of(opened.expected.series).ok_or(Discard::Unopened)?;
-        let ratchets = &conversation.inbox.series[series].ratchets;
-        let envelope = |(number, car): (u32, Car)| {
-            let key = match &opened.key {
-                OpenedWith::Ratchet(index, _) => &ratchets[*index].step(number)?.key,
-                OpenedWith::Lasting(key) => key,
-                OpenedWith::Header => return None,
+        let (series, mut envelopes) = (&conversation.inbox.series[series], Vec::new());
+        for (number, car) in (first..).zip(cars) {
+            let (plain, branch) = match incoming.header.branch.map(|_| car.plain.split_last_chunk()) {
+                Some(Some((plain, &branch))) => (plain, Some(Branch(branch))),
+                Some(None) => return Err(Discard::Malformed.into()),
+                None => (&car.plain[..], None),
             };
-            let header = Header { extras: car.extras, form: Form::Known { handle, number } }.encode();
-            Some(key.envelope(&Binding { header: &header, ..incoming.binding(opened.expected) }, &car.plain))
-        };
-        Ok((first..).zip(cars).filter_map(envelope).collect())
+            let key = match &opened.key {
+                OpenedWith::Ratchet(id) => {
+                    self.leaf_of(conversation.handle, series, *id, number)?.and_then(|leaf| leaf.key(branch))
+                }
+                OpenedWith::Lasting(key) => Some(key.clone()),
+                OpenedWith::Header => None,
+            };
+            let header = Header { extras: car.extras, branch, form: Form::Known { handle, number } }.encode();
+            let binding = Binding { header: &header, ..incoming.binding(opened.expected) };
+            envelopes.extend(key.map(|key| key.envelope(&binding, plain)));
+        }
+        Ok(envelopes)
     }
 }

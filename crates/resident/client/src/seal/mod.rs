@@ -3,6 +3,7 @@
 mod agreement;
 mod alias;
 mod cipher;
+mod leaf;
 mod ratchet;
 mod recipe;
 mod rehearsal;
@@ -16,7 +17,8 @@ use zeroize::Zeroize;
 pub use agreement::{fresh_public, fresh_root, is_usable, pair_secret};
 pub use alias::Alias;
 pub use cipher::{Binding, Key, Print, TAG_BYTES};
-pub use ratchet::{Ratchet, Step};
+pub use leaf::{Branch, Leaf};
+pub use ratchet::Ratchet;
 pub use recipe::Recipe;
 pub use rehearsal::Rehearsal;
 pub use ticket::{Grant, Role, Ticket};

@@ -1,7 +1,7 @@
 //! A hash ratchet in the shape of a tree, like the secret tree of MLS (RFC 9420).
 //!
-//! Each message's key is a leaf. Taking a leaf replaces its ancestor by the siblings on the way down,
-//! so that key is gone and all others remain. Unlike a chain, it reaches any number in at most 64
+//! Each number's keys are a leaf. Taking a leaf replaces its ancestor by the siblings on the way down,
+//! so that leaf is gone and all others remain. Unlike a chain, it reaches any number in at most 64
 //! hashes, and keeps a few secrets for a gap of any length. Subtrees double in size along an endless
 //! spine, so a short conversation keeps only two or three secrets.
 
@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Key, Secret};
+use super::{Leaf, Secret};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Ratchet {
@@ -28,11 +28,21 @@ struct Node {
     secret: Secret,
 }
 
-/// A key, and the change that forgets it. A forged message must leave the ratchet as it was.
+/// A leaf, and the change that forgets it. A forged message must leave the ratchet as it was.
 pub struct Step {
-    pub key: Key,
+    node: Node,
     index: usize,
     siblings: Vec<Node>,
+}
+
+impl Step {
+    pub fn leaf(&self) -> Leaf {
+        Leaf::new(self.secret())
+    }
+
+    pub(super) fn secret(&self) -> &Secret {
+        &self.node.secret
+    }
 }
 
 impl Node {
@@ -61,6 +71,11 @@ impl Ratchet {
         Self { id, nodes: vec![Node { first: first.into(), height: 0, on_spine: true, secret: root }] }
     }
 
+    /// For the numbers below 2^height.
+    pub(super) fn bounded(height: u8, root: Secret) -> Self {
+        Self { id: 0, nodes: vec![Node { first: 0, height, on_spine: false, secret: root }] }
+    }
+
     pub fn step(&self, number: u32) -> Option<Step> {
         let number = u64::from(number);
         let index = self.nodes.partition_point(|node| node.numbers().end <= number);
@@ -72,26 +87,39 @@ impl Ratchet {
             node = toward;
         }
         siblings.sort_unstable_by_key(|sibling| sibling.first);
-        Some(Step { key: Key::derive(&node.secret, b"message"), index, siblings })
+        Some(Step { node, index, siblings })
     }
 
-    /// Forgets the key of the latest step, and returns it.
-    pub fn advance(&mut self, step: Step) -> Key {
+    /// Forgets one number's leaf, and returns it.
+    pub fn take(&mut self, number: u32) -> Option<Leaf> {
+        let step = self.step(number)?;
+        Some(Leaf::new(&self.advance(step)))
+    }
+
+    /// The same for the latest step.
+    pub(super) fn advance(&mut self, step: Step) -> Secret {
         self.nodes.splice(step.index..=step.index, step.siblings);
-        step.key
+        step.node.secret
     }
 
-    /// Forgets one key, if it has it, and every subtree that holds only later ones.
-    pub fn end_at(&mut self, number: u32) {
-        if let Some(step) = self.step(number) {
-            self.advance(step);
+    /// Splits off one number, if it has it, and every subtree that holds only later ones.
+    pub fn end_at(&mut self, number: u32) -> Self {
+        if let Some(Step { node, index, siblings }) = self.step(number) {
+            self.nodes[index] = node;
+            self.join(Self { id: self.id, nodes: siblings });
         }
-        self.forget(|numbers| numbers.start >= number.into());
+        self.split_off(|numbers| numbers.start >= number.into())
     }
 
-    /// Forgets the subtrees whose numbers are all of no more use.
-    pub fn forget(&mut self, is_spent: impl Fn(Range<u64>) -> bool) {
-        self.nodes.retain(|node| !is_spent(node.numbers()));
+    /// Splits off the subtrees whose numbers are all of no more use.
+    pub fn split_off(&mut self, is_spent: impl Fn(Range<u64>) -> bool) -> Self {
+        Self { id: self.id, nodes: self.nodes.extract_if(.., |node| is_spent(node.numbers())).collect() }
+    }
+
+    /// Both must be parts of one ratchet.
+    pub fn join(&mut self, other: Self) {
+        self.nodes.extend(other.nodes);
+        self.nodes.sort_unstable_by_key(|node| node.first);
     }
 
     pub fn is_spent(&self) -> bool {
@@ -119,8 +147,7 @@ mod tests {
             digest: Print::default(),
             is_dated: true,
         };
-        let step = ratchet.step(number)?;
-        Some(ratchet.advance(step).seal(&binding, b""))
+        Some(ratchet.take(number)?.key(None)?.seal(&binding, b""))
     }
 
     #[test]

@@ -69,10 +69,6 @@ impl Outbox {
         (self.expiries.len() < MOST_UNEXPIRED).then_some(self.next_serial)
     }
 
-    pub fn unused_serial(&self) -> u64 {
-        self.next_serial
-    }
-
     pub fn get(&self, serial: u64) -> Option<Outgoing> {
         self.messages.get(&serial).map(|message| **message)
     }

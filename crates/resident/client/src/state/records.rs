@@ -61,6 +61,9 @@ pub enum Table {
     Locked,
     /// By handle, the gaps whose times a date and the nodes' count disagree on.
     Disputes,
+    /// What is left of the keys of a contact's latest numbers, and by handle the ratchets that they have left.
+    Used,
+    Retired,
     /// By serial, in place of a large message's envelope.
     Recipe = 48,
     /// By serial, where a message stood before it was sealed anew.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use harbor_bundle::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::seal::{Print, Ratchet, Step};
+use crate::seal::{Leaf, Print, Ratchet};
 use crate::wire::Run;
 
 /// Past this many gaps the oldest missing one is forgotten, and new ones wait while it is pending.
@@ -200,37 +200,37 @@ impl Series {
         self.spans[index..].iter().map(|span| span.run)
     }
 
-    /// `in_use` is the sender's present ratchet.
-    pub fn add_ratchet(&mut self, ratchet: Ratchet, in_use: Option<u64>) {
-        self.ratchets.retain(|old| Some(old.id) <= in_use);
+    /// `in_use` is the sender's present ratchet. Returns those that the sender has left or never took up.
+    pub fn add_ratchet(&mut self, ratchet: Ratchet, in_use: Option<u64>) -> Vec<Ratchet> {
+        let mut left = Vec::from_iter(self.ratchets.extract_if(.., |old| Some(old.id) > in_use));
         self.ratchets.push(ratchet);
         if self.ratchets.len() > MOST_RATCHETS {
-            self.ratchets.remove(0);
+            left.insert(0, self.ratchets.remove(0));
         }
+        left
     }
 
-    /// Deletes the keys that no message can need, now that `number` has opened with this step of the ratchet at
-    /// this index, or with none. A sender never goes back to an earlier ratchet.
-    pub fn spend_key(&mut self, number: u32, step: Option<(usize, Step)>) {
+    /// `number` has opened with the ratchet of this id, or with none. Gives up its leaf, if that is here, and the parts of
+    /// ratchets that no message needs unless its sender has gone back in time.
+    pub fn take_leaf(&mut self, number: u32, ratchet: Option<u64>) -> (Option<Leaf>, Vec<Ratchet>) {
         let mut ratchets = std::mem::take(&mut self.ratchets);
-        let used = step.map(|(used, step)| {
-            ratchets[used].advance(step);
-            used
-        });
-        ratchets[..used.unwrap_or(0)].iter_mut().for_each(|earlier| earlier.end_at(number));
+        let used = ratchets.iter().position(|it| Some(it.id) == ratchet);
+        let leaf = used.and_then(|used| ratchets[used].take(number));
+        let earlier = ratchets[..used.unwrap_or(0)].iter_mut();
+        let mut left = Vec::from_iter(earlier.map(|earlier| earlier.end_at(number)));
         if used.is_none() || ratchets.len() > 1 {
-            for ratchet in &mut ratchets {
-                ratchet.forget(|numbers| {
-                    let span = u32::try_from(numbers.start)
-                        .ok()
-                        .and_then(|first| self.spans.get(self.index_of(first)));
-                    span.is_some_and(|Span { run, .. }| {
-                        u64::from(run.first) <= numbers.start && numbers.end <= u64::from(run.last) + 1
-                    })
-                });
-            }
+            left.extend(ratchets.iter_mut().map(|it| it.split_off(|numbers| self.has_all(numbers))));
         }
         ratchets.retain(|ratchet| !ratchet.is_spent());
+        left.retain(|part| !part.is_spent());
         self.ratchets = ratchets;
+        (leaf, left)
+    }
+
+    fn has_all(&self, numbers: Range<u64>) -> bool {
+        let span = u32::try_from(numbers.start).ok().and_then(|first| self.spans.get(self.index_of(first)));
+        span.is_some_and(|Span { run, .. }| {
+            u64::from(run.first) <= numbers.start && numbers.end <= u64::from(run.last) + 1
+        })
     }
 }

@@ -24,8 +24,11 @@ pub struct Place {
 }
 
 impl Place {
+    /// One for each series that a contact may begin in the longest lifetime.
+    pub const MOST: usize = 255;
+
     pub fn take_all(bytes: &mut &[u8]) -> Result<Vec<Self>, Discard> {
-        Some(take::<Vec<Self>>(bytes)?).filter(|places| places.len() <= 2).ok_or(Discard::Malformed)
+        Some(take::<Vec<Self>>(bytes)?).filter(|places| places.len() <= Self::MOST).ok_or(Discard::Malformed)
     }
 }
 

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Run, Written, put, take};
 use crate::Discard;
+use crate::seal::Print;
 
 /// As many as always fit the size limit of a receipt.
 pub const MOST_RUNS: usize = 4;
@@ -66,8 +67,8 @@ impl Handshake {
         bytes
     }
 
-    /// Since version 4, what its sender's clock read follows an answer.
-    pub fn decode(mut bytes: &[u8]) -> Result<(Self, Written), Discard> {
-        Ok((take(&mut bytes)?, Written::take(&mut bytes).unwrap_or(Written::Unknown)))
+    /// Since version 4, what its sender's clock read follows an answer, and then the start of the offer's key.
+    pub fn decode(mut bytes: &[u8]) -> Result<(Self, Written, Option<Print>), Discard> {
+        Ok((take(&mut bytes)?, Written::take(&mut bytes).unwrap_or(Written::Unknown), take(&mut bytes).ok()))
     }
 }

@@ -4,7 +4,7 @@
 //! stands in for the sender's key. A *number* is a message's place in its sender's series, from 1.
 
 use super::{Extras, put, take};
-use crate::seal::{Print, Veil};
+use crate::seal::{Branch, Print, Veil};
 use crate::{Card, Discard};
 
 /// First bytes below `MEDIUM` hold a handle and a number in a nibble each.
@@ -17,6 +17,8 @@ const VERSION_2: u8 = 0xE0;
 const UNVEILED: u8 = 0x00;
 /// After `VERSION_2`, stands for `EXTRAS` where a salt is among them.
 const SALTED: u8 = 0x20;
+/// After `VERSION_2`, stands for either where a branch follows. Its five low bits say which extras there are.
+const BRANCHED: u8 = 0x60;
 const LONG: u8 = 0xF0;
 const RANGE: u8 = 0xF1;
 const HANDSHAKE: u8 = 0xF2;
@@ -29,6 +31,8 @@ const FIRST: u8 = 0xF5;
 pub struct Header {
     /// See [`Extras::flags`].
     pub extras: u8,
+    /// Only on a message or a train.
+    pub branch: Option<Branch>,
     pub form: Form,
 }
 
@@ -78,7 +82,9 @@ pub enum Sender {
 impl Header {
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        if self.extras & Extras::SALTED != 0 {
+        if let Some(branch) = self.branch {
+            put(&mut bytes, &(VERSION_2, BRANCHED | self.extras, branch));
+        } else if self.extras & Extras::SALTED != 0 {
             bytes.extend([VERSION_2, SALTED | (self.extras % Extras::SALTED)]);
         } else if self.extras != 0 {
             bytes.push(EXTRAS | self.extras);
@@ -111,7 +117,14 @@ impl Header {
 
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
         let is_salted = bytes.get(1).is_some_and(|next| next & 0xF0 == SALTED);
+        let is_branched = bytes.get(1).is_some_and(|next| next & 0xE0 == BRANCHED);
+        let mut branch = None;
         let (extras, form) = match take(bytes)? {
+            VERSION_2 if is_branched => {
+                let extras = take::<u8>(bytes)? - BRANCHED;
+                branch = Some(take(bytes)?);
+                (extras, take(bytes)?)
+            }
             VERSION_2 if is_salted => (Extras::SALTED | (take::<u8>(bytes)? - SALTED), take(bytes)?),
             byte if byte > EXTRAS && byte < LONG => (byte - EXTRAS, take(bytes)?),
             byte => (0, byte),
@@ -147,7 +160,7 @@ impl Header {
             }
             form => take_address(form, bytes).map(|(handle, number)| Form::Known { handle, number })?,
         };
-        Ok(Self { extras, form })
+        Ok(Self { extras, branch, form })
     }
 }
 

@@ -20,6 +20,7 @@ mod roster;
 mod sending;
 mod series;
 mod trains;
+mod untold;
 mod version_1;
 mod world;
 mod wrong_clocks;

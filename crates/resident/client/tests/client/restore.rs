@@ -310,21 +310,6 @@ fn a_draft_that_both_lives_of_an_app_send_is_shown_once() {
 }
 
 #[test]
-#[should_panic(expected = "it is lost")]
-fn known_issue_a_text_that_an_untold_restore_has_forgotten_opens_after_the_next() {
-    let mut world = World::friends();
-    let backup = world.backup(A);
-    world.send(A, B, "slow");
-    let slow = world.take_one();
-    world.deposits.clear();
-    world.restore(A, backup, false);
-    world.send(A, B, "next");
-    world.flush();
-    world.hand(B, &slow);
-    assert!(world.screen(B, A).contains(&"slow".into()), "it is lost");
-}
-
-#[test]
 fn so_is_one_that_has_another_number_in_each_life() {
     both_ways(|mut world, is_reversed| {
         world.wrong_s = vec![0; 3];

@@ -1,0 +1,217 @@
+//! An app goes back in time unawares, while messages that it has forgotten are still on their way.
+
+use harbor_bundle::Class;
+use harbor_bundle::app::Outlook;
+use harbor_client::Draft;
+use rand::{RngExt, SeedableRng};
+
+use crate::world::*;
+
+const WEEK_AND_MORE: u64 = 8 * 86_400;
+
+fn count(world: &World, text: &str) -> usize {
+    world.screen(B, A).iter().filter(|line| *line == text).count()
+}
+
+#[test]
+fn a_forgotten_text_and_the_next_both_open_in_either_order_with_no_round_trip() {
+    for (earlier, restarts, is_reversed) in
+        [(0, false, false), (0, false, true), (0, true, false), (0, true, true), (1500, true, true)]
+    {
+        let mut world = World::friends();
+        if restarts {
+            world.restart(A);
+        }
+        for _ in 0..earlier {
+            world.send(A, B, "earlier");
+            world.flush();
+        }
+        let copy = world.backup(A);
+        world.send(A, B, "forgotten");
+        world.deposits.clear();
+        world.restore(A, copy, false);
+        world.send(A, B, "next");
+        let mut parcels = world.take_air();
+        if is_reversed {
+            parcels.reverse();
+        }
+        world.restart(B);
+        for parcel in parcels.iter().chain(&parcels) {
+            assert!(world.hand(B, parcel));
+        }
+        assert_eq!(["forgotten", "next"].map(|text| count(&world, text)), [1, 1]);
+    }
+}
+
+#[test]
+fn so_do_they_where_both_lives_have_long_had_receipts() {
+    let mut world = World::friends();
+    let (copy, mut slow) = (world.backup(A), Vec::new());
+    for life in ["first", "second"] {
+        world.restore(A, copy.clone(), false);
+        world.send(A, B, "hello");
+        // Only one life's gets through, so that no receipt shows the restore.
+        world.air.retain(|_| life == "second");
+        world.flush();
+        world.wait(secs(3600));
+        world.take_air();
+        world.send(A, B, life);
+        slow.push(world.take_one());
+    }
+    slow.iter().rev().for_each(|parcel| assert!(world.hand(B, parcel)));
+    assert_eq!(world.screen(B, A), ["hello", "second", "first"]);
+}
+
+#[test]
+fn a_forgotten_text_opens_although_the_next_life_has_left_its_ratchet() {
+    let mut world = World::friends();
+    world.wait(secs(WEEK_AND_MORE));
+    let copy = world.backup(A);
+    (0..3).for_each(|_| _ = world.send(A, B, "forgotten"));
+    let slow = world.take_air();
+    world.restore(A, copy, false);
+    for _ in 0..5 {
+        world.send(A, B, "next");
+        world.flush();
+    }
+    slow.iter().chain(&slow).for_each(|parcel| assert!(world.hand(B, parcel)));
+    assert_eq!(["forgotten", "next"].map(|text| count(&world, text)), [3, 5]);
+}
+
+#[test]
+fn a_forgotten_text_opens_although_the_next_life_never_had_its_ratchet() {
+    for mut world in [World::friends(), World::strangers(2)] {
+        world.wait(secs(WEEK_AND_MORE));
+        let copy = world.backup(A);
+        world.send(A, B, "brings a new ratchet");
+        world.flush();
+        world.send(A, B, "forgotten");
+        let slow = world.take_one();
+        world.wait(secs(1));
+        world.restore(A, copy, false);
+        (0..3).for_each(|_| _ = world.send(A, B, "next"));
+        world.kept.remove(&slow.envelope.id());
+        world.calm(5);
+        assert!(world.hand(B, &slow));
+        assert_eq!(["forgotten", "next"].map(|text| count(&world, text)), [1, 3]);
+    }
+}
+
+#[test]
+fn a_forgotten_train_opens_after_the_next_one() {
+    let mut world = World::friends();
+    world.outlook = BUSY;
+    let (copy, mut trains) = (world.backup(A), Vec::new());
+    for life in ["first", "second"] {
+        world.restore(A, copy.clone(), false);
+        (0..3).for_each(|_| _ = world.send(A, B, life));
+        trains.extend(world.trains.pop());
+    }
+    let singly = world.take_air();
+    trains.iter().rev().for_each(|train| assert!(world.hand(B, train)));
+    assert_eq!(["first", "second"].map(|text| count(&world, text)), [3, 3]);
+    singly.iter().for_each(|parcel| assert!(world.hand(B, parcel)));
+    assert_eq!(world.screen(B, A).len(), 6);
+}
+
+#[test]
+fn a_draft_that_was_copied_just_before_it_was_sealed_is_shown_once() {
+    for first_comes in ["first", "second", "after the replacement"] {
+        for mut world in [World::friends(), World::strangers(2)] {
+            world.restart(A);
+            let id = world.write(A, B, Class::Normal, b"once", Draft::DEFAULT_LIFETIME);
+            let answers = world.step(A);
+            let copy = world.backup(A);
+            answers.into_iter().for_each(|answer| world.tell(A, answer));
+            world.pump(A);
+            let first = world.take_one();
+            world.kept.clear();
+            if first_comes == "first" {
+                world.hand(B, &first);
+            }
+            world.restore(A, copy, false);
+            if first_comes == "after the replacement" {
+                world.take_air();
+                world.restore(A, world.backup(A), true);
+            }
+            world.calm(5);
+            world.hand(B, &first);
+            assert_eq!(world.screen(B, A), ["once"], "{first_comes}");
+            assert!(world.is_delivered(A, id));
+        }
+    }
+}
+
+#[test]
+fn every_text_of_every_life_is_shown_once_in_whatever_order_they_come() {
+    for seed in 0..500 {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(seed);
+        let mut world = if rng.random() { World::friends() } else { World::strangers(3) };
+        world.wait(secs(WEEK_AND_MORE));
+        let (mut copy, mut sent) = (world.backup(A), Vec::new());
+        for step in 0..60 {
+            match rng.random_range(0..14) {
+                0 => copy = world.backup(A),
+                1 => world.restore(A, copy.clone(), rng.random_ratio(1, 4)),
+                2 => world.wait(secs(rng.random_range(0..120))),
+                3 => world.outlook = if rng.random() { BUSY } else { Outlook::Fast },
+                4..8 => {
+                    sent.push(format!("text {step:02}"));
+                    let class = if rng.random_ratio(1, 5) { Class::Emergency } else { Class::Normal };
+                    world.send_as(A, B, class, &sent[sent.len() - 1], Draft::DEFAULT_LIFETIME);
+                }
+                _ if world.air.is_empty() => {}
+                _ => {
+                    let parcel = world.air.remove(rng.random_range(0..world.air.len()));
+                    world.hand(world.recipient(&parcel), &parcel);
+                }
+            }
+        }
+        world.outlook = Outlook::Fast;
+        world.calm(20);
+        let mut screen = world.screen(B, A);
+        screen.sort();
+        assert_eq!(screen, sent, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_text_that_is_sealed_anew_many_times_leaves_no_gap_in_any_series() {
+    for (restores, padding) in [(3, 0), (20, 0), (3, 199)] {
+        let mut world = World::friends();
+        let mut plain = vec![0; padding];
+        blake3::Hasher::new().finalize_xof().fill(&mut plain);
+        let slow = String::from_iter(plain.iter().map(|byte| char::from(b'!' + byte % 90)));
+        world.send_as(A, B, Class::Emergency, &slow, Draft::DEFAULT_LIFETIME);
+        for _ in 0..restores {
+            world.wait(secs(1));
+            world.restore(A, world.backup(A), true);
+            world.send(A, B, "prompt");
+            let prompt = world.take_air().pop().unwrap();
+            world.hand(B, &prompt);
+            world.take_air();
+        }
+        world.wait(secs(1));
+        world.restore(A, world.backup(A), true);
+        world.flush();
+        world.wait(Draft::DEFAULT_LIFETIME * 2);
+        assert_eq!(world.screen(B, A), [vec![slow], vec!["prompt".into(); restores]].concat());
+    }
+}
+
+#[test]
+#[should_panic(expected = "it is shown twice")]
+fn known_issue_a_draft_that_was_copied_just_before_it_was_sealed_is_shown_once_under_another_number() {
+    let mut world = World::friends();
+    world.restart(A);
+    let ids = [b"four", b"once"].map(|text| world.write(A, B, Class::Normal, text, Draft::DEFAULT_LIFETIME));
+    let answers = world.step(A);
+    let (copy, now) = (world.backup(A), world.time(A));
+    assert!(world.apps[A].cancel(now, ids[0]).unwrap());
+    answers.into_iter().for_each(|answer| world.tell(A, answer));
+    world.pump(A);
+    world.flush();
+    world.restore(A, copy, false);
+    world.calm(5);
+    assert!(count(&world, "once") < 2, "it is shown twice");
+}
