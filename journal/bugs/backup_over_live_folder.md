@@ -13,5 +13,15 @@ becomes an orphan, whose mail is taken in (`store/strays.rs`). Where two files h
 
 **Cost.** A file for each start that writes. An earlier release can't open a store that this one began.
 
-**Still open.** Two copies of one log that have both run, and have no number in common any more, still look like one. So do two logs of version 1. `known_issue_two_copies_of_a_log_that_share_no_number_are_told_apart` shows it.
-A name can't tell them apart, as both inherit it. A list of the log's files that is renamed at each start could, and was not built.
+## Two copies that share no number
+
+A model found what that left. Two copies of one log that had both run, and had no number in common any more, still looked like one, and each one's removals fell on the other's keys. `later_backup_over_earlier` shows it on real processes.
+
+**Fix.** The node already kept a roll of its log's files, an empty file for each. That roll's folder now gets a new name at each start, so a backup that is copied in brings its own. The roll that names the log's last file is the store's,
+and files that only another names are an orphan (`daemon/src/data/roll.rs`, `store/strays.rs`). A file that no roll names stays, as a crash can leave one. A backup by 0.3.0 has no roll, so new files in a log of version 1 are marked in their salt, and an unmarked one that the roll lacks is an orphan too.
+
+**Tests.** That script, `two_copies_of_a_log_that_share_no_number_are_told_apart` and the test after it. The first of those was expected to fail, and gave the store only the files' names. It now gives it the rolls too, and asks for both copies' records, in both orders.
+
+**Rejected.** Descent in the files' names: the files between two that remain are deleted, so no chain can be followed. A list in the log itself would take a part of each census, which small stores can't spare. A list in a file of its own needs a block, which a full disk lacks.
+
+**Cost.** A rename and a sync at each start. An old backup that is copied over a folder now has its delivered mail delivered again, as it would in an empty one. Apps show that once. A marked salt has 48 secret bits.

@@ -16,4 +16,13 @@ A sync now checks that its file still has its name, where it used to count the f
 
 **Cost.** A link and a sync of its folder for each new file. Data that was copied to the new disk is delivered once more, which apps don't show. A deleted data folder keeps its room until the node next starts.
 
-**Still open.** A hard link can't cross mounts, so a node whose key is on another than the bare folder can make none. `mounted_beyond_key` shows it. Links in the user's folder for state would help where that is on the right mount, and were not tried. The service that the guide installs has both in one folder.
+## With the key on another mount
+
+A hard link can't cross mounts, so a node whose key was on another than the bare folder made none, and `mounted_beyond_key` lost its text.
+The links now go to the first of three places that is on the data's mount and takes writes: beside the key, the user's folder for state, and beside the data folder. Every start looks in all three.
+That script and the unit test above show it. The cost is that a node whose data is in a subfolder of its own disk has links there too, which it will never need.
+
+**Still open.** A node that can write nowhere on that mount but in what the disk will cover. A sandbox or a container makes it so, by binding the bare folder alone. `mounted_over_sandbox` shows it.
+After the mount no path leads to the old bytes, and Linux lets no unprivileged process look beneath one, also not in a namespace of its own, where inherited mounts are locked. So the mail must have been written somewhere else beforehand, or not accepted.
+Nothing tells such a folder from one that is meant to hold the data for good, which is what the guide's service has. So the first means writing every node's log twice, on a disk that its operator kept it off, and the second refusing all mail there.
+The old log is whole. Moving it from under the mount to a new folder in `DATA/orphans` has its mail taken in.

@@ -8,6 +8,7 @@ import subprocess
 import isolated  # noqa: F401
 from rig import TMP, finish, gateway, lines, node, node_status, page, region, resident, send, until
 
+os.environ["XDG_STATE_HOME"] = TMP + "/state"
 region(gateway("quay", 0))
 ana, ben = resident("ana", "quay"), resident("ben", "quay")
 os.mkdir(data := TMP + "/data")

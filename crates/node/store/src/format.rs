@@ -14,6 +14,8 @@ use crate::{Error, FileId, Key};
 const UNNAMED_LOG: u32 = 1;
 const VERSION: u32 = 2;
 const LOG_NAME_BITS: u32 = 24;
+/// The salt of each new file in a log of version 1 ends in this.
+const ENROLLED: u16 = 0x0002;
 
 /// The frame header: kind 1, key 3, length 3, body check 4, header check 3.
 pub const RECORD_OVERHEAD_BYTES: usize = 14;
@@ -45,7 +47,13 @@ impl FileName {
     }
 
     pub fn new(log: u32, number: u32, seed: u64) -> Self {
-        Self { log, number, salt: xxh3_64_with_seed(&number.to_le_bytes(), seed) }
+        let salt = xxh3_64_with_seed(&number.to_le_bytes(), seed);
+        Self { log, number, salt: if log == UNNAMED_LOG { salt << 16 | u64::from(ENROLLED) } else { salt } }
+    }
+
+    /// Whether it was made by a release that kept no roll of its files.
+    pub fn predates_rolls(self) -> bool {
+        self.log == UNNAMED_LOG && self.salt as u16 != ENROLLED
     }
 
     pub fn parse(file: FileId) -> Result<Self, Error> {

@@ -1,8 +1,8 @@
-//! Second names for the log's files, at the node's outpost.
+//! Second names for the log's files, outside its folder.
 //!
 //! A disk that is mounted over the data folder while the node is stopped hides the log, and only root could look beneath
-//! it. But hard links from outside the folder still lead there. They are possible, and needed, only while the folder is
-//! on the outpost's mount.
+//! it. But hard links from outside the folder still lead there. They can't cross mounts, so they are kept in the first
+//! place that is on the folder's, and that the node may write.
 
 use std::fs::{self, File};
 use std::io;
@@ -10,12 +10,17 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use harbor_store::{FileId, is_named};
+use rustix::fs::Access;
 
 use super::outpost::Outpost;
 use super::{files_in, orphans};
 
-#[derive(Clone)]
 pub(super) struct Lifeline {
+    /// The links are in only one of them at a time.
+    places: Vec<Place>,
+}
+
+struct Place {
     links: PathBuf,
     /// Where the links go once a mount has covered their files.
     orphans: PathBuf,
@@ -24,27 +29,66 @@ pub(super) struct Lifeline {
 
 impl Lifeline {
     pub fn of(data: &Path, outpost: &Outpost) -> Self {
-        let [links, orphans] = ["links", "orphans"].map(|extension| outpost.in_use.with_extension(extension));
-        Self { links, orphans, data: data.into() }
+        let place = |stem: PathBuf| {
+            let [links, orphans] = ["links", "orphans"].map(|extension| stem.with_added_extension(extension));
+            Place { links, orphans, data: data.into() }
+        };
+        Self { places: outpost.around(data).into_iter().map(place).collect() }
+    }
+
+    /// The folders in which covered logs are left.
+    pub fn orphans(self) -> Vec<PathBuf> {
+        self.places.into_iter().map(|place| place.orphans).collect()
     }
 
     /// Brings the links into line with the folder, at its opening.
-    pub fn resume(&self, files: &[FileId], is_on_one_mount: bool) {
-        for file in files_in(&self.links) {
-            let link = self.links.join(file.to_string());
-            // What was deleted, or moved out of the folder, was meant to go.
-            let is_gone = |it: fs::Metadata| {
-                it.nlink() == 1 || is_on_one_mount && !is_named(&it, &self.data.join(file.to_string()))
-            };
-            if fs::metadata(&link).is_ok_and(is_gone) {
-                self.remove(file);
+    pub fn resume(&self, files: &[FileId], shares_mount: impl Fn(&Path) -> bool) {
+        let mut is_placed = false;
+        for place in &self.places {
+            let is_on_one_mount = shares_mount(&place.links);
+            place.prune(is_on_one_mount);
+            if is_on_one_mount && !is_placed && place.make().is_ok() {
+                is_placed = true;
+            } else if let Err(error) = place.hand_over() {
+                tracing::warn!(%error, "cannot take in the mail that a mount has covered");
             }
         }
-        if is_on_one_mount {
-            let _ = fs::create_dir(&self.links).and_then(|()| harbor_lasting::sync_name(&self.links));
-            self.add(files);
-        } else if let Err(error) = self.hand_over() {
-            tracing::warn!(%error, "cannot take in the mail that a mount has covered");
+        self.add(files);
+    }
+
+    /// Call it before anything in these files is acknowledged.
+    pub fn add(&self, files: &[FileId]) {
+        for Place { links, data, .. } in &self.places {
+            let link = |name: &String| fs::hard_link(data.join(name), links.join(name)).is_ok();
+            if files.iter().map(FileId::to_string).filter(link).count() > 0 {
+                let _ = File::open(links).and_then(|folder| folder.sync_all());
+            }
+        }
+    }
+
+    pub fn remove(&self, file: FileId) {
+        self.places.iter().for_each(|place| _ = fs::remove_file(place.links.join(file.to_string())));
+    }
+}
+
+impl Place {
+    fn make(&self) -> io::Result<()> {
+        if !self.links.is_dir() {
+            fs::create_dir_all(&self.links)?;
+            harbor_lasting::sync_name(&self.links)?;
+        }
+        Ok(rustix::fs::access(&self.links, Access::WRITE_OK)?)
+    }
+
+    /// What was deleted, or moved out of the folder, was meant to go.
+    fn prune(&self, is_on_one_mount: bool) {
+        for name in files_in(&self.links).iter().map(FileId::to_string) {
+            let is_gone = |it: fs::Metadata| {
+                it.nlink() == 1 || is_on_one_mount && !is_named(&it, &self.data.join(&name))
+            };
+            if fs::metadata(self.links.join(&name)).is_ok_and(is_gone) {
+                let _ = fs::remove_file(self.links.join(name));
+            }
         }
     }
 
@@ -54,23 +98,13 @@ impl Lifeline {
             link.is_ok_and(|it| is_named(&it, &self.data.join(file.to_string())))
         };
         // A sandbox may bind the very same folder.
-        if files_in(&self.links).iter().all(is_shown) {
-            let _ = fs::remove_dir_all(&self.links);
+        let files = files_in(&self.links);
+        if files.iter().all(is_shown) {
+            files.iter().for_each(|file| _ = fs::remove_file(self.links.join(file.to_string())));
+            let _ = fs::remove_dir(&self.links);
             return Ok(());
         }
         orphans::move_to(&self.orphans, &self.links)
-    }
-
-    /// Call it before anything in these files is acknowledged.
-    pub fn add(&self, files: &[FileId]) {
-        let link = |name: &String| fs::hard_link(self.data.join(name), self.links.join(name)).is_ok();
-        if files.iter().map(FileId::to_string).filter(link).count() > 0 {
-            let _ = File::open(&self.links).and_then(|folder| folder.sync_all());
-        }
-    }
-
-    pub fn remove(&self, file: FileId) {
-        let _ = fs::remove_file(self.links.join(file.to_string()));
     }
 }
 
@@ -81,22 +115,26 @@ mod tests {
     #[test]
     fn only_files_that_a_mount_hides_become_orphans() -> io::Result<()> {
         // Moving the folder stands in for covering it, as either leaves its files their other name.
-        for (is_deleted, is_on_one_mount, orphans) in [(false, false, 1), (false, true, 0), (true, false, 0)]
+        let cases = [(false, false, 1), (false, true, 0), (true, false, 0)];
+        for ((is_deleted, is_on_one_mount, orphans), is_by_key) in
+            cases.into_iter().flat_map(|case| [(case, true), (case, false)])
         {
             let site = tempfile::tempdir()?;
             let [data, hidden, key] = ["data", "hidden", "node.key"].map(|name| site.path().join(name));
             let lifeline = Lifeline::of(&data, &Outpost::of(&key));
             fs::create_dir(&data)?;
             fs::write(data.join(FileId(1).to_string()), "mail")?;
-            lifeline.resume(&[FileId(1)], true);
+            // Only the key's folder, or only the one above the data, is on the data's mount.
+            let place = &lifeline.places[if is_by_key { 0 } else { lifeline.places.len() - 1 }];
+            lifeline.resume(&[FileId(1)], |path| path == place.links);
             fs::rename(&data, &hidden)?;
             if is_deleted {
                 fs::remove_dir_all(hidden)?;
             }
-            lifeline.resume(&[], is_on_one_mount);
-            let logs = fs::read_dir(&lifeline.orphans).into_iter().flatten().flatten();
+            lifeline.resume(&[], |path| is_on_one_mount && path == place.links);
+            let logs = fs::read_dir(&place.orphans).into_iter().flatten().flatten();
             assert_eq!(logs.flat_map(|log| files_in(&log.path())).count(), orphans);
-            assert_eq!(files_in(&lifeline.links), []);
+            assert_eq!(files_in(&place.links), []);
         }
         Ok(())
     }

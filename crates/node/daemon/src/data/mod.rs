@@ -354,13 +354,15 @@ fn survey(Site { path, mount, unguarded, lifeline, roll }: &Site) -> io::Result<
     if !mount.update() {
         unguarded.raise("a start without this disk would save mail where the disk then hides it; let the node write beside its key");
     }
-    let found = Strays::among(disk.list()?).map_err(io::Error::other)?;
+    let found = Strays::among(disk.list()?, &roll.all()).map_err(io::Error::other)?;
     found.all().for_each(|stray| disk.ignore(stray));
-    let unmoved = found.other_logs.into_iter().filter(|log| orphans::set_apart(path, log).is_err());
-    let strays = unmoved.flatten().chain(found.foreign).collect();
+    let mut unmoved = found.other_logs;
+    unmoved.retain(|log| orphans::set_apart(path, log).is_err());
+    let (is_alone, strays) =
+        (unmoved.is_empty(), unmoved.into_iter().flatten().chain(found.foreign).collect());
     let files = Vec::from_iter(disk.list()?.into_iter().map(|(file, _)| file));
-    lifeline.resume(&files, mount.is_on_outposts_mount());
-    roll.add(&files);
+    lifeline.resume(&files, |place| mount.shares_mount(place));
+    roll.resume(&files, is_alone);
     let earlier = settled_folders().remove(path);
     if let Some(settled) = disk.settle_after(earlier) {
         settled_folders().insert(path.into(), settled);

@@ -46,8 +46,9 @@ impl MountNote {
         )))
     }
 
-    pub fn is_on_outposts_mount(&self) -> bool {
-        mount_point(&self.data) == self.outpost.in_use.parent().and_then(mount_point)
+    /// Whether something that was made at this path would be on the data folder's mount.
+    pub fn shares_mount(&self, path: &Path) -> bool {
+        mount_point(&self.data) == path.ancestors().skip(1).find_map(mount_point)
     }
 
     /// Call it once the folder is in use. False if it is on another disk than the key, and that can't be noted.

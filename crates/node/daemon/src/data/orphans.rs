@@ -18,6 +18,7 @@ use harbor_store::{FileDisk, FileId, Key, Mark, is_named};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
+use super::lifeline::Lifeline;
 use super::outpost::Outpost;
 use crate::clock::Uptime;
 use crate::event::Event;
@@ -136,7 +137,8 @@ fn copy(old: &Path, data: &Path) -> io::Result<()> {
 
 /// Takes in the mail of each log that is there now, or comes.
 pub(crate) async fn take_in(node: Remote, config: Config) -> Option<()> {
-    let (mut known, mut places) = (Vec::new(), Outpost::of(&config.key).all("orphans"));
+    let lifeline = Lifeline::of(&config.data, &Outpost::of(&config.key));
+    let (mut known, mut places) = (Vec::new(), lifeline.orphans());
     places.push(config.data.join("orphans"));
     loop {
         let places = places.clone();

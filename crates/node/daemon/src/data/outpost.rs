@@ -29,6 +29,14 @@ impl Outpost {
         Self { key, in_use, in_home }
     }
 
+    /// Where hard links to this folder's files may be, best first. A mount that covers the folder may cover the last too.
+    pub fn around(&self, data: &Path) -> Vec<PathBuf> {
+        let mut beside_data = resolve(data).into_os_string();
+        beside_data.push("-mail");
+        let places = [Some(self.key.with_extension("")), self.in_home.clone(), Some(beside_data.into())];
+        places.into_iter().flatten().collect()
+    }
+
     /// An earlier start may have used either.
     pub fn all(&self, extension: &str) -> Vec<PathBuf> {
         [&self.key].into_iter().chain(&self.in_home).map(|path| path.with_extension(extension)).collect()

@@ -1,6 +1,10 @@
 //! An empty file for each of the log's, which goes only when the store deletes that. So one that is left over says that
 //! somebody else has. It is given a length when the store cuts its file, so a cut by anybody else shows too.
+//!
+//! The roll's folder gets a new name at each start. A backup that is copied in then brings a roll of its own, which tells
+//! its files from those that were here.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -16,39 +20,79 @@ fn len(folder: &Path, file: FileId) -> Option<u64> {
     fs::metadata(folder.join(file.to_string())).ok().map(|it| it.len())
 }
 
+fn number_of(roll: &Path) -> Option<u128> {
+    u128::from_str_radix(roll.file_name()?.to_str()?, 16).ok()
+}
+
+/// No log has this file. On the roll, it stands for whatever another roll may have been missing.
+const UNKNOWN: FileId = FileId(0);
+
 #[derive(Clone)]
 pub(crate) struct Roll {
-    folder: PathBuf,
+    /// Of the rolls in it, the one whose name is last is in use.
+    shelf: PathBuf,
     data: PathBuf,
 }
 
 impl Roll {
     pub fn of(data: &Path) -> Self {
-        Self { folder: spare::roll(data), data: data.into() }
+        Self { shelf: spare::roll(data), data: data.into() }
+    }
+
+    /// What each roll in the data folder names.
+    pub fn all(&self) -> Vec<BTreeSet<FileId>> {
+        self.folders().iter().map(|folder| files_in(folder).into_iter().collect()).collect()
+    }
+
+    /// Takes up the roll of these files under a new name. Others are kept until the log `is_alone` in its folder.
+    pub fn resume(&self, files: &[FileId], is_alone: bool) {
+        let mut others = self.folders();
+        let names = |file: &FileId| others.iter().rposition(|folder| len(folder, *file).is_some());
+        let own = files.iter().rev().find_map(names).or(others.len().checked_sub(1));
+        if let Some(own) = own.map(|place| others.remove(place))
+            && let Some(name) = self.next_name()
+            && fs::rename(own, &name).is_ok()
+        {
+            if is_alone && !others.is_empty() {
+                let _ = File::create(name.join(UNKNOWN.to_string()));
+                others.iter().for_each(|other| _ = fs::remove_dir_all(other));
+            }
+            let _ = harbor_lasting::sync_name(&name);
+        }
+        self.add(files);
     }
 
     pub fn add(&self, files: &[FileId]) {
+        let mut files = files.to_vec();
+        let folder = self.folder().or_else(|| {
+            let folder = self.next_name().filter(|_| !files.is_empty())?;
+            let _ = [self.data.join("spare"), self.shelf.clone(), folder.clone()].map(fs::create_dir);
+            // Those that a roll leaves out may be taken for a backup's.
+            files = files_in(&self.data);
+            Some(folder)
+        });
+        let Some(folder) = folder else { return };
         for file in files.iter().filter(|&&file| !self.lacks(file)) {
-            let _ = [self.data.join("spare"), self.folder.clone()].map(fs::create_dir);
-            let _ = File::create_new(self.folder.join(file.to_string()));
+            let _ = File::create_new(folder.join(file.to_string()));
         }
     }
 
     pub fn remove(&self, file: FileId) {
-        let _ = fs::remove_file(self.folder.join(file.to_string()));
+        self.folder().inspect(|folder| _ = fs::remove_file(folder.join(file.to_string())));
     }
 
     /// Each is named until it is removed from the roll.
     pub fn missing(&self) -> Vec<FileId> {
-        let mut files = files_in(&self.folder);
+        let Some(folder) = self.folder() else { return Vec::new() };
+        let mut files = files_in(&folder);
         // The store may have deleted both meanwhile, and it takes a file off the roll first.
-        files.retain(|&file| self.lacks(file) && self.folder.join(file.to_string()).exists());
+        files.retain(|&file| self.lacks(file) && folder.join(file.to_string()).exists());
         files
     }
 
     pub fn note_cut(&self, file: FileId) {
-        let _ =
-            File::options().write(true).open(self.folder.join(file.to_string())).and_then(|it| it.set_len(1));
+        let Some(folder) = self.folder() else { return };
+        let _ = File::options().write(true).open(folder.join(file.to_string())).and_then(|it| it.set_len(1));
     }
 
     pub fn lengths(&self) -> Lengths {
@@ -57,14 +101,33 @@ impl Roll {
 
     /// Whether a file is shorter than it was, and not by the store's doing.
     pub fn has_shrunk(&self, before: &Lengths) -> bool {
+        let folder = self.folder();
         before.iter().map(|&(file, was)| (FileId(file), was)).any(|(file, was)| {
             len(&self.data, file).is_some_and(|now| now < was)
-                && len(&self.folder, file).is_none_or(|mark| mark == 0)
+                && folder.as_ref().and_then(|folder| len(folder, file)).is_none_or(|mark| mark == 0)
         })
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        File::open(&self.folder)?.sync_all()
+        File::open(self.folder().ok_or(ErrorKind::NotFound)?)?.sync_all()
+    }
+
+    fn folder(&self) -> Option<PathBuf> {
+        self.folders().pop()
+    }
+
+    /// In the order of their names.
+    fn folders(&self) -> Vec<PathBuf> {
+        let entries = fs::read_dir(&self.shelf).into_iter().flatten().flatten().map(|entry| entry.path());
+        let mut folders = Vec::from_iter(entries.filter(|folder| number_of(folder).is_some()));
+        folders.sort_unstable();
+        folders
+    }
+
+    /// It comes after all that are here, and no other copy of the data folder will choose it.
+    fn next_name(&self) -> Option<PathBuf> {
+        let starts = self.folder().and_then(|folder| number_of(&folder)).map_or(0, |last| last >> 64) + 1;
+        Some(self.shelf.join(format!("{starts:016x}{:016x}", getrandom::u64().ok()?)))
     }
 
     fn lacks(&self, file: FileId) -> bool {

@@ -14,7 +14,7 @@ use crate::{Disk, Error, Key};
 /// over the file would cut it off.
 pub fn rebuild_index<D: Disk>(log: &mut Log<D>) -> Result<(Index, u64), Error> {
     let mut files = log.disk.list()?;
-    if let Some(file) = Strays::among(files.clone())?.all().next() {
+    if let Some(file) = Strays::among(files.clone(), &[])?.all().next() {
         return Err(Error::ForeignFile(file));
     }
     files.sort_unstable();

@@ -1,6 +1,6 @@
 //! Which of a folder's files are one log. A backup may have been copied in beside another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::format::{FileName, MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES};
 use crate::{Error, FileId};
@@ -22,7 +22,9 @@ pub struct Strays {
 
 impl Strays {
     /// The largest log is the store's. Another version's file is an error.
-    pub fn among(mut files: Vec<(FileId, u64)>) -> Result<Self, Error> {
+    ///
+    /// Each of the `rolls` names the files that one copy of a folder had, except perhaps its newest.
+    pub fn among(mut files: Vec<(FileId, u64)>, rolls: &[BTreeSet<FileId>]) -> Result<Self, Error> {
         files.sort_unstable();
         let (mut strays, mut logs) = (Self::default(), BTreeMap::<_, (u64, Vec<FileName>)>::new());
         for (file, len) in files {
@@ -38,16 +40,33 @@ impl Strays {
         let mut logs = Vec::from_iter(logs.into_values());
         logs.sort_by_key(|&(bytes, _)| std::cmp::Reverse(bytes));
         for (place, (_, mut names)) in logs.into_iter().enumerate() {
-            // Two copies of it have each gone on from here, and nothing tells whose a later file is. One that is read
-            // alone can only bring back removed records.
-            let fork = names.windows(2).position(|pair| pair[0].number == pair[1].number);
-            let forked = names.split_off(fork.unwrap_or(names.len()));
-            strays.other_logs.extend(forked.into_iter().map(|name| vec![name.id()]));
-            if place > 0 && !names.is_empty() {
-                strays.other_logs.push(names.into_iter().map(FileName::id).collect());
+            // Of two copies of one log, the one that has gone further stays.
+            let own = names.iter().rev().find_map(|name| rolls.iter().find(|roll| roll.contains(&name.id())));
+            if let Some(own) = own {
+                let mut take = |is_theirs: &dyn Fn(FileName) -> bool| {
+                    Vec::from_iter(names.extract_if(.., |name| !own.contains(&name.id()) && is_theirs(*name)))
+                };
+                rolls.iter().for_each(|roll| strays.add_log(take(&|name| roll.contains(&name.id()))));
+                strays.add_log(take(&FileName::predates_rolls));
             }
+            if place == 0 { strays.split_fork(&mut names) } else { strays.add_log(names) }
         }
         Ok(strays)
+    }
+
+    fn add_log(&mut self, mut names: Vec<FileName>) {
+        self.split_fork(&mut names);
+        if !names.is_empty() {
+            self.other_logs.push(names.into_iter().map(FileName::id).collect());
+        }
+    }
+
+    /// From a number that two files have, two copies have each gone on, and nothing tells whose a later file is. One that
+    /// is read alone can only bring back removed records.
+    fn split_fork(&mut self, names: &mut Vec<FileName>) {
+        let fork = names.windows(2).position(|pair| pair[0].number == pair[1].number);
+        let forked = names.split_off(fork.unwrap_or(names.len()));
+        self.other_logs.extend(forked.into_iter().map(|name| vec![name.id()]));
     }
 
     pub fn all(&self) -> impl Iterator<Item = FileId> {

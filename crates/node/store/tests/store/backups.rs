@@ -32,10 +32,22 @@ fn copy(
     Ok(())
 }
 
+fn roll(disk: &MemoryDisk) -> BTreeSet<FileId> {
+    disk.clone().list().into_iter().flatten().map(|(file, _)| file).collect()
+}
+
 /// The records of all the logs that are then in the folder.
-fn restore(mut backup: MemoryDisk, mut folder: MemoryDisk) -> Result<BTreeSet<String>, Error> {
+fn restore(backup: MemoryDisk, folder: MemoryDisk) -> Result<BTreeSet<String>, Error> {
+    restore_with(&[], backup, folder)
+}
+
+fn restore_with(
+    rolls: &[BTreeSet<FileId>],
+    mut backup: MemoryDisk,
+    mut folder: MemoryDisk,
+) -> Result<BTreeSet<String>, Error> {
     copy(&mut backup, &mut folder, |_| true)?;
-    let strays = Strays::among(folder.list()?)?;
+    let strays = Strays::among(folder.list()?, rolls)?;
     let own =
         folder.list()?.into_iter().map(|(file, _)| file).filter(|&file| strays.all().all(|it| it != file));
     let mut found = BTreeSet::new();
@@ -73,12 +85,29 @@ fn version_2_opens() -> Result<(), Error> {
 }
 
 #[test]
-#[should_panic(expected = "a record is lost")]
-fn known_issue_two_copies_of_a_log_that_share_no_number_are_told_apart() {
+fn two_copies_of_a_log_that_share_no_number_are_told_apart() -> Result<(), Error> {
     let old = live(&MemoryDisk::default(), 1, "old");
     let mut rig = Rig::open(live(&old, 2, "gone"), QUOTA, 3).0;
     rig.store.remove(harbor_store::Key(1));
     rig.settle();
-    let later_backup = live(rig.store.disk(), 4, "other");
-    assert!(restore(later_backup, live(&old, 5, "new")).unwrap().contains("new"), "a record is lost");
+    let copies = [live(rig.store.disk(), 4, "other"), live(&old, 5, "new")];
+    for [backup, folder] in [[0, 1], [1, 0]].map(|order| order.map(|place| copies[place].clone())) {
+        let found = restore_with(&[roll(&backup), roll(&folder)], backup, folder)?;
+        assert_eq!(found, ["new", "old", "other"].map(String::from).into());
+    }
+    Ok(())
+}
+
+#[test]
+fn a_backup_by_a_release_with_no_rolls_is_told_apart_and_files_that_a_roll_has_missed_are_not()
+-> Result<(), Error> {
+    let of_old_release = |number: u128| FileId(1 << 96 | number << 64 | 0xABCD);
+    let mut old = MemoryDisk::default();
+    old.append(of_old_release(1), b"damage")?;
+    let first = live(&old, 2, "new");
+    let mut files = live(&first, 3, "newer").list()?;
+    assert_eq!(Strays::among(files.clone(), &[roll(&old)])?.all().count(), 0);
+    files.extend([7, 8].map(|number| (of_old_release(number), 100)));
+    assert_eq!(Strays::among(files, &[roll(&first)])?.other_logs, [[7, 8].map(of_old_release)]);
+    Ok(())
 }

@@ -1,0 +1,59 @@
+"""A gateway's folder is backed up, and again after some more mail has passed. The first backup is restored, and the gateway saves Cai's text. Then the second,
+which holds Dee's, is copied over that folder. Both texts must be shown, though their senders have left. In the control the second backup is not copied in."""
+
+import os
+import shutil
+import subprocess
+import time
+
+from rig import app, finish, gateway, lines, node, page, region, resident, send, until
+
+CONTROL = os.environ.get("CONTROL")
+DATA = "cove/nodes/quay/data"
+region(gateway("quay", 0))
+ana, ben, cai, dee, zoe = (resident(who, "quay") for who in ("ana", "ben", "cai", "dee", "zoe"))
+
+
+def copy(source: str, target: str) -> None:
+    shutil.copytree(source, target, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.sock"))
+
+
+def save(who: str) -> None:
+    quay = node("quay")
+    assert send(who, zoe, "The road is open", "saved")
+    quay.terminate(), quay.wait()
+
+
+def stop(running: list[subprocess.Popen[bytes]]) -> None:
+    for each in running:
+        each.terminate(), each.wait()
+
+
+# The records of these two outlast the photos below, so they must be in the first backup's files.
+running = [node("quay"), page("ben", 0)]
+assert send("ana", ben, "I'll send you the roof", "delivered", 60)
+stop(running)
+save("ana")
+copy(DATA, "first")
+# The files that these photos fill are deleted, so the second backup has none of their numbers.
+running = [node("quay"), page("ben", 2)]
+open("photo.jpg", "wb").write(os.urandom(500_000))
+for _ in range(3):
+    app("ana", "send", "--to", ben, "--file", "photo.jpg", "--until", "delivered", "--timeout-s", 60)
+    time.sleep(5)
+stop(running)
+save("dee")
+shutil.move(DATA, "second")
+copy("first", DATA)
+save("cai")
+if not CONTROL:
+    copy("second", DATA)
+node("quay"), page("zoe", 1)
+senders = {"ana": ana, "cai": cai} | ({} if CONTROL else {"dee": dee})
+
+
+def unshown() -> list[str]:
+    return [name for name, card in senders.items() if not lines("zoe", "list", card)]
+
+
+finish(until(lambda: not unshown(), 45), "every text is shown", f"Zoe lacks those of {unshown()}")
