@@ -8,8 +8,8 @@
 
 **Fix.** For an attachment's first 30 s, while anything but files waits at the node for that mailbox, a sender's own bundles are no reason to refuse her. If they were not settled after all, the envelope waits in her app like any that was admitted and then finds no room. On the link, a `Release` keeps its place unless a submission, or 64 packets, wait ahead of it.
 
-**Tests.** `a_video_whose_receipt_waits_has_nothing_of_its_senders_refused` in `node/core/tests/node/large_files.rs`, `a_request_does_not_pass_the_release_that_makes_room_for_it` in `common/applink/tests/link.rs`, and the script of this name.
+**Tests.** `a_video_whose_receipt_waits_has_no_text_refused` in `node/core/tests/node/large_files.rs`, `a_request_does_not_pass_the_release_that_makes_room_for_it` in `common/applink/tests/link.rs`, and the script of this name.
 
-**Rejected.** Holding back the answer until the receipts are read. Answers come in order, so an emergency would wait behind it.
+**Rejected.** Holding back the answer until the receipts are read. Answers come in order, so an emergency would wait behind it. For files that [was built after all](receipt_admits_video.md).
 
 **Cost.** A sender who really is over her share, and has mail waiting, may see a message wait that would have been refused. An emergency may wait behind about a kilobyte of releases.

@@ -6,6 +6,6 @@ Found by the tester `third`, a model.
 
 **Cause.** The fix of [photo_stays_on_backup_link](photo_stays_on_backup_link.md) took a file off a slow link for any quicker way, whether or not that had room.
 
-**Fix.** That fix is undone.
+**Fix.** That fix was undone, until files would go round a full relay by any link. Its file tells how.
 
 **Test.** The script.

@@ -68,6 +68,8 @@ pub struct Graph {
     /// The sizes at which some segment or node stops taking a bundle, in order.
     pub(crate) size_limits: Vec<u32>,
     pub(crate) has_windows: bool,
+    /// The time that a byte needs on all links that are always open, and so more than on any path of them.
+    pub(crate) links_s_per_byte: f64,
     pub(crate) fragile_ports: usize,
 }
 
@@ -128,6 +130,7 @@ impl Graph {
             twins: Vec::new(),
             size_limits: Vec::new(),
             has_windows: false,
+            links_s_per_byte: 0.0,
             fragile_ports: 0,
         };
         for (carrier, segments) in (0..).map(CarrierId).zip(carriers) {
@@ -172,6 +175,7 @@ impl Graph {
             crowds,
         };
         self.has_windows |= layout.window().is_some();
+        self.links_s_per_byte += if layout.has_budget() { 0.0 } else { layout.spec.bytes_per_s.recip() };
         self.fragile_ports += if layout.is_fragile() { layout.ports.len() } else { 0 };
         self.segments.push(layout);
     }

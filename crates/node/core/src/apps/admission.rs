@@ -13,6 +13,7 @@ use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::{Disk, Key};
 
+use super::sessions::Session;
 use super::submission::RESUBMISSION_TIME;
 use super::{AppId, Apps};
 use crate::context::Context;
@@ -48,6 +49,42 @@ pub struct Request {
     pub lifetime: Lifetime,
 }
 
+impl Request {
+    fn sealed_bytes(&self) -> u64 {
+        u64::from(self.body_bytes) + Kind::SEALING_BYTES as u64
+    }
+
+    /// Whether it is for a file that has room only if its sender releases what they hold here.
+    pub(super) fn hangs_on_releases<D: Disk>(&self, cx: &Context<D>, session: &mut Session) -> bool {
+        self.class == Class::Bulk && {
+            let bytes = self.sealed_bytes() + session.leaves.bytes(cx.now, self.class);
+            matches!(room(cx, session.resident, Claim::Bulk, bytes), Room::OnceReleased)
+        }
+    }
+}
+
+enum Room {
+    Enough,
+    /// Only the sender's own bundles are in the way.
+    OnceReleased,
+    Lacking,
+}
+
+fn room<D: Disk>(cx: &Context<D>, sender: Sender, claim: Claim, bytes: u64) -> Room {
+    if cx.custody.has_room(claim, bytes) && cx.custody.is_within_share(sender, claim, bytes) {
+        Room::Enough
+    } else if cx.custody.lacks_room_only_for_own(sender, claim, bytes) {
+        Room::OnceReleased
+    } else {
+        Room::Lacking
+    }
+}
+
+/// An app asks as soon as it attaches, before it has read the receipts that will release what it holds here.
+pub(super) fn may_be_settled<D: Disk>(cx: &Context<D>, session: &Session) -> bool {
+    cx.now - session.since < RESUBMISSION_TIME && cx.custody.has_short_mail_for(session.mailbox)
+}
+
 /// One app's admitted requests whose envelopes have yet to come, oldest first.
 #[derive(Default)]
 pub struct Leaves(VecDeque<Leave>);
@@ -78,26 +115,17 @@ impl Leaves {
 }
 
 impl Apps {
-    pub(super) fn admit<D: Disk>(
-        &mut self,
-        cx: &mut Context<D>,
-        app: AppId,
-        sender: Sender,
-        asked: &Request,
-    ) {
+    /// Gives the answer now.
+    pub(super) fn admit<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, asked: &Request) {
         let &Request { number: request, class, body_bytes, to, lifetime } = asked;
-        let sealed_bytes = u64::from(body_bytes) + Kind::SEALING_BYTES as u64;
+        let sealed_bytes = asked.sealed_bytes();
         let Some(session) = self.sessions.get_mut(app) else { return };
-        // An app asks again for all that it has yet to seal, whenever it is told to resubmit.
-        session.leaves.redeem(request);
-        let leaves = session.leaves.bytes(cx.now, class);
-        // An app asks as soon as it attaches, before it has read the receipts that will release what it holds here.
-        let may_be_settled =
-            cx.now - session.since < RESUBMISSION_TIME && cx.custody.has_short_mail_for(session.mailbox);
-        let has_room = |claim| {
-            let bytes = sealed_bytes + leaves;
-            cx.custody.has_room(claim, bytes) && cx.custody.is_within_share(sender, claim, bytes)
-                || may_be_settled && cx.custody.lacks_room_only_for_own(sender, claim, bytes)
+        let (sender, leaves) = (session.resident, session.leaves.bytes(cx.now, class));
+        let may_be_settled = may_be_settled(cx, session);
+        let has_room = |claim| match room(cx, sender, claim, sealed_bytes + leaves) {
+            Room::Enough => true,
+            Room::OnceReleased => may_be_settled,
+            Room::Lacking => false,
         };
         let has_room = match class {
             // It passes whatever else its sender has leave for, and can wait for compaction.

@@ -1,6 +1,6 @@
 //! What a node does for the apps attached to it.
 //!
-//! An app proves its key (`sessions`), asks leave to send (`admission`), and hands its message over
+//! An app proves its key (`sessions`), asks leave to send (`requests`, `admission`), and hands its message over
 //! (`submission`, within its `shares`), which is `postponed` if there is no room. Texts for a busy radio wait in `trains`. At the far end, `mailbox` works out whose a bundle may be,
 //! `search` seeks an emergency's recipient, and `delivery` hands it to their apps. `calls` finds a desk for a call, and another if that fails.
 //! `answers` hastens the word back to the caller, and `standby` keeps a desk's open calls in case its device goes.
@@ -13,6 +13,7 @@ mod delivery;
 mod deposits;
 mod mailbox;
 mod postponed;
+mod requests;
 mod search;
 mod sessions;
 mod shares;
@@ -40,6 +41,7 @@ use calls::Calls;
 use delivery::{Answer, Deliveries};
 pub use deposits::Deposits;
 use postponed::Postponed;
+use requests::Requests;
 use search::Searches;
 pub use search::is_spare;
 use sessions::Sessions;
@@ -58,6 +60,7 @@ pub struct Apps {
     rng: ChaCha20Rng,
     driven_at: Instant,
     sessions: Sessions,
+    requests: Requests,
     postponed: Postponed,
     shares: Shares,
     trains: Trains,
@@ -78,6 +81,7 @@ impl Apps {
             rng: ChaCha20Rng::from_seed(seed),
             driven_at: Instant::ZERO,
             sessions: Sessions::default(),
+            requests: Requests::default(),
             postponed: Postponed::default(),
             shares: Shares::default(),
             trains: Trains::default(),
@@ -115,13 +119,11 @@ impl Apps {
             }
             (ToNode::Detach, _) => self.detach(cx.directory, app),
             (_, None) => cx.tally.drop("app_not_attached"),
-            (ToNode::Admit { request, class, body_bytes, to, lifetime }, Some(sender)) => {
-                self.admit(cx, app, sender, &Request { number: request, class, body_bytes, to, lifetime });
+            (ToNode::Admit { request, class, body_bytes, to, lifetime }, Some(_)) => {
+                self.request(cx, app, Request { number: request, class, body_bytes, to, lifetime });
             }
             (ToNode::Submit(submit), Some(sender)) => self.submit(cx, app, sender, submit),
-            (ToNode::Forgo(request), Some(_)) => {
-                self.sessions.get_mut(app).and_then(|session| session.leaves.redeem(request));
-            }
+            (ToNode::Forgo(request), Some(_)) => self.forgo(app, request),
             (ToNode::AskSaved(id), Some(_)) => {
                 if !self.save_again(cx, app, id) {
                     self.tell(app, ToApp::Lacks(id));
@@ -164,6 +166,7 @@ impl Apps {
     /// Runs the timers, and hands out mail. Call it after each turn of routing.
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.driven_at = cx.now;
+        self.review_requests(cx);
         self.recall_postponed(cx);
         self.review_trains(cx);
         self.mail_deposits(cx);
@@ -176,6 +179,7 @@ impl Apps {
 
     pub fn deadline<D: Disk>(&self, custody: &Custody<D>) -> Option<Instant> {
         let deadlines = [
+            self.requests.deadline(),
             self.postponed.deadline(),
             self.trains.deadline(),
             self.recall_deadline(custody),

@@ -145,6 +145,7 @@ impl Apps {
             if directory.get(session.resident).is_some_and(|known| known.app == Some(app)) {
                 directory.set_app(self.driven_at, session.resident, None);
             }
+            self.requests.forget(app);
             self.postponed.forget(app);
             self.deliveries.release(&session.window);
         }

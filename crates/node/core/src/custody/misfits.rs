@@ -46,8 +46,9 @@ impl<D: Disk> Custody<D> {
     }
 
     /// The same goes for a second copy of a file that is here.
-    pub(super) fn is_copy_too_many(&mut self, whose: Fingerprint, file_bytes: u64) -> bool {
-        let is_misfit = self.index.with_fingerprint(whose).next().is_some() && !self.has_free(file_bytes, 0);
+    pub(super) fn is_copy_too_many(&mut self, whose: Fingerprint, bytes: u64) -> bool {
+        let is_misfit =
+            is_file(bytes) && self.index.with_fingerprint(whose).next().is_some() && !self.has_free(bytes, 0);
         if is_misfit {
             self.misfits.stuck_bytes = Some(self.waste_bytes());
         }

@@ -135,8 +135,7 @@ impl<D: Disk> Custody<D> {
     /// The bundle can be sent on at once, but is safe only when the store says that it is durable.
     fn insert(&mut self, record: &Record) -> Result<Key, Error> {
         let (bytes, entry) = (record.encode(), record.entry());
-        if quota::is_file(bytes.len() as u64) && self.is_copy_too_many(entry.fingerprint, bytes.len() as u64)
-        {
+        if self.is_copy_too_many(entry.fingerprint, bytes.len() as u64) {
             return Err(Error::Quota);
         }
         let key = self.store.put(&bytes).inspect_err(|error| {
@@ -159,8 +158,7 @@ impl<D: Disk> Custody<D> {
     fn rewrite(&mut self, key: Key, record: &Record) -> Result<(), Error> {
         let (bytes, old_len) = (record.encode(), self.store.record_len(key).unwrap_or(0));
         let entry = self.index.get(key).ok_or(Error::NoSuchKey)?;
-        if quota::is_file(bytes.len() as u64) && self.is_copy_too_many(entry.fingerprint, bytes.len() as u64)
-        {
+        if self.is_copy_too_many(entry.fingerprint, bytes.len() as u64) {
             return Err(Error::Quota);
         }
         self.store.replace(key, &bytes)?;

@@ -13,6 +13,8 @@ const MAX_BUNDLES: u64 = 4_000_000;
 /// Senders and destinations are held to their share only once the store is this full.
 const CROWDED_PERCENT: u64 = 40;
 const SHARE_PERCENT: u64 = 10;
+/// One file may be larger than a share, beside this much. Receipts and texts may wait here for days.
+const SLIGHT_PERCENT: u64 = 1;
 
 /// What is sealed already may go beyond a sender's share, up to this, if its mailbox is within its own. Otherwise
 /// mail for one who never comes back would hold up the rest, and the receipts that release others' mail.
@@ -341,6 +343,7 @@ impl<D: Disk> Custody<D> {
 
     fn is_fair(&self, held_bytes: u64, more_bytes: u64) -> bool {
         held_bytes == 0
+            || is_file(more_bytes) && held_bytes * 100 < self.quota_bytes * SLIGHT_PERCENT
             || self.percent_full_with(more_bytes) < CROWDED_PERCENT
             || (held_bytes + more_bytes) * 100 <= self.quota_bytes * SHARE_PERCENT
     }

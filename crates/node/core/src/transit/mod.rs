@@ -21,11 +21,11 @@ use harbor_bundle::{Budget, Instant};
 use harbor_carrier::{Carrier, ContactState, Event, Ticket};
 use harbor_routing::{CONTROL_TOPIC, CarrierId, DATAGRAM_TOPIC, Hop, Journey};
 use harbor_store::{Disk, Key};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::apps::Apps;
 use crate::context::Context;
-use crate::custody::Entry;
+use crate::custody::{Entry, Fingerprint};
 use crate::whereabouts::Whereabouts;
 use backlog::CarrierBacklog;
 use crowding::Crowding;
@@ -36,6 +36,11 @@ pub use stuck::Stuck;
 
 /// A second copy on the air buys seconds. A bundle that is older than this is short of duty, which copies only spend.
 const HEDGING_AGE: Duration = Duration::from_secs(60);
+
+/// A file that needs this long on its link starts again by a way that is so many times quicker. So little is lost if
+/// it was nearly across.
+const SLOW_CROSSING: Duration = Duration::from_secs(30);
+const QUICKER_BY: u32 = 8;
 
 /// The bundles that carriers have, each with its hop and what that leaves of its budget.
 type InFlight = FxHashMap<Ticket, (Hop, Budget)>;
@@ -48,6 +53,8 @@ pub struct Transit {
     in_flight: InFlight,
     /// The router's epoch when those were last reviewed.
     reviewed_epoch: u64,
+    /// Files that have been taken off a slow link. The quick way may have no room, and they must get across in the end.
+    hastened: FxHashSet<Fingerprint>,
     was_cut_off: bool,
     refusals: Refusals,
     passed: Passed,
@@ -162,9 +169,10 @@ impl Transit {
         }
     }
 
-    /// Sends urgent bundles round a suspect hop, and takes any off the air that IP can carry again. What the
-    /// carrier was given is on its way, and may yet arrive.
+    /// Sends urgent bundles round a suspect hop, takes any off the air that IP can carry again, and once takes a file
+    /// off a slow link for a quick one. What the carrier was given is on its way, and may yet arrive.
     fn recall<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.hastened.retain(|&file| cx.custody.index.with_fingerprint(file).next().is_some());
         self.in_flight.retain(|&ticket, &mut (hop, _)| {
             let Some((key, entry)) = cx.custody.redeem(ticket) else { return false };
             let journey @ Journey { target, lane, .. } = journey(cx, key, &entry);
@@ -172,7 +180,10 @@ impl Transit {
             let may_hedge = !is_metered || entry.age(cx.custody.clock.second(cx.now)) < HEDGING_AGE;
             let has_cause = lane.is_urgent() && may_hedge && cx.routes.is_suspect(hop)
                 || is_metered && cx.routes.reaches(target);
-            let leaves = has_cause && cx.routes.route(cx.now, journey).is_some_and(|step| step.hop != hop);
+            let leaves = has_cause && cx.routes.route(cx.now, journey).is_some_and(|step| step.hop != hop)
+                || !is_metered
+                    && has_quicker_way(cx, journey, hop)
+                    && self.hastened.insert(entry.fingerprint);
             if leaves {
                 cx.tally.count("hedged");
                 cx.custody.requeue(key);
@@ -180,6 +191,18 @@ impl Transit {
             !leaves
         });
     }
+}
+
+fn has_quicker_way<D>(cx: &mut Context<D>, journey: Journey, link: Hop) -> bool {
+    let bytes_per_s = cx.routes.graph().segment(link.from).bytes_per_s;
+    let crossing = Duration::from_secs_f64(f64::from(journey.sealed_bytes) / bytes_per_s);
+    crossing >= SLOW_CROSSING
+        && cx.routes.route(cx.now, journey).is_some_and(|step| {
+            step.hop != link
+                && !step.is_blocked
+                && step.metered_hops == 0
+                && step.wait < crossing / QUICKER_BY
+        })
 }
 
 pub fn journey<D: Disk>(cx: &Context<D>, key: Key, entry: &Entry) -> Journey {

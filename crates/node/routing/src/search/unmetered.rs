@@ -8,8 +8,10 @@ use crate::loads::Tier;
 
 /// Any steady path beats an unstable link, which still serves when it is the only way.
 const UNSTABLE: u64 = 2_000_000;
-/// For a file that would pass a node with no room for it. A slow link is better, and a usual radio or a window is not.
+/// For a file that would pass a node with no room for it. Any path of links is better, so its time on those is added.
 const CROWDED: u64 = 300_000_000;
+/// That stops at about the slowest link that a plan may have, as a usual radio is not better.
+const CROWDED_S_PER_BYTE: f64 = 0.008;
 /// Anything smaller may well find room, and would be cheap enough to take the air.
 const CROWDING_BYTES: u32 = 16 << 10;
 /// Fiber that is probably cut, or a link whose far side is. It is tried when nothing else is left.
@@ -53,7 +55,8 @@ impl Search<'_> {
             && graph.port(hop.from).node != self.view.me
             && links.state(hop) == Some(State::Crowded)
         {
-            penalty += CROWDED;
+            let links_s = f64::from(self.class.timed_bytes) * graph.links_s_per_byte.min(CROWDED_S_PER_BYTE);
+            penalty += CROWDED + (1e6 * links_s) as u64;
         }
         let mut span = (1e6 * self.sending_s(layout)) as i64;
         let window =
