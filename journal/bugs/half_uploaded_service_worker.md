@@ -12,4 +12,4 @@ Found by the tester `pocket`, a model.
 
 **Cost.** Two small requests at each start with internet, in place of one.
 
-**Left.** If the very same version is uploaded again and both files are empty at once, the site has no worker to give, and a page has no way to refuse the browser's own update.
+**Left.** [Both files can be empty at once](same_site_empties_both_workers.md).

@@ -12,4 +12,4 @@ Found by the tester `pocket`, a model.
 
 **Cost.** Until a reload, the page then shows only that call, and its answer is lost if the page closes.
 
-**Left.** The tester also saw, once each, a prepared Firefox phone that could not start again on a full disk, and a Chromium that had lost its service worker there.
+The tester also saw [two faults of prepared phones](prepared_on_full_storage.md).

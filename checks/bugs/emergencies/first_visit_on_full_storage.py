@@ -7,6 +7,7 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
+from phones import fill_disk
 from rig import (
     BASE,
     TMP,
@@ -38,8 +39,7 @@ atexit.register(subprocess.run, ["umount", "-l", TMP + "/device"])
 phone = Browser("device/phone", f"http://127.0.0.1:{BASE + 1}/poster")
 time.sleep(8)
 if not os.environ.get("CONTROL"):
-    subprocess.run("cat /dev/zero > device/videos", shell=True, stderr=subprocess.DEVNULL)
-    os.truncate("device/videos", os.path.getsize("device/videos") - 100_000)
+    fill_disk(100_000)
 
 said = []
 for _ in range(2):

@@ -2,77 +2,23 @@
 one of the service worker's files, as when the host's disk is full. The phone opens the app once meanwhile. That happens to each such file in turn,
 and then to every file of a new version. Right: with no internet the app still opens. (CONTROL: the uploads stop after they have emptied main.js.)"""
 
-import functools
 import glob
-import http.server
 import os
-import ssl
-import subprocess
-import threading
-import time
 
-from rig import BASE, Browser, finish, gateway, harbor, node, node_status, region, until
+from phones import Prepared
+from rig import finish, harbor
 
-SITE = f"https://127.0.0.1:{BASE + 12}/"
 CONTROL = os.environ.get("CONTROL")
-served, is_up = [], threading.Event()
-is_up.set()
-
-
-class Files(http.server.SimpleHTTPRequestHandler):
-    def handle(self):
-        if is_up.is_set():
-            super().handle()
-
-    def log_request(self, *_):
-        served.append(self.path)
-
-
-def reopen():
-    """As when the resident closes the app, and later opens it."""
-    phone.call("Page.navigate", url="about:blank")
-    time.sleep(5)
-    phone.call("Page.navigate", url=SITE)
-    return until(lambda: "Ana · at quay" in phone.words(), 30)
-
-
-region(gateway("quay", 0))
-node("quay")
-assert until(lambda: node_status(0), 20)
-harbor("site", "cove/region.plan", "www")
-certify = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=county -keyout web.key -out web.crt"
-subprocess.run(certify.split(), check=True, capture_output=True)
-tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-tls.load_cert_chain("web.crt", "web.key")
-web = http.server.ThreadingHTTPServer(("127.0.0.1", BASE + 12), functools.partial(Files, directory="www"))
-web.socket = tls.wrap_socket(web.socket, server_side=True, do_handshake_on_connect=False)
-threading.Thread(target=web.serve_forever, daemon=True).start()
-
-phone = Browser("phone", SITE, "--ignore-certificate-errors", "--disable-features=BackForwardCache")
-phone.fill_in("form input", "Ana")
-assert until(lambda: phone.js("Boolean(navigator.serviceWorker.controller)"), 60), phone.words()
-assert reopen(), phone.words()
+phone = Prepared()
 
 
 def outlasts_cut_upload(*names):
-    whole = {name: open(name, "rb").read() for name in (["www/main.js"] if CONTROL else names)}
-    for name in whole:
-        open(name, "w").close()
-    served.clear()
-    assert reopen(), phone.words()
-    assert until(lambda: "/service.js" in served, 60)
-    time.sleep(5)
-    is_up.clear()
-    has_opened = reopen()
-    for name, contents in whole.items():
-        open(name, "wb").write(contents)
-    is_up.set()
-    return has_opened
+    return phone.outlasts_cut_upload(*(["www/main.js"] if CONTROL else names))
 
 
 has_opened = all(outlasts_cut_upload(name) for name in sorted(glob.glob("www/service*.js"), reverse=True))
 if has_opened:
-    assert reopen() and reopen(), phone.words()
+    assert phone.reopen() and phone.reopen(), phone.words()
     text = open("cove.toml").read()
     open("cove.toml", "w").write(text.replace("x_km = 0", "x_km = 0.5"))
     first = open("www/service.js").read()

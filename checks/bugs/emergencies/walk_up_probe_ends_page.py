@@ -8,6 +8,7 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
+from phones import call_for_help
 from rig import (
     BASE,
     TMP,
@@ -57,8 +58,7 @@ while time.monotonic() < start + 110 and "erased" not in phone.words():
     app("ben", "send", "--to", "Ana", "Are you there?")
     time.sleep(0.4)
 waited = time.monotonic() - start
-phone.js("document.getElementById('emergency').click()")
-phone.fill_in("dialog textarea", "The roof is off")
+call_for_help(phone, "The roof is off")
 room = os.statvfs("device")
 finish(
     until(lambda: lines("maria", "calls"), 20),

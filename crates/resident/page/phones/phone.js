@@ -7,7 +7,7 @@ import { chromium, firefox } from "playwright-core";
 
 import { PHONE, Screen } from "../browser/screen.js";
 import { GATEWAY_HOST, PATIENCE_MS, run, until } from "./county.js";
-import { WEB_HOST } from "./website.js";
+import { PREPARED, WEB_HOST } from "./website.js";
 
 /** @typedef {"chromium" | "firefox"} Make */
 
@@ -80,6 +80,21 @@ export class Phone {
     page.on("console", (line) => /Content.Security|Trusted|panicked/.test(line.text()) && faults.push(line.text()));
     if (process.env.PAGE_LOGS) page.on("console", (line) => console.log(line.text()));
     await page.goto(link);
+    return screen;
+  }
+
+  /**
+   * Stores the app from the county's site, and makes an identity.
+   * @param {string} name
+   * @param {string} home
+   */
+  async prepare(name, home) {
+    const screen = await this.open(PREPARED);
+    await screen.page.getByLabel("Your name").fill(name);
+    await screen.page.getByText(/Storing the app|not stored/).waitFor({ state: "hidden" });
+    await screen.page.getByLabel("Home").selectOption(home);
+    await screen.press("Create my identity");
+    await screen.isTold(new RegExp(`at ${home}`));
     return screen;
   }
 

@@ -18,12 +18,7 @@ before(async () => {
   await county.start();
   website = new Website(county);
   await website.setUp(true);
-  ana = await phone.open(PREPARED);
-  await ana.page.getByLabel("Your name").fill("Ana");
-  await ana.page.getByText(/Storing the app|not stored/).waitFor({ state: "hidden" });
-  await ana.page.getByLabel("Home").selectOption("quay");
-  await ana.press("Create my identity");
-  await ana.isTold(/at quay/);
+  ana = await phone.prepare("Ana", "quay");
   await ana.page.evaluate(
     `import("./main.js").then(({ ask }) => ask("add_contact", { card: ${JSON.stringify(county.benCard)}, name: "Ben", replace: false }))`,
   );

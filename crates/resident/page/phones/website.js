@@ -3,7 +3,7 @@
 import { execFileSync } from "node:child_process";
 import { createHash } from "node:crypto";
 import { once } from "node:events";
-import { appendFileSync, readFileSync, writeFileSync } from "node:fs";
+import { appendFileSync, readFileSync, readdirSync, rmSync, writeFileSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { createServer } from "node:https";
 import { extname, join } from "node:path";
@@ -73,6 +73,7 @@ export class Website {
     appendFileSync(path("main.js"), script);
     const service = readFileSync(path("service.js"), "utf8").replace(oldHash, hash());
     const version = createHash("sha256").update(service).digest("hex").slice(0, 16);
+    for (const name of readdirSync(path(""))) if (name.startsWith("service-")) rmSync(path(name));
     for (const name of [`service-${version}.js`, "service.js"]) writeFileSync(path(name), service);
   }
 

@@ -30,7 +30,7 @@ const ON_PHONE: [(&str, &str); 7] = [
 
 /// As on a laptop, but WebAssembly and our two workers may run, and a gateway may be at any address.
 /// It is in the page itself, as the county's web server may send no headers of ours.
-const POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; worker-src 'self'; \
+const POLICY: &str = "default-src 'none'; script-src 'self' 'wasm-unsafe-eval'; \
     style-src 'self'; img-src 'self' blob:; connect-src 'self' ws: wss:; manifest-src 'self'; \
     base-uri 'none'; form-action 'none'; require-trusted-types-for 'script'; trusted-types workers";
 
@@ -43,7 +43,8 @@ pub fn on_laptop(name: &str) -> Option<&'static [u8]> {
 
 /// What a gateway serves, besides the plan.
 pub fn walk_up() -> Vec<File> {
-    on_phone("walk-up", "")
+    // The page keeps a copy of its worker, to start it again while the gateway is off.
+    on_phone("walk-up", "'self' blob:", "")
 }
 
 pub fn media_type(name: &str) -> &'static str {
@@ -71,10 +72,10 @@ fn text(name: &str) -> Cow<'static, str> {
     String::from_utf8_lossy(file(name))
 }
 
-fn on_phone(way: &str, head: &str) -> Vec<File> {
+fn on_phone(way: &str, workers: &str, head: &str) -> Vec<File> {
     let added = format!(
         r#"{CHARSET}
-    <meta http-equiv="content-security-policy" content="{POLICY}" />
+    <meta http-equiv="content-security-policy" content="{POLICY}; worker-src {workers}" />
     <meta name="referrer" content="no-referrer" />
     <meta name="way-in" content="{way}" />{head}"#
     );

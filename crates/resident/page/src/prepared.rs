@@ -35,7 +35,7 @@ pub fn prepared(
         "display": "standalone",
         "icons": [{ "src": "phone/icon.png", "sizes": "512x512", "type": "image/png" }],
     });
-    let mut files = crate::on_phone("prepared", HEAD);
+    let mut files = crate::on_phone("prepared", "'self'", HEAD);
     files.extend([
         ("manifest.json", manifest.to_string().into_bytes().into()),
         ("names.json", json!(names).to_string().into_bytes().into()),

@@ -28,7 +28,8 @@ export function hasStarted() {
 
 /**
  * A prepared phone adds the `site` that it came from, and a walk-up phone the gateway `here` that served it.
- * @returns {Status & {site?: string, here?: string}}
+ * A full phone's identity `isTemporary`, and all that the page keeps is then still the resident's own identity's.
+ * @returns {Status & {site?: string, here?: string, isTemporary?: boolean}}
  */
 export function status() {
   if (!latest) throw new Error(whyLost ?? LOST);

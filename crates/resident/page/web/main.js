@@ -41,7 +41,7 @@ const show = coalesced(async () => {
   if (!isConnected) return;
   const key = status().me?.key ?? null;
   if (loadedFor !== key) {
-    await loadMemos();
+    if (!status().isTemporary) await loadMemos();
     loadedFor = key;
     resumeSends();
     await setLanguage(memo("language"));

@@ -23,6 +23,8 @@ const PULSE_MS = 5000;
 const ATTEND_EVERY_MS = 1000;
 
 let [toldRevision, attendedRevision, attendedAt] = [-1, -1, 0];
+/** @type {string | undefined} Each identity counts its own revisions. */
+let toldKey;
 let [isDesk, ownName, isDeaf] = [false, "", false];
 /** @type {ReturnType<typeof setTimeout> | undefined} */
 let deafTimer;
@@ -81,8 +83,8 @@ export const tellNews = coalesced(async () => {
   watchLink(Boolean(gateway) && !me?.is_listed_elsewhere, network.pace === "displaced" ? 0 : OFFLINE_GRACE_MS);
   if (!isDeaf) document.title = `${awaitsPerson() ? `${t("Emergency")}! ` : ""}${count}${me?.name} · Harbor Reach`;
   navigator.setAppBadge?.(attention.unread).catch(() => {});
-  if (toldRevision < 0) {
-    toldRevision = revision;
+  if (toldRevision < 0 || toldKey !== me?.key) {
+    [toldRevision, toldKey] = [revision, me?.key];
     if (attention.unseen_emergencies > 0) startSiren();
   }
   /** @type {Map<string, Message>} The latest of each conversation, but an emergency before any other. */

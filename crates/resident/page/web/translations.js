@@ -1143,6 +1143,16 @@ export default {
       "WebAssembly fèmen nan navigatè sa a, epi aplikasyon an bezwen l. Sou yon iPhone, fèmen Lockdown Mode pou sit sa a. Sinon, limen l nan reglaj navigatè a, oswa eseye yon lòt navigatè.",
       "此浏览器已关闭本应用所需的 WebAssembly。在 iPhone 上，请为此网站关闭锁定模式。其他手机请在浏览器设置中开启，或换一个浏览器。",
     ],
+  "This page uses a temporary identity. Free some space and reload first.": [
+    "Esta página usa una identidad temporal. Primero libere espacio y recárguela.",
+    "Paj sa a sèvi ak yon idantite tanporè. Fè plas epi rechaje l anvan.",
+    "此页面正在使用临时身份。请先释放空间并重新加载。",
+  ],
+  "Your text was not sent, and is kept as a draft in this tab.": [
+    "Su mensaje no se envió y queda como borrador en esta pestaña.",
+    "Mesaj ou a pa t ale, li rete kòm bouyon nan onglè sa a.",
+    "你的消息未发送，已作为草稿保留在此标签页中。",
+  ],
   "This phone can’t store anything, most likely as it is full, so this page uses a temporary identity. If you need help, call now, even if you have called before. Keep the page open for the answer. Your own messages are back once you free some space and reload.":
     [
       "Este teléfono no puede guardar nada, seguramente porque está lleno, así que esta página usa una identidad temporal. Si necesita ayuda, pídala ahora, aunque ya lo haya hecho. Deje la página abierta para recibir la respuesta. Sus mensajes vuelven cuando libere espacio y la recargue.",

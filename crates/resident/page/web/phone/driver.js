@@ -5,7 +5,7 @@ import { closeChat, openChat } from "../route.js";
 import { listen, post, restart, started } from "./engine.js";
 import { install } from "./install.js";
 import { explain, showNotes } from "./notes.js";
-import { StandIn, asCall, rememberDispatch, rememberName } from "./stand-in.js";
+import { StandIn, asCall, rememberDispatch, rememberResident } from "./stand-in.js";
 import { callAgain, forgetCalls, noteCall, noteProgress } from "./waiting-calls.js";
 import { SITE, isWalkUp } from "./way.js";
 
@@ -30,7 +30,7 @@ export async function attach(listener) {
   const write = (/** @type {string} */ line) => {
     if (standIn?.isBusy()) return;
     unanswered.push(line);
-    post({ line: (standIn && asCall(line)) || line });
+    post({ line: standIn?.command(line) ?? line });
   };
   const open = async () => {
     listener.onOpen(write);
@@ -51,19 +51,20 @@ export async function attach(listener) {
       return listener.onLost(explain(news.stop));
     }
     /** @type {import("../types.js").Output} */
-    const output = JSON.parse(news.line);
+    let output = JSON.parse(news.line);
     if (standIn?.takes(output)) return;
     if (!("status" in output)) {
       const line = unanswered.shift() ?? "{}";
-      if (isWalkUp && "answer" in output) followCalls(line, output.answer);
+      output = standIn?.answer(line, output) ?? output;
+      if ("answer" in output) followCalls(line, output.answer);
       const isUnstored = "problem" in output && output.problem.cause === "storage";
       if (isWalkUp && isUnstored && !standIn && asCall(line)) return restart({ isTooFull: true });
     } else {
-      if (isWalkUp && output.status.me && !standIn) rememberName(output.status.me);
+      if (output.status.me && !standIn) rememberResident(output.status.me);
       if (!output.status.me) forgetCalls();
       // Without this, a phone that runs low on space may erase the identity.
       if (output.status.me && !facts.status?.me && !isWalkUp) navigator.storage.persist?.();
-      note({ status: Object.assign(output.status, origin) });
+      note({ status: Object.assign(output.status, origin, { isTemporary: Boolean(standIn) }) });
     }
     listener.onOutput(output);
   });

@@ -2,7 +2,7 @@
 
 import { takeUpdate } from "./install.js";
 import { dial } from "./sockets.js";
-import { SITE, isWalkUp, script } from "./way.js";
+import { SITE, isWalkUp, keepEngine, script } from "./way.js";
 
 /** @import {Restart, Stop, ToPage, ToWorker} from "./messages.js" */
 /** @typedef {Extract<ToPage, {ready: true} | {line: string} | {stop: Stop}>} News */
@@ -19,6 +19,8 @@ let worker;
 /** @type {Promise<WebAssembly.Module | undefined> | undefined} */
 let compiled;
 let isReady = false;
+/** @type {Uint8Array<ArrayBuffer> | undefined} */
+let keptPlan;
 
 /** @param {(news: News) => void} listener */
 export function listen(listener) {
@@ -59,11 +61,12 @@ export function restart(last) {
 
 /** @param {Restart} last */
 function start(last = {}) {
-  const own = (worker = new Worker(script("engine"), { type: "module" }));
+  const plan = keptPlan;
+  const own = (worker = new Worker(script(plan ? "kept engine" : "engine"), { type: "module" }));
   // One order may end it, and the rest of its batch are then void.
   worker.onmessage = ({ data }) => /** @type {ToPage[]} */ (data).forEach((order) => worker === own && obey(order));
   worker.onerror = ({ message }) => obey(message ? { stop: "broken", detail: message } : { stop: "unreachable" });
-  started.then(() => own.postMessage({ isWalkUp, ...last }));
+  started.then(() => own.postMessage({ site: SITE, keptPlan: plan, isWalkUp, ...last }));
   compiledEngine().then((module) => own.postMessage({ module }));
 }
 
@@ -109,6 +112,11 @@ function obey(order) {
   } else {
     if ("stop" in order) end();
     isReady ||= "ready" in order;
+    if (isWalkUp && "ready" in order && !keptPlan)
+      keepEngine().then(
+        (plan) => (keptPlan = plan),
+        () => {},
+      );
     tell(order);
   }
 }

@@ -37,8 +37,10 @@ async function newestService(running) {
   // The same version is being uploaded again, and the browser would take a cut file for an update. So it gets the other.
   const [own] = /[0-9a-f]{16}(?=(\.js)?$)/.exec(running?.scriptURL ?? "") ?? [];
   if (!own) return;
-  if (own === newest) return `service.js?${own}`;
-  if (await isWhole(own)) return `service-${own}.js`;
+  const copy = await versionOf(`service-${own}.js`);
+  if (copy === own) return `service-${own}.js`;
+  // A copy that is gone can't be taken for an update.
+  if (copy && own === newest) return `service.js?${own}`;
 }
 
 /**

@@ -49,6 +49,7 @@ if (!isWalkUp && globalThis.caches) {
   // The true rows follow in any case.
   showLast().catch(() => {});
   onChats((rows) => {
+    if (status().isTemporary) return;
     // "5:30 PM" would be untrue on another day.
     const top = rows.slice(0, MOST_ROWS).map((row) => ({ ...row, time: "" }));
     const isKept = status().room === "ample" && top.length > 0;

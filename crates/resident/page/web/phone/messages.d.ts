@@ -20,6 +20,9 @@ export type Restart = {
 
 // Before or after it comes `{ module }`: the compiled engine, if the page could get it.
 export type Start = Restart & {
+  site: string;
+  // The site's plan, so that it needn't be in reach.
+  keptPlan?: Uint8Array<ArrayBuffer>;
   isWalkUp: boolean;
   // It has no store and no region, and only reads pictures.
   isScratch?: boolean;

@@ -3,7 +3,7 @@
 
 import { decoder } from "../dialogs/scanner.js";
 import { compiledEngine } from "./engine.js";
-import { script } from "./way.js";
+import { SITE, script } from "./way.js";
 
 /** @import {ToPage} from "./messages.js" */
 
@@ -35,7 +35,7 @@ function start() {
   const started = new Worker(script("engine"), { type: "module" });
   started.onmessage = ({ data }) => data.forEach(hear);
   started.onerror = end;
-  started.postMessage({ isWalkUp: true, isScratch: true });
+  started.postMessage({ site: SITE, isWalkUp: true, isScratch: true });
   compiledEngine().then((module) => started.postMessage({ module }));
   return started;
 }

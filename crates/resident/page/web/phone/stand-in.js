@@ -1,55 +1,85 @@
-// A walk-up phone that is too full to store even a call makes it from a new identity, which lasts as long as the page.
+// A phone that is too full to store even a call makes it from a new identity, which lasts as long as the page.
 
 import { t } from "../language.js";
 import { fromTab, keepInTab } from "../tab.js";
 import { post } from "./engine.js";
 
-const KEY = "name";
+const KEY = "resident";
+/** The resident would take what these make for their own identity's, or for stored. */
+const LASTING = ["set_memo", "backup", "move_out"];
 
 /** @param {import("../types.js").Me} me */
-export function rememberName({ name, shares_name }) {
-  keepInTab(KEY, { name, shares_name });
+export function rememberResident({ name, shares_name, home }) {
+  keepInTab(KEY, { name, shares_name, home });
 }
 
-/** @type {string | undefined} The key of the conversation with the desks */
+/** @type {{key: string, isNamed: boolean} | undefined} The conversation with the desks, and its latest call */
 let dispatch;
 
 /** @param {import("../types.js").Conversation} conversation */
-export function rememberDispatch({ key }) {
-  dispatch = key;
+export function rememberDispatch({ key, calls }) {
+  dispatch = { key, isNamed: typeof calls[0]?.call?.name === "string" };
 }
 
 /**
- * The command that calls for help with the same words, if this one does or adds to a call. A new identity has no call to add to.
+ * The command that calls for help with the same words, if this one does or adds to a call.
  * @param {string} line
  */
 export function asCall(line) {
   const { do: name, contact, label, content } = JSON.parse(line);
   if (name === "call") return line;
-  const words = name === "send" && contact === dispatch && (content.text ?? content.emergency);
-  return words ? JSON.stringify({ do: "call", label, words, with_name: false, position: null }) : undefined;
+  const words = name === "send" && contact === dispatch?.key && (content.text ?? content.emergency);
+  const with_name = Boolean(dispatch?.isNamed);
+  return words ? JSON.stringify({ do: "call", label, words, with_name, position: null }) : undefined;
 }
 
-/** Makes that identity, before the page asks the engine anything. */
+/** @param {string} line */
+function isLasting(line) {
+  return LASTING.includes(JSON.parse(line).do);
+}
+
+/** Makes that identity, before the page asks the engine anything, and then stands between the two. */
 export class StandIn {
   #here;
   #onMade;
-  #me = fromTab(KEY, { name: t("Unknown"), shares_name: false });
+  #me = fromTab(KEY, { name: t("Unknown"), shares_name: false, home: "" });
   /** @type {"homes" | "create_identity" | "share_name" | undefined} */
   #awaited;
+  #hasCalled = false;
 
   /**
    * @param {string | undefined} here The gateway that served the page
    * @param {() => void} onMade
    */
   constructor(here, onMade) {
-    this.#here = here;
+    this.#here = here ?? this.#me.home;
     this.#onMade = onMade;
     this.#ask("homes", {});
   }
 
   isBusy() {
     return Boolean(this.#awaited);
+  }
+
+  /**
+   * What the engine gets for a command of the page's. A refused one needs an answer in its turn, too.
+   * @param {string} line
+   */
+  command(line) {
+    if (isLasting(line)) return JSON.stringify({ do: "homes" });
+    // A new identity has no call to add words to.
+    return (!this.#hasCalled && asCall(line)) || line;
+  }
+
+  /**
+   * @param {string} line
+   * @param {import("../types.js").Output} output The engine's answer to what it got for that
+   * @returns {import("../types.js").Output}
+   */
+  answer(line, output) {
+    this.#hasCalled ||= "answer" in output && Boolean(asCall(line));
+    const text = t("This page uses a temporary identity. Free some space and reload first.");
+    return isLasting(line) ? { problem: { cause: "storage", text } } : output;
   }
 
   /**

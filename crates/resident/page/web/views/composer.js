@@ -6,10 +6,12 @@ import { byId } from "../dom.js";
 import { pickFiles } from "../files.js";
 import { t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
+import { openKey } from "../route.js";
 import { fromTab, keepInTab } from "../tab.js";
 import { LONGEST_EMERGENCY_BYTES, LONGEST_TEXT_BYTES } from "../types.js";
 import { bytesIn, sentence } from "../words.js";
 import { forgetSend, leaveSends, leftSends } from "./left-sends.js";
+import { toast } from "./toast.js";
 
 /** @import {Conversation} from "../types.js" */
 
@@ -76,6 +78,8 @@ async function handOver(sending) {
     // It is a draft again, unless the app was lost because this tab is going.
     if (!(isLeaving && error instanceof Error && !error.cause)) forgetSend(owner, label);
     problem.textContent = `${t("Not sent")}. ${sentence(error)}`;
+    if (status().isTemporary && openKey() !== key)
+      toast(t("Your text was not sent, and is kept as a draft in this tab."));
     setMemo(`draft ${key}`, [text, memo(`draft ${key}`)].filter(Boolean).join("\n"));
     // If the app was lost before it answered, it may have the text all the same.
     keepInTab(GIVEN_BACK, sending);

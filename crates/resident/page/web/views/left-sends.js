@@ -1,5 +1,7 @@
 // Texts that a phone's tab had not yet stored as it left the screen. It may be closed for good, so the next tab sends them.
 
+import { hasStarted, status } from "../backend.js";
+
 /** @import {Sending} from "./composer.js" */
 
 const NAME = "left sends";
@@ -24,6 +26,7 @@ function read(owner) {
  * @param {Sending[]} sendings
  */
 function write(owner, sendings) {
+  if (hasStarted() && status().isTemporary) return;
   try {
     if (sendings.length) localStorage.setItem(NAME, JSON.stringify({ owner, sendings }));
     else localStorage.removeItem(NAME);

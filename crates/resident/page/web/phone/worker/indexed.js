@@ -174,8 +174,7 @@ async function openDatabase() {
  * @param {(error: Halt) => void} halt
  * @returns {Promise<import("./main.js").Disk>}
  */
-export async function openIndexed({ isReadOnly, wasClosed, isTooFull }, halt) {
-  if (isTooFull) return openFleeting("full");
+export async function openIndexed({ isReadOnly, wasClosed }, halt) {
   // Any other failure may be of a store that holds an identity.
   const database = await openDatabase().catch((error) =>
     BLOCKED.test(String(error)) ? "blocked" : FULL.test(String(error)) ? "full" : Promise.reject(error),

@@ -20,7 +20,6 @@ import { openOpfs } from "./opfs.js";
  * @property {() => boolean} spend
  */
 
-const SITE = new URL("../..", import.meta.url);
 /** The first screen comes first. */
 const MODEL_DELAY_MS = 1000;
 
@@ -40,10 +39,10 @@ function give(input) {
   wake();
 }
 
-/** @param {string} name */
-async function download(name) {
-  const response = await fetch(new URL(name, SITE));
-  if (!response.ok) throw new Error(`${name}: ${response.status}`);
+/** @param {string} address */
+async function download(address) {
+  const response = await fetch(address);
+  if (!response.ok) throw new Error(`${address}: ${response.status}`);
   return new Uint8Array(await response.arrayBuffer());
 }
 
@@ -53,14 +52,18 @@ function unreachable() {
 }
 
 /** @param {Start} start */
-async function run({ isWalkUp, isScratch, ...last }) {
+async function run({ site, keptPlan, isWalkUp, isScratch, isTooFull, ...last }) {
   if (typeof WebAssembly === "undefined") throw new Halt({ stop: "no_webassembly" });
   const [disk, plan, names] = await Promise.all([
-    isScratch ? openFleeting() : isWalkUp ? openIndexed(last, halt) : openOpfs(),
-    isScratch ? undefined : download("region.plan").catch(unreachable),
-    isWalkUp ? undefined : download("names.json").catch(unreachable),
+    isScratch || isTooFull
+      ? openFleeting(isTooFull ? "full" : undefined)
+      : isWalkUp
+        ? openIndexed(last, halt)
+        : openOpfs(),
+    isScratch ? undefined : (keptPlan ?? download(`${site}region.plan`).catch(unreachable)),
+    isWalkUp ? undefined : download(`${site}names.json`).catch(unreachable),
     compiled
-      .then((module) => init({ module_or_path: module ?? new URL("phone/built/engine_bg.wasm", SITE) }))
+      .then((module) => init({ module_or_path: module ?? `${site}phone/built/engine_bg.wasm` }))
       .catch((error) => (error instanceof TypeError ? unreachable() : Promise.reject(error))),
   ]);
   const phone = Phone.open(
@@ -82,8 +85,8 @@ async function run({ isWalkUp, isScratch, ...last }) {
   );
   held.push({ ready: true, fleeting: disk.fleeting });
   if (plan) {
-    phone.introduce(plan, isWalkUp ? location.origin : undefined, new TextDecoder().decode(names));
-    setTimeout(() => loadModel(SITE).then(() => wake()), MODEL_DELAY_MS);
+    phone.introduce(plan, isWalkUp ? new URL(site).origin : undefined, new TextDecoder().decode(names));
+    setTimeout(() => loadModel(site).then(() => wake()), MODEL_DELAY_MS);
   }
 
   for (;;) {

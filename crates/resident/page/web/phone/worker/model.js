@@ -31,7 +31,7 @@ export function noteSockets(messages) {
   gateway = open[0].address;
 }
 
-/** @param {URL} site */
+/** @param {string} site */
 export async function loadModel(site) {
   for (let tries = 0; !(await fetchModel(gateway && tries % 2 ? `http://${gateway}/` : site)); tries++) {
     // After a move, the new gateway is next.
@@ -40,7 +40,7 @@ export async function loadModel(site) {
   }
 }
 
-/** @param {URL | string} site */
+/** @param {string} site */
 async function fetchModel(site) {
   attempt = new AbortController();
   try {

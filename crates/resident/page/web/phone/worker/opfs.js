@@ -21,11 +21,14 @@ export async function openOpfs() {
   });
   /** A full phone may refuse even an empty file. */
   const open = async (/** @type {string} */ name) => {
-    const file = await root.getFileHandle(name, { create: true }).catch(() => undefined);
-    return file && take(file);
+    try {
+      return await take(await root.getFileHandle(name, { create: true }));
+    } catch (error) {
+      if (error instanceof Halt) throw error;
+    }
   };
-  const remove = (/** @type {string} */ name, /** @type {FileSystemSyncAccessHandle} */ file) => {
-    file.close();
+  const remove = (/** @type {string} */ name, /** @type {FileSystemSyncAccessHandle | undefined} */ file) => {
+    file?.close();
     return root.removeEntry(name).catch(() => {});
   };
   const hasRoom = async (/** @type {number} */ bytes) => {
@@ -44,7 +47,7 @@ export async function openOpfs() {
     return at >= RESERVE_BYTES || Boolean(file && succeeds(() => file.write(ballast(RESERVE_BYTES - at), { at })));
   };
   let isAmple = (await hasRoom(RESERVE_BYTES)) && (await refill());
-  if (!isAmple && reserve) {
+  if (!isAmple) {
     // Without room for SQLite's journal, nothing at all could be written. The room comes a moment later.
     // It must not be emptied first: Chromium gives back only what a file has as it is removed.
     await remove("reserve", reserve);
@@ -52,7 +55,12 @@ export async function openOpfs() {
     const ends = performance.now() + FREEING_MS;
     while (performance.now() < ends && !(await hasRoom(STEP_BYTES))) await pause();
   }
-  const { database, journal } = await filesIn(root);
+  // On a full disk Firefox opens no file at all, and may refuse to remove one.
+  const files = await filesIn(root).catch((error) =>
+    isAmple || error instanceof Halt ? Promise.reject(error) : undefined,
+  );
+  if (!files) throw new Halt({ restart: { isTooFull: true } });
+  const { database, journal } = files;
   let [probedAt, checkedAt] = [-Infinity, performance.now()];
 
   return {
@@ -114,8 +122,11 @@ function pause() {
  */
 async function take(file) {
   for (const ends = performance.now() + TAKEOVER_MS; performance.now() < ends; await pause()) {
-    const handle = await file.createSyncAccessHandle().catch(() => undefined);
-    if (handle) return handle;
+    try {
+      return await file.createSyncAccessHandle();
+    } catch (error) {
+      if (Object(error).name !== "NoModificationAllowedError") throw error;
+    }
   }
   throw new Halt({ stop: "elsewhere" });
 }

@@ -1,0 +1,16 @@
+"""A prepared phone has stored the app. The county uploads the same site again, several files at a time, and the upload stops while both of the service worker's
+files are empty. The phone opens the app once meanwhile. Right: with no internet the app still opens. (CONTROL: only main.js is empty.)"""
+
+import glob
+import os
+
+from phones import Prepared
+from rig import finish
+
+phone = Prepared()
+empty = ["www/main.js"] if os.environ.get("CONTROL") else glob.glob("www/service*.js")
+finish(
+    phone.outlasts_cut_upload(*empty),
+    "the app opens with no internet",
+    f"the phone shows {phone.words()[:200]!r}",
+)

@@ -1,0 +1,81 @@
+// A prepared phone whose disk is really full, and not only its site's quota. BROWSER chooses the phone.
+
+import assert from "node:assert/strict";
+import { spawnSync } from "node:child_process";
+import { mkdirSync, rmSync, statSync, truncateSync } from "node:fs";
+import { after, afterEach, before, beforeEach, test } from "node:test";
+
+import { County, run, until } from "./county.js";
+import { Phone } from "./phone.js";
+import { PREPARED, Website } from "./website.js";
+
+const make = process.env.BROWSER === "firefox" ? "firefox" : "chromium";
+const county = new County();
+const [DISK, VIDEOS] = [county.path("disk"), county.path("disk/videos")];
+/** @type {Website} */
+let website;
+/** @type {Phone} */
+let phone;
+/** @type {import("../browser/screen.js").Screen} */
+let ana;
+
+before(async () => {
+  await county.start();
+  website = new Website(county);
+  mkdirSync(DISK);
+});
+
+beforeEach(async () => {
+  run(`mount -t tmpfs -o size=400m none ${DISK}`);
+  await website.setUp(true);
+  phone = new Phone(make, `${DISK}/profile`);
+  ana = await phone.prepare("Ana", "quay");
+  await website.setUp(false);
+});
+
+afterEach(async (context) => {
+  if ("passed" in context && !context.passed) console.log("On screen:", JSON.stringify(await phone.words()));
+  await phone.close();
+  run(`umount -l ${DISK}`);
+});
+
+after(async () => {
+  await website.setUp(false);
+  await county.close();
+});
+
+/** @param {number} leftBytes */
+function fillDisk(leftBytes) {
+  spawnSync("sh", ["-c", 'cat /dev/zero >> "$0"', VIDEOS]);
+  truncateSync(VIDEOS, statSync(VIDEOS).size - leftBytes);
+}
+
+/** @param {string} words */
+async function callForHelp(words) {
+  await ana.isTold(/at quay/);
+  await ana.press("Emergency");
+  await ana.dialog.getByLabel("Emergency text").fill(words);
+  await ana.press("Send emergency text");
+  await until(async () => (await county.script("desk", "calls")).includes(words));
+  assert.deepEqual(ana.faults, []);
+}
+
+for (const leftBytes of [100_000, 0]) {
+  test(`a phone with ${leftBytes} bytes left calls after a reload`, async () => {
+    fillDisk(leftBytes);
+    await ana.page.reload();
+    await callForHelp(`The roof is off at number ${leftBytes}.`);
+  });
+}
+
+const EXPECTED_TO_FAIL = { todo: "Chromium drops every site's service worker", skip: make !== "chromium" };
+
+test("known_issue_a_browser_that_has_started_on_a_full_disk_opens_the_app_offline", EXPECTED_TO_FAIL, async () => {
+  await phone.close();
+  fillDisk(0);
+  await phone.open(PREPARED).catch(() => {});
+  await phone.close();
+  rmSync(VIDEOS);
+  ana = await phone.open(PREPARED);
+  await callForHelp("The water is in the house");
+});
