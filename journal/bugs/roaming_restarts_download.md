@@ -12,4 +12,10 @@
 
 **Rejected.** Never looking during a transfer. The other gateway may have joined the region again, and a call for help must find that out.
 
-**Cost.** During a download, that takes up to 30 minutes in place of 10. A transfer that needs over 30 minutes, as 8 MB does below 36 kbit/s, still starts again for as long as both gateways are cut off (`known_issue_a_download_of_forty_minutes_ends_where_two_gateways_are_cut_off`). The cure is a transfer that goes on from where it stopped, which the app's link lacks.
+**What that left.** A model that read the fix found that a call for help then waited up to 30 minutes for that look. And a transfer of over 30 minutes, as of 8 MB below 36 kbit/s, still started again for ever.
+The two wanted opposite things of one timer, so the link now knows whether an emergency has no answer. If so, the app looks after 30 s, and again each time that the emergency has grown a third older. Otherwise the wait doubles
+with each look that ends a transfer.
+
+**More tests.** `so_does_one_of_forty_minutes` beside the first, `an_emergency_that_waits_brings_looks_at_a_gateway_that_was_no_better_even_during_a_download` in the dialler's tests, and `the_link_is_told_how_long_a_call_has_had_no_answer` in the engine's.
+
+**Cost.** An emergency with no answer makes the app move up to 20 times in its first hour, and each move ends a transfer. During a long transfer, texts and mail from elsewhere wait longer for a look, by up to the time that it has already taken.

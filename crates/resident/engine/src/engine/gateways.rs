@@ -1,6 +1,7 @@
 //! What the link needs of the engine, to find a gateway.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use harbor_region::{NodeId, Plan};
 
@@ -20,6 +21,11 @@ impl Engine {
 
     pub(crate) fn connectivity(&self) -> Connectivity {
         self.viewer().map_or(Connectivity::Unknown, |(me, region)| self.network.connectivity(region, me.home))
+    }
+
+    /// The age of the resident's latest call or emergency that nobody has confirmed.
+    pub fn emergency_waited(&self) -> Option<Duration> {
+        Some(self.store.time_since(self.store.latest_unconfirmed_emergency_ms().ok()??))
     }
 
     pub(crate) fn revise_book(&mut self, change: impl FnOnce(&mut Book, &Plan)) {

@@ -95,6 +95,10 @@ impl Dialler {
         self.roaming.is_transferring = is_transferring;
     }
 
+    pub fn set_emergency_waited(&mut self, waited: Option<Duration>) {
+        self.roaming.emergency_waited = waited;
+    }
+
     pub fn is_trying(&self, socket: Socket) -> bool {
         self.tries.contains_key(&socket)
     }

@@ -148,7 +148,13 @@ impl App {
                 self.lines.obey(now.steady, order);
             }
             self.take_aim(now.steady);
-            self.lines.dialler.handle_connectivity(now.steady, self.engine.connectivity());
+            let connectivity = self.engine.connectivity();
+            let falls_short =
+                matches!(connectivity, Connectivity::CutOff { .. } | Connectivity::Failing { .. });
+            self.lines
+                .dialler
+                .set_emergency_waited(falls_short.then(|| self.engine.emergency_waited()).flatten());
+            self.lines.dialler.handle_connectivity(now.steady, connectivity);
             let traffic = self.lines.poll_traffic(now.steady, self.engine.status().gateway.is_some());
             if traffic.is_empty() {
                 break;

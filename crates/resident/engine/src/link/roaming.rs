@@ -10,8 +10,14 @@ use harbor_bundle::Instant;
 const SETTLING: Duration = Duration::from_secs(10);
 /// A gateway that was cut off or failing is worth another look after this long.
 const MEMORY: Duration = Duration::from_secs(600);
-/// Each look ends an upload or a download, which must have time to finish where no gateway is any better.
-const MEMORY_WHILE_TRANSFERRING: Duration = Duration::from_secs(1800);
+/// Each look ends an upload or a download, which must have time to finish where no gateway is any better. So this doubles
+/// with each look that has ended one, up to what the largest file needs on the slowest link.
+const MEMORIES_WHILE_TRANSFERRING: [Duration; 2] =
+    [Duration::from_secs(1800), Duration::from_secs(16 * 3600)];
+/// An emergency that has had no answer for this long is worth a look, whatever that ends.
+const URGENT_PATIENCE: Duration = Duration::from_secs(30);
+/// Further looks are a quarter of its age apart, and at least this.
+const SHORTEST_MEMORY: Duration = Duration::from_secs(60);
 
 /// What the gateway in use says of the region.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -58,6 +64,10 @@ pub struct Roaming {
     /// By address: when it was last seen so, and what it was worth then.
     found: BTreeMap<String, (Instant, Worth)>,
     pub is_transferring: bool,
+    /// The age of the resident's latest emergency that nobody has confirmed.
+    pub emergency_waited: Option<Duration>,
+    /// For a transfer, since the app was last at a gateway that is all it should be.
+    memory_while_transferring: Duration,
 }
 
 impl Roaming {
@@ -67,12 +77,27 @@ impl Roaming {
             self.since = now;
         }
         self.connectivity = connectivity;
-        let memory = if self.is_transferring { MEMORY_WHILE_TRANSFERRING } else { MEMORY };
-        self.found.retain(|_, (at, _)| now - *at < memory);
+        self.forget_old(now);
         match (address, connectivity.shortfall()) {
             (Some(address), Some(worth)) => _ = self.found.insert(address.to_owned(), (now, worth)),
             (Some(address), None) if connectivity != Connectivity::Unknown => _ = self.found.remove(address),
             _ => {}
+        }
+    }
+
+    fn forget_old(&mut self, now: Instant) {
+        let [least, most] = MEMORIES_WHILE_TRANSFERRING;
+        let is_well = matches!(self.connectivity, Connectivity::Connected { .. });
+        self.memory_while_transferring =
+            if is_well { least } else { self.memory_while_transferring.max(least) };
+        let usual = if self.is_transferring { self.memory_while_transferring } else { MEMORY };
+        let waited = self.emergency_waited.filter(|&waited| waited >= URGENT_PATIENCE);
+        let urgent = waited.filter(|_| self.connectivity.shortfall().is_some());
+        let memory = urgent.map_or(usual, |waited| usual.min(SHORTEST_MEMORY.max(waited / 4)));
+        let count = self.found.len();
+        self.found.retain(|_, (at, _)| now - *at < memory);
+        if self.is_transferring && memory == usual && self.found.len() < count {
+            self.memory_while_transferring = most.min(2 * usual);
         }
     }
 

@@ -134,6 +134,16 @@ impl Store {
         )
     }
 
+    /// When it was written. No index has those that wait on the device, so only the latest lines are read for them.
+    pub fn latest_unconfirmed_emergency_ms(&self) -> rusqlite::Result<Option<i64>> {
+        let sql = "SELECT written_at_ms FROM message INDEXED BY message_unconfirmed
+                WHERE state = 'saved' AND file IS NULL AND is_emergency
+            UNION ALL SELECT written_at_ms FROM (SELECT state, is_emergency, written_at_ms FROM message ORDER BY id DESC LIMIT 256)
+                WHERE state = 'waiting' AND is_emergency
+            ORDER BY 1 DESC LIMIT 1";
+        self.value(sql, [])
+    }
+
     pub fn waits(&self, key: Option<ResidentKey>) -> rusqlite::Result<Waits> {
         let sql = "SELECT min(written_at_ms), min(written_at_ms) FILTER (WHERE is_emergency AND (?1 IS NOT NULL
                 OR call IS NOT NULL OR NOT EXISTS (SELECT 1 FROM message AS copy WHERE copy.state = 'delivered'

@@ -185,3 +185,21 @@ fn an_upload_is_given_up_to_leave_a_gateway_that_is_cut_off_but_not_to_go_home()
     town.dialler.set_transferring(false);
     assert_eq!(town.choice_when(Connectivity::Connected { reaches_home: true }, 40), Some(0));
 }
+
+#[test]
+fn an_emergency_that_waits_brings_looks_at_a_gateway_that_was_no_better_even_during_a_download() {
+    let mut town = Town::new(2, &[(0, 0), (1, 1)]);
+    assert_eq!(town.choice_within(0.1), Some(0));
+    assert_eq!([(); 2].map(|()| town.choice_when(ALONE, 60)), [Some(1), Some(0)]);
+    town.dialler.set_transferring(true);
+    assert_eq!(town.choice_when(ALONE, 100), None);
+
+    let (called, mut looks_s) = (town.now, Vec::new());
+    while town.now - called < Duration::from_secs(3600) {
+        town.dialler.set_emergency_waited(Some(town.now - called));
+        looks_s
+            .extend(town.choice_when(ALONE, 1).filter(|&at| at == 1).map(|_| (town.now - called).as_secs()));
+    }
+    assert!((30..=35).contains(&looks_s[0]) && looks_s.len() <= 20, "{looks_s:?}");
+    assert!(looks_s.windows(2).all(|pair| pair[1] <= pair[0] * 4 / 3 + 90), "{looks_s:?}");
+}

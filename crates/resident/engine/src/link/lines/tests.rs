@@ -14,10 +14,8 @@ fn a_download_of_twenty_minutes_ends_where_two_gateways_are_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "the video never came")]
-fn known_issue_a_download_of_forty_minutes_ends_where_two_gateways_are_cut_off() {
-    let outcome = attachments_for_video(25_000);
-    assert!(outcome.is_ok(), "{outcome:?}");
+fn so_does_one_of_forty_minutes() {
+    assert_eq!(attachments_for_video(25_000).ok(), Some(5), "it looks twice");
 }
 
 /// The home has 7.5 MB for the app, and hands it over anew on each link.
