@@ -11,3 +11,6 @@ Found by the testers `record` and `review` and `desk` and `leads`, models.
 **Test.** `a_call_or_a_reply_that_waited_in_a_backup_goes_only_if_asked` in `crates/resident/engine/tests/calls/restores.rs`. `so_is_one_that_was_sealed_and_that_no_node_had_saved` in the client's `restore.rs` replaces a test that pinned the bug.
 
 **Cost.** A sealed message that had gone since the backup is now called withheld, where it used to turn to delivered. Sending it again shows it twice, as with any draft.
+
+**Send again dropped a call's position,** as a model found by reading. It also gave the caller's name to a call that had none, if she had shared it since. The copy is now a call like the first.
+It keeps a position for an hour only, as a desk would take an older one for the present. The test is `a_withheld_call_goes_again_as_nameless_as_it_was_and_with_its_position_while_that_is_recent`.

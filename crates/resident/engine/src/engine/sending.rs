@@ -1,5 +1,7 @@
 //! Sending a message, and sending a failed one again.
 
+use std::time::Duration;
+
 use harbor_bundle::Class;
 use harbor_client::{Body, Draft};
 
@@ -7,6 +9,9 @@ use super::Engine;
 use crate::api::{Base64, Cause, Content, Label, Message, Party, Problem, State, Trust};
 use crate::store::Known;
 use crate::{attachment, party};
+
+/// A caller may have moved since, and a desk would take an old position for the present one.
+const POSITION_LIFE: Duration = Duration::from_secs(3600);
 
 impl Engine {
     pub(super) fn send(
@@ -78,7 +83,17 @@ impl Engine {
             (None, text) if original.is_emergency => Content::Emergency(text),
             (None, text) => Content::Text(text),
         };
-        let copy = self.send(&original.contact, label.of_copy(), &content)?;
+        let copy = match (original.call, &content) {
+            (Some(call), Content::Emergency(words))
+                if party::of(&self.known(&original.contact)?.card.key) == Party::Dispatch =>
+            {
+                let is_recent = self.store.time_since(original.written_at_ms) < POSITION_LIFE;
+                let position = call.position.and_then(|place| place.degrees).filter(|_| is_recent);
+                let with_name = call.name.is_some() && self.shares_name == Some(true);
+                self.call(label.of_copy(), words, with_name, position)?
+            }
+            _ => self.send(&original.contact, label.of_copy(), &content)?,
+        };
         self.store.mark_resent(id)?;
         Ok(copy)
     }

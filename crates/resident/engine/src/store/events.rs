@@ -10,6 +10,9 @@ use crate::agreement::Agreement;
 use crate::api::{Refusal, State, Trust};
 use crate::attachment;
 
+/// Signs of a restore that come within this time, with nothing of ours between them, have one notice.
+const ONE_RESTORE: Duration = Duration::from_secs(600);
+
 /// What tells one line of a conversation from the others.
 #[derive(Clone, Copy)]
 pub(super) enum Place {
@@ -75,6 +78,7 @@ impl Store {
                 put(old, Place::Notice, State::KeyChanged)?;
                 put(new, Place::Notice, State::KeyChanged).map(drop)
             }
+            Event::Restored { contact } if self.has_just_told_of_restore(contact)? => Ok(()),
             Event::Restored { contact } => put(contact, Place::Notice, State::Restored).map(drop),
             Event::Identified { stand_in, key } => self.identify(stand_in, key, revisions),
             Event::Aliased { .. } => Ok(()),
@@ -89,6 +93,16 @@ impl Store {
             | Event::Outlook { .. }
             | Event::GatewayFailing => Ok(()),
         }
+    }
+
+    /// One restore shows in many ways, and in each message that uses a number again.
+    fn has_just_told_of_restore(&self, contact: &ResidentKey) -> rusqlite::Result<bool> {
+        let sql = "SELECT state, at_ms, label IS NOT NULL FROM message WHERE contact = ? ORDER BY id DESC LIMIT 256";
+        let read = |row: &rusqlite::Row<'_>| <(Spelt<State>, i64, bool)>::try_from(row);
+        let lines = self.rows(sql, [hex::encode(contact.0)], read)?;
+        let mut theirs = lines.into_iter().take_while(|&(.., is_ours)| !is_ours);
+        Ok(theirs
+            .any(|(Spelt(state), at_ms, _)| state == State::Restored && self.time_since(at_ms) < ONE_RESTORE))
     }
 
     /// A gap that shows itself now may be one that the device before a restore had filled.
@@ -243,6 +257,23 @@ mod tests {
             let message = store.messages(&to.key, None, 1)?.remove(0);
             assert_eq!((message.state, message.refusal.is_some()), (state, says_why));
         }
+        Ok(())
+    }
+
+    #[test]
+    fn the_signs_of_one_restore_have_one_notice() -> Result<(), StorageError> {
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
+        let (from, body) = (ResidentKey([1; 32]), Body::pack(Class::Normal, b"text"));
+        let mut counts = Vec::new();
+        for (pos, at_s) in (1..).zip([0, 1, 100, 3600]) {
+            store.set_clock(Instant::ZERO + Duration::from_secs(at_s));
+            let shown = Event::Shown { from, pos, body: body.clone(), age: Duration::ZERO };
+            store.commit(Writes::new(), &[Event::Restored { contact: from }, shown])?;
+            counts.push(
+                store.messages(&from, None, 99)?.iter().filter(|it| it.state == State::Restored).count(),
+            );
+        }
+        assert_eq!(counts, [1, 1, 1, 2]);
         Ok(())
     }
 

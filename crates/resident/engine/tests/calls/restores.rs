@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_engine::api::{Cause, Command, Mark, Message, Section, Stage, State};
+use harbor_engine::api::{Cause, Command, Label, Mark, Message, Plot, Section, Stage, State};
 
 use crate::county::*;
 
@@ -185,4 +185,42 @@ fn a_call_that_waited_in_her_backup_and_went_later_has_one_line() {
     county.run_s(5);
     let [line] = &county.own_lines(ana)[..] else { panic!("it stands once") };
     assert_eq!((line.state, county.stage(ana, "help")), (State::Delivered, Some(Stage::Taken)));
+}
+
+#[test]
+fn a_withheld_call_goes_again_as_nameless_as_it_was_and_with_its_position_while_that_is_recent() {
+    for (waited_s, keeps_position) in [(5, true), (7200, false)] {
+        let (mut county, [maria, _, _, ana]) = County::staffed();
+        county.leave(ana);
+        let position = county.ask::<Plot>(ana, Command::Plot).unwrap().gateways[0].1.degrees;
+        assert!(position.is_some());
+        let call = Command::Call { label: Label(-7), words: "help".into(), with_name: false, position };
+        let message = county.ask::<Message>(ana, call).unwrap().id;
+        county.order(ana, Command::ShareName { is_shared: true });
+        let backup = county.back_up(ana);
+        county.run_s(waited_s);
+        county.restore(ana, backup);
+        county.start(ana);
+        county.ask::<Message>(ana, Command::SendAgain { message }).unwrap();
+        county.run_s(5);
+        let shown = county.shown(maria, "help").unwrap().call.unwrap();
+        assert_eq!((shown.position.is_some(), shown.name), (keeps_position, None));
+    }
+}
+
+#[test]
+fn the_link_is_told_how_long_a_call_has_had_no_answer() {
+    let (mut county, [maria, dev, lee, ana]) = County::staffed();
+    [maria, dev, lee, ana].into_iter().for_each(|who| county.stop(who));
+    county.open(ana);
+    assert_eq!(county.engine(ana).emergency_waited(), None);
+    county.call(ana, "help");
+    for least_s in [35, 70] {
+        county.run_s(40);
+        assert!(county.engine(ana).emergency_waited().is_some_and(|waited| waited.as_secs() >= least_s));
+        county.connect(ana, QUAY);
+    }
+    county.start(maria);
+    county.run_s(60);
+    assert_eq!(county.engine(ana).emergency_waited(), None);
 }
