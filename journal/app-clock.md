@@ -37,7 +37,7 @@ A node that holds a later note shows it to the app, which signs a higher one.
 ## A wrong guess
 
 The clock's record was at first written only beside other records, so that an idle app writes nothing. An app that had only ever read then forgot that its clock was confirmed,
-and misdated what a gateway with a stopped clock gave it. A change of faith is now a write of its own.
+and misdated what a gateway with a stopped clock gave it. A change of faith is now a write of its own. So is [each hundredth of a lifetime](bugs/fast_clock_corrected.md) while a message is unsettled.
 
 ## What each discard rests on
 

@@ -1,6 +1,6 @@
-# A text from a block is shown if the answer about its sender's clock is held up
+# A text from a block was shown if the answer about its sender's clock is held up
 
-**Open. No fix has been tried.**
+**Its own cause is mended. The script stays open for another, which has no fix.**
 
 **Found by** the tester `restore`, a model, in the fix of [blocked_text_held_up](blocked_text_held_up.md).
 
@@ -8,6 +8,13 @@
 
 **Cause.** The nodes count none of that time, so his clock looks slow, and that verdict is final.
 
-**To try.** Ask again if the answer's clock lies between the question and now. The script would still fail, as his app is closed while the gateway restarts, and so [vouches for nothing](corrected_sender_loses_held_text.md).
+**Fix.** An answer no longer says right or wrong, but how far behind that clock can be: all that the nodes' count leaves unexplained. A text is discarded if it is from the block even on a clock that slow, and shown otherwise.
+That also keeps away the older texts of a sender whose clock really is slow. An answer that has taken over 8 hours proves only a clock that agrees, since its delay could hide one so fast that its dates come round.
 
-**Test.** The script of this name.
+**Not chosen.** Asking again. That costs air, holds the text longer, and the next answer can be held up too.
+
+**Cost.** A field in a block's record.
+
+**Test.** `an_answer_that_lay_on_a_node_that_was_down_counts_for_what_it_proves`, in the client's `blocks.rs`.
+
+**Left.** In the script, Ben's app is also closed for a day in which his gateway restarts, and so [can vouch for nothing](blocked_text_held_up.md#why-the-script-has-no-fix).

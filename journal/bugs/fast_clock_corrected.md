@@ -18,7 +18,13 @@ a fast clock and a slow one that were both put right a moment ago, where the lon
 **What is still open** is shown by `known_issue_a_clock_that_is_put_back_two_days_while_the_app_is_closed_makes_no_expiry_later` in the same file.
 
 **An expiry with no gateway in reach** is late in the same way, as closed time counts only once one bears it out. There a step of the wall clock is the only reading, and it is the same for days that passed as for a correction.
-A laptop's steady clock could prove some of it, but not across the power cut in which this matters, and not on a phone. Nor would "expired" be known: the receipt may be waiting at the gateway.
+On a phone, or after a laptop's restart, nothing else is known. A laptop that has not restarted could prove the time by its steady clock. We left that, as it would have to put off each unsaved message as the app opens, a write that a full disk can refuse.
+Nor would "expired" be known: the receipt may be waiting at the gateway. The test is `known_issue_a_phone_that_opens_out_of_reach_reports_an_expiry_on_time`.
 
-The fault simulator met that with no wrong clock at all (`--with clocks`, seed 43000067): an app restarts out of reach, and goes on from its last write. The device's steady clock can't make up the difference, as nothing says
-that it is the same run of the same device. `known_issue_an_app_that_restarts_out_of_reach_reports_an_expiry_on_time` shows it.
+## A restart lost the time that the app had run
+
+**Found** by the fault simulator, with no wrong clock at all (`--with clocks`, seeds 43000067 and 43000205). An app that restarted out of reach went on from its last write, which could be days old.
+
+**Fix.** While a message is unsettled, the clock is written after each hundredth of the lifetime of the next to expire. That is every 43 minutes by default, and an app with nothing unsettled still writes nothing.
+
+**Test.** `an_app_that_restarts_out_of_reach_reports_an_expiry_on_time`, in the fault tests' `harsh.rs`.

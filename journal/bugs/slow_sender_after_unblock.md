@@ -18,8 +18,6 @@ and still lost mail where a device and its gateway are slow together.
 
 **Cost.** A text from a block is shown if it first comes after the block, and the time that it lay on a node that was down is more than the time from its writing to the unblock. The clock's record and a block's have new fields.
 
-**Left.** A clock that is fast only during the offline run in which the block is lifted, and by less than the app then stays closed, looks just like a right one. What is written in that much time after the unblock is discarded, if it comes only later.
-
 **Tests.** `what_is_written_after_an_unblock_is_shown_whatever_the_two_clocks_say` and `what_is_written_after_an_unblock_is_shown_though_the_app_was_closed_and_clocks_lost_time`, in the client's `blocks.rs`.
 
-For what was left, see [fast_clock_at_offline_unblock](fast_clock_at_offline_unblock.md) and [blocked_text_held_up](blocked_text_held_up.md).
+For what this missed, see [fast_clock_at_offline_unblock](fast_clock_at_offline_unblock.md) and [blocked_text_held_up](blocked_text_held_up.md).

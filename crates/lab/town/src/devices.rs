@@ -49,6 +49,11 @@ impl Clocks {
         Now { wall: shifted(now, past.map(|step| step.shift_s).sum()), steady: now }
     }
 
+    pub fn next_step(&self, now: Instant, resident: ResidentId) -> Option<Instant> {
+        let own = self.steps.iter().filter(|step| step.resident == resident);
+        own.map(|step| self.zero + step.at).filter(|&at| at > now).min()
+    }
+
     pub fn of_gateway(&self, now: Instant, node: NodeId) -> GatewayClock {
         let Gateway { started, shift_s } = self.gateways.get(&node).copied().unwrap_or_default();
         let run = started.as_micros().wrapping_mul(1 << u16::BITS) | u64::from(node.0);

@@ -422,6 +422,9 @@ impl Town {
             }
         }
         let timer = app.client.deadline().map(|due| if own == now { due } else { now + (due - own) });
+        // A real app looks at its clocks every few seconds.
+        let step = self.clocks.as_ref().and_then(|clocks| clocks.next_step(now, app.resident));
+        let timer = timer.into_iter().chain(step).min();
         if timer != app.timer {
             if let Some(due) = std::mem::replace(&mut app.timer, timer) {
                 self.timers.remove(&(due, index));

@@ -18,6 +18,9 @@ pub const TOLERANCE: Duration = Duration::from_secs(60);
 /// The two clocks are not read at the same moment, and a smaller difference may be no more than that.
 pub const LEAST_LEAP: Duration = Duration::from_secs(1);
 
+/// A packet that comes this long after a leap of the wall clock had not been waiting for the device to wake.
+const WAKING: Duration = Duration::from_secs(5);
+
 /// No reading of a steady clock is later.
 pub const NEVER_READ: Instant = Instant::from_micros(u64::MAX);
 
@@ -28,6 +31,14 @@ pub struct Now {
     pub wall: Instant,
     /// Starts anywhere, and never steps. It may stand still while the device sleeps.
     pub steady: Instant,
+}
+
+impl Now {
+    /// Both clocks have advanced alike since then, so the device has not slept or restarted, nor has its clock been set.
+    fn is_in_step_with(self, then: Self) -> bool {
+        let expected = then.wall + (self.steady - then.steady);
+        self.steady >= then.steady && leap((expected - self.wall).max(self.wall - expected)).is_zero()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +66,20 @@ pub struct Clock {
     last_reading: Instant,
     #[serde(skip)]
     stored_faith: Option<Faith>,
+    /// The steady time at the start, or at the last write that was for the clock alone.
+    #[serde(skip)]
+    stored_at: Instant,
+    /// When the wall clock last leapt forward on this attachment, and how far.
+    #[serde(skip)]
+    open_leap: Option<(Instant, Duration)>,
+}
+
+/// A moment that only the wall clock has told of.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Unproven {
+    reading: Now,
+    /// How much earlier it was, if that clock was fast.
+    by: Duration,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -85,12 +110,14 @@ impl Clock {
             guessed_until: Instant::ZERO,
             last_reading: NEVER_READ,
             stored_faith: None,
+            stored_at: now,
+            open_leap: None,
         }
     }
 
     /// Goes on from where the record ends.
     pub fn resume(&mut self, reading: Now) {
-        self.stored_faith = Some(self.faith);
+        (self.stored_faith, self.stored_at) = (Some(self.faith), self.now);
         if self.wall - reading.wall > TOLERANCE {
             self.faith = Faith::Doubted;
         }
@@ -107,6 +134,15 @@ impl Clock {
         self.stored_faith.replace(self.faith) != Some(self.faith)
     }
 
+    pub fn stored_at(&self) -> Instant {
+        self.stored_at
+    }
+
+    /// The next commit writes it.
+    pub fn store(&mut self) {
+        (self.stored_faith, self.stored_at) = (None, self.now);
+    }
+
     pub fn now(&self) -> Instant {
         self.now
     }
@@ -119,9 +155,19 @@ impl Clock {
         self.utmost.now + (now - self.now)
     }
 
-    /// By how much the utmost time may be ahead, if the wall clock is fast.
-    pub fn unproven(&self) -> Duration {
-        self.utmost.unproven
+    /// The present moment, unless a gateway or the steady clock vouches for it.
+    pub fn unproven(&self) -> Option<Unproven> {
+        let by = leap(self.utmost.unproven);
+        (!by.is_zero()).then_some(Unproven { reading: self.reading(), by })
+    }
+
+    /// How much more time than the utmost may have passed since then, if the wall clock has been put right unseen.
+    pub fn doubt_since(&self, then: Unproven) -> Duration {
+        if self.reading().is_in_step_with(then.reading) { Duration::ZERO } else { then.by }
+    }
+
+    fn reading(&self) -> Now {
+        Now { wall: self.wall, steady: self.last_reading }
     }
 
     /// All that the steady time has advanced since then has surely passed.
@@ -145,6 +191,11 @@ impl Clock {
                 then.wall = corrected;
             }
         }
+        if !is_attached || expected - reading.wall > TOLERANCE {
+            self.open_leap = None;
+        } else if reading.wall - expected > TOLERANCE {
+            self.open_leap = Some((self.now, reading.wall - expected));
+        }
         // A clock that is right has no need to be set forward, so the device has slept.
         let has_slept = reading.wall > expected && self.faith == Faith::Confirmed && !is_attached;
         if agree(expected, reading.wall) || has_slept {
@@ -156,9 +207,20 @@ impl Clock {
         true
     }
 
+    /// A gateway drops the link of a device that sleeps. So a leap that the link has outlasted was a step, and no time.
+    pub fn hear_packet(&mut self) {
+        if let Some((_, step)) = self.open_leap.take_if(|(at, _)| *at + WAKING <= self.now)
+            && let Some((_, then)) = &mut self.witness
+        {
+            then.wall += step;
+            self.store();
+        }
+    }
+
     /// Returns how far the steady time has leapt, for the time that the app was closed or asleep, and whether the wall
     /// clock has proved to be set meanwhile. `passed` is a Unix time that is known to have passed.
     pub fn hear(&mut self, gateway: GatewayClock, passed: Instant) -> (Duration, bool) {
+        self.open_leap = None;
         let (mut missed, mut was_set, mut may_be_set) = (Duration::ZERO, false, false);
         if let Some((said, then)) = self.witness {
             let (ours, ran) = (self.wall - then.wall, self.now - then.steady);

@@ -29,6 +29,8 @@ const DRIFT: u32 = 5000;
 const SKEW: Duration = TOLERANCE.saturating_mul(2);
 /// Over radio an answer may be this long in coming, and the next offer would void it.
 const ASKING_GAP: Duration = Duration::from_secs(3600);
+/// A longer wait for an answer could hide a clock that is so far ahead that its dates have come round again.
+const LONGEST_ANSWER: Duration = Duration::from_secs(8 * 3600);
 
 /// Of held deliveries. The nodes bring any others again.
 const MOST_HELD: usize = 64;
@@ -72,7 +74,7 @@ impl<S: Storage> Client<S> {
             false => (utmost, now),
         };
         blocks.retain(|block| utmost - block.span.end < Lifetime::LONGEST.duration());
-        let doubt = self.clock.as_ref().map_or(Duration::ZERO, |clock| clock.unproven());
+        let doubt = self.clock.as_ref().and_then(|clock| clock.unproven());
         blocks.push(Block { doubt, ..Block::new(began, start..utmost) });
         self.records.put(Table::Blocks, handle.into(), &blocks);
         Ok(())
@@ -96,8 +98,8 @@ impl<S: Storage> Client<S> {
         let block_of = |least_age: Duration| {
             let covers = |&(place, Block { span, began, doubt, .. }): &(usize, &Block)| {
                 let since_start = (utmost - span.start).min(now - *began + TOLERANCE);
-                let since_end =
-                    utmost - span.end + if class == Class::Emergency { *doubt } else { SKEW.min(*doubt) };
+                let doubt = self.clock.as_ref().zip(*doubt).map(|(clock, end)| clock.doubt_since(end));
+                let since_end = utmost - span.end + doubt.unwrap_or_default();
                 if lasts && place + 1 == blocks.len() {
                     // One from before the block may be shown after it. A date that is only just before may be a slow clock's.
                     counted.max(dated.saturating_sub(SKEW)) <= since_start
@@ -114,9 +116,12 @@ impl<S: Storage> Client<S> {
             (Some(start), ..) => start,
             (_, None, _) | (.., TheirClock::Doubtful) => return otherwise,
             _ if !can_ask => return otherwise,
-            (_, Some(start), TheirClock::Right(at)) if now - at <= counted => start,
+            (.., TheirClock::Heard { at, lag }) if now - at <= counted => {
+                let Some(start) = block_of(dated.saturating_sub(SKEW + lag)) else { return otherwise };
+                start
+            }
             _ => {
-                self.ask_their_clock(now, conversation, latest.their_clock == TheirClock::Asked)?;
+                self.ask_their_clock(now, conversation)?;
                 self.link.held.keep(now, delivery);
                 return Err(Discard::Held.into());
             }
@@ -135,17 +140,12 @@ impl<S: Storage> Client<S> {
         if self.blocked_runs(handle)?.iter().any(has_it) { Err(Discard::Blocked.into()) } else { Ok(()) }
     }
 
-    fn ask_their_clock(
-        &mut self,
-        now: Instant,
-        conversation: &mut Conversation,
-        has_asked: bool,
-    ) -> Result<(), Error> {
-        let sending = &conversation.sending;
-        if !has_asked || sending.offer.is_none() || sending.since_offer(now) >= ASKING_GAP {
+    fn ask_their_clock(&mut self, now: Instant, conversation: &mut Conversation) -> Result<(), Error> {
+        let (sending, asked) = (&conversation.sending, self.asked_their_clock(conversation.handle)?);
+        if asked.is_none() || sending.offer.is_none() || sending.since_offer(now) >= ASKING_GAP {
             self.offer(now, conversation, true);
         }
-        self.note_their_clock(conversation.handle, TheirClock::Asked)
+        self.note_their_clock(conversation.handle, TheirClock::Asked(asked.unwrap_or(self.utmost(now))))
     }
 
     /// They miss a receipt, so they are there to answer, and our question or their answer may have been lost.
@@ -154,8 +154,8 @@ impl<S: Storage> Client<S> {
         now: Instant,
         conversation: &mut Conversation,
     ) -> Result<(), Error> {
-        if self.awaits_their_clock(conversation.handle)? {
-            self.ask_their_clock(now, conversation, true)?;
+        if self.asked_their_clock(conversation.handle)?.is_some() {
+            self.ask_their_clock(now, conversation)?;
         }
         Ok(())
     }
@@ -169,25 +169,30 @@ impl<S: Storage> Client<S> {
         self.true_time(now).filter(|_| is_unset).map_or(Written::Unknown, Written::whole)
     }
 
-    /// Whether an answer shows that its sender's clock agrees with ours. One that is days ahead makes dates look old too.
-    pub(super) fn is_clock_right(&self, answer: &Incoming<'_>, clock: Written) -> bool {
-        let (Some(unix), Written::Whole(second)) = (self.true_time(answer.now), clock) else { return false };
+    /// How far an answer shows that its sender's clock may be behind ours. It looks so too if the answer has lain on a
+    /// node that was down. One that is days ahead makes dates look old, and so gives `None`.
+    fn lag_of(&self, answer: &Incoming<'_>, clock: Written) -> Option<Duration> {
+        let (Some(unix), Written::Whole(second)) = (self.true_time(answer.now), clock) else { return None };
         let (ours, theirs) = (unix - Instant::ZERO, Duration::from_secs(second));
-        (ours.saturating_sub(answer.delivery.age.saturating_add(SKEW))..=ours + SKEW).contains(&theirs)
+        let lag = ours.saturating_sub(answer.delivery.age.saturating_add(SKEW)).saturating_sub(theirs);
+        (theirs <= ours + SKEW).then_some(lag)
     }
 
-    /// For the answer to our latest offer.
+    /// For the answer to our latest offer. True if their clock agrees with ours.
     pub(super) fn hear_their_clock(
         &mut self,
-        now: Instant,
+        answer: &Incoming<'_>,
         handle: u32,
-        is_right: bool,
-    ) -> Result<(), Error> {
-        if !self.awaits_their_clock(handle)? {
-            return Ok(());
+        clock: Written,
+    ) -> Result<bool, Error> {
+        let lag = self.lag_of(answer, clock);
+        if let Some(asked) = self.asked_their_clock(handle)? {
+            self.link.held.has_answer = true;
+            let lag = lag.filter(|lag| lag.is_zero() || self.utmost(answer.now) - asked < LONGEST_ANSWER);
+            let heard = lag.map_or(TheirClock::Doubtful, |lag| TheirClock::Heard { at: answer.now, lag });
+            self.note_their_clock(handle, heard)?;
         }
-        self.link.held.has_answer = true;
-        self.note_their_clock(handle, if is_right { TheirClock::Right(now) } else { TheirClock::Doubtful })
+        Ok(lag == Some(Duration::ZERO))
     }
 
     /// Call after each delivery.
@@ -205,8 +210,10 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    fn awaits_their_clock(&self, handle: u32) -> Result<bool, Error> {
-        Ok(self.blocks(handle)?.last().is_some_and(|block| block.their_clock == TheirClock::Asked))
+    /// When, if the answer has yet to come.
+    fn asked_their_clock(&self, handle: u32) -> Result<Option<Instant>, Error> {
+        let latest = self.blocks(handle)?.last().map(|block| block.their_clock);
+        Ok(if let Some(TheirClock::Asked(at)) = latest { Some(at) } else { None })
     }
 
     fn note_their_clock(&mut self, handle: u32, their_clock: TheirClock) -> Result<(), Error> {

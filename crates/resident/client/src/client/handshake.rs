@@ -160,8 +160,7 @@ impl<S: Storage> Client<S> {
             Handshake::Answer(answer) => {
                 let agrees = self.take_up(incoming.now, conversation, &answer, answered)?;
                 self.supersede_locked(conversation);
-                let is_right = self.is_clock_right(incoming, their_clock);
-                self.hear_their_clock(incoming.now, conversation.handle, is_right)?;
+                let is_right = self.hear_their_clock(incoming, conversation.handle, their_clock)?;
                 self.settle_disputes(conversation, is_right);
                 !agrees
             }

@@ -95,6 +95,7 @@ impl<S: Storage> Client<S> {
 
     /// A packet that makes no sense in the link's present phase is ignored.
     pub fn handle_packet(&mut self, now: Instant, packet: ToApp) -> Result<(), Error> {
+        self.clock.iter_mut().for_each(|clock| clock.hear_packet());
         match (self.link.phase, packet) {
             (Phase::Greeting, ToApp::Challenge(challenge)) => self.prove(now, challenge),
             (Phase::Proving(node), ToApp::Attached) => self.resume(now, node)?,

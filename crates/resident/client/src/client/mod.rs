@@ -200,6 +200,7 @@ impl<S: Storage> Client<S> {
         self.drive_calls(now)?;
         self.deposit_new_contacts()?;
         self.forget_heard_releases(now);
+        self.store_clock_if_due(now);
         self.book.save(&mut self.records);
         self.records.commit(self.clock.as_deref_mut(), &self.events.staged)?;
         self.commit_alerts(now);
@@ -229,6 +230,7 @@ impl<S: Storage> Client<S> {
             .chain(self.disputes.deadline().map(|(at, _)| at))
             .chain(self.alerts.deadline())
             .chain(self.calls_deadline())
+            .chain(self.clock_deadline())
             .min()
     }
 

@@ -6,9 +6,12 @@ use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
 
 use super::Client;
-use crate::clock::{Clock, Faith, Now};
+use crate::clock::{Clock, Faith, LEAST_LEAP, Now};
 use crate::state::Outgoing;
 use crate::{Error, Identity, Storage};
+
+/// A restart loses the time since the last write, and so puts an expiry off by at most one part in this many.
+const WRITES_IN_A_LIFETIME: u32 = 100;
 
 impl<S: Storage> Client<S> {
     /// Starts or restarts the app on a real device. From then on, `now` is what [`Self::read_clocks`] or
@@ -62,6 +65,19 @@ impl<S: Storage> Client<S> {
         }
         self.date_alerts(now, gateway, missed);
         now
+    }
+
+    /// When the time that the app has run is next worth a write of its own.
+    pub(super) fn clock_deadline(&self) -> Option<Instant> {
+        let (clock, (_, serial)) = (self.clock.as_ref()?, self.outbox.deadline()?);
+        let pause = self.outbox.get(serial)?.lifetime.duration() / WRITES_IN_A_LIFETIME;
+        Some(clock.stored_at() + pause.max(LEAST_LEAP))
+    }
+
+    pub(super) fn store_clock_if_due(&mut self, now: Instant) {
+        if self.clock_deadline().is_some_and(|at| at <= now) {
+            self.clock.iter_mut().for_each(|clock| clock.store());
+        }
     }
 
     /// No time since then was counted on the word of wall clocks alone.

@@ -6,14 +6,16 @@ use std::time::Duration;
 use harbor_bundle::Instant;
 use serde::{Deserialize, Serialize};
 
+use crate::clock::Unproven;
+
 #[derive(Serialize, Deserialize)]
 pub struct Block {
     /// In the [utmost time](crate::clock). It is empty until the block has ended.
     pub span: Range<Instant>,
     /// In the steady time.
     pub began: Instant,
-    /// How much earlier it may have ended, if the wall clock was fast then.
-    pub doubt: Duration,
+    /// Its end, if that may have been earlier.
+    pub doubt: Option<Unproven>,
     pub their_clock: TheirClock,
 }
 
@@ -21,15 +23,19 @@ pub struct Block {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TheirClock {
     Unasked,
-    Asked,
-    /// It agreed with ours at this steady time.
-    Right(Instant),
+    /// First at this utmost time.
+    Asked(Instant),
+    /// At this steady time it was no further behind ours than this, besides what any two clocks may differ by.
+    Heard {
+        at: Instant,
+        lag: Duration,
+    },
     Doubtful,
 }
 
 impl Block {
     pub fn new(began: Instant, span: Range<Instant>) -> Self {
-        Self { span, began, doubt: Duration::ZERO, their_clock: TheirClock::Unasked }
+        Self { span, began, doubt: None, their_clock: TheirClock::Unasked }
     }
 }
 

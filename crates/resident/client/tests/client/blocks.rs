@@ -175,25 +175,49 @@ fn shown_after_a_fast_unblock(fast_s: i64, is_counted: bool, class: Class) -> Ve
 #[test]
 fn a_clock_that_is_fast_at_an_offline_unblock_costs_no_later_message() {
     for fast_s in [50, 3600, 86_400] {
-        for (is_counted, class) in
-            [(true, Class::Normal), (true, Class::Emergency), (false, Class::Emergency)]
-        {
-            assert_eq!(
-                shown_after_a_fast_unblock(fast_s, is_counted, class),
-                ["after"],
-                "{fast_s} {class:?}"
-            );
+        for is_counted in [true, false] {
+            for class in [Class::Normal, Class::Emergency, Class::Bulk] {
+                let shown = shown_after_a_fast_unblock(fast_s, is_counted, class);
+                assert_eq!(shown, ["after"], "{fast_s} {is_counted} {class:?}");
+            }
         }
     }
-    for fast_s in [50, 86_400] {
-        assert_eq!(shown_after_a_fast_unblock(fast_s, false, Class::Normal), ["after"], "{fast_s}");
+}
+
+/// B's phone is closed for two hours of a block, in which A writes. It lifts the block with no gateway in reach.
+fn shown_after_a_phone_unblocks_offline(class: Class, is_closed_again: bool) -> Vec<String> {
+    let mut world = World::on_devices(0);
+    world.gateway_started = Instant::ZERO + secs(1_000_000);
+    world.restart(B);
+    set_trust(&mut world, Trust::Blocked);
+    world.move_to(B, None);
+    pass_uncounted(&mut world, 3600);
+    world.restart(A);
+    world.send_as(A, B, class, "during", Draft::DEFAULT_LIFETIME);
+    pass_uncounted(&mut world, 3600);
+    world.restart(B);
+    set_trust(&mut world, Trust::Accepted);
+    world.now += secs(600);
+    if is_closed_again {
+        pass_uncounted(&mut world, 600);
+        world.restart(B);
+    }
+    world.move_to(B, Some(HOME));
+    world.calm(3);
+    shown(&world)
+}
+
+#[test]
+fn what_a_block_took_stays_away_if_the_steady_clock_has_run_since_an_offline_unblock() {
+    for class in [Class::Normal, Class::Emergency] {
+        assert_eq!(shown_after_a_phone_unblocks_offline(class, false), [""; 0], "{class:?}");
     }
 }
 
 #[test]
-#[should_panic(expected = "it is thrown away")]
-fn known_issue_a_phone_that_is_an_hour_fast_at_an_offline_unblock_costs_no_later_text() {
-    assert_eq!(shown_after_a_fast_unblock(3600, false, Class::Normal), ["after"], "it is thrown away");
+#[should_panic(expected = "it is shown")]
+fn known_issue_a_text_from_a_block_stays_away_though_a_phone_is_closed_after_an_offline_unblock() {
+    assert!(shown_after_a_phone_unblocks_offline(Class::Normal, true).is_empty(), "it is shown");
 }
 
 /// A writes halfway through a block of two hours, and the nodes count none of the time until it has ended.
@@ -223,6 +247,23 @@ fn what_waited_in_a_closed_app_or_on_a_node_that_was_down_stays_away() {
         world.calm(3);
         assert_eq!(shown(&world), ["after"], "{class:?} {waits_in_app}");
         assert!(world.history(B).contains(&Event::Discarded { from: world.card(A).key, positions: 1..2 }));
+    }
+}
+
+/// The text is an hour older than the unblock, which a clock that is slow by the answer's delay may or may not explain.
+#[test]
+fn an_answer_that_lay_on_a_node_that_was_down_counts_for_what_it_proves() {
+    for (delay_s, expected) in [(600, &[][..]), (3000, &[]), (3700, &["during"])] {
+        let mut world = written_in_a_block(Class::Normal, false);
+        let text = world.take_one();
+        assert!(!world.hand(B, &text));
+        let offer = world.take_one();
+        world.hand(A, &offer);
+        let answer = world.take_air().into_iter().find(|parcel| !parcel.is_message()).unwrap();
+        world.now += secs(delay_s);
+        world.hand(B, &Parcel { written: world.now, ..answer });
+        world.calm(3);
+        assert_eq!(shown(&world), expected, "{delay_s}");
     }
 }
 

@@ -170,6 +170,18 @@ fn known_issue_a_clock_that_is_put_back_two_days_while_the_app_is_closed_makes_n
     assert_eq!(world.fate(A, id), ["accepted 1", "expired"], "it is not reported expired");
 }
 
+/// No steady clock counts the four days.
+#[test]
+#[should_panic(expected = "it is not reported expired")]
+fn known_issue_a_phone_that_opens_out_of_reach_reports_an_expiry_on_time() {
+    let mut world = World::on_devices(0);
+    let id = world.send(A, B, "are you there?");
+    world.move_to(A, None);
+    world.wrong_s[A] = 4 * DAY;
+    world.restart(A);
+    assert_eq!(world.fate(A, id), ["accepted 1", "expired"], "it is not reported expired");
+}
+
 /// A device and its gateway are five days slow, and are put right as both restart.
 fn slow_together() -> (World, harbor_client::MessageId) {
     let mut world = World::on_devices(0);
