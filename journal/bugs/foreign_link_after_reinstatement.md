@@ -1,9 +1,13 @@
-# A `foreign` link stays down after its far end is reinstated
+# A `foreign` link stayed down after its far end was reinstated
 
-Found by the tester `second`, a model. **It is open, and no fix has been tried,** for lack of time.
+Found by the tester `second`, a model.
 
-**How it showed.** After one end was revoked and reinstated, the other took the link for an ordinary one. It stayed down, and neither listed a problem. Removing the link in one plan and putting it back in the next does the same. 85cb530 has it too.
+**How it showed.** After one end was revoked and reinstated, the other took the link for an ordinary one. It stayed down, and neither listed a problem. Removing the link in one plan and putting it back in the next did the same. 85cb530 has it too.
 
-**Cause.** `Streams::set_plan` inherits `is_foreign` from the previous plan's links, which lack one whose peer is revoked. The daemon works it out anew for each plan, but passes it on only at a start.
+**Cause.** `Streams::set_plan` inherited `is_foreign` from the previous plan's links, which lack one whose peer is revoked. The daemon works it out anew for each plan, but passed it on only at a start.
 
-**Test.** The script of this name, which is expected to fail.
+**Fix.** Each plan comes with its foreign links, and the carrier inherits nothing.
+
+**Tests.** `a_link_is_foreign_again_once_its_far_end_is_reinstated` in `carriers/stream/tests/link/foreign.rs`, and the script.
+
+**Left.** The region file can't state `foreign`, so it must be added to each `node.toml` that `sign` writes. A node keeps the one that it has through every plan, so that matters only when its files are installed anew.

@@ -19,11 +19,9 @@ mod segments;
 mod session;
 mod wire;
 
-use std::sync::Arc;
-
 use harbor_bundle::Instant;
 use harbor_carrier::{Arrival, Backlog, Carrier, ContactState, Event, Verdict};
-use harbor_region::{LinkId, NodeId, NodeKeys, Plan, same_link};
+use harbor_region::{LinkId, NodeId, NodeKeys, Plan};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -32,6 +30,7 @@ use handshake::{Credentials, Handshake};
 pub use io::{Connection, Input, LARGEST_CONTROL_BYTES, Output};
 use keeping::Keeping;
 use link::Link;
+pub use neighbour::Foreign;
 use neighbour::Neighbour;
 use outbox::{Outbox, shrink_if_empty};
 use pace::TICK;
@@ -46,7 +45,6 @@ const MOST_UNPROVEN: usize = 256;
 /// Every IP link of one node.
 pub struct Streams {
     id: NodeId,
-    plan: Arc<Plan>,
     credentials: Credentials,
     links: Vec<Link>,
     /// Oldest first.
@@ -62,12 +60,18 @@ pub struct Streams {
 
 impl Streams {
     /// `seed` makes the handshakes' nonces, so it must be new at every boot.
-    pub fn new(plan: Arc<Plan>, id: NodeId, keys: NodeKeys, seed: [u8; 32], now: Instant) -> Self {
+    pub fn new(
+        plan: &Plan,
+        foreign: Foreign,
+        id: NodeId,
+        keys: NodeKeys,
+        seed: [u8; 32],
+        now: Instant,
+    ) -> Self {
         Self {
             id,
             credentials: Credentials { keys, rng: ChaCha20Rng::from_seed(seed) },
-            links: Neighbour::all(&plan, id).map(Link::new).collect(),
-            plan,
+            links: Neighbour::all(plan, id, foreign).map(Link::new).collect(),
             handshakes: Vec::new(),
             next_tick: now,
             last_serial: 0,
@@ -79,17 +83,11 @@ impl Streams {
 
     /// Ends the sessions of links that have changed or whose peer is revoked. It keeps the rest, and
     /// reports them afresh for the node's new router.
-    pub fn set_plan(&mut self, now: Instant, plan: Arc<Plan>) {
+    pub fn set_plan(&mut self, now: Instant, plan: &Plan, foreign: Foreign) {
         self.fail_handshakes(Fault::Replaced, |_| true);
         let mut old = std::mem::take(&mut self.links);
-        for mut neighbour in Neighbour::all(&plan, self.id) {
+        for neighbour in Neighbour::all(plan, self.id, foreign) {
             let same = old.iter().position(|link| link.neighbour.is_same(&neighbour));
-            let earlier = same_link(neighbour.link, &plan.region.links, &self.plan.region.links);
-            let mut foreign = old.iter().map(|link| &link.neighbour).filter(|old| old.is_foreign);
-            if let Some(old) = foreign.find(|old| Some(old.link) == earlier) {
-                (neighbour.is_foreign, neighbour.news_lifetime) = (true, old.news_lifetime);
-                neighbour.plan = old.plan.clone();
-            }
             self.links.push(same.map_or_else(|| Link::new(neighbour), |place| old.remove(place)));
         }
         for link in &mut old {
@@ -98,18 +96,7 @@ impl Streams {
         self.outbox.events.retain(|event| !matches!(event, Event::Changed(..)));
         self.outbox.events.extend(self.links.iter().map(Link::report));
         self.outbox.other_versions.clear();
-        self.plan = plan;
         self.revision = None;
-    }
-
-    /// Says that another make of bundle node stands in the middle of this link. Both ends dial it.
-    /// That node is asked to keep news for an hour, or for longer if `news_lifetime` says so.
-    /// Call it before the first drive.
-    pub fn set_foreign(&mut self, link: LinkId, news_lifetime: fn(&[u8]) -> std::time::Duration) {
-        if let Some(place) = self.place(link) {
-            self.links[place].neighbour.is_foreign = true;
-            self.links[place].neighbour.news_lifetime = news_lifetime;
-        }
     }
 
     /// The plan that the node runs, for a neighbour beyond a foreign relay that has missed it and so has the wrong keys.

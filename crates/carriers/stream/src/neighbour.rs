@@ -11,6 +11,18 @@ use crate::session::SignedPlan;
 /// How long a piece of news is worth keeping for a neighbour that is away.
 pub type NewsLifetime = fn(&[u8]) -> Duration;
 
+/// The links of one plan in whose middle another make of bundle node stands. Both ends dial it.
+#[derive(Clone, Copy)]
+pub struct Foreign<'a> {
+    pub links: &'a [LinkId],
+    /// That node is asked to keep news for an hour, or for longer if this says so.
+    pub news_lifetime: NewsLifetime,
+}
+
+impl Foreign<'_> {
+    pub const NONE: Self = Self { links: &[], news_lifetime: |_| Duration::ZERO };
+}
+
 pub struct Neighbour {
     pub link: LinkId,
     pub spec: Link,
@@ -29,7 +41,7 @@ pub struct Neighbour {
 
 impl Neighbour {
     /// Every link of `local` whose ends are both unrevoked.
-    pub fn all(plan: &Plan, local: NodeId) -> impl Iterator<Item = Self> {
+    pub fn all(plan: &Plan, local: NodeId, foreign: Foreign) -> impl Iterator<Item = Self> {
         plan.region.links.iter().enumerate().filter_map(move |(index, spec)| {
             let node = [(spec.a, spec.b), (spec.b, spec.a)].into_iter().find(|ends| ends.0 == local)?.1;
             let public = *plan.key(local).and(plan.key(node))?;
@@ -39,8 +51,8 @@ impl Neighbour {
                 spec,
                 local,
                 node,
-                is_foreign: false,
-                news_lifetime: |_| Duration::ZERO,
+                is_foreign: foreign.links.contains(&link),
+                news_lifetime: foreign.news_lifetime,
                 plan: None,
                 public,
                 pair_key: OnceCell::new(),
@@ -53,7 +65,8 @@ impl Neighbour {
     }
 
     pub fn is_same(&self, other: &Self) -> bool {
-        (self.link, &self.spec, self.public) == (other.link, &other.spec, other.public)
+        (self.link, &self.spec, self.public, self.is_foreign)
+            == (other.link, &other.spec, other.public, other.is_foreign)
     }
 
     pub fn we_dial(&self) -> bool {

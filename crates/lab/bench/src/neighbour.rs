@@ -44,7 +44,8 @@ impl Neighbour {
         socket.set_nodelay(true)?;
         socket.set_read_timeout(Some(LONGEST_WAIT))?;
         let keys = rig.keys[id.index()].clone();
-        let mut streams = Streams::new(rig.plan.clone(), id, keys, fresh_secret()?, Instant::ZERO);
+        let mut streams =
+            Streams::new(&rig.plan, harbor_stream::Foreign::NONE, id, keys, fresh_secret()?, Instant::ZERO);
         streams.handle(Instant::ZERO, Input::Opened { connection: CONNECTION, dialled: Some(link) });
         let graph = Atlas::new(&rig.plan).graph;
         let contact = Contact { segment: SegmentId(link.0), peer: rig.plan.region.links[link.index()].b };

@@ -117,7 +117,7 @@ impl Host {
         if !matches!(self.machine.disk_state, DiskState::Full | DiskState::Failing) {
             self.machine.kept = edition.clone();
         }
-        self.handle(now, Input::Plan(edition.plan, edition.atlas));
+        self.handle(now, Input::Plan(edition.plan, edition.atlas, Vec::new()));
         self.handle(now, Input::SignedPlan { signed: edition.signed, installed: None });
         self.drive(now);
     }

@@ -402,7 +402,8 @@ impl Daemon {
                 self.handle_input(Input::Modem(channel, ModemEvent::Detached));
             }
             if is_new_plan {
-                self.handle_input(Input::Plan(self.setup.plan.clone(), self.setup.atlas.clone()));
+                let Setup { plan, atlas, foreign, .. } = &self.setup;
+                self.handle_input(Input::Plan(plan.clone(), atlas.clone(), foreign.clone()));
                 self.handle_input(self.setup.signed_plan(false));
             }
             self.drive();

@@ -26,7 +26,7 @@ pub(crate) enum State {
     Restored,
     /// Up, but it has dropped repeatedly of late.
     Unstable,
-    /// Up, to a bundle node that speaks no link state.
+    /// Up, through another make of bundle node.
     Foreign,
     /// Not up, and not expected to be: it is between its planned windows, or its node has only just started.
     Closed,
@@ -233,17 +233,23 @@ impl Links {
     }
 
     /// By node: whether unmetered links that are up join it to this one. News of those is always fresh.
-    pub fn reach(&self, graph: &Graph, me: NodeId) -> Vec<bool> {
-        let (mut reach, mut open) = (vec![false; graph.plan.region.nodes.len()], vec![me]);
+    /// Unless it `passes_foreign` links, it stops at their far ends.
+    pub fn reach(&self, graph: &Graph, me: NodeId, passes_foreign: bool) -> Vec<bool> {
+        let (mut reach, mut open, mut ends) =
+            (vec![false; graph.plan.region.nodes.len()], vec![me], Vec::new());
         while let Some(node) = open.pop() {
             if std::mem::replace(&mut reach[node.index()], true) {
                 continue;
             }
             for &from in graph.ports_of(node).iter().filter(|&&port| !graph.is_metered(port)) {
-                let live = graph.neighbours(from).filter(|&to| self.is_live(Hop { from, to }));
-                open.extend(live.map(|to| graph.port(to).node));
+                for hop in graph.neighbours(from).map(|to| Hop { from, to }).filter(|&hop| self.is_live(hop))
+                {
+                    let is_end = !passes_foreign && self.state(hop) == Some(State::Foreign);
+                    if is_end { &mut ends } else { &mut open }.push(graph.port(hop.to).node);
+                }
             }
         }
+        ends.into_iter().for_each(|node| reach[node.index()] = true);
         reach
     }
 }

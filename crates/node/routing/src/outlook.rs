@@ -49,7 +49,7 @@ impl Router {
         self.reach().get(node.index()) == Some(&true)
     }
 
-    /// The reached nodes at the far ends of foreign links. Only they know what lies behind them.
+    /// The reached nodes at the far ends of foreign links. What lies behind them doesn't count as reached.
     pub fn foreign_ends(&self) -> Vec<NodeId> {
         let (graph, links) = (&self.topology.graph, &self.topology.links);
         let foreign = links.hops().filter(|&hop| links.state(hop) == Some(crate::links::State::Foreign));

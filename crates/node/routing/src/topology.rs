@@ -54,6 +54,7 @@ pub(crate) struct Topology {
     pub probes: Vec<Hop>,
     /// As [`Links::reach`]. Worked out afresh once a link has changed.
     reach: OnceCell<Vec<bool>>,
+    sight: OnceCell<Vec<bool>>,
     watch: Watch,
     /// From when the air is told that this node's disk is failing.
     ailing_on_air: Option<Instant>,
@@ -79,6 +80,7 @@ impl Topology {
             changes,
             probes,
             reach,
+            sight: OnceCell::new(),
             watch,
             ailing_on_air: None,
             reviews,
@@ -87,13 +89,19 @@ impl Topology {
         topology
     }
 
+    /// It stops at the far end of a foreign link, which news of residents doesn't cross.
     pub fn reach(&self) -> &[bool] {
-        self.reach.get_or_init(|| self.links.reach(&self.graph, self.me))
+        self.reach.get_or_init(|| self.links.reach(&self.graph, self.me, false))
+    }
+
+    /// The nodes whose link state is fresh. That does cross a foreign link.
+    pub fn sight(&self) -> &[bool] {
+        self.sight.get_or_init(|| self.links.reach(&self.graph, self.me, true))
     }
 
     /// Whether another node's disk is failing.
     pub fn is_ailing(&self, node: NodeId) -> bool {
-        node != self.me && self.links.is_ailing(node, || self.reach()[node.index()])
+        node != self.me && self.links.is_ailing(node, || self.sight()[node.index()])
     }
 
     /// Whether what is held of a hop is fresh news of this node's island.
@@ -192,7 +200,7 @@ impl Topology {
             self.reviews.extend(since.map(|since| self.links.calls.end_of_grace(&self.graph, hop, since)));
         }
         if !self.graph.is_metered(hop.from) {
-            self.reach.take();
+            (self.reach, self.sight) = Default::default();
         }
         if fact.state == State::Down && self.graph.layout(hop.from).is_fragile() && self.is_near(now, hop) {
             self.fiber.hear_failing(now);

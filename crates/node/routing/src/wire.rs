@@ -35,12 +35,15 @@ pub(crate) struct Message {
     pub loads: Vec<LoadItem>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Session {
     /// The sender has just seen the link come up, and asks for all that it lacks.
     pub is_greeting: bool,
     /// The sender's own uncorrected clock.
     pub plan_micros: Option<i64>,
+    /// Across a foreign bundle node: the number of this message's facts and greeting, and that of the last ones heard.
+    pub batch: Option<u32>,
+    pub confirms: Option<u32>,
 }
 
 /// Names its hop by the nodes, as their numbers outlast edits to the plan, which reach nodes at different times.

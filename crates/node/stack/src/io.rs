@@ -48,8 +48,8 @@ pub enum Input {
     WallClock(Duration),
     /// Give it at the start, and whenever it changes.
     Machine(crate::Machine),
-    /// The operator has added or revoked nodes.
-    Plan(Arc<Plan>, Arc<Atlas>),
+    /// The operator has added or revoked nodes. The links are [`Config::foreign_links`], as this plan numbers them.
+    Plan(Arc<Plan>, Arc<Atlas>, Vec<LinkId>),
     /// The signed form of the plan that runs. Give it at the start, and after each [`Input::Plan`]. A node neither
     /// takes nor gives plans until it has this.
     SignedPlan {

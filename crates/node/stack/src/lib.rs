@@ -24,7 +24,7 @@ use harbor_region::{Channel, ChannelId, LinkId, Plan};
 use harbor_routing::{CarrierId, Graph};
 use harbor_spread::Spread;
 use harbor_store::{Disk, Mark};
-use harbor_stream::Streams;
+use harbor_stream::{Foreign, Streams};
 use harbor_tap::{Rider, Tapped, Way};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -86,8 +86,7 @@ impl<D: Disk> Stack<D> {
         own_stream.set_stream(1);
         let board_seed = own_stream.random();
         let Config { plan, id, keys, .. } = config.clone();
-        let mut streams = Streams::new(plan.clone(), id, keys.clone(), rng.random(), now);
-        config.foreign_links.iter().for_each(|&link| streams.set_foreign(link, harbor_spread::lifetime));
+        let streams = Streams::new(&plan, foreign(&config), id, keys.clone(), rng.random(), now);
         let mut node = Node::open(now, config.atlas.graph.clone(), id, rng.random(), disk)?;
         let spread = Spread::new(now, config.atlas.graph.clone(), id, own_stream.random(), news_room(&plan));
         Ok(Self {
@@ -146,7 +145,7 @@ impl<D: Disk> Stack<D> {
                 self.machine = machine;
                 self.publish_health(now);
             }
-            Input::Plan(plan, atlas) => self.set_plan(now, plan, atlas),
+            Input::Plan(plan, atlas, foreign_links) => self.set_plan(now, plan, atlas, foreign_links),
             Input::OfferedPlan(signed) => _ = self.bulletins.spread.get_mut().publish(now, signed),
             Input::SignedPlan { signed, installed } => {
                 self.bulletins.spread.get_mut().handle_running_plan(now, signed.clone());
@@ -347,12 +346,13 @@ impl<D: Disk> Stack<D> {
     }
 
     /// Sessions on unchanged links carry on, and the radio starts afresh but for its duty and its files.
-    fn set_plan(&mut self, now: Instant, plan: Arc<Plan>, atlas: Arc<Atlas>) {
+    fn set_plan(&mut self, now: Instant, plan: Arc<Plan>, atlas: Arc<Atlas>, foreign_links: Vec<LinkId>) {
         self.drive(now);
         self.node.handle_graph(now, atlas.graph.clone(), &[RADIO]);
         self.board.get_mut().handle_graph(atlas.graph.clone());
         self.bulletins.spread.get_mut().handle_graph(now, atlas.graph.clone(), news_room(&plan));
-        self.streams.set_plan(now, plan.clone());
+        self.config.foreign_links = foreign_links;
+        self.streams.set_plan(now, &plan, foreign(&self.config));
         self.stick.set_plan(plan.clone());
         (self.config.plan, self.config.atlas) = (plan, atlas);
         let old = std::mem::replace(&mut self.radio, new_radio(now, &self.config, &mut self.rng));
@@ -370,6 +370,10 @@ impl<D: Disk> Stack<D> {
 /// Only the radio's segments are metered.
 fn news_room(plan: &Plan) -> impl Fn(Way) -> usize {
     |(_, segment)| harbor_radio::news_room_bytes(&plan.region.channels[usize::from(segment.0)])
+}
+
+fn foreign(config: &Config) -> Foreign<'_> {
+    Foreign { links: &config.foreign_links, news_lifetime: harbor_spread::lifetime }
 }
 
 fn new_radio(now: Instant, config: &Config, rng: &mut ChaCha20Rng) -> Radio {

@@ -1,7 +1,7 @@
 //! A USB stick's calls at this node, and through it at every node that IP links join it to.
 //!
 //! Each of those writes its own files under its own key. This node only passes on the command's questions and
-//! their answers, hop by hop. No link state crosses a foreign link, so the node at its far end is asked whom it reaches.
+//! their answers, hop by hop. A node's reach stops at a foreign link, so the node at its far end is asked whom it reaches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -165,9 +165,8 @@ impl Sender {
     }
 
     fn send_news(&mut self, now: Instant, writer: &mut Writer, backlog: &mut dyn Backlog) -> bool {
-        let Some(message) = backlog.news(now, self.contact.segment, LARGEST_CONTROL_BYTES) else {
-            return false;
-        };
+        let most_bytes = LARGEST_CONTROL_BYTES.min(self.largest_sealed_bytes);
+        let Some(message) = backlog.news(now, self.contact.segment, most_bytes) else { return false };
         self.news_lead_bytes += self.launch(now, &Payload::Control(message), None, writer);
         true
     }

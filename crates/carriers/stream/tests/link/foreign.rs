@@ -2,14 +2,15 @@
 
 use bytes::Bytes;
 use harbor_bundle::Kind;
-use harbor_carrier::{ContactState, Event, Ticket, Verdict};
+use harbor_carrier::{Carrier, ContactState, Event, Ticket, Verdict};
 use harbor_physics::End;
 use harbor_region::{NodeKeys, Plan};
-use harbor_stream::{Connection, Input, Output};
+use harbor_stream::{Connection, Foreign, Input, Output};
 
 use crate::pair::*;
 
 const CONNECTION: Connection = Connection(1);
+const FOREIGN: Foreign = Foreign { links: &[LINK], ..Foreign::NONE };
 const XFER_SEGMENT: u8 = 1;
 const XFER_ACK: u8 = 2;
 const XFER_REFUSE: u8 = 3;
@@ -35,10 +36,11 @@ fn converse_at(second: u64, side: &mut Side, bytes: &[u8]) -> Vec<u8> {
 
 /// The side dials a plain TCPCLv4 node, which takes segments of 1,024 bytes and transfers of 65,536.
 fn meet_relay(mut side: Side, is_foreign: bool) -> Side {
-    if is_foreign {
-        side.streams.set_foreign(LINK, |_| std::time::Duration::ZERO);
-    }
     let now = harbor_bundle::Instant::ZERO + seconds(1000);
+    if is_foreign {
+        side.streams.set_plan(now, &side.plan, FOREIGN);
+        while side.streams.poll_event().is_some() {}
+    }
     side.streams.handle(now, Input::Opened { connection: CONNECTION, dialled: Some(LINK) });
     let limits = [1024_u64, 65_536].map(u64::to_be_bytes).concat();
     converse(&mut side, &[b"dtn!\x04\x00\x07\x00\x3c", &limits[..], b"\x00\x07ipn:9.0\0\0\0\0"].concat());
@@ -259,4 +261,15 @@ fn a_neighbour_that_missed_our_new_key_is_sent_the_plan_once() {
     assert_eq!(link.sides.each_mut().map(|side| side.streams.poll_plan()), [None, Some(signed)]);
     link.run(300, false);
     assert_eq!(link.sides[1].streams.poll_plan(), None);
+}
+
+#[test]
+fn a_link_is_foreign_again_once_its_far_end_is_reinstated() {
+    let pair = Pair::new(FIBER);
+    let revoked = Plan::new(region(FIBER), vec![Some(pair.keys[0].public()), None]);
+    let mut side = meet_relay(pair.a, true);
+    for plan in [&revoked, &pair.plan] {
+        side.streams.set_plan(pair.now, plan, FOREIGN);
+    }
+    assert_eq!(meet_relay(side, false).state(), ContactState::Foreign);
 }

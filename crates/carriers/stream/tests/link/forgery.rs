@@ -1,14 +1,12 @@
 //! Nothing that a stranger or a meddler on the path writes has any effect but to end a connection.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use harbor_bundle::Kind;
 use harbor_carrier::ContactState;
 use harbor_carrier::{Event, Verdict};
 use harbor_physics::End;
 use harbor_region::{NodeKeys, Plan};
-use harbor_stream::{Connection, Input, Output};
+use harbor_stream::{Connection, Foreign, Input, Output};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -34,12 +32,12 @@ fn a_node_without_the_key_is_refused_at_either_end() {
 #[test]
 fn a_new_plan_ends_only_the_session_of_a_revoked_node() {
     let mut pair = Pair::up(FIBER);
-    pair.b.streams.set_plan(pair.now, pair.plan.clone());
+    pair.b.streams.set_plan(pair.now, &pair.plan, Foreign::NONE);
     pair.run(seconds(5));
     assert!(pair.b.states.iter().all(|&(_, state)| state == ContactState::Up));
 
     let revoked = Plan::new(region(FIBER), vec![None, Some(pair.keys[1].public())]);
-    pair.b.streams.set_plan(pair.now, Arc::new(revoked));
+    pair.b.streams.set_plan(pair.now, &revoked, Foreign::NONE);
     pair.run(seconds(5));
     assert_eq!((pair.a.state(), pair.b.state()), (ContactState::Down, ContactState::Down));
     assert!(pair.b.faults("stranger") > 0);

@@ -12,7 +12,7 @@ use harbor_carrier::{
 };
 use harbor_physics::{End, Wire};
 use harbor_region::{Link, LinkId, NodeId, NodeKeys, Plan, Region};
-use harbor_stream::{Connection, Input, Output, Streams, dial_timeout};
+use harbor_stream::{Connection, Foreign, Input, Output, Streams, dial_timeout};
 
 pub const LINK: LinkId = LinkId(0);
 pub const FIBER: &str = "carrier = 'fiber'\nrate_bps = 100000000\ndelay_ms = 3\nloss = 0.0";
@@ -96,6 +96,7 @@ impl Backlog for Held {
 /// A carrier, and as much of a node as it needs.
 pub struct Side {
     pub streams: Streams,
+    pub plan: Arc<Plan>,
     pub held: Held,
     /// `None` leaves the arrival in `unsettled`, as a slow disk would.
     pub verdict: fn(&Bundle) -> Option<Verdict>,
@@ -114,7 +115,8 @@ impl Side {
         let mut seed = [boot; 32];
         seed[0] = end as u8;
         Self {
-            streams: Streams::new(plan.clone(), NodeId(end as u16), keys.clone(), seed, now),
+            streams: Streams::new(plan, Foreign::NONE, NodeId(end as u16), keys.clone(), seed, now),
+            plan: plan.clone(),
             held: Held::default(),
             verdict: |_| Some(Verdict::Kept),
             unsettled: Vec::new(),

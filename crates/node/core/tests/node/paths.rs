@@ -108,7 +108,9 @@ fn a_new_plan_revokes_a_node_and_lets_it_back_in_with_no_restart() {
     let whole = rig.plan.clone();
     let keys = whole.region.node_ids().map(|node| whole.key(node).copied().filter(|_| node != NodeId(2)));
     let publish = |rig: &mut Rig, plan: Arc<Plan>| {
-        (0..2).for_each(|node| rig.give(node, Input::Plan(plan.clone(), Arc::new(Atlas::new(&plan)))));
+        (0..2).for_each(|node| {
+            rig.give(node, Input::Plan(plan.clone(), Arc::new(Atlas::new(&plan)), Vec::new()))
+        });
         rig.run_s(5);
     };
     publish(&mut rig, Arc::new(Plan::new(whole.region.clone(), keys.collect())));

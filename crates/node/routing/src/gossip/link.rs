@@ -8,13 +8,14 @@ use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_carrier::Urgency;
 
+use super::relay::{Batch, Relay};
 use crate::graph::{Hop, PortId};
 use crate::topology::Topology;
 use crate::wire::{FactItem, LoadItem, Message, Session};
 
 /// The first news leaves at once. What follows within this time goes as a batch.
 const PACE: Duration = Duration::from_millis(20);
-/// No item is larger, nor the rest of a message.
+/// No item is larger, nor half of the rest of a message.
 const ITEM_BYTES: usize = 20;
 /// Enough for the whereabouts of 100,000 residents, which neighbours exchange as a link comes up.
 const MOST_QUEUED_BYTES: usize = 16 << 20;
@@ -26,8 +27,8 @@ pub(crate) struct Link {
     pub owes_clock: bool,
     /// It asks the peer for all that it has, in case the peer has not seen the link drop.
     greets: bool,
-    /// Another make of node stands in it, and may delay or repeat anything. So it carries no link state.
-    pub is_foreign: bool,
+    /// Another make of node stands in it, and may delay anything. So it carries no loads or clocks.
+    relay: Option<Relay>,
     next_batch: Instant,
     /// Messages of the node's other parts.
     queued: VecDeque<Bytes>,
@@ -41,8 +42,22 @@ impl Link {
         link
     }
 
-    pub fn foreign() -> Self {
-        Self { is_foreign: true, ..Self::default() }
+    pub fn foreign(topology: &Topology, random: u32) -> Self {
+        Self { relay: Some(Relay::new(random)), ..Self::new(topology) }
+    }
+
+    pub fn is_foreign(&self) -> bool {
+        self.relay.is_some()
+    }
+
+    pub fn hear(&mut self, topology: &Topology, session: &Session) {
+        if session.is_greeting {
+            self.owe_everything(topology);
+        }
+        if let Some(relay) = &mut self.relay {
+            session.confirms.inspect(|&number| relay.hear_confirmation(number));
+            relay.to_confirm = session.batch.or(relay.to_confirm);
+        }
     }
 
     pub fn owe_everything(&mut self, topology: &Topology) {
@@ -52,11 +67,22 @@ impl Link {
     }
 
     fn is_owed(&self) -> bool {
-        !self.is_foreign && (self.owes_clock || !self.facts.is_empty() || !self.loads.is_empty())
+        self.greets
+            || !self.facts.is_empty()
+            || !self.is_foreign() && (self.owes_clock || !self.loads.is_empty())
+    }
+
+    /// When link state is next to be told.
+    fn due(&self) -> Option<Instant> {
+        match &self.relay {
+            Some(relay) if relay.to_confirm.is_some() => Some(Instant::ZERO),
+            Some(relay) if relay.awaits_until().is_some() => relay.awaits_until(),
+            _ => self.is_owed().then_some(self.next_batch),
+        }
     }
 
     pub fn next_announcement(&self) -> Option<(Instant, Urgency)> {
-        let at = self.queued.front().map(|_| Instant::ZERO).or(self.is_owed().then_some(self.next_batch));
+        let at = self.queued.front().map(|_| Instant::ZERO).or(self.due());
         at.zip(Some(Urgency::Prompt))
     }
 
@@ -70,19 +96,45 @@ impl Link {
     }
 
     pub fn compose(&mut self, now: Instant, topology: &Topology, most_bytes: usize) -> Option<Bytes> {
-        let Topology { graph, me, links, loads, clock, .. } = topology;
-        if !self.is_owed() || now < self.next_batch {
+        let Topology { me, loads, clock, .. } = topology;
+        if self.due().is_none_or(|due| now < due) {
             return self.queued.pop_front().inspect(|message| self.queued_bytes -= message.len());
         }
-        let most = (most_bytes / ITEM_BYTES).checked_sub(1)?;
-        let hops = std::iter::from_fn(|| self.facts.pop_first()).take(most);
-        let facts: Vec<_> =
-            hops.filter_map(|hop| Some(FactItem::new(now, graph, hop, links.get(hop)?))).collect();
+        let most = (most_bytes / ITEM_BYTES).checked_sub(2)?;
+        if self.is_foreign() {
+            return self.compose_relayed(now, topology, most);
+        }
+        let facts = items(now, topology, &take(&mut self.facts, most));
         let ports = std::iter::from_fn(|| self.loads.pop_first()).take(most - facts.len());
         let loads = ports.filter_map(|port| Some(LoadItem::new(now, port, *loads.get(port)?))).collect();
-        let session = Session { is_greeting: self.greets, plan_micros: clock.read_of(now, *me) };
+        let session =
+            Session { is_greeting: self.greets, plan_micros: clock.read_of(now, *me), ..Session::default() };
         (self.greets, self.owes_clock) = (false, false);
         self.next_batch = if self.is_owed() { now } else { now + PACE };
         Some(Message { session: Some(session), facts, loads }.encode())
     }
+
+    fn compose_relayed(&mut self, now: Instant, topology: &Topology, most: usize) -> Option<Bytes> {
+        let relay = self.relay.as_mut()?;
+        if let Some(Batch { hops, greets }) = relay.take_overdue(now) {
+            self.facts.extend(hops);
+            self.greets |= greets;
+        }
+        let (mut session, mut facts) =
+            (Session { confirms: relay.to_confirm.take(), ..Session::default() }, Vec::new());
+        if relay.awaits_until().is_none() && (self.greets || !self.facts.is_empty()) {
+            let (hops, greets) = (take(&mut self.facts, most), std::mem::take(&mut self.greets));
+            (facts, self.next_batch) = (items(now, topology, &hops), now + PACE);
+            (session.is_greeting, session.batch) = (greets, Some(relay.send(now, Batch { hops, greets })));
+        }
+        Some(Message { session: Some(session), facts, loads: Vec::new() }.encode())
+    }
+}
+
+fn take(hops: &mut BTreeSet<Hop>, most: usize) -> Vec<Hop> {
+    std::iter::from_fn(|| hops.pop_first()).take(most).collect()
+}
+
+fn items(now: Instant, Topology { graph, links, .. }: &Topology, hops: &[Hop]) -> Vec<FactItem> {
+    hops.iter().filter_map(|&hop| Some(FactItem::new(now, graph, hop, links.get(hop)?))).collect()
 }

@@ -2,6 +2,7 @@
 
 mod air;
 mod link;
+mod relay;
 
 use std::collections::BTreeMap;
 
@@ -45,7 +46,7 @@ impl Gossip {
         self.links.remove(&port);
         match state {
             ContactState::Up | ContactState::Suspect => self.links.insert(port, Link::new(topology)),
-            ContactState::Foreign => self.links.insert(port, Link::foreign()),
+            ContactState::Foreign => self.links.insert(port, Link::foreign(topology, self.rng.random())),
             ContactState::Down | ContactState::Unheard => None,
         };
     }
@@ -57,7 +58,7 @@ impl Gossip {
 
     /// False if the link is down or foreign, or too much waits for it.
     pub fn queue(&mut self, port: PortId, message: Bytes) -> bool {
-        self.links.get(&port).is_some_and(|link| !link.is_foreign) && self.queue_datagram(port, message)
+        self.links.get(&port).is_some_and(|link| !link.is_foreign()) && self.queue_datagram(port, message)
     }
 
     /// The same for a message that may be lost, repeated or overtaken, as on a foreign link.
@@ -84,9 +85,7 @@ impl Gossip {
         let (graph, on) = (topology.graph.clone(), came_by.from);
         self.airs.entry(on).and_modify(|air| air.count_heard(now, &graph, bytes));
         if let (Some(session), Some(link)) = (message.session, self.links.get_mut(&on)) {
-            if session.is_greeting {
-                link.owe_everything(topology);
-            }
+            link.hear(topology, &session);
             session.plan_micros.inspect(|&time| topology.hear_clock(now, graph.port(came_by.to).node, time));
         }
         // The facts of one message stay together when they are said again.

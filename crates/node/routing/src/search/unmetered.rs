@@ -27,7 +27,7 @@ impl Search<'_> {
             return;
         }
         let is_urgent = self.class.tier == Tier::Urgent;
-        let is_seen = topology.reach()[graph.port(hop.from).node.index()] && links.state(hop).is_some();
+        let is_seen = topology.sight()[graph.port(hop.from).node.index()] && links.state(hop).is_some();
         let is_live = is_seen && links.is_live(hop);
         // Only a neighbour's word is fresh. It tells of all the cuts that it can see beyond.
         let word = label.word.or(links.state(hop).filter(|state| label.metered_hops == 1 && state.is_word()));

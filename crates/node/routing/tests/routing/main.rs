@@ -1,6 +1,7 @@
 //! Routers joined by links that deliver in order after a delay, in virtual time.
 
 mod air;
+mod foreign;
 mod link_state;
 mod loops;
 mod net;

@@ -47,6 +47,8 @@ pub struct Net {
     pub up: Vec<bool>,
     /// These hear nothing on their channels.
     pub deaf: Vec<u16>,
+    /// So many of the next messages on links are lost.
+    pub losses: usize,
     /// Sent so far, by carrier.
     pub bytes: [usize; 2],
     pub last_message: Bytes,
@@ -81,7 +83,8 @@ impl Net {
         let mut routers: Vec<_> = (0..count).map(router).collect();
         routers.iter_mut().for_each(|router| router.handle_plan_time(Instant::ZERO, 0));
         let (flying, last_message, deaf, bytes) = Default::default();
-        let mut net = Self { graph, routers, now: Instant::ZERO, up, deaf, bytes, last_message, flying };
+        let mut net =
+            Self { graph, routers, now: Instant::ZERO, up, deaf, losses: 0, bytes, last_message, flying };
         net.set_where(true, |link| link.window.is_none());
         net.run(1.0);
         net
@@ -176,6 +179,10 @@ impl Net {
                 let Some(bytes) = router.news(self.now, from, most_bytes) else { continue };
                 self.bytes[carrier.index()] += bytes.len();
                 self.last_message = bytes.clone();
+                if carrier == IP && self.losses > 0 {
+                    self.losses -= 1;
+                    continue;
+                }
                 for to in self.graph.neighbours(from) {
                     let peer = self.graph.contact(Hop { from, to }).peer;
                     if carrier == IP || !self.deaf.contains(&peer.0) {

@@ -215,7 +215,7 @@ impl Net {
                 let mut plan = open(&adoption.signed);
                 adoption.apply(&mut plan);
                 (site.plan, site.signed) = (Arc::new(plan), adoption.signed.clone());
-                let input = Input::Plan(site.plan.clone(), Arc::new(Atlas::new(&site.plan)));
+                let input = Input::Plan(site.plan.clone(), Arc::new(Atlas::new(&site.plan)), Vec::new());
                 self.flying.retain(|frame| frame.1 != node);
                 self.give(node, input);
                 self.give(node, Input::SignedPlan { signed: adoption.signed, installed: None });

@@ -180,7 +180,10 @@ impl County {
         let signed = self.operator.sign(&self.plan);
         self.signed = (Arc::new(Plan::open(&signed, &OperatorKey::new([7; 32]).id()).unwrap()), signed);
         for node in 0..self.nodes.len() {
-            self.give(node, Input::Plan(self.signed.0.clone(), Arc::new(Atlas::new(&self.signed.0))));
+            self.give(
+                node,
+                Input::Plan(self.signed.0.clone(), Arc::new(Atlas::new(&self.signed.0)), Vec::new()),
+            );
             self.give(node, self.signed_plan());
         }
     }
