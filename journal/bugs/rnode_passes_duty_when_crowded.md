@@ -10,6 +10,13 @@
 
 **Test.** `an_rnode_on_a_crowded_channel_keeps_no_frame_for_longer_than_that_counts_against_its_duty` in `modems/kiss/tests/dialects.rs`. No real RNode has been tried.
 
-**Left.** The firmware reports its airtime over 15 s, so frames that are given just after a burst pass for sent. If they then wait for over a minute and no later frame follows, they leave uncounted. A plain KISS modem reports nothing and can't be emptied, so no host can bound its wait: use ACKMODE there.
+**Second fix.** The firmware reports its airtime over two bins of 7.5 s, so a frame that was given just after a burst passed for sent. Now only a rise in that figure shows a burst, and only of frames that were given before it began.
+A bin's end can hide the rise, so a figure that outlasts all bursts that were seen counts too. The lab's RNode now reports after sending, as the firmware does.
 
-`known_issue_an_rnode_keeps_no_frame_that_it_is_given_just_after_a_burst` shows the RNode's case.
+**Tests.** `an_rnode_keeps_no_frame_that_it_is_given_just_after_a_burst` in the same file. The test in `modems/kiss/src/departures.rs` plays 2,000 random runs of bursts: no frame that left is doubted, and over 97% of those that stayed are.
+
+**Rejected.** Matching the figure against the sum of the frames' airtimes. The firmware's formula is not ours, and a wrong match restarts a sound modem. The firmware's own limit of airtime is checked only before a burst, and is lost at each restart.
+
+**Left.** A bin that ends under a burst hides when that began. Above 14 kbit/s an RNode sends one frame at a time, and the first then vouches for the rest of its turn. Either matters only if the channel next stays busy for a minute, and no frame follows.
+
+A plain KISS modem reports nothing and can't be emptied. A busy channel and an empty one look the same to its host, so none can bound its wait: use ACKMODE there. `known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left` shows that.

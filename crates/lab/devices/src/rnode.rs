@@ -87,6 +87,7 @@ impl Device for RNode {
                 around.say(0x24, &[&[(RECEPTION.snr_db * 4.0) as u8]]);
                 around.say(0x00, &[&frame]);
             }
+            Stimulus::Left if self.statistics_at.is_some() => self.tell_statistics(around),
             Stimulus::Timer => self.tell_statistics(around),
             _ => {}
         }

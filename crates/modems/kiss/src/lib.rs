@@ -8,6 +8,7 @@
 //! of it. The others follow their firmware's source.
 
 mod amplifier;
+mod departures;
 pub mod framing;
 mod host;
 mod meshcore;

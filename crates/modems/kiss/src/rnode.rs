@@ -13,6 +13,7 @@ use harbor_bundle::Instant;
 use harbor_modem::{Access, Estimate, ModemCommand, ModemEvent, Reception, Spec, UNSEEN_WAIT};
 use harbor_region::Tuning;
 
+use crate::departures::Departures;
 use crate::framing::Frame;
 use crate::host::{KissError, Outbox, Protocol};
 use crate::pulse::{Pulse, Silent};
@@ -61,8 +62,7 @@ pub(crate) struct RNode {
     estimate: Estimate,
     /// Since when it has had frames, and neither heard any nor shown any airtime.
     unproven_since: Option<Instant>,
-    /// When the first frame was taken to have left, of those since it last showed any airtime.
-    presumed_since: Option<Instant>,
+    departures: Departures,
     rssi_dbm: f32,
 }
 
@@ -77,7 +77,7 @@ impl RNode {
             pulse,
             estimate,
             unproven_since: None,
-            presumed_since: None,
+            departures: Departures::default(),
             rssi_dbm: 0.0,
         }
     }
@@ -165,6 +165,7 @@ impl Protocol for RNode {
         out.write(DATA, &[&frame]);
         self.estimate.handle_given(now, frame.len(), Access::DEFAULT);
         self.unproven_since.get_or_insert(now);
+        self.departures.handle_given(now);
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame, out: &mut Outbox) -> Result<(), KissError> {
@@ -187,12 +188,14 @@ impl Protocol for RNode {
             }
             (AIRTIME_STATISTICS, [0, 0, ..])
                 if self.unproven_since.is_some_and(|since| since + MUTE <= now)
-                    || self.presumed_since.is_some_and(|since| since + OVERDUE <= now) =>
+                    || self.departures.presumed_since().is_some_and(|since| since + OVERDUE <= now) =>
             {
                 return Err(restart(out, KissError::Mute));
             }
-            (AIRTIME_STATISTICS, [0, 0, ..]) => {}
-            (AIRTIME_STATISTICS, _) => (self.unproven_since, self.presumed_since) = (None, None),
+            (AIRTIME_STATISTICS, &[high, low, ..]) => {
+                self.unproven_since.take_if(|_| [high, low] != [0, 0]);
+                self.departures.handle_airtime(now, u16::from_be_bytes([high, low]));
+            }
             // In TNC mode it announces its own tuning.
             _ if self.stage == Stage::Stopping => {}
             (CODING_RATE, _) => {
@@ -207,7 +210,7 @@ impl Protocol for RNode {
     fn drive(&mut self, now: Instant, out: &mut Outbox) -> Result<(), KissError> {
         while self.estimate.poll_left(now) {
             out.events.push_back(ModemEvent::Left);
-            self.presumed_since = self.presumed_since.or(self.unproven_since.map(|_| now));
+            self.departures.presume_left(now);
         }
         match (self.pulse.poll(now), self.stage) {
             (Ok(false), _) => {}

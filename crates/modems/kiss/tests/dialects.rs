@@ -253,8 +253,7 @@ fn an_rnode_on_a_crowded_channel_keeps_no_frame_for_longer_than_that_counts_agai
 
 /// The first frame leaves at once, and is all the airtime that is shown for 15 s. The second never leaves.
 #[test]
-#[should_panic(expected = "the RNode keeps the frame")]
-fn known_issue_an_rnode_keeps_no_frame_that_it_is_given_just_after_a_burst() {
+fn an_rnode_keeps_no_frame_that_it_is_given_just_after_a_burst() {
     let mut host = started_rnode();
     host.handle_bytes(at(0), &rnode_settings()).unwrap();
     host.handle_command(at(0), transmit(b"a"));
@@ -269,6 +268,16 @@ fn known_issue_an_rnode_keeps_no_frame_that_it_is_given_just_after_a_burst() {
     });
     assert!(host.take_bytes().windows(4).any(|bytes| bytes == [0xC0, 0x00, b'b', 0xC0]));
     assert!(is_restarted, "the RNode keeps the frame");
+}
+
+/// The channel stays busy with what the modem can't read, so it says nothing, as it would on an empty one.
+#[test]
+#[should_panic(expected = "the frame is taken to have left")]
+fn known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left() {
+    let mut host = host(ModemKind::Kiss);
+    host.handle_command(at(0), transmit(b"a"));
+    let is_given_up = (1..60).any(|second| host.drive(at(1000 * second)).is_err());
+    assert!(is_given_up || !events(&mut host).contains(&ModemEvent::Left), "the frame is taken to have left");
 }
 
 #[test]
