@@ -15,7 +15,7 @@ pub struct Stats {
     /// Neighbours that were last heard to speak another version of the frames, by name.
     #[serde(default)]
     pub other_versions: BTreeMap<String, u8>,
-    /// Another machine has been heard to send under this node's number in the last hour.
+    /// Another machine has proved to have this node's key in the last hour.
     #[serde(default)]
     pub has_rival: bool,
 }

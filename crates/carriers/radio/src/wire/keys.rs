@@ -40,6 +40,11 @@ impl Key {
         Self(blake3::derive_key("harbor radio gossip", keys.gossip()))
     }
 
+    /// Only this node has it. It is costly.
+    pub fn own(keys: &NodeKeys) -> Self {
+        Self(keys.pair_with(&keys.public()).derive("harbor radio proof"))
+    }
+
     pub fn derive(&self, parts: &[&[u8]]) -> Self {
         let mut hasher = blake3::Hasher::new_keyed(&self.0);
         for part in parts {
@@ -57,6 +62,11 @@ impl Key {
     pub fn short_tag(&self) -> u16 {
         let [high, low, ..] = self.tag(&[b"deputy"]);
         u16::from_be_bytes([high, low])
+    }
+
+    /// That of a channel's frames, from the gossip key.
+    pub fn for_frames(&self, version: u8, channel: &str) -> Self {
+        self.derive(&[b"frame", &[version], channel.as_bytes()])
     }
 
     /// The key for answers to this nonce that release nothing.

@@ -7,9 +7,12 @@ mod brief;
 pub mod frame;
 pub mod hello;
 pub mod keys;
+pub mod proof;
 
 /// Stated in every hello, and part of every other key, so that other versions' frames never verify.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
+/// Its frames differ only in their keys. But its nodes serve apps that would misread today's envelopes.
+pub const LAST_VERSION: u8 = 4;
 
 /// A place in the channel's list of members.
 pub type Member = u16;

@@ -164,26 +164,65 @@ fn neighbours_that_gave_up_on_each_other_together_do_not_probe_in_step_for_ever(
     }
 }
 
+fn rivals(rig: &mut Rig) -> [bool; 3] {
+    let now = rig.now;
+    [0, 1, 2].map(|node| rig.radio(node).stats(now).has_rival)
+}
+
 #[test]
 fn another_machine_with_this_nodes_key_is_reported_for_an_hour() {
-    let mut rig = Rig::pair(1, |_| {});
-    rig.send_mixture(0, 1);
-    rig.send_mixture(1, 0);
-    rig.finish(secs(120));
-    let has_rival = |rig: &mut Rig| {
+    for kind in MODEMS {
+        let mut region = region(&[&[0, 1, 2]]);
+        region.equip(kind);
+        let mut rig = Rig::new(region, 1);
+        rig.send_mixture(0, 1);
+        rig.send_mixture(1, 0);
+        rig.finish(secs(600));
+        assert_eq!(rivals(&mut rig), [false; 3]);
+        rig.kill(2);
+        rig.start_as(2, 0);
+        rig.run(secs(60));
+        assert_eq!(rivals(&mut rig), [true, false, true], "{kind:?}");
+        rig.run(secs(3500));
+        assert_eq!(rivals(&mut rig), [true, false, true]);
+        rig.run(secs(100));
+        assert_eq!(rivals(&mut rig), [false; 3]);
+    }
+}
+
+#[test]
+fn neither_a_neighbour_with_other_numbers_nor_an_echo_is_taken_for_such_a_machine() {
+    let mut rig = Rig::new(region(&[&[0, 1, 2]]), 1);
+    rig.kill(2);
+    rig.start_renumbered(2);
+    rig.send_texts(0, 1, 5);
+    rig.run(secs(60));
+    let own =
+        Vec::from_iter(rig.frames.iter().filter(|sent| sent.sender == 0).map(|sent| sent.frame.clone()));
+    own.into_iter().for_each(|frame| rig.inject(0, frame));
+    rig.run(secs(60));
+    assert_eq!(rivals(&mut rig), [false; 3]);
+}
+
+/// An old app would misread what a new one has sealed, so no mail may cross between releases.
+#[test]
+fn a_neighbour_of_release_0_3_exchanges_nothing_and_is_named_until_it_is_upgraded() {
+    // What node 1 of this rig sends in version 4.
+    const EMERGENCY: &[u8] =
+        b"\x04D\x91\xc0(\x03/\x96\x04\x0ee\x06\x076\x03+\xb8\x98B\r\x08c\xdc\xa7%8\x1b9\x08\xddH\x1f";
+    const NEWS: &[u8] = b"\x84\xb8_\xb0\0\x05\0news<ac\x82";
+    let named = |rig: &mut Rig| {
         let now = rig.now;
-        rig.radio(0).stats(now).has_rival
+        rig.radio(0).stats(now).other_versions
     };
-    assert!(!has_rival(&mut rig));
-    let own = rig
-        .frames
-        .iter()
-        .rfind(|sent| sent.sender == 0 && sent.frame.len() > 6)
-        .expect("a frame")
-        .frame
-        .clone();
-    rig.inject(0, own);
-    assert!(has_rival(&mut rig));
-    rig.run(secs(3600));
-    assert!(!has_rival(&mut rig));
+    let mut rig = Rig::pair(1, |_| {});
+    let frames = rig.frames.len();
+    [EMERGENCY, NEWS].into_iter().for_each(|frame| rig.inject(0, frame.into()));
+    rig.run(secs(10));
+    assert!(rig.hosts[0].delivered.is_empty() && rig.hosts[0].news.is_empty() && rig.frames.len() == frames);
+    assert_eq!(named(&mut rig), [("node-1".into(), 4)].into());
+
+    rig.send(1, 0, Kind::Normal, 60);
+    rig.finish(secs(60));
+    assert!(named(&mut rig).is_empty());
 }

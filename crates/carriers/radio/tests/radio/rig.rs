@@ -153,7 +153,10 @@ impl Rig {
     /// Two lives with one seed draw the same nonces.
     pub fn start_with_seed(&mut self, node: usize, seed: u64) {
         let (plan, atlas, keys) = (self.plan.clone(), self.atlas.clone(), self.keys[node].clone());
-        let radio = Radio::new(self.now, plan, atlas, id(node), keys, seed);
+        self.boot(node, Radio::new(self.now, plan, atlas, id(node), keys, seed));
+    }
+
+    fn boot(&mut self, node: usize, radio: Radio) {
         for (channel, member) in self.modems(node) {
             self.airs[channel.index()].set_power(self.now, member, true);
         }
@@ -176,6 +179,20 @@ impl Rig {
         let keys = region.node_ids().map(|other| self.plan.key(other).copied().filter(|_| other != id(node)));
         self.plan = Arc::new(Plan::new(region.clone(), keys.collect()));
         self.atlas = Arc::new(Atlas::new(&self.plan));
+    }
+
+    /// The node starts again with the files of another, on its own modem.
+    pub fn start_as(&mut self, node: usize, other: usize) {
+        let (plan, atlas, keys) = (self.plan.clone(), self.atlas.clone(), self.keys[other].clone());
+        self.boot(node, Radio::new(self.now, plan, atlas, id(other), keys, node as u64));
+    }
+
+    /// The node starts again with a plan that has the first channel's members the other way round.
+    pub fn start_renumbered(&mut self, node: usize) {
+        let mut plan = Plan::clone(&self.plan);
+        plan.region.channels[0].members.reverse();
+        let (atlas, keys) = (Arc::new(Atlas::new(&plan)), self.keys[node].clone());
+        self.boot(node, Radio::new(self.now, plan.into(), atlas, id(node), keys, node as u64));
     }
 
     pub fn kill(&mut self, node: usize) {

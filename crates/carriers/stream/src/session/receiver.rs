@@ -198,8 +198,14 @@ impl Receiver {
         let sealed = bpv7::payload(bundle)?;
         let (number, payload) = match (self.key.open(sealed), &mut self.parley_key) {
             (Err(Fault::Forged), Some(key)) => return Ok(Some(ForSender::Word(key.open_as(sealed)?.1))),
+            // No handshake with a foreign relay tells the neighbour's version, which is the payload's first byte.
+            (Err(Fault::OtherRelease), _) => {
+                outbox.other_versions.insert(neighbour.link, sealed[0]);
+                return Err(Fault::OtherRelease);
+            }
             (opened, _) => opened?,
         };
+        outbox.other_versions.remove(&neighbour.link);
         let is_own = self.peer == Peer::Own;
         if is_own && (number != self.next_transfer || number != segment.transfer) {
             return Err(Fault::OutOfTurn);

@@ -117,7 +117,8 @@ impl Key {
             .map_err(|_| Fault::Forged)?;
         match (version, postcard::take_from_bytes(plain)) {
             (VERSION, Ok((payload, []))) => Ok((number, payload)),
-            _ => Err(Fault::BadPayload),
+            (VERSION, _) => Err(Fault::BadPayload),
+            _ => Err(Fault::OtherRelease),
         }
     }
 }

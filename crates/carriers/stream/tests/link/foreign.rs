@@ -273,3 +273,19 @@ fn a_link_is_foreign_again_once_its_far_end_is_reinstated() {
     }
     assert_eq!(meet_relay(side, false).state(), ContactState::Foreign);
 }
+
+#[test]
+fn a_neighbour_of_release_0_3_hands_nothing_over_and_is_named_until_it_is_upgraded() {
+    // An emergency from end `a`, in version 4.
+    const TRANSFER: &[u8] = b"\x01\x03\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\0\xa1\x9f\x89\x07\x04\x02\x82\x02\x82\x02\x19HR\
+        \x82\x02\x82\x01\x19HR\x82\x01\0\x82\0\x1b#\"\xa8NQ\x92\x88p\x1a\x0f\xa0\0\0D\x17U\x99\xf1\x86\x07\x02\0\x02C\x19\x05\xdcD/\
+        \x8e\x92\xbf\x86\n\x03\0\x02D\x82\x18\xff\0Dm\x81\xc1f\x86\x01\x01\0\x02XL\x04\x9fU\x98s\xcbH\x122)\x9c\xd5t1Q\xacK\
+        \0\0\0\0\0\0\0\0%\xae\xebT\x13\x0b\x83\x9f{4\x87\0\x93\x82\x9c<\x01\xe1/.\x92\x7f\xba\xed\xe3\x03\xeb\xd9\xb5\xa0`Aj\
+        \x08\x81\x08\xe2\x8c\xf9N\x17$~L,\x87\xa2A\"\xbb\\D[/\xbb\xfc\xff";
+    let mut link = Relayed::new();
+    let b = &mut link.sides[1];
+    assert_eq!(converse(b, TRANSFER)[0], XFER_REFUSE);
+    assert_eq!((b.arrived.len(), b.streams.other_version(LINK)), (0, Some(4)));
+    link.run(5, false);
+    assert_eq!(link.sides[1].streams.other_version(LINK), None);
+}
