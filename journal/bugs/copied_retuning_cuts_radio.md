@@ -10,6 +10,6 @@ Found by the tester `steward`, a model.
 
 **Rejected.** Waiting at a start too. A visit to a node that missed a retuning would then leave it deaf for five more minutes.
 
-**Test.** The script. `channel_named_back_passes_duty` now installs its plans with a restart, and still fails without its own fix. `renamed_channel_loses_duty` waits the five minutes out, as the tester `second` saw that it no longer reached its fault.
+**Test.** The script. `channel_named_back_passes_duty` gives the name back both with a restart and with a reload, whose five minutes it waits out. `renamed_channel_loses_duty` sends a text during that wait, and one after it.
 
 **Cost.** Whatever else that plan changes waits the five minutes too.

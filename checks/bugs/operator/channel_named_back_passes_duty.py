@@ -1,9 +1,12 @@
 """A channel allows a modem 6 s in any minute. The operator renames it, and later, while it is busy, gives it its old name again, as plans.md advises after a bad
-plan. No modem may pass the limit. Needs nft. In the control the channel keeps its name throughout."""
+plan: once with a restart, and once with a reload. No modem may pass the limit. Needs nft. In the control the channel keeps its name throughout."""
 
 import os
 import shutil
+import signal
+import socket
 import subprocess
+import threading
 import time
 
 from rig import (
@@ -31,31 +34,61 @@ class Timed(list):
         super().append((*frame, time.monotonic()))
 
 
-def install(name):
-    """With a restart, as after a reload a new tuning waits for five minutes."""
-    for file in "node.toml", "region.plan":
-        shutil.copy(f"cove/nodes/{name}/{file}", f"sites/nodes/{name}")
-    count = len(air.modems)
-    children[name].terminate(), children[name].wait()
-    children[name] = node(name, "sites")
-    assert until(lambda: len(air.modems) > count, 30)
-    return air.modems[-1]
+class Watched(Air):
+    """The town's modem has a port of its own, so that it is known however often it is reopened."""
+
+    towns = frozenset()
+
+    def accept_town(self, server):
+        while True:
+            self.towns |= {fd := server.accept()[0].detach()}
+            self.plug(fd)
 
 
 def rename(old, new):
     text = open("cove.toml").read()
     open("cove.toml", "w").write(text if CONTROL else text.replace(old, new))
-    harbor("region", "sign", "cove.toml", "cove")
-    towns.add(install("town")), install("isle")
+    serial = int(harbor("region", "sign", "cove.toml", "cove").stdout.split()[2].rstrip("."))
+    for name in children:
+        for file in "node.toml", "region.plan":
+            shutil.copy(f"cove/nodes/{name}/{file}", f"sites/nodes/{name}")
+    return serial
 
 
-air, radio = Air(BASE + 12), modem(tcp=f"127.0.0.1:{BASE + 12}")
+def restart():
+    for name, child in children.items():
+        count = len(air.modems)
+        child.terminate(), child.wait()
+        children[name] = node(name, "sites")
+        assert until(lambda count=count: len(air.modems) > count, 30)
+
+
+def keep_busy():
+    for more in [["--emergency"]] * 9 + [[]] * 20:
+        assert send("ana", ben, os.urandom(95).hex(), "saved", 10, *more)
+
+
+def spent_from(start):
+    sent = [(at, data) for fd, data, at in air.frames if fd in air.towns]
+    return sum(0.04 + len(data) * 8 / 3000 for at, data in sent if start <= at < start + 60)
+
+
+air = Watched(BASE + 12)
 air.frames = Timed()
-region(gateway("town", 0), radio, gateway("isle", 1), radio, channel("town", "isle") + "duty_window_s = 60\n")
+threading.Thread(
+    target=air.accept_town, args=[socket.create_server(("127.0.0.1", BASE + 13))], daemon=True
+).start()
+region(
+    gateway("town", 0),
+    modem(tcp=f"127.0.0.1:{BASE + 13}"),
+    gateway("isle", 1),
+    modem(tcp=f"127.0.0.1:{BASE + 12}"),
+    channel("town", "isle") + "duty_window_s = 60\n",
+)
 shutil.copytree("cove/nodes", "sites/nodes")
 resident("ana", "town")
 ben, children = resident("ben", "isle"), {"town": node("town", "sites")}
-towns = set(until(lambda: air.modems, 30))
+assert until(lambda: air.modems, 30)
 page("ana", 0)
 assert until(lambda: node_status(0)["app_connections"], 30)
 rule = f"tcp dport {BASE + 4} tcp flags syn reject with tcp reset"
@@ -63,13 +96,20 @@ table = f"table ip t {{\nchain c {{\ntype filter hook output priority 0\n{rule}\
 subprocess.run(["nft", "-f", "-"], text=True, check=True, input=table)
 children["isle"] = node("isle", "sites")
 assert until(lambda: len(air.modems) == 2, 30)
-rename('"bay"', '"sound"')
+rename('"bay"', '"sound"'), restart()
 time.sleep(66)
-for more in [["--emergency"]] * 9 + [[]] * 20:
-    assert send("ana", ben, os.urandom(95).hex(), "saved", 10, *more)
+keep_busy()
 time.sleep(12)
-rename('"sound"', '"bay"')
+rename('"sound"', '"bay"'), restart()
 time.sleep(25)
-sent = [(at, 0.04 + len(data) * 8 / 3000) for fd, data, at in air.frames if fd in towns]
-most = max(sum(seconds for at, seconds in sent if start <= at < start + 60) for start, _ in sent)
+serial = rename('"bay"', '"sound"')
+for child in children.values():
+    child.send_signal(signal.SIGHUP)
+# After a reload a new name waits for five minutes.
+time.sleep(0 if CONTROL else 240)
+keep_busy()
+assert until(lambda: time.sleep(1) or node_status(0)["plan_serial"] == serial, 180)
+assert CONTROL or spent_from(time.monotonic() - 60) > 2, "the modem is busy as the name changes"
+time.sleep(45)
+most = max(spent_from(at) for _, _, at in list(air.frames))
 finish(most <= 6, "at most 6 s in a minute", f"{most:.1f} s")

@@ -1,5 +1,5 @@
 """Two nodes, a day old, share only a radio that has hardly been used. The operator renames the channel, and installs the new files on both. Texts must go on
-crossing, and no record of airtime has been lost. Needs nft. In the control the channel keeps its name."""
+crossing, both while the new name waits and after it, and no record of airtime has been lost. Needs nft. In the control the channel keeps its name."""
 
 import os
 import shutil
@@ -47,11 +47,15 @@ for name, child in zip(names, nodes, strict=True):
     for file in "node.toml", "region.plan":
         shutil.copy(f"cove/nodes/{name}/{file}", f"sites/nodes/{name}")
     child.send_signal(signal.SIGHUP)
+time.sleep(5)
 # A new name waits for five minutes.
+is_delivered_meanwhile = send("ana", ben, "The road is shut", "delivered", 90)
 assert until(lambda: time.sleep(1) or all(node_status(i)["plan_serial"] == serial for i in range(2)), 420)
 time.sleep(5)
+is_delivered_after = send("ana", ben, "The road is open", "delivered", 90)
 finish(
-    send("ana", ben, "The road is open", "delivered", 90),
-    "a text is delivered within 90 s",
+    is_delivered_meanwhile and is_delivered_after,
+    "each text is delivered within 90 s",
+    f"during the wait: {is_delivered_meanwhile}; after it: {is_delivered_after}; "
     f"the nodes list {[it['cause'] for i in range(2) for it in node_status(i)['problems']]}",
 )
