@@ -7,7 +7,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 pub use harbor_region::Port;
-use harbor_region::{Channel, FileError, ModemKind, Tuning, input};
+use harbor_region::{Channel, FileError, ModemKind, Site, Tuning, input};
 use serde::{Deserialize, Serialize};
 
 /// The port that IANA gives to TCPCL. The app and status ports follow it.
@@ -61,6 +61,15 @@ impl Default for Listen {
         let loopback = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
         Self { links: loopback(LINKS_PORT), apps: loopback(APPS_PORT), status: loopback(STATUS_PORT) }
     }
+}
+
+/// Where the plan has a node listen for links. That is beyond loopback only on an IP address that the operator wrote down.
+pub fn links_listener(site: &Site) -> SocketAddr {
+    let address = site.address.as_deref().unwrap_or_default();
+    site.listen.or_else(|| address.parse().ok()).unwrap_or_else(|| {
+        let (default, port) = (Listen::default().links, address.rsplit_once(':'));
+        SocketAddr::new(default.ip(), port.and_then(|(_, port)| port.parse().ok()).unwrap_or(default.port()))
+    })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,5 @@
 //! Works out one node's configuration from the addresses and modems in the region file.
 
-use std::net::SocketAddr;
-
 use harbor_config::{self as config, Config, Listen};
 use harbor_region::{Modem, NodeId, Plan, Site};
 
@@ -32,14 +30,5 @@ pub(crate) fn configure(plan: &Plan, node: NodeId) -> Config {
 pub(crate) fn listeners(site: &Site) -> Listen {
     let defaults = Listen::default();
     let (apps, status) = (site.apps.unwrap_or(defaults.apps), site.status.unwrap_or(defaults.status));
-    Listen { links: links_listener(site), apps, status }
-}
-
-/// A node listens beyond loopback only on an IP address that the operator wrote down.
-fn links_listener(site: &Site) -> SocketAddr {
-    let address = site.address.as_deref().unwrap_or_default();
-    site.listen.or_else(|| address.parse().ok()).unwrap_or_else(|| {
-        let (default, port) = (Listen::default().links, address.rsplit_once(':'));
-        SocketAddr::new(default.ip(), port.and_then(|(_, port)| port.parse().ok()).unwrap_or(default.port()))
-    })
+    Listen { links: config::links_listener(site), apps, status }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use harbor_region::{ChannelId, LinkId, NodeId, Region, same_channel, same_link};
 
 use crate::Config;
-use crate::config::Modem;
+use crate::config::{Modem, links_listener};
 
 pub(crate) struct Fitting<'a> {
     pub config: &'a Config,
@@ -49,13 +49,14 @@ impl Fitting<'_> {
     pub fn has_planned_addresses(&self) -> bool {
         let basis = self.basis.unwrap_or(self.region);
         let address = |node: NodeId| basis.nodes.get(node.index())?.site.address.as_ref();
-        let port = address(self.me).and_then(|own| own.rsplit_once(':')?.1.parse::<u16>().ok());
-        let listens = basis.nodes.get(self.me.index()).and_then(|own| own.site.listen).map(|it| it.port());
+        let site = basis.nodes.get(self.me.index()).map(|own| &own.site);
+        let site = site.filter(|site| site.listen.is_some() || site.address.is_some());
         let is_planned = |(name, dialled): (&String, &String)| {
             own_link(basis, self.me, name).and_then(|id| address(basis.links[id.index()].b)) == Some(dialled)
         };
-        let listens_as_planned =
-            listens.or(port).is_some_and(|it| it != 0 && it == self.config.listen.links.port());
+        let listens_as_planned = site
+            .map(|site| links_listener(site).port())
+            .is_some_and(|it| it != 0 && it == self.config.listen.links.port());
         self.config.for_plan.is_some() || listens_as_planned && self.config.dial.iter().all(is_planned)
     }
 
