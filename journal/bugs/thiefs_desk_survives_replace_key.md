@@ -20,5 +20,6 @@ With a spare of an earlier release, it refuses until the operator names their de
 
 **What failed.** Leaving out every desk gave a region in which nobody could call: `harbor app call` failed with "this plan has no desk that takes calls".
 
-**Still open.** With no backup and a spare of an earlier release, a thief's nodes are kept. All that the operator then has is a plan that the thief signed with the operator's own key, so nothing can tell them apart, and revoking every node would leave no network.
-The command says so, and a node reads no mail. `known_issue_an_old_spare_key_and_no_backup_leave_out_a_thiefs_node` shows it.
+**Third fix.** With no backup and a spare of an earlier release, a thief's nodes were still kept, as nothing in the folder tells them apart. But every node still has the plan that was installed on it, which no thief's replaces.
+The command now refuses until that is in the folder as `own.plan`, or the operator names their nodes, and it revokes those that are not named.
+`an_old_spare_key_and_no_backup_leave_out_a_thiefs_node` and `the_plan_that_was_installed_on_a_node_stands_in_for_a_backup` show both ways.

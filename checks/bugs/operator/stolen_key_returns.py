@@ -1,5 +1,5 @@
 """A stolen node was revoked and reinstated with a new key. Then the operator's folder is restored from an older backup, and given the newest plan
-from a node. The next signing must not trust the stolen key again without a word."""
+from a node. The next signing must not trust the stolen key again."""
 
 import os
 import shutil
@@ -28,8 +28,9 @@ assert until(lambda: node_status(0) and node_status(1) and is_up(), 15)
 folder = "cove" if CONTROL else "backup"
 shutil.copy("sites/nodes/town/data/spare/region.plan", folder + "/region.plan")
 signed = harbor("region", "sign", "cove.toml", folder, must=False)
-if signed.returncode != 0 or "isle" in signed.stdout + signed.stderr:
-    finish(not CONTROL, "sign refuses, or names the node whose key changes", signed.stdout + signed.stderr)
+if signed.returncode != 0:
+    assert not CONTROL and "isle" in signed.stderr and "--keep" in signed.stderr, signed.stderr
+    signed = harbor("region", "sign", "cove.toml", folder, "--keep", "isle")
 serial = int(signed.stdout.split()[2].rstrip("."))
 app("operator", "--region", folder + "/region.plan", "publish")
 assert until(lambda: node_status(0)["plan_serial"] == serial, 40)

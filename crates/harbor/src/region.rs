@@ -66,6 +66,9 @@ enum Command {
         /// Sign even though links, channels or members changed places
         #[arg(long)]
         renumber: bool,
+        /// A node that you yourself have renewed or reinstated in a plan that you copied in; may be repeated
+        #[arg(long, value_name = "NODE")]
+        keep: Vec<String>,
     },
     /// List a dispatch desk in the region file, or give a listed one a new card
     Desk {
@@ -165,7 +168,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let made = Deployment::create(&paths.folder)?.make_keys(&region, &renew)?;
             say!("New node keys: {made}. Keep {} private, and back it up.", paths.folder.display())?;
         }
-        Command::Sign { paths, allow_unreachable, renumber } => {
+        Command::Sign { paths, allow_unreachable, renumber, keep } => {
             let region = Region::load(&paths.region)?;
             let audit = audit(&region);
             if !audit.weak_spots.is_empty() {
@@ -174,6 +177,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             look_over(&audit, allow_unreachable)?;
             let mut deployment = Deployment::open(&paths.folder)?;
             RegionFile::open(&paths.region)?.check_cards(&deployment.founder())?;
+            deployment.vouch_for(&region, &keep)?;
             let serial = deployment.sign(region, SignOptions { least_serial, renumber, overrule: false })?;
             say!("Signed plan {serial}. Each node's folder is in {}.", paths.folder.join("nodes").display())?;
             warn_of_branch(deployment.stranded_plan());
@@ -245,7 +249,7 @@ fn warn_of_branch(stranded_plan: Option<u64>) {
     }
 }
 
-fn warn_of_overruling(Overruled { left_out, trusted_again, keeps_every_node }: &Overruled) {
+fn warn_of_overruling(Overruled { left_out, trusted_again }: &Overruled) {
     let differences = [("leaves out the key of", left_out), ("trusts again a key of", trusted_again)];
     for (verb, holders) in differences.into_iter().filter(|(_, holders)| !holders.is_empty()) {
         warn(format_args!(
@@ -253,9 +257,6 @@ fn warn_of_overruling(Overruled { left_out, trusted_again, keeps_every_node }: &
              with --keep NAME",
             holders.join(", ")
         ));
-    }
-    if *keeps_every_node {
-        warn("it keeps every node and its key, as nothing here tells a thief's from yours");
     }
 }
 

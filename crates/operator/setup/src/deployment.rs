@@ -38,6 +38,8 @@ pub struct Deployment {
     latest: Option<Plan>,
     /// Some nodes and apps may have taken it, though the network as a whole refused it.
     signed_here: Option<Plan>,
+    /// The nodes about whose keys a plan that was copied in is right.
+    vouched: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -77,7 +79,7 @@ impl Deployment {
             key.display()
         );
         let signed_here = latest.as_ref().and_then(|latest| signed_here(folder, latest));
-        Ok(Self { folder: folder.to_owned(), operator, latest, signed_here })
+        Ok(Self { folder: folder.to_owned(), operator, latest, signed_here, vouched: Vec::new() })
     }
 
     pub fn founder(&self) -> OperatorId {
@@ -101,6 +103,9 @@ impl Deployment {
 
     /// Signs the region, and brings every node's folder up to date. Returns the plan's serial.
     pub fn sign(&mut self, region: Region, options: SignOptions) -> anyhow::Result<u64> {
+        if !options.overrule {
+            self.check_copied_keys(&region)?;
+        }
         let serial = self.sign_region(region, options)?;
         harbor_lasting::remove(&self.folder.join(OWN_FILE))?;
         Ok(serial)

@@ -19,13 +19,15 @@ struct Office {
     newest: PathBuf,
     backup: PathBuf,
     now_s: u64,
+    /// What `sign` is given with `--keep`.
+    vouched: Vec<String>,
 }
 
 impl Office {
     fn new(first: Region) -> Result<Self> {
         let both = tempfile::tempdir()?;
         let (newest, backup) = (both.path().join("newest"), both.path().join("backup"));
-        let mut office = Self { _both: both, newest, backup, now_s: 100 };
+        let mut office = Self { _both: both, newest, backup, now_s: 100, vouched: Vec::new() };
         office.sign(false, first, &[])?;
         anyhow::ensure!(
             Command::new("cp").arg("-a").args([&office.newest, &office.backup]).status()?.success()
@@ -42,6 +44,7 @@ impl Office {
         let (options, folder) = (self.options(), if is_restored { &self.backup } else { &self.newest });
         let mut deployment = Deployment::create(folder)?;
         deployment.make_keys(&region, renew)?;
+        deployment.vouch_for(&region, &self.vouched)?;
         deployment.sign(region, options)?;
         plan_in(folder)
     }
@@ -111,6 +114,7 @@ fn a_replaced_key_is_refused_by_nodes_and_stays_out_once_the_folder_has_caught_u
     assert!(matches!(stale.succeeds(&running), Err(PlanError::Retired(_))));
 
     office.catch_up()?;
+    office.vouched.push("clinic".into());
     let mending = office.sign(true, ring(&[])?, &[])?;
     assert_eq!((mending.succeeds(&running), mending.succeeds(&stale)), (Ok(()), Ok(())));
     assert_eq!(mending.key(CLINIC), running.key(CLINIC));
@@ -139,6 +143,7 @@ fn a_key_that_the_network_never_had_replaces_none() -> Result<()> {
     let refusal = office.sign(true, ring(&[])?, &[]).unwrap_err().to_string();
     assert!(refusal.contains("\"clinic\"") && refusal.contains("Delete it"), "{refusal}");
     fs::remove_file(office.backup.join("nodes/clinic/node.key"))?;
+    office.vouched.push("clinic".into());
     let mending = office.sign(true, ring(&[])?, &[])?;
     assert_eq!((mending.succeeds(&running), mending.succeeds(&stale)), (Ok(()), Ok(())));
     Ok(())
@@ -381,7 +386,10 @@ fn rescue_with_an_old_spare() -> Result<Plan> {
     fs::write(&spare, harbor_region::OperatorKey::load(&spare)?.to_toml())?;
     let refusal = office.overrule(std::slice::from_ref(&spare), &[]).err().map(|error| error.to_string());
     anyhow::ensure!(refusal.is_some_and(|it| it.contains("the desk \"d2\"") && it.contains("--keep")));
-    Ok(office.overrule(&[spare], &["d1"])?.0)
+    let refusal = office.overrule(std::slice::from_ref(&spare), &["d1"]).err().map(|error| error.to_string());
+    anyhow::ensure!(refusal.is_some_and(|it| it.contains("own.plan") && it.contains("--keep")));
+    let nodes = ring(&[])?.nodes;
+    Ok(office.overrule(&[spare], &["d1", &nodes[0].name, &nodes[1].name])?.0)
 }
 
 #[test]
@@ -392,9 +400,47 @@ fn where_nothing_vouches_for_the_desks_the_operator_must_name_their_own() -> Res
 }
 
 #[test]
-#[should_panic(expected = "the thief's node is kept")]
-fn known_issue_an_old_spare_key_and_no_backup_leave_out_a_thiefs_node() {
-    assert!(!trusted(&rescue_with_an_old_spare().unwrap()).contains(&"theirs"), "the thief's node is kept");
+fn an_old_spare_key_and_no_backup_leave_out_a_thiefs_node() -> Result<()> {
+    let (rescue, nodes) = (rescue_with_an_old_spare()?, ring(&[])?.nodes);
+    assert_eq!(trusted(&rescue), [&nodes[0].name, &nodes[1].name, "d1"]);
+    Ok(())
+}
+
+#[test]
+fn the_plan_that_was_installed_on_a_node_stands_in_for_a_backup() -> Result<()> {
+    let mut office = Office::new(ring(&[1])?)?;
+    let (installed, own) =
+        (fs::read(office.newest.join("nodes/clinic/region.plan"))?, plan_in(&office.newest)?);
+    let spare = office.name_spare(false, "spare", None)?;
+    fs::write(&spare, harbor_region::OperatorKey::load(&spare)?.to_toml())?;
+    let thiefs = office.sign(false, with(&["theirs"])?, &["clinic".into()])?;
+    office.lose_backup()?;
+    fs::write(office.backup.join("own.plan"), installed)?;
+    office.overrule(&[spare], &[])?;
+    let rescue = office.sign(true, ring(&[1])?, &[])?;
+    assert_eq!((trusted(&rescue), rescue.key(CLINIC)), (trusted(&own), own.key(CLINIC)));
+    Ok(rescue.succeeds(&thiefs)?)
+}
+
+#[test]
+fn a_key_that_a_copied_plan_has_changed_is_not_signed_unasked() -> Result<()> {
+    for (has_key_file, is_replaced) in [(true, false), (false, false), (true, true)] {
+        let mut office = Office::new(ring(&[])?)?;
+        let (own, spares) = (plan_in(&office.backup)?, vec![office.name_spare(false, "spare", None)?]);
+        office.sign(false, ring(&[])?, &["clinic".into()])?;
+        office.catch_up()?;
+        if !has_key_file {
+            fs::remove_file(office.backup.join("nodes/clinic/node.key"))?;
+        }
+        if is_replaced {
+            let (spares, options) = (spares.clone(), office.options());
+            Deployment::replace_key(&office.backup, &Replacement { spares, keep: Vec::new(), options })?;
+        }
+        let refusal = office.sign(true, ring(&[])?, &[]).err().map(|error| error.to_string());
+        assert!(refusal.is_some_and(|it| it.contains("\"clinic\"") && it.contains("--keep")));
+        assert_eq!(office.overrule(&spares, &[])?.0.key(CLINIC), own.key(CLINIC));
+    }
+    Ok(())
 }
 
 #[test]

@@ -9,13 +9,13 @@ use anyhow::{bail, ensure};
 use harbor_region::input::quoted;
 use harbor_region::{Holder, Node, NodeId, Plan, PublicKey, Region, Role, Roll};
 
+use super::OWN_FILE;
+
 /// How the plan that is signed differs from the one that it overrules. Each is a role and a name.
 #[derive(Debug, Default)]
 pub struct Overruled {
     pub left_out: Vec<String>,
     pub trusted_again: Vec<String>,
-    /// Nothing told the operator's nodes from a thief's, so all have stayed.
-    pub keeps_every_node: bool,
 }
 
 /// `doubted` has the new handovers, and is right about those named in `keep`.
@@ -34,6 +34,11 @@ pub(super) fn overrule(
             "nothing here shows which of these a thief has listed: {}. Name each of your own with --keep",
             staff.join(", ")
         );
+        ensure!(
+            roll.is_some() || keep.iter().any(|name| doubted.region.find_node(name).is_some()),
+            "nothing here tells a thief's nodes from yours. Copy the region.plan that you last installed on any node into \
+             the folder as {OWN_FILE}, or name each of your own nodes with --keep"
+        );
         draft.retain(roll);
     }
     keep.iter().try_for_each(|name| draft.adopt(doubted, name))?;
@@ -44,7 +49,7 @@ pub(super) fn overrule(
         one.trusted().filter(|it| !others.contains(&(it.role, it.key))).map(|it| it.to_string()).collect()
     };
     let (left_out, trusted_again) = (only_in(doubted, &plan), only_in(&plan, doubted));
-    Ok((plan, Overruled { left_out, trusted_again, keeps_every_node: own.is_none() && roll.is_none() }))
+    Ok((plan, Overruled { left_out, trusted_again }))
 }
 
 /// The holders of a plan's keys for which nothing here vouches.
@@ -72,12 +77,11 @@ impl Draft {
         }
     }
 
-    /// With no roll the nodes stay, as there would be no network left to take the plan.
     fn retain(&mut self, roll: Option<&Roll>) {
         self.region.desks.retain(|desk| roll.is_some_and(|roll| roll.desks.contains(&desk.key)));
         self.region.alerters.retain(|alerter| roll.is_some_and(|roll| roll.alerters.contains(&alerter.key)));
         for (node, key) in self.region.nodes.iter_mut().zip(&self.keys) {
-            node.revoked |= roll.zip(*key).is_some_and(|(roll, key)| !roll.nodes.contains(&key.0));
+            node.revoked |= key.is_some_and(|key| roll.is_none_or(|roll| !roll.nodes.contains(&key.0)));
         }
     }
 

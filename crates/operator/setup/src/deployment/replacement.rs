@@ -92,8 +92,9 @@ impl Deployment {
         };
         let signed_here = if options.overrule { own } else { signed_here(folder, &plan) };
         write_private(&folder.join(NEXT_OPERATOR_FILE), operator.to_toml())?;
-        let serial = Self { folder: folder.to_owned(), operator, latest: None, signed_here }
-            .sign_again(plan, *options)?;
+        let serial =
+            Self { folder: folder.to_owned(), operator, latest: None, signed_here, vouched: Vec::new() }
+                .sign_again(plan, *options)?;
         Ok(Replaced { serial, overruled, strangers, stranded_plan: Self::open(folder)?.stranded_plan() })
     }
 
