@@ -14,6 +14,10 @@ Found by the tester `shifts`, a model. The models that wrote the product had lis
 
 A desk that goes dark now has all its untaken calls sent on, which takes air from new ones. On `calls`, `grid`, seed 201 with `--modem sx1262`, where no call is ever taken, later calls had a p99 of 28 s, against 16 s with this turned off. The burst's was 2.2 s against 2.4 s. Two builds from the same hour, both with it on, gave 34 s and 71 s for later calls, so one run says little, and the target of 60 s is not assured.
 
-**Limit.** If the gateway and all the desk's apps are gone while the caller's app is closed, nothing that knows of the call is running. It goes on when any of them starts.
+**A second fix.** If the desk's gateway went down with its apps while the caller's app was closed, nothing that knew of the call was running. So the caller's app now leaves a shown call with her own gateway, which sends it again after 2 minutes with no way to the desk's.
+That costs no air while the desk's gateway stands. A mark or a reply that comes for her ends it, and so does a move or a restart of the node, after which it could only send what may be closed.
+A copy at a neighbour of the desk's gateway was rejected: every mark would have to follow it, and a cut link would send all of a working desk's untaken calls on.
+The tests are `it_goes_on_from_its_callers_gateway_while_its_desks_gateway_and_apps_are_all_down` and the one after it.
 
-`known_issue_a_call_goes_on_while_its_desks_gateway_and_apps_are_all_down` shows that wait.
+**Still open.** If her gateway is the desk's own, or has restarted, the call waits until that gateway or any app that knows of it starts. Any set of holders can be down together, so only a copy at every desk would end this, and that multiplies the scarcest traffic.
+`known_issue_a_call_goes_on_while_its_callers_and_its_desks_gateway_and_apps_are_all_down` shows that wait.

@@ -10,4 +10,4 @@ Found by the tester `standby`, a model.
 
 **Test.** The script, and `a_taken_call_that_was_mailed_to_its_absent_holder_still_goes_on_when_she_is_revoked` in `crates/resident/engine/tests/calls/standby.rs`.
 
-**Cost.** If she closes it elsewhere and is then revoked, it goes to the nearest desk, which as a rule has her marks and files it as closed. The letter goes once more after each restart of the gateway.
+**Cost.** A close at another gateway then had to [reach this one](mailed_call_outlives_close.md). The letter goes once more after each restart of the gateway.

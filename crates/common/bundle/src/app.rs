@@ -88,13 +88,26 @@ pub type CallName = [u8; 8];
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standby {
     Open(OpenCall),
-    /// Another dispatcher has taken it.
-    Anothers(CallName),
-    Closed(CallName),
+    Settled(Settled),
+    /// For another gateway, which has had the call.
+    For(NodeId, Errand),
     /// On this attachment it has told of every open call that it knows.
     NoMore,
     /// Whether this app shows calls to anybody. It does until it says otherwise.
     Shows(bool),
+    /// From a caller: all of her calls that a desk has shown, and nobody has taken.
+    Untaken(Vec<Untaken>),
+}
+
+/// A node keeps this many for a caller.
+pub const MOST_UNTAKEN: usize = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Untaken {
+    /// The dispatcher who answered last.
+    pub to: Mailbox,
+    pub sealed: Bytes,
+    pub age: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,6 +118,28 @@ pub struct OpenCall {
     pub age: Duration,
     /// Present if this dispatcher has taken it: a text that tells them so again.
     pub letter: Option<Bytes>,
+    /// That of the latest mark which they know of. Each is higher than all that its dispatcher had seen.
+    pub version: u32,
+}
+
+/// The call is closed, or else another dispatcher has taken it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settled {
+    pub name: CallName,
+    pub is_closed: bool,
+    pub version: u32,
+    /// A text that tells this dispatcher so again.
+    pub letter: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Errand {
+    Settle(Settled),
+    /// This dispatcher has the call as open, and may have forgotten what became of it.
+    Ask {
+        name: CallName,
+        version: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

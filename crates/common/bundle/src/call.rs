@@ -48,6 +48,11 @@ impl Call {
         kind == Kind::UrgentReceipt && sealed.starts_with(&Self::TO_CALLER)
     }
 
+    /// Whether it is a desk's mark or reply, or gives a caller her call back.
+    pub fn is_word_to_caller(kind: Kind, sealed: &[u8]) -> bool {
+        kind == Kind::Emergency && sealed.starts_with(&Self::TO_CALLER)
+    }
+
     fn split(kind: Kind, bytes: &[u8]) -> Option<(&[u8], &[u8])> {
         let (tried, sealed) = match bytes.strip_prefix(&MOVED).and_then(<[u8]>::split_first) {
             Some((&length, rest)) => rest.split_at_checked(length.into())?,

@@ -1,7 +1,8 @@
 //! The signed plan: the compact file that every node loads in place of `region.toml`.
 //!
 //! It is `HARBORPL`, a version byte, the region's founding key, the postcard encoding of the handovers since, the serial,
-//! the region, the nodes' keys, the retired keys and the key for calls, and then the operator's Ed25519 signature over all of that.
+//! the region, the nodes' keys, the retired keys, the key for calls and any bridges to those of earlier operators' keys, and
+//! then the operator's Ed25519 signature over all of that.
 
 use std::fs::File;
 use std::io::Read;
@@ -87,9 +88,13 @@ impl OperatorKey {
     pub fn sign(&self, plan: &Plan) -> Vec<u8> {
         let Succession { founder, handovers } = &plan.succession;
         let header = [&MAGIC[..], &[VERSION], &founder.unwrap_or(self.id()).0].concat();
-        let body = (handovers, plan.serial, &plan.region, &plan.keys, &plan.past, self.dispatch_for(plan));
-        let mut bytes =
-            postcard::to_extend(&body, header).expect("a plan holds only types that postcard encodes");
+        let dispatch = self.dispatch_for(plan);
+        let body = (handovers, plan.serial, &plan.region, &plan.keys, &plan.past, &dispatch);
+        let encoded = match dispatch.bridges.is_empty() {
+            true => postcard::to_extend(&body, header),
+            false => postcard::to_extend(&(body, &dispatch.bridges), header),
+        };
+        let mut bytes = encoded.expect("a plan holds only types that postcard encodes");
         bytes.extend(self.signing.sign(&bytes).to_bytes());
         bytes
     }
@@ -124,7 +129,10 @@ impl Plan {
             1 => old_versions::read::<old_versions::FirstChannel>(body).map(with_defaults),
             2 => old_versions::read::<Channel>(body).map(with_defaults),
             3 => postcard::from_bytes(body).map(|(old, dispatch)| (old, Past::default(), dispatch)),
-            _ => postcard::from_bytes(body),
+            _ => postcard::take_from_bytes(body).and_then(|((old, past, dispatch), rest)| {
+                let bridges = if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest)? };
+                Ok((old, past, Dispatch::with_bridges(dispatch, bridges)))
+            }),
         }
         .map_err(|_| PlanError::Malformed)?;
         let is_sound = keys.len() == region.nodes.len() && names_only_its_own_nodes(&region);

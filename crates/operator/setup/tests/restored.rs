@@ -166,6 +166,25 @@ fn a_dispatcher_who_has_gone_never_holds_the_key_for_calls_again() -> Result<()>
 }
 
 #[test]
+fn a_dispatcher_who_is_listed_after_new_operators_keys_holds_every_earlier_key_for_calls() -> Result<()> {
+    for overrule in [false, true] {
+        let mut office = Office::new(ring(&[1])?)?;
+        let mut keys = vec![plan_in(&office.backup)?.call_key()];
+        for newcomer in [2, 3] {
+            let options = SignOptions { overrule, ..office.options() };
+            Deployment::replace_key(&office.backup, &Replacement { options, ..Replacement::default() })?;
+            keys.insert(0, plan_in(&office.backup)?.call_key());
+            let plan = office.sign(true, ring(&[newcomer])?, &[])?;
+            keys.insert(0, plan.call_key());
+            let public = |secret| Some(SigningKey::from_bytes(&secret).verifying_key().to_bytes());
+            let held = plan.call_secrets(&SigningKey::from_bytes(&[newcomer; 32])).map(public);
+            assert_eq!(Vec::from_iter(held), keys);
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_new_operators_key_undoes_a_revocation_only_when_told_to() -> Result<()> {
     let mut office = Office::new(ring(&[])?)?;
     let running = office.sign(false, without_clinic()?, &[])?;

@@ -3,7 +3,9 @@
 //!
 //! It has *generations*, and a new one begins whenever a dispatcher is removed. Each one's secret is the hash of
 //! the next, so those who stay can open a call from an app with an old plan, and the one who left can open no new one.
+//! A new operator's key begins a new chain, and a [`Bridge`] leads from there to the old one.
 
+use std::collections::BTreeSet;
 use std::iter::successors;
 
 use ed25519_dalek::{SigningKey, VerifyingKey};
@@ -23,6 +25,35 @@ pub(crate) struct Dispatch {
     key: Option<[u8; 32]>,
     /// For each desk, the secret under a mask that only its own key can work out.
     shares: Vec<[u8; 32]>,
+    /// They end a signed plan that has any.
+    #[serde(skip)]
+    pub(crate) bridges: BTreeSet<Bridge>,
+}
+
+impl Dispatch {
+    pub(crate) fn with_bridges(self, bridges: BTreeSet<Bridge>) -> Self {
+        Self { bridges, ..self }
+    }
+}
+
+/// The last secret of a replaced key's chain, for whoever has the first that its successor has used.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Bridge {
+    /// Stands for that first secret.
+    from: [u8; 8],
+    masked: [u8; 32],
+}
+
+impl Bridge {
+    fn start(secret: &[u8; 32]) -> [u8; 8] {
+        let hash = blake3::derive_key("harbor call bridge start 1", secret);
+        std::array::from_fn(|index| hash[index])
+    }
+
+    /// Masks or unmasks. A key replaces only one other, so no mask is used twice.
+    fn cross(from: &[u8; 32], secret: [u8; 32]) -> [u8; 32] {
+        xor(secret, blake3::derive_key("harbor call bridge 1", from))
+    }
 }
 
 impl OperatorKey {
@@ -31,18 +62,31 @@ impl OperatorKey {
         plan.dispatch = self.dispatch_for(plan);
     }
 
-    pub(crate) fn dispatch_for(&self, plan: &Plan) -> Dispatch {
-        let (generation, desks) = (plan.dispatch.generation, &plan.region.desks);
-        if desks.is_empty() {
-            return Dispatch { generation, ..Dispatch::default() };
-        }
+    /// Lets this new key's dispatchers open the calls that were sealed under `old`. Call it once, before its first plan.
+    pub fn inherit_calls(&self, old: &Self, plan: &mut Plan) {
+        let [ours, theirs] = [self, old].map(|key| key.call_secret(plan.dispatch.generation));
+        plan.dispatch
+            .bridges
+            .insert(Bridge { from: Bridge::start(&ours), masked: Bridge::cross(&ours, theirs) });
+    }
+
+    fn call_secret(&self, generation: u32) -> [u8; 32] {
         let chain = [self.signing.as_bytes(), &(generation / CHAIN).to_be_bytes()[..]].concat();
         let last = blake3::derive_key("harbor call chain 1", &chain);
-        let secret = (generation % CHAIN..CHAIN).fold(last, |later, _| earlier(&later));
+        (generation % CHAIN..CHAIN).fold(last, |later, _| earlier(&later))
+    }
+
+    pub(crate) fn dispatch_for(&self, plan: &Plan) -> Dispatch {
+        let (generation, desks) = (plan.dispatch.generation, &plan.region.desks);
+        let bridges = plan.dispatch.bridges.clone();
+        if desks.is_empty() {
+            return Dispatch { generation, bridges, ..Dispatch::default() };
+        }
+        let secret = self.call_secret(generation);
         let role = SigningKey::from_bytes(&secret);
         let key = role.verifying_key().to_bytes();
         let share = |desk: &Desk| masked(secret, &role, &desk.key, [&key, &desk.key]).unwrap_or_default();
-        Dispatch { generation, key: Some(key), shares: desks.iter().map(share).collect() }
+        Dispatch { generation, key: Some(key), shares: desks.iter().map(share).collect(), bridges }
     }
 }
 
@@ -52,19 +96,28 @@ impl Plan {
         self.dispatch.key
     }
 
-    /// For a dispatcher, the secret of [`Self::call_key`] and then those of the generations before it.
+    /// For a dispatcher, the secret of [`Self::call_key`] and then those that came before it.
     pub fn call_secrets(&self, dispatcher: &SigningKey) -> impl Iterator<Item = [u8; 32]> + use<> {
         let mine = dispatcher.verifying_key().to_bytes();
         let latest = self.region.desks.iter().position(|desk| desk.key == mine).and_then(|place| {
             let key = self.dispatch.key?;
             masked(*self.dispatch.shares.get(place)?, dispatcher, &key, [&key, &mine])
         });
-        successors(latest, |later| Some(earlier(later))).take(1 + (self.dispatch.generation % CHAIN) as usize)
+        let mut bridges = self.dispatch.bridges.clone();
+        let before = move |&(secret, place): &([u8; 32], u32)| match bridges
+            .extract_if(.., |bridge| bridge.from == Bridge::start(&secret))
+            .next()
+        {
+            Some(bridge) => Some((Bridge::cross(&secret, bridge.masked), place)),
+            None => Some((earlier(&secret), place.checked_sub(1)?)),
+        };
+        successors(latest.zip(Some(self.dispatch.generation % CHAIN)), before).map(|(secret, _)| secret)
     }
 
     /// Call before signing a plan that replaces `latest`, so that a dispatcher who has gone is shut out.
     pub fn follow_desks_of(&mut self, latest: &Self) {
         self.dispatch.generation = self.dispatch.generation.max(self.least_generation_after(latest));
+        self.dispatch.bridges.extend(latest.dispatch.bridges.iter().cloned());
     }
 
     /// Whether calls would be sealed to a key that `earlier` had put out of use, or that a dispatcher of it who has gone holds.
@@ -87,7 +140,11 @@ fn masked(secret: [u8; 32], mine: &SigningKey, theirs: &[u8; 32], pair: [&[u8; 3
     let theirs = VerifyingKey::from_bytes(theirs).ok().filter(|key| !key.is_weak())?;
     let shared = x25519(mine.to_scalar_bytes(), theirs.to_montgomery().to_bytes());
     let mask = blake3::derive_key("harbor call share 1", &[shared, *pair[0], *pair[1]].concat());
-    Some(std::array::from_fn(|index| secret[index] ^ mask[index]))
+    Some(xor(secret, mask))
+}
+
+fn xor(secret: [u8; 32], mask: [u8; 32]) -> [u8; 32] {
+    std::array::from_fn(|index| secret[index] ^ mask[index])
 }
 
 #[cfg(test)]
@@ -123,5 +180,24 @@ mod tests {
         assert_eq!(keys_held(&grown, 2), [first.call_key()]);
         assert_eq!(keys_held(&last, 4), [last.call_key(), first.call_key()]);
         assert!(keys_held(&last, 2).is_empty() && plan(&[], Some(&last)).call_key().is_none());
+    }
+
+    #[test]
+    fn a_newcomer_holds_the_keys_from_before_each_new_operators_key_and_one_who_left_holds_no_later_one() {
+        let first = plan(&[1, 2], None);
+        let (mut latest, mut old) = (plan(&[1], Some(&first)), OperatorKey::new([7; 32]));
+        let mut keys = vec![latest.call_key(), first.call_key()];
+        for number in [3, 4] {
+            let new = OperatorKey::new([number; 32]);
+            new.inherit_calls(&old, &mut latest);
+            new.entrust(&mut latest);
+            keys.insert(0, latest.call_key());
+            let mut next = plan(&[number], Some(&latest));
+            new.entrust(&mut next);
+            keys.insert(0, next.call_key());
+            assert_eq!(keys_held(&next, number), keys);
+            assert!(keys_held(&next, 1).is_empty());
+            (latest, old) = (next, new);
+        }
     }
 }

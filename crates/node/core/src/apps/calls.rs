@@ -282,7 +282,7 @@ fn is_slow_way<D>(cx: &mut Context<D>, target: NodeId) -> bool {
 }
 
 /// A node of our own island that IP doesn't reach has most likely died. The radios take far longer to find that out.
-fn has_left_island<D>(cx: &Context<D>, node: NodeId) -> bool {
+pub(super) fn has_left_island<D>(cx: &Context<D>, node: NodeId) -> bool {
     let plan = cx.routes.graph().plan();
     plan.islands()[plan.island_of(cx.me).index()].contains(&node) && !cx.routes.reaches(node)
 }

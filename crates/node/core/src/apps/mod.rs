@@ -4,6 +4,7 @@
 //! (`submission`, within its `shares`), which is `postponed` if there is no room. Texts for a busy radio wait in `trains`. At the far end, `mailbox` works out whose a bundle may be,
 //! `search` seeks an emergency's recipient, and `delivery` hands it to their apps. `calls` finds a desk for a call, and another if that fails.
 //! `answers` hastens the word back to the caller, and `standby` keeps a desk's open calls in case its device goes.
+//! `settled` keeps what became of those, and `vigil` a caller's in case that gateway goes too.
 
 mod admission;
 mod answers;
@@ -16,10 +17,12 @@ mod postponed;
 mod requests;
 mod search;
 mod sessions;
+mod settled;
 mod shares;
 mod standby;
 mod submission;
 mod trains;
+mod vigil;
 
 use std::collections::VecDeque;
 
@@ -48,6 +51,7 @@ use sessions::Sessions;
 use shares::Shares;
 pub use standby::Standbys;
 use trains::Trains;
+use vigil::Vigils;
 
 /// One slot of one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -72,6 +76,7 @@ pub struct Apps {
     pub answers: Answers,
     deposits: Deposits,
     standbys: Standbys,
+    vigils: Vigils,
     outputs: VecDeque<(AppConnection, Packet<ToApp>)>,
 }
 
@@ -93,6 +98,7 @@ impl Apps {
             answers: Answers::default(),
             deposits,
             standbys,
+            vigils: Vigils::default(),
             outputs: VecDeque::new(),
         };
         apps.set_plan(plan);
@@ -173,7 +179,9 @@ impl Apps {
         self.recall_after_corruption(cx);
         self.trim_aside(cx);
         self.deliver(cx);
+        self.read_desk_notes(cx);
         self.review_standbys(cx);
+        self.review_vigils(cx);
         self.review_calls(cx);
     }
 
@@ -186,6 +194,7 @@ impl Apps {
             self.deliveries.deadline(),
             self.calls.deadline(),
             self.standbys.deadline(),
+            self.vigils.deadline(),
             self.answers.deadline(),
         ];
         deadlines.into_iter().flatten().min()

@@ -7,13 +7,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_bundle::app::{CallName, OpenCall, Standby};
+use harbor_bundle::app::{CallName, OpenCall, Settled, Standby};
 use harbor_bundle::{Bundle, Call, Envelope, Instant, Kind, Lifetime, Mailbox, Route, Standing};
 use harbor_region::Desk;
 use harbor_store::{Disk, Key, Mark, Store};
 use serde::{Deserialize, Serialize};
 
 use super::calls::dispatcher;
+use super::settled::{Outcomes, send_errand};
 use super::{AppId, Apps};
 use crate::context::Context;
 use crate::custody::Sender;
@@ -25,9 +26,11 @@ use crate::whereabouts::addressing;
 const DESKS_TIME: Duration = Duration::from_secs(60);
 /// An app that is started again is back by then.
 const AWAY_TIME: Duration = Duration::from_secs(15);
+/// A gateway that is back in touch may get a plan that revokes a call's holder just before her word that she has closed it.
+const NOTE_TIME: Duration = Duration::from_secs(10);
 const LOOK_GAP: Duration = Duration::from_secs(1);
 /// As long as a caller listens for a dispatcher's word.
-const LONGEST_STAY: Duration = Duration::from_secs(14 * 86_400);
+pub(super) const LONGEST_STAY: Duration = Duration::from_secs(14 * 86_400);
 /// About 8 MiB of memory, at the most. Further calls rest on apps alone.
 const MOST_CALLS: usize = 8192;
 /// Calls past this part of the quota are kept until the node restarts.
@@ -36,6 +39,7 @@ const QUOTA_DIVISOR: u64 = 32;
 #[derive(Default)]
 pub struct Standbys {
     held: BTreeMap<CallName, Held>,
+    pub(super) outcomes: Outcomes,
     /// When each last went on, and how long it must rest from then. That doubles, or a desk that comes and goes would
     /// fill the air.
     rests: BTreeMap<CallName, (Instant, Duration)>,
@@ -58,6 +62,7 @@ struct Record {
     /// The call's age is as of this reading of the store's clock.
     written: Duration,
     age: Duration,
+    version: u32,
 }
 
 struct Held {
@@ -69,6 +74,25 @@ struct Held {
     alone_since: Option<Instant>,
     /// Its letter has gone to its dispatcher, who may never read it.
     is_mailed: bool,
+    revoked_since: Option<Instant>,
+}
+
+impl Held {
+    fn new(now: Instant, record: Record, key: Option<Key>) -> Self {
+        Self {
+            record,
+            key,
+            since: now,
+            apps: Vec::new(),
+            alone_since: None,
+            is_mailed: false,
+            revoked_since: None,
+        }
+    }
+
+    fn is_taken_by_another(&self, dispatcher: Sender) -> bool {
+        self.record.letter.is_some() && self.record.dispatcher != dispatcher.0
+    }
 }
 
 impl Record {
@@ -85,16 +109,9 @@ impl Standbys {
     /// Takes up a record at the start. False if it is none of these.
     pub fn replay(&mut self, now: Instant, key: Key, bytes: &[u8]) -> bool {
         let record = bytes.strip_prefix(&[STANDBY_V1]).map(postcard::from_bytes::<Record>);
-        let Some(Ok(record)) = record else { return false };
+        let Some(Ok(record)) = record else { return self.outcomes.replay(key, bytes) };
         self.disk_bytes += bytes.len() as u64;
-        let mut held = Held {
-            record,
-            key: Some(key),
-            since: now,
-            apps: Vec::new(),
-            alone_since: None,
-            is_mailed: false,
-        };
+        let mut held = Held::new(now, record, Some(key));
         // A crash may have undone the removal of an earlier one.
         if let Some(mut other) = self.held.remove(&held.record.name) {
             if other.record.written > held.record.written {
@@ -114,18 +131,12 @@ impl Standbys {
         let mut held = match old {
             // Most attachments say what is here, and so write nothing.
             Some(old) if old.record.letter == record.letter => {
-                Held { record: Record { dispatcher: record.dispatcher, ..old.record }, ..old }
+                let (dispatcher, version) = (record.dispatcher, record.version.max(old.record.version));
+                Held { record: Record { dispatcher, version, ..old.record }, ..old }
             }
             _ => {
                 self.spent.extend(old.and_then(|old| old.key).map(|key| (Mark::default(), key)));
-                Held {
-                    record,
-                    key: None,
-                    since: cx.now,
-                    apps: Vec::new(),
-                    alone_since: None,
-                    is_mailed: false,
-                }
+                Held::new(cx.now, record, None)
             }
         };
         held.apps.retain(|&it| it != app);
@@ -138,6 +149,18 @@ impl Standbys {
             self.disk_bytes += held.key.map_or(0, |_| bytes.len() as u64);
         }
         self.held.insert(held.record.name, held);
+    }
+
+    /// A word that has come from afar, or from a restored app, may be older than the marks that the call is kept with.
+    pub(super) fn settle<D: Disk>(&mut self, cx: &mut Context<D>, dispatcher: Sender, word: &Settled) {
+        let stays = |held: &Held| {
+            held.record.version > word.version || !word.is_closed && held.is_taken_by_another(dispatcher)
+        };
+        self.outcomes.keep(cx, dispatcher, word);
+        if !self.held.get(&word.name).is_some_and(stays) {
+            self.let_go(cx.custody.store_mut(), word.name);
+            self.rests.remove(&word.name);
+        }
     }
 
     /// Its record goes once all that has been written so far is safe.
@@ -157,7 +180,7 @@ impl Standbys {
     }
 }
 
-fn desk_of<'a, D>(cx: &'a Context<D>, sender: Sender) -> Option<&'a Desk> {
+pub(super) fn desk_of<'a, D>(cx: &'a Context<D>, sender: Sender) -> Option<&'a Desk> {
     cx.routes.graph().plan().region.desks.iter().find(|desk| dispatcher(desk) == sender)
 }
 
@@ -169,15 +192,21 @@ impl Apps {
         sender: Sender,
         word: Standby,
     ) {
-        if desk_of(cx, sender).is_none() {
+        if desk_of(cx, sender).is_none() && !matches!(word, Standby::Untaken(_)) {
             return cx.tally.drop("standby_of_no_dispatcher");
         }
-        let is_takers = |held: &Held| held.record.letter.is_some() && held.record.dispatcher != sender.0;
         match word {
-            Standby::Open(OpenCall { name, sealed, age, letter }) => {
+            Standby::Open(OpenCall { name, sealed, age, letter, version }) => {
                 let fits = |sealed: &Bytes| sealed.len() <= 2 * Kind::Emergency.largest_sealed_bytes();
                 if !Call::is_call(Kind::Emergency, &sealed) || !letter.iter().chain([&sealed]).all(fits) {
                     return cx.tally.drop("bad_submission");
+                }
+                self.standbys.outcomes.remind(cx, sender, name, version);
+                // This app has yet to hear of a colleague's take.
+                let is_later =
+                    |held: &Held| held.is_taken_by_another(sender) && held.record.version > version;
+                if self.standbys.held.get(&name).is_some_and(is_later) {
+                    return;
                 }
                 // Copies, as the packet may be a slice of a large buffer.
                 let (sealed, letter) =
@@ -195,14 +224,12 @@ impl Apps {
                 self.standbys.keep(
                     cx,
                     app,
-                    Record { name, dispatcher: sender.0, sealed, letter, written, age },
+                    Record { name, dispatcher: sender.0, sealed, letter, written, age, version },
                 );
             }
-            Standby::Anothers(name) if self.standbys.held.get(&name).is_some_and(is_takers) => {}
-            Standby::Anothers(name) | Standby::Closed(name) => {
-                self.standbys.let_go(cx.custody.store_mut(), name);
-                self.standbys.rests.remove(&name);
-            }
+            Standby::Settled(word) => self.standbys.settle(cx, sender, &word),
+            Standby::For(gateway, errand) => send_errand(cx, sender, gateway, errand),
+            Standby::Untaken(calls) => self.vigils.keep(cx, sender, calls),
             Standby::Shows(shows) => {
                 self.standbys.unseeing.retain(|&it| it != app && self.sessions.resident(it).is_some());
                 self.standbys.unseeing.extend((!shows).then_some(app));
@@ -257,7 +284,8 @@ impl Apps {
         let (sender, alone_since) = (Sender(held.record.dispatcher), *held.alone_since.get_or_insert(cx.now));
         let note = cx.directory.get(sender).and_then(|known| known.note.as_ref());
         if desk_of(cx, sender).is_none() {
-            Some(cx.now)
+            let wait = if held.record.letter.is_some() { NOTE_TIME } else { Duration::ZERO };
+            Some(*held.revoked_since.get_or_insert(cx.now) + wait)
         } else if note.is_some_and(|note| note.at != cx.me) && !held.is_mailed {
             // Nobody would say here what became of it, so it follows them while they are there to get it.
             Some(rest_until)
@@ -310,7 +338,7 @@ mod tests {
 
     #[test]
     fn a_record_of_version_1_is_read() {
-        const SAMPLE: &[u8] = b"\x09its namedispatch\x04call\x01\x06letter\x05\x00\x3c\x00";
+        const SAMPLE: &[u8] = b"\x09its namedispatch\x04call\x01\x06letter\x05\x00\x3c\x00\x07";
         let mut standbys = Standbys::default();
         assert!(standbys.replay(Instant::ZERO, Key(1), SAMPLE));
         let Record { dispatcher, sealed, letter, written, age, .. } = &standbys.held[b"its name"].record;

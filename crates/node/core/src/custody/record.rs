@@ -18,6 +18,8 @@ const READING_V1: u8 = 4;
 pub const DEPOSIT_V1: u8 = 8;
 /// An open call that a dispatcher's app has left here.
 pub const STANDBY_V1: u8 = 9;
+/// What became of such a call.
+pub const SETTLED_V1: u8 = 10;
 /// An alert or a step between plans, which the stack reads and writes.
 pub const BULLETIN_V1: u8 = 16;
 

@@ -7,11 +7,14 @@ use harbor_store::Key;
 pub struct Watched {
     pub calls: Vec<Key>,
     pub answers: Vec<Key>,
+    /// Desks' marks and replies.
+    pub words: Vec<Key>,
 }
 
 impl Watched {
     pub(super) fn note(&mut self, key: Key, kind: Kind, sealed: &[u8]) {
         self.calls.extend(Call::is_call(kind, sealed).then_some(key));
+        self.words.extend(Call::is_word_to_caller(kind, sealed).then_some(key));
         self.answers.extend(Call::is_answer(kind, sealed).then_some(key));
     }
 }

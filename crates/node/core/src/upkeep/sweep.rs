@@ -40,6 +40,8 @@ pub struct Changes {
     pub first_origins: Vec<NodeId>,
     /// Residents who were last here, or live here, and whose identity another device has taken over at that node.
     pub taken_over: Vec<(Sender, Mailbox, NodeId)>,
+    /// What dispatchers at other gateways say of the calls that they had left here.
+    pub desk_notes: Vec<bytes::Bytes>,
 }
 
 impl Changes {

@@ -19,6 +19,8 @@ use crate::custody::{Course, Sender, Stage};
 /// The first byte of an envelope: one signed note, which is only read, or a batch.
 const SIGNED_V1: u8 = 1;
 const BATCH_V2: u8 = 2;
+/// This one is about a call, and only for the node that is its home.
+pub const DESK_NOTE_V1: u8 = 3;
 
 /// A fifth of what a usual modem may send. While notes wait for it, their batches grow.
 const BYTES_PER_S: f64 = 6.0;
@@ -293,6 +295,9 @@ impl Whereabouts {
             }
             Some((&SIGNED_V1, note)) if let Ok(note) = postcard::from_bytes(note) => {
                 _ = self.learn_signed(cx, note, None)
+            }
+            Some((&DESK_NOTE_V1, _)) => {
+                cx.changes.desk_notes.extend((envelope.to.home == cx.me).then(|| envelope.sealed.slice(1..)))
             }
             _ => cx.tally.drop("malformed_note"),
         }

@@ -24,6 +24,7 @@ use crate::apps::AppId;
 use crate::context::Context;
 use crate::custody::Sender;
 use announcing::Announcements;
+pub use announcing::DESK_NOTE_V1;
 use directory::Resident;
 pub use directory::{Claimant, Directory};
 use gossip::Gossip;

@@ -86,10 +86,11 @@ impl Deployment {
         let roll =
             spares.iter().find(|spare| spare.key.id() == first.id()).and_then(|spare| spare.roll.as_ref());
         let strangers = if options.overrule { Vec::new() } else { strangers(&plan, own.as_ref(), roll) };
-        let (plan, overruled) = match options.overrule {
+        let (mut plan, overruled) = match options.overrule {
             true => overrule(&plan, own.as_ref(), roll, keep)?,
             false => (plan, Overruled::default()),
         };
+        own_key.iter().for_each(|old| operator.inherit_calls(old, &mut plan));
         let signed_here = if options.overrule { own } else { signed_here(folder, &plan) };
         write_private(&folder.join(NEXT_OPERATOR_FILE), operator.to_toml())?;
         let serial =

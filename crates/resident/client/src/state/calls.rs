@@ -46,6 +46,8 @@ pub struct Calls {
     pub untold: BTreeSet<CallId>,
     /// This attachment has yet to be told of them all.
     pub must_tell_all: bool,
+    /// The same for this resident's own calls that nobody has taken.
+    pub must_leave_untaken: bool,
     /// The app is running for a script that prints no calls, and whether this attachment has been told so.
     pub are_hidden: bool,
     pub are_said_hidden: bool,

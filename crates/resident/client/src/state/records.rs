@@ -51,6 +51,8 @@ pub enum Table {
     Standby,
     /// By a call's id that this dispatcher doesn't use, the one that they do. The reverse too, if others use the first.
     OtherId,
+    /// By id, the other gateways that a dispatcher has left a call with.
+    LeftWith,
     /// By its id. The number leaves room for the tables above to grow.
     Alert = 32,
     /// These two go by handle: the prints that have left a conversation's record, and when its latest series began.

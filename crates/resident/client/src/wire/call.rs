@@ -176,6 +176,8 @@ pub enum ToDispatcher {
         nonce: [u8; 4],
         words: Bytes,
     },
+    /// For a newcomer: the dispatchers' secrets from under an operator's key that was lost, which no plan can give.
+    Secrets(Vec<[u8; 32]>),
 }
 
 /// A call that is put back, and that an earlier release showed and kept no copy of.

@@ -1,6 +1,7 @@
 //! Callers and dispatchers on the real engine and real nodes, in a time that the test controls.
 #![allow(clippy::unwrap_used, reason = "the helpers are test code too")]
 
+mod closes;
 mod county;
 mod desk_texts;
 mod handovers;

@@ -1,7 +1,7 @@
 //! An app whose plan is older than its gateway's, and plans that change while a call is open.
 
 use harbor_engine::api::{Command, Degrees, Label, Mark, Message, Section, Stage};
-use harbor_region::Position;
+use harbor_region::{OperatorKey, Position};
 
 use crate::county::*;
 
@@ -32,6 +32,41 @@ fn one_that_no_dispatcher_can_open_is_sealed_anew_and_each_shows_it_once() {
     county.start(maria);
     county.run_s(70);
     assert_eq!((county.log(tom).len(), county.log(maria).len()), (1, 1));
+}
+
+/// Ana's app is closed once her call is saved. The operator's key is then lost, and Tom is listed under a new one.
+fn saved_under_a_lost_key() -> (County, [usize; 4]) {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    [maria, dev, pat].into_iter().for_each(|who| county.stop(who));
+    county.call(ana, "help");
+    county.stop(ana);
+    let new = OperatorKey::new([8; 32]);
+    county.plan.succession.hand_over(&county.operator, new.id(), None).unwrap();
+    (county.plan.serial, county.operator) = (county.plan.succession.serials().start, new);
+    let tom = county.settle("Tom", QUAY);
+    county.list(tom);
+    county.publish();
+    county.start(tom);
+    (county, [maria, dev, pat, tom])
+}
+
+#[test]
+fn a_newcomer_opens_a_call_from_under_a_lost_operators_key_once_any_earlier_dispatcher_has_run() {
+    let (mut county, [_, _, pat, tom]) = saved_under_a_lost_key();
+    county.start(pat);
+    county.run_s(2);
+    county.stop(pat);
+    county.run_s(600);
+    assert_eq!(county.stage(tom, "help"), Some(Stage::Shown));
+}
+
+#[test]
+#[should_panic(expected = "no desk can open the call")]
+fn known_issue_a_call_opens_although_the_operators_key_and_every_dispatcher_are_gone() {
+    let (mut county, [maria, dev, pat, tom]) = saved_under_a_lost_key();
+    [maria, dev, pat].into_iter().for_each(|who| county.revoke(who));
+    county.run_s(3600);
+    assert_eq!(county.stage(tom, "help"), Some(Stage::Shown), "no desk can open the call");
 }
 
 #[test]

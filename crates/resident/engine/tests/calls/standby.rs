@@ -53,11 +53,42 @@ fn it_goes_on_from_a_gateway_that_lost_power_with_its_desk() {
 }
 
 #[test]
-#[should_panic(expected = "no other desk has the call")]
-fn known_issue_a_call_goes_on_while_its_desks_gateway_and_apps_are_all_down() {
+fn it_goes_on_from_its_callers_gateway_while_its_desks_gateway_and_apps_are_all_down() {
     let (mut county, [maria, dev, pat]) = seen();
     county.kill_node(HALL);
     [maria, dev].into_iter().for_each(|who| county.stop(who));
+    county.run_s(3600);
+    assert_eq!(county.queue(pat, Section::New), [["help"]]);
+}
+
+#[test]
+fn its_callers_gateway_sends_on_none_that_a_person_has_had_whether_or_not_she_has_read_that() {
+    for (mark, reads_at) in [Mark::Taken, Mark::Closed]
+        .into_iter()
+        .flat_map(|it| [None, Some(QUAY), Some(HILL)].map(|at| (it, at)))
+    {
+        let (mut county, [maria, dev, pat, ana]) = County::staffed();
+        county.run_s(30);
+        county.call(ana, "help");
+        match reads_at {
+            Some(gateway) => county.go(ana, gateway),
+            None => county.stop(ana),
+        }
+        county.mark(maria, "help", mark);
+        county.kill_node(HALL);
+        [maria, dev, ana].into_iter().for_each(|who| county.stop(who));
+        county.run_s(3600);
+        assert!(county.log(pat).is_empty(), "{mark:?} {reads_at:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "no other desk has the call")]
+fn known_issue_a_call_goes_on_while_its_callers_and_its_desks_gateway_and_apps_are_all_down() {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    county.call(ana, "help");
+    county.kill_node(HALL);
+    [maria, ana].into_iter().for_each(|who| county.stop(who));
     county.run_s(3600);
     assert_eq!(county.queue(pat, Section::New), [["help"]], "no other desk has the call");
 }

@@ -85,11 +85,13 @@ impl<S: Storage> Client<S> {
     }
 
     fn put_call(&mut self, row: u64, call: OwnCall) {
+        self.calls.must_leave_untaken |= call.state.is_some() && call.on_its_way().is_none();
         self.records.put(Table::OwnCall, row, &call);
         self.calls.own.insert(row, call);
     }
 
     fn forget_call(&mut self, row: u64) {
+        self.calls.must_leave_untaken = true;
         self.records.remove(Table::OwnCall, row);
         self.calls.own.remove(&row);
     }

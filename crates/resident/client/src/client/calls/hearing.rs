@@ -74,9 +74,13 @@ impl<S: Storage> Client<S> {
                     .then(|| self.back_colleague_up(now, call));
             }
             ToDispatcher::Holds(_) | ToDispatcher::Unseen(_) => {}
+            ToDispatcher::Secrets(secrets) => self.hear_secrets(secrets)?,
             ToDispatcher::CatchUp => self.brief(now, &desk, true)?,
         }
-        self.acknowledge(arrived, Mailbox::of(&desk), &pair);
+        // A gateway sends what a dispatcher has left for themselves.
+        if desk.key != self.card().key.0 {
+            self.acknowledge(arrived, Mailbox::of(&desk), &pair);
+        }
         Ok(())
     }
 
@@ -131,8 +135,9 @@ impl<S: Storage> Client<S> {
                 Mark::New if !is_far => self.back_colleague_up(now, call),
                 Mark::New => {}
                 Mark::Taken | Mark::Closed => {
-                    // The colleague may not know that it has gone on from here.
-                    if !is_far && record.elsewhere.is_none() && self.is_passing_on(call, &record)? {
+                    // Whoever made the mark may not have known that it has spread, unless another desk had told all.
+                    let is_own = from.key == self.card().key.0;
+                    if !is_far && record.is_spread && (is_own || record.elsewhere.is_none()) {
                         let word = ToDispatcher::Marks(call, record.marks.clone());
                         self.tell_dispatchers(now, Audience::OtherDesks, Kind::Emergency, &word);
                     }
@@ -141,10 +146,13 @@ impl<S: Storage> Client<S> {
             }
         }
         // One that has been put back is on its way, and may pass this desk by.
-        record.is_spread |= is_far && !is_shown || marks.is_some_and(|marks| marks.mark() == Mark::New);
+        let is_astray = marks.is_some_and(|marks| marks.mark() == Mark::New);
+        record.is_spread |= !is_shown && (is_far || is_astray);
         self.records.put(Table::DeskCall, call.0, &record);
         if is_far && is_shown {
             self.spread(now, call, false, &ToDispatcher::Has(call))?;
+        } else if is_astray && is_shown {
+            self.announce_marks(now, call)?;
         }
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Calls: emergencies that any dispatcher can open, with no conversation and no state about the caller.
 //!
 //! A resident's side is in `caller`, `sealing` and `pursuit`, and what goes ahead of a call in `enrolment`. A dispatcher
-//! opens a call in `desk`, gives it to colleagues in `sharing`, and works it in `dispatchers`, `hearing` and `replies`. `unseen`
+//! opens a call in `desk` with one of her `secrets`, gives it to colleagues in `sharing`, and works it in `dispatchers`, `hearing` and `replies`. `unseen`
 //! passes it on if nobody is there, and `standby` has the gateway do so if this app has gone. `letters` carries whatever must arrive.
 //! `recalling` gives a restored caller her calls back, and in `reminding` she tells a desk of marks that it lacks.
 
@@ -19,6 +19,7 @@ mod reminding;
 mod replies;
 mod retelling;
 mod sealing;
+mod secrets;
 mod sharing;
 mod standby;
 mod two_ids;
@@ -32,14 +33,11 @@ use harbor_region::{Desk, Node, NodeId, Plan};
 
 use super::Client;
 use super::receive::Stop;
-use crate::seal::{Role, TAG_BYTES};
-use crate::state::{Letter, ROLES_ROW, Table};
+use crate::seal::TAG_BYTES;
+use crate::state::Letter;
 use crate::wire::CallHeader;
 use crate::{CallEvent, Discard, Error, Event, Storage};
 pub use enrolment::enrol;
-
-/// The generations of the dispatchers' secret that still open a call. Each costs a forgery one key agreement.
-const MOST_ROLES: usize = 32;
 
 /// What each key that is derived for calls seals.
 const CALL: &[u8] = b"call";
@@ -80,22 +78,10 @@ impl<S: Storage> Client<S> {
     /// Call after opening, and with each new plan. Its signature must have been checked.
     pub fn set_plan(&mut self, now: Instant, plan: Arc<Plan>) -> Result<(), Error> {
         // Letters, calls and enrolments can overtake the plan that opens them.
-        let mut may_open_more = self.is_dispatcher() && plan.region.desks != self.desks();
-        let mut secrets: Vec<_> = plan.call_secrets(&self.identity.signing).take(MOST_ROLES).collect();
-        if !secrets.is_empty() {
-            // Those from before a new operator's key can't be worked out again.
-            let stored: Vec<[u8; 32]> = self.records.get_or_default(Table::Dispatch, ROLES_ROW)?;
-            secrets.extend(Vec::from_iter(stored.iter().filter(|old| !secrets.contains(old))));
-            secrets.truncate(MOST_ROLES);
-            if secrets != stored {
-                self.records.put(Table::Dispatch, ROLES_ROW, &secrets);
-                may_open_more = true;
-            }
-        }
-        if may_open_more {
+        let has_new_desks = self.is_dispatcher() && plan.region.desks != self.desks();
+        if self.take_up_secrets(&plan, Vec::new())? || has_new_desks {
             self.tell_node(ToNode::Reconsider);
         }
-        self.calls.roles = secrets.into_iter().map(Role::new).collect();
         self.set_alerters(now, Arc::clone(&plan));
         let former_key = self.call_key();
         self.plan = Some(plan);
@@ -187,6 +173,7 @@ impl<S: Storage> Client<S> {
     pub(super) fn resume_calls(&mut self, now: Instant) -> Result<(), Error> {
         self.calls.collects_until = Some(now + unseen::COLLECTING_TIME);
         (self.calls.must_tell_all, self.calls.are_said_hidden) = (true, false);
+        self.calls.must_leave_untaken = !self.calls.own.is_empty();
         self.ask_if_collected(now);
         self.resubmit_calls(now);
         self.resubmit_letters(now, self.letter_rows(|letter| !is_onward(letter))?)?;
@@ -213,6 +200,7 @@ impl<S: Storage> Client<S> {
         self.wake_enrolment(now);
         if self.plan.is_some() {
             self.pursue_calls(now);
+            self.leave_untaken(now);
         }
         self.expire_reply_gaps(now)?;
         self.tell_gateway(now)?;

@@ -1,11 +1,12 @@
 //! What a caller hears from the desks, and how their app pursues a call that no person has.
 //!
 //! It sends the call again from time to time. A desk that still has it only answers, and gives it another minute to be
-//! seen. Past one that has gone dark, nodes send it on as they would a new one.
+//! seen. Past one that has gone dark, nodes send it on as they would a new one. The app leaves the call with its node, which
+//! does so in its place if the app is closed and the desk's gateway has gone.
 
 use std::time::Duration;
 
-use harbor_bundle::app::{Submit, ToNode};
+use harbor_bundle::app::{MOST_UNTAKEN, Standby, Submit, ToNode, Untaken};
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 
 use super::replies::Said;
@@ -53,6 +54,20 @@ impl<S: Storage> Client<S> {
             Some(CallState::Taken) => call.desk.is_none_or(|holder| self.listed(&holder).is_none()),
             _ => false,
         }
+    }
+
+    pub(super) fn leave_untaken(&mut self, now: Instant) {
+        if !self.link.is_attached() || !std::mem::take(&mut self.calls.must_leave_untaken) {
+            return;
+        }
+        let untaken = |call: &OwnCall| {
+            let is_pursued = call.state == Some(CallState::Shown) && call.pursuit.ask_at.is_some();
+            let sealed = call.sealed.as_ref().filter(|_| is_pursued)?;
+            let to = self.showing(call).pop().or(call.desk.and_then(|desk| self.listed(&desk)))?;
+            Some(Untaken { to, sealed: sealed.envelope.sealed.clone(), age: now - sealed.at })
+        };
+        let calls = self.calls.own.values().rev().filter_map(untaken).take(MOST_UNTAKEN).collect();
+        self.tell_node(ToNode::Standby(Standby::Untaken(calls)));
     }
 
     /// Decides whether the call goes again, and when.

@@ -9,7 +9,7 @@ use super::desk::{Opened, Way};
 use super::dispatchers::Audience;
 use super::{Arrived, Client, Stop};
 use crate::seal::{Key, TAG_BYTES};
-use crate::state::{CallCopy, DeskCall, OUTSET_ROW, Outset, RESTORED_ROW, Table};
+use crate::state::{CallCopy, DeskCall, OUTSET_ROW, Outset, RESTORED_ROW, Table, initials};
 use crate::wire::{self, CallHeader, Sharing, ToCaller, ToDispatcher};
 use crate::{CallEvent, CallId, Discard, Draft, Error, Mark, Purpose, Storage};
 
@@ -102,6 +102,7 @@ impl<S: Storage> Client<S> {
     /// Tells a dispatcher what they would know if they had been listed, and had kept their records, all along.
     pub(super) fn brief(&mut self, now: Instant, desk: &Desk, with_closed: bool) -> Result<(), Error> {
         let (to, is_colleague) = (Audience::Only(desk.key), self.is_colleague(desk));
+        self.pass_secrets_on(now, to)?;
         for (call, record, copy) in self.current_calls(now)? {
             let is_closed = self.mark_of(&record.marks) == Mark::Closed;
             let is_theirs =
@@ -144,6 +145,7 @@ impl<S: Storage> Client<S> {
             // The gateway hears only dispatchers whom its plan lists.
             self.calls.must_tell_all = true;
             self.review_holders(now, &old)?;
+            self.repeat_closes(now, &old)?;
         }
         if old.is_behind {
             return self.catch_up(now);
@@ -183,6 +185,23 @@ impl<S: Storage> Client<S> {
                 }
                 Mark::New => {}
                 Mark::Taken | Mark::Closed => self.stop_passing_on(call, &record)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// A dispatcher who has gone is heard no more, so those who had yet to read of her closes hear of them from here.
+    fn repeat_closes(&mut self, now: Instant, old: &Outset) -> Result<(), Error> {
+        let gone = old.dispatchers.iter().filter(|&key| self.desks().iter().all(|desk| desk.key != *key));
+        let gone = Vec::from_iter(gone.map(|&key| initials(&ResidentKey(key))));
+        for (call, DeskCall { marks, is_spread, .. }, _) in self.current_calls(now)? {
+            if marks.mark() == Mark::Closed && marks.holders().any(|by| gone.contains(&by)) {
+                let word = ToDispatcher::Marks(call, marks);
+                for audience in
+                    [Audience::Colleagues].into_iter().chain(is_spread.then_some(Audience::OtherDesks))
+                {
+                    self.tell_dispatchers(now, audience, Kind::Normal, &word);
+                }
             }
         }
         Ok(())

@@ -1,9 +1,10 @@
 //! Leaving each open call with this dispatcher's gateway, so that none rests on their device alone.
 //!
 //! The gateway sends an untaken call on once no app that has it is attached. It gives a taken one back to an app that has
-//! forgotten it, and sends that on if its dispatcher is revoked.
+//! forgotten it, and sends that on if its dispatcher is revoked. Every gateway that has had a call is told what became of it,
+//! and tells an app that has forgotten that.
 
-use harbor_bundle::app::{CallName, OpenCall, Standby, ToNode};
+use harbor_bundle::app::{CallName, Errand, OpenCall, Settled, Standby, ToNode};
 use harbor_bundle::{Instant, Kind};
 use harbor_region::NodeId;
 
@@ -68,10 +69,14 @@ impl<S: Storage> Client<S> {
                     self.tell_dispatchers(now, Audience::Colleagues, Kind::Normal, &word);
                 }
             }
+            if let Some(word) = &word {
+                self.tell_other_gateways(call, word, left_at, here)?;
+            }
             // That it is over is said on two attachments, as a link or a node may lose the first.
             if !is_open && !untold.contains(&call) {
                 self.calls.standbys.remove(&call);
                 self.records.remove(Table::Standby, call.0);
+                self.records.remove(Table::LeftWith, call.0);
             } else if left_at != is_open.then_some(here) {
                 self.records.put(Table::Standby, call.0, &is_open.then_some(here));
             }
@@ -85,6 +90,39 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    fn tell_other_gateways(
+        &mut self,
+        call: CallId,
+        word: &Standby,
+        left_at: Option<NodeId>,
+        here: NodeId,
+    ) -> Result<(), Error> {
+        let mut others: Vec<NodeId> = self.records.get_or_default(Table::LeftWith, call.0)?;
+        let last = left_at.filter(|&node| node != here);
+        if let Some(node) = last.filter(|node| !others.contains(node)) {
+            others.push(node);
+            self.records.put(Table::LeftWith, call.0, &others);
+        }
+        let errand = match word {
+            &Standby::Open(OpenCall { name, version, .. }) => {
+                others = Vec::from_iter(last);
+                Errand::Ask { name, version }
+            }
+            Standby::Settled(settled) => {
+                // A colleague may have left it at the desk's home.
+                let (me, marks) = (self.card(), self.stored_desk_call(call)?.unwrap_or_default().marks);
+                let is_mine = self.holders(&marks).contains(&me.key);
+                others.extend(Some(me.home).filter(|home| is_mine && !others.contains(home)));
+                Errand::Settle(settled.clone())
+            }
+            _ => return Ok(()),
+        };
+        for node in others.into_iter().filter(|&node| node != here) {
+            self.tell_node(ToNode::Standby(Standby::For(node, errand.clone())));
+        }
+        Ok(())
+    }
+
     /// `None` for one that an earlier release showed, and kept no copy of.
     fn standby_of(&self, now: Instant, call: CallId) -> Result<Option<Standby>, Error> {
         let Some(CallCopy { sealed, sent, .. }) = self.records.find(Table::CallCopy, call.0)? else {
@@ -92,14 +130,18 @@ impl<S: Storage> Client<S> {
         };
         let (name, me, marks) =
             (name_of(call), self.card().key, self.stored_desk_call(call)?.unwrap_or_default().marks);
-        let letter = match self.mark_of(&marks) {
+        let (mark, version) = (self.mark_of(&marks), marks.unix_s());
+        let seal = |word| self.seal_to_dispatcher(&me, &word).map(|(letter, _)| letter);
+        let letter = match mark {
             Mark::New => None,
-            Mark::Closed => return Ok(Some(Standby::Closed(name))),
-            Mark::Taken if !self.holders(&marks).contains(&me) => return Ok(Some(Standby::Anothers(name))),
-            Mark::Taken => {
-                self.seal_to_dispatcher(&me, &ToDispatcher::Mine { sealed: sealed.clone(), marks })
+            Mark::Taken if self.holders(&marks).contains(&me) => {
+                seal(ToDispatcher::Mine { sealed: sealed.clone(), marks })
+            }
+            Mark::Taken | Mark::Closed => {
+                let (is_closed, letter) = (mark == Mark::Closed, seal(ToDispatcher::Marks(call, marks)));
+                return Ok(Some(Standby::Settled(Settled { name, is_closed, version, letter })));
             }
         };
-        Ok(Some(Standby::Open(OpenCall { name, sealed, age: now - sent, letter: letter.map(|(it, _)| it) })))
+        Ok(Some(Standby::Open(OpenCall { name, sealed, age: now - sent, letter, version })))
     }
 }

@@ -139,10 +139,6 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    pub(super) fn is_passing_on(&self, id: CallId, record: &DeskCall) -> Result<bool, Error> {
-        Ok(self.onward_letter(id, record)?.is_some())
-    }
-
     /// The row of the letter that passes the call on, and whom that has tried.
     fn onward_letter(&self, id: CallId, record: &DeskCall) -> Result<Option<(u64, Vec<u8>)>, Error> {
         let Some((_, secret)) = &record.caller else { return Ok(None) };

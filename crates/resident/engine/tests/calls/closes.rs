@@ -1,0 +1,198 @@
+//! A closed call is new nowhere, whichever gateways were down, and whoever is restored or replaced.
+
+use harbor_engine::api::{Mark, Section, Stage};
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::county::*;
+use crate::handovers::{two_desks, with_maria};
+
+#[test]
+fn a_close_follows_the_copy_that_a_colleague_saw_while_the_closers_gateway_was_down() {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    county.go(dev, HILL);
+    [dev, pat].into_iter().for_each(|who| county.stop(who));
+    county.go(ana, HALL);
+    county.run_s(30);
+    county.call(ana, "help");
+    county.kill_node(HILL);
+    county.mark(maria, "help", Mark::Closed);
+    county.stop(maria);
+    county.kill_node(HALL);
+    county.start_node(HILL);
+    county.go(dev, HILL);
+    county.run_s(6);
+    assert_eq!(county.stage(dev, "help"), Some(Stage::Shown));
+    county.stop(dev);
+    county.start_node(HALL);
+    county.run_s(10);
+    county.start(maria);
+    county.run_s(12);
+    county.stop(maria);
+    county.start(pat);
+    county.run_s(600);
+    assert!(county.queue(pat, Section::New).is_empty());
+}
+
+/// Maria has taken it at the hall, and goes on at the hill while the hall is down. Then Tom replaces her.
+fn replaced(mark: Mark, is_hall_back_first: bool) -> (County, usize) {
+    let (mut county, [maria, pat, ana]) = with_maria();
+    [pat, ana].into_iter().for_each(|who| county.stop(who));
+    county.kill_node(HALL);
+    county.go(maria, QUAY);
+    county.run_s(5);
+    county.mark(maria, "help", mark);
+    county.stop(maria);
+    is_hall_back_first.then(|| county.start_node(HALL));
+    county.run_s(20);
+    let tom = county.settle("Tom", HALL);
+    county.list(tom);
+    county.revoke(maria);
+    (!is_hall_back_first).then(|| county.start_node(HALL));
+    county.start(tom);
+    county.run_s(600);
+    (county, tom)
+}
+
+#[test]
+fn one_that_its_holder_closed_at_another_gateway_is_not_new_for_her_successor_but_one_that_she_kept_is() {
+    for is_hall_back_first in [true, false] {
+        for (mark, new) in [(Mark::Closed, 0), (Mark::Taken, 1)] {
+            let (mut county, tom) = replaced(mark, is_hall_back_first);
+            assert_eq!(county.queue(tom, Section::New).len(), new, "{mark:?} {is_hall_back_first}");
+        }
+    }
+}
+
+#[test]
+fn a_close_that_comes_late_from_another_gateway_ends_no_later_take() {
+    let (mut county, [maria, pat, ana]) = with_maria();
+    [pat, ana].into_iter().for_each(|who| county.stop(who));
+    county.kill_node(HALL);
+    county.go(maria, QUAY);
+    county.mark(maria, "help", Mark::Closed);
+    county.run_s(2);
+    [QUAY, HILL].into_iter().for_each(|node| county.kill_node(node));
+    county.start_node(HALL);
+    county.start(maria);
+    county.mark(maria, "help", Mark::Taken);
+    county.stop(maria);
+    [QUAY, HILL].into_iter().for_each(|node| county.start_node(node));
+    county.run_s(120);
+    let tom = county.settle("Tom", HALL);
+    county.list(tom);
+    county.revoke(maria);
+    county.start(tom);
+    county.run_s(60);
+    assert_eq!(county.queue(tom, Section::New), [["help"]]);
+}
+
+#[test]
+fn a_desks_only_dispatcher_who_is_restored_learns_of_her_own_close_at_any_gateway() {
+    for (closed_at, restored_at) in [(HALL, HALL), (HALL, QUAY), (QUAY, HALL), (QUAY, HILL)] {
+        for is_taken in [false, true] {
+            let (mut county, [maria, pat, ana]) = two_desks();
+            county.run_s(30);
+            county.call(ana, "help");
+            is_taken.then(|| county.mark(maria, "help", Mark::Taken));
+            let backup = county.back_up(maria);
+            (closed_at != HALL).then(|| county.go(maria, closed_at));
+            county.mark(maria, "help", Mark::Closed);
+            county.stop(ana);
+            county.restore(maria, backup);
+            county.kill_node(HALL);
+            county.start_node(HALL);
+            county.run_s(3600);
+            county.go(maria, restored_at);
+            county.run_s(600);
+            assert_eq!(county.standing(maria, "help"), by(Stage::Closed, "Maria"));
+            assert!(county.queue(pat, Section::New).is_empty(), "{closed_at} {restored_at} {is_taken}");
+        }
+    }
+}
+
+#[test]
+fn a_restored_colleague_neither_passes_on_a_taken_call_nor_takes_it_from_its_gateway() {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    county.run_s(30);
+    county.call(ana, "help");
+    let backup = county.back_up(dev);
+    county.mark(maria, "help", Mark::Taken);
+    [maria, ana].into_iter().for_each(|who| county.stop(who));
+    county.restore(dev, backup);
+    county.start(dev);
+    county.run_s(200);
+    assert_eq!(county.standing(dev, "help"), by(Stage::Taken, "Maria"));
+    county.stop(dev);
+    county.run_s(200);
+    assert!(county.log(pat).is_empty());
+    county.revoke(maria);
+    county.run_s(60);
+    assert_eq!(county.queue(pat, Section::New), [["help"]]);
+}
+
+/// One call, among moves, outages, restores and new plans. Returns the listed dispatchers, and who closed it.
+fn play(seed: u64) -> (County, Vec<usize>, Option<usize>) {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    let (mut rng, mut tom) = (ChaCha8Rng::seed_from_u64(seed), Some(county.settle("Tom", QUAY)));
+    let (mut listed, mut backups, mut dark, mut closer) = (vec![maria, dev, pat], Vec::new(), None, None);
+    county.run_s(30);
+    county.call(ana, "help");
+    county.stop(ana);
+    for _ in 0..20 {
+        let who = *listed.choose(&mut rng).unwrap();
+        let gateway = *Vec::from_iter((0..3).filter(|&node| Some(node) != dark)).choose(&mut rng).unwrap();
+        let is_at_work = county.is_running(who) && county.engine(who).status().gateway.is_some();
+        let deed = rng.random_range(0..14);
+        println!("deed {deed}, {}, gateway {gateway}, at work {is_at_work}", county.apps[who].name);
+        match deed {
+            0..3 if is_at_work && closer.is_none() && county.shown(who, "help").is_some() => {
+                let mark = *[Mark::Taken, Mark::Closed].choose(&mut rng).unwrap();
+                county.try_mark(who, "help", mark, true).unwrap();
+                closer = (mark == Mark::Closed).then_some(who);
+                println!("{mark:?}");
+            }
+            3..5 => county.stop(who),
+            5..8 => county.go(who, gateway),
+            8 if county.is_running(who) && backups.is_empty() => backups.push((who, county.back_up(who))),
+            9 if let Some((who, backup)) = backups.pop() => county.restore(who, backup),
+            10 if let Some(tom) = tom.take() => {
+                county.list(tom);
+                county.revoke(who);
+                listed.retain(|&it| it != who);
+                listed.push(tom);
+            }
+            11..13 => match dark.take() {
+                Some(node) => county.start_node(node),
+                None => county.kill_node(*dark.insert(gateway)),
+            },
+            _ => county.run_s(90),
+        }
+        county.run_s(6);
+    }
+    dark.into_iter().for_each(|node| county.start_node(node));
+    (county, listed, closer)
+}
+
+#[test]
+fn a_seeded_call_ends_closed_at_every_desk_that_has_it_or_else_with_a_person() {
+    let number = |name, usual| std::env::var(name).map_or(usual, |text: String| text.parse().unwrap());
+    let first = number("HARBOR_FIRST_SEED", 0);
+    let once_failed = [171, 177, 227].into_iter().filter(|_| first == 0);
+    for seed in (first..first + number("HARBOR_SEEDS", 16)).chain(once_failed) {
+        println!("seed {seed}");
+        let (mut county, listed, closer) = play(seed);
+        county.run_s(60);
+        listed.iter().for_each(|&who| county.start(who));
+        county.run_s(600);
+        let stages = Vec::from_iter(listed.iter().filter_map(|&who| county.stage(who, "help")));
+        // A revoked dispatcher's close is not believed, unless another had read it by then.
+        match closer
+            .is_some_and(|who| listed.contains(&who) || stages.is_empty() || stages.contains(&Stage::Closed))
+        {
+            true => assert!(stages.iter().all(|&stage| stage == Stage::Closed), "{stages:?}"),
+            false => assert!(!stages.is_empty() && !stages.contains(&Stage::Closed), "{stages:?}"),
+        }
+    }
+}
