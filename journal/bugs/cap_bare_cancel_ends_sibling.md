@@ -12,4 +12,6 @@ Found by the tester `pocket`, a model.
 
 **Cost.** If it refers to a later message that this app never read, an update that it doesn't name stays in force, as that may be another shore's.
 
-**Still open.** `known_issue_a_cancellation_with_no_area_ends_a_line_whose_last_file_was_missed` shows what is left.
+**Still open, with no fix.** Say that 2 updates 1, and a Cancel names 1 and 3. If 3 replaced 2, the warning has ended everywhere. If 3 was the north's own update of 1, the south must keep 2. The app has the same bytes in both cases, so any rule is wrong in one.
+It keeps the warning, and now says that it needs the missing file, which settles it. `only_the_missed_file_says_what_a_cancellation_with_no_area_ends_so_it_is_asked_for` plays both cases, and
+`known_issue_a_cancellation_with_no_area_ends_a_line_whose_last_file_was_missed` shows the first without that file.

@@ -6,11 +6,12 @@ Found by the tester `standby`, a model.
 
 **Cause.** Of two clocks that differ the earlier was always taken, though others showed it to be slow.
 
-**Fix.** The clock of a neighbour of the gateway settles it, unless that is later than both. The plan's date can have a file with no references refused. It does no more, as the same fast laptop may have signed the plan, and an Update that is taken for expired ends a warning.
-With neither witness, a slow gateway looks just like a fast laptop, so no rule is right for both. The file is issued, and the caution now says where it would sound.
+**Fix.** The clock of a neighbour of the gateway settles it, unless that is later than both. So does the file's own date, if it was sent after the time that the earlier clock reads. That only has a file with no references refused, as the later clock may be wrong too, and an Update that is taken for expired ends a warning.
+A first fix also needed the plan's date to be after the file's end. Plans are usually older than that, and the laptop in question may have signed it, so it was taken out.
 
-**Tests.** `an_expired_file_is_refused_where_a_neighbour_or_the_plan_shows_the_gateway_to_be_slow` in the engine's `alerts.rs`, and the script.
+**Tests.** `an_expired_file_is_refused_where_a_neighbour_shows_the_gateway_to_be_slow` and the one after it, in the engine's `alerts.rs`, and the script.
 
-**Cost.** Two clocks that are both fast outvote a right one. A fast laptop that has signed the plan refuses, with the cause, a file that ends before the plan's date.
+**Cost.** Two clocks that are both fast outvote a right one. A laptop that is fast by more than a file has left, at a gateway that is slow, refuses it with the cause.
 
-**Still open.** `known_issue_an_expired_file_is_refused_at_a_slow_gateway_that_is_alone` shows the case with neither witness.
+**Still open, with no fix.** If the gateway reads a time at which the file was in force, the laptop a later one, and no other clock has been heard, then a slow gateway gives the app the same inputs as a fast laptop. Refusing would lose a true warning in the second case.
+The file is issued, and a caution says where it would sound. `known_issue_an_expired_file_is_refused_at_a_slow_gateway_that_is_alone` shows it.

@@ -11,6 +11,6 @@ Taking every earlier file of the incident for replaced was rejected, as that wou
 
 **Tests.** `an_alerter_who_has_forgotten_a_line_of_updates_issues_none_of_them_again` in the engine's `alerts.rs`, and the script.
 
-**Cost.** 6 bytes of air for each earlier file, up to 32. A longer line keeps its first file and its latest 31, so a restored app can still issue one from between, if that has not expired.
+**A second fix.** A line of over 32 kept only its first file and its latest 31. It now keeps those between too, unless they have expired, as such a file is refused anyway. The test is `an_alerter_who_has_forgotten_forty_updates_issues_none_of_them_again`.
 
-**Still open.** `known_issue_an_alerter_who_has_forgotten_forty_updates_issues_none_of_them_again` shows that.
+**Cost.** 6 bytes of air for each earlier file, up to 256 that are unexpired at once. That is an update every 40 minutes for the longest lifetime.

@@ -13,6 +13,8 @@ message that only an alert remembers (`engine/cap/sources.rs`), so updates, canc
 
 **Tests.** `an_alerter_who_has_forgotten_its_files_still_updates_and_cancels_their_alerts` in the engine's `alerts.rs`, and the script.
 
-**Cost.** About 50 bytes of each such alert. Its outline is not kept, so after a restore a partial cancellation lifts it at every gateway that it draws. An alert that 0.3.0 issued carries no digests.
+**Cost.** About 50 bytes of each such alert. An alert that 0.3.0 issued carries no digests.
 
-**Still open.** `known_issue_a_gateway_beside_what_stays_warned_keeps_its_warning_after_a_restore` shows what is left.
+**A second fix.** An alert doesn't carry its outline, so after a restore a partial cancellation lifted it at every gateway that it drew. Such a warning is now taken to cover all the ground near its gateways, and the command asks for its file. Opening that again gives the outline back.
+Carrying the outline was rejected, as a detailed one is many times the alert's size on the air. So until that file is opened, a gateway at the warning's edge stays warned after a cancellation that follows the edge with another outline.
+The tests are `a_gateway_beside_what_stays_warned_keeps_its_warning_after_a_restore` and the one after it.

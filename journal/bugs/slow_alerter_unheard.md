@@ -1,7 +1,11 @@
-# A resident never sees an alert in one trial with wrong clocks
+# The lab lost sight of an alert that a slow device signed again
 
-Found by [the fault simulator](../fault-simulator.md#narrower-excuses-and-harsher-faults), which a model ran. **It is open and untraced, and no fix has been tried,** for lack of time.
+Found by [the fault simulator](../fault-simulator.md#narrower-excuses-and-harsher-faults), which a model ran.
 
-**How it showed.** `harbor faults --with clocks --seed 43000253 --count 1` ends with "resident-0 never saw the alert alert-2". Shrunk, it needs one wrong clock: the alerter's, which is four days slow. Their gateway dies, their app restarts, they issue the alert, and three minutes later they reach another gateway. The fault may be the lab's, as no trial runs the app's engine.
+**How it showed.** `harbor faults --with clocks --seed 43000253 --count 1` ended with "resident-0 never saw the alert alert-2". The alerter's clock was four days slow, and they issued it with no gateway in reach.
 
-**Test.** `known_issue_everyone_sees_the_alert_of_an_alerter_who_is_days_slow` plays the saved trial.
+**Cause.** The fault was the lab's. On reaching a gateway the app rightly signs such an alert again, with the gateway's date. Residents were shown that one, but the lab knew an alert only by the hash of its first signing, and wrote no line for it.
+
+**Fix.** The lab knows an alert by its thread. It still checks the words, and that each resident is shown them once.
+
+**Test.** The trial is now among those of `the_trials_that_once_stranded_mail_pass`.

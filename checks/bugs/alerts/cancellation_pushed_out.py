@@ -37,9 +37,9 @@ time.sleep(10)
 node("isle")
 page("ana", 1), page("ben", 2)
 time.sleep(5)
-until(lambda: "current" not in state("ana") + state("ben"), 45)
+until(lambda: {"current", "unsure"}.isdisjoint(state("ana") + state("ben")), 45)
 finish(
-    "current" not in state("ana") + state("ben"),
+    {"current", "unsure"}.isdisjoint(state("ana") + state("ben")),
     "nobody sees the cancelled alert as current",
     f"a resident of the island sees {state('ana')}, and one at the alerter's gateway, whose app was closed, {state('ben')}",
 )

@@ -39,14 +39,17 @@ def cap(name, sent, kind, references, *infos):
     return app("desk", "alert", "cap", "alert.xml", must=False)
 
 
+def current_here(who):
+    """The alerts that sound where this resident is. One that is unsure sounds too, and no script that asks this expects one."""
+    here = [a for a in lines(who, "alert", "list") if a["is_here"]]
+    assert all(a["state"] != "unsure" for a in here), here
+    return [a for a in here if a["state"] == "current"]
+
+
 def sirens(who):
     """The texts of the alerts that are current where this resident is."""
     time.sleep(2)
-    return [
-        a["wordings"][0]["text"]
-        for a in lines(who, "alert", "list")
-        if a["state"] == "current" and a["is_here"]
-    ]
+    return [a["wordings"][0]["text"] for a in current_here(who)]
 
 
 def in_force(who):
@@ -61,8 +64,4 @@ def in_force(who):
 
 def headlines(who):
     """The headlines of the alerts that are current where this resident is."""
-    return [
-        a["wordings"][0]["text"].split("\n")[0]
-        for a in lines(who, "alert", "list")
-        if a["state"] == "current" and a["is_here"]
-    ]
+    return [a["wordings"][0]["text"].split("\n")[0] for a in current_here(who)]

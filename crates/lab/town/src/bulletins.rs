@@ -1,15 +1,14 @@
 //! The timeline's alerts and plans.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, PoisonError, RwLock};
 
 use bytes::Bytes;
-use harbor_alert::{Area, Signed, Warning, Wording};
+use harbor_alert::{Area, Signed, Thread, Warning, Wording};
 use harbor_bundle::Instant;
-use harbor_bundle::app::BulletinId;
 use harbor_client::{Client, Error};
 use harbor_region::{NodeId, OperatorKey, Plan};
 use harbor_scenario::{Digest, MessageId, Notice, ResidentId, What};
-use rustc_hash::FxHashMap;
 
 /// As the scenario's format says.
 const ALERT_LIFETIME_S: u32 = 24 * 3600;
@@ -17,7 +16,8 @@ const ALERT_LIFETIME_S: u32 = 24 * 3600;
 /// What all shards share.
 pub(crate) struct Bulletins {
     operator: OperatorKey,
-    ids: RwLock<FxHashMap<BulletinId, MessageId>>,
+    /// By thread, as an app whose clock proves slow signs its alert again.
+    ids: RwLock<BTreeMap<Thread, MessageId>>,
     latest_plan: RwLock<Arc<Plan>>,
 }
 
@@ -36,12 +36,12 @@ impl Bulletins {
         let warning =
             Warning { lifetime_s: ALERT_LIFETIME_S, is_test: false, area: Area::default(), wordings };
         let signed = client.issue_alert(now, None, Some(warning))?;
-        self.ids.write().unwrap_or_else(PoisonError::into_inner).insert(signed.id, id);
+        self.ids.write().unwrap_or_else(PoisonError::into_inner).insert(signed.thread, id);
         Ok(())
     }
 
     pub fn line(&self, resident: ResidentId, signed: &Signed) -> Option<What> {
-        let id = self.ids.read().unwrap_or_else(PoisonError::into_inner).get(&signed.id)?.clone();
+        let id = self.ids.read().unwrap_or_else(PoisonError::into_inner).get(&signed.thread)?.clone();
         let digest = Digest::of(signed.alert().warning?.wordings.first()?.text.as_bytes());
         Some(What::Alerted { id, resident, digest })
     }

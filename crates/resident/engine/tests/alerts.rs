@@ -287,35 +287,33 @@ mod cap {
         );
     }
 
+    /// The gateway's clock reads a time at which the file was in force.
+    fn is_issued_at_slow_gateway(neighbours: Option<Instant>) -> bool {
+        let (mut desk, _) = coast();
+        desk.attach(days_ago(2) + DAY / 2);
+        desk.engine.handle_traffic(NOW, [Traffic::Packet(ToApp::Bulletin(Bulletin::LaterClock(neighbours)))]);
+        issue_old(&mut desk, "<expires>2027-01-14T08:00:00-00:00</expires>").is_ok()
+    }
+
     #[test]
-    fn an_expired_file_is_refused_where_a_neighbour_or_the_plan_shows_the_gateway_to_be_slow() {
-        for (neighbours, plans, is_issued) in
-            [(Some(WALL), None, false), (None, Some(WALL), false), (Some(WALL + DAY), Some(WALL + DAY), true)]
-        {
+    fn an_expired_file_is_refused_where_a_neighbour_shows_the_gateway_to_be_slow() {
+        assert_eq!([WALL, WALL + DAY].map(Some).map(is_issued_at_slow_gateway), [false, true]);
+    }
+
+    #[test]
+    fn an_expired_file_is_refused_where_its_own_date_shows_the_gateway_to_be_slow() {
+        for (day, is_issued) in [(14, false), (16, true)] {
             let (mut desk, _) = coast();
-            if let Some(signed_at) = plans {
-                let mut plan = desk.plan.clone();
-                plan.serial = (signed_at - Instant::ZERO).as_secs();
-                desk.take(&plan);
-            }
             desk.attach(days_ago(3));
-            desk.engine
-                .handle_traffic(NOW, [Traffic::Packet(ToApp::Bulletin(Bulletin::LaterClock(neighbours)))]);
-            assert_eq!(
-                issue_old(&mut desk, "<expires>2027-01-14T08:00:00-00:00</expires>").is_ok(),
-                is_issued
-            );
+            let expires = format!("<expires>2027-01-{day}T08:00:00-00:00</expires>");
+            assert_eq!(issue_old(&mut desk, &expires).is_ok(), is_issued);
         }
     }
 
-    /// The gateway has heard no neighbour, and the plan is older than the file's end.
     #[test]
     #[should_panic(expected = "an expired file was issued")]
     fn known_issue_an_expired_file_is_refused_at_a_slow_gateway_that_is_alone() {
-        let (mut desk, _) = coast();
-        desk.attach(days_ago(3));
-        let issued = issue_old(&mut desk, "<expires>2027-01-14T08:00:00-00:00</expires>");
-        assert!(issued.is_err(), "an expired file was issued");
+        assert!(!is_issued_at_slow_gateway(None), "an expired file was issued");
     }
 
     #[test]
@@ -355,8 +353,7 @@ mod cap {
     }
 
     #[test]
-    #[should_panic(expected = "a replaced file was issued again")]
-    fn known_issue_an_alerter_who_has_forgotten_forty_updates_issues_none_of_them_again() {
+    fn an_alerter_who_has_forgotten_forty_updates_issues_none_of_them_again() {
         let (mut desk, _) = coast();
         assert!(issue(&mut desk, ("Alert", 1), 0, &[("Step 1", COAST)]));
         let update = |desk: &mut App, number| {
@@ -366,7 +363,7 @@ mod cap {
             assert!(update(&mut desk, number));
         }
         desk.database.1.execute_batch("DELETE FROM memo").unwrap();
-        assert!(!update(&mut desk, 5), "a replaced file was issued again");
+        assert!((2..41).all(|number| !update(&mut desk, number)));
     }
 
     #[test]
@@ -389,29 +386,61 @@ mod cap {
     }
 
     #[test]
-    #[should_panic(expected = "the warning was lifted")]
-    fn known_issue_a_gateway_beside_what_stays_warned_keeps_its_warning_after_a_restore() {
+    fn a_gateway_beside_what_stays_warned_keeps_its_warning_after_a_restore() {
         let (mut desk, mut ana) = coast();
-        assert!(issue(&mut desk, ("Alert", 1), 0, &[("Leave", [-9.0, 9.0, -9.0, 9.0])]));
+        assert!(issue(&mut desk, ("Alert", 1), 0, &[("Leave", SOUTH)]));
         desk.database.1.execute_batch("DELETE FROM memo").unwrap();
-        issue(&mut desk, ("Cancel", 2), 1, &[("Clear", [-9.0, 1.0, -9.0, 9.0])]);
-        ana.engine.handle_traffic(NOW, desk.issued());
-        assert_eq!(ana.news(), [(AlertState::Current, "Leave")], "the warning was lifted");
+        for (number, east, state) in [(2, 1.0, AlertState::Current), (3, 2.5, AlertState::Cancelled)] {
+            issue(&mut desk, ("Cancel", number), 1, &[("Clear", [-9.0, east, -9.0, 9.0])]);
+            ana.engine.handle_traffic(NOW, desk.issued());
+            assert_eq!(ana.news(), [(state, "Leave")]);
+        }
     }
 
-    /// The app never reads the third message, which replaced the second.
     #[test]
-    #[should_panic(expected = "the update stays in force")]
-    fn known_issue_a_cancellation_with_no_area_ends_a_line_whose_last_file_was_missed() {
+    fn a_restored_alerter_who_opens_a_warnings_file_again_has_its_outline_and_its_line() {
+        let (mut desk, mut ana) = coast();
+        let open = |desk: &mut App, number| {
+            issue(desk, ("Update", number), number - 1, &[("Leave", [-9.0, 9.0, 1.0, 9.0])])
+        };
+        assert!((1..=4).all(|number| open(&mut desk, number)));
+        desk.database.1.execute_batch("DELETE FROM memo").unwrap();
+        let cancel = |desk: &mut App| issue(desk, ("Cancel", 5), 4, &[("Clear", [-5.0, 5.0, 1.0, 9.0])]);
+        assert!(!cancel(&mut desk));
+        assert_eq!([open(&mut desk, 4), cancel(&mut desk), open(&mut desk, 1)], [true, true, false]);
+        ana.engine.handle_traffic(NOW, desk.issued());
+        assert_eq!(ana.news(), [(AlertState::Cancelled, "Leave")]);
+    }
+
+    /// The cancellation refers to the first message and the third, which the app has not read.
+    fn cancelled_past_a_missed_file() -> (App, App, Result<(), Problem>) {
         let (mut desk, mut ana) = coast();
         assert!(issue(&mut desk, ("Alert", 1), 0, &[("Stay indoors", COAST)]));
         assert!(issue(&mut desk, ("Update", 2), 1, &[("Leave", COAST)]));
         let file = "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>4</identifier><sender>office</sender>\
              <sent>2027-01-15T07:04:00-00:00</sent><status>Actual</status><msgType>Cancel</msgType><scope>Public</scope>\
              <references>office,1,2027-01-15T07:01:00-00:00 office,3,2027-01-15T07:03:00-00:00</references></alert>";
-        let _: Result<(), _> = desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: false });
+        let outcome = desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: false });
         ana.engine.handle_traffic(NOW, desk.issued());
+        (desk, ana, outcome)
+    }
+
+    #[test]
+    #[should_panic(expected = "the update stays in force")]
+    fn known_issue_a_cancellation_with_no_area_ends_a_line_whose_last_file_was_missed() {
+        let (_, ana, _) = cancelled_past_a_missed_file();
         assert_eq!(ana.news(), [(AlertState::Cancelled, "Leave")], "the update stays in force");
+    }
+
+    #[test]
+    fn only_the_missed_file_says_what_a_cancellation_with_no_area_ends_so_it_is_asked_for() {
+        for (refers_to, area, state) in [(2, COAST, AlertState::Cancelled), (1, NORTH, AlertState::Current)] {
+            let (mut desk, mut ana, outcome) = cancelled_past_a_missed_file();
+            assert!(outcome.unwrap_err().to_string().contains("open that message's file"));
+            issue(&mut desk, ("Update", 3), refers_to, &[("Go inland", area)]);
+            ana.engine.handle_traffic(NOW, desk.issued());
+            assert_eq!(ana.news(), [(state, "Leave")]);
+        }
     }
 
     #[test]

@@ -44,10 +44,3 @@ fn known_issue_a_trial_settles_only_after_more_than_a_day() {
 fn known_issue_a_receipt_never_comes_after_many_restores_at_a_small_store() {
     play_open("42001084");
 }
-
-/// It is seed 43000253 with wrong clocks on devices, shrunk. The alerter has no gateway until the calm.
-#[test]
-#[should_panic(expected = "never saw the alert")]
-fn known_issue_everyone_sees_the_alert_of_an_alerter_who_is_days_slow() {
-    play_open("43000253");
-}

@@ -67,15 +67,24 @@ impl FromIterator<(NodeId, BTreeSet<u16>)> for Cover {
     }
 }
 
+/// Those that are within reach of a node.
+pub fn all_cells() -> impl Iterator<Item = u16> {
+    let offsets =
+        |cell: u16| [i32::from(cell) / SIDE_CELLS, i32::from(cell) % SIDE_CELLS].map(|it| it - REACH_CELLS);
+    (0..=2 * OWN_CELL).filter(move |&cell| is_within_reach(offsets(cell)))
+}
+
+fn is_within_reach([north, east]: [i32; 2]) -> bool {
+    north.pow(2) + east.pow(2) <= REACH_CELLS.pow(2)
+}
+
 fn cells_in(zone: &area::Zone, [x, y]: [f64; 2]) -> Vec<u16> {
     let (zone, mut cells) = (zone.band(y, f64::from(REACH_CELLS + 1) * CELL_KM), Vec::new());
     for north in -REACH_CELLS..=REACH_CELLS {
         let y = y + f64::from(north) * CELL_KM;
         let row = zone.band(y, 0.0);
-        let is_in = |&east: &i32| {
-            north.pow(2) + east.pow(2) <= REACH_CELLS.pow(2)
-                && row.contains([x + f64::from(east) * CELL_KM, y])
-        };
+        let is_in =
+            |&east: &i32| is_within_reach([north, east]) && row.contains([x + f64::from(east) * CELL_KM, y]);
         let easts = (-REACH_CELLS..=REACH_CELLS).filter(is_in);
         cells.extend(easts.map(|east| (i32::from(OWN_CELL) + north * SIDE_CELLS + east) as u16));
     }

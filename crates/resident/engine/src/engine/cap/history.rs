@@ -9,7 +9,7 @@ use harbor_cap::Name;
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::cover::{Cover, OWN_CELL};
+use super::cover::{self, Cover, OWN_CELL};
 
 pub type Nodes = BTreeSet<NodeId>;
 pub type Digest = [u8; 8];
@@ -36,15 +36,27 @@ pub struct Record {
     pub outcome: Option<(u32, u32)>,
     /// When this app read it, in Unix time.
     pub read_s: i64,
+    /// When it can no longer be issued, if that is known.
+    #[serde(default)]
+    pub expires_s: Option<i64>,
+    /// This app had forgotten it, and knows of it from the alert that carries it.
+    #[serde(default)]
+    pub is_recalled: bool,
 }
 
 /// One incident's messages.
 pub struct Incident<'a>(Vec<&'a Record>);
 
 impl Record {
+    /// It may then have warned any of the ground near its nodes.
+    pub fn has_lost_outline(&self) -> bool {
+        self.is_recalled && self.shapes.is_some() && self.cover.is_none()
+    }
+
     /// Whether these cancellations together leave nothing of this warning near the node.
     fn is_lifted_at(&self, node: NodeId, cancellations: &[&Self]) -> bool {
         let mut cells = Vec::from_iter(self.cover.iter().flat_map(|cover| cover.at(node)));
+        cells.extend(self.has_lost_outline().then(cover::all_cells).into_iter().flatten());
         // With no outline, nothing is known to be warned but the node itself.
         cells.extend(cells.is_empty().then_some(OWN_CELL));
         let lifts = |later: &Self, cell| {
@@ -77,6 +89,11 @@ impl<'a> Incident<'a> {
         let all = || self.0.iter().flat_map(|&record| record.threads.iter().map(move |&it| (it, record)));
         let is_taken_over = move |(thread, issued_s)| all().any(|(it, _)| it.0 == thread && it.1 > issued_s);
         all().filter(move |&(it, _)| !is_taken_over(it)).map(|((thread, _), record)| (thread, record))
+    }
+
+    /// Whether the message refers to one that this app has not read.
+    pub fn lacks_reference_of(&self, message: &Record) -> bool {
+        message.references.iter().any(|name| self.0.iter().all(|it| it.name.id != name.id))
     }
 
     /// Those of these nodes at which no other message has replaced this one.

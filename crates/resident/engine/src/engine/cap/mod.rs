@@ -24,7 +24,7 @@ use self::parts::Part;
 use self::sources::Carrier;
 use self::steps::{Standing, Steps};
 use super::{Engine, Region};
-use crate::api::{Alert, CapOrder, Problem};
+use crate::api::{Alert, CapOrder, Cause, Problem};
 
 /// What a file would do.
 #[derive(Default)]
@@ -102,9 +102,16 @@ impl Engine {
         let mut record = record_of(now_s, &message);
         sources::recall(&mut known, &record, self.carriers(region));
         let before = take_record(&mut known, &message);
-        record.threads.clone_from(&before.threads);
+        (record.threads, record.is_recalled) = (before.threads.clone(), before.is_recalled);
         let issued = self.outcome_of(&before, &record, &own)?;
         if issued.is_some() && !message.is_cancellation && record.early_blocks >= before.early_blocks {
+            // Its alert doesn't say what it drew, which a cancellation for a part of that needs.
+            if before.has_lost_outline()
+                && place([now_s, latest_s], region, everywhere, &mut message, &mut record, &known).is_ok()
+            {
+                let (outcome, early_blocks) = (before.outcome, before.early_blocks);
+                memos::save(&self.store, &Record { outcome, early_blocks, ..record.clone() })?;
+            }
             return Ok(Reading { record, issued, ..Reading::default() });
         }
 
@@ -118,10 +125,14 @@ impl Engine {
             if !record.references.is_empty() {
                 memos::save(&self.store, &record)?;
             }
-            return Err(remarks::why_no_warning(now_s, &message, &record));
+            return Err(match remarks::what_is_lacking(&record, &known, &steps) {
+                Some(lack) => Problem::new(Cause::NotFound, format_args!("the file cancels nothing: {lack}")),
+                None => remarks::why_no_warning(now_s, &message, &record),
+            });
         }
         self.ensure_all_can_be_issued(&steps, in_force.len())?;
-        let cautions = remarks::cautions([now_s, latest_s], &message, &record, &steps);
+        let mut cautions = remarks::cautions([now_s, latest_s], &message, &record, &steps);
+        cautions.extend(remarks::what_is_lacking(&record, &known, &steps));
         let source = sources::of(&record, &known);
         Ok(Reading { record, issued: None, steps, times_s: [now_s, latest_s], source, cautions })
     }
@@ -136,13 +147,12 @@ impl Engine {
         let (earliest_s, latest_s) = (own_s.min(gateways_s), own_s.max(gateways_s));
         let neighbours_s =
             self.client.as_ref().and_then(|client| client.neighbours_time(self.now)).map(unix_s);
-        // This device's clock may have dated the plan too, so that date can only have a file refused, and ends no warning.
-        let plans_s = self.region.as_ref().map(|region| unix_s(Instant::ZERO + region.plan.signed_at()));
-        let has_expired = |&at_s: &i64| message.infos.iter().all(|info| parts::left_s(at_s, info) <= 0);
-        // And it counts only where the file, too, says that the earlier clock is slow.
+        // A file that was sent after the earlier clock's time shows that one to be slow. The later may yet be fast, so
+        // its word can only have a file refused, and ends no warning.
         let is_slow = message.name.sent_s.is_some_and(|sent_s| sent_s > earliest_s + parts::CLOCK_SLACK_S);
-        let plans_s = plans_s.filter(|_| is_slow && message.references.is_empty()).filter(has_expired);
-        let witnesses = neighbours_s.into_iter().chain(plans_s);
+        let has_expired = message.infos.iter().all(|info| parts::left_s(latest_s, info) <= 0);
+        let is_refused = is_slow && has_expired && message.references.is_empty();
+        let witnesses = neighbours_s.into_iter().chain(is_refused.then_some(latest_s));
         let passed_s = witnesses.filter(|&at_s| at_s <= latest_s + parts::CLOCK_SLACK_S).max();
         [passed_s.max(message.name.sent_s).unwrap_or(0).clamp(earliest_s, latest_s), latest_s]
     }
@@ -263,6 +273,10 @@ fn record_of(now_s: i64, message: &Message) -> Record {
         shapes: digest(shapes.map(|shape| serde_json::to_string(shape).expect("a shape has no map"))),
         texts: digest(infos().flat_map(|info| [&*info.paragraphs, &info.captions].concat())),
         read_s: now_s,
+        expires_s: infos()
+            .map(|info| info.expires_s)
+            .collect::<Option<Vec<_>>>()
+            .and_then(|all| all.into_iter().max()),
         ..Record::default()
     }
 }

@@ -3,7 +3,7 @@
 use harbor_alert::LONGEST_LIFETIME;
 use harbor_cap::Message;
 
-use super::history::{Nodes, Record};
+use super::history::{Incident, Nodes, Record};
 use super::parts;
 use super::steps::Steps;
 use crate::api::{Cause, Problem};
@@ -28,6 +28,23 @@ pub fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem
         Problem::invalid(area::NO_GATEWAY)
     } else {
         Problem::invalid("a later file has replaced it, or what it says of this region has expired")
+    }
+}
+
+/// A cancellation may leave an alert in force only for want of a file, and the alerter can put that right.
+pub fn what_is_lacking(record: &Record, known: &[Record], steps: &Steps) -> Option<String> {
+    let incident = Some(Incident::of(record, known)).filter(|_| record.is_cancellation)?;
+    let mut staying = incident.threads().filter(|(thread, _)| steps.staying.iter().any(|it| it.0 == *thread));
+    if record.nodes.is_some() {
+        let (thread, _) = staying.find(|(_, warning)| warning.has_lost_outline())?;
+        Some(format!(
+            "this app was restored without the outline of alert {thread}, which so stays wherever the file leaves any ground within 2 km; open that alert's own file, and then this one again"
+        ))
+    } else {
+        let (thread, _) = staying.next().filter(|_| incident.lacks_reference_of(record))?;
+        Some(format!(
+            "it refers to a message that this app has not read, which may or may not have replaced alert {thread}; open that message's file, or cancel the alert yourself"
+        ))
     }
 }
 

@@ -9,8 +9,10 @@ use harbor_cap::Name;
 
 use super::history::{Nodes, Record};
 
-/// Each takes air. A longer line keeps its first message and its latest.
-const MOST_REFERENCES: usize = 32;
+/// Each takes air. A longer line keeps its first message, its latest, and any between that could still be issued.
+const USUAL_REFERENCES: usize = 32;
+/// An update every 40 minutes for a week, none of which has expired.
+const MOST_REFERENCES: usize = 256;
 
 /// A message that was only recalled has its digest for an id, and any other id has a comma.
 fn digest(name: &Name) -> [u8; 6] {
@@ -31,6 +33,13 @@ fn replaced(record: &Record, known: &[Record]) -> Vec<[u8; 6]> {
             line.extend(unvisited.extract_if(.., is_meant));
             digests.extend(Some(digest(name)).filter(|it| !digests.contains(it)));
         }
+    }
+    let has_expired = |wanted: &[u8; 6]| {
+        let mut named = known.iter().filter(|it| digest(&it.name) == *wanted).peekable();
+        named.peek().is_some() && named.all(|it| it.expires_s.is_some_and(|at_s| at_s <= record.read_s))
+    };
+    if digests.len() > USUAL_REFERENCES {
+        digests.extract_if(USUAL_REFERENCES - 1..digests.len() - 1, |it| has_expired(it)).for_each(drop);
     }
     if digests.len() > MOST_REFERENCES {
         digests.drain(MOST_REFERENCES - 1..digests.len() - 1);
@@ -77,7 +86,7 @@ pub fn recall(known: &mut Vec<Record>, message: &Record, carriers: Vec<Carrier>)
         if place == known.len() {
             known.push(Record {
                 name,
-                references: source.references.iter().map(|it| Name { id: id(it), sent_s: None }).collect(),
+                is_recalled: true,
                 is_test,
                 early_blocks: source.early_blocks.into(),
                 places: source.places,
@@ -87,6 +96,11 @@ pub fn recall(known: &mut Vec<Record>, message: &Record, carriers: Vec<Carrier>)
             });
         }
         let record = &mut known[place];
+        if record.is_recalled {
+            let names = source.references.iter().map(|it| Name { id: id(it), sent_s: None });
+            let lacking = names.filter(|name| record.references.iter().all(|it| it.id != name.id));
+            record.references.extend(Vec::from_iter(lacking));
+        }
         if place >= remembered {
             record.nodes.get_or_insert_default().extend(nodes);
         }
