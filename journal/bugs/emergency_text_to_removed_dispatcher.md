@@ -16,4 +16,12 @@
 
 **Test.** `an_emergency_text_goes_to_the_dispatchers_of_the_gateways_plan`, in `crates/harbor/tests/restored.rs`.
 
-**Still open.** `known_issue_a_removed_dispatcher_reads_no_emergency_text_that_a_node_held` shows what is left.
+**Still open, with no whole fix.** Such a text is sealed to her key alone, and has left its sender. No later plan can make that key stop opening it, and no node can seal it for another. All that a node can do is keep it from her app, and each way to do that was weighed by reading:
+
+| design | why it lost |
+| --- | --- |
+| Nodes hand no emergency to a removed dispatcher | She is still a resident, and nodes can't tell a desk's text from her family's |
+| A mark in the clear on a desk's text, which nodes keep from her | While its sender is away, the text can reach her or nobody. That gives up an emergency |
+| The sender's app recalls it from her mailbox | Nothing in a bundle tells that node whose it is, so anyone who overheard one could delete it |
+
+A call is the remedy, as nodes can give that to her successor. `known_issue_a_removed_dispatcher_reads_no_emergency_text_that_a_node_held` shows what is left.
