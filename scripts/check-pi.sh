@@ -39,7 +39,7 @@ units=(/etc/systemd/system/harbor-*.service)
 systemctl is-enabled "${units[@]##*/}"
 
 echo "== Each program's own check"
-[[ -z $(systemd-analyze verify "${units[@]}" 2>&1 | grep harbor | tee /dev/stderr) ]]
+[[ -z $(systemd-analyze verify "${units[@]}" 2>&1 | grep harbor | tee >(cat >&2)) ]]
 dnsmasq --test --conf-file=/etc/harbor/dnsmasq.conf
 nft --check -f /etc/harbor/harbor.nft
 

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use harbor_desktop::Session;
-use harbor_desktop::api::{Command, Conversation, Message, PAGE_ROWS, PLAN_WAIT, Pace, Status};
+use harbor_desktop::api::{Command, Conversation, Message, PLAN_WAIT, Pace, Status};
 
 use super::{Exit, print};
 use crate::output::complain;
@@ -63,17 +63,8 @@ pub(super) fn list(session: &mut Session, contact: Option<String>) -> anyhow::Re
 }
 
 fn list_conversations(session: &mut Session) -> anyhow::Result<()> {
-    for skip in (0..).step_by(PAGE_ROWS) {
-        let page: Vec<Conversation> = session.call(&Command::Conversations {
-            search: String::new(),
-            skip,
-            without_emergencies: false,
-        })?;
-        if !print(&page)? || page.len() < PAGE_ROWS {
-            break;
-        }
-    }
-    Ok(())
+    let all = Command::Conversations { search: String::new(), skip: None, without_emergencies: false };
+    print(&session.call::<Vec<Conversation>>(&all)?).map(drop)
 }
 
 fn list_messages(session: &mut Session, contact: &str) -> anyhow::Result<()> {

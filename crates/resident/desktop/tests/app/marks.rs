@@ -69,7 +69,8 @@ fn a_search_finds_every_name_and_word_but_nothing_erased() -> Result<()> {
     for (search, name) in
         [("dispatch", "County Dispatch"), (&stranger, &stranger), (&stranger[8..], &stranger), ("BEN", "Ben")]
     {
-        let command = Command::Conversations { search: search.into(), skip: 0, without_emergencies: false };
+        let command =
+            Command::Conversations { search: search.into(), skip: Some(0), without_emergencies: false };
         let names: Vec<_> =
             ana.0.call::<Vec<Conversation>>(&command)?.into_iter().map(|it| it.name).collect();
         assert_eq!(names, [name]);

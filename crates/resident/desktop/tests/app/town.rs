@@ -198,7 +198,11 @@ impl App {
     }
 
     pub fn conversations(&mut self) -> Result<Vec<Conversation>> {
-        self.0.call(&Command::Conversations { search: String::new(), skip: 0, without_emergencies: false })
+        self.0.call(&Command::Conversations {
+            search: String::new(),
+            skip: Some(0),
+            without_emergencies: false,
+        })
     }
 }
 

@@ -119,7 +119,8 @@ pub enum Command {
     /// A page of [`super::Conversation`]s whose name holds the words of `search`, open emergencies first.
     Conversations {
         search: String,
-        skip: u32,
+        /// Null gives all of them at once, as each message that comes between two pages changes their order.
+        skip: Option<u32>,
         #[serde(default)]
         #[cfg_attr(test, ts(as = "Option<_>", optional))]
         without_emergencies: bool,

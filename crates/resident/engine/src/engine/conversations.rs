@@ -17,7 +17,7 @@ impl Engine {
         &self,
         search: &str,
         with_emergencies: bool,
-        skip: u32,
+        skip: Option<u32>,
     ) -> Result<Vec<Conversation>, Problem> {
         let (query, (me, region)) = (Query::new(search)?, self.viewer()?);
         let mut contacts = self.store.contacts(with_emergencies)?;
@@ -33,7 +33,8 @@ impl Engine {
                         && hex::encode(known.card.key.0).starts_with(&key_start)
             });
         }
-        contacts.into_iter().skip(skip as usize).take(PAGE_ROWS).map(|known| self.describe(known)).collect()
+        let (skip, rows) = skip.map_or((0, usize::MAX), |skip| (skip as usize, PAGE_ROWS));
+        contacts.into_iter().skip(skip).take(rows).map(|known| self.describe(known)).collect()
     }
 
     pub(super) fn conversation(&self, card: Card) -> Result<Conversation, Problem> {
