@@ -21,5 +21,4 @@ The tests are `a_text_that_is_sealed_anew_many_times_leaves_no_gap_in_any_series
 **Tests.** `a_message_that_is_sealed_anew_fills_its_old_gap` and the seeded `no_gap_is_left_when_every_message_has_come` in the client's `series.rs`, `what_a_block_took_stays_away_when_it_is_sealed_anew` in its `blocks.rs`,
 `a_gap_from_before_a_restore_turns_missing_unless_the_other_device_has_confirmed_it` in the engine's `gaps.rs`, and both scripts.
 
-**Left.** A message that the backup lacks, and that a later one overtakes, stands below that. Nobody can hold its place: its sender has forgotten it, and its recipient has yet to hear of it. A line that held a place for
-"perhaps some" would be a gap after every restore. The test is `known_issue_a_text_from_before_a_restore_stands_above_those_after_it`.
+A message that the backup lacks has [no gap to fill](forgotten_text_stands_below.md).

@@ -11,6 +11,7 @@
 **Fix.** While a contact has yet to answer the word of a restore, mail that has their handle and doesn't open brings one pending line. It goes when a message of their new series comes, and otherwise turns missing when that mail expires. At first their answer took it away, which the fault checker refused: a line may go only for a message that is shown.
 
 A fresh fault trial then put the line in the wrong conversation, as the handle had since been given to someone else. Only a handle from the backup or from the roster now brings one.
+Seed 378 of `--with restores` did the same where the app noticed its restore only on attaching, after it had written to someone new. The latest handles that nobody has answered now don't count as the backup's then. That trial is saved in `tests/stranded`.
 
 **Cost.** Nothing vouches for that mail, so in that time a forgery can bring the line too.
 
@@ -20,3 +21,10 @@ A fresh fault trial then put the line in the wrong conversation, as the handle h
 with a node, sealed to the identity, is the same thing. The text opens once she returns, or she is told that it expired. The script of this name asks for more, and stays as the test.
 
 **The forgery's line is open.** Fault seed 7700312 shows it, as does `known_issue_a_forgery_brings_no_line_just_after_a_restore`. Without the key, a forgery and a locked text are the same bytes to him, so he is told of both or of neither.
+
+| way to tell them apart | why it was not taken |
+| --- | --- |
+| A check under the lasting key on every envelope | It needs 4 bytes to stop a forger who keeps trying, on every text, for a line that shows only just after a restore |
+| Four bytes of the tag under the lasting key | It costs no air, but cuts SIV's tag, which is also its IV, into a construction of our own |
+| A roster that says whether the backup lacks a ratchet | A roster at another node can be out of date, and a true loss would then be silent again |
+| To undo the fix | A saved text would be lost in silence, which is worse than a line that needs both a restore and a forger |

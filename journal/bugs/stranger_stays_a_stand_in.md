@@ -10,12 +10,16 @@
 
 **Cost.** One handshake for most such contacts by radio, as the usual receipt leaves before the identity has come.
 
-**Test.** `an_identity_that_is_lost_on_the_way_is_told_again`, in the client's `aliases.rs`.
+**Tests.** In the client's `aliases.rs`.
 
 ## A forgery's third decryption
 
 The alias also took a forgery's cost from two decryptions to three, and that test's limit with it. That is the design and no fault: an alias has no header, so an emergency that could be one is tried as one.
 A byte to mark it would bring that back to two, and cost each such emergency a byte of air, while the key agreement, which is the dear part, would remain. `an_invented_envelope_costs_two_decryptions_or_three_as_an_alias_and_leaves_nothing` holds every other envelope to two.
 
-**Left.** The wait is 6 hours. The outside check met it with `--seed 3`: two identities waited on a radio node behind the hush after emergencies, and its disk was wiped. No shorter wait was tried, as
-the sender can't tell a lost identity from one that waits among receipts. `known_issue_an_identity_that_is_lost_on_the_way_is_told_again_within_an_hour` shows it.
+## Six hours was too long
+
+The outside check met that wait with `--seed 3`: two identities waited on a radio node behind the hush after emergencies, and its disk was wiped. The sender can't tell a lost identity from one that waits among receipts, but its node says how long texts wait.
+The offer now comes after 24 such waits, within 5 to 50 minutes, and that is worked out again every 5 minutes. In a long storm the handshake therefore joins the backlog of receipts, where it used to come 6 hours later. It passes no text.
+
+The first test held the app to silence for five hours, which was the bug. As `an_identity_that_is_lost_on_the_way_is_told_again_within_an_hour` it holds it to 45 minutes, and `and_within_minutes_once_the_radios_are_calm` follows it.

@@ -138,6 +138,18 @@ pub enum Event {
         pos: u64,
     },
 
+    /// What comes next of theirs was written since a restore. Leave room above it for [`Self::Earlier`].
+    Seam {
+        from: ResidentKey,
+    },
+    /// These are the latest positions, but of messages from before a restore. They stand above the seam at `before`.
+    /// It comes after the word of a gap among them, and before that of their message.
+    Earlier {
+        from: ResidentKey,
+        positions: Range<u64>,
+        before: u64,
+    },
+
     /// A conversation has begun, or its name or trust has changed. Comes before its first message.
     Contact(Contact),
     /// An emergency to them has gone under our alias, so they may know us by this stand-in for a while.

@@ -7,6 +7,7 @@ mod coder;
 #[doc(hidden)]
 pub mod model;
 
+use std::cell::Cell;
 use std::sync::OnceLock;
 
 use miniz_oxide::deflate::compress_to_vec;
@@ -26,8 +27,18 @@ pub fn supply_model(file: Vec<u8>) {
     let _ = SUPPLIED.set(file);
 }
 
+thread_local! {
+    static IS_DENIED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// For tests of a phone's app where the model is built in. While it holds, [`has_model`] is false on this thread.
+#[doc(hidden)]
+pub fn deny_model(is_denied: bool) {
+    IS_DENIED.set(is_denied);
+}
+
 pub fn has_model() -> bool {
-    tables().is_some()
+    tables().is_some() && !IS_DENIED.get()
 }
 
 fn tables() -> Option<Tables<'static>> {

@@ -150,6 +150,7 @@ impl<S: Storage> Client<S> {
         if has_missed {
             self.events.push(Event::Returned);
             self.start_afresh(now)?;
+            self.doubt_unanswered_handles()?;
             self.profile.note_is_doubtful = false;
             self.records.put_profile(&self.profile);
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use harbor_bundle::app::{Attach, Challenge, Delivery, Obstacle, Outlook, Submit, ToApp, ToNode};
+use harbor_bundle::app::{Attach, Challenge, Obstacle, Outlook, Submit, ToApp, ToNode};
 use harbor_bundle::{BundleId, Envelope, Instant, Mailbox, Whereabouts};
 use harbor_region::NodeId;
 
@@ -11,6 +11,7 @@ use super::blocks::Held;
 use super::devices::Rivalry;
 use super::repeats::Repeats;
 use super::trains::Waiting;
+use super::unread::Unread;
 use super::{Client, Outputs};
 use crate::{Error, Event, Storage};
 
@@ -32,8 +33,7 @@ pub struct Link {
     /// The node's latest word on any home.
     pub outlook: Option<(NodeId, Outlook)>,
     pub rivalry: Rivalry,
-    /// Mail that can't be read until a phone has the text model. The node keeps it meanwhile.
-    pub unread: Vec<Delivery>,
+    pub unread: Unread,
     pub held: Held,
     pub waiting: BTreeMap<Mailbox, Waiting>,
 }
@@ -61,7 +61,7 @@ impl Link {
     }
 
     pub fn can_read_more(&self) -> bool {
-        !self.unread.is_empty() && harbor_text::has_model()
+        self.unread.is_readable()
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -88,7 +88,7 @@ impl<S: Storage> Client<S> {
             self.tell_of_obstacle(bundle, None);
         }
         self.link.repeats = Repeats::default();
-        self.link.unread.clear();
+        self.link.unread = Unread::default();
         self.link.waiting.clear();
         self.packets = Outputs::new();
     }

@@ -25,6 +25,7 @@ mod series;
 mod spare_keys;
 mod time;
 mod trains;
+mod unread;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -174,9 +175,7 @@ impl<S: Storage> Client<S> {
             self.handle_link_opened();
         }
         if self.link.can_read_more() {
-            for delivery in std::mem::take(&mut self.link.unread) {
-                self.handle_delivery(now, &delivery)?;
-            }
+            self.read_unread(now)?;
         }
         if self.alerts.retry_at.is_some_and(|at| at <= now) {
             self.offer_alerts(now);

@@ -2,11 +2,14 @@
 //!
 //! Its earlier numbers may stand in gaps, where it would otherwise be called missing while it is shown further down.
 //! So a replacement names them, fills the first such gap, and closes any other.
+//! A message that its sender has forgotten has no gap, so it goes above the *seam* at which their new messages begin.
+
+use std::ops::Range;
 
 use super::Client;
 use crate::state::{Conversation, Sealed, Table};
 use crate::wire::{self, Place};
-use crate::{Error, Storage};
+use crate::{Error, Event, Storage};
 
 /// Of one contact's messages that have come, and that no gap has yet been opened for.
 const MOST_AHEAD: usize = 1024;
@@ -54,6 +57,41 @@ impl<S: Storage> Client<S> {
             self.records.put(Table::PlacesAhead, row, &&ahead[ahead.len().saturating_sub(MOST_AHEAD)..]);
         }
         Ok(filled)
+    }
+
+    /// A message of this series, which replaces none, has taken the positions from `first` on. Call before telling of them.
+    pub(super) fn note_seam(
+        &mut self,
+        conversation: &Conversation,
+        series: u64,
+        first: u64,
+    ) -> Result<(), Error> {
+        let (row, inbox) = (conversation.handle.into(), &conversation.inbox);
+        if series == 0 || series != inbox.series[inbox.latest_in_use()].id {
+            return Ok(());
+        }
+        let mut seams: Vec<(u64, u64)> = self.records.get_or_default(Table::Seams, row)?;
+        if seams.last().is_none_or(|&(last, _)| last < series) {
+            seams.retain(|&(of, _)| of >= inbox.series[0].id);
+            seams.push((series, first));
+            self.records.put(Table::Seams, row, &seams);
+            self.events.push(Event::Seam { from: conversation.contact.card.key });
+        }
+        Ok(())
+    }
+
+    /// For positions at the end that a superseded series has taken.
+    pub(super) fn lift_over_seam(
+        &mut self,
+        conversation: &Conversation,
+        series: u64,
+        positions: Range<u64>,
+    ) -> Result<(), Error> {
+        let seams: Vec<(u64, u64)> = self.records.get_or_default(Table::Seams, conversation.handle.into())?;
+        let seam = seams.into_iter().find(|&(later, _)| later > series).filter(|_| !positions.is_empty());
+        let from = conversation.contact.card.key;
+        self.events.staged.extend(seam.map(|(_, before)| Event::Earlier { from, positions, before }));
+        Ok(())
     }
 
     /// A gap has opened in a superseded series. Returns the positions in it whose messages have come already.

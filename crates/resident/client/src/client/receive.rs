@@ -81,7 +81,7 @@ impl<S: Storage> Client<S> {
             Ok(()) => ToNode::Taken,
             Err(Stop::Failure(error)) => return Err(error),
             Err(Stop::NoModel) => {
-                self.link.unread.push(delivery.clone());
+                self.await_model(delivery);
                 return Ok(());
             }
             Err(Stop::Discard(reason)) => {
@@ -267,7 +267,7 @@ impl<S: Storage> Client<S> {
             return Err(Discard::Duplicate.into());
         }
         let times = self.gap_times(incoming, extras.gap_expiry, written, age);
-        let begins_series = inbox.series[index].is_empty();
+        let (begins_series, old_end) = (inbox.series[index].is_empty(), inbox.end_pos());
         let arrival = if inbox.series[index].has(number) {
             // A sender that went back in time unawares has used this number twice.
             inbox.prints.remember(print);
@@ -294,6 +294,10 @@ impl<S: Storage> Client<S> {
             self.note_draft(conversation, stand, draft)?;
         }
 
+        let new_positions = old_end..conversation.inbox.end_pos();
+        if replaces.is_none() && !new_positions.is_empty() {
+            self.note_seam(conversation, opened.expected.series, old_end)?;
+        }
         let opens_old_gap = is_superseded && !arrival.gap.is_empty();
         let may_supersede = begins_series || opens_old_gap;
         if !arrival.gap.is_empty() {
@@ -307,6 +311,9 @@ impl<S: Storage> Client<S> {
             }
             self.dispute_gap(incoming.now, conversation.handle, opened.expected.series, first..number, times);
             self.tell_of_discarded_among(conversation, opened.expected.series, first..number)?;
+        }
+        if is_superseded {
+            self.lift_over_seam(conversation, opened.expected.series, new_positions)?;
         }
         let earlier = self.fill_places(conversation, &places)?;
         let mut positions = earlier.into_iter().chain(arrival.pos);

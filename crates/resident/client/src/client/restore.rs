@@ -40,6 +40,17 @@ impl<S: Storage> Client<S> {
         self.start_calls_afresh(now)
     }
 
+    /// For a restore that is noticed only on attaching. The latest conversations may have begun since, under handles
+    /// that the forgotten life gave to others.
+    pub(super) fn doubt_unanswered_handles(&mut self) -> Result<(), Error> {
+        let mut kept = self.book.handles().end;
+        while kept > 0 && self.book.read(&self.records, kept - 1, |known| known.their_handle.is_none())? {
+            kept -= 1;
+        }
+        self.records.put_kept_handles(kept);
+        Ok(())
+    }
+
     /// Says which gaps are in series that their sender has left. They still turn missing only at their expiry, as
     /// the first envelopes may yet come.
     pub(super) fn tell_of_superseded_gaps(&mut self, conversation: &Conversation) {

@@ -19,6 +19,8 @@ const RECEIPT_WAITS: u32 = 24;
 /// It leaves time to recover from a restore within the default lifetime.
 const LONGEST_PATIENCE: Duration = Duration::from_secs(24 * 3600);
 const URGENT_PATIENCE: Duration = Duration::from_secs(5 * 60);
+/// The least and the most that the identity after an alias is given by radio.
+const IDENTITY_PATIENCE: [Duration; 2] = [Duration::from_secs(5 * 60), Duration::from_secs(50 * 60)];
 /// Over radio an answer may be long in coming, and the next offer would void it.
 const SLOW_ANSWER: Duration = HOUR;
 /// Reviews come at doubling times up to this, which is therefore the most by which an offer is late.
@@ -119,7 +121,7 @@ impl<S: Storage> Client<S> {
             sending.review_at = Some(now + waited.clamp(FAST_PATIENCE, LONGEST_REVIEW_GAP));
         }
         // They have answered our alias, and shown no sign of the identity that followed it. An offer says it again.
-        let names_us = is_nameless && reminds(now, sending);
+        let names_us = is_nameless && reminds(now, sending, outlook);
         if is_stuck || renews || names_us || (sending.restored_ms.is_some() && sending.offer.is_none()) {
             let may_be_forgotten = is_stuck || sending.restored_ms.is_some() || sending.offer.is_some();
             self.offer(now, conversation, may_be_forgotten);
@@ -135,12 +137,20 @@ fn offer_gap(sending: &Sending, age: Duration, outlook: Outlook) -> Duration {
     (age * 3 / 4).min(SLOW_PATIENCE).max(age / 2).max(least)
 }
 
-/// The identity may be as slow as a receipt, so it is given as long, from the first review that misses it.
-fn reminds(now: Instant, sending: &mut Sending) -> bool {
+/// The identity is as slow as a receipt. Its time counts from the first review that misses it, and is shorter once
+/// the backlog is. Nobody should be nameless for hours after an emergency, so only a second offer waits that long.
+fn reminds(now: Instant, sending: &mut Sending, outlook: Outlook) -> bool {
     if sending.offered_ms == 0 {
         sending.offered_ms = next_stamp_ms(now, 0);
     }
-    let left = SLOW_PATIENCE.saturating_sub(sending.since_offer(now));
+    let [least, most] = IDENTITY_PATIENCE;
+    let patience = match outlook {
+        _ if sending.offer.is_some() => SLOW_PATIENCE,
+        Outlook::Fast => FAST_PATIENCE,
+        Outlook::Slow { wait, .. } => wait.saturating_mul(RECEIPT_WAITS).clamp(least, most),
+        Outlook::NoPath => most,
+    };
+    let left = patience.saturating_sub(sending.since_offer(now)).min(least);
     if !left.is_zero() {
         sending.review_at = sending.review_at.into_iter().chain([now + left]).min();
     }

@@ -36,14 +36,14 @@ impl Doubt {
 impl<S: Storage> Client<S> {
     pub(super) fn branch_for(&self, now: Instant, message: &Outgoing) -> Option<Branch> {
         let may_go_twice = self.may_go_twice(now, message);
-        self.doubt.as_ref().map(|_| Branch::new(self.tag_of(b"branch", message), may_go_twice))
+        self.doubt.as_ref().map(|_| Branch::new(self.tag_of(b"branch", message.id), may_go_twice))
     }
 
     /// A message under an alias has no header, so a short salt stands for its branch.
     pub(super) fn salt_for(&self, now: Instant, message: &Outgoing, is_aliased: bool) -> Option<Salt> {
         let may_go_twice = self.may_go_twice(now, message);
         let is_doubted = is_aliased && self.doubt.is_some();
-        (is_doubted || may_go_twice).then(|| Salt::new(self.tag_of(b"salt", message), may_go_twice))
+        (is_doubted || may_go_twice).then(|| Salt::new(self.tag_of(b"salt", message.id), may_go_twice))
     }
 
     fn may_go_twice(&self, now: Instant, message: &Outgoing) -> bool {
@@ -54,9 +54,10 @@ impl<S: Storage> Client<S> {
         is_of_earlier_run || message.sealed.is_some() || has_waited
     }
 
-    fn tag_of<const N: usize>(&self, purpose: &[u8], message: &Outgoing) -> [u8; N] {
+    /// It is the same in every copy of the app.
+    pub(super) fn tag_of<const N: usize>(&self, purpose: &[u8], draft: MessageId) -> [u8; N] {
         let secret = Secret::seeded(b"harbor salts of messages, form 1", self.identity.signing.as_bytes());
-        secret.tag(purpose, &message.id.0.to_le_bytes())
+        secret.tag(purpose, &draft.0.to_le_bytes())
     }
 }
 

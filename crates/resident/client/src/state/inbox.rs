@@ -137,6 +137,11 @@ impl Inbox {
         self.insert(index, place.number, place.print, Instant::from_micros(u64::MAX), true).pos
     }
 
+    /// The first position that is not in use.
+    pub fn end_pos(&self) -> u64 {
+        self.last_pos + 1
+    }
+
     pub fn next_pos(&mut self) -> u64 {
         self.last_pos += 1;
         self.last_pos

@@ -66,6 +66,8 @@ pub enum Table {
     /// What is left of the keys of a contact's latest numbers, and by handle the ratchets that they have left.
     Used,
     Retired,
+    /// By handle, each later series of a contact, with the position at which its new messages begin.
+    Seams,
     /// By serial, in place of a large message's envelope.
     Recipe = 48,
     /// By serial, where a message stood before it was sealed anew.

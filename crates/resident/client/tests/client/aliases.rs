@@ -200,16 +200,16 @@ fn a_train_to_a_stand_in_is_shown_once_and_receipted_whenever_the_identity_comes
 }
 
 #[test]
-fn an_identity_that_is_lost_on_the_way_is_told_again() {
+fn an_identity_that_is_lost_on_the_way_is_told_again_within_an_hour() {
     let mut world = busy_strangers();
     let (id, help, _lost) = call_out(&mut world, A, "help");
     world.hand(B, &help);
     world.flush();
     assert!(world.is_delivered(A, id));
     world.restart(A);
-    world.wait(secs(5 * 3600));
+    world.wait(secs(45 * 60));
     assert!(world.air.is_empty(), "it may still be on its way");
-    world.wait(secs(2 * 3600));
+    world.wait(secs(15 * 60));
     world.flush();
     assert_eq!(identified(&world, B), [world.card(A).key]);
     world.wait(secs(100 * 3600));
@@ -217,13 +217,13 @@ fn an_identity_that_is_lost_on_the_way_is_told_again() {
 }
 
 #[test]
-#[should_panic(expected = "still a stand-in")]
-fn known_issue_an_identity_that_is_lost_on_the_way_is_told_again_within_an_hour() {
+fn and_within_minutes_once_the_radios_are_calm() {
     let mut world = busy_strangers();
     let (_, help, _lost) = call_out(&mut world, A, "help");
     world.hand(B, &help);
     world.flush();
-    world.wait(secs(3600));
+    world.outlook = harbor_bundle::app::Outlook::Slow { wait: secs(5), is_last_mile: false };
+    world.wait(secs(6 * 60));
     world.flush();
-    assert_eq!(identified(&world, B), [world.card(A).key], "still a stand-in");
+    assert_eq!(identified(&world, B), [world.card(A).key]);
 }

@@ -621,3 +621,28 @@ fn desks_that_showed_one_call_under_different_releases_see_each_others_marks() {
         assert_eq!(marked(&world, DAY), Some((Mark::Closed, vec![world.card(FAR).key])));
     }
 }
+
+#[test]
+fn a_waiting_call_of_version_3_is_one_call_however_often_its_folder_is_put_back() {
+    let mut world = county(Outlook::Fast);
+    world.move_to(A, None);
+    let before = world.backup(A);
+    let [mut copy, other] = [(); 2].map(|()| {
+        world.restore(A, before.clone(), false);
+        world.apps[A].call(world.now, draft(1, "help")).unwrap();
+        world.pump(A);
+        world.backup(A)
+    });
+    // The two differ only in their nonces, which that version did not have.
+    let key = copy.keys().unwrap().into_iter().find(|key| key >> 56 == 8).unwrap();
+    let [mut record, other] = [&copy, &other].map(|phone| phone.get(key).unwrap().unwrap());
+    let nonce = record.iter().zip(&other).position(|(ours, theirs)| ours != theirs).unwrap();
+    record.splice(nonce - 1..nonce + 4, [0]);
+    copy.commit(Writes::from([(key, Some(record))]), &[]).unwrap();
+    for _ in 0..2 {
+        world.restore(A, copy.clone(), false);
+        world.move_to(A, Some(HOME));
+        world.calm(1);
+        assert_eq!(shown(&world, DAY).len(), 1);
+    }
+}

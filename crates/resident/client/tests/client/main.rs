@@ -20,6 +20,7 @@ mod roster;
 mod sending;
 mod series;
 mod trains;
+mod unread;
 mod untold;
 mod version_1;
 mod world;

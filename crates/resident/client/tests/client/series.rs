@@ -222,17 +222,23 @@ fn no_gap_is_left_when_every_message_has_come() {
 }
 
 #[test]
-#[should_panic(expected = "it stands below")]
-fn known_issue_a_text_from_before_a_restore_stands_above_those_after_it() {
-    let mut world = World::friends();
-    let backup = world.backup(A);
-    world.send(A, B, "before");
-    let before = world.take_one();
-    world.restore(A, backup, true);
-    world.send(A, B, "after");
-    world.flush();
-    world.hand(B, &before);
-    assert_eq!(world.screen(B, A), ["before", "after"], "it stands below");
+fn a_text_from_before_a_restore_stands_above_those_after_it() {
+    for (mut world, is_reversed) in
+        [(World::friends(), false), (World::friends(), true), (World::strangers(2), true)]
+    {
+        world.send(A, B, "in the backup");
+        let backup = world.backup(A);
+        ["before", "just before"].into_iter().for_each(|text| _ = world.send(A, B, text));
+        let mut slow = world.take_air();
+        world.restore(A, backup, true);
+        world.send(A, B, "after");
+        world.flush();
+        if is_reversed {
+            slow.reverse();
+        }
+        slow.iter().for_each(|parcel| _ = world.hand(B, parcel));
+        assert_eq!(world.screen(B, A), ["in the backup", "before", "just before", "after"]);
+    }
 }
 
 #[test]

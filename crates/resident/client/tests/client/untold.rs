@@ -215,3 +215,17 @@ fn known_issue_a_draft_that_was_copied_just_before_it_was_sealed_is_shown_once_u
     world.calm(5);
     assert!(count(&world, "once") < 2, "it is shown twice");
 }
+
+#[test]
+#[should_panic(expected = "it stands below")]
+fn known_issue_a_text_from_before_an_untold_restore_stands_above_those_after_it() {
+    let mut world = World::friends();
+    let copy = world.backup(A);
+    world.send(A, B, "before");
+    let before = world.take_one();
+    world.restore(A, copy, false);
+    world.send(A, B, "after");
+    world.flush();
+    world.hand(B, &before);
+    assert_eq!(world.screen(B, A), ["before", "after"], "it stands below");
+}

@@ -411,8 +411,13 @@ impl World {
             _ => None,
         });
         let is_theirs = |from: &_| *from == key || Some(*from) == stand_in;
+        let mut seams = BTreeMap::new();
         for event in self.history(who) {
             let (positions, text) = match event {
+                Event::Earlier { from, positions, before } if is_theirs(from) => {
+                    seams.extend(positions.clone().map(|pos| (pos, *before)));
+                    continue;
+                }
                 Event::Shown { from, pos, body, .. } if is_theirs(from) => (
                     *pos..pos + 1,
                     Some(String::from_utf8(body.unpack().expect("it was packed")).expect("it is text")),
@@ -441,7 +446,9 @@ impl World {
                 }
             }
         }
-        screen.into_iter().flatten().collect()
+        let mut lines = Vec::from_iter((1..).zip(screen));
+        lines.sort_by_key(|(pos, _)| seams.get(pos).map_or((*pos, u64::MAX), |&before| (before, *pos)));
+        lines.into_iter().filter_map(|(_, line)| line).collect()
     }
 
     /// What the sender was told of a message, in order.

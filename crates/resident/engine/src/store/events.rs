@@ -71,6 +71,10 @@ impl Store {
                 self.change_gap(from, positions.clone(), (State::Elsewhere, State::Pending), revisions)
             }
             Event::Discarded { from, positions } => self.discard_gap(from, positions.clone(), revisions),
+            Event::Seam { .. } => self.leave_room(),
+            Event::Earlier { from, positions, before } => {
+                self.lift(from, positions.clone(), *before, revisions)
+            }
             Event::Vacant { from, pos } => self.put_theirs(from, *pos, State::Vacant, revisions).map(drop),
 
             Event::KeyChanged { name, old, new } => {

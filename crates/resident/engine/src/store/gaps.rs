@@ -2,18 +2,57 @@
 //!
 //! One message can reveal a gap of 65,536, so a long gap is one line, at the last of its positions. It keeps
 //! an id free for each of the others, and is cut up as they arrive.
+//! Ids are also kept free where a contact was restored, for messages that they have forgotten.
 
 use std::ops::Range;
 
 use harbor_bundle::ResidentKey;
 
+use super::events::Place;
 use super::{Revisions, Spelt, Store};
 use crate::api::State;
 
 /// Up to this length, a gap has a line for each message.
 const SHORT_GAP: u64 = 16;
+/// The ids that are kept free above a seam. Further lines stay at the end.
+const SEAM_ROOM: i64 = 1024;
 
 impl Store {
+    pub(super) fn leave_room(&self) -> rusqlite::Result<()> {
+        let sql = "INSERT INTO sqlite_sequence SELECT 'message', 0
+            WHERE NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name = 'message')";
+        self.run(sql, [])?;
+        self.run("UPDATE sqlite_sequence SET seq = seq + ? WHERE name = 'message'", [SEAM_ROOM])
+    }
+
+    /// Moves lines that nobody has seen yet into the room above the position `before`.
+    pub(super) fn lift(
+        &self,
+        from: &ResidentKey,
+        positions: Range<u64>,
+        before: u64,
+        revisions: &mut Revisions,
+    ) -> rusqlite::Result<()> {
+        let (contact, last) = (hex::encode(from.0), positions.end - 1);
+        let sql =
+            "SELECT id - pos + ?2 FROM (SELECT id, pos, count FROM message WHERE contact = ?1 AND pos >= ?2
+            ORDER BY pos LIMIT 1) WHERE pos - count < ?2";
+        let id_at = |pos: u64| self.value::<i64>(sql, (&contact, pos.cast_signed()));
+        let Some(seam) = id_at(before)? else { return Ok(()) };
+        if id_at(last)?.is_none() {
+            // Its message follows in this commit.
+            self.put(from, Place::Theirs { pos: last }, State::Pending, revisions.take())?;
+        }
+        let above =
+            self.value::<i64>("SELECT id FROM message WHERE id < ? ORDER BY id DESC LIMIT 1", [seam])?;
+        let first = above.unwrap_or(0).max(seam - SEAM_ROOM - 1) + 1;
+        if first + (last - positions.start).cast_signed() >= seam {
+            return Ok(());
+        }
+        let sql = "UPDATE message SET id = ?2 + pos - ?3 WHERE contact = ?1 AND pos BETWEEN ?3 AND ?4";
+        self.run(sql, (&contact, first, positions.start.cast_signed(), last.cast_signed()))
+    }
+
     pub(super) fn open_gap(
         &self,
         from: &ResidentKey,
@@ -142,6 +181,32 @@ mod tests {
         let expected =
             [(Received, 1), (Missing, 1), (Received, 1), (Missing, 96), (Received, 1), (Pending, 65_435)];
         assert_eq!((&lines[..6], &lines[6..]), (&expected[..], &[(Received, 1); 2][..]));
+        Ok(())
+    }
+
+    #[test]
+    fn what_a_restored_contact_had_forgotten_stands_above_their_new_lines() -> Result<(), StorageError> {
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
+        let from = ResidentKey([1; 32]);
+        let shown = |pos: u64| {
+            let body = Body::pack(Class::Normal, pos.to_string().as_bytes());
+            Event::Shown { from, pos, body, age: Duration::ZERO }
+        };
+        let earlier = |positions| Event::Earlier { from, positions, before: 1 };
+        let gap = |positions| Event::Pending { from, positions };
+        for events in [
+            vec![Event::Seam { from }, gap(1..21), shown(21)],
+            vec![earlier(22..23), shown(22)],
+            vec![gap(23..53), earlier(23..54), shown(53)],
+            vec![shown(30), shown(1), shown(54)],
+            // There is no room for so many.
+            vec![gap(55..2055), earlier(55..2056), shown(2055)],
+        ] {
+            store.commit(Writes::new(), &events)?;
+        }
+        let lines = store.messages(&from, None, 100)?.into_iter();
+        let lines = Vec::from_iter(lines.map(|line| line.text.unwrap_or(format!("{}?", line.count))));
+        assert_eq!(lines, ["22", "7?", "30", "22?", "53", "1", "19?", "21", "54", "2000?", "2055"]);
         Ok(())
     }
 

@@ -28,9 +28,13 @@ struct Opening {
     implied_name: Option<String>,
 }
 
+fn nonce_from(bytes: [u8; 4]) -> u32 {
+    NONCES.start + u32::from_be_bytes(bytes) % (NONCES.end - NONCES.start)
+}
+
 impl<S: Storage> Client<S> {
     pub(super) fn draw_nonce(&mut self) -> u32 {
-        NONCES.start + u32::from_be_bytes(self.random.draw().tag(b"nonce", &[])) % (NONCES.end - NONCES.start)
+        nonce_from(self.random.draw().tag(b"nonce", &[]))
     }
 
     /// A dispatcher who was listed after the key changed may never be able to open what it sealed.
@@ -51,7 +55,9 @@ impl<S: Storage> Client<S> {
                 let holder = client.holder_before(now, call).filter(|&holder| holder != client.card().key);
                 let desk = client.desks().iter().find(|desk| Some(ResidentKey(desk.key)) == holder);
                 let to = desk.map_or(nearest, Mailbox::of);
-                let nonce = *call.pursuit.nonce.get_or_insert_with(|| client.draw_nonce());
+                // An earlier release gave it none, and each copy of that app's folder must make the same call of it.
+                let of_draft = || nonce_from(client.tag_of(b"nonce", call.draft.id));
+                let nonce = *call.pursuit.nonce.get_or_insert_with(of_draft);
                 let text = client.text_of(now, call, nonce, &opening);
                 let plain = [&opening.address[..], &text.encode()].concat();
                 let sealed = Key::derive(&opening.secret, CALL).seal_loose(&opening.header, 0, &plain);
