@@ -16,7 +16,16 @@ Each file in [bugs/](bugs) has its own fix's cost. These are their sum, in the s
 | Airtime | 14,515 s | 14,289 s |
 | Left in the stores at the end | 35 KB | 372 KB |
 
-On seed 1, part of the way through the fixes, the run ended with 2 files unshown and 47 messages unsettled, against 0 and 1. That was a backlog at a few radios, and was not traced.
+What is left at 900 s varies widely by seed, and no fix strands it:
+
+| unshown and unsettled at the end | 85cb530 | 198f8261 |
+| --- | --- | --- |
+| Seed 402 | 4 and 23 | 1 and 12 |
+| Seed 403 | 0 and 0 | 4 and 197 |
+
+We traced seed 403. The four are files of 4 KB, and the rest are receipts for texts that were shown, over half of them from three radio nodes. The radios' queues fall in every sample to the end,
+and with a later end all has settled at 994 s. The two builds spend the same air within 0.1%, but share it differently: one district's channel carries 615 s against 499, and its neighbour's 400 against 538. We did not find what tips that.
+The stores then hold about 4,400 bundles where 85cb530 has none. Their number matches the [duplicate trains](bugs/twin_takes_mail_at_heir.md) that apps call stale, which now wait until they expire.
 
 Calls cost more. In one run that was stopped early, after the first rework of [calls](calls.md), their p99 on `mesh` went from 13 to 26 s and the emergencies' from 20 to 27 s. On `grid` it stayed at 2.2 s, with 1.06 desks for each call in place of 0.89.
 Fault trial 31000321, with untaken calls on 1% radios, settled in 4.4 hours at 85cb530 and takes 13 to 18 now.

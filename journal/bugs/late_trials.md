@@ -28,8 +28,10 @@ The last row is the fastest. We left it, because on a slow channel the first wai
 
 **Left.** A restored app could release mail that it has forgotten only on a receipt that it can't open, and so can't trust. Fewer handshakes were tried in [late-seeds.md](../late-seeds.md).
 
-**Earlier seeds.** Of 22 that had left the lists untraced, 21 pass and are in `seeds.rs`. Seed 2049995, with about a megabyte for its windows, takes 28 hours.
-`known_issue_a_megabyte_crosses_its_windows_within_a_day` plays it. Three more from 2015412 to 2083462 were never named.
+**Earlier seeds.** Of 22 that had left the lists untraced, 21 pass and are in `seeds.rs`. Seed 7334035 takes 17 hours, which is within the calm. Seed 2049995 takes 28, and
+`known_issue_a_megabyte_crosses_its_windows_within_a_day` plays it. Nothing is stranded there: its two residents are joined only by a link of 9,600 bit/s that is up for 15 s in every 15 minutes, and one sends 678 KB over it.
+Mail arrives steadily through 112 windows, at 6 KB each. A window holds 18 KB, and the first delivery in any comes after 4 s of dialling, so a day would take a seventh more than we now get from each. That is work on speed, and was not tried.
+Three more from 2015412 to 2083462 were never named.
 
 **Tests.** `an_emergency_is_probed_only_once_under_a_backlog_of_hours` counted 7 or 8 copies of three emergencies before the fix, and allows 3. `known_issue_a_trial_settles_only_after_more_than_a_day` plays `tests/late/21051351`.
 It fails on anything but lateness, a pass too.

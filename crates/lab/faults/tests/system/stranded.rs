@@ -38,9 +38,3 @@ fn play_open(trial: &str) {
 fn known_issue_a_trial_settles_only_after_more_than_a_day() {
     play_open("21051351");
 }
-
-#[test]
-#[should_panic(expected = "never had the receipt")]
-fn known_issue_a_receipt_never_comes_after_many_restores_at_a_small_store() {
-    play_open("42001084");
-}

@@ -26,6 +26,9 @@ const MAX_NEEDS: usize = 32;
 const MAX_PASSES: usize = 64;
 const MAX_PASSES_TO_ONE: usize = 16;
 
+/// An envelope that the app has been asked for this long ago gives its place to one that has none.
+const CALL_PATIENCE: Duration = Duration::from_secs(300);
+
 /// The first wait for a receipt, by a link that flows and by any other way. It doubles up to the longest.
 const FIRST_WAITS: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(600)];
 const LONGEST_WAIT: Duration = Duration::from_secs(4 * 3600);
@@ -62,8 +65,8 @@ struct Pass {
     next_try: Instant,
     /// Zero until it has passed.
     wait: Duration,
-    /// The app has been asked for it, and has yet to submit it.
-    is_called: bool,
+    /// When the app was asked for it, if it has yet to submit it.
+    called: Option<Instant>,
 }
 
 impl Need {
@@ -123,6 +126,13 @@ impl Unsaved {
         self.passes.keys().any(|&id| cx.custody.index.with_fingerprint(Fingerprint::of(id)).next().is_some())
     }
 
+    /// An app may stop submitting an envelope without releasing it, as when it has sealed the message anew.
+    fn free_abandoned_places(&mut self, now: Instant) {
+        let before = self.passes.len();
+        self.passes.retain(|_, pass| !self.has_more || pass.called.is_none_or(|at| now < at + CALL_PATIENCE));
+        self.has_new_place |= self.passes.len() < before;
+    }
+
     fn has_place_for(&self, id: BundleId, to: Mailbox) -> bool {
         self.passes.contains_key(&id)
             || self.passes.len() < MAX_PASSES
@@ -180,10 +190,10 @@ impl Apps {
         }
         // The copy that another node has saved may be enough.
         let next_try = cx.now + FIRST_WAITS[0] * u32::from(again);
-        let first = Pass { need, journey, next_try, wait: Duration::ZERO, is_called: false };
+        let first = Pass { need, journey, next_try, wait: Duration::ZERO, called: None };
         let has_one_here = unsaved.has_one_here(cx);
         let pass = unsaved.passes.entry(id).or_insert(first);
-        pass.is_called = false;
+        pass.called = None;
         let Some(is_quick) = pass.way(cx, has_one_here) else { return false };
         let is_first = pass.wait.is_zero();
         if !is_first && bundle.route.standing == Standing::Fresh {
@@ -207,12 +217,13 @@ impl Apps {
             return;
         }
         for (app, mut unsaved) in std::mem::take(&mut self.postponed.apps) {
+            unsaved.free_abandoned_places(cx.now);
             let mut is_recalled = std::mem::take(&mut unsaved.has_new_place) && unsaved.has_more
                 || unsaved.needs.iter().any(|need| need.has_room(cx));
             let has_one_here = unsaved.has_one_here(cx);
-            for pass in unsaved.passes.values_mut().filter(|pass| !pass.is_called) {
-                pass.is_called = pass.way(cx, has_one_here).is_some();
-                is_recalled |= pass.is_called;
+            for pass in unsaved.passes.values_mut().filter(|pass| pass.called.is_none()) {
+                pass.called = pass.way(cx, has_one_here).map(|_| cx.now);
+                is_recalled |= pass.called.is_some();
             }
             if is_recalled {
                 (unsaved.needs, unsaved.has_more) = (Vec::new(), false);

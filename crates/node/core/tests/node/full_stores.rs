@@ -292,3 +292,25 @@ fn shows_receipts_when_full_of_calls(call_bytes: usize) {
     assert!(rig.tally(0, "pushed_back") > 0);
     assert!(receipts.iter().all(|(_, receipt)| rig.apps[ann].copies_of(receipt) > 0));
 }
+
+/// The app has sealed its first texts anew, and neither submits nor releases their old envelopes.
+#[test]
+fn envelopes_that_an_app_has_given_up_keep_no_other_from_passing_a_full_store() {
+    let mut rig = Rig::line(&[1, 64]);
+    let (ann, gone, bob) = (rig.resident(0), rig.resident(0), rig.resident(1));
+    rig.detach(gone);
+    fill(&mut rig, 0, gone);
+    let texts = Vec::from_iter((0..17).map(|_| rig.seal(ann, bob, Kind::Normal, 8300)));
+    for text in &texts {
+        rig.submit(ann, text, None, false);
+        rig.run_s(1);
+    }
+    assert!(rig.apps[bob].copies_of(&texts[15]) > 0 && rig.apps[bob].copies_of(&texts[16]) == 0);
+    for _ in 0..60 {
+        rig.run_s(10);
+        if std::mem::take(&mut rig.apps[ann].heard).contains(&ToApp::Resubmit) {
+            rig.submit(ann, &texts[16], None, false);
+        }
+    }
+    assert!(rig.apps[bob].copies_of(&texts[16]) > 0, "it still waits");
+}
