@@ -15,6 +15,9 @@ const SPAN: Duration = Window::BIN.saturating_mul(2);
 /// A burst that begins this long after a bin's end has had a report between.
 const REPORT_WITHIN: Duration = Duration::from_secs(2);
 
+/// A board that reports no airtime shows no frame to have left. The first and the last are those that matter.
+const MOST_PRESUMED: usize = 64;
+
 #[derive(Default)]
 pub(crate) struct Departures {
     /// When each frame was given that is not yet taken to have left.
@@ -36,6 +39,9 @@ impl Departures {
     /// The oldest frame is taken to have left.
     pub fn presume_left(&mut self, now: Instant) {
         let unshown = self.given.pop_front().filter(|&given| Some(given) > self.shown_until);
+        if unshown.is_some() && self.presumed.len() == MOST_PRESUMED {
+            self.presumed.pop_back();
+        }
         self.presumed.extend(unshown.map(|given| (given, now)));
     }
 
