@@ -14,4 +14,7 @@
 
 **Left.** Texts still wait 30 s on such a link. Sealing every heartbeat would make an idle link cost 100 B a second where it costs one, and would gain little: whoever can forge them can as well pass them and drop the rest.
 
+A shorter wait for a sealed answer was weighed too. An answer queues behind the peer's own piece, and 32 KiB take 9 s on a link that has faded to 30 kbit/s. Until its tag comes, such a piece looks just like bytes that a forger trickles in.
+So leaving keepalives out of account only changes what is forged, and a wait much under 30 s ends sessions that work.
+
 `known_issue_forged_heartbeats_keep_no_text_on_a_cut_link` shows that wait.
