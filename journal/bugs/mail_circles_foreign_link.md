@@ -9,6 +9,8 @@ Found by the tester `second`, a model.
 **Fix.** Facts now cross. They are numbered, so a relay that delays, repeats or reorders them does no harm. One that is lost would, as a stale "down" strands mail for good. So they go a batch at a time, and a batch is owed again until the far end confirms it.
 The search counts what lies behind the link as seen, or the two ends would still disagree about doubtful fiber and failing disks. The node's own reach still stops at the far end, as news of residents doesn't cross. News is also asked for within the relay's largest transfer, which it had ignored.
 
+The relay is asked to keep facts for a week, or ends that once met during a cut, and then call hours apart, would never hear that it is mended.
+
 **Tests.** `crates/node/routing/tests/routing/foreign.rs`, and the script.
 
 **Rejected.** Learning from a bundle that comes back needs a timer to forget it, and teaches only the last node. Comparing digests never ends between two plans. Having the carrier resend all news would repeat for ever what a relay refuses.

@@ -38,4 +38,4 @@ pub use outlook::Hindrance;
 pub use queues::Waiting;
 pub use router::Router;
 pub use search::{Journey, Step};
-pub use wire::{CONTROL_TOPIC, DATAGRAM_TOPIC, Error};
+pub use wire::{CONTROL_TOPIC, DATAGRAM_TOPIC, Error, lifetime};

@@ -80,6 +80,12 @@ impl Message {
     }
 }
 
+/// How long another make of node should keep a message for a far end that is away. Zero if it is not a router's.
+/// Ends that call there hours apart would otherwise never hear that a link is mended.
+pub fn lifetime(message: &[u8]) -> Duration {
+    if message.first() == Some(&TOPIC) { Duration::from_hours(7 * 24) } else { Duration::ZERO }
+}
+
 pub(crate) fn size(item: &impl Serialize) -> usize {
     postcard::experimental::serialized_size(item).expect("any item has a size")
 }

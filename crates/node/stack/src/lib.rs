@@ -373,7 +373,8 @@ fn news_room(plan: &Plan) -> impl Fn(Way) -> usize {
 }
 
 fn foreign(config: &Config) -> Foreign<'_> {
-    Foreign { links: &config.foreign_links, news_lifetime: harbor_spread::lifetime }
+    let news_lifetime = |news: &[u8]| harbor_spread::lifetime(news).max(harbor_routing::lifetime(news));
+    Foreign { links: &config.foreign_links, news_lifetime }
 }
 
 fn new_radio(now: Instant, config: &Config, rng: &mut ChaCha20Rng) -> Radio {

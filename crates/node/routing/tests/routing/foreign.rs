@@ -92,3 +92,26 @@ fn nodes_behind_a_foreign_link_do_not_count_as_reached() {
     net.run(1.0);
     assert_eq!(net.routers[0].reach(), [true, true, true, false, false, false, false]);
 }
+
+#[test]
+fn an_end_that_calls_alone_leaves_word_of_a_mended_link_for_the_other() {
+    let mut net = with_foreign(1, vec![link(0, 1, Wifi), link(1, 2, Wifi)]);
+    net.set(1, false);
+    net.run(60.0);
+    net.set(0, false);
+    net.set(1, true);
+    net.run(3600.0);
+    net.report(IP, 0, [1, 0], ContactState::Foreign);
+    let port = net.hop(IP, 0, NodeId(1), NodeId(0)).from;
+    let word = net.routers[1].news(net.now, port, 60_000).unwrap();
+    net.report(IP, 0, [1, 0], ContactState::Down);
+    net.run(86_400.0);
+    assert!(harbor_routing::lifetime(&word).as_secs() > 86_400);
+
+    net.report(IP, 0, [0, 1], ContactState::Foreign);
+    net.report(IP, 0, [0, 1], ContactState::Unheard);
+    assert_eq!(net.step(0, 2, Text, 100), None);
+    let came_by = net.hop(IP, 0, NodeId(0), NodeId(1));
+    net.routers[0].handle_news(net.now, came_by, &word).unwrap();
+    assert!(net.step(0, 2, Text, 100).is_some());
+}
