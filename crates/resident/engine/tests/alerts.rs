@@ -169,6 +169,8 @@ fn an_alert_near_one_gateway_warns_no_other_in_a_plan_that_gives_no_places() {
 
 #[cfg(feature = "cap")]
 mod cap {
+    use harbor_region::Node;
+
     use super::*;
 
     /// A box, as kilometres west, east, south and north.
@@ -285,6 +287,44 @@ mod cap {
             ana.engine.status().alerts[0].expires_s,
             Some((WALL + DAY - Instant::ZERO).as_secs() as u32)
         );
+    }
+
+    #[test]
+    fn a_file_that_a_slow_device_opens_with_no_gateway_still_ends_when_it_says() {
+        let wall_s = (WALL - Instant::ZERO).as_secs() as u32;
+        for (expires, expires_s) in
+            [("<expires>2027-01-15T09:00:00-00:00</expires>", wall_s + 3600), ("", wall_s + 2 * 86_400)]
+        {
+            let (mut desk, _) = coast();
+            desk.engine.handle_traffic(NOW, [Traffic::Closed]);
+            issue_old(&mut desk, expires).unwrap();
+            desk.engine = Engine::open(Database::open(&desk.database.0).unwrap(), NOW).unwrap();
+            desk.attach(WALL + DAY);
+            let alerts = &desk.engine.status().alerts;
+            assert_eq!(Vec::from_iter(alerts.iter().map(|alert| alert.expires_s)), [Some(expires_s)]);
+        }
+    }
+
+    #[test]
+    fn an_outline_may_cover_a_thousand_gateways_or_run_beside_them_all() {
+        for west in [-9.0, 0.5] {
+            let (mut desk, _) = coast();
+            let mut region = desk.plan.region.clone();
+            let like = region.nodes[0].clone();
+            let nodes = (1..=1000).map(|number| Node {
+                name: format!("g{number}"),
+                y_km: f64::from(number) / 200.0,
+                ..like.clone()
+            });
+            region.nodes.extend(nodes);
+            let mut plan = Plan::with_seeded_keys(region, 1).0;
+            plan.serial = desk.plan.serial + 1;
+            desk.take(&plan);
+            assert!(issue(&mut desk, ("Alert", 1), 0, &[("Leave", [west, 9.0, -9.0, 9.0])]));
+            assert_eq!(desk.engine.status().alerts[0].nodes.len(), 1001);
+            assert!(issue(&mut desk, ("Cancel", 2), 1, &[("Clear", [west, 8.0, -9.0, 9.0])]));
+            assert_eq!(desk.engine.status().alerts[0].state, AlertState::Cancelled);
+        }
     }
 
     /// The gateway's clock reads a time at which the file was in force.

@@ -11,8 +11,11 @@ const LARGEST_MEMO_BYTES: usize = 64 << 10;
 const MOST_MEMOS: u32 = 10_000;
 
 impl Store {
+    /// All but the history of CAP files, which may be large.
     pub fn memos(&self) -> rusqlite::Result<BTreeMap<String, String>> {
-        let rows = self.rows("SELECT key, text FROM memo", [], |row| Ok((row.get(0)?, row.get(1)?)))?;
+        let rows = self.rows("SELECT key, text FROM memo WHERE key NOT GLOB 'cap.[0-9] *'", [], |row| {
+            Ok((row.get(0)?, row.get(1)?))
+        })?;
         Ok(rows.into_iter().collect())
     }
 
@@ -23,14 +26,20 @@ impl Store {
     }
 
     pub fn set_memo(&self, key: &str, text: &str) -> Result<(), Problem> {
+        let others = || self.value("SELECT count(*) FROM memo WHERE key != ?", [key]);
+        if !text.is_empty() && (key.len() + text.len() > LARGEST_MEMO_BYTES || others()? >= Some(MOST_MEMOS))
+        {
+            return Err(Problem::invalid("this draft is too long to keep, or there are too many"));
+        }
+        self.set_own_memo(key, text)
+    }
+
+    /// For one that the engine writes, whose size the plan bounds.
+    pub fn set_own_memo(&self, key: &str, text: &str) -> Result<(), Problem> {
         // The client has no part in it, so this is no failure of the app's storage.
         let unkept = |error| Problem::invalid(format_args!("this draft can't be kept: {error}"));
         if text.is_empty() {
             return self.run("DELETE FROM memo WHERE key = ?", [key]).map_err(unkept);
-        }
-        let others = self.value("SELECT count(*) FROM memo WHERE key != ?", [key])?;
-        if key.len() + text.len() > LARGEST_MEMO_BYTES || others >= Some(MOST_MEMOS) {
-            return Err(Problem::invalid("this draft is too long to keep, or there are too many"));
         }
         self.run_for(Need::Text, "REPLACE INTO memo VALUES (?, ?)", (key, text)).map_err(unkept)
     }

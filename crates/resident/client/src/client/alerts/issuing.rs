@@ -51,8 +51,9 @@ impl<S: Storage> Client<S> {
             }
         }
         let extras = Extras { doubt_s: if date.is_some() { 0 } else { self.doubt_s(now) }, ..extras };
+        let has_fixed_end = date.is_some() && warning.is_some();
         let signed = self.sign_alert(date.unwrap_or(self.alert_date(now)), begun_s, warning, extras)?;
-        self.keep_alert(now, signed.clone(), Note::own(now));
+        self.keep_alert(now, signed.clone(), Note { has_fixed_end, ..Note::own(now) });
         self.put_alerts();
         let alert = signed.bytes().clone();
         self.tell_node(ToNode::Bulletin(BulletinRequest::Issue { alert, age: Duration::ZERO }));
@@ -136,11 +137,11 @@ impl<S: Storage> Client<S> {
         (self.alerts.gateway_clock, self.alerts.neighbours_clock) = (Some((now, gateway.unix)), None);
         let lag = self.lag_behind_gateway(now);
         let unsaved = self.alerts.ledger.iter().filter(|(_, note)| note.is_unsaved);
-        for (signed, Note { heard, .. }) in Vec::from_iter(unsaved.cloned()) {
+        for (signed, Note { heard, has_fixed_end, .. }) in Vec::from_iter(unsaved.cloned()) {
             // It may have been issued after that time.
             let (heard, issued) = (heard + missed, unix(signed.issued_s));
             self.edit_alert(signed.id, |note| note.heard = heard);
-            if !lag.is_zero() && issued <= self.wall(now) + TOLERANCE {
+            if !lag.is_zero() && !has_fixed_end && issued <= self.wall(now) + TOLERANCE {
                 let Alert { warning, extras: Extras { mut sequels, .. }, .. } = signed.alert();
                 sequels
                     .iter_mut()

@@ -43,11 +43,14 @@ struct Note {
     is_unsaved: bool,
     /// What a cancellation ended, or the warning for this resident that an update replaced.
     ended: Option<Box<Warning>>,
+    /// It is this app's own, and must end at a given time, however wrong its date. It ends the record, if it is true.
+    #[serde(skip)]
+    has_fixed_end: bool,
 }
 
 impl Note {
     fn own(heard: Instant) -> Self {
-        Self { heard, is_read: true, is_unsaved: true, ended: None }
+        Self { heard, is_read: true, is_unsaved: true, ended: None, has_fixed_end: false }
     }
 }
 

@@ -42,7 +42,9 @@ impl Alerts {
     pub fn load<S: Storage>(records: &Records<S>, keys: &[RecordKey]) -> Result<Self, Error> {
         let mut alerts = Self::default();
         for row in Table::Alert.rows(keys) {
-            let (key, bytes, note): (ResidentKey, Bytes, Note) = records.get(Table::Alert, row)?;
+            let (key, bytes, mut note): (ResidentKey, Bytes, Note) = records.get(Table::Alert, row)?;
+            note.has_fixed_end =
+                note.is_unsaved && records.get::<(ResidentKey, Bytes, Note, bool)>(Table::Alert, row).is_ok();
             // A damaged one is no reason to keep a resident from their messages, and their node has another copy.
             if let Some(signed) =
                 Signed::open(bytes, [key]).ok().filter(|signed| alerts.ledger.admits(signed))
@@ -63,6 +65,9 @@ impl<S: Storage> Client<S> {
     pub(super) fn put_alerts(&mut self) {
         for id in std::mem::take(&mut self.alerts.unwritten.ids) {
             match self.alerts.ledger.iter().find(|(signed, _)| signed.id == id) {
+                Some((signed, note)) if note.has_fixed_end => {
+                    self.records.put(Table::Alert, row(id), &(signed.thread.key, signed.bytes(), note, true))
+                }
                 Some((signed, note)) => {
                     self.records.put(Table::Alert, row(id), &(signed.thread.key, signed.bytes(), note))
                 }

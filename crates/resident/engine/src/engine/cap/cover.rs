@@ -24,7 +24,8 @@ const SIDE_CELLS: i32 = 2 * REACH_CELLS + 1;
 /// Cells are numbered row by row.
 pub const OWN_CELL: u16 = (SIDE_CELLS * SIDE_CELLS / 2) as u16;
 
-/// For each node that has any, runs of cells, each as its first and its last.
+/// For each node that has any, runs of cells, each as its first and its last. A run may pass over cells that are out
+/// of reach, so a node that is wholly covered has one.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Cover(BTreeMap<NodeId, Vec<[u16; 2]>>);
 
@@ -49,7 +50,7 @@ impl Cover {
     }
 
     pub fn at(&self, node: NodeId) -> impl Iterator<Item = u16> {
-        self.0.get(&node).into_iter().flatten().flat_map(|&[first, last]| first..=last)
+        self.0.get(&node).into_iter().flatten().flat_map(|&[first, last]| first..=last).filter(is_in_reach)
     }
 
     pub fn has(&self, node: NodeId, cell: u16) -> bool {
@@ -61,7 +62,10 @@ impl FromIterator<(NodeId, BTreeSet<u16>)> for Cover {
     fn from_iter<I: IntoIterator<Item = (NodeId, BTreeSet<u16>)>>(cells: I) -> Self {
         let runs = |cells| {
             let cells = Vec::from_iter(cells);
-            cells.chunk_by(|a, b| a + 1 == *b).map(|run| [run[0], run[run.len() - 1]]).collect()
+            cells
+                .chunk_by(|a, b| !(a + 1..*b).any(|cell| is_in_reach(&cell)))
+                .map(|run| [run[0], run[run.len() - 1]])
+                .collect()
         };
         Self(cells.into_iter().map(|(node, cells)| (node, runs(cells))).collect())
     }
@@ -69,9 +73,11 @@ impl FromIterator<(NodeId, BTreeSet<u16>)> for Cover {
 
 /// Those that are within reach of a node.
 pub fn all_cells() -> impl Iterator<Item = u16> {
-    let offsets =
-        |cell: u16| [i32::from(cell) / SIDE_CELLS, i32::from(cell) % SIDE_CELLS].map(|it| it - REACH_CELLS);
-    (0..=2 * OWN_CELL).filter(move |&cell| is_within_reach(offsets(cell)))
+    (0..=2 * OWN_CELL).filter(is_in_reach)
+}
+
+fn is_in_reach(&cell: &u16) -> bool {
+    is_within_reach([i32::from(cell) / SIDE_CELLS, i32::from(cell) % SIDE_CELLS].map(|it| it - REACH_CELLS))
 }
 
 fn is_within_reach([north, east]: [i32; 2]) -> bool {

@@ -16,7 +16,7 @@ const KEPT_S: i64 = 2 * harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed();
 /// It forgets those that are old, and none of whose threads this app still lists.
 pub fn load(store: &Store, now_s: i64, own: &[Alert]) -> Result<Vec<Record>, Problem> {
     let (listed, mut records) = (|thread| own.iter().find(|alert| alert.thread == thread), Vec::new());
-    for (key, memo) in store.memos()? {
+    for (key, memo) in [store.memos_from(FIRST_PREFIX)?, store.memos_from(PREFIX)?].concat() {
         let record = if let Some(id) = key.strip_prefix(FIRST_PREFIX) {
             memo.parse().ok().and_then(listed).map(|alert| Record {
                 name: Name { id: id.into(), sent_s: None },
@@ -25,13 +25,11 @@ pub fn load(store: &Store, now_s: i64, own: &[Alert]) -> Result<Vec<Record>, Pro
                 outcome: Some((alert.thread, 0)),
                 ..Record::default()
             })
-        } else if key.starts_with(PREFIX) {
+        } else {
             let is_of_use = |it: &Record| {
                 now_s < it.read_s + KEPT_S || it.threads.iter().any(|&(thread, _)| listed(thread).is_some())
             };
             serde_json::from_str(&memo).ok().filter(is_of_use)
-        } else {
-            continue;
         };
         match record {
             Some(record) => records.push(record),
@@ -43,5 +41,5 @@ pub fn load(store: &Store, now_s: i64, own: &[Alert]) -> Result<Vec<Record>, Pro
 
 pub fn save(store: &Store, record: &Record) -> Result<(), Problem> {
     let memo = serde_json::to_string(record).expect("a record has no map");
-    store.set_memo(&format!("{PREFIX}{},{}", record.name.id, record.name.sent_s.unwrap_or(0)), &memo)
+    store.set_own_memo(&format!("{PREFIX}{},{}", record.name.id, record.name.sent_s.unwrap_or(0)), &memo)
 }
