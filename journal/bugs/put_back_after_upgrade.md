@@ -10,4 +10,4 @@ Found by the tester `desks`, a model.
 
 **Test.** `a_call_that_an_earlier_release_showed_can_be_put_back` in `crates/resident/engine/tests/calls/handovers.rs`.
 
-**Cost.** Nodes can't steer such a letter, so it is new at all desks at once.
+**Cost.** Nodes can't steer such a letter, so it was new at all desks at once. [A sealed copy](upgraded_desk_strands_call.md) has since taken its place.

@@ -72,6 +72,11 @@ impl Role {
         Grant { ticket, key: self.secret.tag(b"key", &ticket.0) }
     }
 
+    /// No caller can work it out.
+    pub fn retelling_key(&self) -> super::Key {
+        super::Key::derive(&self.secret, b"retold")
+    }
+
     pub fn mailbox_of(&self, ticket: Ticket) -> Mailbox {
         let plain = self.cipher.decrypt(&[], &BinaryNumeralString::from_bytes_le(&ticket.0));
         let [high, low, word @ ..] = six_bytes(plain.ok());

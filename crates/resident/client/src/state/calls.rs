@@ -48,6 +48,8 @@ pub struct Calls {
     pub must_tell_all: bool,
     /// The same for this resident's own calls that nobody has taken.
     pub must_leave_untaken: bool,
+    /// This run has asked the desks what became of its calls of days ago.
+    pub has_asked_after_old: bool,
     /// The app is running for a script that prints no calls, and whether this attachment has been told so.
     pub are_hidden: bool,
     pub are_said_hidden: bool,

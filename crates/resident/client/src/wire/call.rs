@@ -1,13 +1,13 @@
 //! The bytes of calls, and of the *letters* about them that pass between callers and dispatchers.
 
 use bytes::Bytes;
-use harbor_bundle::{Call, Class};
+use harbor_bundle::{Call, Class, Mailbox};
 use harbor_region::{Node, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Written, put, take};
-use crate::seal::{Grant, Ticket};
+use crate::seal::{Grant, Secret, Ticket};
 use crate::state::Marks;
 use crate::{Body, CallId, Discard, LONGEST_CALLER_NAME_BYTES, Mark, Spot};
 
@@ -164,7 +164,6 @@ pub enum ToDispatcher {
     Holds(CallId),
     /// For colleagues: it has come again, and needs a person within a minute.
     Unseen(CallId),
-    Retold(Box<Retold>),
     /// For themselves, by way of their gateway, in case they forget a call that they have taken.
     Mine {
         sealed: Bytes,
@@ -180,19 +179,13 @@ pub enum ToDispatcher {
     Secrets(Vec<[u8; 32]>),
 }
 
-/// A call that is put back, and that an earlier release showed and kept no copy of.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Comes before the [`CallText`] of a call that a dispatcher has sealed in its caller's place.
+#[derive(Serialize, Deserialize)]
 pub struct Retold {
     pub call: CallId,
-    /// The caller's mailbox, and the call's secret.
-    pub answer_to: Bytes,
+    pub mailbox: Mailbox,
+    pub secret: Secret,
     pub caller: u64,
-    pub name: Option<String>,
-    pub position: Option<Spot>,
-    pub gateway: NodeId,
-    pub words: Bytes,
-    pub age_s: u32,
-    pub is_walk_up: bool,
 }
 
 /// After a [`super::ReturnAddress`]. An [`Errand`] may follow.
@@ -236,6 +229,12 @@ impl ToCaller {
             | Self::Yours { call, .. } => Some(*call),
             _ => None,
         }
+    }
+}
+
+impl Retold {
+    pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
+        take(bytes)
     }
 }
 

@@ -17,6 +17,8 @@ use crate::{party, places};
 
 /// A little more than the minute that a dispatcher has to touch their page.
 const HOLDERS_TIME: Duration = Duration::from_secs(75);
+/// As long as a caller listens for a dispatcher's word.
+const CALLERS_MEMORY: Duration = Duration::from_secs(14 * 86_400);
 
 impl Engine {
     /// Gives the client and the store the plan. Call it whenever the plan or the client is new.
@@ -26,6 +28,10 @@ impl Engine {
         let Some(client) = &mut self.client else { return Ok(()) };
         client.set_plan(self.now, plan)?;
         if self.is_desk() {
+            self.store
+                .open_calls_within(CALLERS_MEMORY)?
+                .into_iter()
+                .try_for_each(|(id, call)| self.retell(id, call))?;
             self.store.reopen_merely_read(Draft::DEFAULT_LIFETIME)?;
             // The clock may have been set while the app was closed.
             self.store.note_clock_gone_back(Duration::ZERO)?;
@@ -91,9 +97,10 @@ impl Engine {
     /// The label of the call that more words would follow, and that call.
     fn open_call(&self) -> Result<Option<(Label, Call)>, Problem> {
         let calls = self.store.own_calls()?;
-        let stages = || calls.iter().filter_map(|message| Some(message.call.as_ref()?.stage));
-        let is_open = stages().any(|stage| !matches!(stage, Stage::Closed | Stage::Expired));
-        let Some(first) = calls.first().filter(|_| is_open) else { return Ok(None) };
+        let Some(first) = calls.first() else { return Ok(None) };
+        if !self.store.has_open_call()? {
+            return Ok(None);
+        }
         Ok(self.store.label_of(first.id)?.zip(first.call.clone()))
     }
 
@@ -216,13 +223,16 @@ impl Engine {
             Mark::Taken => harbor_client::Mark::Taken,
             Mark::Closed => harbor_client::Mark::Closed,
         };
+        self.retell(id, call)?;
         let (now, (client, _)) = (self.now, self.resident()?);
-        if withdraws { client.withdraw_mark(now, call) } else { client.mark(now, call, mark) }?;
-        if client.must_retell(call)? { self.retell(id, call) } else { Ok(()) }
+        Ok(if withdraws { client.withdraw_mark(now, call) } else { client.mark(now, call, mark) }?)
     }
 
     /// Only the history has the words of a call that an earlier release showed.
     fn retell(&mut self, id: i64, call: CallId) -> Result<(), Problem> {
+        if !self.resident()?.0.must_retell(call)? {
+            return Ok(());
+        }
         let Some(Message { contact, text: Some(text), call: Some(shown), written_at_ms, .. }) =
             self.store.message(id)?
         else {
@@ -231,6 +241,8 @@ impl Engine {
         let Some(Known { card, is_walk_up, .. }) = self.store.contact(&self.find(&contact)?.key)? else {
             return Ok(());
         };
+        // Words that no honest app could have sent must not stop a start or a mark.
+        let Ok(words) = pack(&Content::Emergency(text), false) else { return Ok(()) };
         let shown = ShownCall {
             call,
             follows: None,
@@ -238,10 +250,10 @@ impl Engine {
             name: shown.name,
             position: shown.position.map(places::spot_of),
             gateway: card.home,
-            words: pack(&Content::Emergency(text), false)?,
+            words,
             age: self.store.time_since(written_at_ms),
             is_walk_up,
-            may_be_elsewhere: true,
+            may_be_elsewhere: shown.may_be_elsewhere,
         };
         let (now, (client, _)) = (self.now, self.resident()?);
         Ok(client.retell(now, shown)?)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{CallId, MessageId};
+use harbor_client::{CallId, Draft, MessageId};
 
 use super::{Known, Store};
 use crate::api::{Label, Message, PAGE_ROWS, Pin, Section};
@@ -20,6 +20,11 @@ const LEAST_STEP_MS: i64 = 1000;
 pub(super) const CALLERS: &str =
     "SELECT contact, min(written_at_ms - clock_ahead_ms) AS since_ms, min(id) AS first, iif(max(holder) = 2, 2, min(holder)) AS holder,
     min(holder) = 0 AS has_untaken FROM message INDEXED BY message_open WHERE is_open GROUP BY contact";
+/// The lines of the resident's own calls.
+const OWN: &str = "contact = ?1 AND call IS NOT NULL AND state NOT IN ('vacant', 'withheld')";
+/// A close lasts only so long on its way, so a desk's word on a line from before `?2` may be out of date.
+const IS_OVER: &str =
+    "(call ->> 'stage' IN ('closed', 'expired') OR call ->> 'stage' IN ('shown', 'taken') AND at_ms < ?2)";
 
 impl Store {
     pub fn queue(&self, section: Section, skip: u32) -> rusqlite::Result<Vec<Known>> {
@@ -47,15 +52,29 @@ impl Store {
 
     /// The resident's latest call that is open, or else their latest, and the words that followed it.
     pub fn own_calls(&self) -> rusqlite::Result<Vec<Message>> {
-        let own = "contact = ?1 AND call IS NOT NULL AND state NOT IN ('vacant', 'withheld')";
         // Earlier releases did not note which call words follow.
         let first = "coalesce(call ->> 'follows', iif(call ->> 'is_follow_up', (SELECT max(id) FROM message AS earlier
             WHERE contact = ?1 AND id < message.id AND NOT call ->> 'is_follow_up'), NULL), id)";
         let clause = format!(
-            "{own} AND {first} = (SELECT {first} FROM message WHERE {own}
-                ORDER BY call ->> 'stage' IN ('closed', 'expired'), id DESC LIMIT 1) ORDER BY id"
+            "{OWN} AND {first} = (SELECT {first} FROM message WHERE {OWN} ORDER BY {IS_OVER}, id DESC LIMIT 1) ORDER BY id"
         );
-        self.messages_where(&clause, [hex::encode(party::DISPATCH.0)])
+        self.messages_where(&clause, self.own_calls_params())
+    }
+
+    pub fn has_open_call(&self) -> rusqlite::Result<bool> {
+        let sql = format!("SELECT 1 FROM message WHERE {OWN} AND NOT {IS_OVER} LIMIT 1");
+        Ok(self.value::<i64>(&sql, self.own_calls_params())?.is_some())
+    }
+
+    fn own_calls_params(&self) -> (String, i64) {
+        (hex::encode(party::DISPATCH.0), self.now_ms.get() - Draft::DEFAULT_LIFETIME.as_millis() as i64)
+    }
+
+    /// A desk's open calls that have come within this time, by their messages.
+    pub fn open_calls_within(&self, span: Duration) -> rusqlite::Result<Vec<(i64, CallId)>> {
+        let sql = "SELECT id, call_id FROM message INDEXED BY message_open WHERE is_open AND call_id IS NOT NULL AND at_ms > ?";
+        let since_ms = self.now_ms.get() - span.as_millis() as i64;
+        self.rows(sql, [since_ms], |row| Ok((row.get(0)?, CallId(row.get::<_, i64>(1)?.cast_unsigned()))))
     }
 
     /// Our message stands for one that was written this long before it.

@@ -224,6 +224,13 @@ impl County {
         }
     }
 
+    /// Restarts it with nothing on its disk.
+    pub fn wipe_node(&mut self, node: usize) {
+        self.kill_node(node);
+        self.nodes[node].disk = MemoryDisk::default();
+        self.start_node(node);
+    }
+
     fn reading(&self, who: usize) -> Now {
         Now { wall: self.now + EPOCH + self.apps[who].wall_ahead, steady: self.now }
     }
@@ -285,7 +292,11 @@ impl County {
     /// Restarts the app without its calls' copies and its lists of replies, which 0.3.0 did not write.
     pub fn forget_what_is_new(&mut self, who: usize) {
         self.stop(who);
-        self.apps[who].database.1.execute("DELETE FROM record WHERE key >> 56 IN (24, 26)", []).unwrap();
+        self.apps[who]
+            .database
+            .1
+            .execute("DELETE FROM record WHERE key >> 56 IN (24, 26, 27, 29)", [])
+            .unwrap();
         self.open(who);
     }
 

@@ -11,4 +11,5 @@ mod restores;
 mod shifts;
 mod standby;
 mod storms;
+mod upgrades;
 mod words;

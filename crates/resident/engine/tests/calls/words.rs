@@ -212,3 +212,23 @@ fn a_desks_clock_that_is_put_right_leaves_its_queue_in_order() {
         assert_eq!(county.queue(maria, Section::New), [["first"], ["second"]]);
     }
 }
+
+#[test]
+fn a_take_whose_close_has_expired_unread_does_not_speak_for_the_next_call() {
+    for is_desk_running in [false, true] {
+        let (mut county, [maria, pat, ana]) = crate::handovers::with_maria();
+        county.stop(ana);
+        county.mark(maria, "help", Mark::Closed);
+        county.stop(maria);
+        county.run_s(4 * 86_400);
+        is_desk_running.then(|| county.start(maria));
+        county.start(ana);
+        county.run_s(5);
+        let old = if is_desk_running { Stage::Closed } else { Stage::Taken };
+        assert_eq!(county.stage(ana, "help"), Some(old));
+        assert!(!county.call(ana, "again").call.unwrap().is_follow_up);
+        county.mark(if is_desk_running { maria } else { pat }, "again", Mark::Closed);
+        let talk: Conversation = county.ask(ana, Command::Open { contact: DISPATCH.into() }).unwrap();
+        assert_eq!(Vec::from_iter(talk.calls.into_iter().filter_map(|call| call.text)), ["again"]);
+    }
+}

@@ -33,14 +33,16 @@ const COMPANY_TIME: Duration = Duration::from_secs(12);
 pub(super) struct Opened {
     pub id: CallId,
     /// Its id under the other release. It may be the same.
-    other: CallId,
-    whole: Bytes,
-    role: usize,
+    pub other: CallId,
+    pub whole: Bytes,
+    pub role: usize,
     pub secret: Secret,
-    mailbox: Mailbox,
-    ticket: Ticket,
+    pub mailbox: Mailbox,
+    pub ticket: Ticket,
     /// It came with a key, and whether that may earn it the ticket.
-    keyed: Option<bool>,
+    pub keyed: Option<bool>,
+    /// Its caller's number, if a dispatcher has sealed it in their place. Its ticket then means nothing.
+    pub retold_caller: Option<u64>,
     pub text: CallText,
 }
 
@@ -120,6 +122,9 @@ impl<S: Storage> Client<S> {
         let header = CallHeader::take_call(&mut sealed)?;
         let arrived = Arrived::new(now, delivery, whole, sealed)?;
         for (index, role) in self.calls.roles.iter().enumerate() {
+            if let Some(opened) = self.open_retold(arrived, (index, role), whole)? {
+                return Ok(opened);
+            }
             let secret = match header {
                 CallHeader::Ticketed(ticket) => role.grant(ticket).secret(),
                 CallHeader::Keyed(public) => role.hear(public).ok_or(Discard::Unopened)?,
@@ -139,13 +144,27 @@ impl<S: Storage> Client<S> {
             let text = CallText::decode(rest)?;
             let (id, whole) = (CallId::of(mailbox, &text, sealed), Bytes::copy_from_slice(whole));
             // An earlier release may have shown it here, by its tag.
-            let is_shown =
-                |&id: &CallId| matches!(self.stored_desk_call(id), Ok(Some(it)) if it.caller.is_some());
             let by_tag = CallId::starting(sealed);
-            let (id, other) = if !is_shown(&id) && is_shown(&by_tag) { (by_tag, id) } else { (id, by_tag) };
-            return Ok(Opened { id, other, whole, role: index, secret, mailbox, ticket, keyed, text });
+            let (id, other) =
+                if !self.is_shown(id) && self.is_shown(by_tag) { (by_tag, id) } else { (id, by_tag) };
+            return Ok(Opened {
+                id,
+                other,
+                whole,
+                role: index,
+                secret,
+                mailbox,
+                ticket,
+                keyed,
+                retold_caller: None,
+                text,
+            });
         }
         Err(Discard::Unopened)
+    }
+
+    pub(super) fn is_shown(&self, id: CallId) -> bool {
+        matches!(self.stored_desk_call(id), Ok(Some(it)) if it.caller.is_some())
     }
 
     /// Returns the answer that it is owed, and whether it is new here.
@@ -160,13 +179,14 @@ impl<S: Storage> Client<S> {
         let mut record = self.desk_call(id)?;
         // A call with a key has all that there is to know of its caller.
         let mut name = text.name.clone().or(keyed.map(|_| String::new()));
-        let is_theirs = self.edit_caller(role, mailbox, ticket, keyed.map(|_| secret), |caller| {
-            // Only earlier releases left out an empty name. For any other call, ours is out of date.
-            let known =
-                caller.name.clone().filter(|known| !(known.is_empty() && NONCES.contains(&text.nonce)));
-            name = name.take().or(known);
-            caller.is_awaited |= name.is_none();
-        })?;
+        let is_theirs = opened.retold_caller.is_none()
+            && self.edit_caller(role, mailbox, ticket, keyed.map(|_| secret), |caller| {
+                // Only earlier releases left out an empty name. For any other call, ours is out of date.
+                let known =
+                    caller.name.clone().filter(|known| !(known.is_empty() && NONCES.contains(&text.nonce)));
+                name = name.take().or(known);
+                caller.is_awaited |= name.is_none();
+            })?;
         let answer = match keyed {
             Some(true) if is_theirs => ToCaller::ShownAndGranted(self.calls.roles[role].grant(ticket)),
             _ if name.is_none() => ToCaller::ShownUnnamed,
@@ -179,7 +199,9 @@ impl<S: Storage> Client<S> {
             return Ok((answer, false));
         }
         let gateway = text.gateway.unwrap_or(mailbox.home);
-        let caller = self.number_caller(opened, name.as_deref() == Some(""))?;
+        let caller = opened
+            .retold_caller
+            .map_or_else(|| self.number_caller(opened, name.as_deref() == Some("")), Ok)?;
         let copy = CallCopy {
             sealed: opened.whole.clone(),
             sent: Instant::ZERO + (now - Instant::ZERO).saturating_sub(way.age),
@@ -189,13 +211,16 @@ impl<S: Storage> Client<S> {
             passed: None,
         };
         self.records.put(Table::CallCopy, id.0, &copy);
-        let mut calls = self.calls_of(mailbox)?;
-        calls.push(id);
-        self.records.put(
-            Table::CallsOf,
-            row_of(mailbox),
-            &&calls[calls.len().saturating_sub(MOST_RECALLED)..],
-        );
+        // Its caller couldn't open a copy that a dispatcher has sealed.
+        if opened.retold_caller.is_none() {
+            let mut calls = self.calls_of(mailbox)?;
+            calls.push(id);
+            self.records.put(
+                Table::CallsOf,
+                row_of(mailbox),
+                &&calls[calls.len().saturating_sub(MOST_RECALLED)..],
+            );
+        }
         // An earlier release showed it, and kept no copy.
         if was_shown {
             return Ok((answer, false));

@@ -60,7 +60,6 @@ impl<S: Storage> Client<S> {
             ToDispatcher::Said { call, nonce, words } => {
                 self.hear_of_reply(arrived, &desk, call, Some(nonce), words)?
             }
-            ToDispatcher::Retold(retold) => self.hear_retold(arrived, *retold)?,
             ToDispatcher::Seen(calls) => self.hear_of_person(&calls, arrived.delivery.age),
             ToDispatcher::Holds(call) if arrived.delivery.age < ALARM_TIME => {
                 let is_shown = self.stored_desk_call(call)?.is_some_and(|record| record.caller.is_some());

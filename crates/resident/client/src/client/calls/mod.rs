@@ -177,6 +177,7 @@ impl<S: Storage> Client<S> {
         self.ask_if_collected(now);
         self.resubmit_calls(now);
         self.resubmit_letters(now, self.letter_rows(|letter| !is_onward(letter))?)?;
+        self.ask_after_old_calls(now)?;
         self.review_enrolment(now)
     }
 

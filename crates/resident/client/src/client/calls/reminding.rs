@@ -3,12 +3,14 @@
 //! She says so where it matters. Her word is not taken for a dispatcher's, and can only make her call need a person
 //! again, or raise the rank of a mark that stands.
 
+use std::collections::BTreeSet;
+
 use harbor_bundle::{Instant, Kind, Mailbox, ResidentKey};
 
 use super::Client;
-use crate::state::{DeskCall, Marks, RESTORED_ROW, Table, initials};
+use crate::state::{DeskCall, Marks, OwnCall, RESTORED_ROW, Table, initials};
 use crate::wire::Errand;
-use crate::{CallEvent, CallId, Error, Mark, Storage};
+use crate::{CallEvent, CallId, CallState, Draft, Error, Mark, Storage};
 
 /// Later marks need room above it.
 const HIGHEST_VERSION: u32 = u32::MAX - (1 << 24);
@@ -22,6 +24,20 @@ impl<S: Storage> Client<S> {
             self.enrol_with(self.listed(&desk), Kind::UrgentReceipt, Some(Errand::Remind(id, ours)))?;
         }
         Ok(())
+    }
+
+    /// A close may have expired while this app was away. A desk that hears from it repeats its marks.
+    pub(super) fn ask_after_old_calls(&mut self, now: Instant) -> Result<(), Error> {
+        let is_old = |call: &&OwnCall| {
+            matches!(call.state, Some(CallState::Shown | CallState::Taken))
+                && now - call.since >= Draft::DEFAULT_LIFETIME
+        };
+        let desks = self.calls.own.values().filter(is_old).filter_map(|call| self.listed(&call.desk?));
+        let desks = BTreeSet::from_iter(desks);
+        if desks.is_empty() || std::mem::replace(&mut self.calls.has_asked_after_old, true) {
+            return Ok(());
+        }
+        self.enrol_with(desks, Kind::Receipt, None)
     }
 
     pub(super) fn hear_reminder(

@@ -61,7 +61,7 @@ impl<S: Storage> Client<S> {
         Some(ToDispatcher::Marks(self.other_id(*id).ok()??, marks.clone()))
     }
 
-    fn other_id(&self, id: CallId) -> Result<Option<CallId>, Error> {
+    pub(super) fn other_id(&self, id: CallId) -> Result<Option<CallId>, Error> {
         if id.0 >> 56 == 0 { self.records.find(Table::OtherId, id.0) } else { Ok(None) }
     }
 }

@@ -195,8 +195,9 @@ impl<S: Storage> Client<S> {
             .filter_map(|&place| self.desks().get(usize::from(place)))
             .chain(std::iter::once(next));
         let has_more = self.desks().iter().any(|desk| been_to.clone().all(|it| it.home != desk.home));
-        let copy: CallCopy = self.records.get(Table::CallCopy, id.0)?;
-        if has_more && !self.is_colleague(next) && now - copy.sent < Lifetime::DEFAULT.duration() {
+        let copy: Option<CallCopy> = self.records.find(Table::CallCopy, id.0)?;
+        let is_live = copy.is_some_and(|copy| now - copy.sent < Lifetime::DEFAULT.duration());
+        if has_more && !self.is_colleague(next) && is_live {
             self.set_chore(id, now + COLLEAGUES_TIME, Chore::PassOn { tried });
         }
         Ok(())

@@ -1,0 +1,70 @@
+//! Calls that were open when their desk's app was upgraded from 0.3.0, which kept no sealed copy of them.
+
+use harbor_engine::api::{Mark, Section, Stage};
+
+use crate::county::*;
+use crate::handovers::two_desks;
+
+#[test]
+fn a_desk_that_was_passing_one_on_keeps_working() {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    let tom = county.settle("Tom", QUAY);
+    county.list(tom);
+    county.publish();
+    county.stop(pat);
+    county.call(ana, "help");
+    county.run_s(65);
+    county.forget_what_is_new(maria);
+    [maria, pat].into_iter().for_each(|who| county.start(who));
+    county.run_s(20);
+    county.call(ana, "more");
+    assert_eq!(county.engine(maria).status().failure, None);
+    assert_eq!(county.log(maria).len(), 2);
+}
+
+#[test]
+fn one_goes_on_when_its_desk_stops_or_its_holder_is_revoked() {
+    for is_taken in [false, true] {
+        let (mut county, [maria, pat, ana]) = two_desks();
+        county.call(ana, "help");
+        county.touch(maria);
+        is_taken.then(|| county.mark(maria, "help", Mark::Taken));
+        county.stop(ana);
+        county.forget_what_is_new(maria);
+        county.wipe_node(HALL);
+        county.start(maria);
+        county.run_s(10);
+        let here = county.shown(maria, "help").unwrap();
+        county.stop(maria);
+        is_taken.then(|| county.revoke(maria));
+        county.run_s(90);
+        assert_eq!(county.queue(pat, Section::New), [["help"]]);
+        let there = county.shown(pat, "help").unwrap();
+        assert_eq!((there.contact, there.call.unwrap().name), (here.contact, Some("Ana".into())));
+        county.mark(pat, "help", Mark::Closed);
+        county.start(ana);
+        county.run_s(300);
+        assert_eq!((county.standing(ana, "help"), county.log(pat).len()), (by(Stage::Closed, "Pat"), 1));
+    }
+}
+
+#[test]
+fn a_restored_dispatcher_and_a_new_one_get_it_from_a_colleague() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    let backup = county.back_up(maria);
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Taken);
+    county.stop(ana);
+    county.restore(maria, backup);
+    county.forget_what_is_new(dev);
+    county.wipe_node(HALL);
+    let tom = county.settle("Tom", HALL);
+    county.list(tom);
+    county.publish();
+    [dev, maria, tom].into_iter().for_each(|who| county.start(who));
+    county.run_s(30);
+    assert_eq!(
+        [maria, tom].map(|who| county.standing(who, "help")),
+        [(); 2].map(|()| by(Stage::Taken, "Maria"))
+    );
+}
