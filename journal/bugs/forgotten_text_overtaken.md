@@ -16,6 +16,11 @@ and are tried when nothing else fits. Each key that has opened a message is stil
 The new random test then found a fourth loss. Two lives made offers with one stamp, and the second took up the answer to the first. Its ratchet had the right id and the wrong secret, so every later answer said that its texts would open.
 An answer now names the offer's key.
 
+Reading the fix found a fifth. Once 1,024 prints had come, a number that had arrived was taken for a duplicate unopened. The older prints are now asked, and only a conversation that has lost some, as a long one of 0.3.0 has, still
+takes such a message for a duplicate if it is under the lasting key.
+
+**Trials.** Of seeds 1 to 1,000, 30 failed before, 19 of them with a lost text. None of those loses one now. Seeds 312 and 378 had causes of their own, and are in `tests/stranded`. Of seeds 580 to 1,579, three fail now: on [order](forgotten_text_stands_below.md), on [a refusal](copied_draft_called_refused.md), and on a draft to which two lives gave two positions, which no resident sees.
+
 **Not chosen.**
 
 | option | why not |

@@ -13,7 +13,7 @@
 **Rejected.** Never looking during a transfer. The other gateway may have joined the region again, and a call for help must find that out.
 
 **What that left.** A model that read the fix found that a call for help then waited up to 30 minutes for that look. And a transfer of over 30 minutes, as of 8 MB below 36 kbit/s, still started again for ever.
-The two wanted opposite things of one timer, so the link now knows whether an emergency has no answer. If so, the app looks after 30 s, and again each time that the emergency has grown a third older. Otherwise the wait doubles
+The two wanted opposite things of one timer, so the link now knows whether an emergency has no answer. If so, the app looks after 30 s, and again each time that the emergency has grown a third older. A dispatcher's replies don't count, as they often wait for a phone that is off. Otherwise the wait doubles
 with each look that ends a transfer.
 
 **More tests.** `so_does_one_of_forty_minutes` beside the first, `an_emergency_that_waits_brings_looks_at_a_gateway_that_was_no_better_even_during_a_download` in the dialler's tests, and `the_link_is_told_how_long_a_call_has_had_no_answer` in the engine's.

@@ -115,7 +115,7 @@ impl<S: Storage> Client<S> {
                 if !is_replaced && self.has_come(conversation, print)? {
                     continue;
                 }
-                may_be_old = !is_replaced;
+                may_be_old = !is_replaced && self.has_lost_prints(conversation)?;
             }
             may_be_new_in.push(series.id);
             if let Some(plain) = incoming.plain.clone() {

@@ -53,6 +53,7 @@ impl<S: Storage> Client<S> {
         let filled = places.iter().filter_map(|place| inbox.fill(place)).collect();
         if places.iter().any(|place| inbox.is_ahead(place)) {
             let mut ahead: Vec<Place> = self.records.get_or_default(Table::PlacesAhead, row)?;
+            ahead.retain(|place| !places.contains(place));
             ahead.extend(places.iter().filter(|place| inbox.is_ahead(place)));
             self.records.put(Table::PlacesAhead, row, &&ahead[ahead.len().saturating_sub(MOST_AHEAD)..]);
         }

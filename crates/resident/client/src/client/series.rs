@@ -58,12 +58,19 @@ impl<S: Storage> Client<S> {
         Ok(conversation.inbox.prints.has(print) || self.earlier_prints(conversation)?.has(print))
     }
 
+    /// If so, [`Self::has_come`] may be false of a message that has.
+    pub(super) fn has_lost_prints(&self, conversation: &Conversation) -> Result<bool, Error> {
+        self.records.get_or_default(Table::LostPrints, conversation.handle.into())
+    }
+
     /// Moves old prints out of the conversation's record, which each message rewrites. Only a restore needs them.
     pub(super) fn file_prints(&mut self, conversation: &mut Conversation) -> Result<(), Error> {
         if let Some(older) = conversation.inbox.take_older_prints() {
             let mut earlier = self.earlier_prints(conversation)?;
             earlier.append(&older);
-            earlier.keep_latest(MOST_EARLIER_PRINTS);
+            if !earlier.keep_latest(MOST_EARLIER_PRINTS).is_empty() {
+                self.records.put(Table::LostPrints, conversation.handle.into(), &true);
+            }
             self.records.put(Table::EarlierPrints, conversation.handle.into(), &earlier);
         }
         Ok(())

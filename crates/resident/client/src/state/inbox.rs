@@ -190,6 +190,10 @@ impl Prints {
         self.len() < LATEST
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     fn len(&self) -> usize {
         self.0.len() / size_of::<Print>()
     }

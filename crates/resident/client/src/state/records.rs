@@ -72,6 +72,8 @@ pub enum Table {
     Recipe = 48,
     /// By serial, where a message stood before it was sealed anew.
     PlacesLeft,
+    /// By handle, a mark that some prints have been forgotten.
+    LostPrints,
     /// In order of writing, the envelopes whose release a node has yet to hear.
     Release = 56,
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
 
-use super::{Block, Profile, Pursuit, Records, Table};
+use super::{Block, Conversation, Profile, Pursuit, Records, Table};
 use crate::clock::{Faith, NEVER_READ, Now, Utmost};
 use crate::{Error, Storage, wire};
 
@@ -14,6 +14,11 @@ pub fn upgrade<S: Storage>(records: &mut Records<S>) -> Result<(), Error> {
     let (_, profile): (u8, Profile) = records.get(Table::Profile, 0)?;
     records.put_profile(&profile);
     upgrade_times(records)?;
+    for row in Table::Conversation.rows(&records.storage.keys()?) {
+        if !records.get::<Conversation>(Table::Conversation, row)?.inbox.prints.is_complete() {
+            records.put(Table::LostPrints, row, &true);
+        }
+    }
     for row in Table::OwnCall.rows(&records.storage.keys()?) {
         records.append(Table::OwnCall, row, &wire::encode(&Pursuit::default()))?;
     }

@@ -229,3 +229,44 @@ fn known_issue_a_text_from_before_an_untold_restore_stands_above_those_after_it(
     world.hand(B, &before);
     assert_eq!(world.screen(B, A), ["before", "after"], "it stands below");
 }
+
+#[test]
+fn a_forgotten_text_opens_in_a_long_conversation_that_has_no_ratchet() {
+    let mut world = World::strangers(2);
+    world.outlook = BUSY;
+    let first = world.send(A, B, "first");
+    let oldest = world.take_one();
+    world.hand(B, &oldest);
+    for _ in 0..1400 {
+        world.send(A, B, "earlier");
+        // No offer gets through.
+        world.air.retain(|parcel| parcel.is_message() || parcel.sender == Some(B));
+        world.take_air().iter().for_each(|parcel| _ = world.hand(world.recipient(parcel), parcel));
+    }
+    let copy = world.backup(A);
+    world.take_air();
+    world.send(A, B, "forgotten");
+    let slow = world.take_one();
+    world.restore(A, copy, false);
+    world.send(A, B, "next");
+    world.flush();
+    [&slow, &slow, &oldest].into_iter().for_each(|parcel| _ = world.hand(B, parcel));
+    assert_eq!(["first", "forgotten", "next"].map(|text| count(&world, text)), [1; 3]);
+    assert!(world.is_delivered(A, first));
+}
+
+#[test]
+#[should_panic(expected = "she is told that it was refused")]
+fn known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused() {
+    let mut world = World::friends();
+    world.move_to(A, None);
+    let id = world.send_as(A, B, Class::Bulk, "photo", Draft::DEFAULT_LIFETIME);
+    let copy = world.backup(A);
+    world.move_to(A, Some(HOME));
+    world.flush();
+    world.refuses_bulk = true;
+    world.restore(A, copy, false);
+    world.calm(5);
+    assert_eq!(world.screen(B, A), ["photo"]);
+    assert!(!world.fate(A, id).concat().contains("Overload"), "she is told that it was refused");
+}

@@ -23,9 +23,11 @@ impl Engine {
         self.viewer().map_or(Connectivity::Unknown, |(me, region)| self.network.connectivity(region, me.home))
     }
 
-    /// The age of the resident's latest call or emergency that nobody has confirmed.
+    /// The age of the resident's latest call or emergency that nobody has confirmed. A dispatcher's replies often
+    /// wait for a phone that is off, and are no reason to leave the calls at their gateway.
     pub fn emergency_waited(&self) -> Option<Duration> {
-        Some(self.store.time_since(self.store.latest_unconfirmed_emergency_ms().ok()??))
+        let written_ms = self.store.latest_unconfirmed_emergency_ms().ok()?.filter(|_| !self.is_desk())?;
+        Some(self.store.time_since(written_ms))
     }
 
     pub(crate) fn revise_book(&mut self, change: impl FnOnce(&mut Book, &Plan)) {

@@ -223,4 +223,8 @@ fn the_link_is_told_how_long_a_call_has_had_no_answer() {
     county.start(maria);
     county.run_s(60);
     assert_eq!(county.engine(ana).emergency_waited(), None);
+    county.stop(ana);
+    county.reply(maria, "help", "We are coming");
+    county.run_s(60);
+    assert_eq!(county.engine(maria).emergency_waited(), None);
 }
