@@ -55,6 +55,7 @@ pub(crate) struct Entry {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Memory {
     pub is_accepted: bool,
+    pub pos: Option<u64>,
     /// It was refused or withheld, so nothing more may come of it.
     pub is_given_up: bool,
     pub is_delivered: bool,

@@ -31,7 +31,7 @@ impl SenderRules {
             Answer::Refused(_) | Answer::Delivered | Answer::Withheld => None,
         };
         let memory = entry.memory;
-        let has_moved = entry.pos.zip(pos).is_some_and(|(old, new)| old != new);
+        let has_moved = memory.pos.zip(pos).is_some_and(|(old, new)| old != new);
         let breaches = [
             (Fault::BeforeItsSend, clearly_before(at, entry.sent)),
             (Fault::TwoPositions, has_moved),
@@ -48,7 +48,7 @@ impl SenderRules {
         report(entry, breaches, findings);
         entry.pos = pos.or(entry.pos);
         let memory = &mut entry.memory;
-        memory.may_withhold = false;
+        (memory.pos, memory.may_withhold) = (pos.or(memory.pos), false);
         memory.is_settled |= !matches!(answer, Answer::Accepted { .. });
         match answer {
             Answer::Accepted { .. } => (memory.is_accepted, entry.accepted) = (true, entry.accepted.min(at)),

@@ -44,6 +44,17 @@ fn a_draft_in_the_backup_is_never_shown_twice() {
 }
 
 #[test]
+fn a_message_takes_another_position_only_if_a_restore_has_undone_its_first() {
+    let play = |first_s| {
+        let first = with_draft().with(first_s, accepted(5, 4)).with(161.0, shown(5, 4));
+        first.with(201.0, accepted(5, 5)).with(203.0, delivered(5))
+    };
+    play(160.0).holds();
+    play(141.0).breaks(Fault::TwoPositions);
+    play(160.0).with(202.0, accepted(5, 4)).breaks(Fault::TwoPositions);
+}
+
+#[test]
 fn only_what_was_unanswered_in_the_backup_may_be_withheld() {
     with_draft().with(200.0, withheld(5)).holds();
     with_draft().breaks(Fault::SilentlyDropped);
