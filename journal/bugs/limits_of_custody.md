@@ -16,7 +16,7 @@ The first breaks a promise, and the second strands it if the news is lost. So it
 ## An evacuee's emergency took 1,621 s
 
 That is the slowest of `evacuation` on `shore`, seed 1, in [the audit](../custody-audit.md), where recipients are away for about 1,000 s. It was not traced again. The heir can send a spare only to shelters that it has heard of,
-so one for the first to reach a new shelter waits for a note. The two ways to shorten that both spend the emergencies' own duty: notes in the urgent lane, or a spare to every gateway. Neither was built.
+so one for the first to reach a new shelter waits for a note. That [is fixed](first_evacuee.md).
 
 ## `export` takes nothing from a node that only radio reaches
 

@@ -13,6 +13,18 @@ One that has been refused for a minute no longer counts, or a file for somebody 
 
 **A first version** took a file for stuck although its refusals dated from before a link had come back. That test showed both relays at 82% after two cuts, so the minute now begins again when a link comes up.
 
-**What is still open** is the lead. With stores of 30 KiB a long text is over a quarter, and texts do to each other what these files did. `known_issue_neighbours_with_tiny_stores_never_wait_on_each_other_for_good` shows it.
-We gave texts the same rule wherever the longest is over 7% of the quota. The first seed that stood still went from the 1st to the 18th, with the relays at 75% and 71%. We did not trace that one, and took the rule out again.
-Files can in principle do the same, if each relay has had one refused for a minute with all its links up, and both then take a second at once. No seed shows that.
+## Texts, and disks smaller than their quotas
+
+That left the lead. With stores of 30 KiB a long text is over a quarter, and texts did to each other what these files did. We gave texts the same rule wherever the longest is over 7% of the quota. The first seed that stood still went from the 1st to the 18th, and we took the rule out again.
+
+Another tester's lead was of two relays with real disks of 2 to 4 MB that stayed listed as failing for 2 minutes. We played that on real processes, with files both ways and a crash. In none of six runs was a relay still failing ten seconds after the load,
+but in one each relay held a file for the other, and five messages waited for as long as we watched. A rule on shares of the quota can't prevent that: the disk may hold one file and not two.
+
+**Fix.** Such a standoff is now ended, whatever made it (`transit/standoffs.rs`). When two nodes have refused each other's passing mail for 15 s, the one with the lower number hands what it has for the other to another neighbour, and takes no more of that until the other's mail has come in, or for 45 s.
+The other does so after 70 s. Both waits double while that is in vain. Each step is a usual change of custody, so none can lose anything.
+
+**Rejected.** Passing a bundle through memory, and acknowledging it once the next node has. Every merge and handover would have to know of records that will never be durable.
+
+**Tests.** `neighbours_with_tiny_stores_never_wait_on_each_other_for_good`, which was expected to fail, and `node/core/tests/node/standoffs.rs`. That also requires that emergencies pass, and that no relay stays failing.
+
+**Cost.** Mail crosses a link twice more for each time, and mail of its kind for that hop waits up to 45 s. A node needs another lasting link to back off by, so two with none, or that only radio joins, still rely on the reserves.

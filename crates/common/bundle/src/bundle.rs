@@ -48,7 +48,7 @@ pub enum Standing {
     Fresh,
     /// Flagged as urgent, but past its sender's allowance.
     Demoted,
-    /// A second copy, sent because no receipt came.
+    /// A second copy, sent because no receipt came. A note with this standing is one that an emergency may wait for.
     Repair,
     /// So far past its sender's share that it travels as bulk.
     Excess,
@@ -63,7 +63,9 @@ impl Standing {
         match (kind, self) {
             (Kind::Bulk, _) | (_, Self::Excess) => Lane::Bulk,
             (Kind::Emergency, Self::Fresh) => Lane::Emergency,
-            (Kind::UrgentReceipt, Self::Fresh) | (Kind::Emergency, Self::Repair) => Lane::UrgentReceipt,
+            (Kind::UrgentReceipt, Self::Fresh) | (Kind::Emergency | Kind::Note, Self::Repair) => {
+                Lane::UrgentReceipt
+            }
             (Kind::Normal, Self::Repair) | (Kind::UrgentReceipt | Kind::Receipt, _) => Lane::Receipt,
             (Kind::Emergency | Kind::Normal | Kind::Note, _) => Lane::Text,
         }

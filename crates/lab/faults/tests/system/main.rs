@@ -5,6 +5,7 @@ mod astray;
 mod calls;
 mod detours;
 mod fairness;
+mod first_evacuee;
 mod forgery;
 mod harsh;
 mod plaintext;

@@ -222,10 +222,16 @@ impl Apps {
         }
         // Any of these may be lost, and nothing repairs a bundle that has yet to leave.
         let is_alone = cx.custody.index.with_fingerprint(entry.fingerprint).nth(1).is_none();
-        if entry.is_own() && is_alone && (entry.tries > 0 || age >= FILE_REST) {
-            places
-                .into_iter()
-                .for_each(|at| _ = cx.custody.copy(cx.now, key, Course::to(at, Stage::Copy), true));
+        let is_due = entry.tries > 0 || age >= FILE_REST || !cx.custody.has_room_for_copy(bytes.into());
+        if entry.is_own() && is_alone && is_due {
+            let copy =
+                |&&at: &&NodeId| cx.custody.copy(cx.now, key, Course::to(at, Stage::Copy), true).is_some();
+            if places.iter().filter(copy).count() == 0 {
+                // It goes itself, and stays here for repair, of which every other try comes this way again.
+                let place = places[usize::from(entry.tries / 2) % places.len()];
+                cx.custody.set_course(key, Course::to(place, Stage::Forwarded));
+                return Some(Duration::ZERO);
+            }
         }
         Some(left.clamp(Duration::from_secs(1), FILE_REST))
     }

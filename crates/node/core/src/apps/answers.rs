@@ -2,7 +2,7 @@
 //!
 //! An answer sets out as an urgent receipt. Where emergencies leave no lull, or only their own reserve of duty, that
 //! would keep a caller in doubt for minutes. So once one is overdue, it joins the emergencies with others that wait at its
-//! node, and they share a frame.
+//! node, and they share a frame. So does urgent news of a move, much later: those emergencies may be mail that circles for want of it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use harbor_bundle::{Call, Instant, Lane};
 use harbor_store::{Disk, Key};
 
 use crate::context::Context;
-use crate::custody::{Entry, Fingerprint, Place};
+use crate::custody::{Entry, Fingerprint, Place, Role};
 
 /// About as many as fill a frame.
 const MOST_AT_ONCE: usize = 6;
@@ -20,6 +20,7 @@ const MOST_AT_ONCE: usize = 6;
 const PACE: Duration = Duration::from_secs(2);
 /// It may run so many answers ahead of that pace.
 const MOST_AHEAD: u32 = 6;
+const NOTE_OVERDUE: Duration = Duration::from_secs(300);
 
 #[derive(Default)]
 pub struct Answers {
@@ -39,8 +40,11 @@ impl Answers {
     pub fn review<D: Disk>(&mut self, cx: &mut Context<D>) {
         let second = cx.custody.clock.second(cx.now);
         for key in std::mem::take(&mut cx.custody.watched.answers) {
-            if let Some(entry) = cx.custody.index.get(key) {
-                let overdue_at = cx.now + Call::ANSWER_OVERDUE.saturating_sub(entry.age(second));
+            if let Some(entry) =
+                cx.custody.index.get(key).filter(|it| it.role != Role::Note || it.lane.is_urgent())
+            {
+                let patience = if entry.role == Role::Note { NOTE_OVERDUE } else { Call::ANSWER_OVERDUE };
+                let overdue_at = cx.now + patience.saturating_sub(entry.age(second));
                 self.held.insert((overdue_at, key), entry.fingerprint);
             }
         }

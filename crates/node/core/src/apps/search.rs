@@ -1,6 +1,6 @@
 //! An emergency that waits at an heir, for a recipient of whom it has no word.
 //!
-//! Notes travel as texts, so that word may be an hour away. The heir keeps the emergency, and sends a spare copy to
+//! Past a small allowance, notes travel as texts, so that word may be an hour away. The heir keeps the emergency, and sends a spare copy to
 //! each shelter that it knows of. The copy waits there for the recipient, and is dropped if they don't come.
 
 use std::time::Duration;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use harbor_bundle::{Bundle, Instant};
 use harbor_store::{Disk, Key, Mark};
 
-use super::{Ack, Custody, Fingerprint, is_file};
+use super::{Ack, Claim, Custody, Fingerprint, is_file};
 
 /// Enough for the store to free its waste, and for a passing want of room to end.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -53,6 +53,10 @@ impl<D: Disk> Custody<D> {
             self.misfits.stuck_bytes = Some(self.waste_bytes());
         }
         is_misfit
+    }
+
+    pub fn has_room_for_copy(&self, file_bytes: u64) -> bool {
+        self.has_room_to_pass(Claim::Bulk, file_bytes) && self.has_free(file_bytes, 0)
     }
 
     /// Returns the acknowledgements that may have been for those files, which must not be given.

@@ -40,7 +40,12 @@ impl<D: Disk> Custody<D> {
             course.stage = entry.course.stage;
         }
         let [holds_repair, is_repair] = [entry.standing(), route.standing].map(|it| it == Standing::Repair);
-        let standing = if holds_repair && !is_repair { route.standing } else { held.bundle.route.standing };
+        // A note has that standing for its haste, which a refresh must not end.
+        let standing = if holds_repair && !is_repair && entry.role != Role::Note {
+            route.standing
+        } else {
+            held.bundle.route.standing
+        };
         let merged = Route { standing, ..course.onto(held.bundle.route.clone()) };
         let is_spare = self.store.is_flagged(key);
         // No first copy ever becomes a repair, so this can't be ours come back.

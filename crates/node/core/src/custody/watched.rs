@@ -6,6 +6,7 @@ use harbor_store::Key;
 #[derive(Default)]
 pub struct Watched {
     pub calls: Vec<Key>,
+    /// With the notes, which may be hastened alike.
     pub answers: Vec<Key>,
     /// Desks' marks and replies.
     pub words: Vec<Key>,
@@ -15,6 +16,6 @@ impl Watched {
     pub(super) fn note(&mut self, key: Key, kind: Kind, sealed: &[u8]) {
         self.calls.extend(Call::is_call(kind, sealed).then_some(key));
         self.words.extend(Call::is_word_to_caller(kind, sealed).then_some(key));
-        self.answers.extend(Call::is_answer(kind, sealed).then_some(key));
+        self.answers.extend((kind == Kind::Note || Call::is_answer(kind, sealed)).then_some(key));
     }
 }

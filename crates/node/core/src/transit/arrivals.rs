@@ -8,6 +8,7 @@ use harbor_routing::{CarrierId, Hop, Journey};
 use harbor_store::Disk;
 
 use super::refusals::SHORTEST_REST;
+use super::standoffs::can_stand_off;
 use super::{Handed, Transit};
 use crate::apps::Apps;
 use crate::context::Context;
@@ -75,9 +76,17 @@ impl Transit {
             }
         } else {
             let sealed_bytes = bundle.envelope.sealed.len() as u32;
+            let journey = Journey { target, lane: bundle.lane(), sealed_bytes };
+            let may_stand_off = target != cx.me && can_stand_off(bundle.envelope.kind);
+            if may_stand_off && self.standoffs.bars(cx, journey) {
+                cx.tally.drop("pushed_back");
+                return Some(Verdict::Full);
+            }
+            let link = came_by.filter(|hop| may_stand_off && !cx.routes.graph().is_metered(hop.from));
+            let peer = link.map(|hop| cx.routes.graph().contact(hop).peer);
             let is_backed_up = match target == cx.me {
                 true => bundle.envelope.kind != Kind::Emergency && cx.is_backed_up(to, sealed_bytes),
-                false => self.has_file_ahead(cx, Journey { target, lane: bundle.lane(), sealed_bytes }),
+                false => self.has_file_ahead(cx, journey),
             };
             let (held, budget) = (cx.custody.index.len(), bundle.route.budget);
             let taken = if is_backed_up { None } else { cx.take_in(bundle.clone()) };
@@ -85,10 +94,12 @@ impl Transit {
                 if target != cx.me {
                     self.crowding.note_refusal(now, sealed_bytes.into());
                 }
+                peer.inspect(|&peer| self.standoffs.note_refusal(now, peer, sealed_bytes));
                 apps.preview(cx, &bundle);
                 cx.tally.drop("pushed_back");
                 return Some(Verdict::Full);
             };
+            peer.inspect(|&peer| self.standoffs.note_taken(now, peer, sealed_bytes));
             cx.tally.count(if cx.custody.index.len() > held { "received" } else { "duplicates" });
             self.handed.extend(came_by.map(|hop| (key, Handed { port: hop.from, budget, pause: None })));
         }

@@ -15,13 +15,16 @@ use super::{Transit, journey};
 use crate::apps::{Apps, is_spare};
 use crate::context::Context;
 use crate::custody::{Course, Entry, Fingerprint, Place, Role, Stage};
-use crate::whereabouts::{Whereabouts, addressing};
+use crate::whereabouts::{Whereabouts, addressing, detours};
 
 /// Bundles routed in one call of `drive`: about a millisecond's work.
 const SLICE: usize = 4096;
 
 /// Any change of routes wakes a bundle that has none, so this is only a backstop.
 const NO_ROUTE_REST: Duration = Duration::from_secs(600);
+
+/// A neighbour that has had no room for this long may have none for days.
+const SHUT_OUT_AFTER: Duration = Duration::from_secs(5);
 
 /// For each metered hop that lies ahead of a bundle that is not urgent.
 const HEAD_START: Duration = Duration::from_secs(15);
@@ -42,6 +45,10 @@ impl Transit {
             let (handed, entry) = (self.handed.remove(&key), cx.custody.index.get(key));
             let Some(mut entry) = entry.filter(|entry| entry.place == Place::Queued) else { continue };
             let mut course = addressing::address(cx, &entry);
+            let is_shut_out = self.refusals.age(cx.now, &entry) >= SHUT_OUT_AFTER;
+            if is_shut_out {
+                course = detours::take_back(cx, &entry, course);
+            }
             // The one rule for a target that can't take it: the home, or else its first heir that can.
             if !cx.routes.takes(cx.now, course.target, entry.needs_disk())
                 && let Some(keeper) = cx.routes.keeper_for(cx.now, entry.to.home, entry.needs_disk())
@@ -67,6 +74,9 @@ impl Transit {
                     .or_else(|| self.enqueue(cx, key, &entry, handed).err());
                 rest.inspect(|&rest| cx.custody.rest(cx.now, key, rest));
                 whereabouts.look_past_window(cx, key, &entry);
+                if is_shut_out {
+                    detours::look_past_refusal(cx, apps, key, &entry);
+                }
             } else if entry.role != Role::Note || whereabouts.open_held_note(cx, key) {
                 apps.receive(cx, key, &entry);
             }
@@ -93,6 +103,8 @@ impl Transit {
             return Err((until - now).max(SHORTEST_REST));
         }
         let (step, budget) = way.filter(|(step, _)| !step.is_blocked).ok_or(NO_ROUTE_REST)?;
+        let way_back = self.standoffs.way_back(cx, entry, journey, step.hop, self.refusals.age(now, entry));
+        let (step, budget) = way_back.map_or((step, budget), |step| (step, Budget::FULL));
         self.passed.take_turn(cx, key, entry, step.hop)?;
         self.refusals.take_turn(now, key, entry)?;
         let (due, ticket) = (due(cx, entry, step), cx.custody.hand_out(key));
@@ -118,7 +130,8 @@ fn pause<D: Disk>(cx: &mut Context<D>, entry: &Entry, port: PortId) -> Duration 
 /// texts but never starve. A second copy is probably needless, and its age would put it before every first one.
 fn due<D: Disk>(cx: &Context<D>, entry: &Entry, step: Step) -> Due {
     let age = entry.age(cx.custody.clock.second(cx.now));
-    let sent = Due::at(cx.now).minus(if entry.standing() == Standing::Repair { Duration::ZERO } else { age });
+    let is_second_copy = entry.standing() == Standing::Repair && entry.role != Role::Note;
+    let sent = Due::at(cx.now).minus(if is_second_copy { Duration::ZERO } else { age });
     let yields_for = match entry.lane {
         Lane::Emergency | Lane::UrgentReceipt | Lane::Text => Duration::ZERO,
         // Any receipt that waits may make it needless.

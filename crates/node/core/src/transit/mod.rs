@@ -3,7 +3,7 @@
 //! `forwarding` puts it in the router's queue for its next hop, and a carrier draws it from there through the
 //! `backlog`. At the next node it comes in through `arrivals`. `refusals` holds back what a neighbour has no room for,
 //! `passed` what a neighbour has only in memory, `crowding` the files that this node has little room for, and
-//! `stuck` tells the operator of an emergency that can't leave.
+//! `standoffs` parts two nodes that wait on each other. `stuck` tells the operator of an emergency that can't leave.
 
 mod arrivals;
 mod backlog;
@@ -11,6 +11,7 @@ mod crowding;
 mod forwarding;
 mod passed;
 mod refusals;
+mod standoffs;
 mod stuck;
 
 use std::collections::VecDeque;
@@ -32,6 +33,7 @@ use crowding::Crowding;
 use forwarding::Handed;
 use passed::Passed;
 use refusals::Refusals;
+use standoffs::Standoffs;
 pub use stuck::Stuck;
 
 /// A second copy on the air buys seconds. A bundle that is older than this is short of duty, which copies only spend.
@@ -59,6 +61,7 @@ pub struct Transit {
     refusals: Refusals,
     passed: Passed,
     crowding: Crowding,
+    standoffs: Standoffs,
     /// Messages from neighbours for the node's driver.
     pub datagrams: VecDeque<Bytes>,
 }
@@ -112,6 +115,7 @@ impl Transit {
     pub fn shrink(&mut self, now: Instant) {
         self.refusals.shrink(now);
         self.passed.shrink(now);
+        self.standoffs.shrink(now);
         self.handed.retain(|_, handed| handed.pause.is_none_or(|(until, _)| now < until));
         self.handed.shrink_to(2 * self.handed.len());
         self.in_flight.shrink_to(2 * self.in_flight.len());

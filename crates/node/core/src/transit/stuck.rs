@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Transit;
 use crate::context::Context;
-use crate::custody::{Entry, Place, Stage};
+use crate::custody::{Entry, Place, Role, Stage};
 
 /// Nearly all emergencies cross the whole region in less, on any modem.
 const LATE: Duration = Duration::from_secs(30);
@@ -58,7 +58,10 @@ impl Transit {
         let is_late = |entry: &Entry| {
             let is_waiting =
                 matches!(entry.place, Place::Parked(_) | Place::Leaving(_)) || is_inherited(entry);
-            entry.lane == Lane::Emergency && is_waiting && entry.age(second) >= LATE
+            entry.lane == Lane::Emergency
+                && entry.role != Role::Note
+                && is_waiting
+                && entry.age(second) >= LATE
         };
         let (late, mut count) =
             ((0..index.end() as u32).filter_map(|key| index.get(Key(key))).filter(is_late), 0);

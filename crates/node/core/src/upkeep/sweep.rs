@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 use super::repair::{self, Repair};
 use crate::apps::Apps;
 use crate::context::Context;
-use crate::custody::{Custody, Entry, Place, Second, Sender};
+use crate::custody::{Custody, Entry, Place, Role, Second, Sender};
 use crate::transit::journey;
 use crate::whereabouts::{Whereabouts, detours};
 
@@ -146,7 +146,10 @@ impl Sweep {
             && round.arrivals.contains(&entry.to)
             && (is_waiting || entry.is_own() && matches!(entry.place, Place::Kept(_)))
         {
-            detours::send_spares(cx, key, entry);
+            if !detours::send_spares(cx, key, entry) && entry.role != Role::Note {
+                // Any spare that it has sent went to where they were before.
+                cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(false));
+            }
         } else if is_waiting && round.has_new_routes {
             whereabouts.look_past_window(cx, key, entry);
         }

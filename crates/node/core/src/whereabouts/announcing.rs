@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lifetime, Mailbox};
+use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lifetime, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_store::{Disk, Key};
 
@@ -24,6 +24,12 @@ pub const DESK_NOTE_V1: u8 = 3;
 
 /// A fifth of what a usual modem may send. While notes wait for it, their batches grow.
 const BYTES_PER_S: f64 = 6.0;
+
+/// An emergency may wait for news of a move, and texts can take all their duty for most of an hour. So this much
+/// an hour travels with emergencies' receipts. A keeper's first word from here may use as much again, as it lets an heir
+/// search this shelter for all who follow.
+const URGENT_BYTES: f64 = 1024.0;
+const URGENT_SPAN: Duration = Duration::from_secs(3600);
 
 /// What a batch costs on each hop besides its own bytes.
 const OVERHEAD_BYTES: usize = 12;
@@ -70,6 +76,8 @@ pub struct Announcements {
     /// Audiences take turns.
     last: Audience,
     next_batch: Instant,
+    /// When the urgent batches so far will have been paid for.
+    urgent_paid: Instant,
     /// The homes that have visitors here.
     homes: BTreeMap<NodeId, Refresh>,
     next_watch: Instant,
@@ -87,6 +95,15 @@ struct Refresh {
     keeper: Option<NodeId>,
     due: Instant,
     wait: Duration,
+    untold: Untold,
+}
+
+/// What a keeper has yet to hear by radio. The number is of the allowances of urgent bytes that it may use.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Untold {
+    Nothing = 0,
+    Move = 1,
+    Shelter = 2,
 }
 
 impl Announcements {
@@ -97,6 +114,7 @@ impl Announcements {
             reviewed_epoch: 0,
             last: (NodeId(0), Hearer::Keeper),
             next_batch: now,
+            urgent_paid: now,
             homes: BTreeMap::new(),
             next_watch: now,
         }
@@ -108,10 +126,12 @@ impl Announcements {
     }
 
     /// A visitor from this home has attached.
-    pub(super) fn expect<D>(&mut self, cx: &mut Context<D>, home: NodeId) {
+    pub(super) fn expect<D>(&mut self, cx: &mut Context<D>, home: NodeId, has_moved: bool) {
         if home != cx.me {
             let (keeper, wait) = (cx.routes.keeper(cx.now, home), REFRESHES[0]);
-            let refresh = self.homes.entry(home).or_insert(Refresh { keeper, due: cx.now + wait, wait });
+            let first = Refresh { keeper, due: cx.now + wait, wait, untold: Untold::Shelter };
+            let refresh = self.homes.entry(home).or_insert(first);
+            refresh.untold = refresh.untold.max(if has_moved { Untold::Move } else { Untold::Nothing });
             (refresh.due, refresh.wait) = (refresh.due.min(cx.now + wait), wait);
         }
     }
@@ -161,7 +181,7 @@ impl Announcements {
         for (&home, refresh) in &mut self.homes {
             let keeper = cx.routes.keeper(cx.now, home);
             if std::mem::replace(&mut refresh.keeper, keeper) != keeper {
-                refresh.wait = REFRESHES[0];
+                (refresh.wait, refresh.untold) = (REFRESHES[0], Untold::Shelter);
             } else if refresh.due <= cx.now && self.unsent.is_empty() {
                 refresh.wait = (refresh.wait * 4).min(REFRESHES[1]);
             } else {
@@ -182,6 +202,7 @@ impl Announcements {
     fn send_batch<D: Disk>(&mut self, cx: &mut Context<D>, audience: Audience) {
         let (home, hearer) = audience;
         let waiting = self.unsent.range((audience, Sender([0; 8]))..=(audience, Sender([u8::MAX; 8])));
+        let last = waiting.clone().next_back().map(|&(_, id)| id);
         let mut ids: Vec<_> = waiting.map(|&(_, id)| id).take(Kind::SEALING_BYTES / 9).collect();
         let sealed = loop {
             match encode(cx.me, cx.directory, &ids) {
@@ -194,11 +215,23 @@ impl Announcements {
             if let Hearer::Visited(node) = hearer { Some(node) } else { cx.routes.keeper(cx.now, home) };
         let is_untold = |&node: &NodeId| hearer == Hearer::KeeperToCheck || !cx.routes.reaches(node);
         if let Some((target, sealed)) = target.filter(is_untold).zip(sealed) {
-            self.next_batch =
-                cx.now + Duration::from_secs_f64((sealed.len() + OVERHEAD_BYTES) as f64 / BYTES_PER_S);
+            let bytes = (sealed.len() + OVERHEAD_BYTES) as f64;
+            self.next_batch = cx.now + Duration::from_secs_f64(bytes / BYTES_PER_S);
             let to = Mailbox { home, hint: matches!(hearer, Hearer::Visited(_)).into() };
-            if !post(cx, to, target, sealed) {
+            let refresh = self.homes.get_mut(&home).filter(|_| hearer == Hearer::Keeper);
+            let untold = refresh.as_ref().map_or(Untold::Nothing, |refresh| refresh.untold);
+            let paid = self.urgent_paid.max(cx.now) + URGENT_SPAN.mul_f64(bytes / URGENT_BYTES);
+            let is_urgent = paid - cx.now <= URGENT_SPAN * untold as u32;
+            let mut batch = bundle(to, target, sealed);
+            if is_urgent {
+                (batch.route.standing, self.urgent_paid) = (Standing::Repair, paid);
+            }
+            if !post(cx, batch) {
                 return;
+            }
+            if let Some(refresh) = refresh {
+                let rest = if ids.last() == last.as_ref() { Untold::Nothing } else { Untold::Move };
+                refresh.untold = untold.min(rest);
             }
         } else if let Some(target) = target.filter(|&node| node != cx.me && !is_untold(&node)) {
             self.entrusted.drain(..self.entrusted.partition_point(|it| cx.now - it.at >= DOUBT));
@@ -209,16 +242,13 @@ impl Announcements {
 }
 
 /// False if there is no room for it.
-fn post<D: Disk>(cx: &mut Context<D>, to: Mailbox, target: NodeId, sealed: Vec<u8>) -> bool {
-    cx.custody
-        .take_in(cx.now, bundle(to, target, sealed), || true)
-        .inspect(|_| cx.tally.count("note_batches"))
-        .is_some()
+fn post<D: Disk>(cx: &mut Context<D>, batch: Bundle) -> bool {
+    cx.custody.take_in(cx.now, batch, || true).inspect(|_| cx.tally.count("note_batches")).is_some()
 }
 
 /// Sends a copy of a batch that its node only reads.
 pub(super) fn pass_on<D: Disk>(cx: &mut Context<D>, batch: &Envelope, node: NodeId) {
-    post(cx, Mailbox { hint: 1, ..batch.to }, node, batch.sealed.to_vec());
+    post(cx, bundle(Mailbox { hint: 1, ..batch.to }, node, batch.sealed.to_vec()));
 }
 
 fn bundle(to: Mailbox, target: NodeId, sealed: Vec<u8>) -> Bundle {
@@ -276,7 +306,7 @@ impl Whereabouts {
         for (place, ids) in gone {
             for ids in ids.chunks(SURE_TO_FIT) {
                 if let Some(sealed) = encode(place, cx.directory, ids) {
-                    post(cx, Mailbox { home, hint: 1 }, *shelter, sealed);
+                    post(cx, bundle(Mailbox { home, hint: 1 }, *shelter, sealed));
                 }
             }
         }

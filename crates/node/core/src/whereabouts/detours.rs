@@ -1,6 +1,6 @@
 //! Spare copies for a recipient who is nearer than the node that their mail is bound for.
 //!
-//! Only a keeper may take mail off its way, and it may lie behind a link that opens once a day, or a failing disk. So the node
+//! Only a keeper may take mail off its way, and it may lie behind a link that opens once a day, a failing disk or a full store. So the node
 //! where the mail waits sends a spare to each resident who may own it, and reads the notes that wait there too. The mail may
 //! wait at another window, so the nodes at those are sent the notes as well.
 
@@ -11,6 +11,7 @@ use harbor_store::{Disk, Key};
 
 use super::Whereabouts;
 use super::announcing::pass_on;
+use crate::apps::{Apps, is_spare};
 use crate::context::Context;
 use crate::custody::{Course, Entry, Role, Stage};
 use crate::transit::journey;
@@ -38,6 +39,41 @@ impl Whereabouts {
             send_spares(cx, key, entry)
         };
         cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(is_done));
+    }
+}
+
+/// The course of a bundle that has been refused for a while. Its keeper takes it back from a shelter that all its
+/// claimants have left.
+pub fn take_back<D>(cx: &mut Context<D>, entry: &Entry, course: Course) -> Course {
+    let has_left = cx.directory.claimants(entry.to).next().is_some()
+        && cx.directory.claimants(entry.to).all(|claimant| claimant.at != course.target);
+    let is_taken_back = has_left
+        && course.stage != Stage::Open
+        && !is_spare(entry)
+        && cx.routes.keeper_for(cx.now, entry.to.home, entry.needs_disk()) == Some(cx.me);
+    if is_taken_back { Course::to(cx.me, Stage::Open) } else { course }
+}
+
+/// Sends a spare of such a bundle, once, to each claimant whom IP reaches elsewhere than at its target. One who is attached
+/// here is shown it even if there is no room for that.
+pub fn look_past_refusal<D: Disk>(cx: &mut Context<D>, apps: &mut Apps, key: Key, entry: &Entry) {
+    if entry.marks.has_detoured() || is_spare(entry) {
+        return;
+    }
+    let mut claimants = Vec::from_iter(cx.directory.claimants(entry.to));
+    claimants.retain(|it| {
+        it.at != entry.course.target && (it.app.is_some() || it.at != cx.me && is_near(cx, entry, it.at))
+    });
+    let Some(bundle) = (!claimants.is_empty()).then(|| cx.custody.bundle(cx.now, key)).flatten() else {
+        return;
+    };
+    // A call moves on to another desk by itself.
+    claimants
+        .retain(|it| Call::of(&bundle.envelope).is_none() && cx.take_in(spare(&bundle, it.at)).is_none());
+    if claimants.is_empty() {
+        cx.custody.index.update(key, |entry| entry.marks = entry.marks.with_detoured(true));
+    } else {
+        apps.preview(cx, &bundle);
     }
 }
 
@@ -101,7 +137,10 @@ pub fn send_spares<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> boo
 
 /// False if there is no room for it.
 pub fn send_spare<D: Disk>(cx: &mut Context<D>, bundle: &Bundle, place: NodeId) -> bool {
+    cx.custody.take_in(cx.now, spare(bundle, place), || true).is_some()
+}
+
+fn spare(bundle: &Bundle, place: NodeId) -> Bundle {
     let route = Course::to(place, Stage::Copy).onto(bundle.route.clone());
-    let spare = Bundle { route: Route { standing: Standing::Repair, ..route }, ..bundle.clone() };
-    cx.custody.take_in(cx.now, spare, || true).is_some()
+    Bundle { route: Route { standing: Standing::Repair, ..route }, ..bundle.clone() }
 }

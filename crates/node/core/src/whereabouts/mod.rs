@@ -100,7 +100,7 @@ impl Whereabouts {
         let is_news = note.is_some_and(|note| self.learn_signed(cx, note, None));
         cx.directory.set_app(cx.now, id, Some(app));
         if note.is_some() {
-            self.announcements.expect(cx, home);
+            self.announcements.expect(cx, home, is_news);
         }
         if is_news || note.is_some() && is_first_visit {
             self.announcements.add(cx, id, home, attach.previous);

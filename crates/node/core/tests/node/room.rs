@@ -328,8 +328,7 @@ fn small_neighbours_never_wait_on_each_other_for_good() {
 }
 
 #[test]
-#[should_panic(expected = "the relays are")]
-fn known_issue_neighbours_with_tiny_stores_never_wait_on_each_other_for_good() {
+fn neighbours_with_tiny_stores_never_wait_on_each_other_for_good() {
     cross_two_small_relays(true);
 }
 

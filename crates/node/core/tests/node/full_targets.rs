@@ -1,0 +1,94 @@
+//! Mail that is bound for a node with no room, while its recipient is elsewhere.
+
+use harbor_bundle::Class;
+
+use crate::rig::*;
+
+const PHOTO_BYTES: usize = 2_000_000;
+
+/// Leaves a store of 4 MiB no room for a photo.
+fn fill(rig: &mut Rig, node: usize) {
+    let (dee, eve) = (rig.resident(node), rig.resident(node));
+    rig.detach(dee);
+    rig.send(eve, dee, Class::Bulk, PHOTO_BYTES).unwrap();
+}
+
+#[test]
+fn a_photo_follows_its_recipient_from_a_full_shelter() {
+    for (anas_home, bens_home, moves_to) in [(0, 0, 0), (0, 1, 1), (0, 0, 1), (1, 0, 0), (0, 1, 0), (1, 1, 0)]
+    {
+        let mut rig = Rig::line(&[64, 64, 4]);
+        fill(&mut rig, 2);
+        let (ana, ben) = (rig.resident(anas_home), rig.resident(bens_home));
+        rig.attach(ben, 2);
+        rig.detach(ben);
+        rig.run_s(5);
+        let photo = rig.send(ana, ben, Class::Bulk, PHOTO_BYTES).unwrap();
+        rig.run_s(60);
+        rig.attach(ben, moves_to);
+        rig.run_s(20);
+        assert!(rig.apps[ben].copies_of(&photo) > 0, "{anas_home}, {bens_home}, {moves_to}");
+    }
+}
+
+#[test]
+fn a_visitor_gets_a_photo_while_his_home_is_full() {
+    // The smaller store has no room for a second copy.
+    for (stores, shelter) in [([64, 64, 4], 0), ([64, 64, 4], 1), ([4, 4, 4], 1)] {
+        for away_s in [0, 5 * 3600] {
+            let mut rig = Rig::line(&stores);
+            fill(&mut rig, 2);
+            let (ana, ben) = (rig.resident(0), rig.resident(2));
+            rig.attach(ben, shelter);
+            rig.detach(ben);
+            let photo = rig.send(ana, ben, Class::Bulk, PHOTO_BYTES).unwrap();
+            rig.run_s(away_s);
+            rig.attach(ben, shelter);
+            rig.run_s(20);
+            assert!(rig.apps[ben].copies_of(&photo) > 0, "{stores:?}, at {shelter}, after {away_s} s");
+        }
+    }
+}
+
+#[test]
+fn a_twin_who_takes_the_spare_leaves_the_photo_to_its_owner() {
+    let mut rig = Rig::line(&[64, 64, 4]);
+    fill(&mut rig, 2);
+    let (ana, (ben, bob)) = (rig.resident(0), rig.twins(2));
+    rig.detach(ben);
+    rig.apps[bob].manner = Manner::Greedy;
+    rig.attach(bob, 1);
+    let photo = rig.send(ana, ben, Class::Bulk, PHOTO_BYTES).unwrap();
+    rig.run_s(60);
+    assert!(rig.apps[bob].copies_of(&photo) > 0);
+    rig.kill(0);
+    rig.attach(ben, 2);
+    rig.run_s(60);
+    assert!(rig.apps[ben].copies_of(&photo) > 0);
+}
+
+#[test]
+fn a_photo_that_is_too_large_for_the_air_needs_room_only_once() {
+    let channel = "[[channel]]\nname = 'bay'\nmembers = ['n0', 'n2']\nrate_bps = 3000\nframe_bytes = 200\noverhead_ms = 40\nloss = 0.0\nduty = 0.1\n";
+    for (shelter, is_attached, is_for_twin) in
+        [(0, true, false), (1, true, false), (0, false, false), (1, false, false), (1, true, true)]
+    {
+        let mut rig = Rig::new(region_with(&[4, 64, 64], &[(0, 1, WIFI)], channel));
+        let (ana, (ben, bob)) = (rig.resident(0), rig.twins(2));
+        rig.attach(ben, shelter);
+        if is_for_twin {
+            rig.attach(bob, 0);
+        } else if !is_attached {
+            rig.detach(ben);
+        }
+        rig.run_s(5);
+        let to = if is_for_twin { bob } else { ben };
+        let photo = rig.send(ana, to, Class::Bulk, PHOTO_BYTES).unwrap();
+        rig.run_s(if is_for_twin { 6 * 3600 } else { 10 });
+        if !is_attached {
+            rig.attach(ben, shelter);
+            rig.run_s(10);
+        }
+        assert!(rig.apps[to].copies_of(&photo) > 0, "{shelter}, {is_attached}, {is_for_twin}");
+    }
+}
