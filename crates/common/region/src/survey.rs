@@ -1,5 +1,6 @@
 //! All that a region file says, with the parts that only the operator's own tools need.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use crate::input::{self, Fields, FileError, Value};
@@ -20,6 +21,8 @@ pub struct Survey {
     pub residents: Vec<Option<u32>>,
     /// For each node.
     pub premises: Vec<Premises>,
+    /// Those from which desks and alerters were listed, by their keys. `sign` checks them.
+    pub cards: BTreeMap<[u8; 32], String>,
 }
 
 impl From<Region> for Survey {
@@ -58,7 +61,17 @@ impl Survey {
             fields.optional("residents", |value| Ok(value.whole(0..=MOST_RESIDENTS.into())? as u32))
         })?;
         let premises = file.each("node", |table| Premises::read(table.fields()?))?;
-        Ok(Self { premises, ..Self::new(region, positions, residents) })
+        let mut cards = BTreeMap::new();
+        let alerters = Vec::from_iter(region.alerters.iter().map(|alerter| alerter.key));
+        // Of one who is both, the desk's card is kept, as its home matters.
+        for (table, keys) in [("alerter", alerters), ("desk", region.desks.iter().map(|it| it.key).collect())]
+        {
+            let found = file.each(table, |table| {
+                Ok(table.fields()?.get("card").and_then(|it| Some(it.text().ok()?.to_owned())))
+            })?;
+            cards.extend(keys.into_iter().zip(found).filter_map(|(key, card)| Some((key, card?))));
+        }
+        Ok(Self { premises, cards, ..Self::new(region, positions, residents) })
     }
 
     /// Puts the nodes on a grid whose origin is the first, as that one is never moved or removed.
@@ -67,7 +80,8 @@ impl Survey {
         for (node, position) in region.nodes.iter_mut().zip(&positions) {
             [node.x_km, node.y_km] = position.on_grid(positions[0]);
         }
-        Self { premises: vec![Premises::default(); region.nodes.len()], region, positions, residents }
+        let premises = vec![Premises::default(); region.nodes.len()];
+        Self { premises, region, positions, residents, cards: BTreeMap::new() }
     }
 }
 

@@ -41,11 +41,13 @@ impl Survey {
             out.put("name", &*desk.name);
             out.put("key", desk.key_text());
             out.put("home", out.name_of(desk.home));
+            self.cards.get(&desk.key).inspect(|card| out.put("card", card.as_str()));
         }
         for alerter in &region.alerters {
             out.table("alerter");
             out.put("name", &*alerter.name);
             out.put("key", alerter.key_text());
+            self.cards.get(&alerter.key).inspect(|card| out.put("card", card.as_str()));
         }
         out.text
     }

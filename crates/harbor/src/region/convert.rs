@@ -115,6 +115,8 @@ pub fn export(args: ExportArgs) -> anyhow::Result<()> {
 pub fn loopback(args: LoopbackArgs) -> anyhow::Result<()> {
     let mut survey = Survey::load(&args.region)?;
     survey.region = on_loopback(survey.region, args.port).context("there are too few ports above --port")?;
+    // The copy is signed with another key, to which they would be another region's.
+    survey.cards.clear();
     write_new(&args.copy, &(LOOPBACK_HEADER.to_owned() + &survey.to_toml()), &survey)
 }
 

@@ -68,8 +68,10 @@ fn free_addresses(region: &Region) -> impl Iterator<Item = String> + use<> {
         .map(move |ip| SocketAddr::new(ip, port).to_string())
 }
 
-/// Only its builder knows the pins of a third SX1262, so that is left for the audit to ask for.
+/// No port that the region has is changed. Only its builder knows the pins of a third SX1262, or of a second beside a
+/// board that holds one, so those are left for the audit to ask for.
 pub fn add_modems(region: &mut Region) {
+    let built = Vec::from_iter(region.nodes.iter().map(|node| node.site.modems.len()));
     for (id, channel) in (0..).map(ChannelId).zip(&region.channels) {
         for member in &channel.members {
             let modems = &mut region.nodes[member.index()].site.modems;
@@ -79,7 +81,7 @@ pub fn add_modems(region: &mut Region) {
             let dialect =
                 if channel.radio.modem.is_some() { Dialect::OfChannel } else { Dialect::KissAckmode };
             let port = match channel.radio.kind() {
-                ModemKind::Sx1262 => next_hat(modems),
+                ModemKind::Sx1262 => next_hat(modems, built[member.index()]),
                 ModemKind::MeshCore => next_serial(modems, "ttyACM"),
                 _ => next_serial(modems, "ttyUSB"),
             };
@@ -88,13 +90,14 @@ pub fn add_modems(region: &mut Region) {
     }
 }
 
-/// A second SX1262 can't share the first one's pins, so both move to the board that holds two.
-fn next_hat(modems: &mut [Modem]) -> Option<Port> {
-    let is_on_spi = |modem: &&mut Modem| matches!(modem.port, Port::Hat(_) | Port::Spi(_));
+/// A second SX1262 can't share the first one's pins, so both go on the board that holds two, unless the first is among the `built`.
+fn next_hat(modems: &mut [Modem], built: usize) -> Option<Port> {
+    let is_on_spi = |(_, modem): &(usize, &mut Modem)| matches!(modem.port, Port::Hat(_) | Port::Spi(_));
     let [first, second] = TWO_HATS.map(|hat| Port::Hat(hat.into()));
-    match &mut Vec::from_iter(modems.iter_mut().filter(is_on_spi))[..] {
+    match &mut Vec::from_iter(modems.iter_mut().enumerate().filter(is_on_spi))[..] {
         [] => Some(Port::Hat(ONE_HAT.into())),
-        [only] if matches!(only.port, Port::Hat(_)) => {
+        [(_, only)] if only.port == second => Some(first),
+        [(place, only)] if *place >= built || only.port == first => {
             only.port = first;
             Some(second)
         }

@@ -53,10 +53,27 @@ pub fn new_equipment(findings: &Findings) -> String {
         Some(findings.planned.as_ref().map_or(0, |planned| planned.spares)).filter(|&count| count > 0);
     let spares = spares.map(|count| format!(" ({count} of them spare)")).unwrap_or_default();
     format!(
-        "The plan takes {links}{spares} and {modems}, priced at {}. The network then has {all_links}, and {all_modems} on {channels}.{}",
+        "The plan takes {links}{spares} and {modems}, priced at {}. The network then has {all_links}, and {all_modems} on {channels}.{}{}",
         money(price),
-        over.unwrap_or_default()
+        over.unwrap_or_default(),
+        unwired(findings).unwrap_or_default()
     )
+}
+
+/// The sites at which a modem's port is left to the operator.
+fn unwired(findings: &Findings) -> Option<String> {
+    let region = findings.region();
+    let channels_at = |site| region.channels.iter().filter(|channel| channel.members.contains(&site)).count();
+    let sites =
+        findings.ground.live_sites().filter(|&site| region.node(site).site.modems.len() < channels_at(site));
+    let names = Vec::from_iter(sites.map(|site| &*region.node(site).name));
+    (!names.is_empty()).then(|| {
+        format!(
+            " At {}, the board that is there has no place for the new modem. Wire that to other pins, or put both on a \
+             RAK6421 board, and then write the ports into the region file.",
+            names.join("; ")
+        )
+    })
 }
 
 pub fn installation(findings: &Findings) -> Markup {
