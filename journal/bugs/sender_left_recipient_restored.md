@@ -12,6 +12,8 @@
 
 A fresh fault trial then put the line in the wrong conversation, as the handle had since been given to someone else. Only a handle from the backup or from the roster now brings one.
 Seed 378 of `--with restores` did the same where the app noticed its restore only on attaching, after it had written to someone new. The latest handles that nobody has answered now don't count as the backup's then. That trial is saved in `tests/stranded`.
+Seed 51007081 did it with two restores: the second backup held a handle that had been given twice. The roster put the first envelope down to the right sender, and was then used up, so the second brought a line for the other.
+Once the roster shows a handle to be someone else's, it and all later ones no longer count as the backup's. So after two restores, mail under those can be locked with no line.
 
 **Cost.** Nothing vouches for that mail, so in that time a forgery can bring the line too.
 

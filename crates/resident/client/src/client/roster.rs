@@ -113,7 +113,8 @@ impl<S: Storage> Client<S> {
     /// Tells whoever had this handle that we were restored, so that they seal their messages again.
     pub(super) fn receive_unopened(&mut self, handle: u32, incoming: &Incoming<'_>) -> Result<(), Stop> {
         let mut suspects = Vec::from_iter(self.book.handles().contains(&handle).then_some(handle));
-        let mut sender = (handle < self.records.kept_handles()?).then_some(handle);
+        let kept = self.records.kept_handles()?;
+        let mut sender = (handle < kept).then_some(handle);
         let forgotten: Option<Entry> = self.records.find(Table::Forgotten, handle.into())?;
         if let Some(entry) = forgotten.filter(|entry| !entry.is_blocked) {
             let recalled = self.recall_contact(incoming.now, &entry)?;
@@ -121,6 +122,8 @@ impl<S: Storage> Client<S> {
                 return self.receive_from(recalled, None, incoming);
             }
             self.records.remove(Table::Forgotten, handle.into());
+            // The backup's own handles from here on were given after an earlier restore, and so perhaps twice.
+            self.records.put_kept_handles(kept.min(handle));
             suspects.push(recalled);
             sender = Some(recalled);
         }

@@ -144,6 +144,21 @@ fn locked_mail_is_not_put_down_to_someone_who_has_since_been_given_its_handle() 
 }
 
 #[test]
+fn locked_mail_is_not_put_down_to_someone_who_was_given_its_handle_between_two_restores() {
+    let mut world = World::strangers(4);
+    let backup = world.backup(B);
+    world.send(A, B, "before");
+    world.flush();
+    world.restore(B, backup, true);
+    world.send(B, C, "are you there?");
+    world.restore(B, world.backup(B), true);
+    world.take_air();
+    (0..3).for_each(|_| _ = world.send(A, B, "after"));
+    world.take_air().iter().for_each(|parcel| assert!(!world.hand(B, parcel)));
+    assert_eq!([A, C].map(|from| world.screen(B, from).len()), [1, 0]);
+}
+
+#[test]
 #[should_panic(expected = "it has brought a line")]
 fn known_issue_a_forgery_brings_no_line_just_after_a_restore() {
     let mut world = World::friends();
