@@ -136,7 +136,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let default = || dirs::data_local_dir().map(|data| data.join("harbor"));
     let folder =
         Folder::open(&args.folder.or_else(default).context("there is no home folder; pass --folder")?)?;
-    let mut session = Session::open_for(&folder, args.script.as_ref().is_none_or(Script::prints_calls))?;
+    let mut session = match &args.script {
+        Some(Script::Backup { .. }) => Session::open_offline(&folder)?,
+        script => Session::open_for(&folder, script.as_ref().is_none_or(Script::prints_calls))?,
+    };
     let set_region = |path: PathBuf| {
         let plan = read(&path)?;
         let set = session.call::<()>(&match args.trust_new_operator {

@@ -6,11 +6,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use harbor_bundle::Instant;
-use harbor_engine::link::{App, SocketEvent};
+use harbor_engine::link::{Action, App, SocketEvent};
 use harbor_engine::{Database, Engine, Now};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::Value;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::Folder;
 use crate::api::{Command, Problem, Status};
@@ -30,6 +30,16 @@ pub struct Request {
     pub answer: oneshot::Sender<Result<Value, Problem>>,
 }
 
+/// What the process that hosts the app has started it for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Errand {
+    ShowCalls,
+    /// A desk's app tells callers that their calls are shown, so it takes none for a script that would not show them.
+    Mail,
+    /// It dials no gateway, unless another session joins.
+    Offline,
+}
+
 pub struct Driver {
     app: App,
     sockets: Sockets,
@@ -39,18 +49,20 @@ pub struct Driver {
     pub screens: Rc<()>,
     /// Something has opened a socket as a gateway does.
     pub is_answered: Arc<AtomicBool>,
-    shows_calls: bool,
+    /// Told when a second session joins.
+    pub company: Rc<Notify>,
+    errand: Errand,
 }
 
 impl Driver {
-    pub fn open(folder: &Folder, shows_calls: bool) -> Result<Self, Problem> {
+    pub fn open(folder: &Folder, errand: Errand) -> Result<Self, Problem> {
         folder.remove_old_copies();
         let database = Database::open(folder.database().map_err(Problem::storage)?)?;
         let mut engine = match folder.reserve() {
             Ok(file) => Engine::with_reserve(database, Box::new(ReserveFile(file)), now())?,
             Err(_) => Engine::open(database, now())?,
         };
-        if !shows_calls {
+        if errand != Errand::ShowCalls {
             engine.hide_calls();
         }
         // An app on a full disk must still open.
@@ -65,12 +77,14 @@ impl Driver {
             status,
             screens: Rc::default(),
             is_answered: Arc::default(),
-            shows_calls,
+            company: Rc::default(),
+            errand,
         })
     }
 
     /// Safe to cancel.
     pub async fn run(&mut self, mut requests: mpsc::Receiver<Request>) {
+        let company = self.company.clone();
         loop {
             self.flush();
             tokio::select! {
@@ -78,6 +92,10 @@ impl Driver {
                     let outcome = self.app.handle_command(now(), command);
                     self.flush();
                     let _ = answer.send(outcome);
+                }
+                () = company.notified(), if self.errand == Errand::Offline => {
+                    self.errand = Errand::Mail;
+                    self.app.handle_socket_events(now(), [SocketEvent::Moved]);
                 }
                 () = self.wait() => {}
             }
@@ -101,7 +119,7 @@ impl Driver {
         let _ =
             tokio::time::timeout(self.app.patience(now()), self.news.recv_many(&mut batch, BATCH_RECORDS))
                 .await;
-        if !self.shows_calls && Rc::strong_count(&self.screens) == 1 {
+        if self.errand != Errand::ShowCalls && Rc::strong_count(&self.screens) == 1 {
             self.app.hide_calls();
         }
         if batch.iter().any(|event| matches!(event, SocketEvent::Opened(_))) {
@@ -121,7 +139,12 @@ impl Driver {
 
     fn flush(&mut self) {
         while let Some(action) = self.app.poll_action() {
-            self.sockets.obey(action);
+            match action {
+                Action::Dial(socket, _) if self.errand == Errand::Offline => {
+                    self.app.handle_socket_events(now(), [SocketEvent::Closed(socket)])
+                }
+                action => self.sockets.obey(action),
+            }
         }
         if *self.status.borrow() != *self.app.status() {
             self.status.send_replace(self.app.status().clone());

@@ -10,13 +10,13 @@ use std::time::Duration;
 use anyhow::Context;
 use futures_util::{SinkExt, StreamExt};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::task::{JoinSet, LocalSet};
 use tokio_util::codec::{Framed, LinesCodec};
 
 use crate::Folder;
 use crate::api::{Command, LONGEST_LINE_BYTES, Output, Status};
-use crate::driver::{Driver, Request};
+use crate::driver::{Driver, Errand, Request};
 
 /// Pages and scripts at once. More wait their turn.
 const MOST_SESSIONS: usize = 256;
@@ -35,13 +35,13 @@ pub struct Host {
 
 impl Host {
     /// `None` if the folder has a host already.
-    pub fn claim(folder: &Folder, shows_calls: bool) -> anyhow::Result<Option<Self>> {
+    pub(crate) fn claim(folder: &Folder, errand: Errand) -> anyhow::Result<Option<Self>> {
         let Some(lock) = folder.try_lock().context("cannot lock the app's folder")? else { return Ok(None) };
         let (folder, (stop, stopped), (tell, told)) = (folder.clone(), oneshot::channel(), sync_channel(1));
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let thread = std::thread::Builder::new().name("app".into()).spawn(move || {
             LocalSet::new().block_on(&runtime, async {
-                match open(&folder, shows_calls) {
+                match open(&folder, errand) {
                     Ok((driver, listener)) => {
                         let _ = tell.send(Ok((driver.status.borrow().revision, driver.is_answered.clone())));
                         run(driver, listener, stopped).await;
@@ -71,8 +71,8 @@ impl Drop for Host {
     }
 }
 
-fn open(folder: &Folder, shows_calls: bool) -> anyhow::Result<(Driver, UnixListener)> {
-    let (driver, path) = (Driver::open(folder, shows_calls)?, folder.socket());
+fn open(folder: &Folder, errand: Errand) -> anyhow::Result<(Driver, UnixListener)> {
+    let (driver, path) = (Driver::open(folder, errand)?, folder.socket());
     // The lock is ours, so a socket that is still here has nobody behind it.
     let _ = std::fs::remove_file(&path);
     Ok((driver, UnixListener::bind(&path).with_context(|| format!("cannot listen on {}", path.display()))?))
@@ -80,7 +80,8 @@ fn open(folder: &Folder, shows_calls: bool) -> anyhow::Result<(Driver, UnixListe
 
 async fn run(mut driver: Driver, listener: UnixListener, stopped: oneshot::Receiver<()>) {
     let (requests, asked) = mpsc::channel(1);
-    let sessions = accept(listener, requests, driver.status.subscribe(), Rc::downgrade(&driver.screens));
+    let (screens, company) = (Rc::downgrade(&driver.screens), driver.company.clone());
+    let sessions = accept(listener, requests, driver.status.subscribe(), screens, company);
     tokio::select! {
         () = driver.run(asked) => {}
         () = sessions => {}
@@ -94,12 +95,16 @@ async fn accept(
     requests: mpsc::Sender<Request>,
     status: watch::Receiver<Status>,
     screens: Weak<()>,
+    company: Rc<Notify>,
 ) {
     let mut sessions = JoinSet::new();
     loop {
         tokio::select! {
             accepted = listener.accept(), if sessions.len() < MOST_SESSIONS => match accepted {
                 Ok((stream, _)) => {
+                    if !sessions.is_empty() {
+                        company.notify_one();
+                    }
                     sessions.spawn_local(serve(stream, requests.clone(), status.clone(), screens.clone()));
                 }
                 // It fails while the process has no file descriptor to spare.

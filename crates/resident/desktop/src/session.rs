@@ -9,6 +9,7 @@ use serde::de::DeserializeOwned;
 
 use crate::Folder;
 use crate::api::{Command, Me, Message, Output, Problem, Status};
+use crate::driver::Errand;
 use crate::host::Host;
 
 /// Another process has the lock, and is still opening the database or closing it.
@@ -22,7 +23,7 @@ pub struct Session {
     status: Status,
     folder: Folder,
     host: Option<Host>,
-    shows_calls: bool,
+    errand: Errand,
 }
 
 enum Heard {
@@ -38,14 +39,23 @@ impl Session {
 
     /// A desk's app tells callers that their calls are shown, so it takes none for a script that would not show them.
     pub fn open_for(folder: &Folder, shows_calls: bool) -> anyhow::Result<Self> {
+        Self::open_on(folder, if shows_calls { Errand::ShowCalls } else { Errand::Mail })
+    }
+
+    /// For a backup. An app that is started for it takes no mail, which would be confirmed and be in no backup.
+    pub fn open_offline(folder: &Folder) -> anyhow::Result<Self> {
+        Self::open_on(folder, Errand::Offline)
+    }
+
+    fn open_on(folder: &Folder, errand: Errand) -> anyhow::Result<Self> {
         let gives_up = Instant::now() + HOST_TIMEOUT;
         loop {
-            let host = Host::claim(folder, shows_calls)?;
+            let host = Host::claim(folder, errand)?;
             if let Ok(stream) = UnixStream::connect(folder.socket()) {
                 let (stream, line, status) = (BufReader::new(stream), Vec::new(), Status::default());
-                let mut session = Self { stream, line, status, folder: folder.clone(), host, shows_calls };
+                let mut session = Self { stream, line, status, folder: folder.clone(), host, errand };
                 if let Heard::Output(_) = session.listen(Some(HOST_TIMEOUT))? {
-                    if shows_calls && !session.is_host() {
+                    if errand == Errand::ShowCalls && !session.is_host() {
                         session.call::<()>(&Command::ShowCalls)?;
                     }
                     return Ok(session);
@@ -150,7 +160,7 @@ impl Session {
         if self.is_host() {
             bail!("the app has stopped");
         }
-        *self = Self::open_for(&self.folder, self.shows_calls)?;
+        *self = Self::open_on(&self.folder, self.errand)?;
         Ok(())
     }
 

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use harbor_desktop::api::{Base64, Cause, Command, Pace, State};
+use harbor_desktop::{Folder, Session};
 
 use crate::town::{App, Town, cause, file, text};
 
@@ -191,4 +192,17 @@ fn a_backup_without_files_has_none_from_the_outbox_and_stops_none_that_is_saved(
     let mut ben = town.open("Ben")?;
     ana.deliver("Ben", text("From my new phone"))?;
     ben.await_change(|message| message.file.is_some()).map(drop)
+}
+
+#[test]
+fn an_app_that_is_started_for_a_backup_takes_no_mail_until_another_session_joins() -> Result<()> {
+    let mut town = Town::new()?;
+    let (mut ana, ben) = town.friends()?;
+    drop(ben);
+    ana.say("Ben", "The road is open")?;
+    let mut offline = App(Session::open_offline(&Folder::open(&town.path("Ben"))?)?);
+    let limit = std::time::Instant::now() + std::time::Duration::from_secs(3);
+    assert!(!offline.0.wait_until(Some(limit), |status| status.gateway.is_some())?);
+    assert!(offline.texts("Ana")?.is_empty());
+    town.open("Ben")?.await_text("The road is open").map(drop)
 }
