@@ -402,8 +402,10 @@ mod cap {
         for number in 2..=41 {
             assert!(update(&mut desk, number));
         }
-        desk.database.1.execute_batch("DELETE FROM memo").unwrap();
-        assert!((2..41).all(|number| !update(&mut desk, number)));
+        for number in 2..41 {
+            desk.database.1.execute_batch("DELETE FROM memo").unwrap();
+            assert!(!update(&mut desk, number), "{number}");
+        }
     }
 
     #[test]

@@ -14,11 +14,14 @@ fn a_desk_that_was_passing_one_on_keeps_working() {
     county.stop(pat);
     county.call(ana, "help");
     county.run_s(65);
+    county.stop(ana);
     county.forget_what_is_new(maria);
+    county.wipe_node(HALL);
     [maria, pat].into_iter().for_each(|who| county.start(who));
     county.run_s(20);
-    county.call(ana, "more");
     assert_eq!(county.engine(maria).status().failure, None);
+    county.start(ana);
+    county.call(ana, "more");
     assert_eq!(county.log(maria).len(), 2);
 }
 
