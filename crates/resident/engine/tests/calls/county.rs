@@ -289,14 +289,11 @@ impl County {
         self.apps[who].database.1.query_row(sql, [bytes], |row| row.get(0)).unwrap()
     }
 
-    /// Restarts the app without its calls' copies and its lists of replies, which 0.3.0 did not write.
+    /// Restarts the app without those records of a desk that 0.3.0 did not write, such as its calls' copies.
     pub fn forget_what_is_new(&mut self, who: usize) {
         self.stop(who);
-        self.apps[who]
-            .database
-            .1
-            .execute("DELETE FROM record WHERE key >> 56 IN (24, 26, 27, 29)", [])
-            .unwrap();
+        let sql = "DELETE FROM record WHERE key >> 56 BETWEEN 24 AND 31 OR key = (12 << 56) + 3";
+        self.apps[who].database.1.execute(sql, []).unwrap();
         self.open(who);
     }
 

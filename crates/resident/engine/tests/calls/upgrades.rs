@@ -71,3 +71,32 @@ fn a_restored_dispatcher_and_a_new_one_get_it_from_a_colleague() {
         [(); 2].map(|()| by(Stage::Taken, "Maria"))
     );
 }
+
+/// Ana's node still repeats the call, as her app was closed before the answer came.
+fn is_new_at_the_next_desk_after_its_close(has_desk_run: bool) -> bool {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    county.run_s(30);
+    county.leave(ana);
+    county.call(ana, "help");
+    county.connect(ana, QUAY);
+    county.stop_once_saved(ana, "help");
+    county.run_s(1);
+    county.mark(maria, "help", Mark::Closed);
+    county.forget_what_is_new(maria);
+    has_desk_run.then(|| county.start(maria));
+    county.run_s(2);
+    county.stop(maria);
+    county.run_s(3600);
+    !county.queue(pat, Section::New).is_empty()
+}
+
+#[test]
+fn one_that_was_closed_unheard_is_new_nowhere_once_its_desk_has_run() {
+    assert!(!is_new_at_the_next_desk_after_its_close(true));
+}
+
+#[test]
+#[should_panic(expected = "the closed call is new")]
+fn known_issue_a_call_that_was_closed_before_the_upgrade_is_new_nowhere_while_its_desk_stays_off() {
+    assert!(!is_new_at_the_next_desk_after_its_close(false), "the closed call is new");
+}

@@ -1,5 +1,6 @@
 //! Keeping the queues of dispatchers alike: as a call comes, after a restore, and when the plan changes.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
@@ -9,7 +10,7 @@ use super::desk::{Opened, Way};
 use super::dispatchers::Audience;
 use super::{Arrived, Client, Stop};
 use crate::seal::{Key, TAG_BYTES};
-use crate::state::{CallCopy, DeskCall, OUTSET_ROW, Outset, RESTORED_ROW, Table, initials};
+use crate::state::{CallCopy, DeskCall, Letter, OUTSET_ROW, Outset, RESTORED_ROW, Table, initials};
 use crate::wire::{self, CallHeader, Sharing, ToCaller, ToDispatcher};
 use crate::{CallEvent, CallId, Discard, Draft, Error, Mark, Purpose, Storage};
 
@@ -151,7 +152,7 @@ impl<S: Storage> Client<S> {
             return self.catch_up(now);
         }
         if old.dispatchers.is_empty() {
-            return Ok(());
+            return self.announce_unheard_marks(now);
         }
         for (call, _, copy) in self.current_calls(now)? {
             if let Some((gateway, fix)) = copy.unplaced.filter(|(gateway, _)| gateway.index() < nodes) {
@@ -162,6 +163,20 @@ impl<S: Storage> Client<S> {
         }
         let mut newcomers = desks.iter().filter(|desk| !old.dispatchers.contains(&desk.key));
         newcomers.try_for_each(|desk| self.brief(now, desk, false))
+    }
+
+    /// An earlier release told no other desk of a mark that its caller had not read, though her node repeats the call.
+    fn announce_unheard_marks(&mut self, now: Instant) -> Result<(), Error> {
+        let mut unheard = BTreeSet::new();
+        for &(_, row) in &self.calls.letters {
+            unheard.extend(self.records.find(Table::Letter, row)?.map(|letter: Letter| letter.envelope.to));
+        }
+        for (call, DeskCall { caller, marks, .. }) in self.shown_calls()? {
+            if !marks.is_empty() && caller.is_some_and(|(mailbox, _)| unheard.contains(&mailbox)) {
+                self.announce_marks(now, call)?;
+            }
+        }
+        Ok(())
     }
 
     /// The plan's dispatchers have changed, and with them the takes that count.
