@@ -7,7 +7,7 @@ import os
 import time
 
 import isolated  # noqa: F401
-from phones import call_for_help, fill_disk, walk_up
+from phones import call_for_help, fill_disk, press, walk_up
 from rig import (
     TMP,
     app,
@@ -36,25 +36,19 @@ assert os.environ.get("CONTROL") or "temporary identity" in phone.words(), phone
 open("device/videos", "w").close()
 
 
-def press(text):
-    """False if the page offers no such button."""
-    find = f"[...document.querySelectorAll('dialog button')].findLast(it => it.textContent === {text!r})"
-    return until(lambda: phone.js(f"(it => it && (it.click(), true))({find})"), 15)
-
-
 os.mkdir("saved")
 phone.call("Page.setDownloadBehavior", behavior="allow", downloadPath=TMP + "/saved")
 phone.js("document.getElementById('settings').click()")
-if press("Move to a safer app") and press("Back up"):
+if press(phone, "Move to a safer app") and press(phone, "Back up"):
     phone.js(
         "document.querySelectorAll('dialog [type=password]').forEach(it => it.value = 'four words at least')"
     )
-    press("Save the backup")
+    press(phone, "Save the backup")
     if backups := until(lambda: glob.glob("saved/*.backup"), 40):
         app("laptop", "restore", backups[0], input="four words at least\n")
-    if press("Erase this copy"):
+    if press(phone, "Erase this copy"):
         time.sleep(1)
-        press("Erase this copy")
+        press(phone, "Erase this copy")
         time.sleep(5)
 phone.call("Page.reload")
 is_on_phone = until(lambda: "under the mat" in phone.words(), 15)

@@ -9,13 +9,34 @@ import subprocess
 import threading
 import time
 
-from rig import BASE, TMP, Browser, app, gateway, harbor, node, node_status, page, region, resident, until
+from rig import (
+    BASE,
+    CHILDREN,
+    TMP,
+    Browser,
+    app,
+    gateway,
+    harbor,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    until,
+)
 
 SITE = f"https://127.0.0.1:{BASE + 12}/"
 
 
+def mount_disk():
+    """Import `isolated` first."""
+    os.mkdir("device")
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m", "none", "device"], check=True)
+    atexit.register(subprocess.run, ["umount", "-l", TMP + "/device"])
+
+
 def walk_up():
-    """Starts the gateway, Maria's desk and the phone, and returns the first and the last. Import `isolated` first."""
+    """Starts the gateway, Maria's desk and the phone, and returns the first and the last."""
     region(gateway("quay", 0))
     harbor("region", "desk", "cove.toml", "maria", resident("maria", "quay"))
     time.sleep(1.1)
@@ -24,9 +45,7 @@ def walk_up():
     quay = node("quay")
     assert until(lambda: node_status(0), 30)
     page("maria", 0)
-    os.mkdir("device")
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m", "none", "device"], check=True)
-    atexit.register(subprocess.run, ["umount", "-l", TMP + "/device"])
+    mount_disk()
     phone = Browser("device/phone", f"http://127.0.0.1:{BASE + 1}/")
     phone.fill_in("form input", "Ana")
     assert until(lambda: "Ana · at quay" in phone.words(), 60), phone.words()
@@ -44,6 +63,12 @@ def call_for_help(phone, words):
     phone.fill_in("dialog textarea", words)
 
 
+def press(phone, text):
+    """False if no dialog offers such a button."""
+    find = f"[...document.querySelectorAll('dialog button')].findLast(it => it.textContent === {text!r})"
+    return until(lambda: phone.js(f"(it => it && (it.click(), true))({find})"), 15)
+
+
 class Prepared(Browser):
     """Starts the gateway and the county's web server, which serves www/, and stores the app."""
 
@@ -54,10 +79,21 @@ class Prepared(Browser):
         harbor("site", "cove/region.plan", "www")
         self.served, self.has_internet = [], True
         self.serve()
-        super().__init__("phone", SITE, "--ignore-certificate-errors", "--disable-features=BackForwardCache")
+        self.launch()
         self.fill_in("form input", "Ana")
         assert until(lambda: self.js("Boolean(navigator.serviceWorker.controller)"), 60), self.words()
         assert self.reopen(), self.words()
+
+    def launch(self):
+        super().__init__(
+            "device/phone", SITE, "--ignore-certificate-errors", "--disable-features=BackForwardCache"
+        )
+        self.process = CHILDREN[-1]
+
+    def quit(self):
+        self.session = {}
+        self.call("Browser.close")
+        self.process.wait()
 
     def serve(self):
         phone = self

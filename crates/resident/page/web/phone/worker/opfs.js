@@ -12,8 +12,11 @@ const CHECK_EVERY_MS = 1500;
 
 /** @returns {Promise<import("./main.js").Disk>} */
 export async function openOpfs() {
-  const root = await navigator.storage?.getDirectory?.().catch(() => undefined);
-  if (!root || !navigator.locks) throw new Halt({ stop: "unsupported" });
+  if (!navigator.storage?.getDirectory || !navigator.locks) throw new Halt({ stop: "unsupported" });
+  const root = await navigator.storage.getDirectory().catch(({ name }) => {
+    // That is Chromium's word for a full disk. Asking it again may make it erase the site's files.
+    throw new Halt(name === "InvalidStateError" ? { restart: { isTooFull: true } } : { stop: "unsupported" });
+  });
   const signal = AbortSignal.timeout(TAKEOVER_MS);
   await new Promise((resolve, reject) => {
     const hold = () => new Promise(() => resolve(undefined));
