@@ -22,3 +22,9 @@ One who is only named counts as a claimant only beside another, so nothing chang
 - A home that set aside all that is taken would keep every delivered message, and the liar could push the text out with mail of their own.
 - An envelope could carry the hash of its tag, and the app prove that it opened it by showing the tag. That takes no bytes. But it is no standard construction, and an honest app could not prove a duplicate, whose key it has erased.
   So a node would have to keep every duplicate until it expired.
+
+We then built the second of those three: a home sets aside what is taken, like any other node. The open test passed, and three that hold a node to remembering nothing of delivered mail failed, such as `a_message_crosses_three_nodes_and_leaves_nothing_behind`.
+Every gateway would keep up to a quarter of its store of its residents' read mail for three days, for whoever takes its card, and a liar could still push the text out. We took it out again.
+
+No node can do better with today's envelope. Take a second world in which the owner never existed, and the text is for the liar, who is then honest. Up to the moment when the owner comes, every surviving node has seen the same in both, but for ciphertext.
+So a node that keeps the text in the first world keeps delivered mail in the second. Doing so only for some days after a wipe would help only owners who are back by then. A cure needs an envelope that says more of its recipient than 16 bits, in every message's bytes on the air.

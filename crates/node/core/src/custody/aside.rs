@@ -45,6 +45,6 @@ impl<D: Disk> Custody<D> {
 
     /// Whether all that is aside must go, however empty the store is.
     pub fn needs_room_of_aside(&self) -> bool {
-        self.aside.is_in_the_way
+        self.aside.is_in_the_way || self.store.is_out_of_room()
     }
 }

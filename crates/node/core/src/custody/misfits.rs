@@ -50,6 +50,7 @@ impl<D: Disk> Custody<D> {
         let is_misfit =
             is_file(bytes) && self.index.with_fingerprint(whose).next().is_some() && !self.has_free(bytes, 0);
         if is_misfit {
+            self.aside.is_in_the_way |= self.has_free(bytes, self.aside.bytes);
             self.misfits.stuck_bytes = Some(self.waste_bytes());
         }
         is_misfit
@@ -93,7 +94,7 @@ impl<D: Disk> Custody<D> {
 
     pub(super) fn fits_disk(&self, file_bytes: u64) -> bool {
         let Some(stuck_bytes) = self.misfits.stuck_bytes else { return true };
-        self.has_free(file_bytes, self.waste_bytes().saturating_sub(stuck_bytes))
+        self.has_free(file_bytes, self.waste_bytes().saturating_sub(stuck_bytes) + self.aside.bytes)
     }
 
     fn has_free(&self, file_bytes: u64, waste_bytes: u64) -> bool {

@@ -80,6 +80,18 @@ impl<D: Disk> Custody<D> {
         self.send_on(key, course);
     }
 
+    /// For a file that has no room here beside the copy of it that is kept for repair. That copy goes on in its place,
+    /// once for each repair. Whoever brought the file keeps it, as a restart would forget this.
+    pub fn send_kept_copy(&mut self, file: &Bundle) {
+        let course = Course::of(&file.route);
+        let is_idle = |held: &Entry| {
+            held.is_own() && matches!(held.place, Place::Kept(_)) && held.course.target != course.target
+        };
+        if let Some((key, _)) = self.find(file.envelope.id(), is_idle) {
+            self.send_on(key, course);
+        }
+    }
+
     fn can_take(&self, bundle: &Bundle, can_leave: impl FnOnce() -> bool) -> bool {
         let claim = Claim::of(bundle.envelope.kind, bundle.route.standing);
         let bytes = bundle.envelope.sealed.len() as u64;

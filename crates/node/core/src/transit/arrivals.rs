@@ -94,6 +94,9 @@ impl Transit {
                 if target != cx.me {
                     self.crowding.note_refusal(now, sealed_bytes.into());
                 }
+                if target != cx.me && bundle.envelope.kind == Kind::Bulk {
+                    cx.custody.send_kept_copy(&bundle);
+                }
                 peer.inspect(|&peer| self.standoffs.note_refusal(now, peer, sealed_bytes));
                 apps.preview(cx, &bundle);
                 cx.tally.drop("pushed_back");

@@ -92,3 +92,46 @@ fn a_photo_that_is_too_large_for_the_air_needs_room_only_once() {
         assert!(rig.apps[to].copies_of(&photo) > 0, "{shelter}, {is_attached}, {is_for_twin}");
     }
 }
+
+#[test]
+fn a_photo_passes_its_origin_again_although_that_has_room_for_it_only_once() {
+    for away_s in [0, 3600] {
+        let mut rig = Rig::line(&[64, 4, 64]);
+        let (ana, ben) = (rig.resident(1), rig.resident(0));
+        rig.attach(ben, 2);
+        rig.detach(ben);
+        let photo = rig.send(ana, ben, Class::Bulk, PHOTO_BYTES).unwrap();
+        rig.run_s(away_s);
+        assert!(rig.tally(2, "received") + rig.tally(2, "duplicates") < 15, "it is sent at every refusal");
+        rig.attach(ben, 2);
+        rig.run_s(10);
+        assert!(rig.apps[ben].copies_of(&photo) > 0);
+        rig.release(ana, photo.id());
+        rig.run_s(60);
+        assert_eq!([0, 1, 2].map(|node| rig.held(node)), [0; 3]);
+    }
+}
+
+#[test]
+fn what_is_set_aside_gives_way_on_a_disk_that_is_smaller_than_its_quota() {
+    for (class, bytes, count) in [(Class::Normal, 8000, 300), (Class::Bulk, 300_000, 12)] {
+        let mut rig = Rig::line(&[64; 3]);
+        let (ana, ben, dee) = (rig.resident(0), rig.resident(2), rig.resident(1));
+        rig.attach(ben, 1);
+        rig.detach(dee);
+        rig.node(1).disk_mut().set_capacity(Some(1 << 20));
+        rig.kill(2);
+        rig.run_s(60);
+        for number in 0..count {
+            let sent = rig.send(ana, ben, class, bytes).unwrap();
+            rig.run_s(30);
+            assert!(rig.apps[ben].copies_of(&sent) > 0, "{class:?} {number}");
+            rig.release(ana, sent.id());
+        }
+        assert!(rig.tally(1, "set_aside") > count / 2);
+        let text = rig.send(ben, dee, Class::Normal, 8000).unwrap();
+        rig.run_s(10);
+        assert!(rig.apps[ben].has_saved(&text), "{class:?} {:?}", rig.status(1).store);
+        assert!(rig.status(0).store.live_bytes < bytes as u64, "mail waits for the shelter");
+    }
+}
