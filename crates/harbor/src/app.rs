@@ -164,6 +164,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn serve(session: &mut Session, folder: &Folder, port: u16) -> anyhow::Result<Exit> {
+    session.stay();
     let page = Page::serve(folder, port)?;
     say!("Open this link, and keep it to yourself. It works until you stop the app with Ctrl-C.\n")?;
     say!("  {}", page.link())?;

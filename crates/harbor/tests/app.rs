@@ -241,3 +241,21 @@ fn list_waits_for_a_photo_that_comes_slowly() -> Result<()> {
     assert!(code == Some(0) && listed.contains("photo.jpg"));
     Ok(())
 }
+
+#[test]
+fn list_collects_waiting_mail_although_another_script_has_started_the_app() -> Result<()> {
+    let mut hamlet = Hamlet::new()?;
+    let _node = hamlet.start_node()?;
+    for round in 1..=5 {
+        hamlet.json("Ana", &["send", "--to", "Ben", "The road is open"])?;
+        let socket = hamlet.folder.path().join("Ben/app.sock");
+        let _ = fs::remove_file(&socket);
+        // It waits for its passphrase, and has collected nothing.
+        let _backup = Running(hamlet.app("Ben", &["backup", "out"]).stdin(Stdio::piped()).spawn()?);
+        while !socket.exists() {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+        }
+        assert_eq!(hamlet.json("Ben", &["list", "Ana"])?.len(), round);
+    }
+    Ok(())
+}

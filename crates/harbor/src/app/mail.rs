@@ -37,6 +37,7 @@ pub struct FollowArgs {
 
 pub(super) fn follow(session: &mut Session, args: FollowArgs) -> anyhow::Result<Exit> {
     session.me()?;
+    session.stay();
     let deadline = args.timeout_s.map(|seconds| Instant::now() + Duration::from_secs(seconds.into()));
     let (mut seen, mut left) =
         (args.after.unwrap_or(session.present_revision()), args.count.unwrap_or(usize::MAX));
@@ -84,10 +85,17 @@ pub(super) fn status(session: &mut Session) -> anyhow::Result<Exit> {
     Ok(if is_online { Exit::Done } else { Exit::TimedOut })
 }
 
-/// Waits for the gateway's word on the network too. An app that was running already has been looking for a gateway, so
+/// Waits for the gateway's word on the network too. An app that has long been running has been looking for a gateway, so
 /// there is nothing to wait for.
 fn await_gateway(session: &mut Session) -> anyhow::Result<bool> {
     let is_enough = |status: &Status| !matches!(status.network.pace, Pace::Offline | Pace::Unknown);
+    // Only the host knows whether a gateway has answered. If it gives up, this session takes its place.
+    let gives_up = Instant::now() + (ANSWER_WAIT + ATTACH_WAIT).saturating_sub(session.uptime());
+    while !session.is_host() && session.is_passing() && Instant::now() < gives_up {
+        if session.wait_until(Some(Instant::now() + ASK_EVERY), is_enough)? {
+            break;
+        }
+    }
     let wait = if session.is_host() { ANSWER_WAIT } else { Duration::ZERO };
     await_attachment(session, wait, is_enough)
 }
@@ -126,7 +134,7 @@ fn timed_out() -> Exit {
 /// Collects the mail that came while the app was not running. It times out if a gateway has more than would come.
 pub(super) fn fetch(session: &mut Session) -> anyhow::Result<Exit> {
     session.me()?;
-    if !session.is_host() {
+    if !session.is_passing() {
         return Ok(Exit::Done);
     }
     if !await_gateway(session)? {

@@ -34,6 +34,16 @@ impl Folder {
         }
     }
 
+    /// Held by a host that runs until it is stopped. The folder's own lock is taken, so this is on the reserve's file.
+    pub(crate) fn lock_for_stay(&self) -> io::Result<File> {
+        let file = self.reserve()?;
+        file.lock().map(|()| file)
+    }
+
+    pub(crate) fn has_staying_host(&self) -> bool {
+        self.reserve().is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
+    }
+
     pub(crate) fn socket(&self) -> PathBuf {
         self.0.join("app.sock")
     }

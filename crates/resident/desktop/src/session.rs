@@ -1,5 +1,6 @@
 //! A script's way to the app. If no process hosts the folder, the session does, for as long as it lives.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader, ErrorKind, Write};
 use std::os::unix::net::UnixStream;
 use std::time::{Duration, Instant};
@@ -22,7 +23,10 @@ pub struct Session {
     line: Vec<u8>,
     status: Status,
     folder: Folder,
+    /// It is let go before the host is.
+    stay_lock: Option<File>,
     host: Option<Host>,
+    stays: bool,
     errand: Errand,
 }
 
@@ -53,7 +57,16 @@ impl Session {
             let host = Host::claim(folder, errand)?;
             if let Ok(stream) = UnixStream::connect(folder.socket()) {
                 let (stream, line, status) = (BufReader::new(stream), Vec::new(), Status::default());
-                let mut session = Self { stream, line, status, folder: folder.clone(), host, errand };
+                let mut session = Self {
+                    stream,
+                    line,
+                    status,
+                    folder: folder.clone(),
+                    stay_lock: None,
+                    host,
+                    stays: false,
+                    errand,
+                };
                 if let Heard::Output(_) = session.listen(Some(HOST_TIMEOUT))? {
                     if errand == Errand::ShowCalls && !session.is_host() {
                         session.call::<()>(&Command::ShowCalls)?;
@@ -69,6 +82,19 @@ impl Session {
     /// Whether the app was started for this session, and so may not have its mail yet.
     pub fn is_host(&self) -> bool {
         self.host.is_some()
+    }
+
+    /// This session runs until it is stopped, so whenever it hosts the app, that counts as running.
+    pub fn stay(&mut self) {
+        self.stays = true;
+        if self.is_host() && self.stay_lock.is_none() {
+            self.stay_lock = self.folder.lock_for_stay().ok();
+        }
+    }
+
+    /// Whether the app runs only for a command that will soon end, this session's or another's, and so may not have its mail.
+    pub fn is_passing(&self) -> bool {
+        !self.folder.has_staying_host()
     }
 
     /// Where to begin following, before anything else is asked. An app that was started for this session may have
@@ -160,7 +186,11 @@ impl Session {
         if self.is_host() {
             bail!("the app has stopped");
         }
+        let stays = self.stays;
         *self = Self::open_on(&self.folder, self.errand)?;
+        if stays {
+            self.stay();
+        }
         Ok(())
     }
 
