@@ -93,7 +93,9 @@ impl<S: Storage> Client<S> {
         let (blocks, utmost) = (self.blocks(handle)?, self.utmost(now));
         let otherwise = if lasts { Err(Discard::Blocked.into()) } else { Ok(()) };
         let Some(latest) = blocks.last() else { return otherwise };
-        self.check_runs(handle, series, number)?;
+        if self.block_that_took(handle, series, number)?.is_some() {
+            return Err(Discard::Blocked.into());
+        }
         // The start of the block that a message of at least this age was written in.
         let block_of = |least_age: Duration| {
             let covers = |&(place, Block { span, began, doubt, .. }): &(usize, &Block)| {
@@ -130,14 +132,28 @@ impl<S: Storage> Client<S> {
         Err(Discard::Blocked.into())
     }
 
-    /// A message that was discarded stays so when it is sealed anew.
-    pub(super) fn check_places_for_blocks(&self, handle: u32, places: &[Place]) -> Result<(), Stop> {
-        places.iter().try_for_each(|place| self.check_runs(handle, place.series, place.number))
+    /// A message that was discarded stays so when it is sealed anew, and its new number is no gap to wait for.
+    pub(super) fn check_places_for_blocks(
+        &mut self,
+        conversation: &Conversation,
+        (series, number): (u64, u32),
+        places: &[Place],
+    ) -> Result<(), Stop> {
+        for place in places {
+            if let Some(start) = self.block_that_took(conversation.handle, place.series, place.number)? {
+                if self.block_that_took(conversation.handle, series, number)?.is_none() {
+                    self.remember_blocked(conversation, start, (series, number))?;
+                }
+                return Err(Discard::Blocked.into());
+            }
+        }
+        Ok(())
     }
 
-    fn check_runs(&self, handle: u32, series: u64, number: u32) -> Result<(), Stop> {
+    /// By its start.
+    fn block_that_took(&self, handle: u32, series: u64, number: u32) -> Result<Option<Instant>, Error> {
         let has_it = |run: &BlockedRun| run.series == series && run.numbers.contains(&number);
-        if self.blocked_runs(handle)?.iter().any(has_it) { Err(Discard::Blocked.into()) } else { Ok(()) }
+        Ok(self.blocked_runs(handle)?.into_iter().find(has_it).map(|run| run.block_start))
     }
 
     fn ask_their_clock(&mut self, now: Instant, conversation: &mut Conversation) -> Result<(), Error> {

@@ -219,7 +219,7 @@ impl<S: Storage> Client<S> {
         let extras_bytes = opened.plain.len() - packed.len();
         let body = Body { class, packed: Some(bytes::Bytes::from(opened.plain).slice(extras_bytes..)) };
         let ages = Ages { counted: incoming.delivery.age, dated: age };
-        self.check_places_for_blocks(conversation.handle, &places)?;
+        self.check_places_for_blocks(conversation, (opened.expected.series, number), &places)?;
         self.check_blocks(incoming, conversation, (opened.expected.series, number), class, ages)?;
         if harbor_text::awaits_model(body.packed()) {
             return Err(Stop::NoModel);

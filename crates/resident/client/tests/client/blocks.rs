@@ -321,6 +321,33 @@ fn what_a_block_took_stays_away_when_it_is_sealed_anew() {
 }
 
 #[test]
+fn what_a_block_took_leaves_no_pending_gap_when_it_is_sealed_anew() {
+    for is_overtaken in [false, true] {
+        let mut world = World::friends();
+        set_trust(&mut world, Trust::Blocked);
+        (0..2).for_each(|_| _ = world.send(A, B, "during"));
+        world.flush();
+        set_trust(&mut world, Trust::Accepted);
+        world.restore(A, world.backup(A), true);
+        world.send(A, B, "after");
+        if is_overtaken {
+            world.air.reverse();
+        }
+        world.calm(3);
+        let (mut pending, mut discarded) = (Vec::new(), Vec::new());
+        for event in world.history(B) {
+            match event {
+                Event::Pending { positions, .. } => pending.extend(positions.clone()),
+                Event::Discarded { positions, .. } => discarded.extend(positions.clone()),
+                _ => {}
+            }
+        }
+        assert_eq!(shown(&world), ["after"]);
+        assert!(!pending.is_empty() && pending.iter().all(|pos| discarded.contains(pos)), "{pending:?}");
+    }
+}
+
+#[test]
 fn a_sender_whose_clock_may_have_been_put_right_unseen_vouches_for_no_date() {
     let mut world = World::on_devices(0);
     (world.wrong_s[A], world.gateway_wrong_s) = (-600, -600);
