@@ -31,6 +31,10 @@ The last row is the fastest. We left it, because on a slow channel the first wai
 We also tried sending no receipt for a duplicate in a series that its sender has left, as nobody can check one. On 21051351 and the next two seeds that took 42, 35 and 36 hours to 33, 33 and 34. It was not kept: it is still over a day, and an app that
 has gone back to an old series unawares would wait hours for a receipt that was lost.
 
+**Untaken calls.** Seed 51007570 takes 25 hours, where 85cb530 takes 11. It has eight calls that nobody takes, and two of its five dispatchers live behind a channel that allows 6 s of air in ten minutes, as does the late text's recipient.
+Nodes send calls on 480 times, and emergencies take 103 KB of air where texts take 38. About 140 of them are queued again in the 13th hour, and the texts wait behind each such wave. This is [what the reworked calls cost](../cost-of-fixes.md).
+No fix has been tried. `known_issue_calls_that_nobody_takes_hold_no_text_up_for_sixteen_hours` plays it.
+
 **Earlier seeds.** Of 22 that had left the lists untraced, 21 pass and are in `seeds.rs`. Seed 7334035 takes 17 hours, which is within the calm. Seed 2049995 takes 28, and
 `known_issue_a_megabyte_crosses_its_windows_within_a_day` plays it. Nothing is stranded there: its two residents are joined only by a link of 9,600 bit/s that is up for 15 s in every 15 minutes, and one sends 678 KB over it.
 Mail arrives steadily through 112 windows, at 6 KB each. A window holds 18 KB, and the first delivery in any comes after 4 s of dialling, so a day would take a seventh more than we now get from each. That is work on speed, and was not tried.

@@ -4,7 +4,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use harbor_faults::Script;
+use harbor_faults::{Failure, Pass, Script};
 
 fn folder() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/stranded")
@@ -37,4 +37,15 @@ fn play_open(trial: &str) {
 #[should_panic(expected = "only late")]
 fn known_issue_a_trial_settles_only_after_more_than_a_day() {
     play_open("21051351");
+}
+
+/// Version 0.3.0 settles it in 11 hours.
+#[test]
+#[should_panic(expected = "they hold it up")]
+fn known_issue_calls_that_nobody_takes_hold_no_text_up_for_sixteen_hours() {
+    let settled = match Script::load(&folder().with_file_name("late").join("51007570")).unwrap().play() {
+        Ok(Pass { settled, .. }) | Err(Failure::Late { settled, .. }) => settled,
+        Err(worse) => panic!("{worse}"),
+    };
+    assert!(settled.as_secs() < 16 * 3600, "they hold it up for {settled:?}");
 }
