@@ -95,7 +95,8 @@ fn exchange(rig: &mut Rig, neighbour: &mut Streams, shelf: &mut Bundles, damage:
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((rounds, input)) = input.split_first() else { return };
     let (mut rig, shelf) = (Rig::empty(), &mut Bundles::default());
-    let mut neighbour = Streams::new(MAP.plan.clone(), NEIGHBOUR, MAP.keys[0].clone(), [2; 32], rig.now);
+    let mut neighbour =
+        Streams::new(&MAP.plan, stream::Foreign::NONE, NEIGHBOUR, MAP.keys[0].clone(), [2; 32], rig.now);
     neighbour.handle(rig.now, stream::Input::Opened { connection: CONNECTION, dialled: Some(LINK) });
     rig.give(Input::Stream(stream::Input::Opened { connection: CONNECTION, dialled: None }));
     // The input takes over at any point of the handshake, or after it.
