@@ -27,4 +27,8 @@ Nor would "expired" be known: the receipt may be waiting at the gateway. The tes
 
 **Fix.** While a message is unsettled, the clock is written after each hundredth of the lifetime of the next to expire. That is every 43 minutes by default, and an app with nothing unsettled still writes nothing.
 
-**Test.** `an_app_that_restarts_out_of_reach_reports_an_expiry_on_time`, in the fault tests' `harsh.rs`.
+**A wrong turn.** At first time that a gateway bore out made that write due too. A full device could have refused it at each attachment.
+
+**Cost.** On a device that is full to its reserve for emergencies, the write fails, and the app attaches again.
+
+**Tests.** `an_app_that_restarts_out_of_reach_reports_an_expiry_on_time` in the fault tests' `harsh.rs`, and `time_that_a_gateway_bears_out_brings_no_write_nearer` in the client's `clock.rs`.

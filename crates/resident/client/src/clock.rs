@@ -245,6 +245,8 @@ impl Clock {
             self.utmost.now += Lifetime::LONGEST.duration();
         }
         self.now += leap(missed);
+        // The next gateway can bear that out again, and a full device must attach without a write.
+        self.stored_at += leap(missed);
         if agree(gateway.unix, self.wall) {
             self.faith = Faith::Confirmed;
         } else if was_set || gateway.unix > self.wall {
@@ -276,4 +278,20 @@ fn leap(difference: Duration) -> Duration {
 
 fn agree(a: Instant, b: Instant) -> bool {
     (a - b).max(b - a) <= TOLERANCE
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn time_that_a_gateway_bears_out_brings_no_write_nearer() {
+        let at = |second| Instant::ZERO + Duration::from_secs(second);
+        let mut clock = Clock::new(at(1000), at(1000));
+        for second in [1000, 9000] {
+            clock.resume(Now { wall: at(second), steady: at(0) });
+            clock.hear(GatewayClock { unix: at(second), run: 1, uptime: at(second) }, at(0));
+        }
+        assert_eq!((clock.now(), clock.stored_at()), (at(9000), at(9000)));
+    }
 }
