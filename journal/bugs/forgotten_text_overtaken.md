@@ -19,7 +19,7 @@ An answer now names the offer's key.
 Reading the fix found a fifth. Once 1,024 prints had come, a number that had arrived was taken for a duplicate unopened. The older prints are now asked, and only a conversation that has lost some, as a long one of 0.3.0 has, still
 takes such a message for a duplicate if it is under the lasting key.
 
-**Trials.** Of seeds 1 to 1,000, 30 failed before, 19 of them with a lost text. None of those loses one now. Seeds 312 and 378 had causes of their own, and are in `tests/stranded`. Of seeds 580 to 1,579, three fail now: on [order](forgotten_text_stands_below.md), on [a refusal](copied_draft_called_refused.md), and on a draft to which two lives gave two positions, which no resident sees.
+**Trials.** Of seeds 1 to 1,000, 30 failed before, 19 of them with a lost text. None of those loses one now. Seeds 312 and 378 had causes of their own, and are in `tests/stranded`. Of seeds 580 to 1,579, three fail now: on [order](forgotten_text_stands_below.md), on [a refusal](copied_draft_called_refused.md), and on a draft to which two lives gave two positions, which no resident sees. Of seeds 2,000 to 3,199, five fail and none loses a text: three on order, one on a refusal, and one on [stepping back](steps_back_for_forgotten_life.md). Only that last was traced.
 
 **Not chosen.**
 

@@ -175,3 +175,19 @@ fn of_two_restores_of_one_backup_the_earlier_steps_back() {
 fn known_issue_the_earlier_of_two_restores_steps_back_although_the_later_has_a_wrong_clock() {
     restored_twice(86_400, true);
 }
+
+#[test]
+#[should_panic(expected = "the only device has stepped back")]
+fn known_issue_an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten() {
+    let mut world = World::on_devices(0);
+    let copy = world.backup(A);
+    world.wait(secs(100));
+    world.at[A] = Some(NodeId(7));
+    world.restore(A, copy.clone(), true);
+    let forgotten = note(&world);
+    world.wait(secs(100));
+    world.at[A] = Some(NodeId(8));
+    world.restore(A, copy, false);
+    supersede(&mut world, forgotten, true);
+    assert!(!world.apps[A].is_displaced(), "the only device has stepped back");
+}
