@@ -1,6 +1,6 @@
 //! What the node lends to each of its parts for a turn.
 
-use harbor_bundle::{Bundle, Instant, Mailbox};
+use harbor_bundle::{Bundle, Instant, Lane, Mailbox};
 use harbor_region::NodeId;
 use harbor_routing::{Journey, Router};
 use harbor_store::{Disk, Key};
@@ -26,9 +26,21 @@ impl<D: Disk> Context<'_, D> {
         let sealed_bytes = bundle.envelope.sealed.len() as u32;
         let journey = Journey { target: bundle.route.target, lane: bundle.lane(), sealed_bytes };
         self.custody.take_in(self.now, bundle.clone(), || false).or_else(|| {
-            let can_leave = self.can_leave(bundle.envelope.to, journey);
+            let to = bundle.envelope.to;
+            let can_leave = self.can_leave(to, journey) || self.may_wait_for_air(to, journey);
             can_leave.then(|| self.custody.take_in(self.now, bundle, || true))?
         })
+    }
+
+    /// No radio takes a text at once. But routes don't know of a store that absent people's mail has filled, and that must
+    /// not close the way by its modem.
+    fn may_wait_for_air(&mut self, to: Mailbox, journey: Journey) -> bool {
+        journey.lane == Lane::Text
+            && journey.target != self.me
+            && self.custody.has_room_to_wait(to, journey.target, journey.sealed_bytes.into())
+            && self.routes.route(self.now, journey).is_some_and(|step| {
+                !step.is_blocked && !step.has_window && self.routes.graph().is_metered(step.hop.from)
+            })
     }
 
     /// A bundle whose target has no route goes to its keeper.

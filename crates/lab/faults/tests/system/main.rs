@@ -7,6 +7,7 @@ mod detours;
 mod fairness;
 mod first_evacuee;
 mod forgery;
+mod full_modem;
 mod harsh;
 mod plaintext;
 mod probes;

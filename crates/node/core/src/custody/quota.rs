@@ -25,6 +25,11 @@ const SEALED_SHARE_PERCENT: u64 = 60;
 const PASSING_FILES_PERCENT: u64 = 62;
 const BESIDE_PASSING_FILE_PERCENT: u64 = 6;
 
+/// Texts that wait for the radio leave the rest of their reserve to receipts. The next node may refuse a mailbox's for
+/// days, so each has only a little of it.
+const WAITING_TEXTS_PERCENT: u64 = 79;
+const WAITING_SHARE_PERMILLE: u64 = 1;
+
 /// Emergencies that hold this much have had more than any other mail leaves them.
 const FLOOD_PERCENT: u64 = 3;
 
@@ -260,6 +265,13 @@ impl<D: Disk> Custody<D> {
             && !self.is_nearly_full()
             && self.leaves_free(sealed_bytes, Claim::Relief)
             && self.store.room_bytes() + self.aside.bytes >= wanted_bytes
+    }
+
+    /// Whether a text that passes may wait for the radio in a store that is full for others.
+    pub fn has_room_to_wait(&self, mailbox: Mailbox, target: NodeId, sealed_bytes: u64) -> bool {
+        let held_bytes = self.destinations.bytes(mailbox, Holding::BoundFor(target), sealed_bytes);
+        self.percent_full_with(sealed_bytes) < WAITING_TEXTS_PERCENT
+            && held_bytes * 1000 < self.quota_bytes * WAITING_SHARE_PERMILLE
     }
 
     /// Whether a text would have room, were it not for a flood of emergencies.

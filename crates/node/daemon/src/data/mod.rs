@@ -52,6 +52,12 @@ fn settled_folders() -> MutexGuard<'static, BTreeMap<PathBuf, Settled>> {
     FOLDERS.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
+/// Folders that an earlier life of this process has left. A write of its own that has stalled may still hold their locks.
+fn left_folders() -> MutexGuard<'static, BTreeSet<PathBuf>> {
+    static FOLDERS: Mutex<BTreeSet<PathBuf>> = Mutex::new(BTreeSet::new());
+    FOLDERS.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
 pub(crate) struct DataFolder {
     disk: Option<Opened>,
     watch: Arc<Watch>,
@@ -125,10 +131,13 @@ impl DataFolder {
         };
         let (error, awaited) = match Opened::within_patience(site.clone()) {
             // Two processes with one key would take each other's links.
-            Err(error) if error.kind() == ErrorKind::ResourceBusy => return Err(error.into()),
+            Err(error) if error.kind() == ErrorKind::ResourceBusy && !left_folders().contains(path) => {
+                return Err(error.into());
+            }
             Err(error) => (error, Some(Awaited::Folder)),
             Ok((disk, strays)) => {
                 settled_folders().remove(path);
+                left_folders().remove(path);
                 let was_writable = matches!(disk.first_probe, Some(Ok(())));
                 disk.footing.watch(replaced.clone());
                 let folder = folder(Some(disk));
@@ -212,6 +221,12 @@ impl Opened {
             site.roll.add(&files);
             outcome
         }
+    }
+}
+
+impl Drop for Opened {
+    fn drop(&mut self) {
+        left_folders().insert(self.site.path.clone());
     }
 }
 

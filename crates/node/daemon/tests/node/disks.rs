@@ -100,3 +100,22 @@ async fn a_store_too_full_for_texts_is_listed_until_a_plan_raises_its_quota() ->
     assert_eq!(node.report().await?.node.store.quota_bytes, 400 << 20);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_new_life_waits_for_a_folder_that_a_stalled_write_of_the_last_still_holds() -> anyhow::Result<()> {
+    let site = Site::new()?;
+    let config = site.configure("east", "")?;
+    drop(Daemon::open(&config)?);
+    let lock = loop {
+        match FileDisk::open(site.folder.path().join("east")) {
+            Ok(lock) => break lock,
+            Err(_) => tokio::time::sleep(PATIENCE / 1000).await,
+        }
+    };
+    let daemon = Daemon::open(&config)?;
+    let (node, replaced) = (daemon.remote(), daemon.folder_replaced());
+    tokio::spawn(daemon.run());
+    assert!(node.report().await?.node.store.failing);
+    drop(lock);
+    Ok(tokio::time::timeout(PATIENCE, replaced).await?)
+}
