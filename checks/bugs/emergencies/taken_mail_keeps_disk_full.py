@@ -8,6 +8,7 @@ import subprocess
 import time
 
 import isolated  # noqa: F401
+from proxies import move_port
 from rig import (
     BASE,
     TMP,
@@ -36,8 +37,7 @@ os.mkdir(data := f"{TMP}/cove/nodes/hall/data")
 subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1m", "card", data], check=True)
 atexit.register(subprocess.run, ["umount", "-l", data])
 # His home listens for apps on another port than the plan has, so it is out of his reach.
-config = open("cove/nodes/isle/node.toml").read()
-open("cove/nodes/isle/node.toml", "w").write(config.replace(f":{BASE + 7}", f":{BASE + 10}"))
+move_port("isle", BASE + 7, BASE + 10)
 ana, ben, eve, dee = (
     resident("ana", "quay"),
     resident("ben", "isle"),

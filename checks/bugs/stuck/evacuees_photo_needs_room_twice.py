@@ -4,6 +4,7 @@ No node or link has a fault, and both are attached to the node that holds it, so
 import os
 import time
 
+from proxies import move_port
 from rig import (
     BASE,
     Air,
@@ -27,8 +28,7 @@ tnc = modem(tcp=f"127.0.0.1:{BASE + 14}")
 size = 64 if os.environ.get("CONTROL") else 4
 region(gateway("hall", 0, storage_mib=size), tnc, gateway("isle", 1), tnc, channel("hall", "isle"))
 # His home listens for apps on another port than the plan has, so it is out of his reach.
-config = open("cove/nodes/isle/node.toml").read()
-open("cove/nodes/isle/node.toml", "w").write(config.replace(f":{BASE + 4}", f":{BASE + 10}"))
+move_port("isle", BASE + 4, BASE + 10)
 ana, ben = resident("ana", "hall"), resident("ben", "isle")
 node("hall"), node("isle")
 page("ana", 0), page("ben", 1)

@@ -4,6 +4,7 @@ between the two is up. Ana sends him a photo of 2 MB. It should be shown or refu
 import os
 import time
 
+from proxies import move_port
 from rig import BASE, app, finish, gateway, lines, link, node, node_status, page, region, resident, until
 
 region(gateway("hall", 0), gateway("isle", 1, storage_mib=4), link("hall", "isle"))
@@ -16,8 +17,7 @@ assert until(lambda: node_status(1), 60)
 os.environ.get("CONTROL") or app("eve", "send", "--to", dee, "--file", "flood.mp4", "--timeout-s", 90)
 isle.terminate(), isle.wait()
 # His home now listens for apps on another port than the plan has, so it is out of his reach.
-config = open("cove/nodes/isle/node.toml").read()
-open("cove/nodes/isle/node.toml", "w").write(config.replace(f":{BASE + 4}", f":{BASE + 10}"))
+move_port("isle", BASE + 4, BASE + 10)
 node("hall"), node("isle")
 assert until(lambda: (node_status(0) or {"node": {}})["node"].get("reachable_nodes") == 2, 60)
 page("ana", 0), page("ben", 1)

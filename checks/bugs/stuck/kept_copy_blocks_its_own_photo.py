@@ -4,6 +4,7 @@ She sends him a photo of 2 MB, which goes to his home and must pass her gateway 
 import os
 import time
 
+from proxies import move_port
 from rig import BASE, app, finish, gateway, lines, link, node, node_status, page, region, resident, until
 
 region(
@@ -13,8 +14,7 @@ region(
     link("isle", "quay") + link("quay", "shelter"),
 )
 # His home listens for apps on another port than the plan has, so it is out of his reach.
-config = open("cove/nodes/isle/node.toml").read()
-open("cove/nodes/isle/node.toml", "w").write(config.replace(f":{BASE + 1}", f":{BASE + 10}"))
+move_port("isle", BASE + 1, BASE + 10)
 ana, ben = resident("ana", "quay"), resident("ben", "isle")
 node("shelter"), page("ben", 1)
 assert until(lambda: lines("ben", "status")[0]["gateway"] == "shelter", 60)
