@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use ed25519_dalek::SigningKey;
-use harbor_region::{Alerter, Desk, Node, NodeId, OperatorId, Plan, PlanError, Region};
+use harbor_region::{Alerter, Desk, Node, NodeId, OperatorId, Plan, PlanError, Region, SpareFile};
 use harbor_setup::{Deployment, Overruled, Replacement, SignOptions};
 use tempfile::TempDir;
 
@@ -532,4 +532,30 @@ fn a_backup_lists_no_desk_again_that_an_earlier_release_dropped() -> Result<()> 
 fn known_issue_a_desk_that_an_earlier_release_dropped_is_refused_where_no_plan_of_the_folder_has_it() {
     let signed = office_of_old().unwrap().sign(false, ring(&[1, 2]).unwrap(), &[]);
     assert!(signed.is_err(), "the desk is listed again");
+}
+
+#[test]
+fn naming_a_spare_is_finished_by_a_second_run_and_takes_no_other_file() -> Result<()> {
+    // The first run stops just after the spare is written, or just after the plan is.
+    for (blocked, is_named) in [("nodes/clinic/node.key", false), ("signed-here.plan", true)] {
+        let mut office = Office::new(Region::parse(RING)?)?;
+        let (blocked, aside) = (office.newest.join(blocked), office.newest.join("aside"));
+        let other = office.name_spare(true, "other", None)?;
+        fs::rename(&blocked, &aside)?;
+        fs::create_dir(&blocked)?;
+        assert!(office.name_spare(false, "spare", None).is_err());
+        fs::remove_dir(&blocked)?;
+        fs::rename(&aside, &blocked)?;
+        let left = SpareFile::load(&other.with_file_name("spare"))?.key.id();
+        assert_eq!(plan_in(&office.newest)?.succession.spare().is_some(), is_named);
+        assert!(office.name_spare(false, "other", None).is_err());
+
+        let spare = office.name_spare(false, "spare", None)?;
+        assert_eq!(
+            [plan_in(&office.newest)?.succession.spare(), Some(SpareFile::load(&spare)?.key.id())],
+            [Some(left); 2]
+        );
+        assert!(office.name_spare(false, "spare", Some(&spare)).is_err());
+    }
+    Ok(())
 }

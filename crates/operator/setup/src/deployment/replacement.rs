@@ -13,6 +13,8 @@ use super::{
 
 /// The new key waits here until the plan that names it is on disk.
 const NEXT_OPERATOR_FILE: &str = "operator.key.next";
+/// The public key of a spare that is being named, by which a second run knows the file that the first has left.
+const NEXT_SPARE_FILE: &str = "spare.next";
 
 #[derive(Clone, Debug, Default)]
 pub struct Replacement {
@@ -41,23 +43,38 @@ impl Deployment {
         old_spare: Option<&Path>,
         least_serial: u64,
     ) -> anyhow::Result<u64> {
-        ensure!(!file.exists(), "{} exists already", file.display());
+        let note = self.folder.join(NEXT_SPARE_FILE);
+        let left =
+            OperatorKey::load(file).ok().filter(|key| std::fs::read(&note).is_ok_and(|id| id == key.id().0));
+        ensure!(left.is_some() || !file.exists(), "{} exists already", file.display());
         let mut plan = latest_plan(&self.folder)?.context(UNSIGNED)?;
-        let spares = Vec::from_iter(old_spare.map(SpareFile::load).transpose()?);
-        let signer = signer(&plan.succession, &spares, Some(&self.operator))?;
-        let spare = self.operator.successor(fresh_secret()?);
-        plan.succession.hand_over(signer, self.operator.id(), Some(spare.id()))?;
-        let mut roll = Roll::of(&plan);
-        let own = own_plan(&self.folder, &plan).map(|own| Roll::of(&own));
-        if let Some(known) = own.as_ref().or(spares.first().and_then(|old| old.roll.as_ref())) {
-            roll = Roll {
+        let spare = match left {
+            Some(left) => left,
+            None => self.operator.successor(fresh_secret()?),
+        };
+        if plan.succession.spare() != Some(spare.id()) {
+            let spares = Vec::from_iter(old_spare.map(SpareFile::load).transpose()?);
+            let signer = signer(&plan.succession, &spares, Some(&self.operator))?;
+            plan.succession.hand_over(signer, self.operator.id(), Some(spare.id()))?;
+            let roll = self.roll_to_vouch_for(&plan, spares.first());
+            write_private(&note, spare.id().0)?;
+            write_private(&std::path::absolute(file)?, SpareFile::to_toml(&spare, &roll))?;
+        }
+        let serial = self.sign_again(plan, SignOptions { least_serial, ..SignOptions::default() })?;
+        harbor_lasting::remove(&note)?;
+        Ok(serial)
+    }
+
+    fn roll_to_vouch_for(&self, plan: &Plan, old_spare: Option<&SpareFile>) -> Roll {
+        let (roll, own) = (Roll::of(plan), own_plan(&self.folder, plan).map(|own| Roll::of(&own)));
+        match own.as_ref().or(old_spare.and_then(|old| old.roll.as_ref())) {
+            Some(known) => Roll {
                 nodes: &roll.nodes & &known.nodes,
                 desks: &roll.desks & &known.desks,
                 alerters: &roll.alerters & &known.alerters,
-            };
+            },
+            None => roll,
         }
-        write_private(&std::path::absolute(file)?, SpareFile::to_toml(&spare, &roll))?;
-        self.sign_again(plan, SignOptions { least_serial, ..SignOptions::default() })
     }
 
     /// Signs the latest plan again with a new key. With a spare, the old key is not needed.
