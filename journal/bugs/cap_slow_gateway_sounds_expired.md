@@ -15,3 +15,4 @@ A first fix also needed the plan's date to be after the file's end. Plans are us
 
 **Still open, with no fix.** If the gateway reads a time at which the file was in force, the laptop a later one, and no other clock has been heard, then a slow gateway gives the app the same inputs as a fast laptop. Refusing would lose a true warning in the second case.
 The file is issued, and a caution says where it would sound. `known_issue_an_expired_file_is_refused_at_a_slow_gateway_that_is_alone` shows it.
+A plan that is dated after the file's end changes nothing, as [a fast laptop may have signed it](cap_fast_signer_refuses_warning.md). `known_issue_an_expired_file_is_refused_at_a_slow_gateway_whose_plan_is_newer_than_its_end` shows that.

@@ -357,6 +357,100 @@ mod cap {
     }
 
     #[test]
+    #[should_panic(expected = "an expired file was issued")]
+    fn known_issue_an_expired_file_is_refused_at_a_slow_gateway_whose_plan_is_newer_than_its_end() {
+        let (mut desk, _) = coast();
+        let mut plan = desk.plan.clone();
+        plan.serial = (WALL - Instant::ZERO).as_secs();
+        desk.take(&plan);
+        desk.attach(days_ago(2) + DAY / 2);
+        let outcome = issue_old(&mut desk, "<expires>2027-01-14T08:00:00-00:00</expires>");
+        assert!(outcome.is_err(), "an expired file was issued");
+    }
+
+    #[test]
+    fn a_long_warning_stays_cancelled_for_as_long_as_its_file_runs() {
+        let file = |name, sent, kind| {
+            let file = format!(
+                "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>{name}</identifier><sender>office</sender>\
+                 <sent>2027-01-15T07:{sent}:00-00:00</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>\
+                 <references>office,boil,2027-01-15T07:10:00-00:00</references>\
+                 <info><expires>2027-06-01T08:00:00-00:00</expires><headline>Boil water</headline></info></alert>"
+            );
+            Command::IssueCap { file: Base64(file.into()), everywhere: true }
+        };
+        for (days, is_cancelled) in [(16, true), (100, true), (100, false)] {
+            let (mut desk, _) = coast();
+            if is_cancelled {
+                desk.ask(file("end", 20, "Cancel")).unwrap_err();
+            }
+            let later = Now { wall: WALL + days * DAY, steady: Instant::ZERO + days * DAY };
+            assert_eq!(desk.engine.handle_command(later, file("boil", 10, "Alert")).is_err(), is_cancelled);
+        }
+    }
+
+    /// As release 0.3.0 leaves message 1, and message 5, which updates or cancels it.
+    fn upgraded(is_cancelled: bool) -> App {
+        let (mut desk, _) = coast();
+        let draft = |thread, text: &str| {
+            let wordings = vec![Wording { language: "en".into(), text: text.into() }];
+            AlertDraft { thread, wordings, lifetime_s: 3600, is_test: false, area: Vec::new() }
+        };
+        // It issues both at ten past seven.
+        let mut ask = |command| {
+            let wall = Instant::ZERO + (WALL - Instant::ZERO - Duration::from_secs(50 * 60));
+            desk.engine.handle_traffic(NOW, [Traffic::Closed]);
+            desk.engine =
+                Engine::open(Database::open(&desk.database.0).unwrap(), Now { wall, ..NOW }).unwrap();
+            desk.engine.handle_command(Now { wall, ..NOW }, command).unwrap();
+            desk.engine.status().alerts[0].thread
+        };
+        let thread = ask(Command::IssueAlert { draft: draft(None, "Stay indoors") });
+        ask(match is_cancelled {
+            true => Command::CancelAlert { thread },
+            false => Command::IssueAlert { draft: draft(Some(thread), "Leave") },
+        });
+        let memos =
+            format!("INSERT INTO memo VALUES ('cap.1 office,1', '{thread}'), ('cap.1 office,5', '{thread}')");
+        desk.database.1.execute_batch(&memos).unwrap();
+        desk.engine = Engine::open(Database::open(&desk.database.0).unwrap(), NOW).unwrap();
+        desk
+    }
+
+    fn own_alerts(desk: &App) -> Vec<(AlertState, &str)> {
+        let alerts = desk.engine.status().alerts.iter();
+        alerts.map(|alert| (alert.state, alert.wordings[0].text.lines().next().unwrap())).collect()
+    }
+
+    #[test]
+    fn an_older_file_undoes_nothing_that_the_last_release_issued() {
+        for (is_cancelled, left) in
+            [(false, (AlertState::Current, "Leave")), (true, (AlertState::Cancelled, "Stay indoors"))]
+        {
+            let mut desk = upgraded(is_cancelled);
+            assert!(!issue(&mut desk, ("Update", 3), 1, &[("Wait", COAST)]));
+            assert!(!issue(&mut desk, ("Cancel", 4), 1, &[]));
+            assert_eq!(own_alerts(&desk), [left]);
+        }
+    }
+
+    #[test]
+    fn later_files_go_on_in_their_order_from_what_the_last_release_issued() {
+        let mut desk = upgraded(false);
+        for (number, refers_to, is_issued) in [(30, 5, true), (20, 1, false), (3, 1, false), (40, 1, true)] {
+            let words = format!("Step {number}");
+            assert_eq!(
+                issue(&mut desk, ("Update", number), refers_to, &[(&words, COAST)]),
+                is_issued,
+                "{number}"
+            );
+        }
+        assert_eq!(own_alerts(&desk), [(AlertState::Current, "Step 40")]);
+        assert!(issue(&mut desk, ("Cancel", 50), 40, &[]));
+        assert_eq!(own_alerts(&desk), [(AlertState::Cancelled, "Step 40")]);
+    }
+
+    #[test]
     fn a_revoked_gateway_keeps_its_place_in_an_area() {
         let (mut desk, mut ana) = coast();
         assert!(issue(&mut desk, ("Alert", 1), 0, &[("Leave", SOUTH)]));

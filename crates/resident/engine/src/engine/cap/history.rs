@@ -10,6 +10,7 @@ use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::cover::{self, Cover, OWN_CELL};
+use crate::api::{Alert, AlertState};
 
 pub type Nodes = BTreeSet<NodeId>;
 pub type Digest = [u8; 8];
@@ -67,6 +68,11 @@ impl Record {
         cells.into_iter().all(|cell| cancellations.iter().any(|later| lifts(later, cell)))
     }
 
+    /// The thread of a message that release 0.3 or an earlier one issued. Those kept nothing else of it but its id.
+    fn undated_thread(&self) -> Option<u32> {
+        self.outcome.filter(|_| self.name.sent_s.is_none()).map(|(thread, _)| thread)
+    }
+
     fn ids(&self) -> impl Iterator<Item = &String> {
         [&self.name].into_iter().chain(&self.references).map(|name| &name.id)
     }
@@ -78,8 +84,14 @@ impl<'a> Incident<'a> {
         let (mut members, mut ids) = (vec![message], BTreeSet::from_iter(message.ids()));
         let mut others = Vec::from_iter(known.iter().filter(|other| other.is_test == message.is_test));
         while let Some(place) = others.iter().position(|other| other.ids().any(|id| ids.contains(id))) {
-            ids.extend(others[place].ids());
-            members.push(others.swap_remove(place));
+            let member = others.swap_remove(place);
+            ids.extend(member.ids());
+            if let Some(thread) = member.undated_thread() {
+                ids.extend(
+                    others.iter().filter(|it| it.undated_thread() == Some(thread)).map(|it| &it.name.id),
+                );
+            }
+            members.push(member);
         }
         Self(members)
     }
@@ -94,6 +106,19 @@ impl<'a> Incident<'a> {
     /// Whether the message refers to one that this app has not read.
     pub fn lacks_reference_of(&self, message: &Record) -> bool {
         message.references.iter().any(|name| self.0.iter().all(|it| it.name.id != name.id))
+    }
+
+    /// Whether an undated message may have replaced this one, or a cancellation of the same time have ended it.
+    /// Any such was sent before the thread's latest alert was issued, and before the files that have acted on it since.
+    pub fn may_have_overtaken(&self, message: &Record, alert: &Alert) -> bool {
+        let is_referred = |it: &&Record| message.references.iter().any(|name| name.id == it.name.id);
+        let undated = || self.0.iter().filter(|it| it.undated_thread() == Some(alert.thread));
+        let has_acted = |it: &&&Record| it.threads.iter().chain(&it.outcome).any(|it| it.0 == alert.thread);
+        let since = self.0.iter().filter(has_acted).filter_map(|it| it.name.sent_s);
+        let latest_s = since.fold(alert.issued_s.into(), i64::min);
+        undated().any(is_referred)
+            && (alert.state == AlertState::Cancelled || !undated().all(is_referred))
+            && message.name.sent_s <= Some(latest_s)
     }
 
     /// Those of these nodes at which no other message has replaced this one.

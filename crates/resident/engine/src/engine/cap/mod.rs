@@ -116,7 +116,7 @@ impl Engine {
         }
 
         let parts = place([now_s, latest_s], region, everywhere, &mut message, &mut record, &known)?;
-        let in_force = self.standing_among(own)?;
+        let in_force = self.standing_among(own.clone())?;
         let steps = Steps::new(now_s, &record, parts, &known, &in_force);
         if steps.is_empty() && issued.is_some() {
             return Ok(Reading { record, issued, ..Reading::default() });
@@ -129,6 +129,9 @@ impl Engine {
                 Some(lack) => Problem::new(Cause::NotFound, format_args!("the file cancels nothing: {lack}")),
                 None => remarks::why_no_warning(now_s, &message, &record),
             });
+        }
+        if issued.is_none() {
+            ensure_not_overtaken(now_s, &record, &known, &own)?;
         }
         self.ensure_all_can_be_issued(&steps, in_force.len())?;
         let mut cautions = remarks::cautions([now_s, latest_s], &message, &record, &steps);
@@ -216,6 +219,23 @@ impl Engine {
             )));
         }
         Ok(())
+    }
+}
+
+fn ensure_not_overtaken(
+    now_s: i64,
+    message: &Record,
+    known: &[Record],
+    own: &[Alert],
+) -> Result<(), Problem> {
+    let incident = Incident::of(message, known);
+    // A date that a fast clock gave says nothing of what came before it.
+    let mut dated = own.iter().filter(|alert| i64::from(alert.issued_s) <= now_s + parts::CLOCK_SLACK_S);
+    match dated.find(|alert| incident.may_have_overtaken(message, alert)) {
+        Some(Alert { thread, .. }) => Err(Problem::invalid(format_args!(
+            "it was sent before alert {thread} was last changed, and an earlier release kept no date of the file that did so; if this is the latest, change the alert yourself"
+        ))),
+        None => Ok(()),
     }
 }
 
