@@ -18,7 +18,7 @@ use harbor_desktop::api::{
 use harbor_desktop::{Folder, Page, Session};
 
 use crate::files;
-use crate::output::{complain, say};
+use crate::output::{complain, say, warn};
 
 const EXIT_CODES: &str = "Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no such contact, file or identity, \
     4 refused, 5 expired, 6 timed out";
@@ -132,6 +132,25 @@ impl Script {
     }
 }
 
+/// What `--region` and `--trust-new-operator` say.
+#[derive(Clone, Copy)]
+struct GivenPlan<'a> {
+    path: Option<&'a Path>,
+    is_founded_anew: bool,
+}
+
+impl GivenPlan<'_> {
+    fn set(self, session: &mut Session) -> anyhow::Result<()> {
+        let Some(path) = self.path else { return Ok(()) };
+        let plan = read(path)?;
+        let set = session.call::<()>(&match self.is_founded_anew {
+            true => Command::TrustNewOperator { plan },
+            false => Command::SetRegion { plan },
+        });
+        set.with_context(|| format!("cannot use {}", path.display()))
+    }
+}
+
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let default = || dirs::data_local_dir().map(|data| data.join("harbor"));
     let folder =
@@ -140,16 +159,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Some(Script::Backup { .. }) => Session::open_offline(&folder)?,
         script => Session::open_for(&folder, script.as_ref().is_none_or(Script::prints_calls))?,
     };
-    let set_region = |path: PathBuf| {
-        let plan = read(&path)?;
-        let set = session.call::<()>(&match args.trust_new_operator {
-            true => Command::TrustNewOperator { plan },
-            false => Command::SetRegion { plan },
-        });
-        set.with_context(|| format!("cannot use {}", path.display()))
-    };
-    let outcome = args.region.clone().map_or(Ok(()), set_region).and_then(|()| match args.script {
-        Some(script) => run_script(&mut session, script, args.region.as_deref()),
+    let region = GivenPlan { path: args.region.as_deref(), is_founded_anew: args.trust_new_operator };
+    let outcome = region.set(&mut session).and_then(|()| match args.script {
+        Some(script) => run_script(&mut session, script, region),
         None => serve(&mut session, &folder, args.port.unwrap_or(0)),
     });
     let exit =
@@ -172,11 +184,11 @@ fn serve(session: &mut Session, folder: &Folder, port: u16) -> anyhow::Result<Ex
     Ok(Exit::Done)
 }
 
-fn run_script(session: &mut Session, script: Script, region: Option<&Path>) -> anyhow::Result<Exit> {
+fn run_script(session: &mut Session, script: Script, region: GivenPlan) -> anyhow::Result<Exit> {
     match script {
         Script::Send(args) => return send::run(session, args),
         Script::Alert(args) => return alert::run(session, args),
-        Script::Publish => return publish::run(session, region),
+        Script::Publish => return publish::run(session, region.path),
         Script::Call(args) => return calls::call(session, args),
         Script::Calls { all } => return calls::list(session, all),
         Script::Mark(args) => return calls::mark(session, args),
@@ -206,6 +218,10 @@ fn run_script(session: &mut Session, script: Script, region: Option<&Path>) -> a
         }
         Script::Restore { backup } => {
             session.call::<()>(&Command::Restore { backup: read(&backup)?, passphrase: passphrase()? })?;
+            // Only now is there an identity, whose region the plan may or may not follow.
+            if let Err(error) = region.set(session) {
+                warn(format_args!("the app keeps the backup's plan, and {error:#}"));
+            }
             print_card(session)?;
         }
     }

@@ -130,3 +130,46 @@ fn an_emergency_text_goes_to_the_dispatchers_of_the_gateways_plan() -> Result<()
     ensure!(got.contains("Flood"), "{got}");
     Ok(())
 }
+
+#[test]
+fn a_backup_from_before_a_region_was_founded_anew_follows_it_only_when_told_to() -> Result<()> {
+    let cove = Cove::new()?;
+    let passphrase = cove.folder.path().join("passphrase");
+    fs::write(&passphrase, "seven herons wade the bay\n")?;
+    let with_passphrase = |words: &str| {
+        let output = cove.command(words).stdin(fs::File::open(&passphrase)?).output()?;
+        let complaint = String::from_utf8(output.stderr)?;
+        ensure!(output.status.success(), "{words}: {complaint}");
+        Ok((String::from_utf8(output.stdout)?, complaint))
+    };
+    with_passphrase("app --folder ana backup ana.backup")?;
+    fs::remove_dir_all(cove.folder.path().join("cove"))?;
+    cove.must("region keys cove.toml cove")?;
+    cove.must("region sign cove.toml cove")?;
+    let old = cove.must("app --folder ana card")?;
+    let new = cove.must("app --folder ana --region cove/region.plan --trust-new-operator card")?;
+    assert_ne!(old, new);
+
+    let restore = "--region cove/region.plan restore ana.backup";
+    assert_eq!(
+        with_passphrase(&format!("app --folder told --trust-new-operator {restore}"))?,
+        (new, String::new())
+    );
+    let (card, complaint) = with_passphrase(&format!("app --folder untold {restore}"))?;
+    ensure!(card == old && complaint.contains("keeps the backup's plan"), "{complaint}");
+    Ok(())
+}
+
+#[test]
+fn the_refusal_of_a_desks_card_says_how_to_keep_the_desk_in_a_region_that_is_founded_anew() -> Result<()> {
+    let cove = Cove::new()?;
+    cove.appoint("maria")?;
+    fs::remove_dir_all(cove.folder.path().join("cove"))?;
+    cove.must("region keys cove.toml cove")?;
+    let (code, said) = cove.run("region sign cove.toml cove")?;
+    ensure!(code == Some(1) && said.contains("delete each `card` line"), "{said}");
+    let file = cove.folder.path().join("cove.toml");
+    let text = fs::read_to_string(&file)?;
+    fs::write(file, Vec::from_iter(text.lines().filter(|line| !line.starts_with("card"))).join("\n"))?;
+    cove.must("region sign cove.toml cove").map(drop)
+}

@@ -90,7 +90,8 @@ impl<'a> RegionFile<'a> {
                 ensure!(
                     card.is_none_or(|card| card.check(founder, &region).is_ok()),
                     "the card of the {kind} {} is from another region; make its app's folder with this region's \
-                     plan, and list the new card",
+                     plan, and list the new card. If you are founding the region anew, delete each `card` line instead, \
+                     as the keys stay good",
                     quoted(name)
                 );
                 let listed = region.desks.iter().find(|desk| kind == "desk" && desk.name == *name);
