@@ -1378,6 +1378,12 @@ export default {
     "yo deja pibliye yon fichye ak menm idantifyan ak menm <sent>, men ak lòt mo; yon koreksyon bezwen yon <sent> ki pi ta",
     "已发布过标识符和 <sent> 相同但内容不同的文件；更正需要更晚的 <sent>",
   ],
+  "it was sent before alert {thread} was last changed, and an earlier release kept no date of the file that did so; if this is the latest, change the alert yourself":
+    [
+      "se envió antes del último cambio de la alerta {thread}, y una versión anterior no guardó la fecha del archivo que lo hizo; si este es el más reciente, cambie la alerta usted mismo",
+      "yo te voye l anvan dènye chanjman alèt {thread} la, epi yon ansyen vèsyon pa t kenbe dat fichye ki te fè chanjman an; si se li ki pi resan, chanje alèt la ou menm",
+      "它发送于警报 {thread} 上次更改之前，而旧版本未保存那次更改所用文件的日期；如果这是最新的文件，请自行更改该警报",
+    ],
   "it would leave {in_force} alerts in force, with one for each area that has its own words, and an app may have {MOST_CURRENT}":
     [
       "dejaría {in_force} alertas vigentes, una por cada zona con texto propio, y una aplicación puede tener {MOST_CURRENT}",
