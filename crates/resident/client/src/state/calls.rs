@@ -50,6 +50,8 @@ pub struct Calls {
     pub must_leave_untaken: bool,
     /// This run has asked the desks what became of its calls of days ago.
     pub has_asked_after_old: bool,
+    /// It was closed for so long that letters to it may have expired, and has yet to ask what it missed.
+    pub was_long_away: bool,
     /// The app is running for a script that prints no calls, and whether this attachment has been told so.
     pub are_hidden: bool,
     pub are_said_hidden: bool,

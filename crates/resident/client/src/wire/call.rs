@@ -158,7 +158,7 @@ pub enum ToDispatcher {
     },
     /// For colleagues: a person is at the desk, and these calls are on their screen.
     Seen(Vec<CallId>),
-    /// Its sender was restored.
+    /// Its sender was restored, or was away for days.
     CatchUp,
     /// These words follow a call that its sender has taken, and are on their screen.
     Holds(CallId),

@@ -132,6 +132,35 @@ fn a_restored_colleague_neither_passes_on_a_taken_call_nor_takes_it_from_its_gat
     assert_eq!(county.queue(pat, Section::New), [["help"]]);
 }
 
+#[test]
+fn a_colleague_who_is_back_after_days_has_its_marks_and_passes_nothing_on() {
+    for mark in [Mark::Taken, Mark::Closed] {
+        let (mut county, [maria, dev, pat, ana]) = County::staffed();
+        county.run_s(30);
+        county.call(ana, "help");
+        county.stop(dev);
+        county.mark(maria, "help", mark);
+        [maria, pat, ana].into_iter().for_each(|who| county.stop(who));
+        county.run_s(4 * 86_400);
+        [pat, dev].into_iter().for_each(|who| county.start(who));
+        county.run_s(600);
+        assert_eq!(county.standing(dev, "help"), by(mark.into(), "Maria"));
+        assert!(county.log(pat).is_empty());
+    }
+}
+
+#[test]
+fn a_colleague_who_is_back_after_days_gets_a_call_that_came_meanwhile_and_is_still_open() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    county.stop(dev);
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Taken);
+    county.run_s(4 * 86_400);
+    county.start(dev);
+    county.run_s(10);
+    assert_eq!(county.standing(dev, "help"), by(Stage::Taken, "Maria"));
+}
+
 /// One call, among moves, outages, restores and new plans. Returns the listed dispatchers, and who closed it.
 fn play(seed: u64) -> (County, Vec<usize>, Option<usize>) {
     let (mut county, [maria, dev, pat, ana]) = County::staffed();

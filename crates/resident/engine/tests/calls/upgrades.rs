@@ -83,9 +83,13 @@ fn is_new_at_the_next_desk_after_its_close(has_desk_run: bool) -> bool {
     county.run_s(1);
     county.mark(maria, "help", Mark::Closed);
     county.forget_what_is_new(maria);
+    // So that no repeat comes while she is there.
+    county.kill_node(QUAY);
+    county.wipe_node(HALL);
     has_desk_run.then(|| county.start(maria));
-    county.run_s(2);
+    county.run_s(10);
     county.stop(maria);
+    county.start_node(QUAY);
     county.run_s(3600);
     !county.queue(pat, Section::New).is_empty()
 }

@@ -128,6 +128,7 @@ impl<S: Storage> Client<S> {
             },
         );
         self.spare_letters(missed);
+        self.calls.was_long_away |= missed >= Draft::DEFAULT_LIFETIME;
     }
 
     /// One that was waiting in a backup may have been sent, and even closed, since. So may one that was shown.

@@ -194,12 +194,14 @@ impl<S: Storage> Client<S> {
         word: &ToDispatcher,
     ) -> Vec<u64> {
         let (twin, mut rows) = (self.under_other_id(word), Vec::new());
-        let lifetime =
-            if matches!(word, ToDispatcher::Seen(_) | ToDispatcher::Holds(_) | ToDispatcher::Unseen(_)) {
+        let lifetime = match word {
+            ToDispatcher::Seen(_) | ToDispatcher::Holds(_) | ToDispatcher::Unseen(_) => {
                 Lifetime::at_least(ALARM_TIME)
-            } else {
-                Lifetime::DEFAULT
-            };
+            }
+            // One who is away for longer than it lasts would come back to a call that is new for them.
+            ToDispatcher::Marks(..) => Lifetime::at_least(super::caller::MEMORY),
+            _ => Lifetime::DEFAULT,
+        };
         let audience = self.audience(audience);
         for (word, &(key, to)) in
             [word].into_iter().chain(&twin).flat_map(|word| audience.iter().map(move |to| (word, to)))

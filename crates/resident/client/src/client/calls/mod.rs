@@ -178,6 +178,9 @@ impl<S: Storage> Client<S> {
         self.resubmit_calls(now);
         self.resubmit_letters(now, self.letter_rows(|letter| !is_onward(letter))?)?;
         self.ask_after_old_calls(now)?;
+        if std::mem::take(&mut self.calls.was_long_away) && self.is_dispatcher() {
+            self.catch_up(now)?;
+        }
         self.review_enrolment(now)
     }
 

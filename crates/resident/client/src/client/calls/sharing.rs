@@ -223,7 +223,7 @@ impl<S: Storage> Client<S> {
     }
 
     /// Whoever knows later marks than these answers with them.
-    fn catch_up(&mut self, now: Instant) -> Result<(), Error> {
+    pub(super) fn catch_up(&mut self, now: Instant) -> Result<(), Error> {
         self.tell_dispatchers(now, Audience::Colleagues, Kind::Emergency, &ToDispatcher::CatchUp);
         self.tell_dispatchers(now, Audience::OtherDesks, Kind::Normal, &ToDispatcher::CatchUp);
         for (call, DeskCall { marks, .. }) in self.shown_calls()? {
