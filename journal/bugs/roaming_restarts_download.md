@@ -19,7 +19,3 @@ with each look that ends a transfer.
 **More tests.** `so_does_one_of_forty_minutes` beside the first, `an_emergency_that_waits_brings_looks_at_a_gateway_that_was_no_better_even_during_a_download` in the dialler's tests, and `the_link_is_told_how_long_a_call_has_had_no_answer` in the engine's.
 
 **Cost.** An emergency with no answer makes the app move up to 20 times in its first hour, and each move ends a transfer. During a long transfer, texts and mail from elsewhere wait longer for a look, by up to the time that it has already taken.
-
-We weighed three smaller cures, and built none. Doubling the 30 minutes after each look that found nothing ends every transfer, and so does looking only while the resident has an emergency of their own.
-Both let an emergency or an alert for this resident, which only the other gateway can bring, wait for hours behind a video, which is worse than a video that waits for the cut to end.
-Asking the other gateway what it reaches without attaching, while the transfer goes on, has no such cost. It needs a new question in the app's link, and an engine that speaks to two gateways at once.

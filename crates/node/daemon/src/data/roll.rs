@@ -63,18 +63,24 @@ impl Roll {
     }
 
     pub fn add(&self, files: &[FileId]) {
-        let mut files = files.to_vec();
-        let folder = self.folder().or_else(|| {
-            let folder = self.next_name().filter(|_| !files.is_empty())?;
-            let _ = [self.data.join("spare"), self.shelf.clone(), folder.clone()].map(fs::create_dir);
-            // Those that a roll leaves out may be taken for a backup's.
-            files = files_in(&self.data);
-            Some(folder)
-        });
-        let Some(folder) = folder else { return };
+        let Some(folder) = files.first().and_then(|_| self.folder().or_else(|| self.begin().ok())) else {
+            return;
+        };
         for file in files.iter().filter(|&&file| !self.lacks(file)) {
             let _ = File::create_new(folder.join(file.to_string()));
         }
+    }
+
+    /// A first roll is whole or absent, as an earlier release's file that it left out would be taken for a backup's.
+    fn begin(&self) -> io::Result<PathBuf> {
+        let (draft, folder) = (self.shelf.join("draft"), self.next_name().ok_or(ErrorKind::Other)?);
+        let _ = fs::remove_dir_all(&draft);
+        let _ = [self.data.join("spare"), self.shelf.clone(), draft.clone()].map(fs::create_dir);
+        files_in(&self.data)
+            .iter()
+            .try_for_each(|file| File::create(draft.join(file.to_string())).map(drop))?;
+        File::open(&draft)?.sync_all()?;
+        fs::rename(draft, &folder).map(|()| folder)
     }
 
     pub fn remove(&self, file: FileId) {
@@ -132,5 +138,31 @@ impl Roll {
 
     fn lacks(&self, file: FileId) -> bool {
         fs::metadata(self.data.join(file.to_string())).is_err_and(|it| it.kind() == ErrorKind::NotFound)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_roll_names_all_of_its_log_from_the_start_and_a_backups_is_kept_apart() -> io::Result<()> {
+        let data = tempfile::tempdir()?;
+        let (roll, files) = (Roll::of(data.path()), [1, 2, 3].map(FileId));
+        let write = |file: &FileId| fs::write(data.path().join(file.to_string()), "mail");
+        files[..2].iter().try_for_each(write)?;
+        roll.add(&files[1..2]);
+        assert_eq!(roll.all(), [files[..2].iter().copied().collect()]);
+
+        let backups = roll.folder().ok_or(ErrorKind::NotFound)?;
+        roll.resume(&files[..2], true);
+        write(&files[2])?;
+        roll.add(&files[2..]);
+        fs::create_dir(&backups)?;
+        File::create(backups.join(files[0].to_string()))?;
+        assert_eq!(roll.all(), [[files[0]].into(), files.into()]);
+        roll.resume(&files, true);
+        assert_eq!((roll.all().len(), roll.missing()), (1, vec![UNKNOWN]));
+        Ok(())
     }
 }
