@@ -241,6 +241,7 @@ impl Engine {
         match traffic {
             Traffic::Opened(gateway) => {
                 self.now = client.handle_gateway_clock(self.now, gateway.clock);
+                self.store.note_link_opened();
                 self.status.turned_away = None;
                 client.handle_link_opened();
                 self.held = held::Held::default();

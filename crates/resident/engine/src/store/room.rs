@@ -99,7 +99,7 @@ pub(super) struct Space {
     reserve: RefCell<Box<dyn Reserve>>,
     room: Cell<Room>,
     is_for_emergency: Cell<bool>,
-    /// An emergency's receipt has come since the last commit.
+    /// An emergency's receipt has come since the last commit, or a link has opened.
     has_answer: Cell<bool>,
     /// The greatest need that has found no room, until the reserve has recovered.
     unmet: Cell<Option<Need>>,
@@ -169,6 +169,11 @@ impl Store {
             Kind::Emergency => can_meet(Need::TheirEmergency),
             Kind::Note => true,
         }
+    }
+
+    /// Timers that the gateway's clock makes due are then written, before the app is attached.
+    pub fn note_link_opened(&self) {
+        self.space.has_answer.set(true);
     }
 
     /// What the client's commit of these events is for.
