@@ -21,6 +21,8 @@ const OPERATOR_FILE: &str = "operator.key";
 const SIGNED_HERE_FILE: &str = "signed-here.plan";
 /// The folder's own last plan, while the one that it signed last is only a copied one signed again. Empty if it had none.
 const OWN_FILE: &str = "own.plan";
+/// Beside an empty [`OWN_FILE`]: the nodes' keys that the spare key's file lists.
+const ROLL_FILE: &str = "own.keys";
 /// One that it signed under handovers that the network never had, until a later plan continues those too.
 const BRANCH_FILE: &str = "branch.plan";
 const CONFIG_FILE: &str = "node.toml";
@@ -108,6 +110,7 @@ impl Deployment {
         }
         let serial = self.sign_region(region, options)?;
         harbor_lasting::remove(&self.folder.join(OWN_FILE))?;
+        harbor_lasting::remove(&self.folder.join(ROLL_FILE))?;
         Ok(serial)
     }
 

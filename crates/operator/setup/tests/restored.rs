@@ -442,6 +442,29 @@ fn the_plan_that_was_installed_on_a_node_stands_in_for_a_backup() -> Result<()> 
 }
 
 #[test]
+fn a_changed_key_that_only_a_key_file_or_the_spare_shows_is_not_signed_unasked() -> Result<()> {
+    for is_lost in [false, true] {
+        let mut office = Office::new(ring(&[])?)?;
+        let (spares, options) = (vec![office.name_spare(false, "spare", None)?], office.options());
+        office.sign(false, ring(&[])?, &["clinic".into()])?;
+        if is_lost {
+            office.lose_backup()?;
+            Deployment::replace_key(&office.backup, &Replacement { spares, keep: Vec::new(), options })?;
+        } else {
+            let delete =
+                Command::new("find").arg(&office.backup).args(["-name", "*.plan", "-delete"]).status()?;
+            assert!(delete.success());
+            office.catch_up()?;
+        }
+        let refusal = office.sign(true, ring(&[])?, &[]).err().map(|error| error.to_string());
+        assert!(refusal.is_some_and(|it| it.contains("a key for \"clinic\" that")));
+        office.vouched.push("clinic".into());
+        office.sign(true, ring(&[])?, &[])?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_key_that_a_copied_plan_has_changed_is_not_signed_unasked() -> Result<()> {
     for (has_key_file, is_replaced) in [(true, false), (false, false), (true, true)] {
         let mut office = Office::new(ring(&[])?)?;

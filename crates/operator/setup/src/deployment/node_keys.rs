@@ -8,7 +8,7 @@ use anyhow::ensure;
 use harbor_region::input::{Names, quoted};
 use harbor_region::{KeyFile, Node, NodeId, Plan, PublicKey, Region};
 
-use super::{Deployment, fresh_secret, own_plan, write_private};
+use super::{Deployment, ROLL_FILE, fresh_secret, own_plan, write_private};
 use crate::configure::KEY_FILE;
 
 /// Beside a key that no plan has yet: the public key that it is to replace, or nothing.
@@ -46,24 +46,26 @@ impl Deployment {
 
     /// A plan that was copied in may be a thief's, and the region file, which has no keys, doesn't show one that was changed.
     pub(super) fn check_copied_keys(&self, region: &Region) -> anyhow::Result<()> {
-        let Some(own) = self.latest.as_ref().and_then(|latest| own_plan(&self.folder, latest)) else {
-            return Ok(());
-        };
-        let mut changed = Vec::new();
+        let own = self.latest.as_ref().and_then(|latest| own_plan(&self.folder, latest));
+        let (roll, mut changed) = (fs::read(self.folder.join(ROLL_FILE)).ok(), Vec::new());
         for (id, node) in region.node_ids().zip(&region.nodes).filter(|(_, node)| !node.revoked) {
             let Some(key) = self.public_key(id, node)? else { continue };
-            let filed = || KeyFile::load(&self.node_folder(&node.name).join(KEY_FILE));
-            let is_changed = own.region.find_node(&node.name).is_some_and(|id| own.key(id) != Some(&key));
-            if is_changed
-                && !self.vouched.contains(&node.name)
-                && !filed().is_ok_and(|it| it.keys.public() == key)
-            {
+            let filed =
+                KeyFile::load(&self.node_folder(&node.name).join(KEY_FILE)).ok().map(|it| it.keys.public());
+            let is_changed = match (&own, &roll) {
+                (Some(own), _) => {
+                    own.region.find_node(&node.name).map_or(filed.is_some(), |id| own.key(id) != Some(&key))
+                }
+                (None, Some(roll)) => !roll.as_chunks().0.contains(&key.0),
+                (None, None) => filed.is_some(),
+            };
+            if filed != Some(key) && is_changed && !self.vouched.contains(&node.name) {
                 changed.push(quoted(&node.name).to_string());
             }
         }
         ensure!(
             changed.is_empty(),
-            "the plan that was copied in has a key for {} that this folder never made. If you renewed or reinstated that \
+            "the plan that was copied in has a key for {} that this folder never made. If you added, renewed or reinstated that \
              node yourself, sign with --keep NAME. If a thief may have, run `harbor region replace-key` with --overrule",
             changed.join(", ")
         );

@@ -7,7 +7,7 @@ use harbor_region::{OperatorKey, Plan, PlanError, Roll, SpareFile, Succession};
 
 use super::overruling::{Overruled, overrule, strangers};
 use super::{
-    Deployment, OPERATOR_FILE, OWN_FILE, SignOptions, branch, fresh_secret, latest_plan, own_plan,
+    Deployment, OPERATOR_FILE, OWN_FILE, ROLL_FILE, SignOptions, branch, fresh_secret, latest_plan, own_plan,
     signed_file, signed_here, write_private,
 };
 
@@ -102,6 +102,9 @@ impl Deployment {
         }
         let roll =
             spares.iter().find(|spare| spare.key.id() == first.id()).and_then(|spare| spare.roll.as_ref());
+        if let Some(roll) = roll.filter(|_| own.is_none()) {
+            write_private(&folder.join(ROLL_FILE), Vec::from_iter(roll.nodes.iter().flatten().copied()))?;
+        }
         let strangers = if options.overrule { Vec::new() } else { strangers(&plan, own.as_ref(), roll) };
         let (mut plan, overruled) = match options.overrule {
             true => overrule(&plan, own.as_ref(), roll, keep)?,
