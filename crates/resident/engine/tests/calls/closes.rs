@@ -208,7 +208,7 @@ fn play(seed: u64) -> (County, Vec<usize>, Option<usize>) {
 fn a_seeded_call_ends_closed_at_every_desk_that_has_it_or_else_with_a_person() {
     let number = |name, usual| std::env::var(name).map_or(usual, |text: String| text.parse().unwrap());
     let first = number("HARBOR_FIRST_SEED", 0);
-    let once_failed = [171, 177, 227].into_iter().filter(|_| first == 0);
+    let once_failed = [171, 177, 227, 1168].into_iter().filter(|_| first == 0);
     for seed in (first..first + number("HARBOR_SEEDS", 16)).chain(once_failed) {
         println!("seed {seed}");
         let (mut county, listed, closer) = play(seed);

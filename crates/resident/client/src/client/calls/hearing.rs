@@ -46,7 +46,7 @@ impl<S: Storage> Client<S> {
             }
             ToDispatcher::Keeps { call, other, tried } => {
                 let call = self.own_id(now, call, Some(other))?;
-                self.answer_keeper(now, &desk, call)?;
+                self.answer_keeper(now, &desk, call, &tried)?;
                 self.hear_of(now, &desk, call, None)?;
                 self.hear_kept(now, call, &desk, &tried)?;
             }
@@ -84,17 +84,15 @@ impl<S: Storage> Client<S> {
     }
 
     /// Another desk has just got a call that had spread already. Any other is told of as it spreads.
-    fn answer_keeper(&mut self, now: Instant, from: &Desk, call: CallId) -> Result<(), Error> {
+    fn answer_keeper(&mut self, now: Instant, from: &Desk, call: CallId, tried: &[u8]) -> Result<(), Error> {
         let record = self.stored_desk_call(call)?.filter(|it| it.is_spread && !self.is_colleague(from));
         let Some(DeskCall { caller, elsewhere, marks, .. }) = record else { return Ok(()) };
-        // The marks may be those of a dispatcher who was revoked before they had read them.
+        // The marks may be those of a dispatcher who was revoked before they, or those who passed it on, had read them.
         if !marks.is_empty() {
-            self.tell_dispatchers(
-                now,
-                Audience::Only(from.key),
-                Kind::Emergency,
-                &ToDispatcher::Marks(call, marks),
-            );
+            let word = ToDispatcher::Marks(call, marks);
+            for audience in [Audience::Only(from.key), Audience::Among(tried)] {
+                self.tell_dispatchers(now, audience, Kind::Emergency, &word);
+            }
         } else if caller.is_some() && elsewhere.is_none() {
             self.tell_dispatchers(now, Audience::Only(from.key), Kind::Normal, &ToDispatcher::Has(call));
         }
