@@ -111,3 +111,23 @@ fn a_backup_by_a_release_with_no_rolls_is_told_apart_and_files_that_a_roll_has_m
     assert_eq!(Strays::among(files, &[roll(&first)])?.other_logs, [[7, 8].map(of_old_release)]);
     Ok(())
 }
+
+#[test]
+#[should_panic(expected = "a record is lost")]
+fn known_issue_a_backup_by_an_earlier_release_cuts_off_nothing_that_it_saved_later() {
+    // Such a release went on in its last file, under a name of version 1.
+    let (mut rig, mut copies) = (Rig::new(QUOTA), [MemoryDisk::default(), MemoryDisk::default()]);
+    for (record, copy) in ["old", "later"].iter().zip(&mut copies) {
+        rig.store.put(record.as_bytes()).unwrap();
+        rig.settle();
+        let (file, len) = rig.store.disk_mut().list().unwrap()[0];
+        let mut bytes = vec![0; len as usize];
+        rig.store.disk_mut().read_at(file, 0, &mut bytes).unwrap();
+        copy.append(FileId(1 << 96 | file.0 & ((1 << 96) - 1)), &bytes).unwrap();
+    }
+    let [backup, folder] = copies;
+    let upgraded = live(&folder, 2, "new");
+    let found = restore_with(&[roll(&upgraded)], backup, upgraded).unwrap();
+    assert!(found.contains("old") && found.contains("new"));
+    assert!(found.contains("later"), "a record is lost");
+}
