@@ -23,3 +23,5 @@ The outside check met that wait with `--seed 3`: two identities waited on a radi
 The offer now comes after 24 such waits, within 5 to 50 minutes, and that is worked out again every 5 minutes. In a long storm the handshake therefore joins the backlog of receipts, where it used to come 6 hours later. It passes no text.
 
 The first test held the app to silence for five hours, which was the bug. As `an_identity_that_is_lost_on_the_way_is_told_again_within_an_hour` it holds it to 45 minutes, and `and_within_minutes_once_the_radios_are_calm` follows it.
+
+The outside check with `--seed 3` still failed once after this, as its calm ends when all mail has come, after 26 s, and doesn't wait for an identity. A copy of it that waited 320 s more passed, in one run.
