@@ -1,5 +1,7 @@
 # Only one app kept a call's minute, and only in memory
 
+With `polled_desk_keeps_call`.
+
 Found by the testers `desk` and `calls`, models.
 
 **How it showed.** The app that got a call died, and its colleague never passed it on. A desk that ran `calls` every 20 s kept an untouched call for good. A colleague's touch did not count.

@@ -1,5 +1,7 @@
 # A returning dispatcher got mail before the plan
 
+With `newcomers_mark_not_heard` and `call_from_new_gateway_has_no_place`.
+
 Found by the tester `calls`, a model.
 
 **How it showed.** He never learnt of a double take with a newly listed dispatcher, declined a newcomer's mark for minutes, or had a call with no place for good.

@@ -12,4 +12,4 @@ Found by the tester `pocket`, a model.
 
 **Test.** `crates/resident/page/phones/full.test.js`, on a real file system in both browsers.
 
-**Left.** Chromium's loss stays open, and its test is expected to fail. The browser drops the worker before any of our code runs, and with no worker and no internet none can. The identity is there at the next visit with internet, and a gateway's own page can call meanwhile.
+**Left.** Chromium's loss stays open, and `known_issue_a_browser_that_has_started_on_a_full_disk_opens_the_app_offline` shows it. The browser drops the worker before any of our code runs, and with no worker and no internet none can. The identity is there at the next visit with internet, and a gateway's own page can call meanwhile.

@@ -1,5 +1,7 @@
 # A new call with the words of an old one was swallowed
 
+With `same_call_after_restore`.
+
 Found by the tester `review`, a model.
 
 **How it showed.** Where the gateway's clock was off, "Help" was called again after 15 days, or after a restore. The caller was told "shown", and the desk had only the closed call.

@@ -1,5 +1,7 @@
 # A restore sent what had been waiting in the backup
 
+With `waiting_photo_in_backup`.
+
 Found by the testers `record` and `review` and `desk` and `leads`, models.
 
 **How it showed.** A call that a desk had closed days before came to it again as new. A photo that had since been cancelled reached its recipient.

@@ -1,5 +1,7 @@
 # A call without a name was shown with it
 
+With `restored_caller_named`.
+
 Found by the testers `calls` and `desk`, models.
 
 **How it showed.** A dispatcher who had missed the withdrawal of a name showed it, as did any desk after the caller's restore. A named call also named the row, and so the caller's other calls.
