@@ -145,6 +145,29 @@ fn an_issuers_slow_clock_is_made_good_by_the_gateways() {
 }
 
 #[test]
+fn an_alert_that_is_only_dated_anew_sounds_no_second_time() {
+    let (mut desk, now) = device(DESK, Default::default(), START);
+    let first = desk.issue_alert(now, None, warning("Leave")).unwrap();
+    let (now, offers) = attach(&mut desk, now, 0, START + DAY);
+    let (again, mut ana) = (&offers[0].0, app(2, Default::default(), &[DESK]));
+    assert_eq!(hand(&mut ana, START, &[&first]), 1);
+    ana.mark_alert_read(first.id);
+    assert_eq!((hand(&mut ana, START, &[again]), news(&ana, START)), (0, vec![]));
+    assert_eq!(Vec::from_iter(ana.alerts(START).map(|it| it.signed.id)), [again.id]);
+
+    // One who has yet to read it still has to, and one who took the first for expired is told.
+    for (wall, shown) in [(START, [1, 0]), (START + DAY, [0, 1])] {
+        let mut ben = app(3, Default::default(), &[DESK]);
+        assert_eq!([&first, again].map(|alert| hand(&mut ben, wall, &[alert])), shown);
+        assert_eq!(news(&ben, wall), [(Current, "Leave".into())]);
+    }
+
+    // The alerter may repeat it on purpose.
+    let reminder = desk.issue_alert(now + HOUR / 2, Some(first.issued_s), warning("Leave")).unwrap();
+    assert_eq!((hand(&mut ana, START + HOUR / 2, &[&reminder]), news(&ana, START + HOUR / 2).len()), (1, 1));
+}
+
+#[test]
 fn the_time_for_which_an_app_was_closed_ages_no_alert_that_it_issues_afterwards() {
     let (mut desk, now) = device(DESK, Default::default(), START);
     attach(&mut desk, now, 0, START);

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::saving::Unwritten;
 use super::Client;
+use crate::clock::TOLERANCE;
 use crate::{Event, Storage};
 
 /// A node whose plan doesn't name this app's key may have the newer one by then.
@@ -162,13 +163,24 @@ impl<S: Storage> Client<S> {
         }
         let opened = Signed::open(bytes, self.alerts.keys()).ok();
         let Some(signed) = opened.filter(|signed| self.alerts.ledger.admits(signed)) else { return };
-        let note =
+        let mut note =
             Note { heard: Instant::ZERO + (now - Instant::ZERO).saturating_sub(age), ..Note::default() };
-        if self.standing(now, &signed, &note).is_in_force() {
+        if let Some(first) = self.first_signing(now, &signed, note.heard) {
+            note.is_read = first.is_read;
+        } else if self.standing(now, &signed, &note).is_in_force() {
             self.alerts.unwritten.events.push(Event::Alert(signed.clone()));
         }
         self.keep_alert(now, signed, note);
         self.hand_warnings_on();
+    }
+
+    /// The note of a warning in force, if this is only its signer's new date for it. That keeps the words and the age.
+    fn first_signing(&self, now: Instant, signed: &Signed, heard: Instant) -> Option<&Note> {
+        let (earlier, note) = self.alerts.ledger.get(signed.thread)?;
+        let is_redated = seconds(signed.issued_s.saturating_sub(earlier.issued_s)) >= TOLERANCE
+            && (heard - note.heard).max(note.heard - heard) < TOLERANCE / 2
+            && signed.alert().warning == earlier.alert().warning;
+        (is_redated && self.standing(now, earlier, note).is_in_force()).then_some(note)
     }
 
     fn keep_alert(&mut self, now: Instant, signed: Signed, mut note: Note) {
