@@ -12,8 +12,8 @@ use harbor_region::NodeId;
 use harbor_store::{Disk, Key, Store};
 use serde::{Deserialize, Serialize};
 
-use super::Apps;
 use super::standby::{LONGEST_STAY, desk_of};
+use super::{Apps, calls};
 use crate::context::Context;
 use crate::custody::record::SETTLED_V1;
 use crate::custody::{Course, Sender, Stage};
@@ -86,9 +86,20 @@ impl Outcomes {
         }
     }
 
-    /// The dispatcher's app has this call as open, with marks of this version.
-    pub fn remind<D: Disk>(&self, cx: &mut Context<D>, dispatcher: Sender, name: CallName, version: u32) {
-        let known = self.held.get(&(dispatcher.0, name)).filter(|(record, _)| record.version >= version);
+    /// The dispatcher's app has this call as open, with marks of this version. Those have undone any that are earlier.
+    pub fn hear_open<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        dispatcher: Sender,
+        name: CallName,
+        version: u32,
+    ) {
+        let desks = cx.routes.graph().plan().region.desks.iter();
+        let is_undone = |id: &Id| self.held.get(id).is_some_and(|(record, _)| record.version < version);
+        for id in Vec::from_iter(desks.map(|desk| (calls::dispatcher(desk).0, name)).filter(is_undone)) {
+            self.remove(cx.custody.store_mut(), id);
+        }
+        let known = self.held.get(&(dispatcher.0, name));
         let Some(((record, _), to)) = known.zip(desk_of(cx, dispatcher).map(Mailbox::of)) else { return };
         let envelope =
             Envelope { to, kind: Kind::Normal, lifetime: Lifetime::DEFAULT, sealed: record.letter.clone() };
@@ -143,7 +154,7 @@ impl Apps {
             match postcard::from_bytes(&note) {
                 Ok((dispatcher, Errand::Settle(word))) => self.standbys.settle(cx, Sender(dispatcher), &word),
                 Ok((dispatcher, Errand::Ask { name, version })) => {
-                    self.standbys.outcomes.remind(cx, Sender(dispatcher), name, version)
+                    self.standbys.outcomes.hear_open(cx, Sender(dispatcher), name, version)
                 }
                 Err(_) => cx.tally.drop("malformed_note"),
             }

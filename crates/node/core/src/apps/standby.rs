@@ -153,11 +153,12 @@ impl Standbys {
 
     /// A word that has come from afar, or from a restored app, may be older than the marks that the call is kept with.
     pub(super) fn settle<D: Disk>(&mut self, cx: &mut Context<D>, dispatcher: Sender, word: &Settled) {
-        let stays = |held: &Held| {
-            held.record.version > word.version || !word.is_closed && held.is_taken_by_another(dispatcher)
-        };
+        let held = self.held.get(&word.name);
+        if held.is_some_and(|held| held.record.version > word.version) {
+            return;
+        }
         self.outcomes.keep(cx, dispatcher, word);
-        if !self.held.get(&word.name).is_some_and(stays) {
+        if word.is_closed || !held.is_some_and(|held| held.is_taken_by_another(dispatcher)) {
             self.let_go(cx.custody.store_mut(), word.name);
             self.rests.remove(&word.name);
         }
@@ -201,7 +202,7 @@ impl Apps {
                 if !Call::is_call(Kind::Emergency, &sealed) || !letter.iter().chain([&sealed]).all(fits) {
                     return cx.tally.drop("bad_submission");
                 }
-                self.standbys.outcomes.remind(cx, sender, name, version);
+                self.standbys.outcomes.hear_open(cx, sender, name, version);
                 // This app has yet to hear of a colleague's take.
                 let is_later =
                     |held: &Held| held.is_taken_by_another(sender) && held.record.version > version;

@@ -51,7 +51,7 @@ pub enum Table {
     Standby,
     /// By a call's id that this dispatcher doesn't use, the one that they do. The reverse too, if others use the first.
     OtherId,
-    /// By id, the other gateways that a dispatcher has left a call with.
+    /// By id, the gateways that a dispatcher has left a call with and moved on from, or has told what became of it.
     LeftWith,
     /// By its id. The number leaves room for the tables above to grow.
     Alert = 32,

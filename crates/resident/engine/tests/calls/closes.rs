@@ -133,6 +133,53 @@ fn a_restored_colleague_neither_passes_on_a_taken_call_nor_takes_it_from_its_gat
 }
 
 #[test]
+fn a_close_that_was_undone_at_any_gateway_does_not_come_back_to_a_restored_dispatcher() {
+    for (closed_at, undone_at) in [(HALL, HALL), (HALL, QUAY), (QUAY, HALL), (QUAY, HILL)] {
+        for has_the_call in [false, true] {
+            let (mut county, [maria, pat, ana]) = two_desks();
+            county.stop(pat);
+            county.run_s(30);
+            let mut backup = county.back_up(maria);
+            county.call(ana, "help");
+            county.stop(ana);
+            if has_the_call {
+                backup = county.back_up(maria);
+            }
+            for (gateway, mark) in [(closed_at, Mark::Closed), (undone_at, Mark::New)] {
+                county.go(maria, gateway);
+                county.go(maria, gateway);
+                county.mark(maria, "help", mark);
+            }
+            county.restore(maria, backup);
+            county.go(maria, closed_at);
+            county.run_s(600);
+            assert_eq!(
+                county.queue(maria, Section::New),
+                [["help"]],
+                "{closed_at} {undone_at} {has_the_call}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_take_that_was_undone_does_not_come_back_to_a_restored_colleague() {
+    let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    county.stop(pat);
+    let backup = county.back_up(dev);
+    county.call(ana, "help");
+    county.stop(ana);
+    [Mark::Taken, Mark::New].into_iter().for_each(|mark| county.mark(maria, "help", mark));
+    county.stop(maria);
+    county.start(dev);
+    county.run_s(3);
+    county.restore(dev, backup);
+    county.start(dev);
+    county.run_s(600);
+    assert_eq!(county.queue(dev, Section::New), [["help"]]);
+}
+
+#[test]
 fn a_colleague_who_is_back_after_days_has_its_marks_and_passes_nothing_on() {
     for mark in [Mark::Taken, Mark::Closed] {
         let (mut county, [maria, dev, pat, ana]) = County::staffed();

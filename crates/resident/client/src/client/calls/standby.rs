@@ -4,6 +4,8 @@
 //! forgotten it, and sends that on if its dispatcher is revoked. Every gateway that has had a call is told what became of it,
 //! and tells an app that has forgotten that.
 
+use std::collections::BTreeSet;
+
 use harbor_bundle::app::{CallName, Errand, OpenCall, Settled, Standby, ToNode};
 use harbor_bundle::{Instant, Kind};
 use harbor_region::NodeId;
@@ -76,7 +78,6 @@ impl<S: Storage> Client<S> {
             if !is_open && !untold.contains(&call) {
                 self.calls.standbys.remove(&call);
                 self.records.remove(Table::Standby, call.0);
-                self.records.remove(Table::LeftWith, call.0);
             } else if left_at != is_open.then_some(here) {
                 self.records.put(Table::Standby, call.0, &is_open.then_some(here));
             }
@@ -97,26 +98,28 @@ impl<S: Storage> Client<S> {
         left_at: Option<NodeId>,
         here: NodeId,
     ) -> Result<(), Error> {
-        let mut others: Vec<NodeId> = self.records.get_or_default(Table::LeftWith, call.0)?;
-        let last = left_at.filter(|&node| node != here);
-        if let Some(node) = last.filter(|node| !others.contains(node)) {
-            others.push(node);
-            self.records.put(Table::LeftWith, call.0, &others);
-        }
-        let errand = match word {
-            &Standby::Open(OpenCall { name, version, .. }) => {
-                others = Vec::from_iter(last);
-                Errand::Ask { name, version }
-            }
+        let stored: BTreeSet<NodeId> = self.records.get_or_default(Table::LeftWith, call.0)?;
+        let (mut all, last) = (stored.clone(), left_at.filter(|&node| node != here));
+        let (me, marks) = (self.card(), self.stored_desk_call(call)?.unwrap_or_default().marks);
+        all.extend(last);
+        let (errand, others) = match word {
+            // Any of them may keep a close or a take that these marks have undone.
+            &Standby::Open(OpenCall { name, version, .. }) => (
+                Errand::Ask { name, version },
+                if marks.is_empty() { last.into_iter().collect() } else { all.clone() },
+            ),
             Standby::Settled(settled) => {
                 // A colleague may have left it at the desk's home.
-                let (me, marks) = (self.card(), self.stored_desk_call(call)?.unwrap_or_default().marks);
-                let is_mine = self.holders(&marks).contains(&me.key);
-                others.extend(Some(me.home).filter(|home| is_mine && !others.contains(home)));
-                Errand::Settle(settled.clone())
+                all.extend(
+                    [here].into_iter().chain(self.holders(&marks).contains(&me.key).then_some(me.home)),
+                );
+                (Errand::Settle(settled.clone()), all.clone())
             }
             _ => return Ok(()),
         };
+        if all != stored {
+            self.records.put(Table::LeftWith, call.0, &all);
+        }
         for node in others.into_iter().filter(|&node| node != here) {
             self.tell_node(ToNode::Standby(Standby::For(node, errand.clone())));
         }
