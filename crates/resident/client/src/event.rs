@@ -142,7 +142,7 @@ pub enum Event {
     Seam {
         from: ResidentKey,
     },
-    /// These are the latest positions, but of messages from before a restore. They stand above the seam at `before`.
+    /// These are the latest positions, but of messages that were overtaken around a restore. They stand above the seam at `before`.
     /// It comes after the word of a gap among them, and before that of their message.
     Earlier {
         from: ResidentKey,

@@ -4,7 +4,10 @@
 //! So a replacement names them, fills the first such gap, and closes any other.
 //! A message that its sender has forgotten has no gap, so it goes above the *seam* at which their new messages begin.
 
-use std::ops::Range;
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use serde::{Deserialize, Serialize};
 
 use super::Client;
 use crate::state::{Conversation, Sealed, Table};
@@ -13,6 +16,20 @@ use crate::{Error, Event, Storage};
 
 /// Of one contact's messages that have come, and that no gap has yet been opened for.
 const MOST_AHEAD: usize = 1024;
+
+const MOST_SEAMS: usize = 512;
+/// Dates and ages are in whole seconds.
+const AGE_GRAIN: Duration = Duration::from_secs(2);
+
+/// A message that has room above it.
+#[derive(Serialize, Deserialize)]
+pub struct Seam {
+    series: u64,
+    number: u32,
+    pos: u64,
+    /// In the app's steady time, and by its wall clock.
+    written: [Instant; 2],
+}
 
 impl<S: Storage> Client<S> {
     /// For a message that leaves this series.
@@ -60,39 +77,48 @@ impl<S: Storage> Client<S> {
         Ok(filled)
     }
 
-    /// A message of this series, which replaces none, has taken the positions from `first` on. Call before telling of them.
+    /// The seam of a message of this age that has taken the positions from `pos` on.
+    pub(super) fn seam_at(
+        &self,
+        now: Instant,
+        age: Duration,
+        (series, number): (u64, u32),
+        pos: u64,
+    ) -> Seam {
+        let written =
+            [now, self.wall(now)].map(|at| Instant::ZERO + (at - Instant::ZERO).saturating_sub(age));
+        Seam { series, number, pos, written }
+    }
+
+    /// Leaves room above the first new message of a series, or one whose number was used before. Call before telling of it.
     pub(super) fn note_seam(
         &mut self,
         conversation: &Conversation,
-        series: u64,
-        first: u64,
+        seam: Seam,
+        is_reused: bool,
     ) -> Result<(), Error> {
         let (row, inbox) = (conversation.handle.into(), &conversation.inbox);
-        if series == 0 || series != inbox.series[inbox.latest_in_use()].id {
+        if !is_reused && (seam.series == 0 || seam.series != inbox.series[inbox.latest_in_use()].id) {
             return Ok(());
         }
-        let mut seams: Vec<(u64, u64)> = self.records.get_or_default(Table::Seams, row)?;
-        if seams.last().is_none_or(|&(last, _)| last < series) {
-            seams.retain(|&(of, _)| of >= inbox.series[0].id);
-            seams.push((series, first));
-            self.records.put(Table::Seams, row, &seams);
+        let mut seams: Vec<Seam> = self.records.get_or_default(Table::Seams, row)?;
+        if is_reused || seams.iter().all(|other| other.series < seam.series) {
+            seams.push(seam);
+            self.records.put(Table::Seams, row, &&seams[seams.len().saturating_sub(MOST_SEAMS)..]);
             self.events.push(Event::Seam { from: conversation.contact.card.key });
         }
         Ok(())
     }
 
-    /// For positions at the end that a superseded series has taken.
-    pub(super) fn lift_over_seam(
-        &mut self,
-        conversation: &Conversation,
-        series: u64,
-        positions: Range<u64>,
-    ) -> Result<(), Error> {
-        let seams: Vec<(u64, u64)> = self.records.get_or_default(Table::Seams, conversation.handle.into())?;
-        let seam = seams.into_iter().find(|&(later, _)| later > series).filter(|_| !positions.is_empty());
-        let from = conversation.contact.card.key;
-        self.events.staged.extend(seam.map(|(_, before)| Event::Earlier { from, positions, before }));
-        Ok(())
+    /// The position of the first seam that a late message belongs above. A lower series or number may be in use again
+    /// later, so its age must bear that out, by both clocks.
+    pub(super) fn seam_below(&self, conversation: &Conversation, late: &Seam) -> Result<Option<u64>, Error> {
+        let seams: Vec<Seam> = self.records.get_or_default(Table::Seams, conversation.handle.into())?;
+        let follows = |seam: &Seam| {
+            (seam.series, seam.number) > (late.series, late.number)
+                && late.written.iter().zip(seam.written).all(|(&ours, theirs)| ours <= theirs + AGE_GRAIN)
+        };
+        Ok(seams.into_iter().find(follows).map(|seam| seam.pos))
     }
 
     /// A gap has opened in a superseded series. Returns the positions in it whose messages have come already.

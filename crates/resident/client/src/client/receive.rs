@@ -268,7 +268,8 @@ impl<S: Storage> Client<S> {
         }
         let times = self.gap_times(incoming, extras.gap_expiry, written, age);
         let (begins_series, old_end) = (inbox.series[index].is_empty(), inbox.end_pos());
-        let arrival = if inbox.series[index].has(number) {
+        let is_reused = inbox.series[index].has(number);
+        let arrival = if is_reused {
             // A sender that went back in time unawares has used this number twice.
             inbox.prints.remember(print);
             self.events.push(Event::Restored { contact: from });
@@ -295,8 +296,11 @@ impl<S: Storage> Client<S> {
         }
 
         let new_positions = old_end..conversation.inbox.end_pos();
-        if replaces.is_none() && !new_positions.is_empty() {
-            self.note_seam(conversation, opened.expected.series, old_end)?;
+        let seam = self.seam_at(incoming.now, age, (opened.expected.series, number), old_end);
+        let may_be_late = (is_superseded || is_reused) && !new_positions.is_empty();
+        let seam_below = if may_be_late { self.seam_below(conversation, &seam)? } else { None };
+        if replaces.is_none() && !new_positions.is_empty() && seam_below.is_none() {
+            self.note_seam(conversation, seam, is_reused)?;
         }
         let opens_old_gap = is_superseded && !arrival.gap.is_empty();
         let may_supersede = begins_series || opens_old_gap;
@@ -312,9 +316,11 @@ impl<S: Storage> Client<S> {
             self.dispute_gap(incoming.now, conversation.handle, opened.expected.series, first..number, times);
             self.tell_of_discarded_among(conversation, opened.expected.series, first..number)?;
         }
-        if is_superseded {
-            self.lift_over_seam(conversation, opened.expected.series, new_positions)?;
-        }
+        self.events.staged.extend(seam_below.map(|before| Event::Earlier {
+            from,
+            positions: new_positions,
+            before,
+        }));
         let earlier = self.fill_places(conversation, &places)?;
         let mut positions = earlier.into_iter().chain(arrival.pos);
         let shown = (!is_copy).then(|| positions.next()).flatten();

@@ -3,7 +3,7 @@
 //! Sealing is deterministic, so the same words at the same number and time would make the same envelope, and any two
 //! messages at one number would have one key. Any start of the app may be from a copy, so in every run but the first a
 //! message names a *branch* of its number's keys. A draft that has waited may be sent by both lives, so it has a *salt*, by
-//! which it is known under any number. Both follow from the draft's id.
+//! which it is known under any number. Both follow from the draft.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -34,9 +34,11 @@ impl Doubt {
 }
 
 impl<S: Storage> Client<S> {
-    pub(super) fn branch_for(&self, now: Instant, message: &Outgoing) -> Option<Branch> {
+    pub(super) fn branch_for(&self, now: Instant, message: &Outgoing, packed: &[u8]) -> Option<Branch> {
         let may_go_twice = self.may_go_twice(now, message);
-        self.doubt.as_ref().map(|_| Branch::new(self.tag_of(b"branch", message.id), may_go_twice))
+        // A script that has gone back in time may give other words the same id.
+        let purpose = || [&b"branch"[..], blake3::hash(packed).as_bytes()].concat();
+        self.doubt.as_ref().map(|_| Branch::new(self.tag_of(&purpose(), message.id), may_go_twice))
     }
 
     /// A message under an alias has no header, so a short salt stands for its branch.

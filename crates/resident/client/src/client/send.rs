@@ -109,7 +109,7 @@ impl<S: Storage> Client<S> {
         let form = self.form_for(conversation, number, &message);
         let since_writing = self.since_writing(now, &message);
         let extras = self.extras_for(now, conversation, &message, since_writing, &form);
-        let branch = self.branch_for(now, &message);
+        let branch = self.branch_for(now, &message, body.packed());
         let (header, mut plain, alias_key) = match form {
             Form::Introduction { from: Sender::Aliased, handle, series, .. } => {
                 let (mailbox, is_walk_up) = (self.card().mailbox(), self.identity.is_walk_up);

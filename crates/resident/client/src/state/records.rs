@@ -66,7 +66,7 @@ pub enum Table {
     /// What is left of the keys of a contact's latest numbers, and by handle the ratchets that they have left.
     Used,
     Retired,
-    /// By handle, each later series of a contact, with the position at which its new messages begin.
+    /// By handle, the messages since a restore that have room above them for earlier ones.
     Seams,
     /// By serial, in place of a large message's envelope.
     Recipe = 48,

@@ -270,3 +270,72 @@ fn known_issue_a_file_that_an_earlier_life_sent_is_not_called_refused() {
     assert_eq!(world.screen(B, A), ["photo"]);
     assert!(!world.fate(A, id).concat().contains("Overload"), "she is told that it was refused");
 }
+
+#[test]
+fn other_words_under_a_forgotten_id_are_a_new_message() {
+    let mut world = World::friends();
+    let copy = world.backup(A);
+    for text in ["12", "39"] {
+        world.restore(A, copy.clone(), false);
+        let (id, body) = (
+            harbor_client::MessageId(41),
+            harbor_client::Body::without_model(Class::Normal, text.as_bytes()),
+        );
+        let draft = Draft { id, to: world.card(B), body, lifetime: Draft::DEFAULT_LIFETIME };
+        world.apps[A].send(world.now, draft).unwrap();
+        world.pump(A);
+        world.flush();
+        assert_eq!(count(&world, text), 1);
+    }
+    world.calm(5);
+    assert_eq!(world.screen(B, A), ["12", "39"]);
+}
+
+#[test]
+fn texts_that_use_numbers_again_keep_their_order_below_those_of_earlier_lives() {
+    let mut world = World::friends();
+    let (copy, mut written) = (world.backup(A), Vec::new());
+    for life in 0..3 {
+        world.restore(A, copy.clone(), false);
+        for text in (0..4).map(|number| format!("{life} {number}")) {
+            world.send(A, B, &text);
+            written.push(text);
+        }
+        let parcels = world.take_air();
+        [1, 3, 0, 2].into_iter().for_each(|index| assert!(world.hand(B, &parcels[index])));
+        world.take_air();
+        world.wait(secs(30));
+    }
+    assert_eq!(world.screen(B, A), written);
+}
+
+#[test]
+fn a_new_text_in_an_old_series_stays_at_the_end() {
+    let mut world = World::friends();
+    let phone = world.backup(A);
+    world.restore(A, phone.clone(), true);
+    world.send(A, B, "from the laptop");
+    world.flush();
+    world.wait(secs(30));
+    world.restore(A, phone, false);
+    world.send(A, B, "from the phone");
+    world.flush();
+    assert_eq!(world.screen(B, A), ["from the laptop", "from the phone"]);
+}
+
+#[test]
+#[should_panic(expected = "they are out of order")]
+fn known_issue_three_texts_that_use_numbers_again_keep_their_order_though_they_come_in_reverse() {
+    let mut world = World::friends();
+    let copy = world.backup(A);
+    (0..3).for_each(|_| _ = world.send(A, B, "forgotten"));
+    world.flush();
+    world.wait(secs(30));
+    world.restore(A, copy, false);
+    ["one", "two", "three"].into_iter().for_each(|text| _ = world.send(A, B, text));
+    world.take_air().iter().rev().for_each(|parcel| assert!(world.hand(B, parcel)));
+    // A line that goes in above a seam has no room of its own, so a history can't put one above it.
+    let is_lifted = |event: &&harbor_client::Event| matches!(event, harbor_client::Event::Earlier { .. });
+    assert_eq!(world.history(B).iter().filter(is_lifted).count(), 2);
+    assert_eq!(world.screen(B, A)[3..], ["one", "two", "three"], "they are out of order");
+}

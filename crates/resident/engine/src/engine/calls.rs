@@ -80,18 +80,29 @@ impl Engine {
             let words = pack(&Content::Emergency(words.into()), false)?;
             self.viewer()?;
             self.share_name(with_name)?;
-            // Words that followed a call of the other kind would put a name to one that has none.
-            let open = self
-                .open_call()?
-                .filter(|(_, first)| !first.is_follow_up && first.name.is_some() == with_name);
-            self.place_call(label, words, position, open)?;
+            self.call_as(label, words, with_name, position)?;
         }
         Ok(self.store.message_labelled(label)?)
     }
 
+    /// It leaves the resident's choice about their name as it is, and gives the name only if that allows.
+    pub(super) fn call_as(
+        &mut self,
+        label: Label,
+        words: Body,
+        with_name: bool,
+        position: Option<Degrees>,
+    ) -> Result<(), Problem> {
+        let with_name = with_name && self.shares_name == Some(true);
+        // Words that followed a call of the other kind would put a name to one that has none.
+        let open =
+            self.open_call()?.filter(|(_, first)| !first.is_follow_up && first.name.is_some() == with_name);
+        self.place_call(label, words, with_name, position, open)
+    }
+
     /// They follow the latest call, unless that is over.
     pub(super) fn add_to_call(&mut self, label: Label, content: &Content) -> Result<(), Problem> {
-        self.place_call(label, short_words(content, false)?, None, self.open_call()?)
+        self.place_call(label, short_words(content, false)?, true, None, self.open_call()?)
     }
 
     /// The label of the call that more words would follow, and that call.
@@ -108,11 +119,12 @@ impl Engine {
         &mut self,
         label: Label,
         words: Body,
+        may_name: bool,
         position: Option<Degrees>,
         follows: Option<(Label, Call)>,
     ) -> Result<(), Problem> {
         self.take_back_identity()?;
-        let is_nameless = follows.as_ref().is_some_and(|(_, first)| first.name.is_none());
+        let is_nameless = !may_name || follows.as_ref().is_some_and(|(_, first)| first.name.is_none());
         let name = if is_nameless { String::new() } else { self.name_for_desks() };
         let (now, follows, (client, region)) = (self.now, follows.map(|(first, _)| first), self.resident()?);
         let position = position.and_then(|degrees| places::spot(&region.plan.region, degrees));

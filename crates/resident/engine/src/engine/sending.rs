@@ -84,13 +84,15 @@ impl Engine {
             (None, text) => Content::Text(text),
         };
         let copy = match (original.call, &content) {
-            (Some(call), Content::Emergency(words))
+            (Some(call), Content::Emergency(_))
                 if party::of(&self.known(&original.contact)?.card.key) == Party::Dispatch =>
             {
                 let is_recent = self.store.time_since(original.written_at_ms) < POSITION_LIFE;
                 let position = call.position.and_then(|place| place.degrees).filter(|_| is_recent);
-                let with_name = call.name.is_some() && self.shares_name == Some(true);
-                self.call(label.of_copy(), words, with_name, position)?
+                if self.store.message_labelled(label.of_copy())?.is_none() {
+                    self.call_as(label.of_copy(), pack(&content, false)?, call.name.is_some(), position)?;
+                }
+                self.store.message_labelled(label.of_copy())?
             }
             _ => self.send(&original.contact, label.of_copy(), &content)?,
         };

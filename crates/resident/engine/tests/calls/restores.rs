@@ -205,6 +205,7 @@ fn a_withheld_call_goes_again_as_nameless_as_it_was_and_with_its_position_while_
         county.run_s(5);
         let shown = county.shown(maria, "help").unwrap().call.unwrap();
         assert_eq!((shown.position.is_some(), shown.name), (keeps_position, None));
+        assert_eq!(county.engine(ana).status().me.as_ref().unwrap().shares_name, Some(true));
     }
 }
 
