@@ -126,8 +126,8 @@ and a release or a withheld call was an excuse by itself. That was an eased test
 
 After those were mended, 1,500 seeds with `clocks`, 600 with `callers` and 300 with `disks` gave one new failure. In seed 43000336 a device and its gateway both leap days ahead while that gateway is off, which [no app can tell from time passing](bugs/fast_device_meets_fast_gateway.md).
 
-All three together, in 1,500 more from 44000000, gave six. Three are that again, with the gateway's restart or a move within 5 s of the device's leap. In 44001148 and 44001197 an alert that had spread unsaved was signed again for a later clock, and so came twice.
-In 44001065 the alerter and their gateway are both slow, and a resident never sees the alert.
+All three together, in 1,500 more from 44000000, gave six. Three are that again, with the gateway's restart or a move within 5 s of the device's leap. In 44001148 and 44001197 an alert that had spread unsaved was signed again for a later clock, and so [came twice](bugs/redated_alert_sounds_twice.md).
+In 44001065 the alerter and their gateway are both slow, and a resident never saw the alert, which was [the simulator's fault](bugs/simulated_nodes_tell_no_clocks.md). These three now pass.
 
 `full-stores` still can't end at 900 s: that test was wrong, as [custody-audit.md](custody-audit.md) shows. One modem is given 600 s of air, and the law allows it 360 in the hour.
 

@@ -12,6 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::ZERO;
 use crate::agenda::earlier;
+use crate::apps::unix_time;
 use crate::plans::Edition;
 
 /// What one slice of a long job is taken to cost. All other work takes no time.
@@ -53,6 +54,8 @@ struct Machine {
     usual_sync_time: Duration,
     spreads_health: bool,
     clock_shift_s: f64,
+    /// Nodes are given the Unix time where apps are given their gateways', which is if some device's clock is wrong.
+    tells_unix_time: bool,
     /// Bytes written in earlier lives, and the disk's own count when the latest life began.
     written_before: u64,
     written_mark: u64,
@@ -79,6 +82,7 @@ impl Host {
             usual_sync_time: options.sync_time,
             spreads_health: options.health,
             clock_shift_s: 0.0,
+            tells_unix_time: !options.devices.clock_steps.is_empty(),
             written_before: 0,
             written_mark: 0,
         };
@@ -148,6 +152,11 @@ impl Host {
     /// Steps the wall clock, and tells the node its reading. The plan has no time before zero.
     pub(crate) fn step_clock(&mut self, now: Instant, shift_s: f64) {
         self.machine.clock_shift_s += shift_s;
+        if self.machine.tells_unix_time {
+            let unix_s =
+                ((unix_time(now) - Instant::ZERO).as_secs_f64() + self.machine.clock_shift_s).max(0.0);
+            self.handle(now, Input::WallClock(Duration::try_from_secs_f64(unix_s).unwrap_or(Duration::MAX)));
+        }
         if now >= ZERO {
             let reading_s = ((now - ZERO).as_secs_f64() + self.machine.clock_shift_s).max(0.0);
             self.handle(

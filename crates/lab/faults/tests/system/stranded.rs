@@ -49,15 +49,3 @@ fn known_issue_calls_that_nobody_takes_hold_no_text_up_for_sixteen_hours() {
     };
     assert!(settled.as_secs() < 16 * 3600, "they hold it up for {settled:?}");
 }
-
-#[test]
-#[should_panic(expected = "shown more than once")]
-fn known_issue_an_alert_that_has_spread_unsaved_comes_once_though_it_is_dated_again() {
-    play_open("44001197");
-}
-
-#[test]
-#[should_panic(expected = "never saw the alert")]
-fn known_issue_an_alert_is_seen_although_its_signer_and_their_radio_node_are_slow() {
-    play_open("44001065");
-}
