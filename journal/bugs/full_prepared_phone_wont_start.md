@@ -8,7 +8,7 @@ Found by the tester `handset`, a model.
 
 **Fix.** That error starts [the temporary identity](walk_up_on_full_storage.md).
 
-**Rejected.** Asking again for 6 s opened the resident's own store in 34 of 36 runs. But in one the browser erased the site's files, which no run without it did.
+**Rejected.** Asking again for 6 s opened the resident's own store in 34 of 36 runs. But in one the browser erased the site's files, which none of 84 runs without it did.
 
 **Test.** The script of this name.
 
