@@ -136,7 +136,7 @@ In 44001065 the alerter and their gateway are both slow, and a resident never sa
 Each was later reviewed by a model that had not made the change.
 
 - **Seeds 225 and 786, with `restores`.** Two drafts waited in a copy, and the first expired before that was put back. So the second was accepted at position 2 in one life and 1 in the next, which no app can know, and was shown once.
-  The checker now holds an app to the position that it remembers. Showings are judged by their bodies, as before.
+  After an untold restore, and only then, the checker holds an app to the position that it remembers. Showings are judged by their bodies, as before.
 - **Seed 543.** A backup held a message that had yet to be handed over. It left, the app was restored, and it was shown
   again. The app can't know that it left. Matching by body would swallow a true second "ok", which is worse than a repeat
   that comes with a notice of the restore. The checker was made to allow that one repeat.

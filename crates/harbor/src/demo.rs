@@ -109,7 +109,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         .map(|limit| limit.parse().expect("a valid limit"))
         .into();
     let report =
-        harbor_check::check_folder(&scenario, &out, harbor_check::Options { full_stores: false, limits })?;
+        harbor_check::check_folder(&scenario, &out, harbor_check::Options { limits, ..Default::default() })?;
     say!("{report}")?;
     Ok(if report.holds() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -74,7 +74,7 @@ impl Hamlet {
     pub fn check(&self, out: &str) -> anyhow::Result<()> {
         let limits =
             ["unshown=0", "unsettled=0", "refused=0"].map(|limit| limit.parse().expect("a valid limit"));
-        let options = harbor_check::Options { full_stores: false, limits: limits.into() };
+        let options = harbor_check::Options { limits: limits.into(), ..Default::default() };
         let report = harbor_check::check_folder(&self.scenario, &self.out(out), options)?;
         anyhow::ensure!(report.holds(), "{report}");
         Ok(())

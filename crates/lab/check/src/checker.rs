@@ -17,6 +17,8 @@ use crate::{Figures, Limit, Report, Unfinished};
 pub struct Options {
     /// The scenario fills a node's quota or disk, so a refusal for `quota` is right.
     pub full_stores: bool,
+    /// Apps aren't told of their restores, so they can't know which positions their waiting drafts have had.
+    pub untold_restores: bool,
     pub limits: Vec<Limit>,
 }
 
@@ -125,7 +127,11 @@ impl<'a> Checker<'a> {
 
     fn rules_for(&self, entry: &Entry) -> SenderRules {
         let restored = self.ledger.restored.get(&entry.from).map(|&(_, last)| last);
-        SenderRules { stores_fill: self.options.full_stores, restored }
+        SenderRules {
+            stores_fill: self.options.full_stores,
+            is_untold: self.options.untold_restores,
+            restored,
+        }
     }
 
     pub fn finish(mut self, summary: &Summary) -> Report {

@@ -18,6 +18,7 @@ pub(crate) enum Answer {
 
 pub(crate) struct SenderRules {
     pub stores_fill: bool,
+    pub is_untold: bool,
     /// When the sender's app was last restored from a backup.
     pub restored: Option<Micros>,
 }
@@ -31,7 +32,8 @@ impl SenderRules {
             Answer::Refused(_) | Answer::Delivered | Answer::Withheld => None,
         };
         let memory = entry.memory;
-        let has_moved = memory.pos.zip(pos).is_some_and(|(old, new)| old != new);
+        let known_pos = if self.is_untold { memory.pos } else { entry.pos };
+        let has_moved = known_pos.zip(pos).is_some_and(|(old, new)| old != new);
         let breaches = [
             (Fault::BeforeItsSend, clearly_before(at, entry.sent)),
             (Fault::TwoPositions, has_moved),

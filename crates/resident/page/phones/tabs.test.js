@@ -99,7 +99,7 @@ test("a stored app doesn't say that it is storing while its site hangs", async (
 });
 
 test("Emergency opens though an update takes over after the press", async () => {
-  website.publishWith(`document.body.dataset.version = "new";`);
+  website.publishWith(`document.body.dataset.version = "new";`, { removesOld: true });
   await ana.page.reload();
   await until(() => ana.page.evaluate(async () => Boolean((await navigator.serviceWorker.getRegistration())?.waiting)));
   await ana.page.addInitScript(() =>

@@ -63,7 +63,7 @@ export class Website {
    * Publishes a version whose `main.js` ends with more.
    * @param {string} script
    */
-  publishWith(script) {
+  publishWith(script, { removesOld = false } = {}) {
     const path = (/** @type {string} */ name) => this.#county.path(`www/reach/${name}`);
     const hash = () =>
       createHash("sha256")
@@ -73,7 +73,7 @@ export class Website {
     appendFileSync(path("main.js"), script);
     const service = readFileSync(path("service.js"), "utf8").replace(oldHash, hash());
     const version = createHash("sha256").update(service).digest("hex").slice(0, 16);
-    for (const name of readdirSync(path(""))) if (name.startsWith("service-")) rmSync(path(name));
+    for (const name of readdirSync(path(""))) if (removesOld && name.startsWith("service-")) rmSync(path(name));
     for (const name of [`service-${version}.js`, "service.js"]) writeFileSync(path(name), service);
   }
 

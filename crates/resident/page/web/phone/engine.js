@@ -19,6 +19,8 @@ let worker;
 /** @type {Promise<WebAssembly.Module | undefined> | undefined} */
 let compiled;
 let isReady = false;
+/** It holds no store, and its identity would end with it. */
+let isFleeting = false;
 /** @type {Uint8Array<ArrayBuffer> | undefined} */
 let keptPlan;
 
@@ -86,7 +88,7 @@ async function compile() {
 function end() {
   if (worker) worker.onmessage = null;
   worker?.terminate();
-  [worker, isReady] = [undefined, false];
+  [worker, isReady, isFleeting] = [undefined, false, false];
   sockets.forEach((socket) => socket.close());
   sockets.clear();
 }
@@ -111,7 +113,7 @@ function obey(order) {
     restart(order.restart);
   } else {
     if ("stop" in order) end();
-    isReady ||= "ready" in order;
+    if ("ready" in order) [isReady, isFleeting] = [true, Boolean(order.fleeting)];
     if (isWalkUp && "ready" in order && !keptPlan)
       keepEngine().then(
         (plan) => (keptPlan = plan),
@@ -122,14 +124,14 @@ function obey(order) {
 }
 
 // This only spares the older tab a wait. The store itself never lets two tabs write.
-tabs?.addEventListener("message", () => obey({ stop: "elsewhere" }));
+tabs?.addEventListener("message", () => isFleeting || obey({ stop: "elsewhere" }));
 addEventListener("online", () => post({ moved: true }));
 document.addEventListener("visibilitychange", () => document.hidden || post({ moved: true }));
 // A page that is kept for the back button would hold the store.
 addEventListener("pagehide", end);
 // So would one that the phone freezes, which can't give way to a newer tab. A walk-up tab holds nothing.
 document.addEventListener("freeze", () => {
-  if (isWalkUp || !worker) return;
+  if (isWalkUp || isFleeting || !worker) return;
   end();
   document.addEventListener("resume", () => start(), { once: true });
 });
