@@ -18,3 +18,8 @@ That also keeps away the older texts of a sender whose clock really is slow. An 
 **Test.** `an_answer_that_lay_on_a_node_that_was_down_counts_for_what_it_proves`, in the client's `blocks.rs`.
 
 **Left.** In the script, Ben's app is also closed for a day in which his gateway restarts, and so [can vouch for nothing](blocked_text_held_up.md#why-the-script-has-no-fix).
+The script has a second trigger. Ana unblocks with no gateway in reach, and the ten minutes then pass on her wall clock alone, as libfaketime can't move an app's steady clock. So her app [doubts when the block ended](fast_clock_at_offline_unblock.md), by a day.
+A step of 5 s is enough for that. Dropping that doubt once a gateway has agreed with her clock was not tried, as it would discard more.
+
+**The control** first left out only the ten minutes, and so failed from the day that Ben's app stopped vouching. It now also keeps his gateway running through the day, and so has neither trigger.
+The text is then discarded on his answer, or by its age if that gateway's own copy comes first. No script shows the mended cause alone.

@@ -33,7 +33,22 @@ has gone back to an old series unawares would wait hours for a receipt that was 
 
 **Untaken calls.** Seed 51007570 takes 25 hours, where 85cb530 takes 11. It has eight calls that nobody takes, and two of its five dispatchers live behind a channel that allows 6 s of air in ten minutes, as does the late text's recipient.
 Nodes send calls on 480 times, and emergencies take 103 KB of air where texts take 38. About 140 of them are queued again in the 13th hour, and the texts wait behind each such wave. This is [what the reworked calls cost](../cost-of-fixes.md).
-No fix has been tried. `known_issue_calls_that_nobody_takes_hold_no_text_up_for_sixteen_hours` plays it.
+`known_issue_calls_that_nobody_takes_hold_no_text_up_for_sixteen_hours` plays it. We tried these at b31babc7, on its own seed and the next two:
+
+| change | hours until all had settled |
+| --- | --- |
+| None | 21, 28, 26 |
+| A backlog explains 24 hours of an emergency's wait, in place of 12 | 21, 27, 26 |
+| It explains the wait even before the first copy | 21, 28, 26 |
+| A node's repeats of a call are 7 times as far apart | 22, 23, 28 |
+| A node never repeats one | 20, 27, 25 |
+| A: no fresh call is sent on for being stuck for 20 s | 19, 18, 18 |
+| B: none is sent on for a slow way, or for a dispatcher who is at that node | 18, 24, 25 |
+| A and B | 12, 20, 13 |
+| A and B, and no repeats | 12, 14, 13 |
+
+So repair is not the cause. Each node at which a call waits for the air sends a copy to another desk, and that copy waits and is copied in turn. 85cb530 had rule A and lacked B.
+None of these was kept. Those that help take away what gets a call past an unknown fault or a closed window, and a late call is worse than a late text. Left to try: one bound on both rules for each call at a node, whichever desk its copies are for.
 
 **Earlier seeds.** Of 22 that had left the lists untraced, 21 pass and are in `seeds.rs`. Seed 7334035 takes 17 hours, which is within the calm. Seed 2049995 takes 28, and
 `known_issue_a_megabyte_crosses_its_windows_within_a_day` plays it. Nothing is stranded there: its two residents are joined only by a link of 9,600 bit/s that is up for 15 s in every 15 minutes, and one sends 678 KB over it.

@@ -1,6 +1,6 @@
 """A text that Ben wrote during a block lies on a gateway that is switched off. A day later Ana unblocks him, and her app holds the text and asks for his
 clock. She closes it, he answers, and the gateways are off for another ten minutes. The text must stay away. Every clock is right, and libfaketime moves
-the time on. (CONTROL: the second time, they only restart.)"""
+the time on. (CONTROL: Ben's own gateway runs through that day, and the second time, they only restart.)"""
 
 import os
 import time
@@ -27,8 +27,8 @@ def stop(*children):
         child.terminate(), child.wait()
 
 
-def start():
-    return [spawn(name, "node", f"cove/nodes/{name}/node.toml", env=later) for name in ("quay", "hall")]
+def start(env, *names):
+    return [spawn(name, "node", f"cove/nodes/{name}/node.toml", env=env) for name in names]
 
 
 def seen():
@@ -38,7 +38,11 @@ def seen():
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
 ana, ben = resident("ana", "quay"), resident("ben", "hall")
 app("ana", "add", ben), app("ben", "add", ana)
-nodes, running = [node("quay"), node("hall")], page("ana", 0)
+is_control = bool(os.environ.get("CONTROL"))
+# The day also passes on this one's steady clock.
+hall = start({**wrong_clock("+0"), "FAKETIME_DONT_FAKE_MONOTONIC": "0"}, "hall") if is_control else []
+off = ["quay"] if is_control else ["quay", "hall"]
+nodes, running = [node(name) for name in off], page("ana", 0)
 assert send("ben", "ana", "Hello")
 app("ana", "trust", "ben", "blocked")
 time.sleep(3)
@@ -48,15 +52,15 @@ time.sleep(3)
 stop(*nodes)
 later = wrong_clock("+86400")
 app("ana", "trust", "ben", "accepted", env=later)
-nodes = start()
+nodes = hall + start(later, *off)
 for i, who in enumerate(["ana", "ben"], 1):
     running = page(who, i, env=later)
     assert until(lambda who=who: app(who, "status", must=False).returncode == 0, 30)
     time.sleep(8)
     stop(running)
 stop(*nodes)
-later = wrong_clock("+86400" if os.environ.get("CONTROL") else "+87000")
-start()
+later = wrong_clock("+86400" if is_control else "+87000")
+start(later, "quay", "hall")
 page("ana", 3, env=later), page("ben", 4, env=later)
 assert send("ben", "ana", "After the block", seconds=60)
 finish(
