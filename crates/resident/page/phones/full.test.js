@@ -68,6 +68,18 @@ for (const leftBytes of [100_000, 0]) {
   });
 }
 
+// With no byte left, only Firefox needs the temporary identity.
+test("a page that is frozen after its call gets the answer", { skip: make !== "firefox" }, async () => {
+  const words = "The cellar is flooded";
+  fillDisk(0);
+  await ana.page.reload();
+  await callForHelp(words);
+  await ana.page.evaluate(() => ["freeze", "resume"].forEach((name) => document.dispatchEvent(new Event(name))));
+  const call = (await county.script("desk", "calls")).split("\n").find((line) => line.includes(words));
+  await county.script("desk", "send", "--to", JSON.parse(call ?? "").contact, "Where are you?");
+  await ana.isTold(/Where are you\?/);
+});
+
 const EXPECTED_TO_FAIL = { todo: "Chromium drops every site's service worker", skip: make !== "chromium" };
 
 test("known_issue_a_browser_that_has_started_on_a_full_disk_opens_the_app_offline", EXPECTED_TO_FAIL, async () => {
