@@ -26,7 +26,4 @@ and files that only another names are an orphan (`daemon/src/data/roll.rs`, `sto
 
 **Cost.** A rename and a sync at each start. An old backup that is copied over a folder now has its delivered mail delivered again, as it would in an empty one. Apps show that once. A marked salt has 48 secret bits.
 
-## Still open: a backup by an earlier release
-
-The tester `recheck`, a model, found it on real processes. 0.3.0 went on appending to its last file, so its backup's shorter copy replaces that file, also after an upgrade. `known_issue_a_backup_by_an_earlier_release_cuts_off_nothing_that_it_saved_later` shows it.
-No fix has been tried, for lack of time. Any inherited file may be the shared one, so all need names that no such backup has. Their checks don't depend on the log's name, so the first start could rename them into a log of version 2, if it can finish that after a crash.
+A backup by an earlier release has [a page of its own](old_backup_cuts_shared_file.md).

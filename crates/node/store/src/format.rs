@@ -39,6 +39,8 @@ pub struct FileName {
     pub log: u32,
     pub number: u32,
     pub salt: u64,
+    /// If it was inherited from a release that kept no roll, the low bits of its length at that time.
+    inherited_len: Option<u32>,
 }
 
 impl FileName {
@@ -48,30 +50,45 @@ impl FileName {
 
     pub fn new(log: u32, number: u32, seed: u64) -> Self {
         let salt = xxh3_64_with_seed(&number.to_le_bytes(), seed);
-        Self { log, number, salt: if log == UNNAMED_LOG { salt << 16 | u64::from(ENROLLED) } else { salt } }
+        let salt = if log == UNNAMED_LOG { salt << 16 | u64::from(ENROLLED) } else { salt };
+        Self { log, number, salt, inherited_len: None }
     }
 
-    /// Whether it was made by a release that kept no roll of its files.
+    /// Whether it has its name from a release that kept no roll of its files.
     pub fn predates_rolls(self) -> bool {
-        self.log == UNNAMED_LOG && self.salt as u16 != ENROLLED
+        self.log == UNNAMED_LOG && self.salt as u16 != ENROLLED && self.inherited_len.is_none()
     }
 
     pub fn parse(file: FileId) -> Result<Self, Error> {
-        match (file.0 >> 96) as u32 {
-            log if log == UNNAMED_LOG || log >> LOG_NAME_BITS == VERSION => {
-                Ok(Self { log, number: (file.0 >> 64) as u32, salt: file.0 as u64 })
-            }
-            version => Err(Error::Version(version)),
-        }
+        let (log, inherited_len) = match (file.0 >> 96) as u32 {
+            log if log == UNNAMED_LOG || log >> LOG_NAME_BITS == VERSION => (log, None),
+            head if head >> LOG_NAME_BITS == UNNAMED_LOG => (UNNAMED_LOG, Some(head % (1 << LOG_NAME_BITS))),
+            version => return Err(Error::Version(version)),
+        };
+        Ok(Self { log, number: (file.0 >> 64) as u32, salt: file.0 as u64, inherited_len })
     }
 
     pub fn id(self) -> FileId {
-        FileId(u128::from(self.log) << 96 | u128::from(self.number) << 64 | u128::from(self.salt))
+        let head = self.inherited_len.map_or(self.log, |len| UNNAMED_LOG << LOG_NAME_BITS | len);
+        FileId(u128::from(head) << 96 | u128::from(self.number) << 64 | u128::from(self.salt))
     }
 
     fn check(self, offset: u32, bytes: &[u8]) -> [u8; 8] {
         xxh3_64_with_seed(bytes, self.salt.wrapping_add(offset.into())).to_le_bytes()
     }
+}
+
+/// The name that a file must be given, if a release made it that appended to its files again after a restart.
+///
+/// A backup may hold a shorter copy under the old name. Under either name the file has the same place in the same log.
+pub fn inherited_name(file: FileId, len: u64) -> Option<FileId> {
+    let name = FileName::parse(file).ok().filter(|name| name.predates_rolls())?;
+    Some(FileName { inherited_len: Some((len % (1 << LOG_NAME_BITS)) as u32), ..name }.id())
+}
+
+/// Sorts the files of each log, oldest first.
+pub fn log_order(file: FileId) -> impl Ord {
+    (FileName::parse(file).ok().map(|name| (name.log, name.number)), file)
 }
 
 /// One entry of the log. For each key, the last entry that speaks of it holds.

@@ -3,6 +3,7 @@
 //! A node runs without one that it can write, or even open. Its store is then failing, so it
 //! acknowledges nothing, and emergencies pass through memory.
 
+mod inherited;
 mod lifeline;
 mod mount;
 pub(crate) mod orphans;
@@ -375,9 +376,12 @@ fn survey(Site { path, mount, unguarded, lifeline, roll }: &Site) -> io::Result<
     unmoved.retain(|log| orphans::set_apart(path, log).is_err());
     let (is_alone, strays) =
         (unmoved.is_empty(), unmoved.into_iter().flatten().chain(found.foreign).collect());
-    let files = Vec::from_iter(disk.list()?.into_iter().map(|(file, _)| file));
+    let old_names = inherited::rename(path, &mut disk)?;
+    let mut files = Vec::from_iter(disk.list()?.into_iter().map(|(file, _)| file));
+    files.sort_unstable_by_key(|&file| harbor_store::log_order(file));
     lifeline.resume(&files, |place| mount.shares_mount(place));
     roll.resume(&files, is_alone);
+    old_names.into_iter().for_each(|file| roll.remove(file));
     let earlier = settled_folders().remove(path);
     if let Some(settled) = disk.settle_after(earlier) {
         settled_folders().insert(path.into(), settled);

@@ -200,6 +200,19 @@ impl FileDisk {
         self.lengths.remove(&file);
     }
 
+    /// Gives a file a name that nothing in the folder has. That is durable after the next sync.
+    pub fn rename(&mut self, file: FileId, to: FileId) -> io::Result<()> {
+        let len = *self.lengths.get(&file).ok_or(ErrorKind::NotFound)?;
+        if self.path_of(to).try_exists()? {
+            return Err(ErrorKind::AlreadyExists.into());
+        }
+        fs::rename(self.path_of(file), self.path_of(to))?;
+        self.ignore(file);
+        self.lengths.insert(to, len);
+        self.folder_changed = true;
+        Ok(())
+    }
+
     fn path_of(&self, file: FileId) -> PathBuf {
         self.folder.path.join(file.to_string())
     }

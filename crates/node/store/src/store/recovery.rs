@@ -17,7 +17,7 @@ pub fn rebuild_index<D: Disk>(log: &mut Log<D>) -> Result<(Index, u64), Error> {
     if let Some(file) = Strays::among(files.clone(), &[])?.all().next() {
         return Err(Error::ForeignFile(file));
     }
-    files.sort_unstable();
+    files.sort_unstable_by_key(|&(file, _)| format::log_order(file));
     let mut index = Index::default();
     let mut damaged_bytes = 0;
     let mut bytes = Vec::new();

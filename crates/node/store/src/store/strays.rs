@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::format::{FileName, MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES};
+use crate::format::{FileName, MAX_RECORD_BYTES, RECORD_OVERHEAD_BYTES, log_order};
 use crate::{Error, FileId};
 
 /// The largest file is the largest record alone.
@@ -25,7 +25,7 @@ impl Strays {
     ///
     /// Each of the `rolls` names the files that one copy of a folder had, except perhaps its newest.
     pub fn among(mut files: Vec<(FileId, u64)>, rolls: &[BTreeSet<FileId>]) -> Result<Self, Error> {
-        files.sort_unstable();
+        files.sort_unstable_by_key(|&(file, _)| log_order(file));
         let (mut strays, mut logs) = (Self::default(), BTreeMap::<_, (u64, Vec<FileName>)>::new());
         for (file, len) in files {
             let name = FileName::parse(file)?;

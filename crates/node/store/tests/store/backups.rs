@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use harbor_store::{Disk, Error, FileDisk, FileId, MemoryDisk, Strays};
+use harbor_store::{Disk, Error, FileDisk, FileId, MemoryDisk, Strays, inherited_name};
 
 use crate::Rig;
 
@@ -112,22 +112,56 @@ fn a_backup_by_a_release_with_no_rolls_is_told_apart_and_files_that_a_roll_has_m
     Ok(())
 }
 
+/// Gives the chosen files, counted from the oldest, the names that `name` makes of their own and their lengths.
+fn renamed(
+    mut disk: MemoryDisk,
+    chosen: u32,
+    name: impl Fn(FileId, u64) -> Option<FileId>,
+) -> std::io::Result<MemoryDisk> {
+    let mut copy = MemoryDisk::default();
+    for (place, (file, len)) in disk.list()?.into_iter().enumerate() {
+        let mut bytes = vec![0; len as usize];
+        disk.read_at(file, 0, &mut bytes)?;
+        copy.append(name(file, len).filter(|_| chosen >> place & 1 == 1).unwrap_or(file), &bytes)?;
+    }
+    Ok(copy)
+}
+
+fn of_old_release(disk: &MemoryDisk) -> std::io::Result<MemoryDisk> {
+    renamed(disk.clone(), u32::MAX, |file, _| Some(FileId(1 << 96 | file.0 & ((1 << 96) - 1))))
+}
+
 #[test]
-#[should_panic(expected = "a record is lost")]
-fn known_issue_a_backup_by_an_earlier_release_cuts_off_nothing_that_it_saved_later() {
-    // Such a release went on in its last file, under a name of version 1.
+fn a_backup_by_an_earlier_release_cuts_off_nothing_that_it_saved_later() -> Result<(), Error> {
+    // Such a release went on in its last file.
     let (mut rig, mut copies) = (Rig::new(QUOTA), [MemoryDisk::default(), MemoryDisk::default()]);
     for (record, copy) in ["old", "later"].iter().zip(&mut copies) {
-        rig.store.put(record.as_bytes()).unwrap();
+        rig.store.put(record.as_bytes())?;
         rig.settle();
-        let (file, len) = rig.store.disk_mut().list().unwrap()[0];
-        let mut bytes = vec![0; len as usize];
-        rig.store.disk_mut().read_at(file, 0, &mut bytes).unwrap();
-        copy.append(FileId(1 << 96 | file.0 & ((1 << 96) - 1)), &bytes).unwrap();
+        *copy = of_old_release(rig.store.disk())?;
     }
     let [backup, folder] = copies;
-    let upgraded = live(&folder, 2, "new");
-    let found = restore_with(&[roll(&upgraded)], backup, upgraded).unwrap();
-    assert!(found.contains("old") && found.contains("new"));
-    assert!(found.contains("later"), "a record is lost");
+    let upgrade = |disk, seed| renamed(disk, u32::MAX, inherited_name).map(|disk| live(&disk, seed, "new"));
+    let (upgraded, upgraded_backup) = (upgrade(folder, 2)?, upgrade(backup.clone(), 3)?);
+    let all = BTreeSet::from(["old", "later", "new"].map(String::from));
+    assert_eq!(restore(backup.clone(), upgraded.clone())?, all, "with no roll");
+    assert_eq!(restore_with(&[roll(&upgraded)], backup, upgraded.clone())?, all);
+    assert_eq!(restore_with(&[roll(&upgraded_backup), roll(&upgraded)], upgraded_backup, upgraded)?, all);
+    Ok(())
+}
+
+#[test]
+fn a_log_reads_the_same_whichever_of_its_files_have_been_renamed() -> Result<(), Error> {
+    let mut rig = Rig::open(live(&live(&MemoryDisk::default(), 1, "kept"), 2, "gone"), QUOTA, 3).0;
+    rig.store.remove(harbor_store::Key(1));
+    rig.settle();
+    let old = of_old_release(&live(rig.store.disk(), 4, "last"))?;
+    assert!(roll(&old).len() > 1);
+    for chosen in 0..1 << roll(&old).len() {
+        let mut disk = live(&renamed(old.clone(), chosen, inherited_name)?, 5, "new");
+        assert_eq!(Strays::among(disk.list()?, &[roll(&old)])?.all().count(), 0);
+        let found = Rig::open(disk, QUOTA, 6).1;
+        assert!(found.values().eq([&b"kept"[..], b"last", b"new"]), "{chosen:b}: {found:?}");
+    }
+    Ok(())
 }
