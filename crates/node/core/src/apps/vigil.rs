@@ -4,6 +4,7 @@
 //! her app would. None of this is on disk, as a node that has been off can't know what became of a call meanwhile.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,6 +35,8 @@ struct Kept {
     since: Instant,
     /// While there is no way to its desk's gateway.
     dark_since: Option<Instant>,
+    /// An answer has come that its caller has not read, so any desk may have it now.
+    may_have_moved: bool,
 }
 
 impl Vigils {
@@ -56,6 +59,7 @@ impl Vigils {
             call: Untaken { sealed: Bytes::copy_from_slice(&call.sealed), ..call },
             since: cx.now,
             dark_since: None,
+            may_have_moved: false,
         };
         let calls = Vec::from_iter(calls.into_iter().filter(is_sound).take(MOST_UNTAKEN).map(kept));
         if self.held.len() >= MOST_CALLERS {
@@ -66,25 +70,42 @@ impl Vigils {
     }
 }
 
+fn callers_of(mailbox: Mailbox) -> RangeInclusive<(Mailbox, Sender)> {
+    (mailbox, Sender([0; 8]))..=(mailbox, Sender([u8::MAX; 8]))
+}
+
+/// Whether there is no way to this dispatcher's home, or to the gateway that they are known to have moved to.
+fn is_dark<D>(cx: &mut Context<D>, desk: Mailbox) -> bool {
+    let places = Vec::from_iter(cx.directory.claimants(desk).map(|it| it.at).chain([desk.home]));
+    places
+        .into_iter()
+        .any(|node| node != cx.me && (!cx.routes.has_route(cx.now, node) || has_left_island(cx, node)))
+}
+
 impl Apps {
     pub(super) fn review_vigils<D: Disk>(&mut self, cx: &mut Context<D>) {
         // A mark or a reply shows that a person has had it. An app that reads one says again what is left.
         for key in std::mem::take(&mut cx.custody.watched.words) {
             let Some(to) = cx.custody.index.get(key).map(|entry| entry.to) else { continue };
-            let theirs = (to, Sender([0; 8]))..=(to, Sender([u8::MAX; 8]));
-            self.vigils.held.extract_if(theirs, |_, _| true).for_each(drop);
+            self.vigils.held.extract_if(callers_of(to), |_, _| true).for_each(drop);
+        }
+        for key in std::mem::take(&mut cx.custody.watched.showings) {
+            let Some(to) = cx.custody.index.get(key).map(|entry| entry.to) else { continue };
+            let theirs = self.vigils.held.range_mut(callers_of(to)).flat_map(|(_, calls)| calls);
+            theirs.for_each(|kept| kept.may_have_moved = true);
         }
         if self.vigils.deadline().is_none_or(|at| cx.now < at) {
             return;
         }
         self.vigils.next_look = cx.now + LOOK_GAP;
+        let graph = cx.routes.graph().clone();
+        let is_any_dark = graph.plan().region.desks.iter().any(|desk| is_dark(cx, Mailbox::of(desk)));
         for ((mailbox, caller), mut calls) in std::mem::take(&mut self.vigils.held) {
             let here = cx.directory.claimants(mailbox).find(|it| it.id == caller && it.at == cx.me);
             let Some(is_attached) = here.map(|it| it.app.is_some()) else { continue };
-            calls.retain_mut(|Kept { call, since, dark_since }| {
-                let (age, desk) = (call.age + (cx.now - *since), call.to.home);
-                let is_dark =
-                    desk != cx.me && (!cx.routes.has_route(cx.now, desk) || has_left_island(cx, desk));
+            calls.retain_mut(|Kept { call, since, dark_since, may_have_moved }| {
+                let age = call.age + (cx.now - *since);
+                let is_dark = if *may_have_moved { is_any_dark } else { is_dark(cx, call.to) };
                 *dark_since = (is_dark && !is_attached).then(|| dark_since.unwrap_or(cx.now));
                 let is_due = dark_since.is_some_and(|at| cx.now - at >= DARK_TIME);
                 age < Lifetime::DEFAULT.duration() && !(is_due && self.call_again(cx, caller, call, age))

@@ -10,12 +10,15 @@ pub struct Watched {
     pub answers: Vec<Key>,
     /// Desks' marks and replies.
     pub words: Vec<Key>,
+    /// The same as `answers`, for another reader.
+    pub showings: Vec<Key>,
 }
 
 impl Watched {
     pub(super) fn note(&mut self, key: Key, kind: Kind, sealed: &[u8]) {
         self.calls.extend(Call::is_call(kind, sealed).then_some(key));
         self.words.extend(Call::is_word_to_caller(kind, sealed).then_some(key));
+        self.showings.extend(Call::is_answer(kind, sealed).then_some(key));
         self.answers.extend((kind == Kind::Note || Call::is_answer(kind, sealed)).then_some(key));
     }
 }

@@ -62,6 +62,33 @@ fn it_goes_on_from_its_callers_gateway_while_its_desks_gateway_and_apps_are_all_
 }
 
 #[test]
+fn its_callers_gateway_sends_it_on_when_the_gateway_that_has_it_is_not_its_first_dispatchers_home() {
+    for is_visiting in [true, false] {
+        let mut county = County::new(REGION);
+        let people = [("Maria", HALL), ("Pat", HILL), ("Tom", HALL), ("Ana", QUAY)];
+        let [maria, pat, tom, ana] = people.map(|(name, home)| county.settle(name, home));
+        [maria, pat, tom].into_iter().for_each(|who| county.list(who));
+        county.begin();
+        county.stop(tom);
+        is_visiting.then(|| county.go(maria, HILL));
+        county.run_s(30);
+        county.call(ana, "help");
+        [ana, maria].into_iter().for_each(|who| county.stop(who));
+        if !is_visiting {
+            county.run_s(70);
+            assert!(county.shown(pat, "help").is_some());
+        }
+        county.kill_node(HILL);
+        county.stop(pat);
+        // No copy is left for him at the hall.
+        county.wipe_node(HALL);
+        county.start(tom);
+        county.run_s(600);
+        assert_eq!(county.queue(tom, Section::New), [["help"]], "{is_visiting}");
+    }
+}
+
+#[test]
 fn its_callers_gateway_sends_on_none_that_a_person_has_had_whether_or_not_she_has_read_that() {
     for (mark, reads_at) in [Mark::Taken, Mark::Closed]
         .into_iter()
