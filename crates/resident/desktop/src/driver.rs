@@ -36,7 +36,7 @@ pub enum Errand {
     ShowCalls,
     /// A desk's app tells callers that their calls are shown, so it takes none for a script that would not show them.
     Mail,
-    /// It dials no gateway, unless another session joins.
+    /// It dials no gateway, unless a session joins that wants one.
     Offline,
 }
 
@@ -49,7 +49,7 @@ pub struct Driver {
     pub screens: Rc<()>,
     /// Something has opened a socket as a gateway does.
     pub is_answered: Arc<AtomicBool>,
-    /// Told when a second session joins.
+    /// Told when a session wants a gateway.
     pub company: Rc<Notify>,
     errand: Errand,
 }

@@ -1,5 +1,7 @@
 //! Runs a folder's engine and link on a thread, and serves the interface on the folder's socket.
 
+use std::cell::Cell;
+use std::path::PathBuf;
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -9,8 +11,9 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures_util::{SinkExt, StreamExt};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW, utimensat};
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::{JoinSet, LocalSet};
 use tokio_util::codec::{Framed, LinesCodec};
 
@@ -18,6 +21,8 @@ use crate::Folder;
 use crate::api::{Command, LONGEST_LINE_BYTES, Output, Status};
 use crate::driver::{Driver, Errand, Request};
 
+/// The line with which a session has an app dial that was started for a backup.
+pub(crate) const WANTS_GATEWAY: &str = "dial";
 /// Pages and scripts at once. More wait their turn.
 const MOST_SESSIONS: usize = 256;
 /// How long the last packets may take to leave. Whatever doesn't is sent again at the next start.
@@ -44,7 +49,8 @@ impl Host {
                 match open(&folder, errand) {
                     Ok((driver, listener)) => {
                         let _ = tell.send(Ok((driver.status.borrow().revision, driver.is_answered.clone())));
-                        run(driver, listener, stopped).await;
+                        run(driver, listener, (errand == Errand::Offline).then(|| folder.socket()), stopped)
+                            .await;
                     }
                     Err(error) => _ = tell.send(Err(error)),
                 }
@@ -78,10 +84,30 @@ fn open(folder: &Folder, errand: Errand) -> anyhow::Result<(Driver, UnixListener
     Ok((driver, UnixListener::bind(&path).with_context(|| format!("cannot listen on {}", path.display()))?))
 }
 
-async fn run(mut driver: Driver, listener: UnixListener, stopped: oneshot::Receiver<()>) {
+/// `idle_socket` is the listener's path, if the app dials no gateway until a session wants one.
+async fn run(
+    mut driver: Driver,
+    listener: UnixListener,
+    idle_socket: Option<PathBuf>,
+    stopped: oneshot::Receiver<()>,
+) {
     let (requests, asked) = mpsc::channel(1);
     let (screens, company) = (Rc::downgrade(&driver.screens), driver.company.clone());
-    let sessions = accept(listener, requests, driver.status.subscribe(), screens, company);
+    let idle_socket = Cell::new(idle_socket);
+    let welcome = move || {
+        // Sessions tell by the socket's date how long the app has been looking for a gateway.
+        if let Some(path) = idle_socket.take() {
+            let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+            let _ = utimensat(
+                CWD,
+                path,
+                &Timestamps { last_access: now, last_modification: now },
+                AtFlags::empty(),
+            );
+            company.notify_one();
+        }
+    };
+    let sessions = accept(listener, requests, driver.status.subscribe(), screens, Rc::new(welcome));
     tokio::select! {
         () = driver.run(asked) => {}
         () = sessions => {}
@@ -95,17 +121,15 @@ async fn accept(
     requests: mpsc::Sender<Request>,
     status: watch::Receiver<Status>,
     screens: Weak<()>,
-    company: Rc<Notify>,
+    welcome: Rc<dyn Fn()>,
 ) {
     let mut sessions = JoinSet::new();
     loop {
         tokio::select! {
             accepted = listener.accept(), if sessions.len() < MOST_SESSIONS => match accepted {
                 Ok((stream, _)) => {
-                    if !sessions.is_empty() {
-                        company.notify_one();
-                    }
-                    sessions.spawn_local(serve(stream, requests.clone(), status.clone(), screens.clone()));
+                    let is_guest = !sessions.is_empty();
+                    sessions.spawn_local(serve(stream, requests.clone(), status.clone(), screens.clone(), welcome.clone(), is_guest));
                 }
                 // It fails while the process has no file descriptor to spare.
                 Err(_) => tokio::time::sleep(ACCEPT_PAUSE).await,
@@ -113,6 +137,10 @@ async fn accept(
             Some(_) = sessions.join_next() => {}
         }
     }
+}
+
+fn is_of_backup(command: &Command) -> bool {
+    matches!(command, Command::Backup { .. } | Command::SetRegion { .. } | Command::TrustNewOperator { .. })
 }
 
 pub(crate) fn lines(stream: UnixStream) -> Framed<UnixStream, LinesCodec> {
@@ -125,6 +153,8 @@ async fn serve(
     requests: mpsc::Sender<Request>,
     mut status: watch::Receiver<Status>,
     screens: Weak<()>,
+    welcome: Rc<dyn Fn()>,
+    is_guest: bool,
 ) -> Option<()> {
     let (mut writer, mut reader) = lines(stream).split();
     // Reading goes on while a write waits, or a caller in the middle of a long line would never read.
@@ -133,7 +163,15 @@ async fn serve(
         let mut screen = None;
         while let Some(Ok(line)) = reader.next().await {
             let output = match line.parse() {
+                _ if line == WANTS_GATEWAY => {
+                    welcome();
+                    Output::Answer(serde_json::Value::Null)
+                }
                 Ok(command) => {
+                    // A program that writes to the socket by itself doesn't ask for a gateway.
+                    if is_guest && !is_of_backup(&command) {
+                        welcome();
+                    }
                     screen = screen.or(screens.upgrade().filter(|_| matches!(command, Command::ShowCalls)));
                     answer(command, &requests).await?
                 }

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use crate::Folder;
 use crate::api::{Command, Me, Message, Output, Problem, Status};
 use crate::driver::Errand;
-use crate::host::Host;
+use crate::host::{Host, WANTS_GATEWAY};
 
 /// Another process has the lock, and is still opening the database or closing it.
 const HOST_TIMEOUT: Duration = Duration::from_secs(30);
@@ -68,6 +68,9 @@ impl Session {
                     errand,
                 };
                 if let Heard::Output(_) = session.listen(Some(HOST_TIMEOUT))? {
+                    if errand != Errand::Offline && !session.is_host() && !session.ask_for_gateway()? {
+                        continue;
+                    }
                     if errand == Errand::ShowCalls && !session.is_host() {
                         session.call::<()>(&Command::ShowCalls)?;
                     }
@@ -77,6 +80,18 @@ impl Session {
             ensure!(Instant::now() < gives_up, "another process holds the app's folder, and does not answer");
             std::thread::sleep(RETRY_PAUSE);
         }
+    }
+
+    /// False if the host has gone. One of an earlier release answers with a problem, and dials anyway.
+    fn ask_for_gateway(&mut self) -> anyhow::Result<bool> {
+        if self.stream.get_mut().write_all(format!("{WANTS_GATEWAY}\n").as_bytes()).is_ok() {
+            while let Heard::Output(output) = self.listen(None)? {
+                if !matches!(output, Output::Status(_)) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the app was started for this session, and so may not have its mail yet.
@@ -108,7 +123,7 @@ impl Session {
         self.host.as_ref().is_some_and(Host::is_answered)
     }
 
-    /// How long the app has run, whoever started it. Zero if that can't be told.
+    /// How long the app has been dialling, whoever started it. Zero if that can't be told.
     pub fn uptime(&self) -> Duration {
         let started = self.folder.socket().metadata().and_then(|socket| socket.modified());
         started.ok().and_then(|at| at.elapsed().ok()).unwrap_or_default()

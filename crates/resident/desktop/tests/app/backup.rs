@@ -201,8 +201,13 @@ fn an_app_that_is_started_for_a_backup_takes_no_mail_until_another_session_joins
     drop(ben);
     ana.say("Ben", "The road is open")?;
     let mut offline = App(Session::open_offline(&Folder::open(&town.path("Ben"))?)?);
+    let _second_backup = Session::open_offline(&Folder::open(&town.path("Ben"))?)?;
     let limit = std::time::Instant::now() + std::time::Duration::from_secs(3);
     assert!(!offline.0.wait_until(Some(limit), |status| status.gateway.is_some())?);
     assert!(offline.texts("Ana")?.is_empty());
-    town.open("Ben")?.await_text("The road is open").map(drop)
+    let socket_date = || town.path("Ben").join("app.sock").metadata()?.modified();
+    let started = socket_date()?;
+    let mut joined = Session::open(&Folder::open(&town.path("Ben"))?).map(App)?;
+    assert!(socket_date()? > started, "its uptime counts from its first dial");
+    joined.await_text("The road is open").map(drop)
 }
