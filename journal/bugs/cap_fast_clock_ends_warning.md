@@ -13,4 +13,4 @@ The command warns if the later clock says that it has expired.
 
 **Tests.** `an_alert_expires_when_its_file_says_whichever_clock_is_wrong` in the engine's `alerts.rs`, and both scripts.
 
-**Cost.** The alert shows the earlier clock's time of issue. With no gateway in reach there is only the device's clock. If that proves slow, the alert is dated anew like any other, and outlasts its file.
+**Cost.** The alert shows the earlier clock's time of issue. For a device with no gateway in reach, see `cap_fast_offline_update_cancels` and `cap_offline_week_slow_never_sounds`.

@@ -29,7 +29,7 @@ pub use call::{
     CallDraft, CallEvent, CallId, CallState, LONGEST_CALLER_NAME_BYTES, Mark, ShownCall, Spot, is_about_calls,
 };
 pub use card::{Card, CardError, PrintedCard, safety_number};
-pub use client::{AlertStanding, Client, KnownAlert, LONGEST_NAME_BYTES, acquaint, enrol};
+pub use client::{AlertStanding, Client, KnownAlert, LONGEST_NAME_BYTES, Term, acquaint, enrol};
 pub use clock::Now;
 pub use error::Error;
 pub use event::{Contact, Draft, Event, MessageId, Trust};

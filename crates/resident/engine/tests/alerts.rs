@@ -305,6 +305,86 @@ mod cap {
         }
     }
 
+    /// It updates the one before it, if it says when that was sent. Times are a day of January and an hour.
+    fn dated_file(number: u32, earlier: Option<&str>, [sent, expires]: [&str; 2]) -> Command {
+        let kind = if earlier.is_some() { "Update" } else { "Alert" };
+        let references =
+            earlier.map_or(String::new(), |at| format!("office,{},2027-01-{at}:00:00-00:00", number - 1));
+        let file = format!(
+            "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>{number}</identifier><sender>office</sender>\
+             <sent>2027-01-{sent}:00:00-00:00</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>\
+             <references>{references}</references>\
+             <info><expires>2027-01-{expires}:00:00-00:00</expires><headline>Leave {number}</headline></info></alert>"
+        );
+        Command::IssueCap { file: Base64(file.into()), everywhere: true }
+    }
+
+    /// The lifetime and the end of its only alert, in hours, of which the end counts from this device's time.
+    fn term_hours(desk: &App) -> (u32, u32) {
+        let [alert] = &desk.engine.status().alerts[..] else { panic!("it has one alert") };
+        let (end_s, wall_s) = (alert.expires_s.unwrap(), (WALL - Instant::ZERO).as_secs() as u32);
+        ((end_s - alert.issued_s) / 3600, (end_s - wall_s) / 3600)
+    }
+
+    #[test]
+    fn a_file_keeps_its_end_on_a_device_that_is_slower_than_an_alert_can_last() {
+        for (sent, lifetime) in [("23T07", 4), ("15T07", 7 * 24)] {
+            for is_attached in [false, true] {
+                let (mut desk, _) = coast();
+                match is_attached {
+                    true => desk.attach(WALL + 8 * DAY),
+                    false => desk.engine.handle_traffic(NOW, [Traffic::Closed]),
+                }
+                desk.ask(dated_file(1, None, [sent, "23T11"])).unwrap();
+                desk.engine = Engine::open(Database::open(&desk.database.0).unwrap(), NOW).unwrap();
+                desk.attach(WALL + 8 * DAY);
+                assert_eq!(term_hours(&desk), (lifetime, 8 * 24 + 3));
+            }
+        }
+    }
+
+    #[test]
+    fn an_update_that_a_slow_device_opens_with_no_gateway_ends_when_it_says() {
+        let ((mut desk, _), true_time) = (coast(), WALL + Duration::from_secs(5 * 3600));
+        desk.attach(true_time);
+        desk.ask(dated_file(1, None, ["15T12", "15T16"])).unwrap();
+        desk.engine = Engine::open(Database::open(&desk.database.0).unwrap(), NOW).unwrap();
+        desk.ask(dated_file(2, Some("15T12"), ["15T13", "15T14"])).unwrap();
+        desk.attach(true_time);
+        assert_eq!(term_hours(&desk), (1, 6));
+    }
+
+    #[test]
+    fn a_fast_device_with_no_gateway_takes_no_update_for_a_cancellation() {
+        let ((mut desk, _), true_time) = (coast(), days_ago(1));
+        desk.attach(true_time);
+        desk.ask(dated_file(1, None, ["14T07", "16T11"])).unwrap();
+        desk.engine = Engine::open(Database::open(&desk.database.0).unwrap(), NOW).unwrap();
+        assert!(desk.ask(dated_file(2, Some("14T07"), ["14T08", "14T11"])).is_err());
+        assert_eq!(desk.engine.status().alerts[0].state, AlertState::Current);
+        desk.attach(true_time);
+        desk.ask(dated_file(2, Some("14T07"), ["14T08", "14T11"])).unwrap();
+        assert_eq!(desk.engine.status().alerts[0].wordings[0].text, "Leave 2");
+    }
+
+    #[test]
+    fn an_update_that_ends_as_it_is_sent_is_an_all_clear_with_no_gateway_too() {
+        let (mut desk, _) = coast();
+        desk.ask(dated_file(1, None, ["15T06", "16T11"])).unwrap();
+        desk.engine = Engine::open(Database::open(&desk.database.0).unwrap(), NOW).unwrap();
+        desk.ask(dated_file(2, Some("15T06"), ["15T07", "15T07"])).unwrap();
+        assert_eq!(desk.engine.status().alerts[0].state, AlertState::Cancelled);
+    }
+
+    #[test]
+    fn a_fast_gateway_takes_nothing_off_a_file_that_waited_for_it() {
+        let (mut desk, _) = coast();
+        desk.engine.handle_traffic(NOW, [Traffic::Closed]);
+        desk.ask(dated_file(1, None, ["15T08", "15T11"])).unwrap();
+        desk.attach(WALL + Duration::from_secs(2 * 3600));
+        assert_eq!(term_hours(&desk), (3, 3));
+    }
+
     #[test]
     fn an_outline_may_cover_a_thousand_gateways_or_run_beside_them_all() {
         for west in [-9.0, 0.5] {

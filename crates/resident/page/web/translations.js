@@ -1330,6 +1330,12 @@ export default {
     "li ekspire depi {minutes} minit, dapre lè aparèy sa a",
     "按本机时钟，它已于 {minutes} 分钟前过期",
   ],
+  "by this machine’s clock it has expired, and would only end a warning; open it again with a gateway in reach, or cancel the alert yourself":
+    [
+      "según el reloj de este equipo ya venció, y solo pondría fin a una alerta; ábralo de nuevo cuando haya conexión, o cancele la alerta usted mismo",
+      "dapre lè aparèy sa a li ekspire, epi li t ap sèlman mete fen nan yon alèt; louvri l ankò lè gen koneksyon, oswa anile alèt la ou menm",
+      "按本机时钟，它已过期，只会结束一条警报；请在连上网关后重新打开，或自行取消该警报",
+    ],
   "an alert lasts at most {days} days; update it before then": [
     "una alerta dura como máximo {days} días; actualícela antes",
     "yon alèt dire {days} jou maksimòm; mete li ajou anvan sa",

@@ -35,7 +35,7 @@ use harbor_bundle::{Instant, Mailbox};
 use harbor_region::Plan;
 
 use alerts::Alerts;
-pub use alerts::{AlertStanding, KnownAlert};
+pub use alerts::{AlertStanding, KnownAlert, Term};
 pub use calls::enrol;
 pub use contacts::LONGEST_NAME_BYTES;
 pub use handshake::acquaint;

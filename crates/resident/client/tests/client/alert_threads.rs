@@ -145,6 +145,20 @@ fn an_issuers_slow_clock_is_made_good_by_the_gateways() {
 }
 
 #[test]
+fn an_update_that_a_slow_device_issues_with_no_gateway_is_dated_anew_although_it_follows_a_later_date() {
+    let (mut desk, now) = device(DESK, Default::default(), START);
+    let (now, _) = attach(&mut desk, now, 0, START + 5 * HOUR);
+    let first = desk.issue_alert(now, None, warning("Stay indoors")).unwrap();
+    desk.drive(now).unwrap();
+    let (mut desk, now) = device(DESK, desk.into_parts().1, START + 2 * HOUR);
+    desk.issue_alert(now, Some(first.issued_s), warning("Leave")).unwrap();
+    desk.drive(now).unwrap();
+    let (mut desk, now) = device(DESK, desk.into_parts().1, START + 2 * HOUR);
+    let (_, offers) = attach(&mut desk, now, 0, START + 7 * HOUR);
+    assert_eq!(offers[0].0.issued_s, first.issued_s + 2 * 3600);
+}
+
+#[test]
 fn an_alert_that_is_only_dated_anew_sounds_no_second_time() {
     let (mut desk, now) = device(DESK, Default::default(), START);
     let first = desk.issue_alert(now, None, warning("Leave")).unwrap();

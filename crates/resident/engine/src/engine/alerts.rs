@@ -3,7 +3,7 @@
 use harbor_alert::{Extras, Warning};
 use harbor_bundle::Instant;
 use harbor_bundle::app::BulletinId;
-use harbor_client::{AlertStanding, KnownAlert};
+use harbor_client::{AlertStanding, KnownAlert, Term};
 
 use super::{Engine, area};
 use crate::api::{Alert, AlertDraft, AlertState, Cause, Problem, Wording};
@@ -56,10 +56,10 @@ impl Engine {
         thread: Option<u32>,
         warning: Option<Warning>,
         extras: Extras,
-        date: Option<Instant>,
+        term: Option<Term>,
     ) -> Result<Option<Alert>, Problem> {
         let now = self.now;
-        let id = self.resident()?.0.issue_alert_with(now, thread, warning, extras, date)?.id;
+        let id = self.resident()?.0.issue_alert_with(now, thread, warning, extras, term)?.id;
         Ok(self.alert_with(id))
     }
 

@@ -6,10 +6,14 @@ use harbor_alert::{Alert, AlertError, Extras, LONGEST_LIFETIME, MOST_CURRENT, Si
 use harbor_bundle::Instant;
 use harbor_bundle::app::{BulletinRequest, GatewayClock, ToNode};
 
-use super::{Note, last_warning, seconds, sequels, unix};
+use super::{Note, Term, last_warning, seconds, sequels, unix};
 use crate::client::Client;
 use crate::clock::TOLERANCE;
 use crate::{Error, Storage};
+
+fn unix_s(time: Instant) -> u32 {
+    (time - Instant::ZERO).as_secs() as u32
+}
 
 impl<S: Storage> Client<S> {
     /// Begins a thread, or revises the one that was begun at that time. With no warning, it cancels that thread.
@@ -22,15 +26,15 @@ impl<S: Storage> Client<S> {
         self.issue_alert_with(now, begun_s, warning, Extras::default(), None)
     }
 
-    /// The same with sequels or a source, or for an alert whose lifetime was worked out from a `date`, so as to end at
+    /// The same with sequels or a source, or for an alert whose lifetime was worked out from a `term`, so as to end at
     /// a certain time whichever clock is right.
     pub fn issue_alert_with(
         &mut self,
         now: Instant,
         begun_s: Option<u32>,
-        warning: Option<Warning>,
+        mut warning: Option<Warning>,
         extras: Extras,
-        date: Option<Instant>,
+        mut term: Option<Term>,
     ) -> Result<Signed, Error> {
         if !self.is_alerter() {
             return Err(Error::NotAlerter);
@@ -50,10 +54,20 @@ impl<S: Storage> Client<S> {
                 return Err(Error::TooManyAlerts);
             }
         }
-        let extras = Extras { doubt_s: if date.is_some() { 0 } else { self.doubt_s(now) }, ..extras };
-        let has_fixed_end = date.is_some() && warning.is_some();
-        let signed = self.sign_alert(date.unwrap_or(self.alert_date(now)), begun_s, warning, extras)?;
-        self.keep_alert(now, signed.clone(), Note { has_fixed_end, ..Note::own(now) });
+        let extras = Extras { doubt_s: if term.is_some() { 0 } else { self.doubt_s(now) }, ..extras };
+        let advanced = term.and_then(|term| term.advanced(unix_s(self.alert_date(now))));
+        if let Some((warning, (later, lifetime_s))) = warning.as_mut().zip(advanced) {
+            (term, warning.lifetime_s) = (Some(later), lifetime_s);
+        }
+        let date = term.map_or(self.alert_date(now), |term| unix(term.date_s));
+        let term = match (term.filter(|_| warning.is_some()), earlier) {
+            // The end that it keeps may yet be put right.
+            (Some(Term { end_s: None, .. }), Some((_, note))) if note.is_unsaved => note.term,
+            (term, _) => term,
+        };
+        let signed = self.sign_alert(date, begun_s, warning, extras)?;
+        let moved_s = signed.issued_s - unix_s(date);
+        self.keep_alert(now, signed.clone(), Note { term, moved_s, ..Note::own(now) });
         self.put_alerts();
         let alert = signed.bytes().clone();
         self.tell_node(ToNode::Bulletin(BulletinRequest::Issue { alert, age: Duration::ZERO }));
@@ -103,7 +117,7 @@ impl<S: Storage> Client<S> {
     ) -> Result<Signed, Error> {
         let (key, ledger) = (self.card().key, &self.alerts.ledger);
         let earlier = begun_s.and_then(|begun_s| ledger.get(Thread { key, begun_s }));
-        let date_s = (date - Instant::ZERO).as_secs() as u32;
+        let date_s = unix_s(date);
         let mut issued_s =
             earlier.map_or(date_s, |(earlier, _)| date_s.max(earlier.issued_s.saturating_add(1)));
         let own = ledger.iter().map(|(signed, _)| signed).filter(|signed| signed.thread.key == key);
@@ -137,15 +151,16 @@ impl<S: Storage> Client<S> {
         (self.alerts.gateway_clock, self.alerts.neighbours_clock) = (Some((now, gateway.unix)), None);
         let lag = self.lag_behind_gateway(now);
         let unsaved = self.alerts.ledger.iter().filter(|(_, note)| note.is_unsaved);
-        for (signed, Note { heard, has_fixed_end, .. }) in Vec::from_iter(unsaved.cloned()) {
+        for (signed, Note { heard, term, moved_s, .. }) in Vec::from_iter(unsaved.cloned()) {
             // It may have been issued after that time.
-            let (heard, issued) = (heard + missed, unix(signed.issued_s));
+            let (heard, issued) = (heard + missed, unix(signed.issued_s.saturating_sub(moved_s)));
+            let shift_s = (lag.as_secs() as u32).saturating_sub(moved_s);
             self.edit_alert(signed.id, |note| note.heard = heard);
-            if !lag.is_zero() && !has_fixed_end && issued <= self.wall(now) + TOLERANCE {
+            if let Some(term) = term {
+                self.advance_term(now, &signed, heard, term);
+            } else if shift_s > 0 && issued <= self.wall(now) + TOLERANCE {
                 let Alert { warning, extras: Extras { mut sequels, .. }, .. } = signed.alert();
-                sequels
-                    .iter_mut()
-                    .for_each(|it| it.expires_s = it.expires_s.saturating_add(lag.as_secs() as u32));
+                sequels.iter_mut().for_each(|it| it.expires_s = it.expires_s.saturating_add(shift_s));
                 let extras = Extras { doubt_s: self.doubt_s(now), sequels, source: None };
                 if let Ok(again) = self.sign_alert(issued + lag, Some(signed.thread.begun_s), warning, extras)
                 {
@@ -153,6 +168,17 @@ impl<S: Storage> Client<S> {
                 }
             }
             self.put_alerts();
+        }
+    }
+
+    /// Signs a waiting alert again with the date that it would have had at this gateway, and with the same end.
+    fn advance_term(&mut self, now: Instant, signed: &Signed, heard: Instant, term: Term) {
+        let clock_s = unix_s(self.alert_date(now)).saturating_sub((now - heard).as_secs() as u32);
+        let Some((term, lifetime_s)) = term.advanced(clock_s) else { return };
+        let warning = signed.alert().warning.map(|warning| Warning { lifetime_s, ..warning });
+        let (date, begun_s) = (unix(term.date_s), Some(signed.thread.begun_s));
+        if let Ok(again) = self.sign_alert(date, begun_s, warning, Extras::default()) {
+            self.keep_alert(now, again, Note { term: Some(term), ..Note::own(heard) });
         }
     }
 

@@ -3,6 +3,7 @@
 mod issuing;
 mod saving;
 mod sequels;
+mod term;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use harbor_region::Plan;
 use serde::{Deserialize, Serialize};
 
 use self::saving::Unwritten;
+pub use self::term::Term;
 use super::Client;
 use crate::clock::TOLERANCE;
 use crate::{Event, Storage};
@@ -44,14 +46,18 @@ struct Note {
     is_unsaved: bool,
     /// What a cancellation ended, or the warning for this resident that an update replaced.
     ended: Option<Box<Warning>>,
-    /// It is this app's own, and must end at a given time, however wrong its date. It ends the record, if it is true.
+    /// It is this app's own, and must end at a given time, however wrong its date.
     #[serde(skip)]
-    has_fixed_end: bool,
+    term: Option<Term>,
+    /// It is this app's own, and was dated this much later than its clock read, so as to follow an earlier version.
+    /// This and `term` end the record, if either says anything.
+    #[serde(skip)]
+    moved_s: u32,
 }
 
 impl Note {
     fn own(heard: Instant) -> Self {
-        Self { heard, is_read: true, is_unsaved: true, ended: None, has_fixed_end: false }
+        Self { heard, is_read: true, is_unsaved: true, ended: None, term: None, moved_s: 0 }
     }
 }
 

@@ -9,7 +9,7 @@ use harbor_alert::Signed;
 use harbor_bundle::app::BulletinId;
 use harbor_bundle::{Instant, ResidentKey};
 
-use super::{Alerts, Note};
+use super::{Alerts, Note, Term};
 use crate::client::Client;
 use crate::state::{Records, Table};
 use crate::{Error, Event, RecordKey, Storage};
@@ -43,8 +43,11 @@ impl Alerts {
         let mut alerts = Self::default();
         for row in Table::Alert.rows(keys) {
             let (key, bytes, mut note): (ResidentKey, Bytes, Note) = records.get(Table::Alert, row)?;
-            note.has_fixed_end =
-                note.is_unsaved && records.get::<(ResidentKey, Bytes, Note, bool)>(Table::Alert, row).is_ok();
+            if note.is_unsaved {
+                let longer = records.get::<(ResidentKey, Bytes, Note, Option<Term>, u32)>(Table::Alert, row);
+                (note.term, note.moved_s) =
+                    longer.map(|(.., term, moved_s)| (term, moved_s)).unwrap_or_default();
+            }
             // A damaged one is no reason to keep a resident from their messages, and their node has another copy.
             if let Some(signed) =
                 Signed::open(bytes, [key]).ok().filter(|signed| alerts.ledger.admits(signed))
@@ -65,9 +68,9 @@ impl<S: Storage> Client<S> {
     pub(super) fn put_alerts(&mut self) {
         for id in std::mem::take(&mut self.alerts.unwritten.ids) {
             match self.alerts.ledger.iter().find(|(signed, _)| signed.id == id) {
-                Some((signed, note)) if note.has_fixed_end => {
-                    self.records.put(Table::Alert, row(id), &(signed.thread.key, signed.bytes(), note, true))
-                }
+                Some((signed, note @ Note { term, moved_s, .. })) if term.is_some() || *moved_s > 0 => self
+                    .records
+                    .put(Table::Alert, row(id), &(signed.thread.key, signed.bytes(), note, term, moved_s)),
                 Some((signed, note)) => {
                     self.records.put(Table::Alert, row(id), &(signed.thread.key, signed.bytes(), note))
                 }

@@ -11,12 +11,10 @@ mod remarks;
 mod sources;
 mod steps;
 
-use std::time::Duration;
-
 use harbor_alert::{Extras, MOST_CURRENT, Source, Thread};
 use harbor_bundle::Instant;
 use harbor_cap::Message;
-use harbor_client::KnownAlert;
+use harbor_client::{KnownAlert, Term};
 
 use self::cover::Cover;
 use self::history::{Incident, Nodes, Record, digest};
@@ -56,7 +54,7 @@ impl Engine {
         }
         // If its memo can't be kept, nothing is issued.
         memos::save(&self.store, &record)?;
-        let alerts = self.sign_steps(&steps, &source, times_s.map(|it| it as u32))?;
+        let alerts = self.sign_steps(&steps, &source, times_s.map(|it| it as u32), record.name.sent_s)?;
         let mut threads = alerts.iter().map(|alert| (alert.thread, alert.issued_s));
         (record.threads, record.outcome) = (threads.clone().take(steps.own_issues).collect(), threads.next());
         memos::save(&self.store, &record)?;
@@ -69,13 +67,15 @@ impl Engine {
         steps: &Steps,
         source: &Source,
         times_s: [u32; 2],
+        sent_s: Option<i64>,
     ) -> Result<Vec<Alert>, Problem> {
-        let date = Some(Instant::ZERO + Duration::from_secs(times_s[0].into()));
+        let clamp = |time_s: i64| time_s.clamp(0, u32::MAX.into()) as u32;
+        let term = Term { date_s: times_s[0], sent_s: sent_s.map_or(0, clamp), end_s: None };
         let (mut signed, mut cancelled) = (vec![None; steps.issues.len()], Vec::new());
         // Cancellations make room, and leave nobody to a new thread, as that would have taken theirs.
         for Standing { alert, nodes } in &steps.cancels {
             let extras = Extras { sequels: steps.sequels(nodes, &signed, times_s), ..Extras::default() };
-            cancelled.push(self.sign_new_alert(Some(alert.thread), None, extras, date)?);
+            cancelled.push(self.sign_new_alert(Some(alert.thread), None, extras, Some(term))?);
         }
         // New threads go first, so that revisions can name them.
         let mut issues = Vec::from_iter(steps.issues.iter().enumerate());
@@ -85,9 +85,9 @@ impl Engine {
             let (draft, sequels) = (issue.draft(self.viewer()?.1), steps.sequels(&lost, &signed, times_s));
             let extras =
                 Extras { sequels, source: (place < steps.own_issues).then(|| source.clone()), doubt_s: 0 };
-            let date = date.filter(|_| !issue.part.is_open);
+            let term = (!issue.part.is_open).then(|| Term { end_s: issue.part.end_s.map(clamp), ..term });
             // Two files may have the same words, and the memos tell a repeat.
-            signed[place] = self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?), extras, date)?;
+            signed[place] = self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?), extras, term)?;
         }
         Ok(signed.into_iter().chain(cancelled).flatten().collect())
     }
@@ -129,6 +129,9 @@ impl Engine {
                 Some(lack) => Problem::new(Cause::NotFound, format_args!("the file cancels nothing: {lack}")),
                 None => remarks::why_no_warning(now_s, &message, &record),
             });
+        }
+        if self.client.as_ref().is_some_and(|client| client.gateway_time(self.now).is_none()) {
+            ensure_not_ended_by_clock(now_s, &message)?;
         }
         if issued.is_none() {
             ensure_not_overtaken(now_s, &record, &known, &own)?;
@@ -220,6 +223,18 @@ impl Engine {
         }
         Ok(())
     }
+}
+
+/// This device's clock alone ends no warning, as it may be fast. A file that had expired as it was sent needs no clock.
+fn ensure_not_ended_by_clock(now_s: i64, message: &Message) -> Result<(), Problem> {
+    let has_expired = |at_s| message.infos.iter().all(|info| parts::left_s(at_s, info) <= 0);
+    let is_all_clear = message.name.sent_s.is_some_and(|sent_s| has_expired(sent_s + parts::CLOCK_SLACK_S));
+    if message.is_cancellation || is_all_clear || !has_expired(now_s) {
+        return Ok(());
+    }
+    Err(Problem::invalid(
+        "by this machine’s clock it has expired, and would only end a warning; open it again with a gateway in reach, or cancel the alert yourself",
+    ))
 }
 
 fn ensure_not_overtaken(

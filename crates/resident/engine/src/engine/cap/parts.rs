@@ -19,6 +19,8 @@ pub struct Part {
     pub lifetime_s: u32,
     /// The file gives it no end, so its lifetime counts from its issue.
     pub is_open: bool,
+    /// The end that the file gives it, which may be later than its lifetime reaches.
+    pub end_s: Option<i64>,
 }
 
 pub fn shapes(info: &Info) -> Vec<Shape> {
@@ -105,11 +107,14 @@ pub fn divide(now_s: i64, infos: &[Info], areas: &[Option<Nodes>], nodes: Nodes)
             left_s(now_s, longest).min(harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed()) as u32;
         let texts = harbor_cap::texts(blocks).into_iter();
         let wordings = Vec::from_iter(texts.map(|(language, text)| Wording { language, text }));
-        let is_open = longest.expires_s.is_none();
+        let (is_open, end_s) = (longest.expires_s.is_none(), longest.expires_s);
         let said = (&wordings, lifetime_s, is_open);
         match parts.iter_mut().find(|part| (&part.wordings, part.lifetime_s, part.is_open) == said) {
-            Some(part) => part.nodes.extend(nodes),
-            None => parts.push(Part { nodes, wordings, lifetime_s, is_open }),
+            Some(part) => {
+                part.nodes.extend(nodes);
+                part.end_s = part.end_s.max(end_s);
+            }
+            None => parts.push(Part { nodes, wordings, lifetime_s, is_open, end_s }),
         }
     }
     parts

@@ -116,6 +116,7 @@ impl Steps {
                     wordings: alert.wordings.clone(),
                     lifetime_s: left_s.max(1) as u32,
                     is_open: false,
+                    end_s: None,
                 };
                 narrowed.push(Issue { replaced: Some(standing.clone()), part, is_test: alert.is_test });
             }

@@ -1,0 +1,60 @@
+"""An alerter's laptop is five hours fast, and every other clock is right. It issues a CAP warning. While its gateway restarts, it opens an Update that has three hours left.
+Right: the resident stays warned, by the old words or the new. Needs libfaketime. (CONTROL: the gateway stays up.)"""
+
+import os
+import time
+
+from office import at
+from rig import app, finish, gateway, harbor, lines, node_status, region, resident, spawn, until, wrong_clock
+
+CONTROL = os.environ.get("CONTROL")
+CLOCK = wrong_clock("+0")
+
+
+def clock(offset):
+    return {**CLOCK, "FAKETIME": offset}
+
+
+def start_gateway(offset):
+    quay = spawn("quay", "node", "cove/nodes/quay/node.toml", env=clock(offset))
+    assert until(lambda: node_status(0), 60)
+    return quay
+
+
+def alerts(who, offset):
+    return [(it["wordings"][0]["text"], it["state"]) for it in lines(who, "alert", "list", env=clock(offset))]
+
+
+region(gateway("quay", 0))
+harbor("region", "alerter", "cove.toml", "County", resident("desk", "quay"))
+time.sleep(1.1)
+harbor("region", "sign", "cove.toml", "cove")
+app("desk", "--region", "cove/region.plan", "card")
+resident("nia", "quay")
+quay = start_gateway("+0")
+
+
+def issue(name, kind, sent, references=""):
+    open("alert.xml", "w").write(
+        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
+        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>{references}<info><event>Tsunami</event>"
+        f"<expires>{at(180)}</expires><headline>{name}</headline><area><areaDesc>Shore</areaDesc></area></info></alert>"
+    )
+    return app("desk", "alert", "cap", "alert.xml", must=False, env=clock("+5h"))
+
+
+assert issue("first", "Alert", -10).returncode == 0
+assert alerts("nia", "+0")[0][1] == "current"
+if not CONTROL:
+    quay.terminate(), quay.wait()
+done = issue("second", "Update", -5, f"<references>office@example.org,first,{at(-10)}</references>")
+if not CONTROL:
+    start_gateway("+0")
+alerts("desk", "+5h")
+time.sleep(3)
+seen = alerts("nia", "+0")
+finish(
+    any(state in ("current", "unsure") for _, state in seen),
+    "the resident stays warned",
+    f"the resident has {seen}; the command gave {done.returncode, done.stderr}",
+)

@@ -1,0 +1,13 @@
+# A CAP update that a fast device opened with no gateway cancelled the warning
+
+Found by the tester `third-look`, a model. It is another trigger of `cap_fast_clock_ends_warning`.
+
+**How it showed.** A laptop that was 5 hours fast opened an Update with 3 hours left while its gateway was down. Residents saw the warning cancelled.
+
+**Cause.** An Update that has expired only ends what it updates, and with no gateway the device's clock alone said that it had.
+
+**Fix.** Until the app has heard a gateway's clock, it refuses such an Update and says what to do. A Cancel, and an Update that expires within 5 minutes of its `sent`, need no clock and go as before.
+
+**Tests.** The script, and `a_fast_device_with_no_gateway_takes_no_update_for_a_cancellation` in the engine's `alerts.rs`.
+
+**Cost.** An Update that has truly expired must be opened again at a gateway. If only some of a file's blocks seem expired, it is still issued, and the warning ends in their areas. Refusing it would keep the others from their warning.
