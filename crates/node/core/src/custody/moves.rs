@@ -81,11 +81,19 @@ impl<D: Disk> Custody<D> {
     }
 
     /// For a file that has no room here beside the copy of it that is kept for repair. That copy goes on in its place,
-    /// once for each repair. Whoever brought the file keeps it, as a restart would forget this.
-    pub fn send_kept_copy(&mut self, file: &Bundle) {
+    /// once for each repair, and also if it `is_refused` on its way to a keeper that has already sent the file on.
+    /// Whoever brought the file keeps it, as a restart would forget this.
+    pub fn send_kept_copy(&mut self, file: &Bundle, is_refused: impl Fn(&Entry) -> bool) {
         let course = Course::of(&file.route);
         let is_idle = |held: &Entry| {
-            held.is_own() && matches!(held.place, Place::Kept(_)) && held.course.target != course.target
+            let is_free = match held.place {
+                Place::Kept(_) => true,
+                Place::Queued | Place::Leaving(_) | Place::Parked(_) => {
+                    (held.course.stage, course.stage) == (Stage::Open, Stage::Forwarded) && is_refused(held)
+                }
+                Place::Mailbox | Place::Visiting(_) => false,
+            };
+            held.is_own() && held.course.target != course.target && is_free
         };
         if let Some((key, _)) = self.find(file.envelope.id(), is_idle) {
             self.send_on(key, course);

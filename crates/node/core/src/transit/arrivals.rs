@@ -95,7 +95,7 @@ impl Transit {
                     self.crowding.note_refusal(now, sealed_bytes.into());
                 }
                 if target != cx.me && bundle.envelope.kind == Kind::Bulk {
-                    cx.custody.send_kept_copy(&bundle);
+                    cx.custody.send_kept_copy(&bundle, |held| self.refusals.is_refused(held));
                 }
                 peer.inspect(|&peer| self.standoffs.note_refusal(now, peer, sealed_bytes));
                 apps.preview(cx, &bundle);

@@ -1,6 +1,7 @@
 //! Mail that is bound for a node with no room, while its recipient is elsewhere.
 
 use harbor_bundle::Class;
+use harbor_bundle::app::ToNode;
 
 use crate::rig::*;
 
@@ -134,4 +135,30 @@ fn what_is_set_aside_gives_way_on_a_disk_that_is_smaller_than_its_quota() {
         assert!(rig.apps[ben].has_saved(&text), "{class:?} {:?}", rig.status(1).store);
         assert!(rig.status(0).store.live_bytes < bytes as u64, "mail waits for the shelter");
     }
+}
+
+#[test]
+fn copies_of_one_photo_that_meet_in_a_line_of_small_stores_let_it_pass() {
+    let mut stuck = Vec::new();
+    for (home, anas_shelter) in [(2, 1), (3, 1), (3, 2), (4, 1), (4, 2), (4, 3)] {
+        // Her second copy sets out for his home just as the first leaves it.
+        for (bens_shelter, lead_ms) in (0..home).flat_map(|at| [0, 8, 16].map(|lead_ms| (at, lead_ms))) {
+            let mut rig = Rig::line(&vec![4; home + 1]);
+            let (ana, ben) = (rig.resident(0), rig.resident(home));
+            rig.detach(ben);
+            let photo = rig.send(ana, ben, Class::Bulk, PHOTO_BYTES).unwrap();
+            rig.run_s(3);
+            rig.attach(ana, anas_shelter);
+            rig.apps[ben].node = Some(bens_shelter);
+            rig.say(ben, ToNode::Hello);
+            rig.run_ms(lead_ms);
+            rig.submit(ana, &photo, None, false);
+            let is_shown = (0..100).any(|_| {
+                rig.run_s(1);
+                rig.apps[ben].copies_of(&photo) > 0
+            });
+            stuck.extend((!is_shown).then_some((home, anas_shelter, bens_shelter, lead_ms)));
+        }
+    }
+    assert_eq!(stuck, []);
 }
