@@ -156,8 +156,12 @@ impl Repair {
             entry.tries = entry.tries.checked_add(1).unwrap_or(u8::MAX - 1);
             entry.marks = entry.marks.with_let_out(false);
         });
-        let Some(lane) = cx.custody.bundle(cx.now, key).map(|bundle| bundle.lane()) else { return };
-        cx.custody.index.update(key, |entry| entry.lane = lane);
+        let Some(bundle) = cx.custody.bundle(cx.now, key) else { return };
+        if bundle.envelope.kind == Kind::Bulk && course.target != cx.me {
+            // Its recipient may be attached here, while the file has no room to get to their keeper and back.
+            apps.preview(cx, &bundle);
+        }
+        cx.custody.index.update(key, |entry| entry.lane = bundle.lane());
         cx.custody.send_on(key, course);
     }
 

@@ -162,3 +162,18 @@ fn copies_of_one_photo_that_meet_in_a_line_of_small_stores_let_it_pass() {
     }
     assert_eq!(stuck, []);
 }
+
+#[test]
+fn a_visitor_at_a_photos_origin_gets_it_while_it_is_stuck_before_his_full_home() {
+    for (away_s, wait_s) in [(0, 30), (5 * 3600, 1000)] {
+        let mut rig = Rig::line(&[4; 3]);
+        fill(&mut rig, 2);
+        let (ana, ben) = (rig.resident(0), rig.resident(2));
+        rig.detach(ben);
+        let photo = rig.send(ana, ben, Class::Bulk, PHOTO_BYTES).unwrap();
+        rig.run_s(away_s);
+        rig.attach(ben, 0);
+        rig.run_s(wait_s);
+        assert!(rig.apps[ben].copies_of(&photo) > 0, "after {away_s} s");
+    }
+}
