@@ -33,9 +33,25 @@ At 82c17c2e its eight calls and five dispatchers led to 534 submissions as emerg
 in ten minutes, which those bundles and their receipts still filled in the ninth hour, with the texts behind them. They appear to be the desks' words to each other about each call. We did not count them at 85cb530, and have not reduced them.
 The cost on `mesh` was not traced.
 
+## Three seeds of two storms
+
+Seeds 401, 402 and 403, with the scenarios as 85cb530 writes them, and `--map mesh` for `storm-third`. Neither build breaks a promise. Times are p99s of what needs a radio.
+
+| | 85cb530 | 049c30e5 |
+| --- | --- | --- |
+| `storm`, `grid`: emergencies | 2.6, 2.9 and 2.9 s | 2.6, 2.9 and 3.2 s |
+| Their receipts | 24, 26 and 33 s | 33, 23 and 26 s |
+| Texts | 488, 490 and 498 s | 488, 490 and 494 s |
+| Unshown at the end | 0, 4 and 0 | 0, 6 and 1 |
+| Unsettled at the end | 2, 23 and 0 | 1, 25 and 4 |
+| `storm-third`, `mesh`: emergencies | 5.6, 5.8 and 8.8 s | 4.9, 6.5 and 6.8 s |
+| Their receipts | 145, 105 and 140 s | 94, 83 and 188 s |
+| Texts | 3,133, 2,980 and 4,140 s | 3,017, 3,120 and 4,132 s |
+| Airtime | 27,482, 26,808 and 27,184 s | 27,869, 27,533 and 27,479 s |
+
 ## The later fixes
 
-These came after the run above. Each figure is from its bug's own file, and they were not measured together.
+These came after 64669ff0. Each figure is from its bug's own file, and they were not measured together.
 
 | fix | cost |
 | --- | --- |
@@ -51,5 +67,7 @@ These came after the run above. Each figure is from its bug's own file, and they
 | [A quick turn for uploads](bugs/slow_uploads_take_all_turns.md) | Uploads may take 36 MiB of a gateway's memory, where it was 28 |
 | [Long links stay up](bugs/long_link_stalls_under_photo.md) | A hung disk is found 5 s later |
 | [Downloads outlast roaming](bugs/roaming_restarts_download.md) | During one, an app looks at another gateway again after 30 minutes, where it was 10 |
+| [Both lives after an untold restore](bugs/forgotten_text_overtaken.md) | 4 or 5 bytes on every message after an app's first run, which the lab's figures don't show. A recipient keeps about 700 B for each of a contact's latest 1,024 messages |
+| [The first evacuee's emergency](bugs/first_evacuee.md) | A shelter may send up to 2 KiB an hour of urgent notes |
 
 The manual's figures are still those of 0.3.0.
