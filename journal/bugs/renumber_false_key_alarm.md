@@ -13,3 +13,5 @@ Found by the tester `steward`, a model.
 **Rejected.** Putting the members in the frames' key: a node that missed the plan could then not hear it. Waiting before the alarm only moves the fault to slow channels. Dropping it when a summary shows an older plan leaves it up until one comes, and at the neighbour.
 
 **Cost.** One short frame in five minutes while the numbers clash. Of two such machines of which only one hears the other, neither now raises the alarm.
+
+**Still open.** `known_issue_another_machine_with_this_nodes_key_is_reported_though_only_one_hears_the_other` shows that. The machine that hears sends a proof which the other never gets, and the other has no cause to send one. No fix has been tried. A proof sent unasked now and then would show the key, and cost every node airtime.

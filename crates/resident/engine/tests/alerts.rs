@@ -59,7 +59,10 @@ impl App {
     }
 
     fn attach(&mut self, unix: Instant) {
-        let clock = GatewayClock { unix, run: 1, uptime: Instant::ZERO };
+        self.attach_to(GatewayClock { unix, run: 1, uptime: Instant::ZERO });
+    }
+
+    fn attach_to(&mut self, clock: GatewayClock) {
         self.engine
             .handle_traffic(NOW, [Traffic::Opened(Gateway { node: self.home, plan_serial: 1, clock })]);
         for packet in [ToApp::Challenge(Challenge { node: self.home, nonce: [0; 16] }), ToApp::Attached] {
@@ -90,6 +93,11 @@ impl App {
 
 /// The alerter, and a reader in the south. Both are attached.
 fn coast() -> (App, App) {
+    coast_at(WALL)
+}
+
+/// The same, where the gateways' clocks read `unix`.
+fn coast_at(unix: Instant) -> (App, App) {
     let region = Region { origin: Some(ORIGIN), ..Region::parse(REGION).unwrap() };
     let mut plan = Plan::with_seeded_keys(region, 1).0;
     let mut desk = App::new(&plan, 1);
@@ -98,8 +106,8 @@ fn coast() -> (App, App) {
     plan.serial += 1;
     desk.take(&plan);
     let mut ana = App::new(&plan, 0);
-    desk.attach(WALL);
-    ana.attach(WALL);
+    desk.attach(unix);
+    ana.attach(unix);
     (desk, ana)
 }
 
@@ -374,6 +382,96 @@ mod cap {
         desk.engine = Engine::open(Database::open(&desk.database.0).unwrap(), NOW).unwrap();
         desk.ask(dated_file(2, Some("15T06"), ["15T07", "15T07"])).unwrap();
         assert_eq!(desk.engine.status().alerts[0].state, AlertState::Cancelled);
+    }
+
+    /// What Ana, in the south, has after an Update that gives the south three more hours and the north two days.
+    fn news_after_an_update_with_two_ends(has_gateway: bool) -> Vec<AlertState> {
+        let ((mut desk, mut ana), true_time) = (coast_at(days_ago(1)), days_ago(1));
+        let file = |kind, sent, references, ends: [&str; 2]| {
+            let block = |(north, end): (f64, &str)| {
+                let Position { latitude, longitude } = ORIGIN.at([0.0, north]);
+                format!(
+                    "<info><expires>2027-01-{end}:00:00-00:00</expires><headline>Leave by {end}</headline>\
+                     <area><circle>{latitude},{longitude} 9</circle></area></info>"
+                )
+            };
+            let file = format!(
+                "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>{kind}</identifier><sender>office</sender>\
+                 <sent>2027-01-{sent}:00:00-00:00</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>\
+                 <references>{references}</references>{}</alert>",
+                String::from_iter([0.0, 30.0].into_iter().zip(ends).map(block))
+            );
+            Command::IssueCap { file: Base64(file.into()), everywhere: false }
+        };
+        desk.ask(file("Alert", "14T07", "", ["16T07"; 2])).unwrap();
+        ana.engine.handle_traffic(NOW, desk.issued());
+        assert_eq!(ana.news(), [(AlertState::Current, "Leave by 16T07")]);
+        desk.engine = Engine::open(Database::open(&desk.database.0).unwrap(), NOW).unwrap();
+        has_gateway.then(|| desk.attach(true_time));
+        desk.ask(file("Update", "14T08", "office,Alert,2027-01-14T07:00:00-00:00", ["14T11", "16T08"]))
+            .unwrap();
+        desk.attach(true_time);
+        ana.engine.handle_traffic(NOW, desk.issued());
+        ana.news().into_iter().map(|(state, _)| state).collect()
+    }
+
+    /// Ana's device is as fast as the alerter's, so she may be unsure of it.
+    fn is_warned(news: &[AlertState]) -> bool {
+        matches!(news, [AlertState::Current | AlertState::Unsure])
+    }
+
+    #[test]
+    fn a_fast_device_at_a_gateway_ends_no_block_of_an_update_early() {
+        let news = news_after_an_update_with_two_ends(true);
+        assert!(is_warned(&news), "{news:?}");
+    }
+
+    #[test]
+    #[should_panic(expected = "the warning has ended: [Cancelled]")]
+    fn known_issue_a_fast_device_with_no_gateway_ends_no_block_of_an_update_early() {
+        let news = news_after_an_update_with_two_ends(false);
+        assert!(is_warned(&news), "the warning has ended: {news:?}");
+    }
+
+    #[test]
+    #[should_panic(expected = "the update ends 2 hours after its file")]
+    fn known_issue_an_update_that_was_sent_before_its_warning_was_issued_ends_when_it_says() {
+        let ((mut desk, _), true_time) = (coast(), WALL + Duration::from_secs(5 * 3600));
+        let clock = Now { wall: true_time, ..NOW };
+        desk.engine = Engine::open(Database::open(&desk.database.0).unwrap(), clock).unwrap();
+        desk.engine.handle_command(clock, dated_file(1, None, ["15T10", "15T18"])).unwrap();
+        // The device starts again, five hours slow.
+        desk.engine = Engine::open(Database::open(&desk.database.0).unwrap(), NOW).unwrap();
+        desk.ask(dated_file(2, Some("15T10"), ["15T11", "15T14"])).unwrap();
+        desk.attach(true_time);
+        let late = term_hours(&desk).1 - 6;
+        assert!(late == 0, "the update ends {late} hours after its file");
+    }
+
+    /// The device is a day fast. Its gateway's clock reads `first`, and is right from that gateway's next start.
+    fn all_clear_on_a_fast_device_with_no_gateway(first: Instant) -> Result<(), Problem> {
+        let (mut desk, _) = coast_at(first);
+        desk.engine.handle_traffic(NOW, [Traffic::Closed]);
+        desk.attach_to(GatewayClock { unix: days_ago(1), run: 2, uptime: Instant::ZERO });
+        desk.ask(dated_file(1, None, ["14T07", "14T11"])).unwrap();
+        assert_eq!(desk.engine.status().alerts[0].state, AlertState::Unsure);
+        desk.engine = Engine::open(Database::open(&desk.database.0).unwrap(), NOW).unwrap();
+        desk.ask(dated_file(2, Some("14T07"), ["14T08", "14T08"]))?;
+        assert_eq!(desk.engine.status().alerts[0].state, AlertState::Cancelled);
+        Ok(())
+    }
+
+    #[test]
+    fn a_fast_device_with_no_gateway_issues_an_all_clear_for_a_short_warning() {
+        all_clear_on_a_fast_device_with_no_gateway(days_ago(1)).unwrap();
+    }
+
+    #[test]
+    #[should_panic(expected = "the all-clear is refused: it expired")]
+    fn known_issue_a_fast_device_that_a_fast_gateway_once_bore_out_issues_an_all_clear_with_no_gateway() {
+        if let Err(problem) = all_clear_on_a_fast_device_with_no_gateway(WALL) {
+            panic!("the all-clear is refused: {problem}");
+        }
     }
 
     #[test]

@@ -191,6 +191,22 @@ fn another_machine_with_this_nodes_key_is_reported_for_an_hour() {
 }
 
 #[test]
+#[should_panic(expected = "neither machine raises the alarm")]
+fn known_issue_another_machine_with_this_nodes_key_is_reported_though_only_one_hears_the_other() {
+    let mut rig = Rig::new(region(&[&[0, 1, 2]]), 1);
+    rig.kill(2);
+    // The second machine hears the first, and nobody hears it.
+    rig.airs[0].air.set_cut_from(rig.now, 2, true);
+    rig.start_as(2, 0);
+    for _ in 0..6 {
+        rig.send_texts(0, 1, 5);
+        rig.run(secs(300));
+    }
+    assert_eq!(rig.hosts[1].delivered.len(), 30);
+    assert!(rivals(&mut rig).contains(&true), "neither machine raises the alarm");
+}
+
+#[test]
 fn neither_a_neighbour_with_other_numbers_nor_an_echo_is_taken_for_such_a_machine() {
     let mut rig = Rig::new(region(&[&[0, 1, 2]]), 1);
     rig.kill(2);

@@ -104,3 +104,27 @@ fn one_that_was_closed_unheard_is_new_nowhere_once_its_desk_has_run() {
 fn known_issue_a_call_that_was_closed_before_the_upgrade_is_new_nowhere_while_its_desk_stays_off() {
     assert!(!is_new_at_the_next_desk_after_its_close(false), "the closed call is new");
 }
+
+fn stage_at_a_restored_caller(is_from_before_upgrade: bool) -> Option<(Stage, String)> {
+    let (mut county, [maria, _, ana]) = two_desks();
+    let backup = county.back_up(ana);
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Taken);
+    county.stop(ana);
+    is_from_before_upgrade.then(|| county.forget_what_is_new(maria));
+    county.wipe_node(HALL);
+    county.start(maria);
+    county.run_s(10);
+    county.restore(ana, backup);
+    county.start(ana);
+    county.run_s(3600);
+    assert_eq!(county.standing(maria, "help"), by(Stage::Taken, "Maria"));
+    county.standing(ana, "help")
+}
+
+#[test]
+#[should_panic(expected = "the call is not given back")]
+fn known_issue_a_restored_caller_gets_back_a_call_from_before_the_upgrade() {
+    assert_eq!(stage_at_a_restored_caller(false), by(Stage::Taken, "Maria"));
+    assert_eq!(stage_at_a_restored_caller(true), by(Stage::Taken, "Maria"), "the call is not given back");
+}
