@@ -261,8 +261,21 @@ impl<S: Storage> Client<S> {
             let copy: Option<CallCopy> = self.records.find(Table::CallCopy, first.0)?;
             return Ok(copy.map_or(opened.ticket.number(), |copy| copy.caller));
         }
-        let apart = Ticket(self.calls.roles[opened.role].grant(opened.ticket).secret().tag(b"nameless", &[]));
-        Ok(if is_nameless { NAMELESS | apart.number() } else { opened.ticket.number() })
+        Ok(if is_nameless {
+            self.nameless_number(opened.role, opened.ticket)
+        } else {
+            opened.ticket.number()
+        })
+    }
+
+    fn nameless_number(&self, role: usize, ticket: Ticket) -> u64 {
+        NAMELESS | Ticket(self.calls.roles[role].grant(ticket).secret().tag(b"nameless", &[])).number()
+    }
+
+    /// Whether these are one caller's two numbers, with her name and without.
+    pub(super) fn are_one_caller(&self, one: u64, other: u64) -> bool {
+        let [_, _, named @ ..] = one.min(other).to_be_bytes();
+        (0..self.calls.roles.len()).any(|role| self.nameless_number(role, Ticket(named)) == one.max(other))
     }
 
     /// The latest from this mailbox, oldest first.

@@ -47,7 +47,7 @@ impl<S: Storage> Client<S> {
             home: self.card().home,
             call,
             nonce,
-            after: self.replies_before(now, row, &sent)?,
+            after: self.replies_before(now, call)?,
             written: self.true_time(now).map_or(Written::Unknown, Written::second).encode().into(),
             words: packed.clone(),
         };
@@ -62,17 +62,36 @@ impl<S: Storage> Client<S> {
     }
 
     /// The nonces of those that the caller may lack, oldest first. Only its author knows whether one has arrived.
-    fn replies_before(&self, now: Instant, row: u64, sent: &[SentReply]) -> Result<Vec<[u8; 4]>, Error> {
-        let mut earlier: Vec<(Instant, [u8; 4])> = self.records.get_or_default(Table::HeardReplies, row)?;
-        earlier.retain(|&(at, _)| now - at < crate::Draft::DEFAULT_LIFETIME);
-        let mut latest = Instant::ZERO;
-        for reply in sent {
-            // Our own keep their order, whatever the clock has done.
-            latest = latest.max(self.records.get::<Letter>(Table::Letter, reply.letter)?.sent);
-            earlier.push((latest, reply.nonce));
+    fn replies_before(&self, now: Instant, call: CallId) -> Result<Vec<[u8; 4]>, Error> {
+        let mut earlier = Vec::new();
+        for call in self.call_apart_from(call)?.into_iter().chain([call]) {
+            let (row, sent) = self.unconfirmed_replies(call)?;
+            let heard: Vec<(Instant, [u8; 4])> = self.records.get_or_default(Table::HeardReplies, row)?;
+            earlier.extend(heard.into_iter().filter(|&(at, _)| now - at < crate::Draft::DEFAULT_LIFETIME));
+            let mut latest = Instant::ZERO;
+            for reply in sent {
+                // Our own keep their order, whatever the clock has done.
+                latest = latest.max(self.records.get::<Letter>(Table::Letter, reply.letter)?.sent);
+                earlier.push((latest, reply.nonce));
+            }
         }
         earlier.sort_by_key(|&(at, _)| at);
         Ok(earlier[earlier.len().saturating_sub(MOST_LISTED)..].iter().map(|&(_, nonce)| nonce).collect())
+    }
+
+    /// A call of the same caller's that has her name if this one has none, or the reverse. She reads the replies to
+    /// both in one conversation.
+    fn call_apart_from(&self, call: CallId) -> Result<Option<CallId>, Error> {
+        let Some((mailbox, _)) = self.stored_desk_call(call)?.and_then(|record| record.caller) else {
+            return Ok(None);
+        };
+        let row = self.row_of_caller(call)?;
+        for other in self.calls_of(mailbox)? {
+            if self.are_one_caller(row, self.row_of_caller(other)?) {
+                return Ok(Some(other));
+            }
+        }
+        Ok(None)
     }
 
     /// Stops sending a reply to this call's caller. False if it is settled already.
@@ -89,7 +108,9 @@ impl<S: Storage> Client<S> {
         // Our later replies hold a place for it, and so may those of colleagues who have heard of it.
         let Letter { is_saved, .. } = self.records.get(Table::Letter, reply.letter)?;
         let all: Vec<SentReply> = self.records.get(Table::SentReplies, row)?;
-        if (is_saved && !reply.copies.is_empty() || all.last().is_some_and(|last| last.label != label))
+        let may_be_listed =
+            all.last().is_some_and(|last| last.label != label) || self.call_apart_from(call)?.is_some();
+        if (is_saved && !reply.copies.is_empty() || may_be_listed)
             && let Some((to, secret)) = self.stored_desk_call(call)?.and_then(|record| record.caller)
         {
             let word = ToCaller::Unsaid { home: self.card().home, call, nonce: reply.nonce };
