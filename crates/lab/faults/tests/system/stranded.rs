@@ -39,6 +39,13 @@ fn known_issue_a_trial_settles_only_after_more_than_a_day() {
     play_open("21051351");
 }
 
+/// A forger alters deliveries, and a restored app takes one for a contact's locked mail.
+#[test]
+#[should_panic(expected = "a message or gap that nobody sent")]
+fn known_issue_a_forger_brings_no_line_in_a_trial_with_a_restore() {
+    play_open("52001750");
+}
+
 /// Version 0.3.0 settles it in 11 hours.
 #[test]
 #[should_panic(expected = "they hold it up")]
