@@ -14,6 +14,9 @@ A fresh fault trial then put the line in the wrong conversation, as the handle h
 Seed 378 of `--with restores` did the same where the app noticed its restore only on attaching, after it had written to someone new. The latest handles that nobody has answered now don't count as the backup's then. That trial is saved in `tests/stranded`.
 Seed 51007081 did it with two restores: the second backup held a handle that had been given twice. The roster put the first envelope down to the right sender, and was then used up, so the second brought a line for the other.
 Once the roster shows a handle to be someone else's, it and all later ones no longer count as the backup's. So after two restores, mail under those can be locked with no line.
+Seed 52002065 did it where two forgotten lives had each given one handle away. The later roster's entry overwrote the earlier one's, so the line went to the wrong person, and the true sender was not told of the restore.
+The app now keeps both entries and tells both people. It shows no line then, as it can't say whose the mail is. Of three who had one handle it keeps the last two, and it keeps only the later if either is known by an alias alone.
+That trial is saved in `tests/stranded`, and `both_are_told_whom_two_forgotten_lives_gave_one_handle` plays the same story.
 
 **Cost.** Nothing vouches for that mail, so in that time a forgery can bring the line too.
 
@@ -22,7 +25,7 @@ Once the roster shows a handle to be someone else's, it and all later ones no lo
 **Why it can't be opened.** All that the new device has comes from the backup and from the nodes. If that opened the text, so would a stolen backup and a recording, and a ratchet is there to prevent just that. To leave the ratchet
 with a node, sealed to the identity, is the same thing. The text opens once she returns, or she is told that it expired. The script of this name asks for more, and stays as the test.
 
-**The forgery's line is open.** Fault seed 7700312 shows it, as does `known_issue_a_forgery_brings_no_line_just_after_a_restore`. Without the key, a forgery and a locked text are the same bytes to him, so he is told of both or of neither.
+**The forgery's line is open.** Fault seed 7700312 shows it, as does `known_issue_a_forgery_brings_no_line_just_after_a_restore`. So does seed 52001750, saved as `known_issue_a_forger_brings_no_line_in_a_trial_with_a_restore`: the contact who gets the line sends nothing, and the trial passes without either its forger or its restore. Without the key, a forgery and a locked text are the same bytes to him, so he is told of both or of neither.
 
 | way to tell them apart | why it was not taken |
 | --- | --- |

@@ -42,6 +42,11 @@ impl Entry {
     }
 }
 
+/// Where the entry goes of someone to whom another forgotten life gave the same handle.
+fn rival_row(handle: u32) -> u64 {
+    1 << 32 | u64::from(handle)
+}
+
 impl<S: Storage> Client<S> {
     fn roster_key(&self) -> Key {
         Key::derive(
@@ -95,6 +100,14 @@ impl<S: Storage> Client<S> {
         let mut has_any = false;
         for entry in entries {
             if self.handle_of_entry(&entry)? != Some(entry.handle) {
+                // A stand-in may be the same person as the other.
+                let is_rival =
+                    |it: &Entry| it.card.key != entry.card.key && it.alias.is_none() && entry.alias.is_none();
+                if let Some(rival) =
+                    self.records.find(Table::Forgotten, entry.handle.into())?.filter(is_rival)
+                {
+                    self.records.put(Table::Forgotten, rival_row(entry.handle), &rival);
+                }
                 self.records.put(Table::Forgotten, entry.handle.into(), &entry);
                 has_any = true;
             }
@@ -126,6 +139,14 @@ impl<S: Storage> Client<S> {
             self.records.put_kept_handles(kept.min(handle));
             suspects.push(recalled);
             sender = Some(recalled);
+            if let Some(rival) = self.records.find::<Entry>(Table::Forgotten, rival_row(handle))? {
+                // Either may have written, so both are told.
+                self.records.remove(Table::Forgotten, rival_row(handle));
+                sender = None;
+                if !rival.is_blocked {
+                    suspects.push(self.recall_contact(incoming.now, &rival)?);
+                }
+            }
         }
         for suspect in suspects {
             let (now, mut loan) = (incoming.now, self.book.lend(&self.records, suspect)?);

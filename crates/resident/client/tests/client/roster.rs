@@ -159,6 +159,25 @@ fn locked_mail_is_not_put_down_to_someone_who_was_given_its_handle_between_two_r
 }
 
 #[test]
+fn both_are_told_whom_two_forgotten_lives_gave_one_handle() {
+    for (writer, other) in [(A, C), (C, A)] {
+        let mut world = World::strangers(4);
+        let mut backup = world.backup(B);
+        for from in [A, C] {
+            world.send(from, B, "before");
+            world.flush();
+            world.restore(B, backup, true);
+            backup = world.backup(B);
+        }
+        let id = world.send(writer, B, "after");
+        world.flush();
+        assert!(world.is_delivered(writer, id));
+        assert_eq!(world.screen(B, writer), ["after"]);
+        assert!(world.screen(B, other).is_empty());
+    }
+}
+
+#[test]
 #[should_panic(expected = "it has brought a line")]
 fn known_issue_a_forgery_brings_no_line_just_after_a_restore() {
     let mut world = World::friends();
