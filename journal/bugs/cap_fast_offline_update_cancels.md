@@ -12,4 +12,4 @@ Found by the tester `third-look`, a model. It is another trigger of `cap_fast_cl
 
 **Cost.** An Update that has truly expired must be opened again at a gateway. If only some of a file's blocks seem expired, it is still issued, and the warning ends in their areas. Refusing it would keep the others from their warning.
 
-**Still open.** `known_issue_a_fast_device_with_no_gateway_ends_no_block_of_an_update_early` shows that: on a device that is a day fast, a block with 3 hours left cancels its area's warning. At a gateway the same file keeps it. No other fix has been tried.
+**Still open.** `known_issue_a_fast_device_with_no_gateway_ends_no_block_of_an_update_early` shows that: on a device that is a day fast, a block with 3 hours left cancels its area's warning. At a gateway the same file keeps it. The tester `last-look`, a model, showed it on real processes with `cap_fast_offline_ends_one_zone`, which 85cb530 passes. No other fix has been tried.

@@ -1,0 +1,57 @@
+"""An alerter's laptop is five hours fast, and every other clock is right. It issues a CAP warning for two shores. While its gateway restarts, it opens an Update
+that gives the north three more hours and the south eight. Right: the north stays warned, by the old words or the new. Needs libfaketime. (CONTROL: the gateway stays up.)"""
+
+import os
+import time
+
+from office import at, in_force, info
+from rig import app, finish, gateway, harbor, lines, node, node_status, region, resident, until, wrong_clock
+
+CONTROL = os.environ.get("CONTROL")
+FAST = wrong_clock("+5h")
+NORTH = "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1"
+SOUTH = "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1"
+region(
+    gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
+    gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
+    '[[link]]\nname = "shore"\na = "north"\nb = "south"\ncarrier = "wifi"\nrate_bps = 10_000_000\n',
+)
+harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
+time.sleep(1.1)
+harbor("region", "sign", "cove.toml", "cove")
+app("desk", "--region", "cove/region.plan", "card")
+resident("nia", "north")
+
+
+def start_gateway():
+    north = node("north")
+    assert until(lambda: node_status(0), 60)
+    return north
+
+
+def issue(name, kind, sent, references, words):
+    open("alert.xml", "w").write(
+        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
+        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>{references}"
+        f"{info(words + ' in the north', NORTH, 180)}{info(words + ' in the south', SOUTH, 480)}</alert>"
+    )
+    return app("desk", "alert", "cap", "alert.xml", must=False, env=FAST)
+
+
+north = start_gateway()
+assert issue("first", "Alert", -10, "", "Flood watch").returncode == 0
+assert until(lambda: in_force("nia"), 30)
+if not CONTROL:
+    north.terminate(), north.wait()
+done = issue(
+    "second", "Update", -5, f"<references>office@example.org,first,{at(-10)}</references>", "Leave now"
+)
+if not CONTROL:
+    start_gateway()
+lines("desk", "alert", "list", env=FAST)
+time.sleep(3)
+is_warned = in_force("nia")
+seen = [(it["wordings"][0]["text"], it["state"], it["is_here"]) for it in lines("nia", "alert", "list")]
+finish(
+    is_warned, "the north stays warned", f"Nia has {seen}; the command gave {done.returncode, done.stderr}"
+)
