@@ -49,6 +49,19 @@ Seeds 401, 402 and 403, with the scenarios as 85cb530 writes them, and `--map me
 | Texts | 3,133, 2,980 and 4,140 s | 3,017, 3,120 and 4,132 s |
 | Airtime | 27,482, 26,808 and 27,184 s | 27,869, 27,533 and 27,479 s |
 
+## On 750 real processes
+
+`storm` on `grid`, seed 401, ended at 200 s and played with `harbor run --modem sx1262` on an idle machine of 32 cores. The builds took turns, three times each, and none broke a promise.
+
+| | 85cb530 | 06c4cc23 |
+| --- | --- | --- |
+| Emergencies by radio, p99 | 3.0, 3.0 and 3.3 s | 3.0, 2.8 and 2.8 s |
+| Their receipts, p99 | 48, 26 and 27 s | 23, 26 and 29 s |
+| CPU of the whole run | 1,066, 1,186 and 1,098 s | 1,345, 1,338 and 1,320 s |
+| The largest node's memory | 20.4, 20.9 and 20.5 MB | 24.1, 24.2 and 24.1 MB |
+
+We did not trace the rise in CPU or memory.
+
 ## The later fixes
 
 These came after 64669ff0. Each figure is from its bug's own file, and they were not measured together.

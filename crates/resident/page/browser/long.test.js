@@ -38,6 +38,8 @@ test("a long conversation", { timeout: 900_000 }, async (context) => {
 
   const timesMs = [];
   for (let round = 0; round < OPENINGS; round++) {
+    // Closing a conversation is a step back in the history, which would abort the reload.
+    await page.waitForFunction(() => history.state.depth === 0);
     await page.reload();
     await screen.list.getByRole("listitem").waitFor();
     timesMs.push(Math.round(await page.evaluate(timeOpening)));

@@ -1,7 +1,7 @@
 // A tab that the phone freezes, a site that hangs, an update at the wrong moment, and a picture that crashes the decoder.
 
 import assert from "node:assert/strict";
-import { after, afterEach, before, test } from "node:test";
+import { after, afterEach, before, beforeEach, test } from "node:test";
 
 import { County, until } from "./county.js";
 import { Phone } from "./phone.js";
@@ -23,6 +23,9 @@ before(async () => {
     `import("./main.js").then(({ ask }) => ask("add_contact", { card: ${JSON.stringify(county.benCard)}, name: "Ben", replace: false }))`,
   );
 });
+
+// What the last test closed is a step back in the history, which would abort a reload.
+beforeEach(() => ana.page.waitForFunction(() => history.state.depth === 0));
 
 afterEach(async (context) => {
   if ("passed" in context && !context.passed) console.log("On screen:", JSON.stringify(await phone.words()));
