@@ -61,7 +61,10 @@ async fn a_backup_by_an_earlier_release_cuts_off_nothing_after_the_upgrade() -> 
     start_and_stop(&site).await?;
     fs::write(data.join(OLD_FILE), &whole[..20])?;
     let node = site.start("east", "")?;
-    wait_until(&node, |report| report.node.store.bundles >= 3 && is_taken_in(&data)).await
+    // The orphan's folder goes only with the store's next sync, which an idle node puts off.
+    let has_no_log = |folder: fs::DirEntry| log_files(&folder.path()).map_or(true, |files| files.is_empty());
+    let is_emptied = || fs::read_dir(data.join("orphans")).into_iter().flatten().flatten().all(has_no_log);
+    wait_until(&node, |report| report.node.store.bundles >= 3 && is_emptied()).await
 }
 
 #[tokio::test]
