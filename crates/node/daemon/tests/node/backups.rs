@@ -27,7 +27,10 @@ fn copy_over(backup: &Path, data: &Path) -> anyhow::Result<()> {
 
 /// Starts the node and stops it. It lets go of its folder a little later.
 async fn start_and_stop(site: &Site) -> anyhow::Result<()> {
-    drop(Daemon::open(&site.configure("east", "")?)?);
+    let config = site.configure("east", "")?;
+    // A life's tasks end only with its runtime. One that was left would claim the next life's orphans, and lock them.
+    let life = move || harbor_daemon::runtime()?.block_on(async { Daemon::open(&config).map(drop) });
+    std::thread::spawn(life).join().expect("a start does not panic")?;
     loop {
         match FileDisk::open(site.folder.path().join("east")) {
             Ok(_) => return Ok(()),
@@ -61,10 +64,7 @@ async fn a_backup_by_an_earlier_release_cuts_off_nothing_after_the_upgrade() -> 
     start_and_stop(&site).await?;
     fs::write(data.join(OLD_FILE), &whole[..20])?;
     let node = site.start("east", "")?;
-    // The orphan's folder goes only with the store's next sync, which an idle node puts off.
-    let has_no_log = |folder: fs::DirEntry| log_files(&folder.path()).map_or(true, |files| files.is_empty());
-    let is_emptied = || fs::read_dir(data.join("orphans")).into_iter().flatten().flatten().all(has_no_log);
-    wait_until(&node, |report| report.node.store.bundles >= 3 && is_emptied()).await
+    wait_until(&node, |report| report.node.store.bundles >= 3 && is_taken_in(&data)).await
 }
 
 #[tokio::test]
