@@ -4,23 +4,13 @@ over the folder, and their senders have left. Every text that was in the folder 
 import os
 import shutil
 
-from rig import finish, gateway, lines, node, page, region, resident, send, until
+from folders import DATA, copy, save, stop
+from rig import finish, gateway, lines, node, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
-DATA = "cove/nodes/quay/data"
 region(gateway("quay", 0))
 ana, cai, dee = (resident(who, "quay") for who in ("ana", "cai", "dee"))
 ben, zoe = resident("ben", "quay"), resident("zoe", "quay")
-
-
-def save(who: str, to: str) -> None:
-    quay = node("quay")
-    assert send(who, to, "The road is open", "saved")
-    quay.terminate(), quay.wait()
-
-
-def copy(source: str, target: str) -> None:
-    shutil.copytree(source, target, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.sock"))
 
 
 def collect(who: str, senders: list[str]) -> bool:
@@ -28,8 +18,7 @@ def collect(who: str, senders: list[str]) -> bool:
         copy("backup", DATA)
     running = [node("quay"), page(who, 0)]
     is_shown = until(lambda: all(lines(who, "list", sender) for sender in senders), 45)
-    for each in running:
-        each.terminate(), each.wait()
+    stop(running)
     return bool(is_shown)
 
 

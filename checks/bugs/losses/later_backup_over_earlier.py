@@ -3,37 +3,21 @@ which holds Dee's, is copied over that folder. Both texts must be shown, though 
 
 import os
 import shutil
-import subprocess
 import time
 
+from folders import DATA, copy, save, stop
 from rig import app, finish, gateway, lines, node, page, region, resident, send, until
 
 CONTROL = os.environ.get("CONTROL")
-DATA = "cove/nodes/quay/data"
 region(gateway("quay", 0))
 ana, ben, cai, dee, zoe = (resident(who, "quay") for who in ("ana", "ben", "cai", "dee", "zoe"))
-
-
-def copy(source: str, target: str) -> None:
-    shutil.copytree(source, target, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.sock"))
-
-
-def save(who: str) -> None:
-    quay = node("quay")
-    assert send(who, zoe, "The road is open", "saved")
-    quay.terminate(), quay.wait()
-
-
-def stop(running: list[subprocess.Popen[bytes]]) -> None:
-    for each in running:
-        each.terminate(), each.wait()
 
 
 # The records of these two outlast the photos below, so they must be in the first backup's files.
 running = [node("quay"), page("ben", 0)]
 assert send("ana", ben, "I'll send you the roof", "delivered", 60)
 stop(running)
-save("ana")
+save("ana", zoe)
 copy(DATA, "first")
 # The files that these photos fill are deleted, so the second backup has none of their numbers.
 running = [node("quay"), page("ben", 2)]
@@ -42,10 +26,10 @@ for _ in range(3):
     app("ana", "send", "--to", ben, "--file", "photo.jpg", "--until", "delivered", "--timeout-s", 60)
     time.sleep(5)
 stop(running)
-save("dee")
+save("dee", zoe)
 shutil.move(DATA, "second")
 copy("first", DATA)
-save("cai")
+save("cai", zoe)
 if not CONTROL:
     copy("second", DATA)
 node("quay"), page("zoe", 1)
