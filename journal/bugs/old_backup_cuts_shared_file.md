@@ -13,12 +13,13 @@ The new name has the file's length, so a backup that was itself upgraded replace
 | --- | --- |
 | A crash between two renames | Any mix of old and new names is the same log. The next start renames the rest |
 | A crash before the roll is written | A renamed file that no roll names stays in the store |
-| A read-only disk, or a folder with no room for a name | The file keeps its name and is read as before. The next start tries again |
+| A read-only disk, or a folder with no room for a name | The file keeps its name and is read as before. The node [starts again](read_only_upgrade_keeps_old_names.md) once the folder takes writes |
 | A full quota | Nothing is copied |
 | A file that is kept under `orphans` after a failed read | It keeps its name until that orphan is gone, as the name stops the store from cutting it |
 
 **Tests.** `a_backup_by_an_earlier_release_cuts_off_nothing_after_the_upgrade` starts a node. In `node/store/tests/store/backups.rs`, `a_log_reads_the_same_whichever_of_its_files_have_been_renamed` plays each state that a crash can leave,
-and the test that was expected to fail now renames as a start does. The tester's script needs the program of 0.3.0, so it is not among the checks. It passes, but [not if the only start was on a read-only disk](read_only_upgrade_keeps_old_names.md). The table's last two rows are from reading.
+and the test that was expected to fail now renames as a start does. The tester's script needs the program of 0.3.0, so it is not among the checks. It passes. The table's last two rows are from reading.
+The first test once failed on a busy machine, as its first life's task for orphans lived on in the test's runtime. With a runtime for each life it passed 120 times side by side.
 
 **Rejected.** Renaming into a new log of version 2: a crash would leave two logs, and need a note of how to finish. Copying the records: that needs room, which a full store lacks.
 

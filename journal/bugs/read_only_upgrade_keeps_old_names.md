@@ -6,6 +6,11 @@ Found by the tester `last-look`, a model.
 
 **Cause.** [The old files are renamed](old_backup_cuts_shared_file.md) only as the folder is opened, and a store that opened read-only recovers without that.
 
-**Fix.** None yet, and **it is open**. The folder could be opened again once it can be written, as it is where the store didn't open at all.
+**Fix.** If a folder took no writes at its opening, and a file could not be renamed, the first write that succeeds starts the node again (`must_reopen` in `daemon/src/data/mod.rs`). The store stays failing until then, so it never looks well under the old names.
+The same goes for a second log that could not be set apart, whose mail had waited for the next start by hand.
 
-**Test.** The script of this name, which is expected to fail. It has a sample store in place of the tester's program of 0.3.0.
+**Rejected.** Starting again after every read-only opening, which would drop emergencies from memory for nothing. Starting again whenever a rename has failed, which would never end if the folder takes writes and that file can't be moved.
+
+**Test.** The script of this name. It has a sample store in place of the tester's program of 0.3.0. The second log's case is from reading.
+
+**Cost.** One restart within the process. Emergencies that were only in its memory, and so unacknowledged, must be handed over again.

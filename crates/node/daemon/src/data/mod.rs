@@ -90,6 +90,17 @@ struct Opened {
     footing: Footing,
     /// Whether the folder took writes at the start. It is here until the store has read the log.
     first_probe: Option<io::Result<()>>,
+    /// It took none, and so has files that are yet to be moved. Only an opening does that.
+    must_reopen: bool,
+}
+
+/// What an opening has found.
+struct Survey {
+    disk: FileDisk,
+    /// The files that the store must leave out.
+    strays: Vec<FileId>,
+    /// Each file that had to be renamed or set apart has been.
+    is_in_order: bool,
 }
 
 struct Watch {
@@ -204,11 +215,12 @@ impl DataFolder {
 impl Opened {
     fn within_patience(site: Arc<Site>) -> io::Result<(Self, Vec<FileId>)> {
         within(OPENING_PATIENCE, move || {
-            let (mut disk, strays) = survey(&site)?;
+            let Survey { mut disk, strays, is_in_order } = survey(&site)?;
             let footing = Footing::of(&site.path)?;
             let (first_probe, reader) = (Some(disk.mend()), Reader::new(disk.reader()));
+            let must_reopen = !is_in_order && matches!(first_probe, Some(Err(_)));
             let (begun, unnoted, writer) = (BTreeSet::new(), Vec::new(), Writer::spawn(disk)?);
-            Ok((Self { site, begun, unnoted, reader, writer, footing, first_probe }, strays))
+            Ok((Self { site, begun, unnoted, reader, writer, footing, first_probe, must_reopen }, strays))
         })
     }
 
@@ -345,6 +357,10 @@ impl Disk for DataFolder {
         match self.disk.as_mut().and_then(|disk| disk.first_probe.take()) {
             Some(outcome) => self.watch.note("write", outcome),
             None if self.watch.was_full.swap(false, Ordering::Relaxed) => Err(ErrorKind::StorageFull.into()),
+            None if self.disk.as_ref().is_some_and(|disk| disk.must_reopen) => self.write(|disk| {
+                disk.mend()?;
+                Err(io::Error::new(ErrorKind::NotFound, "the disk works again, and must be opened afresh"))
+            }),
             None => self.write(FileDisk::mend),
         }
     }
@@ -363,8 +379,8 @@ impl Disk for DataFolder {
     }
 }
 
-/// Opens the folder if the store may use what is in it, and names the files that it must leave out.
-fn survey(Site { path, mount, unguarded, lifeline, roll }: &Site) -> io::Result<(FileDisk, Vec<FileId>)> {
+/// Opens the folder if the store may use what is in it.
+fn survey(Site { path, mount, unguarded, lifeline, roll }: &Site) -> io::Result<Survey> {
     mount.check()?;
     let mut disk = FileDisk::open(path)?;
     if !mount.update() {
@@ -376,7 +392,7 @@ fn survey(Site { path, mount, unguarded, lifeline, roll }: &Site) -> io::Result<
     unmoved.retain(|log| orphans::set_apart(path, log).is_err());
     let (is_alone, strays) =
         (unmoved.is_empty(), unmoved.into_iter().flatten().chain(found.foreign).collect());
-    let old_names = inherited::rename(path, &mut disk)?;
+    let (old_names, are_renamed) = inherited::rename(path, &mut disk)?;
     let mut files = Vec::from_iter(disk.list()?.into_iter().map(|(file, _)| file));
     files.sort_unstable_by_key(|&file| harbor_store::log_order(file));
     lifeline.resume(&files, |place| mount.shares_mount(place));
@@ -394,7 +410,7 @@ fn survey(Site { path, mount, unguarded, lifeline, roll }: &Site) -> io::Result<
             return Err(io::Error::new(error.kind(), format!("{file}: {error}")));
         }
     }
-    Ok((disk, strays))
+    Ok(Survey { disk, strays, is_in_order: is_alone && are_renamed })
 }
 
 /// The names in a folder that a log's files could have.
@@ -418,7 +434,7 @@ async fn await_return(site: Arc<Site>, awaited: Awaited, replaced: Arc<Notify>) 
         tokio::time::sleep(REOPEN_PAUSE).await;
         let site = site.clone();
         let is_back = move || {
-            survey(&site).is_ok_and(|(mut disk, _)| {
+            survey(&site).is_ok_and(|Survey { mut disk, .. }| {
                 for (file, len) in disk.list().into_iter().flatten().filter(|_| awaited == Awaited::Reads) {
                     let _ = disk.read_at(file, 0, &mut vec![0; len as usize]);
                 }
