@@ -59,7 +59,7 @@ impl Driver {
         folder.remove_old_copies();
         let database = Database::open(folder.database().map_err(Problem::storage)?)?;
         let mut engine = match folder.reserve() {
-            Ok(file) => Engine::with_reserve(database, Box::new(ReserveFile(file)), now())?,
+            Ok(file) => Engine::with_reserve(database, Box::new(ReserveFile::new(file)), now())?,
             Err(_) => Engine::open(database, now())?,
         };
         if errand != Errand::ShowCalls {

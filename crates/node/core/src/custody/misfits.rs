@@ -2,6 +2,9 @@
 //!
 //! The log is written in order, so nothing behind such a file becomes durable. Nobody has been told that it is safe, so
 //! whoever brought it still has it. It is given up, and from then on a file is taken only if the disk has room.
+//!
+//! A disk may say that it has room and refuse it all the same, as a user's quota does not show in what is free. Then
+//! the failure itself is the measure.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +18,8 @@ use super::{Ack, Claim, Custody, Fingerprint, is_file};
 const PATIENCE: Duration = Duration::from_secs(10);
 /// What a file must leave free, and what makes it worth giving one up: room for some hundred texts.
 const LEAST_FREE_BYTES: u64 = 32 << 10;
+/// Only a try shows that a user's quota has been raised, and one that fails holds texts up for the patience above.
+const CEILING_LIFE: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Default)]
 pub struct Misfits {
@@ -22,6 +27,8 @@ pub struct Misfits {
     unsaved: VecDeque<(Mark, Key, Fingerprint)>,
     /// The waste that the store could not free, when a file was last given up.
     stuck_bytes: Option<u64>,
+    /// A size that the log could not reach although the disk said so, and when that was.
+    ceiling: Option<(u64, Instant)>,
 }
 
 impl<D: Disk> Custody<D> {
@@ -62,6 +69,7 @@ impl<D: Disk> Custody<D> {
 
     /// Returns the acknowledgements that may have been for those files, which must not be given.
     pub fn give_up_misfits(&mut self, now: Instant) -> Vec<Ack> {
+        self.misfits.ceiling.take_if(|(_, since)| now - *since >= CEILING_LIFE);
         if !self.store.is_out_of_room() || self.failing_since.is_none_or(|since| now - since < PATIENCE) {
             return Vec::new();
         }
@@ -81,6 +89,9 @@ impl<D: Disk> Custody<D> {
             return Vec::new();
         }
         self.misfits.stuck_bytes = Some(self.waste_bytes());
+        if self.has_free(0, 0) {
+            self.misfits.ceiling = Some((self.store.stats().file_bytes, now));
+        }
         misfits.iter().for_each(|&(key, _)| self.discard(key));
         let may_be_theirs = |(_, ack): &(Mark, Ack)| match ack {
             Ack::ToApp(_, id) => misfits.iter().any(|&(_, whose)| whose == Fingerprint::of(*id)),
@@ -98,8 +109,15 @@ impl<D: Disk> Custody<D> {
     }
 
     fn has_free(&self, file_bytes: u64, waste_bytes: u64) -> bool {
-        let wanted_bytes = file_bytes + self.store.stats().unsynced_bytes + LEAST_FREE_BYTES;
-        self.store.disk().free_bytes().is_none_or(|free| free + waste_bytes >= wanted_bytes)
+        let (stats, wanted_bytes) = (self.store.stats(), file_bytes + LEAST_FREE_BYTES);
+        self.store
+            .disk()
+            .free_bytes()
+            .is_none_or(|free| free + waste_bytes >= stats.unsynced_bytes + wanted_bytes)
+            && self
+                .misfits
+                .ceiling
+                .is_none_or(|(most, _)| most + waste_bytes >= stats.file_bytes + wanted_bytes)
     }
 
     fn waste_bytes(&self) -> u64 {

@@ -214,3 +214,36 @@ fn a_photo_that_does_not_fit_the_disk_is_left_with_its_bringer_and_texts_are_sav
         assert!(rig.apps[ann].has_saved(&photo) && rig.apps[cyd].copies_of(&photo) > 0);
     }
 }
+
+#[test]
+fn a_photo_that_is_over_a_users_quota_seldom_holds_texts_up_and_is_saved_once_that_is_raised() {
+    for senders_node in [0, 1] {
+        let mut rig = Rig::line(&[64; 2]);
+        let (ann, bob, cyd) = (rig.resident(senders_node), rig.resident(0), rig.resident(0));
+        rig.detach(cyd);
+        rig.node(0).disk_mut().set_user_quota(1 << 20);
+        let photo = rig.seal(ann, cyd, Kind::Bulk, 2 << 20);
+        rig.submit(ann, &photo, None, false);
+        rig.run_s(40);
+        for _ in 0..100 {
+            rig.submit(ann, &photo, None, true);
+            let text = rig.post(bob, cyd, Kind::Normal);
+            rig.run_s(7);
+            assert!(rig.apps[bob].has_saved(&text), "from node {senders_node}");
+        }
+        let small = rig.seal(bob, cyd, Kind::Bulk, 200_000);
+        rig.submit(bob, &small, None, false);
+        rig.run_s(1);
+        assert!(rig.apps[bob].has_saved(&small));
+
+        rig.mend_disk(0);
+        rig.run_s(300);
+        rig.submit(ann, &photo, None, true);
+        rig.run_s(60);
+        rig.kill(1);
+        rig.restart(0);
+        rig.attach(cyd, 0);
+        rig.run_s(1);
+        assert!(rig.apps[ann].has_saved(&photo) && rig.apps[cyd].copies_of(&photo) > 0);
+    }
+}

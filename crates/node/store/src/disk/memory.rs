@@ -29,6 +29,7 @@ pub struct MemoryDisk {
     removed_syncing: usize,
     /// What is left for the files beside the reserve.
     capacity_bytes: Option<u64>,
+    is_user_quota: bool,
     reserve_bytes: u64,
     shared: Vec<FileId>,
     faults: Faults,
@@ -167,7 +168,16 @@ impl MemoryDisk {
 
     /// Appends fail with [`ErrorKind::StorageFull`] past this size. `None` is no limit.
     pub fn set_capacity(&mut self, capacity_bytes: Option<u64>) {
-        self.capacity_bytes = capacity_bytes;
+        (self.capacity_bytes, self.is_user_quota) = (capacity_bytes, false);
+    }
+
+    /// The same with [`ErrorKind::QuotaExceeded`], on a disk that says it has a terabyte free.
+    pub fn set_user_quota(&mut self, bytes: u64) {
+        (self.capacity_bytes, self.is_user_quota) = (Some(bytes), true);
+    }
+
+    fn room_bytes(&self) -> Option<u64> {
+        self.capacity_bytes.map(|capacity| capacity.saturating_sub(self.used_bytes()))
     }
 
     /// See [`Disk::is_shared`].
@@ -212,7 +222,7 @@ impl Disk for MemoryDisk {
     }
 
     fn append(&mut self, file: FileId, bytes: &[u8]) -> io::Result<()> {
-        let room = self.free_bytes().unwrap_or(u64::MAX);
+        let room = self.room_bytes().unwrap_or(u64::MAX);
         let tried = if self.faults.writes { bytes.len() / 2 } else { bytes.len() };
         let taken = room.min(tried as u64);
         self.files.entry(file).or_default().bytes.extend_from_slice(&bytes[..taken as usize]);
@@ -220,7 +230,9 @@ impl Disk for MemoryDisk {
         self.written_bytes += taken;
         self.peak_bytes = self.peak_bytes.max(self.size_bytes);
         if taken < tried as u64 {
-            return Err(ErrorKind::StorageFull.into());
+            return Err(
+                if self.is_user_quota { ErrorKind::QuotaExceeded } else { ErrorKind::StorageFull }.into()
+            );
         }
         fail_if(self.faults.writes)
     }
@@ -271,7 +283,7 @@ impl Disk for MemoryDisk {
     }
 
     fn free_bytes(&self) -> Option<u64> {
-        self.capacity_bytes.map(|capacity| capacity.saturating_sub(self.used_bytes()))
+        if self.is_user_quota { Some(1 << 40) } else { self.room_bytes() }
     }
 
     fn set_reserve(&mut self, bytes: u64) {
