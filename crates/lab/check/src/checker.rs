@@ -3,7 +3,9 @@
 use std::path::Path;
 
 use harbor_region::input::quoted;
-use harbor_scenario::{Event, FileError, History, MessageId, Place, SUMMARY_FILE, Scenario, Summary, What};
+use harbor_scenario::{
+    Event, FileError, History, MessageId, Place, ResidentId, SUMMARY_FILE, Scenario, Summary, What,
+};
 use rustc_hash::FxHashSet;
 
 use crate::backups::Backups;
@@ -17,8 +19,8 @@ use crate::{Figures, Limit, Report, Unfinished};
 pub struct Options {
     /// The scenario fills a node's quota or disk, so a refusal for `quota` is right.
     pub full_stores: bool,
-    /// Apps aren't told of their restores, so they can't know which positions their waiting drafts have had.
-    pub untold_restores: bool,
+    /// These residents' apps aren't told of their restores, so they can't know which positions their waiting drafts have had.
+    pub untold: Vec<ResidentId>,
     pub limits: Vec<Limit>,
 }
 
@@ -129,7 +131,7 @@ impl<'a> Checker<'a> {
         let restored = self.ledger.restored.get(&entry.from).map(|&(_, last)| last);
         SenderRules {
             stores_fill: self.options.full_stores,
-            is_untold: self.options.untold_restores,
+            is_untold: self.options.untold.contains(&entry.from),
             restored,
         }
     }

@@ -129,12 +129,13 @@ impl Script {
             None => Box::new(()),
         };
         let mut audit = Audit::new(&mut *forger);
-        let play = AssertUnwindSafe(|| harbor_sim::play(&scenario, &self.settings.options(), &mut audit));
+        let options = self.settings.options();
+        let play = AssertUnwindSafe(|| harbor_sim::play(&scenario, &options, &mut audit));
         let outcome = catch_unwind(play).map_err(|_| Failure::Panicked)??;
         if let Some(Lapse { at, node, bundle }) = audit.lapse() {
             let (node, bundle) = (scenario.region.node(node).name.clone(), u32::from_be_bytes(bundle));
             return Err(Failure::NoCustodian { at, node, bundle });
         }
-        judge(&scenario, &outcome, &departed, &audit.into_trail(&dead), !self.settings.untold.is_empty())
+        judge(&scenario, &outcome, &departed, &audit.into_trail(&dead), options.devices.untold)
     }
 }

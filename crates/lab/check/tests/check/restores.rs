@@ -47,10 +47,12 @@ fn a_draft_in_the_backup_is_never_shown_twice() {
 fn a_message_takes_another_position_only_if_an_untold_restore_has_undone_its_first() {
     let play = |first_s| {
         let first = with_draft().with(first_s, accepted(5, 4)).with(161.0, shown(5, 4));
-        let options = Options { untold_restores: true, ..Options::default() };
+        let options = Options { untold: vec![ANA], ..Options::default() };
         Play { options, ..first.with(201.0, accepted(5, 5)).with(203.0, delivered(5)) }
     };
     Play { options: Options::default(), ..play(160.0) }.breaks(Fault::TwoPositions);
+    let options = Options { untold: vec![BEN], ..Options::default() };
+    Play { options, ..play(160.0) }.breaks(Fault::TwoPositions);
     play(160.0).holds();
     play(141.0).breaks(Fault::TwoPositions);
     play(160.0).with(202.0, accepted(5, 4)).breaks(Fault::TwoPositions);
