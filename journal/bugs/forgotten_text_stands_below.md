@@ -14,3 +14,6 @@ Positions still only rise, so the client just says which of them belong above wh
 **Left.** After an untold restore both lives write in one series, so there is no seam. The three seeds are of that kind: the new text takes number 1, and the forgotten ones keep 2 and 3. Their recipient was restored too, so
 it never saw number 1 twice, and gave no notice. Only the times of writing tell the lives apart. They rest on clocks, and by radio are good to 20 minutes, so sorting by them would misplace texts that are in order today. A new series at
 each start would give a seam, for 85 bytes on each message until a receipt. The test is `known_issue_a_text_from_before_an_untold_restore_stands_above_those_after_it`.
+
+Seed 48 was traced again before 0.4.0, and is still this. Shrunk, it is saved as `known_issue_texts_keep_their_order_in_a_trial_with_two_untold_restores`. The forgotten text has number 3, and the new one number 1, a second later.
+The recipient's first life said so, and its second has only those two. A notice that went by their dates would be false whenever a sender's clock steps back by a second.

@@ -66,11 +66,3 @@ fn known_issue_a_megabyte_crosses_its_windows_within_a_day() {
 fn known_issue_a_message_that_could_have_arrived_in_an_untraced_seed_is_shown() {
     Trial::draw(54_005_077).play().unwrap_or_else(|failure| panic!("{failure}"));
 }
-
-#[test]
-#[should_panic(expected = "marked missing within its lifetime")]
-fn known_issue_no_gap_is_missing_early_in_two_untraced_seeds() {
-    for seed in [54_009_887, 54_012_613] {
-        Trial::draw(seed).play().unwrap_or_else(|failure| panic!("{failure}"));
-    }
-}

@@ -46,6 +46,26 @@ fn known_issue_a_forger_brings_no_line_in_a_trial_with_a_restore() {
     play_open("52001750");
 }
 
+/// The same, in an envelope that lives for five minutes. The line is missing when that expires.
+#[test]
+#[should_panic(expected = "marked missing within its lifetime")]
+fn known_issue_a_forger_brings_no_brief_line_after_both_apps_are_restored() {
+    play_open("54009887");
+}
+
+#[test]
+#[should_panic(expected = "marked missing within its lifetime")]
+fn known_issue_a_forger_brings_no_brief_line_after_a_desk_is_restored() {
+    play_open("54012613");
+}
+
+/// A new text takes the first number again, and a recipient who has forgotten that number puts it above an older one.
+#[test]
+#[should_panic(expected = "placed out of send order")]
+fn known_issue_texts_keep_their_order_in_a_trial_with_two_untold_restores() {
+    play_open("48");
+}
+
 /// Version 0.3.0 settles it in 11 hours.
 #[test]
 #[should_panic(expected = "they hold it up")]
