@@ -10,6 +10,6 @@ Known to the models that mended the full device's reserve.
 
 **What was rejected.** Leaving the alert with the node, as an emergency is left. An alert needs no receipt, so nothing is gained by not showing it.
 
-**Test.** `a_full_device_shows_an_alert_keeps_its_link_and_writes_the_alert_once_it_can` in the engine's `alerts.rs`.
+**Test.** `a_full_device_shows_an_alert_keeps_its_link_and_writes_the_alert_once_it_can` in the engine's `alerts/main.rs`.
 
 **Cost.** A second sync when an alert comes together with mail. An app that restarts while still full has such an alert again only once it attaches, and then as unread.

@@ -11,6 +11,6 @@ The command warns if the later clock says that it has expired.
 
 **What was rejected.** Trusting the gateway. The app can't tell its own slow clock from a gateway's fast one, which would then cancel warnings in the same way.
 
-**Tests.** `an_alert_expires_when_its_file_says_whichever_clock_is_wrong` in the engine's `alerts.rs`, and both scripts.
+**Tests.** `an_alert_expires_when_its_file_says_whichever_clock_is_wrong` in the engine's `cap_clocks.rs`, and both scripts.
 
 **Cost.** The alert shows the earlier clock's time of issue. For a device with no gateway in reach, see `cap_fast_offline_update_cancels` and `cap_offline_week_slow_never_sounds`.

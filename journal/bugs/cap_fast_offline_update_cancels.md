@@ -8,8 +8,9 @@ Found by the tester `third-look`, a model. It is another trigger of `cap_fast_cl
 
 **Fix.** Until the app has heard a gateway's clock, it refuses such an Update and says what to do. A Cancel, and an Update that expires within 5 minutes of its `sent`, need no clock and go as before.
 
-**Tests.** The script, and `a_fast_device_with_no_gateway_takes_no_update_for_a_cancellation` in the engine's `alerts.rs`.
+**Tests.** The script, and `a_fast_device_with_no_gateway_takes_no_update_for_a_cancellation` in the engine's `cap_clocks.rs`.
 
-**Cost.** An Update that has truly expired must be opened again at a gateway. If only some of a file's blocks seem expired, it is still issued, and the warning ends in their areas. Refusing it would keep the others from their warning.
+**Cost.** An Update that has truly expired must be opened again at a gateway.
 
-**Still open.** `known_issue_a_fast_device_with_no_gateway_ends_no_block_of_an_update_early` shows that: on a device that is a day fast, a block with 3 hours left cancels its area's warning. At a gateway the same file keeps it. The tester `last-look`, a model, showed it on real processes with `cap_fast_offline_ends_one_zone`, which 85cb530 passes. No other fix has been tried.
+**What that left.** If only some of a file's blocks seemed expired, it was still issued, and the warning was cancelled in their areas. The tester `last-look`, a model, showed it on real processes with `cap_fast_offline_ends_one_zone`, which 85cb530 passes.
+Refusing the file would keep the other areas from their warning. [Such blocks are now issued](cap_fast_offline_ends_early.md), which that script and `a_fast_device_ends_no_block_of_an_update_early` show.

@@ -8,4 +8,4 @@ Found by the tester `handset`, a model. It came with the fix for partial cancell
 
 **Fix.** The engine's own record of a file has no such limit, and the page is no longer handed it. A node that is wholly covered takes a few bytes. That alone would not have done, as a long coast has hundreds of nodes at the outline's edge.
 
-**Tests.** The script, and `an_outline_may_cover_a_thousand_gateways_or_run_beside_them_all` in the engine's `alerts.rs`.
+**Tests.** The script, and `an_outline_may_cover_a_thousand_gateways_or_run_beside_them_all` in the engine's `cap_incidents.rs`.

@@ -10,6 +10,6 @@ Found by the tester `handset`, a model. 85cb530 issues it even on the first day.
 
 **Rejected.** Keeping a Cancel until its warning's `expires`. The app may not have seen the warning by then.
 
-**Tests.** The script, `a_long_warning_stays_cancelled_for_as_long_as_its_file_runs` in the engine's `alerts.rs`, and the test of the limit in `cap/memos.rs`.
+**Tests.** The script, `a_long_warning_stays_cancelled_for_as_long_as_its_file_runs` in the engine's `cap_clocks.rs`, and the test of the limit in `cap/memos.rs`.
 
 **Cost.** An alerter's app holds up to 1,000 more records, and reads them with each file.

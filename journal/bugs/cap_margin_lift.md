@@ -11,6 +11,6 @@ A cancellation is drawn 25 m wider than a warning, so that none of the edge that
 
 **What was rejected.** Keeping outlines and clipping them. One may have a million points, and every later file would read them all.
 
-**Tests.** `a_gateway_stays_warned_until_cancellations_leave_nothing_within_two_kilometres` in the engine's `alerts.rs`, and the script.
+**Tests.** `a_gateway_stays_warned_until_cancellations_leave_nothing_within_two_kilometres` in the engine's `cap_incidents.rs`, and the script.
 
 **Cost.** Up to about 500 bytes of memo for each gateway that a message is near. A cancellation that is drawn smaller than its warning leaves the gateways along the edge warned, and the command says so.

@@ -8,6 +8,6 @@ Found by the tester `handset`, a model. 85cb530 passes.
 
 **Fix.** The app notes that such an alert has a fixed end, and leaves it as it is. One from a file with no `expires` is still dated anew.
 
-**Tests.** The script, and `a_file_that_a_slow_device_opens_with_no_gateway_still_ends_when_it_says` in the engine's `alerts.rs`.
+**Tests.** The script, and `a_file_that_a_slow_device_opens_with_no_gateway_still_ends_when_it_says` in the engine's `cap_clocks.rs`.
 
 **Cost.** Residents see the slow time of issue. The app's record of such an alert has one more byte. `cap_offline_week_slow_never_sounds` has since replaced this fix.

@@ -10,8 +10,9 @@ Also `cap_offline_slow_update_outlives_file`. Found by the tester `third-look`, 
 
 **What was rejected.** Counting what is left from the gateway's clock, or from the earlier version's date. Either may be fast, and the alert's age would then end it early.
 
-**Tests.** Both scripts, and `a_file_keeps_its_end_on_a_device_that_is_slower_than_an_alert_can_last`, `an_update_that_a_slow_device_opens_with_no_gateway_ends_when_it_says` and `a_fast_gateway_takes_nothing_off_a_file_that_waited_for_it` in the engine's `alerts.rs`. The last guards against what was rejected.
+**Tests.** Both scripts, and `a_file_keeps_its_end_on_a_device_that_is_slower_than_an_alert_can_last`, `an_update_that_a_slow_device_opens_with_no_gateway_ends_when_it_says` and `a_fast_gateway_takes_nothing_off_a_file_that_waited_for_it` in the engine's `cap_clocks.rs`. The last guards against what was rejected.
 
-**Cost.** The app's record of such an alert has about 17 more bytes. An Update whose `sent` is before the earlier version's date still outlasts its file by that difference.
+**Cost.** The app's record of such an alert has about 17 more bytes.
 
-**Still open.** `known_issue_an_update_that_was_sent_before_its_warning_was_issued_ends_when_it_says` shows that. A warning is issued at 13:00, and a device that is then 5 hours slow opens an Update of 11:00 with no gateway. It ends at 16:00, and its file at 14:00. The revision's date moves up past the earlier version's, and its lifetime still counts from `sent`. Only what was rejected above has been weighed.
+**What that left.** A warning was issued at 13:00, and a device that was then 5 hours slow opened an Update of 11:00. It ended at 16:00, and its file at 14:00, as its date moved up past the earlier version's and took its end along.
+[Its lifetime now starts apart from its date](cap_fast_offline_ends_early.md), which `an_update_that_was_sent_before_its_warning_was_issued_ends_when_it_says` shows.

@@ -8,6 +8,6 @@ Also `cap_update_cancels_for_evacuees`. Found by the tester `standby`, a model.
 
 **Fix.** Areas are drawn, named and listed over every node that isn't a relay, revoked or not. The page's form for an update offers the alert's own gateways too, which has no browser test.
 
-**Tests.** `a_revoked_gateway_keeps_its_place_in_an_area` in the engine's `alerts.rs`, and both scripts.
+**Tests.** `a_revoked_gateway_keeps_its_place_in_an_area` in the engine's `cap_incidents.rs`, and both scripts.
 
 **Cost.** An area that holds every running gateway, but not a revoked one, is sent as a list of nodes.

@@ -8,6 +8,6 @@ Found by the tester `standby`, a model.
 
 **Fix.** Such a part is dated like an alert that is typed in, and its age ends it. If the later clock says that the file is over a week old, it keeps the earlier date, and the command says that the clocks differ.
 
-**Tests.** `a_file_with_no_end_lasts_a_day_from_its_issue_at_a_slow_gateway` in the engine's `alerts.rs`, and the script.
+**Tests.** `a_file_with_no_end_lasts_a_day_from_its_issue_at_a_slow_gateway` in the engine's `cap_clocks.rs`, and the script.
 
 **Cost.** None.

@@ -9,7 +9,7 @@ Found by the tester `standby`, a model.
 **Fix.** The clock of a neighbour of the gateway settles it, unless that is later than both. So does the file's own date, if it was sent after the time that the earlier clock reads. That only has a file with no references refused, as the later clock may be wrong too, and an Update that is taken for expired ends a warning.
 A first fix also needed the plan's date to be after the file's end. Plans are usually older than that, and the laptop in question may have signed it, so it was taken out.
 
-**Tests.** `an_expired_file_is_refused_where_a_neighbour_shows_the_gateway_to_be_slow` and the one after it, in the engine's `alerts.rs`, and the script.
+**Tests.** `an_expired_file_is_refused_where_a_neighbour_shows_the_gateway_to_be_slow` and the one after it, in the engine's `cap_clocks.rs`, and the script.
 
 **Cost.** Two clocks that are both fast outvote a right one. A laptop that is fast by more than a file has left, at a gateway that is slow, refuses it with the cause.
 

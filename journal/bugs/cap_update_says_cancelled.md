@@ -12,7 +12,7 @@ so they also hear if it has ended since. Each later revision repeats the sequels
 **What was rejected.** Having the new thread name those that it replaces. The two alerts may come in either order, and minutes apart by radio, so a reader would still be told "cancelled" in between.
 Hiding a cancellation that comes with another alert of the same key would hide real ones.
 
-**Tests.** `updates_that_split_and_join_an_area_tell_nobody_of_a_cancellation_in_either_order` in the engine's `alerts.rs`, `a_warning_that_goes_on_in_another_thread_holds_until_that_comes_and_is_never_called_cancelled`
+**Tests.** `updates_that_split_and_join_an_area_tell_nobody_of_a_cancellation_in_either_order` in the engine's `cap_incidents.rs`, `a_warning_that_goes_on_in_another_thread_holds_until_that_comes_and_is_never_called_cancelled`
 and the two after it in the client's `alert_threads.rs`, and the script.
 
 **Cost.** Version 2 of an alert, which only one with a sequel, [a doubted date](issuer_and_gateway_slow.md) or [a source](restored_alerter_update_leaves_warning.md) has, and about 20 bytes a sequel. An alert whose words leave no room in its 8,000 bytes goes without them.

@@ -8,4 +8,4 @@ Found by the tester `pocket`, a model.
 
 **Fix.** With no distance, a name stands for that gateway alone. A distance is refused where no gateway has a place.
 
-**Tests.** `an_alert_near_one_gateway_warns_no_other_in_a_plan_that_gives_no_places` in the engine's `alerts.rs`, and the script.
+**Tests.** `an_alert_near_one_gateway_warns_no_other_in_a_plan_that_gives_no_places` in the engine's `alerts/main.rs`, and the script.

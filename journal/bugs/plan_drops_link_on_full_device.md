@@ -10,6 +10,6 @@ Found by the tester `pocket`, a model.
 
 **What was rejected.** Doing without the plan would seal calls to a dispatcher whom it has removed. Letting it spend more of the reserve would take an emergency's room.
 
-**Tests.** `a_full_device_runs_a_new_plan_keeps_its_link_and_writes_the_plan_once_it_can` in the engine's `alerts.rs`, and the script.
+**Tests.** `a_full_device_runs_a_new_plan_keeps_its_link_and_writes_the_plan_once_it_can` in the engine's `alerts/main.rs`, and the script.
 
 **Cost.** An app that restarts while still full has its old plan until it attaches.

@@ -9,7 +9,7 @@ Found by the tester `standby`, a model.
 **Fix.** It names all that its file has replaced, directly or through earlier updates, also those that it only recalls from an alert.
 Taking every earlier file of the incident for replaced was rejected, as that would discard another shore's update which was never issued.
 
-**Tests.** `an_alerter_who_has_forgotten_a_line_of_updates_issues_none_of_them_again` in the engine's `alerts.rs`, and the script.
+**Tests.** `an_alerter_who_has_forgotten_a_line_of_updates_issues_none_of_them_again` in the engine's `cap_incidents.rs`, and the script.
 
 **A second fix.** A line of over 32 kept only its first file and its latest 31. It now keeps those between too, unless they have expired, as such a file is refused anyway. The test is `an_alerter_who_has_forgotten_forty_updates_issues_none_of_them_again`.
 

@@ -11,7 +11,7 @@ message that only an alert remembers (`engine/cap/sources.rs`), so updates, canc
 
 **What was rejected.** A caution, which would have left two orders in force. And taking over any alert that no memo names, which may be of another incident.
 
-**Tests.** `an_alerter_who_has_forgotten_its_files_still_updates_and_cancels_their_alerts` in the engine's `alerts.rs`, and the script.
+**Tests.** `an_alerter_who_has_forgotten_its_files_still_updates_and_cancels_their_alerts` in the engine's `cap_incidents.rs`, and the script.
 
 **Cost.** About 50 bytes of each such alert. An alert that 0.3.0 issued carries no digests.
 

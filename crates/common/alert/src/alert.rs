@@ -33,6 +33,9 @@ pub struct Alert<T = String> {
 pub struct Extras {
     /// Its signer knew of a clock that was this far ahead of its date, so it may have been issued that much later.
     pub doubt_s: u32,
+    /// Its lifetime counts from this long before its date. So it can end at a given time, although its date must follow
+    /// the thread's last, and no age can end it sooner, although that date may be fast.
+    pub lead_s: u32,
     /// No node is in two of them. Each later alert of the thread repeats them, for whoever missed this one.
     pub sequels: Vec<Sequel>,
     /// Each later alert of the thread repeats it too, unless it has its own.
@@ -112,6 +115,11 @@ impl<T> Alert<T> {
             None => None,
         };
         Some(Alert { signer, issued_s, revises_s, kept_s, warning, extras })
+    }
+
+    /// The Unix time from which its lifetime counts.
+    pub fn start_s(&self) -> u32 {
+        self.issued_s.saturating_sub(self.extras.lead_s)
     }
 
     pub fn has_extras(&self) -> bool {

@@ -77,48 +77,63 @@ impl Engine {
 
     /// The newest first. While the disk has failed, they are the last that were known.
     pub(super) fn alerts(&self) -> Vec<Alert> {
-        let (Some(client), Some(region), Some(me)) = (&self.client, &self.region, self.me) else {
+        self.describe_alerts(self.client.iter().flat_map(|client| client.alerts(self.now)))
+    }
+
+    pub(super) fn describe_alerts(&self, known: impl Iterator<Item = KnownAlert>) -> Vec<Alert> {
+        let (Some(_), Some(region), Some(me)) = (&self.client, &self.region, self.me) else {
             return self.status.alerts.clone();
         };
         let wall_s = (self.reading.wall - Instant::ZERO).as_secs();
-        let describe =
-            |KnownAlert { signed, standing, last_warning, is_here, is_news, is_read, is_unsaved, .. }| {
-                let state = match standing {
-                    AlertStanding::Current => AlertState::Current,
-                    AlertStanding::Unsure => AlertState::Unsure,
-                    AlertStanding::Expired => AlertState::Expired,
-                    AlertStanding::Cancelled => AlertState::Cancelled,
-                    AlertStanding::Withdrawn => AlertState::Withdrawn,
-                };
-                let Warning { lifetime_s, is_test, area, wordings } = last_warning?;
-                let is_recent = wall_s < u64::from(signed.issued_s) + u64::from(lifetime_s) + LISTED_S;
-                (is_recent || standing.is_in_force()).then_some(())?;
-                let signer =
-                    region.plan.region.alerters.iter().find(|alerter| alerter.key == signed.thread.key.0);
-                let nodes =
-                    region.plan.region.node_ids().filter(|&node| !area.is_region() && area.contains(node));
-                Some(Alert {
-                    id: hex::encode(signed.id.0),
-                    thread: signed.thread.begun_s,
-                    from: signer.map(|alerter| alerter.name.clone()),
-                    state,
-                    issued_s: signed.issued_s,
-                    expires_s: (state != AlertState::Cancelled)
-                        .then(|| signed.issued_s.saturating_add(lifetime_s)),
-                    wordings: wordings
-                        .into_iter()
-                        .map(|it| Wording { language: it.language, text: it.text })
-                        .collect(),
-                    is_test,
-                    nodes: nodes.map(|node| region.node_name(node)).collect(),
-                    is_here,
-                    is_news,
-                    is_read,
-                    is_own: signed.thread.key == me.key,
-                    is_waiting: is_unsaved,
-                })
+        let describe = |KnownAlert {
+                            signed,
+                            standing,
+                            last_warning,
+                            age,
+                            is_here,
+                            is_news,
+                            is_read,
+                            is_unsaved,
+                            ..
+                        }| {
+            let state = match standing {
+                AlertStanding::Current => AlertState::Current,
+                AlertStanding::Unsure => AlertState::Unsure,
+                AlertStanding::Expired => AlertState::Expired,
+                AlertStanding::Cancelled => AlertState::Cancelled,
+                AlertStanding::Withdrawn => AlertState::Withdrawn,
             };
-        let mut alerts = Vec::from_iter(client.alerts(self.now).filter_map(describe));
+            let Warning { lifetime_s, is_test, area, wordings } = last_warning?;
+            let expires_s = signed.alert().start_s().saturating_add(lifetime_s);
+            let is_own = signed.thread.key == me.key;
+            // The command that has just issued it looks for it here.
+            let is_recent = wall_s < u64::from(expires_s) + LISTED_S || is_own && age.as_secs() < REPEAT_S;
+            (is_recent || standing.is_in_force()).then_some(())?;
+            let signer =
+                region.plan.region.alerters.iter().find(|alerter| alerter.key == signed.thread.key.0);
+            let nodes =
+                region.plan.region.node_ids().filter(|&node| !area.is_region() && area.contains(node));
+            Some(Alert {
+                id: hex::encode(signed.id.0),
+                thread: signed.thread.begun_s,
+                from: signer.map(|alerter| alerter.name.clone()),
+                state,
+                issued_s: signed.issued_s,
+                expires_s: (state != AlertState::Cancelled).then_some(expires_s),
+                wordings: wordings
+                    .into_iter()
+                    .map(|it| Wording { language: it.language, text: it.text })
+                    .collect(),
+                is_test,
+                nodes: nodes.map(|node| region.node_name(node)).collect(),
+                is_here,
+                is_news,
+                is_read,
+                is_own,
+                is_waiting: is_unsaved,
+            })
+        };
+        let mut alerts = Vec::from_iter(known.filter_map(describe));
         alerts.sort_by_key(|alert| std::cmp::Reverse(alert.issued_s));
         alerts
     }

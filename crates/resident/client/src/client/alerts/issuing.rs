@@ -59,13 +59,16 @@ impl<S: Storage> Client<S> {
         if let Some((warning, (later, lifetime_s))) = warning.as_mut().zip(advanced) {
             (term, warning.lifetime_s) = (Some(later), lifetime_s);
         }
-        let date = term.map_or(self.alert_date(now), |term| unix(term.date_s));
+        let start_s = term.map(|term| term.date_s);
+        // It must outrank any version that this app has forgotten, which may be later than its start.
+        let earlier_clock = self.gateway_time(now).map_or(self.wall(now), |time| time.min(self.wall(now)));
+        let date = start_s.map_or(self.alert_date(now), |start_s| unix(start_s).max(earlier_clock));
         let term = match (term.filter(|_| warning.is_some()), earlier) {
             // The end that it keeps may yet be put right.
             (Some(Term { end_s: None, .. }), Some((_, note))) if note.is_unsaved => note.term,
             (term, _) => term,
         };
-        let signed = self.sign_alert(date, begun_s, warning, extras)?;
+        let signed = self.sign_alert(date, start_s, begun_s, warning, extras)?;
         let moved_s = signed.issued_s - unix_s(date);
         self.keep_alert(now, signed.clone(), Note { term, moved_s, ..Note::own(now) });
         self.put_alerts();
@@ -74,7 +77,7 @@ impl<S: Storage> Client<S> {
         Ok(signed)
     }
 
-    pub fn own_alerts_in_force(&self, now: Instant) -> impl Iterator<Item = Thread> {
+    fn own_alerts_in_force(&self, now: Instant) -> impl Iterator<Item = Thread> {
         let own = self.alerts(now).filter(|alert| alert.signed.thread.key == self.card().key);
         own.filter(|alert| alert.standing.is_in_force()).map(|alert| alert.signed.thread)
     }
@@ -108,9 +111,11 @@ impl<S: Storage> Client<S> {
     }
 
     /// Only a thread's own alerts are ranked by their dates, so one that a fast clock dated moves no other.
+    /// Its lifetime counts from `start_s`, or else from the date that it gets.
     fn sign_alert(
         &self,
         date: Instant,
+        start_s: Option<u32>,
         begun_s: Option<u32>,
         warning: Option<Warning>,
         mut extras: Extras,
@@ -133,14 +138,16 @@ impl<S: Storage> Client<S> {
         };
         let revises_s = begun_s.map_or(0, |begun_s| issued_s - begun_s);
         let inherited = earlier.map(|(earlier, _)| earlier.alert().extras).unwrap_or_default();
+        extras.lead_s = start_s.map_or(0, |start_s| issued_s.saturating_sub(start_s));
         extras.source = extras.source.or(inherited.source);
         extras.sequels =
             sequels::merge(inherited.sequels, extras.sequels, warning.as_ref().map(|it| &it.area));
-        let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s, warning, extras };
-        let sign = |alert| Signed::new(&self.identity.signing, alert);
-        let signed = match sign(alert.clone()) {
-            // Its words come first.
-            Err(AlertError::TooLarge) => sign(Alert { extras: Extras::default(), ..alert })?,
+        let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s, warning, extras: Extras::default() };
+        let sign = |extras| Signed::new(&self.identity.signing, Alert { extras, ..alert.clone() });
+        let least = Extras { lead_s: extras.lead_s, ..Extras::default() };
+        let signed = match sign(extras) {
+            // Its words come first, and then its end.
+            Err(AlertError::TooLarge) => sign(least).or_else(|_| sign(Extras::default()))?,
             signed => signed?,
         };
         if ledger.admits(&signed) { Ok(signed) } else { Err(Error::TooManyThreads) }
@@ -161,8 +168,9 @@ impl<S: Storage> Client<S> {
             } else if shift_s > 0 && issued <= self.wall(now) + TOLERANCE {
                 let Alert { warning, extras: Extras { mut sequels, .. }, .. } = signed.alert();
                 sequels.iter_mut().for_each(|it| it.expires_s = it.expires_s.saturating_add(shift_s));
-                let extras = Extras { doubt_s: self.doubt_s(now), sequels, source: None };
-                if let Ok(again) = self.sign_alert(issued + lag, Some(signed.thread.begun_s), warning, extras)
+                let extras = Extras { doubt_s: self.doubt_s(now), sequels, ..Extras::default() };
+                if let Ok(again) =
+                    self.sign_alert(issued + lag, None, Some(signed.thread.begun_s), warning, extras)
                 {
                     self.keep_alert(now, again, Note::own(heard));
                 }
@@ -177,7 +185,7 @@ impl<S: Storage> Client<S> {
         let Some((term, lifetime_s)) = term.advanced(clock_s) else { return };
         let warning = signed.alert().warning.map(|warning| Warning { lifetime_s, ..warning });
         let (date, begun_s) = (unix(term.date_s), Some(signed.thread.begun_s));
-        if let Ok(again) = self.sign_alert(date, begun_s, warning, Extras::default()) {
+        if let Ok(again) = self.sign_alert(date, Some(term.date_s), begun_s, warning, Extras::default()) {
             self.keep_alert(now, again, Note { term: Some(term), ..Note::own(heard) });
         }
     }

@@ -234,7 +234,7 @@ impl<S: Storage> Client<S> {
                     (standing, signed.alert().warning)
                 }
                 Some(sequel) => {
-                    let lifetime_s = sequel.expires_s.saturating_sub(signed.issued_s);
+                    let lifetime_s = sequel.expires_s.saturating_sub(signed.alert().start_s());
                     (
                         self.standing_for(now, signed, note, lifetime_s),
                         Some(Warning { lifetime_s, ..lost.clone() }),
@@ -263,12 +263,13 @@ impl<S: Storage> Client<S> {
 
     /// This device's clock alone ends no alert.
     fn standing_for(&self, now: Instant, signed: &Signed, note: &Note, lifetime_s: u32) -> AlertStanding {
-        let expires = unix(signed.issued_s) + seconds(lifetime_s);
+        let alert = signed.alert();
+        let expires = unix(alert.start_s()) + seconds(lifetime_s);
         match self.alerts.gateway_time(now).or(self.true_time(now)) {
             _ if !self.alerts.keys().any(|key| key == signed.thread.key) => AlertStanding::Withdrawn,
             _ if now >= note.heard + seconds(lifetime_s) => AlertStanding::Expired,
             _ if self.wall(now) < expires => AlertStanding::Current,
-            Some(time) if time >= expires + seconds(signed.alert().extras.doubt_s) => AlertStanding::Expired,
+            Some(time) if time >= expires + seconds(alert.extras.doubt_s) => AlertStanding::Expired,
             _ => AlertStanding::Unsure,
         }
     }

@@ -1,7 +1,7 @@
 //! Issuing, updating and cancelling alerts as CAP files say.
 //!
 //! `parts` gives each area of a message its own words, `history` says what the message leaves of earlier ones, and
-//! `steps` turns both into alerts to sign.
+//! `steps` turns both into alerts to sign. `times` says which clock each of them goes by.
 
 mod cover;
 mod history;
@@ -10,19 +10,20 @@ mod parts;
 mod remarks;
 mod sources;
 mod steps;
+mod times;
 
-use harbor_alert::{Extras, MOST_CURRENT, Source, Thread};
-use harbor_bundle::Instant;
+use harbor_alert::{Extras, MOST_CURRENT, Source};
 use harbor_cap::Message;
-use harbor_client::{KnownAlert, Term};
+use harbor_client::{AlertStanding, KnownAlert, Term};
 
 use self::cover::Cover;
 use self::history::{Incident, Nodes, Record, digest};
 use self::parts::Part;
 use self::sources::Carrier;
-use self::steps::{Standing, Steps};
+use self::steps::{Issue, Standing, Steps};
+use self::times::{CLOCK_SLACK_S, Times, narrow};
 use super::{Engine, Region};
-use crate::api::{Alert, CapOrder, Cause, Problem};
+use crate::api::{Alert, AlertDraft, AlertState, CapOrder, Cause, Problem};
 
 /// What a file would do.
 #[derive(Default)]
@@ -31,30 +32,31 @@ struct Reading {
     /// What has become of it, if it has been issued before. It then has no steps.
     issued: Option<Alert>,
     steps: Steps,
-    /// The Unix time from which its lifetimes count, and the latest that it may be.
-    times_s: [i64; 2],
+    times: Times,
     source: Source,
     cautions: Vec<String>,
 }
 
 impl Engine {
     pub(super) fn read_cap(&self, file: &[u8], everywhere: bool) -> Result<CapOrder, Problem> {
-        let (Reading { record, issued, steps, cautions, .. }, (_, region)) =
+        let (Reading { record, issued, steps, times, cautions, .. }, (_, region)) =
             (self.study_cap(file, everywhere)?, self.viewer()?);
-        let mut drafts = steps.issues.iter().map(|issue| issue.draft(region));
+        let draft =
+            |issue: &Issue| AlertDraft { lifetime_s: issue.part.left_s(times.now_s), ..issue.draft(region) };
+        let mut drafts = steps.issues.iter().map(draft);
         let (draft, further_drafts) = (drafts.next(), drafts.collect());
         let cancels = steps.cancels.into_iter().map(|it| it.alert).collect();
         Ok(CapOrder { name: record.name.id, issued, draft, further_drafts, cancels, cautions })
     }
 
     pub(super) fn issue_cap(&mut self, file: &[u8], everywhere: bool) -> Result<Vec<Alert>, Problem> {
-        let Reading { mut record, issued, steps, times_s, source, .. } = self.study_cap(file, everywhere)?;
+        let Reading { mut record, issued, steps, times, source, .. } = self.study_cap(file, everywhere)?;
         if let Some(issued) = issued {
             return Ok(vec![issued]);
         }
         // If its memo can't be kept, nothing is issued.
         memos::save(&self.store, &record)?;
-        let alerts = self.sign_steps(&steps, &source, times_s.map(|it| it as u32), record.name.sent_s)?;
+        let alerts = self.sign_steps(&steps, &source, times, record.name.sent_s)?;
         let mut threads = alerts.iter().map(|alert| (alert.thread, alert.issued_s));
         (record.threads, record.outcome) = (threads.clone().take(steps.own_issues).collect(), threads.next());
         memos::save(&self.store, &record)?;
@@ -66,15 +68,14 @@ impl Engine {
         &mut self,
         steps: &Steps,
         source: &Source,
-        times_s: [u32; 2],
+        times: Times,
         sent_s: Option<i64>,
     ) -> Result<Vec<Alert>, Problem> {
-        let clamp = |time_s: i64| time_s.clamp(0, u32::MAX.into()) as u32;
-        let term = Term { date_s: times_s[0], sent_s: sent_s.map_or(0, clamp), end_s: None };
+        let term = Term { date_s: narrow(times.passed_s), sent_s: sent_s.map_or(0, narrow), end_s: None };
         let (mut signed, mut cancelled) = (vec![None; steps.issues.len()], Vec::new());
         // Cancellations make room, and leave nobody to a new thread, as that would have taken theirs.
-        for Standing { alert, nodes } in &steps.cancels {
-            let extras = Extras { sequels: steps.sequels(nodes, &signed, times_s), ..Extras::default() };
+        for Standing { alert, nodes, .. } in &steps.cancels {
+            let extras = Extras { sequels: steps.sequels(nodes, &signed, times), ..Extras::default() };
             cancelled.push(self.sign_new_alert(Some(alert.thread), None, extras, Some(term))?);
         }
         // New threads go first, so that revisions can name them.
@@ -82,10 +83,14 @@ impl Engine {
         issues.sort_by_key(|(_, issue)| issue.replaced.is_some());
         for (place, issue) in issues {
             let lost = issue.replaced.as_ref().map(|it| &it.nodes - &issue.part.nodes).unwrap_or_default();
-            let (draft, sequels) = (issue.draft(self.viewer()?.1), steps.sequels(&lost, &signed, times_s));
-            let extras =
-                Extras { sequels, source: (place < steps.own_issues).then(|| source.clone()), doubt_s: 0 };
-            let term = (!issue.part.is_open).then(|| Term { end_s: issue.part.end_s.map(clamp), ..term });
+            let (draft, sequels) = (issue.draft(self.viewer()?.1), steps.sequels(&lost, &signed, times));
+            let extras = Extras {
+                sequels,
+                source: (place < steps.own_issues).then(|| source.clone()),
+                ..Extras::default()
+            };
+            let Part { is_open, start_s, end_s, .. } = issue.part;
+            let term = (!is_open).then(|| Term { date_s: narrow(start_s), end_s: end_s.map(narrow), ..term });
             // Two files may have the same words, and the memos tell a repeat.
             signed[place] = self.sign_new_alert(draft.thread, Some(self.warning_of(draft)?), extras, term)?;
         }
@@ -95,9 +100,9 @@ impl Engine {
     fn study_cap(&self, file: &[u8], everywhere: bool) -> Result<Reading, Problem> {
         let (_, region) = self.viewer()?;
         let mut message = Message::read(file).map_err(Problem::invalid)?;
-        let [now_s, latest_s] = self.possible_times_s(&message);
+        let times @ Times { passed_s, now_s, latest_s } = self.times_for(&message);
         message.infos.iter_mut().for_each(|info| _ = info.effective_s.take_if(|at_s| *at_s <= latest_s));
-        let own = Vec::from_iter(self.alerts().into_iter().filter(|alert| alert.is_own));
+        let own = self.own_alerts_at(passed_s);
         let mut known = memos::load(&self.store, now_s, &own)?;
         let mut record = record_of(now_s, &message);
         sources::recall(&mut known, &record, self.carriers(region));
@@ -107,7 +112,7 @@ impl Engine {
         if issued.is_some() && !message.is_cancellation && record.early_blocks >= before.early_blocks {
             // Its alert doesn't say what it drew, which a cancellation for a part of that needs.
             if before.has_lost_outline()
-                && place([now_s, latest_s], region, everywhere, &mut message, &mut record, &known).is_ok()
+                && place(times, region, everywhere, &mut message, &mut record, &known).is_ok()
             {
                 let (outcome, early_blocks) = (before.outcome, before.early_blocks);
                 memos::save(&self.store, &Record { outcome, early_blocks, ..record.clone() })?;
@@ -115,9 +120,9 @@ impl Engine {
             return Ok(Reading { record, issued, ..Reading::default() });
         }
 
-        let parts = place([now_s, latest_s], region, everywhere, &mut message, &mut record, &known)?;
-        let in_force = self.standing_among(own.clone())?;
-        let steps = Steps::new(now_s, &record, parts, &known, &in_force);
+        let parts = place(times, region, everywhere, &mut message, &mut record, &known)?;
+        let in_force = self.standing_among(&own)?;
+        let steps = Steps::new(passed_s, &record, parts, &known, &in_force);
         if steps.is_empty() && issued.is_some() {
             return Ok(Reading { record, issued, ..Reading::default() });
         } else if steps.is_empty() {
@@ -130,37 +135,35 @@ impl Engine {
                 None => remarks::why_no_warning(now_s, &message, &record),
             });
         }
-        if self.client.as_ref().is_some_and(|client| client.gateway_time(self.now).is_none()) {
-            ensure_not_ended_by_clock(now_s, &message)?;
-        }
+        times::ensure_not_ended_by_clock(times, &message)?;
         if issued.is_none() {
             ensure_not_overtaken(now_s, &record, &known, &own)?;
         }
         self.ensure_all_can_be_issued(&steps, in_force.len())?;
-        let mut cautions = remarks::cautions([now_s, latest_s], &message, &record, &steps);
+        let mut cautions = remarks::cautions(times, &message, &record, &steps);
         cautions.extend(remarks::what_is_lacking(&record, &known, &steps));
         let source = sources::of(&record, &known);
-        Ok(Reading { record, issued: None, steps, times_s: [now_s, latest_s], source, cautions })
+        Ok(Reading { record, issued: None, steps, times, source, cautions })
     }
 
-    /// The earliest and the latest that it may be, by this device's clock, its gateway's and the file's own date. An
-    /// alert is dated by the same time that its lifetime counts from, so it expires when the file says, whichever is right.
-    /// That is the earliest, as its age also ends it. A neighbour of the gateway may bear out the later clock.
-    fn possible_times_s(&self, message: &Message) -> [i64; 2] {
-        let gateways = self.client.as_ref().and_then(|client| client.gateway_time(self.now));
-        let unix_s = |time: Instant| (time - Instant::ZERO).as_secs().cast_signed();
-        let [own_s, gateways_s] = [self.reading.wall, gateways.unwrap_or(self.reading.wall)].map(unix_s);
-        let (earliest_s, latest_s) = (own_s.min(gateways_s), own_s.max(gateways_s));
-        let neighbours_s =
-            self.client.as_ref().and_then(|client| client.neighbours_time(self.now)).map(unix_s);
-        // A file that was sent after the earlier clock's time shows that one to be slow. The later may yet be fast, so
-        // its word can only have a file refused, and ends no warning.
-        let is_slow = message.name.sent_s.is_some_and(|sent_s| sent_s > earliest_s + parts::CLOCK_SLACK_S);
-        let has_expired = message.infos.iter().all(|info| parts::left_s(latest_s, info) <= 0);
-        let is_refused = is_slow && has_expired && message.references.is_empty();
-        let witnesses = neighbours_s.into_iter().chain(is_refused.then_some(latest_s));
-        let passed_s = witnesses.filter(|&at_s| at_s <= latest_s + parts::CLOCK_SLACK_S).max();
-        [passed_s.max(message.name.sent_s).unwrap_or(0).clamp(earliest_s, latest_s), latest_s]
+    /// One that may have been in force then still may be, unless its age has ended it.
+    fn own_alerts_at(&self, passed_s: i64) -> Vec<Alert> {
+        let doubt = |known: KnownAlert| {
+            let alert = known.signed.alert();
+            let may_last = alert.warning.as_ref().is_some_and(|it| {
+                known.age.as_secs() < it.lifetime_s.into()
+                    && passed_s < i64::from(alert.start_s()) + i64::from(it.lifetime_s)
+            });
+            let is_unsure = known.standing == AlertStanding::Expired && may_last;
+            KnownAlert { standing: if is_unsure { AlertStanding::Unsure } else { known.standing }, ..known }
+        };
+        self.describe_alerts(self.known_own_alerts().map(doubt))
+    }
+
+    fn known_own_alerts(&self) -> impl Iterator<Item = KnownAlert> {
+        self.client.iter().flat_map(|client| {
+            client.alerts(self.now).filter(|alert| alert.signed.thread.key == client.card().key)
+        })
     }
 
     /// The alert that stands for an earlier reading of the same message, if that was issued.
@@ -180,7 +183,6 @@ impl Engine {
     }
 
     fn carriers(&self, region: &Region) -> Vec<Carrier> {
-        let Some(client) = &self.client else { return Vec::new() };
         let carrier = |KnownAlert { signed, last_warning, .. }| {
             let (source, warning) = (signed.alert().extras.source?, last_warning.as_ref());
             let nodes =
@@ -189,26 +191,23 @@ impl Engine {
                 ((signed.thread.begun_s, signed.issued_s), warning.is_some_and(|it| it.is_test));
             Some(Carrier { source, version, is_test, nodes })
         };
-        let own = client.alerts(self.now).filter(|alert| alert.signed.thread.key == client.card().key);
-        own.filter_map(carrier).collect()
+        self.known_own_alerts().filter_map(carrier).collect()
     }
 
     /// Whether the thread has a version of at least this date.
     fn has_signed(&self, begun_s: u32, issued_s: u32) -> bool {
-        self.client.iter().any(|client| {
-            let thread = Thread { key: client.card().key, begun_s };
-            client
-                .alerts(self.now)
-                .any(|alert| alert.signed.thread == thread && alert.signed.issued_s >= issued_s)
-        })
+        self.known_own_alerts()
+            .any(|it| it.signed.thread.begun_s == begun_s && it.signed.issued_s >= issued_s)
     }
 
-    fn standing_among(&self, own: Vec<Alert>) -> Result<Vec<Standing>, Problem> {
+    fn standing_among(&self, own: &[Alert]) -> Result<Vec<Standing>, Problem> {
         let (_, region) = self.viewer()?;
-        let threads =
-            Vec::from_iter(self.client.iter().flat_map(|client| client.own_alerts_in_force(self.now)));
-        let in_force = own.into_iter().filter(|alert| threads.iter().any(|it| it.begun_s == alert.thread));
-        Ok(in_force.map(|alert| Standing::new(region, alert)).collect())
+        let standing = |KnownAlert { signed, .. }| {
+            let alert = own.iter().find(|alert| alert.thread == signed.thread.begun_s)?;
+            let is_in_force = matches!(alert.state, AlertState::Current | AlertState::Unsure);
+            is_in_force.then(|| Standing::new(region, alert.clone(), signed.alert().start_s()))
+        };
+        Ok(self.known_own_alerts().filter_map(standing).collect())
     }
 
     fn ensure_all_can_be_issued(&self, steps: &Steps, in_force: usize) -> Result<(), Problem> {
@@ -225,18 +224,6 @@ impl Engine {
     }
 }
 
-/// This device's clock alone ends no warning, as it may be fast. A file that had expired as it was sent needs no clock.
-fn ensure_not_ended_by_clock(now_s: i64, message: &Message) -> Result<(), Problem> {
-    let has_expired = |at_s| message.infos.iter().all(|info| parts::left_s(at_s, info) <= 0);
-    let is_all_clear = message.name.sent_s.is_some_and(|sent_s| has_expired(sent_s + parts::CLOCK_SLACK_S));
-    if message.is_cancellation || is_all_clear || !has_expired(now_s) {
-        return Ok(());
-    }
-    Err(Problem::invalid(
-        "by this machine’s clock it has expired, and would only end a warning; open it again with a gateway in reach, or cancel the alert yourself",
-    ))
-}
-
 fn ensure_not_overtaken(
     now_s: i64,
     message: &Record,
@@ -245,7 +232,7 @@ fn ensure_not_overtaken(
 ) -> Result<(), Problem> {
     let incident = Incident::of(message, known);
     // A date that a fast clock gave says nothing of what came before it.
-    let mut dated = own.iter().filter(|alert| i64::from(alert.issued_s) <= now_s + parts::CLOCK_SLACK_S);
+    let mut dated = own.iter().filter(|alert| i64::from(alert.issued_s) <= now_s + CLOCK_SLACK_S);
     match dated.find(|alert| incident.may_have_overtaken(message, alert)) {
         Some(Alert { thread, .. }) => Err(Problem::invalid(format_args!(
             "it was sent before alert {thread} was last changed, and an earlier release kept no date of the file that did so; if this is the latest, change the alert yourself"
@@ -266,7 +253,7 @@ fn take_record(known: &mut Vec<Record>, message: &Message) -> Record {
 
 /// Notes where the message applies, and returns what it says to the nodes at which no other has replaced it.
 fn place(
-    [now_s, latest_s]: [i64; 2],
+    times: Times,
     region: &Region,
     everywhere: bool,
     message: &mut Message,
@@ -282,11 +269,12 @@ fn place(
     if record.nodes.is_some() && !everywhere {
         record.cover = Some(Cover::of(region, &message.infos, message.is_cancellation)?);
     }
-    parts::fill_in_expiry([now_s, latest_s], message, &areas);
+    parts::fill_in_expiry(times, message, &areas);
     let warnings = if message.is_cancellation { &[][..] } else { &message.infos };
-    parts::ensure_effective(now_s, warnings)?;
+    parts::ensure_effective(times.now_s, warnings)?;
+    let warnings = if parts::has_expired(times.now_s, warnings) { &[] } else { warnings };
     let unreplaced = Incident::of(record, known).remains(record, region.warnable().collect());
-    Ok(parts::divide(now_s, warnings, &areas, unreplaced))
+    Ok(parts::divide(times, warnings, &areas, unreplaced))
 }
 
 /// `None` unless every block draws its area.

@@ -5,22 +5,32 @@ use std::collections::BTreeMap;
 use harbor_cap::{Info, Message};
 
 use super::history::Nodes;
+use super::times::{CLOCK_SLACK_S, Times};
 use crate::api::{Problem, Shape, Wording};
 use crate::engine::{Region, area};
 
 /// For a block that has no `expires`.
 const DEFAULT_LIFETIME_S: i64 = 86_400;
-/// The clocks of the tool that wrote a file and of this device may differ by this much.
-pub const CLOCK_SLACK_S: i64 = 300;
+const LONGEST_LIFETIME_S: i64 = harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed();
 
 pub struct Part {
     pub nodes: Nodes,
     pub wordings: Vec<Wording>,
+    /// The Unix time from which its lifetime counts.
+    pub start_s: i64,
     pub lifetime_s: u32,
     /// The file gives it no end, so its lifetime counts from its issue.
     pub is_open: bool,
     /// The end that the file gives it, which may be later than its lifetime reaches.
     pub end_s: Option<i64>,
+}
+
+impl Part {
+    /// How long it lasts from then, if it is issued then.
+    pub fn left_s(&self, now_s: i64) -> u32 {
+        let end_s = self.end_s.unwrap_or(self.start_s + i64::from(self.lifetime_s));
+        if self.is_open { self.lifetime_s } else { (end_s - now_s).clamp(1, LONGEST_LIFETIME_S) as u32 }
+    }
 }
 
 pub fn shapes(info: &Info) -> Vec<Shape> {
@@ -67,9 +77,12 @@ pub fn ensure_effective(now_s: i64, infos: &[Info]) -> Result<(), Problem> {
 /// A translation that gives no `expires` anywhere lasts as long as the blocks for its area. Any other block with none
 /// can be issued only for as long after it was sent as any alert can last. If the clocks disagree on that, it goes by
 /// the earlier.
-pub fn fill_in_expiry([now_s, latest_s]: [i64; 2], message: &mut Message, areas: &[Option<Nodes>]) {
-    let end_s =
-        message.name.sent_s.map(|sent_s| sent_s + harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed());
+pub fn fill_in_expiry(
+    Times { passed_s, latest_s, .. }: Times,
+    message: &mut Message,
+    areas: &[Option<Nodes>],
+) {
+    let end_s = message.name.sent_s.map(|sent_s| sent_s + LONGEST_LIFETIME_S);
     let blocks = || message.infos.iter().zip(areas);
     let expiry = |(info, area): (&Info, &Option<Nodes>)| {
         let is_dated = |it: &Info| it.language.eq_ignore_ascii_case(&info.language) && it.expires_s.is_some();
@@ -77,8 +90,8 @@ pub fn fill_in_expiry([now_s, latest_s]: [i64; 2], message: &mut Message, areas:
             |other: &Option<Nodes>| area.as_ref().zip(other.as_ref()).is_none_or(|(a, b)| !a.is_disjoint(b));
         let originals = blocks().filter(|(_, other)| meets(other) && !message.infos.iter().any(is_dated));
         let inherited_s = originals.filter_map(|(other, _)| other.expires_s).max();
-        let disputed_s = end_s.filter(|&end_s| end_s < latest_s).map(|_| now_s + DEFAULT_LIFETIME_S);
-        info.expires_s.or(inherited_s).or(end_s.filter(|&end_s| end_s < now_s)).or(disputed_s)
+        let disputed_s = end_s.filter(|&end_s| end_s < latest_s).map(|_| passed_s + DEFAULT_LIFETIME_S);
+        info.expires_s.or(inherited_s).or(end_s.filter(|&end_s| end_s < passed_s)).or(disputed_s)
     };
     let expiries = Vec::from_iter(blocks().map(expiry));
     message.infos.iter_mut().zip(expiries).for_each(|(info, expires_s)| info.expires_s = expires_s);
@@ -88,12 +101,21 @@ pub fn left_s(now_s: i64, info: &Info) -> i64 {
     info.expires_s.map_or(DEFAULT_LIFETIME_S, |expires_s| expires_s - now_s)
 }
 
-/// What the blocks that are in effect say to these nodes.
-pub fn divide(now_s: i64, infos: &[Info], areas: &[Option<Nodes>], nodes: Nodes) -> Vec<Part> {
+pub fn has_expired(now_s: i64, infos: &[Info]) -> bool {
+    infos.iter().all(|info| left_s(now_s, info) <= 0)
+}
+
+/// What the blocks that may be in effect say to these nodes.
+pub fn divide(
+    Times { passed_s, now_s, .. }: Times,
+    infos: &[Info],
+    areas: &[Option<Nodes>],
+    nodes: Nodes,
+) -> Vec<Part> {
     let mut audiences = BTreeMap::<Vec<usize>, Nodes>::new();
     for node in nodes {
         let applies = |&place: &usize| {
-            left_s(now_s, &infos[place]) > 0
+            left_s(passed_s, &infos[place]) > 0
                 && early_minutes(now_s, &infos[place]).is_none()
                 && areas[place].as_ref().is_none_or(|area| area.contains(&node))
         };
@@ -102,19 +124,21 @@ pub fn divide(now_s: i64, infos: &[Info], areas: &[Option<Nodes>], nodes: Nodes)
     let mut parts: Vec<Part> = Vec::new();
     for (places, nodes) in audiences {
         let blocks = places.iter().map(|&place| &infos[place]);
-        let Some(longest) = blocks.clone().max_by_key(|info| info.expires_s) else { continue };
-        let lifetime_s =
-            left_s(now_s, longest).min(harbor_alert::LONGEST_LIFETIME.as_secs().cast_signed()) as u32;
+        let Some(longest) = blocks.clone().max_by_key(|info| left_s(now_s, info)) else { continue };
+        let lifetime_s = left_s(passed_s, longest).min(LONGEST_LIFETIME_S) as u32;
         let texts = harbor_cap::texts(blocks).into_iter();
         let wordings = Vec::from_iter(texts.map(|(language, text)| Wording { language, text }));
         let (is_open, end_s) = (longest.expires_s.is_none(), longest.expires_s);
-        let said = (&wordings, lifetime_s, is_open);
-        match parts.iter_mut().find(|part| (&part.wordings, part.lifetime_s, part.is_open) == said) {
+        let reach_s = |end_s: Option<i64>| end_s.map(|end_s| end_s.min(now_s + LONGEST_LIFETIME_S));
+        match parts
+            .iter_mut()
+            .find(|part| (&part.wordings, reach_s(part.end_s)) == (&wordings, reach_s(end_s)))
+        {
             Some(part) => {
                 part.nodes.extend(nodes);
                 part.end_s = part.end_s.max(end_s);
             }
-            None => parts.push(Part { nodes, wordings, lifetime_s, is_open, end_s }),
+            None => parts.push(Part { nodes, wordings, start_s: passed_s, lifetime_s, is_open, end_s }),
         }
     }
     parts
@@ -130,8 +154,12 @@ mod tests {
     fn a_block_that_draws_no_area_is_for_every_node() {
         let info = |text: &str| Info { paragraphs: vec![text.into()], ..Info::default() };
         let [first, second] = [0, 1].map(NodeId);
-        let parts =
-            divide(0, &[info("Here"), info("All")], &[Some([first].into()), None], [first, second].into());
+        let parts = divide(
+            Times::default(),
+            &[info("Here"), info("All")],
+            &[Some([first].into()), None],
+            [first, second].into(),
+        );
         let said =
             Vec::from_iter(parts.iter().map(|part| (Vec::from_iter(&part.nodes), &*part.wordings[0].text)));
         assert_eq!(said, [(vec![&first], "Here\n\nAll"), (vec![&second], "All")]);

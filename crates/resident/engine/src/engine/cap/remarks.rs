@@ -6,6 +6,7 @@ use harbor_cap::Message;
 use super::history::{Incident, Nodes, Record};
 use super::parts;
 use super::steps::Steps;
+use super::times::Times;
 use crate::api::{Cause, Problem};
 use crate::engine::area;
 
@@ -49,7 +50,7 @@ pub fn what_is_lacking(record: &Record, known: &[Record], steps: &Steps) -> Opti
 }
 
 pub fn cautions(
-    [now_s, latest_s]: [i64; 2],
+    Times { passed_s, now_s, latest_s }: Times,
     message: &Message,
     record: &Record,
     steps: &Steps,
@@ -62,6 +63,12 @@ pub fn cautions(
     if message.infos.iter().any(is_disputed) {
         cautions.push(
             "the clocks of this device and its gateway differ, and by the later one it has expired; if that is right, it still sounds at any gateway whose clock is slow, and nowhere else".into(),
+        );
+    }
+    let is_unproven = |info| parts::left_s(passed_s, info) > 0 && parts::left_s(now_s, info) <= 0;
+    if steps.own_issues > 0 && message.infos.iter().any(is_unproven) {
+        cautions.push(
+            "by this machine’s clock a part of it has expired; no gateway bears that out, so that part is issued too, with the end that the file gives it".into(),
         );
     }
     match steps.own_issues {

@@ -6,6 +6,7 @@ use harbor_alert::{Area, Sequel};
 
 use super::history::{Incident, Nodes, Record};
 use super::parts::Part;
+use super::times::{self, Times};
 use crate::api::{Alert, AlertDraft, Shape};
 use crate::engine::Region;
 
@@ -14,6 +15,8 @@ use crate::engine::Region;
 pub struct Standing {
     pub alert: Alert,
     pub nodes: Nodes,
+    /// The Unix time from which its lifetime counts.
+    pub start_s: u32,
 }
 
 /// A warning to sign, in place of an earlier alert or in a new thread.
@@ -34,9 +37,9 @@ pub struct Steps {
 }
 
 impl Standing {
-    pub fn new(region: &Region, alert: Alert) -> Self {
+    pub fn new(region: &Region, alert: Alert, start_s: u32) -> Self {
         let is_warned = |&node: &_| alert.nodes.is_empty() || alert.nodes.contains(&region.node_name(node));
-        Self { nodes: region.warnable().filter(is_warned).collect(), alert }
+        Self { nodes: region.warnable().filter(is_warned).collect(), alert, start_s }
     }
 }
 
@@ -57,20 +60,20 @@ impl Issue {
 impl Steps {
     /// `parts` are what the message says, and `known` the other messages.
     pub fn new(
-        now_s: i64,
+        passed_s: i64,
         message: &Record,
         parts: Vec<Part>,
         known: &[Record],
         in_force: &[Standing],
     ) -> Self {
         let mut steps = Self { own_issues: parts.len(), ..Self::default() };
-        let narrowed = steps.review(now_s, message, known, in_force);
+        let narrowed = steps.review(passed_s, message, known, in_force);
         for part in parts {
             // An update takes the place of what it replaces, if it can for the same residents.
             let shared = |place: &usize| steps.cancels[*place].nodes.intersection(&part.nodes).count();
             let best = (0..steps.cancels.len()).rev().max_by_key(shared).filter(|place| shared(place) > 0);
             // After a restore the app may have this alert, and nothing that says which file it was issued for.
-            let is_orphan = |Standing { alert, nodes }: &&Standing| {
+            let is_orphan = |Standing { alert, nodes, .. }: &&Standing| {
                 let mut threads = known.iter().chain([message]).flat_map(|it| &it.threads);
                 (&alert.wordings, alert.is_test, nodes) == (&part.wordings, message.is_test, &part.nodes)
                     && threads.all(|&(thread, _)| thread != alert.thread)
@@ -86,7 +89,7 @@ impl Steps {
     /// Notes the incident's alerts that end or stay, and returns those that stay for fewer nodes.
     fn review(
         &mut self,
-        now_s: i64,
+        passed_s: i64,
         message: &Record,
         known: &[Record],
         in_force: &[Standing],
@@ -110,10 +113,12 @@ impl Steps {
             self.staying.push((thread, nodes.len()));
             if nodes != standing.nodes {
                 let alert = &standing.alert;
-                let left_s = alert.expires_s.map_or(0, i64::from) - now_s.max(alert.issued_s.into());
+                let start_s = passed_s.max(standing.start_s.into());
+                let left_s = alert.expires_s.map_or(0, i64::from) - start_s;
                 let part = Part {
                     nodes,
                     wordings: alert.wordings.clone(),
+                    start_s,
                     lifetime_s: left_s.max(1) as u32,
                     is_open: false,
                     end_s: None,
@@ -139,14 +144,14 @@ impl Steps {
         &self,
         lost: &Nodes,
         signed: &[Option<Alert>],
-        [now_s, latest_s]: [u32; 2],
+        Times { now_s, latest_s, .. }: Times,
     ) -> Vec<Sequel> {
         let sequel = |(Issue { replaced, part, .. }, signed): (&Issue, &Option<Alert>)| {
             let (begun_s, issued_s) = match replaced {
                 Some(Standing { alert, .. }) => (alert.thread, alert.issued_s.saturating_add(1)),
                 None => signed.as_ref().map(|alert| (alert.thread, alert.issued_s))?,
             };
-            let date_s = if part.is_open { latest_s } else { now_s };
+            let date_s = times::narrow(if part.is_open { latest_s } else { now_s });
             let expires_s = date_s.max(issued_s).saturating_add(part.lifetime_s);
             let area = Area::from_iter(lost & &part.nodes);
             (!lost.is_disjoint(&part.nodes)).then_some(Sequel { area, begun_s, issued_s, expires_s })
