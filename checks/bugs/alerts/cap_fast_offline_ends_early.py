@@ -4,34 +4,17 @@ The gateway is back at once. Right: the warning is in force 80 s later. Needs li
 import os
 import time
 
-from office import at, in_force
-from rig import app, finish, gateway, harbor, lines, node, node_status, region, resident, until, wrong_clock
+from office import cap, county, in_force, start_gateway, undrawn_info
+from rig import finish, gateway, lines, wrong_clock
 
 CONTROL = os.environ.get("CONTROL")
 FAST = wrong_clock("+5h")
-region(gateway("quay", 0))
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "quay"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
-resident("nia", "quay")
-
-
-def start_gateway():
-    node("quay")
-    assert until(lambda: node_status(0), 60)
-
-
+county("quay", gateway("quay", 0))
 if CONTROL:
-    start_gateway()
-open("alert.xml", "w").write(
-    '<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>first</identifier><sender>office@example.org</sender>'
-    f"<sent>{at(-1)}</sent><status>Actual</status><msgType>Alert</msgType><scope>Public</scope><info><event>Tsunami</event>"
-    f"<expires>{at(301)}</expires><headline>Leave now</headline><area><areaDesc>Shore</areaDesc></area></info></alert>"
-)
-done = app("desk", "alert", "cap", "alert.xml", must=False, env=FAST)
+    start_gateway("quay")
+done = cap("first", -1, "Alert", [], undrawn_info("Leave now", 301), env=FAST)
 if not CONTROL:
-    start_gateway()
+    start_gateway("quay")
 lines("desk", "alert", "list", env=FAST)
 first = in_force("nia")
 time.sleep(80)

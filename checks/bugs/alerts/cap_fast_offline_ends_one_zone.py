@@ -4,50 +4,34 @@ that gives the north three more hours and the south eight. Right: the north stay
 import os
 import time
 
-from office import at, in_force, info
-from rig import app, finish, gateway, harbor, lines, node, node_status, region, resident, until, wrong_clock
+from office import cap, county, in_force, info, start_gateway
+from rig import finish, gateway, lines, until, wrong_clock
 
 CONTROL = os.environ.get("CONTROL")
 FAST = wrong_clock("+5h")
 NORTH = "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1"
 SOUTH = "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1"
-region(
+county(
+    "north",
     gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
     gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),
     '[[link]]\nname = "shore"\na = "north"\nb = "south"\ncarrier = "wifi"\nrate_bps = 10_000_000\n',
 )
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "north"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
-resident("nia", "north")
-
-
-def start_gateway():
-    north = node("north")
-    assert until(lambda: node_status(0), 60)
-    return north
 
 
 def issue(name, kind, sent, references, words):
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>{references}"
-        f"{info(words + ' in the north', NORTH, 180)}{info(words + ' in the south', SOUTH, 480)}</alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False, env=FAST)
+    blocks = info(words + " in the north", NORTH, 180), info(words + " in the south", SOUTH, 480)
+    return cap(name, sent, kind, references, *blocks, env=FAST)
 
 
-north = start_gateway()
-assert issue("first", "Alert", -10, "", "Flood watch").returncode == 0
+north = start_gateway("north")
+assert issue("first", "Alert", -10, [], "Flood watch").returncode == 0
 assert until(lambda: in_force("nia"), 30)
 if not CONTROL:
     north.terminate(), north.wait()
-done = issue(
-    "second", "Update", -5, f"<references>office@example.org,first,{at(-10)}</references>", "Leave now"
-)
+done = issue("second", "Update", -5, [("first", -10)], "Leave now")
 if not CONTROL:
-    start_gateway()
+    start_gateway("north")
 lines("desk", "alert", "list", env=FAST)
 time.sleep(3)
 is_warned = in_force("nia")

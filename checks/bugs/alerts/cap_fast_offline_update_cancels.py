@@ -4,8 +4,8 @@ Right: the resident stays warned, by the old words or the new. Needs libfaketime
 import os
 import time
 
-from office import at
-from rig import app, finish, gateway, harbor, lines, node_status, region, resident, spawn, until, wrong_clock
+from office import cap, county, undrawn_info
+from rig import finish, gateway, lines, node_status, spawn, until, wrong_clock
 
 CONTROL = os.environ.get("CONTROL")
 CLOCK = wrong_clock("+0")
@@ -25,29 +25,19 @@ def alerts(who, offset):
     return [(it["wordings"][0]["text"], it["state"]) for it in lines(who, "alert", "list", env=clock(offset))]
 
 
-region(gateway("quay", 0))
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "quay"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card")
-resident("nia", "quay")
+county("quay", gateway("quay", 0))
 quay = start_gateway("+0")
 
 
-def issue(name, kind, sent, references=""):
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>{references}<info><event>Tsunami</event>"
-        f"<expires>{at(180)}</expires><headline>{name}</headline><area><areaDesc>Shore</areaDesc></area></info></alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False, env=clock("+5h"))
+def issue(name, kind, sent, *references):
+    return cap(name, sent, kind, references, undrawn_info(name, 180), env=clock("+5h"))
 
 
 assert issue("first", "Alert", -10).returncode == 0
 assert alerts("nia", "+0")[0][1] == "current"
 if not CONTROL:
     quay.terminate(), quay.wait()
-done = issue("second", "Update", -5, f"<references>office@example.org,first,{at(-10)}</references>")
+done = issue("second", "Update", -5, ("first", -10))
 if not CONTROL:
     start_gateway("+0")
 alerts("desk", "+5h")

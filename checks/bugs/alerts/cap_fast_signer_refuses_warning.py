@@ -4,7 +4,7 @@ ago and has three hours to run. Both gateways' clocks are right. Right: the resi
 import os
 import time
 
-from office import at, in_force, info
+from office import cap, in_force, info
 from rig import (
     app,
     finish,
@@ -26,21 +26,6 @@ NORTH, SOUTH = (
     "44.2,-68.1 44.4,-68.1 44.4,-67.9 44.2,-67.9 44.2,-68.1",
     "43.9,-68.1 44.1,-68.1 44.1,-67.9 43.9,-67.9 43.9,-68.1",
 )
-
-
-def cap(name, sent, kind, references, *infos):
-    """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
-    references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>"
-        + (references and f"<references>{references}</references>")
-        + "".join(infos)
-        + "</alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False, env=FAST)
-
-
 FAST = wrong_clock("+5h")
 region(
     gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
@@ -57,7 +42,7 @@ assert until(lambda: node_status(0) and node_status(1), 60)
 page("desk", 0, env=FAST), page("nia", 1)
 assert until(lambda: all(lines(who, "status")[0]["gateway"] for who in ("desk", "nia")), 60)
 time.sleep(5)
-done = cap("wave-1", -1, "Alert", [], info("Tsunami: leave now", NORTH))
+done = cap("wave-1", -1, "Alert", [], info("Tsunami: leave now", NORTH), env=FAST)
 finish(
     until(lambda: in_force("nia"), 10),
     "the resident is warned",

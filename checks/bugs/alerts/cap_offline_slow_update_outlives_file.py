@@ -4,40 +4,15 @@ Right: the resident's alert ends in an hour. Needs libfaketime. (CONTROL: the ga
 import os
 import time
 
-from office import at
-from rig import (
-    app,
-    finish,
-    gateway,
-    harbor,
-    lines,
-    node,
-    node_status,
-    page,
-    region,
-    resident,
-    until,
-    wrong_clock,
-)
+from office import cap, county, start_gateway, undrawn_info
+from rig import finish, gateway, lines, page, until, wrong_clock
 
 CONTROL = os.environ.get("CONTROL")
 SLOW = wrong_clock("-5h")
 
 
-def start_gateway():
-    quay = node("quay")
-    assert until(lambda: node_status(0), 60)
-    assert until(lambda: all(lines(who, "status")[0]["gateway"] for who in ("desk", "nia")), 60)
-    return quay
-
-
-def issue(name, kind, sent, expires, references=""):
-    open("alert.xml", "w").write(
-        f'<alert xmlns="urn:oasis:names:tc:emergency:cap:1.2"><identifier>{name}</identifier><sender>office@example.org</sender>'
-        f"<sent>{at(sent)}</sent><status>Actual</status><msgType>{kind}</msgType><scope>Public</scope>{references}<info><event>Tsunami</event>"
-        f"<expires>{at(expires)}</expires><headline>{name}</headline><area><areaDesc>Shore</areaDesc></area></info></alert>"
-    )
-    return app("desk", "alert", "cap", "alert.xml", must=False, env=SLOW)
+def issue(name, kind, sent, expires, *references):
+    return cap(name, sent, kind, references, undrawn_info(name, expires), env=SLOW)
 
 
 def hours_left(words):
@@ -45,22 +20,17 @@ def hours_left(words):
     return [round((it["expires_s"] - time.time()) / 3600, 1) for it in alerts]
 
 
-region(gateway("quay", 0))
-harbor("region", "alerter", "cove.toml", "County", resident("desk", "quay"))
-time.sleep(1.1)
-harbor("region", "sign", "cove.toml", "cove")
-app("desk", "--region", "cove/region.plan", "card", env=SLOW)
-resident("nia", "quay")
+county("quay", gateway("quay", 0), env=SLOW)
 page_of_desk, _ = page("desk", 0, env=SLOW), page("nia", 1)
-quay = start_gateway()
+quay = start_gateway("quay", "desk", "nia")
 assert issue("first", "Alert", -10, 180).returncode == 0
 assert until(lambda: hours_left("first"), 30)
 if not CONTROL:
     quay.terminate(), quay.wait()
     page_of_desk.terminate(), page_of_desk.wait()
     page("desk", 2, env=SLOW)
-issue("second", "Update", -5, 60, f"<references>office@example.org,first,{at(-10)}</references>")
+issue("second", "Update", -5, 60, ("first", -10))
 if not CONTROL:
-    start_gateway()
+    start_gateway("quay", "desk", "nia")
 left = until(lambda: hours_left("second"), 30)
 finish(left and left[0] < 1.2, "it ends in an hour", f"it has these hours left: {left}")

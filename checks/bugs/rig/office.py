@@ -2,9 +2,27 @@
 
 import time
 
-from rig import app, lines
+from rig import app, harbor, lines, node, node_status, region, resident, until
 
 START = time.time()
+
+
+def county(home, *parts, env=None):
+    """A region of these parts, with the alerter `desk` and the resident `nia` at `home`. `env` is the desk's as it takes the plan."""
+    region(*parts)
+    harbor("region", "alerter", "cove.toml", "County", resident("desk", home))
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+    app("desk", "--region", "cove/region.plan", "card", env=env)
+    resident("nia", home)
+
+
+def start_gateway(name, *running):
+    """Starts the region's first gateway, and waits until it answers and these running apps have attached."""
+    child = node(name)
+    assert until(lambda: node_status(0), 60)
+    assert until(lambda: all(lines(who, "status")[0]["gateway"] for who in running), 60)
+    return child
 
 
 def at(minutes):
@@ -26,7 +44,11 @@ def placed_info(headline, place, area, expires=180, more=""):
     )
 
 
-def cap(name, sent, kind, references, *infos):
+def undrawn_info(headline, expires):
+    return placed_info(headline, "Shore", "", expires)
+
+
+def cap(name, sent, kind, references, *infos, env=None):
     """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
     references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
     open("alert.xml", "w").write(
@@ -36,7 +58,7 @@ def cap(name, sent, kind, references, *infos):
         + "".join(infos)
         + "</alert>"
     )
-    return app("desk", "alert", "cap", "alert.xml", must=False)
+    return app("desk", "alert", "cap", "alert.xml", must=False, env=env)
 
 
 def current_here(who):
