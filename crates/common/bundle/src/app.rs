@@ -120,6 +120,8 @@ pub struct OpenCall {
     pub letter: Option<Bytes>,
     /// That of the latest mark which they know of. Each is higher than all that its dispatcher had seen.
     pub version: u32,
+    /// If it has any marks, a text that tells this dispatcher of them again.
+    pub marks: Option<Bytes>,
 }
 
 /// The call is closed, or else another dispatcher has taken it.
@@ -139,6 +141,7 @@ pub enum Errand {
     Ask {
         name: CallName,
         version: u32,
+        marks: Option<Bytes>,
     },
 }
 

@@ -1,4 +1,4 @@
-//! What became of the calls that dispatchers had left here, for one whose app is restored from while they were open.
+//! What became of the calls that dispatchers had left here, for one whose app is restored from before their last marks.
 //!
 //! A dispatcher may settle a call at another gateway, also while this one is down. That sends the word here as a note.
 
@@ -65,16 +65,23 @@ impl Outcomes {
         true
     }
 
-    pub fn keep<D: Disk>(&mut self, cx: &mut Context<D>, dispatcher: Sender, word: &Settled) {
-        let (id, written) = ((dispatcher.0, word.name), cx.custody.clock.uptime(cx.now));
+    pub fn keep<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        dispatcher: Sender,
+        name: CallName,
+        version: u32,
+        letter: Option<&Bytes>,
+    ) {
+        let (id, written) = ((dispatcher.0, name), cx.custody.clock.uptime(cx.now));
         let is_news = |letter: &&Bytes| {
-            let is_known = |(it, _): &(Record, _)| it.version > word.version || it.letter == letter;
+            let is_known = |(it, _): &(Record, _)| it.version > version || it.letter == letter;
             letter.len() <= Kind::Emergency.largest_sealed_bytes()
                 && !self.held.get(&id).is_some_and(is_known)
         };
-        let Some(letter) = word.letter.as_ref().filter(is_news) else { return };
+        let Some(letter) = letter.filter(is_news) else { return };
         // A copy, as the packet may be a slice of a large buffer.
-        let record = Record { id, written, version: word.version, letter: Bytes::copy_from_slice(letter) };
+        let record = Record { id, written, version, letter: Bytes::copy_from_slice(letter) };
         let (room, store) = (cx.custody.quota_bytes() / QUOTA_DIVISOR, cx.custody.store_mut());
         self.remove(store, id);
         let key = store.put(&record.encode()).ok();
@@ -93,13 +100,29 @@ impl Outcomes {
         dispatcher: Sender,
         name: CallName,
         version: u32,
+        marks: Option<&Bytes>,
     ) {
         let desks = cx.routes.graph().plan().region.desks.iter();
         let is_undone = |id: &Id| self.held.get(id).is_some_and(|(record, _)| record.version < version);
         for id in Vec::from_iter(desks.map(|desk| (calls::dispatcher(desk).0, name)).filter(is_undone)) {
             self.remove(cx.custody.store_mut(), id);
         }
-        let known = self.held.get(&(dispatcher.0, name));
+        self.remind(cx, dispatcher, name, |kept| Some(&kept.letter) != marks);
+    }
+
+    /// The dispatcher's app has this call as closed, or as another's, and may have forgotten that this was undone.
+    pub fn hear_settled<D: Disk>(&self, cx: &mut Context<D>, dispatcher: Sender, word: &Settled) {
+        self.remind(cx, dispatcher, word.name, |kept| kept.version > word.version);
+    }
+
+    fn remind<D: Disk>(
+        &self,
+        cx: &mut Context<D>,
+        dispatcher: Sender,
+        name: CallName,
+        is_news: impl Fn(&Record) -> bool,
+    ) {
+        let known = self.held.get(&(dispatcher.0, name)).filter(|(record, _)| is_news(record));
         let Some(((record, _), to)) = known.zip(desk_of(cx, dispatcher).map(Mailbox::of)) else { return };
         let envelope =
             Envelope { to, kind: Kind::Normal, lifetime: Lifetime::DEFAULT, sealed: record.letter.clone() };
@@ -133,10 +156,9 @@ pub fn send_errand<D: Disk>(cx: &mut Context<D>, dispatcher: Sender, gateway: No
     let seal = |errand: &Errand| {
         postcard::to_extend(&(dispatcher.0, errand), vec![DESK_NOTE_V1]).expect("a note always encodes")
     };
-    if seal(&errand).len() > Kind::Note.largest_sealed_bytes()
-        && let Errand::Settle(word) = &mut errand
-    {
-        word.letter = None;
+    if seal(&errand).len() > Kind::Note.largest_sealed_bytes() {
+        let (Errand::Settle(Settled { letter, .. }) | Errand::Ask { marks: letter, .. }) = &mut errand;
+        *letter = None;
     }
     let (to, lifetime) = (Mailbox { home: gateway, hint: 0 }, Lifetime::at_least(LONGEST_STAY));
     let envelope = Envelope { to, kind: Kind::Note, lifetime, sealed: seal(&errand).into() };
@@ -153,8 +175,8 @@ impl Apps {
         for note in std::mem::take(&mut cx.changes.desk_notes) {
             match postcard::from_bytes(&note) {
                 Ok((dispatcher, Errand::Settle(word))) => self.standbys.settle(cx, Sender(dispatcher), &word),
-                Ok((dispatcher, Errand::Ask { name, version })) => {
-                    self.standbys.outcomes.hear_open(cx, Sender(dispatcher), name, version)
+                Ok((dispatcher, Errand::Ask { name, version, marks })) => {
+                    self.standbys.hear_open(cx, Sender(dispatcher), name, version, marks.as_ref())
                 }
                 Err(_) => cx.tally.drop("malformed_note"),
             }

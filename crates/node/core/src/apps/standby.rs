@@ -39,7 +39,7 @@ const QUOTA_DIVISOR: u64 = 32;
 #[derive(Default)]
 pub struct Standbys {
     held: BTreeMap<CallName, Held>,
-    pub(super) outcomes: Outcomes,
+    outcomes: Outcomes,
     /// When each last went on, and how long it must rest from then. That doubles, or a desk that comes and goes would
     /// fill the air.
     rests: BTreeMap<CallName, (Instant, Duration)>,
@@ -153,15 +153,35 @@ impl Standbys {
 
     /// A word that has come from afar, or from a restored app, may be older than the marks that the call is kept with.
     pub(super) fn settle<D: Disk>(&mut self, cx: &mut Context<D>, dispatcher: Sender, word: &Settled) {
-        let held = self.held.get(&word.name);
-        if held.is_some_and(|held| held.record.version > word.version) {
+        self.outcomes.hear_settled(cx, dispatcher, word);
+        if self.has_later(word.name, word.version) {
             return;
         }
-        self.outcomes.keep(cx, dispatcher, word);
+        self.outcomes.keep(cx, dispatcher, word.name, word.version, word.letter.as_ref());
+        let held = self.held.get(&word.name);
         if word.is_closed || !held.is_some_and(|held| held.is_taken_by_another(dispatcher)) {
             self.let_go(cx.custody.store_mut(), word.name);
             self.rests.remove(&word.name);
         }
+    }
+
+    /// The marks of an open call are kept too, as a backup may have a close or a take that they have undone.
+    pub(super) fn hear_open<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        dispatcher: Sender,
+        name: CallName,
+        version: u32,
+        marks: Option<&Bytes>,
+    ) {
+        self.outcomes.hear_open(cx, dispatcher, name, version, marks);
+        if !self.has_later(name, version) {
+            self.outcomes.keep(cx, dispatcher, name, version, marks);
+        }
+    }
+
+    fn has_later(&self, name: CallName, version: u32) -> bool {
+        self.held.get(&name).is_some_and(|held| held.record.version > version)
     }
 
     /// Its record goes once all that has been written so far is safe.
@@ -197,12 +217,12 @@ impl Apps {
             return cx.tally.drop("standby_of_no_dispatcher");
         }
         match word {
-            Standby::Open(OpenCall { name, sealed, age, letter, version }) => {
+            Standby::Open(OpenCall { name, sealed, age, letter, version, marks }) => {
                 let fits = |sealed: &Bytes| sealed.len() <= 2 * Kind::Emergency.largest_sealed_bytes();
                 if !Call::is_call(Kind::Emergency, &sealed) || !letter.iter().chain([&sealed]).all(fits) {
                     return cx.tally.drop("bad_submission");
                 }
-                self.standbys.outcomes.hear_open(cx, sender, name, version);
+                self.standbys.hear_open(cx, sender, name, version, marks.as_ref());
                 // This app has yet to hear of a colleague's take.
                 let is_later =
                     |held: &Held| held.is_taken_by_another(sender) && held.record.version > version;

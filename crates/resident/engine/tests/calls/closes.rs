@@ -163,6 +163,41 @@ fn a_close_that_was_undone_at_any_gateway_does_not_come_back_to_a_restored_dispa
 }
 
 #[test]
+fn a_mark_that_a_backup_has_does_not_outlast_its_undoing_at_any_gateway() {
+    let places = [[HALL; 3], [HALL, HALL, QUAY], [HALL, QUAY, HILL], [QUAY, HALL, QUAY], [QUAY, HILL, HALL]];
+    let marks = [(Mark::Closed, Mark::New), (Mark::Closed, Mark::Taken), (Mark::Taken, Mark::New)];
+    for [marked_at, undone_at, restored_at] in places {
+        // After two attachments an app says no more of a closed call.
+        for ((first, last), attachments) in marks.into_iter().flat_map(|it| [(it, 0), (it, 2)]) {
+            let (mut county, [maria, pat, ana]) = two_desks();
+            county.stop(pat);
+            county.run_s(30);
+            county.call(ana, "help");
+            county.stop(ana);
+            county.go(maria, marked_at);
+            county.mark(maria, "help", first);
+            for _ in 0..attachments {
+                county.go(maria, marked_at);
+                county.run_s(6);
+            }
+            let backup = county.back_up(maria);
+            county.go(maria, undone_at);
+            county.mark(maria, "help", last);
+            county.run_s(6);
+            let before = county.standing(maria, "help");
+            county.restore(maria, backup);
+            county.kill_node(undone_at);
+            county.start_node(undone_at);
+            county.run_s(20);
+            county.go(maria, restored_at);
+            county.run_s(600);
+            let case = (marked_at, undone_at, restored_at, first, last, attachments);
+            assert_eq!(county.standing(maria, "help"), before, "{case:?}");
+        }
+    }
+}
+
+#[test]
 fn a_take_that_was_undone_does_not_come_back_to_a_restored_colleague() {
     let (mut county, [maria, dev, pat, ana]) = County::staffed();
     county.stop(pat);

@@ -104,8 +104,8 @@ impl<S: Storage> Client<S> {
         all.extend(last);
         let (errand, others) = match word {
             // Any of them may keep a close or a take that these marks have undone.
-            &Standby::Open(OpenCall { name, version, .. }) => (
-                Errand::Ask { name, version },
+            Standby::Open(open) => (
+                Errand::Ask { name: open.name, version: open.version, marks: open.marks.clone() },
                 if marks.is_empty() { last.into_iter().collect() } else { all.clone() },
             ),
             Standby::Settled(settled) => {
@@ -135,16 +135,17 @@ impl<S: Storage> Client<S> {
             (name_of(call), self.card().key, self.stored_desk_call(call)?.unwrap_or_default().marks);
         let (mark, version) = (self.mark_of(&marks), marks.unix_s());
         let seal = |word| self.seal_to_dispatcher(&me, &word).map(|(letter, _)| letter);
+        let told = if marks.is_empty() { None } else { seal(ToDispatcher::Marks(call, marks.clone())) };
         let letter = match mark {
             Mark::New => None,
             Mark::Taken if self.holders(&marks).contains(&me) => {
                 seal(ToDispatcher::Mine { sealed: sealed.clone(), marks })
             }
             Mark::Taken | Mark::Closed => {
-                let (is_closed, letter) = (mark == Mark::Closed, seal(ToDispatcher::Marks(call, marks)));
-                return Ok(Some(Standby::Settled(Settled { name, is_closed, version, letter })));
+                let is_closed = mark == Mark::Closed;
+                return Ok(Some(Standby::Settled(Settled { name, is_closed, version, letter: told })));
             }
         };
-        Ok(Some(Standby::Open(OpenCall { name, sealed, age: now - sent, letter, version })))
+        Ok(Some(Standby::Open(OpenCall { name, sealed, age: now - sent, letter, version, marks: told })))
     }
 }
