@@ -10,6 +10,11 @@ Found by the tester `steward`, a model. 85cb530 has it too.
 
 **Test.** `one_goes_on_when_its_desk_stops_or_its_holder_is_revoked` in the engine's `calls/upgrades.rs`. The tester's script passes too. It needs a program of 0.3.0, and so is not kept.
 
-**Cost.** Such a copy is about 50 bytes larger, and no longer says which call it follows. Its caller can't open it, so a restored caller doesn't get that call back.
+**Cost.** Such a copy is about 50 bytes larger, and no longer says which call it follows.
 
-**Still open.** `known_issue_a_restored_caller_gets_back_a_call_from_before_the_upgrade`, in the same file, shows that. The desk keeps the call, and an hour after her restore she has no line for it. With the copy that she sealed, it comes back. The test takes the newer records out of a desk's database, and runs no program of 0.3.0. No fix has been tried.
+**A second fix.** Its caller can't open such a copy, so a restored caller didn't get that call back. The desk now gives her its text beside it, under the call's secret. Her app shows the text, and keeps the copy to send again. A desk also seals the closed calls of those 14 days, and leaves them with no gateway.
+Another desk may have the call as she sealed it, under its other id. Her app joins the two by the tag, whichever comes first.
+
+**Its tests.** `a_restored_caller_gets_back_a_call_from_before_the_upgrade` and the one after it, in the same file, and `a_caller_who_gets_it_back_under_both_ids_has_it_once` in the client. They take the newer records out of a desk's database, and run no program of 0.3.0.
+
+**Its cost.** The letter has the words twice, and any other call's is a byte longer. At each start a desk looks up all its calls of 14 days, and not only the open ones. Later words come back as a call of their own, and with the name that the desk showed.

@@ -118,6 +118,8 @@ pub enum ToCaller {
         marks: Marks,
         sealed: Bytes,
         age_min: u32,
+        /// Its [`CallText`], if a dispatcher has sealed it in her place, so that she can't open it.
+        retold: Option<Bytes>,
     },
 }
 

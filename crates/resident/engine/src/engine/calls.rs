@@ -29,7 +29,7 @@ impl Engine {
         client.set_plan(self.now, plan)?;
         if self.is_desk() {
             self.store
-                .open_calls_within(CALLERS_MEMORY)?
+                .calls_within(CALLERS_MEMORY)?
                 .into_iter()
                 .try_for_each(|(id, call)| self.retell(id, call))?;
             self.store.reopen_merely_read(Draft::DEFAULT_LIFETIME)?;

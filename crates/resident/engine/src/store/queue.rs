@@ -70,9 +70,10 @@ impl Store {
         (hex::encode(party::DISPATCH.0), self.now_ms.get() - Draft::DEFAULT_LIFETIME.as_millis() as i64)
     }
 
-    /// A desk's open calls that have come within this time, by their messages.
-    pub fn open_calls_within(&self, span: Duration) -> rusqlite::Result<Vec<(i64, CallId)>> {
-        let sql = "SELECT id, call_id FROM message INDEXED BY message_open WHERE is_open AND call_id IS NOT NULL AND at_ms > ?";
+    /// A desk's calls that have come within this time, by their messages.
+    pub fn calls_within(&self, span: Duration) -> rusqlite::Result<Vec<(i64, CallId)>> {
+        let sql = "SELECT id, call_id FROM message INDEXED BY message_call WHERE is_emergency AND state = 'received'
+            AND call_id IS NOT NULL AND at_ms > ? ORDER BY id";
         let since_ms = self.now_ms.get() - span.as_millis() as i64;
         self.rows(sql, [since_ms], |row| Ok((row.get(0)?, CallId(row.get::<_, i64>(1)?.cast_unsigned()))))
     }

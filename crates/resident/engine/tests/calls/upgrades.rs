@@ -105,26 +105,45 @@ fn known_issue_a_call_that_was_closed_before_the_upgrade_is_new_nowhere_while_it
     assert!(!is_new_at_the_next_desk_after_its_close(false), "the closed call is new");
 }
 
-fn stage_at_a_restored_caller(is_from_before_upgrade: bool) -> Option<(Stage, String)> {
-    let (mut county, [maria, _, ana]) = two_desks();
+/// Maria has marked Ana's call under 0.3.0. Ana has restored a backup from before it, and her app is closed.
+fn with_a_restored_caller(mark: Option<Mark>) -> (County, [usize; 3]) {
+    let (mut county, [maria, pat, ana]) = two_desks();
     let backup = county.back_up(ana);
     county.call(ana, "help");
-    county.mark(maria, "help", Mark::Taken);
+    county.touch(maria);
+    mark.into_iter().for_each(|mark| county.mark(maria, "help", mark));
     county.stop(ana);
-    is_from_before_upgrade.then(|| county.forget_what_is_new(maria));
+    county.forget_what_is_new(maria);
     county.wipe_node(HALL);
     county.start(maria);
     county.run_s(10);
     county.restore(ana, backup);
-    county.start(ana);
-    county.run_s(3600);
-    assert_eq!(county.standing(maria, "help"), by(Stage::Taken, "Maria"));
-    county.standing(ana, "help")
+    (county, [maria, pat, ana])
 }
 
 #[test]
-#[should_panic(expected = "the call is not given back")]
-fn known_issue_a_restored_caller_gets_back_a_call_from_before_the_upgrade() {
-    assert_eq!(stage_at_a_restored_caller(false), by(Stage::Taken, "Maria"));
-    assert_eq!(stage_at_a_restored_caller(true), by(Stage::Taken, "Maria"), "the call is not given back");
+fn a_restored_caller_gets_back_a_call_from_before_the_upgrade() {
+    for mark in [Mark::Taken, Mark::Closed] {
+        let (mut county, [maria, pat, ana]) = with_a_restored_caller(Some(mark));
+        county.start(ana);
+        county.run_s(3600);
+        for who in [maria, ana] {
+            assert_eq!(county.standing(who, "help"), by(mark.into(), "Maria"));
+        }
+        assert_eq!((county.own_lines(ana).len(), county.log(pat).len()), (1, 0));
+    }
+}
+
+#[test]
+fn she_can_send_that_call_again_and_hears_what_becomes_of_it() {
+    let (mut county, [maria, pat, ana]) = with_a_restored_caller(None);
+    county.go(ana, QUAY);
+    county.run_s(30);
+    assert_eq!(county.stage(ana, "help"), Some(Stage::Shown));
+    county.stop(maria);
+    county.kill_node(HALL);
+    county.run_s(600);
+    assert_eq!(county.queue(pat, Section::New), [["help"]]);
+    county.mark(pat, "help", Mark::Taken);
+    assert_eq!((county.standing(ana, "help"), county.own_lines(ana).len()), (by(Stage::Taken, "Pat"), 1));
 }

@@ -122,7 +122,7 @@ impl<S: Storage> Client<S> {
         let header = CallHeader::take_call(&mut sealed)?;
         let arrived = Arrived::new(now, delivery, whole, sealed)?;
         for (index, role) in self.calls.roles.iter().enumerate() {
-            if let Some(opened) = self.open_retold(arrived, (index, role), whole)? {
+            if let Some(opened) = self.open_retold((index, role), whole)? {
                 return Ok(opened);
             }
             let secret = match header {
@@ -211,16 +211,7 @@ impl<S: Storage> Client<S> {
             passed: None,
         };
         self.records.put(Table::CallCopy, id.0, &copy);
-        // Its caller couldn't open a copy that a dispatcher has sealed.
-        if opened.retold_caller.is_none() {
-            let mut calls = self.calls_of(mailbox)?;
-            calls.push(id);
-            self.records.put(
-                Table::CallsOf,
-                row_of(mailbox),
-                &&calls[calls.len().saturating_sub(MOST_RECALLED)..],
-            );
-        }
+        self.note_call_of(mailbox, id)?;
         // An earlier release showed it, and kept no copy.
         if was_shown {
             return Ok((answer, false));
@@ -281,6 +272,17 @@ impl<S: Storage> Client<S> {
     /// The latest from this mailbox, oldest first.
     pub(super) fn calls_of(&self, mailbox: Mailbox) -> Result<Vec<CallId>, Error> {
         self.records.get_or_default(Table::CallsOf, row_of(mailbox))
+    }
+
+    pub(super) fn note_call_of(&mut self, mailbox: Mailbox, id: CallId) -> Result<(), Error> {
+        let mut calls = self.calls_of(mailbox)?;
+        calls.push(id);
+        self.records.put(
+            Table::CallsOf,
+            row_of(mailbox),
+            &&calls[calls.len().saturating_sub(MOST_RECALLED)..],
+        );
+        Ok(())
     }
 
     /// A call that is not known yet takes a row, once it is stored.

@@ -9,8 +9,9 @@ use harbor_region::{Desk, NodeId, OperatorKey, Plan, Region};
 
 use super::Client;
 use super::desk::Way;
+use crate::state::{CallCopy, Marks, Table};
 use crate::wire::{CallHeader, ToCaller};
-use crate::{Body, CallDraft, CallId, CallState, Error, Identity, Mark, MemoryStorage, MessageId};
+use crate::{Body, CallDraft, CallId, CallState, Error, Identity, Mark, MemoryStorage, MessageId, ShownCall};
 
 const NOW: Instant = Instant::ZERO;
 const HOME: NodeId = NodeId(0);
@@ -19,8 +20,10 @@ fn delivery(envelope: Envelope) -> Delivery {
     Delivery { number: 0, envelope, age: Duration::ZERO, urgent: true }
 }
 
-#[test]
-fn the_caller_hears_that_desk_and_it_shows_the_call_once() -> Result<(), Error> {
+type App = Client<MemoryStorage>;
+
+/// A caller, a desk that has yet to get her call, and that call.
+fn with_a_call() -> Result<(App, App, Delivery), Error> {
     let open = |key| Client::open(Identity::new([key; 32], HOME), MemoryStorage::default(), [key; 32], NOW);
     let (mut caller, mut desk) = (open(1)?, open(2)?);
     let node = "node = [{ name = 'hall', kind = 'gateway', x_km = 0.0, y_km = 0.0, storage_mib = 16 }]";
@@ -38,6 +41,54 @@ fn the_caller_hears_that_desk_and_it_shows_the_call_once() -> Result<(), Error> 
     )?;
     caller.seal_calls(NOW, desk.card().mailbox())?;
     let call = delivery(caller.calls.own[&0].sealed.as_ref().expect("it is sealed").envelope.clone());
+    Ok((caller, desk, call))
+}
+
+#[test]
+fn a_caller_who_gets_it_back_under_both_ids_has_it_once() -> Result<(), Error> {
+    for is_retold_first in [true, false] {
+        let (mut caller, mut desk, call) = with_a_call()?;
+        let mut opened = desk.open_call(NOW, &call, &call.envelope.sealed).expect("it opens");
+        let (ids, words) = ([opened.id, opened.other], opened.text.words.clone());
+        let way = Way { age: Duration::ZERO, is_spread: false, may_be_elsewhere: false };
+        opened.id = ids[1];
+        assert!(desk.show_call(NOW, &opened, way).is_ok());
+        desk.retell(
+            NOW,
+            ShownCall {
+                call: ids[1],
+                follows: None,
+                caller: 1,
+                name: None,
+                position: None,
+                gateway: HOME,
+                words,
+                age: Duration::ZERO,
+                is_walk_up: false,
+                may_be_elsewhere: false,
+            },
+        )?;
+        let copy: CallCopy = desk.records.get(Table::CallCopy, ids[1].0)?;
+        let mut copies = [(ids[0], call.envelope.sealed), (ids[1], copy.sealed)];
+        is_retold_first.then(|| copies.reverse());
+        caller.calls.own.clear();
+        for (call, sealed) in copies {
+            let retold = desk.retold_text(&sealed);
+            let word =
+                ToCaller::Yours { home: HOME, call, marks: Marks::default(), sealed, age_min: 0, retold };
+            let to = (caller.card().mailbox(), &opened.secret);
+            let letter = delivery(desk.seal_to_caller(call, to, Kind::Emergency, &word));
+            assert!(matches!(caller.receive_about_calls(NOW, &letter), Some(Ok(()))));
+        }
+        assert_eq!(caller.calls.own.len(), 1);
+        assert!(ids.iter().all(|&id| caller.calls.own[&0].is_known_as(id)));
+    }
+    Ok(())
+}
+
+#[test]
+fn the_caller_hears_that_desk_and_it_shows_the_call_once() -> Result<(), Error> {
+    let (mut caller, mut desk, call) = with_a_call()?;
     let mut tag = &call.envelope.sealed[..];
     CallHeader::take_call(&mut tag).expect("a call");
     let by_tag = CallId::starting(tag);

@@ -221,9 +221,15 @@ impl<S: Storage> Client<S> {
         said.iter().try_for_each(|said| super::await_model(said.words))?;
         if self.has_forgotten(id)? {
             match word {
-                ToCaller::Yours { home, ref sealed, age_min, .. } => {
+                ToCaller::Yours { home, ref sealed, age_min, ref retold, .. } => {
                     let age = Duration::from_secs(60 * u64::from(age_min)) + arrived.delivery.age;
-                    self.recall_call(now, (id, &secret, Mailbox { home, hint }), sealed, age)?
+                    self.recall_call(
+                        now,
+                        (id, &secret, Mailbox { home, hint }),
+                        sealed,
+                        retold.as_deref(),
+                        age,
+                    )?
                 }
                 _ => self.enrol_with(listed, Kind::UrgentReceipt, Some(Errand::Forgot))?,
             }

@@ -1,6 +1,7 @@
 //! Giving a caller back the calls that her app has forgotten, as after a restore.
 //!
-//! Her app asks when it enrols anew, or hears of a call that it doesn't know. Desks then return each as she sealed it.
+//! Her app asks when it enrols anew, or hears of a call that it doesn't know. Desks then return each as she sealed it,
+//! or as they have retold it.
 
 use std::time::Duration;
 
@@ -35,7 +36,8 @@ impl<S: Storage> Client<S> {
             }
             // It is in whole minutes, so that an app which asks again soon gets no second letter.
             let (home, age_min) = (self.card().home, ((now - sent).as_secs() / 60) as u32);
-            let word = ToCaller::Yours { home, call, marks: record.marks.clone(), sealed, age_min };
+            let retold = self.retold_text(&sealed);
+            let word = ToCaller::Yours { home, call, marks: record.marks.clone(), sealed, age_min, retold };
             let mut envelope = self.seal_to_caller(call, (to, secret), Kind::Emergency, &word);
             if self.mark_of(&record.marks) == Mark::Closed || !envelope.is_within_limits() {
                 envelope.kind = Kind::Normal;
@@ -82,16 +84,33 @@ impl<S: Storage> Client<S> {
         now: Instant,
         (id, secret, desk): (CallId, &Secret, Mailbox),
         whole: &Bytes,
+        retold: Option<&[u8]>,
         counted: Duration,
     ) -> Result<(), Stop> {
         let mut sealed = &whole[..];
         let is_keyed = matches!(CallHeader::take_call(&mut sealed)?, CallHeader::Keyed(_));
         let header = &whole[..whole.len() - sealed.len()];
-        let plain = Key::derive(secret, CALL).open_loose(header, 0, sealed).ok_or(Discard::Unopened)?;
+        let plain =
+            retold.map(<[u8]>::to_vec).or_else(|| Key::derive(secret, CALL).open_loose(header, 0, sealed));
+        let plain = plain.ok_or(Discard::Unopened)?;
         let mut rest = &plain[..];
         is_keyed.then(|| ReturnAddress::take(&mut rest)).transpose()?;
         let text = CallText::decode(rest)?;
         super::await_model(text.words.packed())?;
+        let at = Instant::ZERO + (now - Instant::ZERO).saturating_sub(counted);
+        let envelope =
+            Envelope { to: desk, kind: Kind::Emergency, lifetime: Lifetime::DEFAULT, sealed: whole.clone() };
+        let call_key = self.call_key().unwrap_or_default();
+        let (by_tag, sealed) = (
+            CallId::starting(sealed),
+            SealedCall { call: id, secret: secret.clone(), call_key, envelope, at },
+        );
+        // A desk that showed it under an earlier release has given it back already, by its tag.
+        if !self.has_forgotten(by_tag)? {
+            let mut sealed = Some(sealed);
+            self.edit_calls(|it| it.is_known_as(by_tag), |_, it| it.pursuit.earlier.extend(sealed.take()));
+            return Ok(());
+        }
         let first = text.follows.and_then(|first| self.calls.own.values().find(|it| it.is_known_as(first)));
         let is_named = text.name.as_ref().map_or(!is_keyed, |name| !name.is_empty());
         let gateway = self.node(text.gateway.unwrap_or(self.card().home));
@@ -104,15 +123,11 @@ impl<S: Storage> Client<S> {
             position: text.position.and_then(|fix| fix.spot(gateway)),
             follows: first.map(|first| first.draft.id),
         };
-        let at = Instant::ZERO + (now - Instant::ZERO).saturating_sub(counted);
-        let envelope =
-            Envelope { to: desk, kind: Kind::Emergency, lifetime: Lifetime::DEFAULT, sealed: whole.clone() };
-        let call_key = self.call_key().unwrap_or_default();
         self.add_call(OwnCall {
             draft: draft.clone(),
             pressed: at,
             written: None,
-            sealed: Some(SealedCall { call: id, secret: secret.clone(), call_key, envelope, at }),
+            sealed: Some(sealed),
             state: None,
             since: now,
             desk: None,

@@ -5,15 +5,21 @@
 use bytes::Bytes;
 use harbor_bundle::Instant;
 
+use super::Client;
 use super::desk::Opened;
-use super::{Arrived, Client};
 use crate::seal::{Role, Ticket};
 use crate::state::{CallCopy, Table};
 use crate::wire::{self, CallHeader, CallText, Fix, Retold, Written};
-use crate::{CallId, Discard, Error, ShownCall, Storage};
+use crate::{CallId, Discard, Error, Mark, ShownCall, Storage};
 
 /// It stands in the header, and says nothing.
 const TICKET: Ticket = Ticket([0; 6]);
+
+fn unseal(role: &Role, whole: &[u8]) -> Option<Vec<u8>> {
+    let header = CallHeader::Ticketed(TICKET).encode();
+    let sealed = whole.strip_prefix(&header[..])?;
+    role.retelling_key().open_loose(&header, 0, sealed)
+}
 
 impl<S: Storage> Client<S> {
     /// This dispatcher has shown the call, and has nothing that nodes or colleagues could take on.
@@ -27,7 +33,8 @@ impl<S: Storage> Client<S> {
         let ShownCall {
             call, caller, name, position, gateway, words, age, is_walk_up, may_be_elsewhere, ..
         } = shown;
-        let (mailbox, secret) = self.shown_call(call)?.caller.ok_or(Error::UnknownCall)?;
+        let record = self.shown_call(call)?;
+        let (mailbox, secret) = record.caller.ok_or(Error::UnknownCall)?;
         let earlier = |time: Instant| Instant::ZERO + (time - Instant::ZERO).saturating_sub(age);
         let text = CallText {
             nonce: 0,
@@ -45,20 +52,28 @@ impl<S: Storage> Client<S> {
         let copy =
             CallCopy { sealed, sent: earlier(now), caller, may_be_elsewhere, unplaced: None, passed: None };
         self.records.put(Table::CallCopy, call.0, &copy);
-        self.note_for_gateway(call);
-        Ok(())
+        // No gateway has had a closed one. It is sealed only for an app that is restored.
+        if self.mark_of(&record.marks) != Mark::Closed {
+            self.note_for_gateway(call);
+        }
+        self.note_call_of(mailbox, call)
+    }
+
+    /// What such a copy says, for its caller. `None` for a call that she sealed herself.
+    pub(super) fn retold_text(&self, whole: &[u8]) -> Option<Bytes> {
+        let plain = self.calls.roles.iter().find_map(|role| unseal(role, whole))?;
+        let mut rest = &plain[..];
+        Retold::take(&mut rest).ok()?;
+        Some(Bytes::copy_from_slice(rest))
     }
 
     /// `None` unless it is such a copy, under this one of the dispatchers' secrets.
     pub(super) fn open_retold(
         &self,
-        arrived: Arrived<'_>,
         (index, role): (usize, &Role),
         whole: &[u8],
     ) -> Result<Option<Opened>, Discard> {
-        let is_retold = arrived.header == CallHeader::Ticketed(TICKET).encode();
-        let plain = is_retold.then(|| role.retelling_key().open_loose(arrived.header, 0, arrived.sealed));
-        let Some(plain) = plain.flatten() else { return Ok(None) };
+        let Some(plain) = unseal(role, whole) else { return Ok(None) };
         let mut rest = &plain[..];
         let Retold { call, mailbox, secret, caller } = Retold::take(&mut rest)?;
         // This desk may have had the call from its caller, under its other id.
