@@ -14,5 +14,13 @@
 
 **Cost.** Receipts may have only 3% of a store to themselves, in place of 7%.
 
-**Still open.** Receipts and handshakes for absent people go on to fill a store to 82%, and it then passes no text to its radio. The first version of that test found it, and it is now `known_issue_texts_pass_a_store_that_absent_peoples_receipts_have_filled_too`.
-Letting such texts take the last of that reserve would shut out the receipts that free room, for as long as the radio is busy. Receipts that can't leave should stop short of the room of those that can, which moves every threshold that the trials with small stores rest on. That was not tried, for lack of time.
+## When receipts have filled it too
+
+Receipts and handshakes for absent people go on to fill a store to 82%, and it then passed no text to its radio. The first version of that test found it.
+
+**Fix.** Past 79%, up to 16 more such texts are taken at a time, in 1% of the quota and never past 83%. What can leave at once is now taken up to 83%, so neither they nor the receipts that stay shut it out.
+`texts_pass_a_store_that_absent_peoples_receipts_have_filled_too` shows it.
+
+**Rejected.** Raising the texts' 79%: a busy radio would then shut out the receipts that free room. Leaving 82% for what passes and not counting the extra texts against it: that passed the test, but a restart forgets which they are, and the store would then pass nothing until the radio had taken them.
+
+**Cost.** Emergencies have about 9% of a store to themselves, in place of 10%. Receipts that stay may lose one of their 3% to texts, and one more with each restart while the radio takes none.

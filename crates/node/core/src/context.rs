@@ -27,8 +27,10 @@ impl<D: Disk> Context<'_, D> {
         let journey = Journey { target: bundle.route.target, lane: bundle.lane(), sealed_bytes };
         self.custody.take_in(self.now, bundle.clone(), || false).or_else(|| {
             let to = bundle.envelope.to;
-            let can_leave = self.can_leave(to, journey) || self.may_wait_for_air(to, journey);
-            can_leave.then(|| self.custody.take_in(self.now, bundle, || true))?
+            if self.can_leave(to, journey) {
+                return self.custody.take_in(self.now, bundle, || true);
+            }
+            self.may_wait_for_air(to, journey).then(|| self.custody.take_in_to_wait(self.now, bundle))?
         })
     }
 

@@ -35,8 +35,7 @@ fn a_store_that_is_full_of_waiting_mail_passes_texts_to_its_radio() {
 }
 
 #[test]
-#[should_panic(expected = "texts wait")]
-fn known_issue_texts_pass_a_store_that_absent_peoples_receipts_have_filled_too() {
+fn texts_pass_a_store_that_absent_peoples_receipts_have_filled_too() {
     send_past_the_hall(FILLING);
 }
 

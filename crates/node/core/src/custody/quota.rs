@@ -1,8 +1,8 @@
 //! Who may use how much of the store. The less urgent the traffic, the sooner it is turned away.
 
-use harbor_bundle::{Kind, Lane, Mailbox, Standing};
+use harbor_bundle::{Bundle, Instant, Kind, Lane, Mailbox, Standing};
 use harbor_region::NodeId;
-use harbor_store::{Disk, RECORD_OVERHEAD_BYTES};
+use harbor_store::{Disk, Key, RECORD_OVERHEAD_BYTES};
 use rustc_hash::FxHashMap;
 
 use super::{Custody, Entry, Fingerprint, Place, Role, Sender, record};
@@ -29,6 +29,11 @@ const BESIDE_PASSING_FILE_PERCENT: u64 = 6;
 /// days, so each has only a little of it.
 const WAITING_TEXTS_PERCENT: u64 = 79;
 const WAITING_SHARE_PERMILLE: u64 = 1;
+/// Receipts that can't leave may fill that reserve for days. So a few more such texts are taken, in a part of the store
+/// that lies above it and is otherwise only for what can leave at once.
+const PASSING_PERCENT: u64 = 83;
+const EXTRA_TEXTS_PERCENT: u64 = 1;
+const MOST_EXTRA_TEXTS: usize = 16;
 
 /// Emergencies that hold this much have had more than any other mail leaves them.
 const FLOOD_PERCENT: u64 = 3;
@@ -70,6 +75,8 @@ pub struct Destinations {
     file_bytes: u64,
     /// The last file that was let in to pass through a store with no room for it.
     pub(super) passing_file: Option<Fingerprint>,
+    /// The texts that were let in to wait for the radio beyond their part of the store. Some may have left.
+    extra_texts: Vec<(Key, Fingerprint)>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -255,7 +262,8 @@ impl<D: Disk> Custody<D> {
             return self.has_room(if is_fresh { Claim::FirstEmergency } else { claim }, sealed_bytes);
         }
         if !is_file(sealed_bytes) {
-            return self.is_under(Claim::Relief, 0) && self.leaves_free(sealed_bytes, Claim::Relief)
+            let is_open = self.is_under(Claim::Relief, 0) || self.percent_full_with(0) < PASSING_PERCENT;
+            return is_open && self.leaves_free(sealed_bytes, Claim::Relief)
                 || self.has_room_past_flood(sealed_bytes);
         }
         // One that is still here when the store has emptied again is like any other.
@@ -270,8 +278,32 @@ impl<D: Disk> Custody<D> {
     /// Whether a text that passes may wait for the radio in a store that is full for others.
     pub fn has_room_to_wait(&self, mailbox: Mailbox, target: NodeId, sealed_bytes: u64) -> bool {
         let held_bytes = self.destinations.bytes(mailbox, Holding::BoundFor(target), sealed_bytes);
-        self.percent_full_with(sealed_bytes) < WAITING_TEXTS_PERCENT
-            && held_bytes * 1000 < self.quota_bytes * WAITING_SHARE_PERMILLE
+        let percent = self.percent_full_with(sealed_bytes);
+        held_bytes * 1000 < self.quota_bytes * WAITING_SHARE_PERMILLE
+            && (percent < WAITING_TEXTS_PERCENT || percent < PASSING_PERCENT && self.has_few_extra_texts())
+    }
+
+    /// Takes custody of a text that has that room.
+    pub fn take_in_to_wait(&mut self, now: Instant, bundle: Bundle) -> Option<Key> {
+        let is_extra = self.percent_full_with(bundle.envelope.sealed.len() as u64) >= WAITING_TEXTS_PERCENT;
+        let key = self.take_in(now, bundle, || true)?;
+        if is_extra {
+            let others = self.held_extra_texts().filter(|&(other, _)| other != key);
+            self.destinations.extra_texts =
+                others.chain(self.index.get(key).map(|it| (key, it.fingerprint))).collect();
+        }
+        Some(key)
+    }
+
+    fn held_extra_texts(&self) -> impl Iterator<Item = (Key, Fingerprint)> {
+        let is_held = |&(key, whose): &_| self.index.get(key).is_some_and(|it| it.fingerprint == whose);
+        self.destinations.extra_texts.iter().copied().filter(is_held)
+    }
+
+    fn has_few_extra_texts(&self) -> bool {
+        let bytes: usize = self.held_extra_texts().filter_map(|(key, _)| self.store.record_len(key)).sum();
+        self.held_extra_texts().count() < MOST_EXTRA_TEXTS
+            && bytes as u64 * 100 < self.quota_bytes * EXTRA_TEXTS_PERCENT
     }
 
     /// Whether a text would have room, were it not for a flood of emergencies.
