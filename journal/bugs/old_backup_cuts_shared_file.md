@@ -6,7 +6,7 @@
 
 **Cause.** 0.3.0 went on appending to its last file after a restart. The upgraded node kept that file's name, so the backup's shorter copy replaced it.
 
-**Fix.** A start renames each file that such a release made (`daemon/src/data/inherited.rs`). The backup's files then land beside them, are on no roll, and become an orphan whose mail is taken in.
+**Fix.** A start renames each file that such a release made (`daemon/src/data/renaming.rs`). The backup's files then land beside them, are on no roll, and become an orphan whose mail is taken in.
 The new name has the file's length, so a backup that was itself upgraded replaces nothing with less. It keeps the log, the number and the salt, so no byte is rewritten.
 
 | what happens | result |

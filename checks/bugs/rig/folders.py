@@ -4,8 +4,9 @@ import atexit
 import os
 import shutil
 import subprocess
+import time
 
-from rig import TMP, finish, lines, node, node_status, page, resident, send, until
+from rig import TMP, finish, gateway, lines, node, node_status, page, region, resident, send, until
 
 ETC = TMP + "/cove/nodes/quay"
 DATA = ETC + "/data"
@@ -63,3 +64,30 @@ def save(who: str, to: str) -> None:
 def stop(running: list[subprocess.Popen[bytes]]) -> None:
     for each in running:
         each.terminate(), each.wait()
+
+
+def restore_live_backup(is_killed: bool) -> None:
+    """A text that was saved after a backup of the running gateway must be shown. In the control it is stopped for that."""
+
+    def unshown() -> list[str]:
+        return [name for name, card in (("ana", ana), ("cai", cai)) if not lines("zoe", "list", card)]
+
+    region(gateway("quay", 0))
+    ana, cai, zoe = (resident(who, "quay") for who in ("ana", "cai", "zoe"))
+    quay = node("quay")
+    assert send("ana", zoe, "The road is open", "saved")
+    time.sleep(3)
+    if os.environ.get("CONTROL"):
+        stop([quay])
+    copy(DATA, "backup")
+    if os.environ.get("CONTROL"):
+        quay = node("quay")
+    assert send("cai", zoe, "The bridge is out", "saved")
+    quay.kill() if is_killed else quay.terminate(), quay.wait()
+    copy("backup", DATA)
+    node("quay"), page("zoe", 1)
+    finish(
+        until(lambda: not unshown(), 45),
+        "every text is shown",
+        f"Zoe lacks those of {unshown()}, and the node's problems are {node_status(0)['problems']}",
+    )

@@ -63,10 +63,12 @@ enum End {
 /// One life of the node. Its end is a crash as far as the protocol knows, which is always safe.
 fn live(args: &Args) -> anyhow::Result<End> {
     let runtime = harbor_daemon::runtime()?;
+    let mut closing = None;
     let outcome = runtime.block_on(async {
         let signals = Signals::catch()?;
         let mut daemon = Daemon::open(&args.config)?;
         daemon.slow_syncs_to(Duration::from_millis(args.least_sync_ms.into()));
+        closing = Some(daemon.closing());
         let (remote, replaced) = (daemon.remote(), daemon.folder_replaced());
         let restart = async {
             tokio::join!(replaced, tokio::time::sleep(SHORTEST_LIFE));
@@ -79,6 +81,9 @@ fn live(args: &Args) -> anyhow::Result<End> {
     });
     // A sync holds the folder's lock, but one that is stuck on a dying disk must not keep the process alive.
     runtime.shutdown_timeout(if let Ok(End::Restart) = outcome { SYNC_PATIENCE } else { Duration::ZERO });
+    if let (Ok(End::Stop), Some(close)) = (&outcome, closing) {
+        close();
+    }
     outcome
 }
 

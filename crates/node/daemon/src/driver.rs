@@ -207,6 +207,12 @@ impl Daemon {
         self.folder_replaced.clone().notified_owned()
     }
 
+    /// What is left to do when the node is stopped, once this and its runtime are gone. It blocks for a few seconds at most.
+    pub fn closing(&self) -> impl FnOnce() + use<> {
+        let config = self.setup.config.clone();
+        move || crate::data::put_away(&config)
+    }
+
     /// Makes each sync take at least this long, so that a benchmark can stand in for a slow disk.
     pub fn slow_syncs_to(&mut self, least: Duration) {
         self.least_sync_time = least;

@@ -5,6 +5,8 @@
 //! damage a reader can try every offset, and nothing inside a record passes for a frame, not even a
 //! copy of a true one.
 
+use std::ops::Range;
+
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::index::PageCensus;
@@ -16,6 +18,8 @@ const VERSION: u32 = 2;
 const LOG_NAME_BITS: u32 = 24;
 /// The salt of each new file in a log of version 1 ends in this.
 const ENROLLED: u16 = 0x0002;
+/// A closed file of version 2 has one of these in place of the version, which its length picks.
+const CLOSED: Range<u32> = 0x80..0xFF;
 
 /// The frame header: kind 1, key 3, length 3, body check 4, header check 3.
 pub const RECORD_OVERHEAD_BYTES: usize = 14;
@@ -39,8 +43,8 @@ pub struct FileName {
     pub log: u32,
     pub number: u32,
     pub salt: u64,
-    /// If it was inherited from a release that kept no roll, the low bits of its length at that time.
-    inherited_len: Option<u32>,
+    /// Once the file has been closed, this stands for `log` in its name. It depends on the file's length at that time.
+    closed_head: Option<u32>,
 }
 
 impl FileName {
@@ -51,25 +55,26 @@ impl FileName {
     pub fn new(log: u32, number: u32, seed: u64) -> Self {
         let salt = xxh3_64_with_seed(&number.to_le_bytes(), seed);
         let salt = if log == UNNAMED_LOG { salt << 16 | u64::from(ENROLLED) } else { salt };
-        Self { log, number, salt, inherited_len: None }
+        Self { log, number, salt, closed_head: None }
     }
 
     /// Whether it has its name from a release that kept no roll of its files.
     pub fn predates_rolls(self) -> bool {
-        self.log == UNNAMED_LOG && self.salt as u16 != ENROLLED && self.inherited_len.is_none()
+        self.log == UNNAMED_LOG && self.salt as u16 != ENROLLED && self.closed_head.is_none()
     }
 
     pub fn parse(file: FileId) -> Result<Self, Error> {
-        let (log, inherited_len) = match (file.0 >> 96) as u32 {
+        let (log, closed_head) = match (file.0 >> 96) as u32 {
             log if log == UNNAMED_LOG || log >> LOG_NAME_BITS == VERSION => (log, None),
-            head if head >> LOG_NAME_BITS == UNNAMED_LOG => (UNNAMED_LOG, Some(head % (1 << LOG_NAME_BITS))),
+            head if head >> LOG_NAME_BITS == UNNAMED_LOG => (UNNAMED_LOG, Some(head)),
+            head if CLOSED.contains(&(head >> LOG_NAME_BITS)) => (join(VERSION, head), Some(head)),
             version => return Err(Error::Version(version)),
         };
-        Ok(Self { log, number: (file.0 >> 64) as u32, salt: file.0 as u64, inherited_len })
+        Ok(Self { log, number: (file.0 >> 64) as u32, salt: file.0 as u64, closed_head })
     }
 
     pub fn id(self) -> FileId {
-        let head = self.inherited_len.map_or(self.log, |len| UNNAMED_LOG << LOG_NAME_BITS | len);
+        let head = self.closed_head.unwrap_or(self.log);
         FileId(u128::from(head) << 96 | u128::from(self.number) << 64 | u128::from(self.salt))
     }
 
@@ -78,12 +83,31 @@ impl FileName {
     }
 }
 
-/// The name that a file must be given, if a release made it that appended to its files again after a restart.
+/// A name's first byte, and the low three of `rest`.
+fn join(first: u32, rest: u32) -> u32 {
+    first << LOG_NAME_BITS | (rest % (1 << LOG_NAME_BITS))
+}
+
+/// The name for a file that will grow no more, unless it has that already.
 ///
 /// A backup may hold a shorter copy under the old name. Under either name the file has the same place in the same log.
+pub fn closed_name(file: FileId, len: u64) -> Option<FileId> {
+    let name = FileName::parse(file).ok().filter(|name| name.closed_head.is_none())?;
+    let head = match name.log {
+        UNNAMED_LOG => join(UNNAMED_LOG, len as u32),
+        log => join(CLOSED.start + len as u32 % (CLOSED.end - CLOSED.start), log),
+    };
+    Some(FileName { closed_head: Some(head), ..name }.id())
+}
+
+/// What a file is known by under either of its names.
+pub fn identity(file: FileId) -> u128 {
+    file.0 % (1 << 96)
+}
+
+/// Its [`closed_name`], if a release made it that appended to its files again after a restart.
 pub fn inherited_name(file: FileId, len: u64) -> Option<FileId> {
-    let name = FileName::parse(file).ok().filter(|name| name.predates_rolls())?;
-    Some(FileName { inherited_len: Some((len % (1 << LOG_NAME_BITS)) as u32), ..name }.id())
+    closed_name(file, len).filter(|_| FileName::parse(file).is_ok_and(FileName::predates_rolls))
 }
 
 /// Sorts the files of each log, oldest first.

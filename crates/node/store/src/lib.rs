@@ -36,6 +36,8 @@ mod log;
 mod store;
 
 pub use disk::{Disk, Faults, FileDisk, FileId, MemoryDisk, Settled, SyncJob, is_named};
-pub use format::{MAX_RECORD_BYTES, MAX_RECORDS, RECORD_OVERHEAD_BYTES, inherited_name, log_order};
+pub use format::{
+    MAX_RECORD_BYTES, MAX_RECORDS, RECORD_OVERHEAD_BYTES, closed_name, identity, inherited_name, log_order,
+};
 pub use index::Key;
 pub use store::{Config, Error, Mark, Stats, Store, Strays, is_full};

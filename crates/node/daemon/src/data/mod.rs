@@ -3,7 +3,6 @@
 //! A node runs without one that it can write, or even open. Its store is then failing, so it
 //! acknowledges nothing, and emergencies pass through memory.
 
-mod inherited;
 mod lifeline;
 mod mount;
 pub(crate) mod orphans;
@@ -11,6 +10,7 @@ mod outpost;
 mod read_faults;
 mod reader;
 pub(crate) mod remnants;
+mod renaming;
 pub(crate) mod roll;
 mod salvage;
 pub(crate) mod spare;
@@ -45,6 +45,8 @@ const REOPEN_PAUSE: Duration = Duration::from_secs(2);
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 /// The same for each read of the log at a start, which gets a second more for each megabyte.
 const REPLAY_PATIENCE: Duration = Duration::from_secs(10);
+/// A stop waits this long for it.
+const STOP_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Folders that were settled, and have not been used since. On a slow card that may take longer than any start waits,
 /// so it must count for the node's next life.
@@ -113,6 +115,15 @@ struct Watch {
     read_has_hung: AtomicBool,
 }
 
+impl Site {
+    fn of(config: &Config, problems: &Problems) -> Self {
+        let (path, outpost) = (&config.data, &Outpost::of(&config.key));
+        let (mount, lifeline) = (MountNote::of(path, outpost), Lifeline::of(path, outpost));
+        let unguarded = problems.concern("store_files", path.display().to_string());
+        Self { path: path.clone(), mount, unguarded, lifeline, roll: Roll::of(path) }
+    }
+}
+
 impl DataFolder {
     /// Runs `open` on the folder, or on no folder if that fails. `replaced` is notified when only
     /// a new start can take up what is now in the folder.
@@ -122,11 +133,8 @@ impl DataFolder {
         replaced: &Arc<Notify>,
         mut open: impl FnMut(Self) -> io::Result<T>,
     ) -> anyhow::Result<T> {
-        let (path, outpost) = (&config.data, &Outpost::of(&config.key));
-        let (mount, lifeline) = (MountNote::of(path, outpost), Lifeline::of(path, outpost));
+        let (path, site) = (&config.data, Arc::new(Site::of(config, problems)));
         let name = path.display().to_string();
-        let unguarded = problems.concern("store_files", &name);
-        let site = Arc::new(Site { path: path.clone(), mount, unguarded, lifeline, roll: Roll::of(path) });
         let concern = problems.concern("store", &name);
         let watch = Arc::new(Watch {
             concern,
@@ -380,29 +388,20 @@ impl Disk for DataFolder {
 }
 
 /// Opens the folder if the store may use what is in it.
-fn survey(Site { path, mount, unguarded, lifeline, roll }: &Site) -> io::Result<Survey> {
+fn survey(site: &Site) -> io::Result<Survey> {
+    let Site { path, mount, unguarded, .. } = site;
     mount.check()?;
-    let mut disk = FileDisk::open(path)?;
+    let disk = FileDisk::open(path)?;
     if !mount.update() {
         unguarded.raise("a start without this disk would save mail where the disk then hides it; let the node write beside its key");
     }
-    let found = Strays::among(disk.list()?, &roll.all()).map_err(io::Error::other)?;
-    found.all().for_each(|stray| disk.ignore(stray));
-    let mut unmoved = found.other_logs;
-    unmoved.retain(|log| orphans::set_apart(path, log).is_err());
-    let (is_alone, strays) =
-        (unmoved.is_empty(), unmoved.into_iter().flatten().chain(found.foreign).collect());
-    let (old_names, are_renamed) = inherited::rename(path, &mut disk)?;
-    let mut files = Vec::from_iter(disk.list()?.into_iter().map(|(file, _)| file));
-    files.sort_unstable_by_key(|&file| harbor_store::log_order(file));
-    lifeline.resume(&files, |place| mount.shares_mount(place));
-    roll.resume(&files, is_alone);
-    old_names.into_iter().for_each(|file| roll.remove(file));
+    let mut survey = put_in_order(site, disk, harbor_store::inherited_name)?;
+    let disk = &mut survey.disk;
     let earlier = settled_folders().remove(path);
     if let Some(settled) = disk.settle_after(earlier) {
         settled_folders().insert(path.into(), settled);
     }
-    for file in files {
+    for (file, _) in disk.list()? {
         // Mail that is only locked away is whole again once the operator has put that right.
         if let Err(error) = disk.read_at(file, 0, &mut [])
             && error.kind() == ErrorKind::PermissionDenied
@@ -410,7 +409,46 @@ fn survey(Site { path, mount, unguarded, lifeline, roll }: &Site) -> io::Result<
             return Err(io::Error::new(error.kind(), format!("{file}: {error}")));
         }
     }
+    Ok(survey)
+}
+
+fn put_in_order(site: &Site, mut disk: FileDisk, new_name: renaming::Rule) -> io::Result<Survey> {
+    let Site { path, mount, lifeline, roll, .. } = site;
+    let found = Strays::among(disk.list()?, &roll.all()).map_err(io::Error::other)?;
+    found.all().for_each(|stray| disk.ignore(stray));
+    let mut unmoved = found.other_logs;
+    unmoved.retain(|log| orphans::set_apart(path, log).is_err());
+    let (is_alone, strays) =
+        (unmoved.is_empty(), unmoved.into_iter().flatten().chain(found.foreign).collect());
+    let (old_names, are_renamed) = renaming::rename(path, &mut disk, new_name)?;
+    let mut files = Vec::from_iter(disk.list()?.into_iter().map(|(file, _)| file));
+    files.sort_unstable_by_key(|&file| harbor_store::log_order(file));
+    lifeline.resume(&files, |place| mount.shares_mount(place));
+    roll.resume(&files, is_alone);
+    old_names.into_iter().for_each(|file| roll.remove(file));
     Ok(Survey { disk, strays, is_in_order: is_alone && are_renamed })
+}
+
+/// Gives the log's files the names that no backup has a shorter copy under. Call it once the node's last life has ended.
+pub(crate) fn put_away(config: &Config) {
+    let site = Site::of(config, &Problems::default());
+    let job = move || {
+        site.mount.check()?;
+        // An opening would make a folder that has been removed.
+        while !files_in(&site.path).is_empty() {
+            match FileDisk::open(&site.path) {
+                // The last sync holds the lock.
+                Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                    std::thread::sleep(STOP_PATIENCE / 100)
+                }
+                disk => return put_in_order(&site, disk?, harbor_store::closed_name).map(drop),
+            }
+        }
+        Ok(())
+    };
+    if let Err(error) = within(STOP_PATIENCE, job) {
+        tracing::warn!(%error, "cannot close the log's files");
+    }
 }
 
 /// The names in a folder that a log's files could have.

@@ -1,15 +1,15 @@
 //! An empty file for each of the log's, which goes only when the store deletes that. So one that is left over says that
 //! somebody else has. It is given a length when the store cuts its file, so a cut by anybody else shows too.
 //!
-//! The roll's folder gets a new name at each start. A backup that is copied in then brings a roll of its own, which tells
+//! The roll's folder gets a new name at each start and stop. A backup that is copied in then brings a roll of its own, which tells
 //! its files from those that were here.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use harbor_store::FileId;
+use harbor_store::{FileId, identity};
 
 use super::{files_in, spare};
 
@@ -108,10 +108,14 @@ impl Roll {
     /// Whether a file is shorter than it was, and not by the store's doing.
     pub fn has_shrunk(&self, before: &Lengths) -> bool {
         let folder = self.folder();
-        before.iter().map(|&(file, was)| (FileId(file), was)).any(|(file, was)| {
-            len(&self.data, file).is_some_and(|now| now < was)
-                && folder.as_ref().and_then(|folder| len(folder, file)).is_none_or(|mark| mark == 0)
-        })
+        // A stop may have renamed it since.
+        let names = BTreeMap::from_iter(files_in(&self.data).into_iter().map(|file| (identity(file), file)));
+        before.iter().filter_map(|&(file, was)| Some((*names.get(&identity(FileId(file)))?, was))).any(
+            |(file, was)| {
+                len(&self.data, file).is_some_and(|now| now < was)
+                    && folder.as_ref().and_then(|folder| len(folder, file)).is_none_or(|mark| mark == 0)
+            },
+        )
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use harbor_store::{Disk, Error, FileDisk, FileId, MemoryDisk, Strays, inherited_name};
+use harbor_store::{
+    Disk, Error, FileDisk, FileId, MemoryDisk, Strays, closed_name, identity, inherited_name,
+};
 
 use crate::Rig;
 
@@ -147,6 +149,29 @@ fn a_backup_by_an_earlier_release_cuts_off_nothing_that_it_saved_later() -> Resu
     assert_eq!(restore(backup.clone(), upgraded.clone())?, all, "with no roll");
     assert_eq!(restore_with(&[roll(&upgraded)], backup, upgraded.clone())?, all);
     assert_eq!(restore_with(&[roll(&upgraded_backup), roll(&upgraded)], upgraded_backup, upgraded)?, all);
+    Ok(())
+}
+
+#[test]
+fn a_backup_of_a_running_store_cuts_off_nothing_once_its_files_are_closed() -> Result<(), Error> {
+    let (mut rig, mut copies) = (Rig::open(live(&MemoryDisk::default(), 1, "old"), QUOTA, 2).0, Vec::new());
+    for record in ["shared", "later"] {
+        rig.store.put(record.as_bytes())?;
+        rig.settle();
+        copies.push(rig.store.disk().clone());
+    }
+    let all = BTreeSet::from(["old", "shared", "later"].map(String::from));
+    for chosen in 0..4 {
+        let closed = renamed(copies[1].clone(), chosen, closed_name)?;
+        assert_eq!(restore(MemoryDisk::default(), live(&closed, 3, "old"))?, all, "{chosen:b}");
+    }
+    let (backup, closed) = (copies[0].clone(), renamed(copies[1].clone(), u32::MAX, closed_name)?);
+    assert!(roll(&closed).iter().all(|&file| closed_name(file, 1).is_none()));
+    let identities = |disk| BTreeSet::from_iter(roll(disk).into_iter().map(identity));
+    assert_eq!(identities(&closed), identities(&backup));
+    assert_eq!(restore(backup.clone(), closed.clone())?, all, "with no roll");
+    assert_eq!(restore_with(&[roll(&backup), roll(&closed)], backup.clone(), closed.clone())?, all);
+    assert_eq!(restore(renamed(backup, u32::MAX, closed_name)?, closed)?, all);
     Ok(())
 }
 
