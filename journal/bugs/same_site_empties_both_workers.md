@@ -6,6 +6,17 @@ Found by the tester `pocket`, a model.
 
 **Cause.** A browser looks at its worker's address by itself at each visit, and an empty script is a valid worker. A page can't refuse that update. It can only replace it with another script of the site's.
 
-**Fix.** None, and **it is open**. [Two copies](half_uploaded_service_worker.md) cover any one cut file and every new version. More copies would only need more empty files, as browsers take a worker from no address but the site's own, and check no hash.
+**Fix.** The two files are neighbours by name, so a tool that sends a few at a time has both under way. There is now [a spare](cleared_site_empties_worker.md) that is far from them. That narrows the fault, and doesn't remove its cause.
 
-**Test.** The script of this name, which is expected to fail.
+**Test.** The script of this name.
+
+## Left
+
+If all three are empty or missing, and the one that the phone runs is empty, the phone still loses its worker. `same_site_empties_every_worker` is expected to fail. No number of copies ends that,
+as browsers take a worker from no address but the site's own, and check no hash. These were considered, and not built:
+
+| way | why not |
+| --- | --- |
+| A small worker that imports the real one | It is a file too, and can be as empty |
+| `updateViaCache: "all"` | It rests on the host's cache headers, and browsers pass the cache by after a day |
+| A second registration that no visit updates | The app's address would have to change, and the next visit would empty that one too |

@@ -54,7 +54,8 @@ pub fn run(Args { plan: path, folder }: Args) -> anyhow::Result<ExitCode> {
     // Phones still run these, and an upload that was cut at one would leave them an empty worker.
     for entry in fs::read_dir(&folder)? {
         let name = entry?.file_name().to_string_lossy().into_owned();
-        if name.starts_with(harbor_page::VERSIONED_SERVICE) && files.iter().all(|(new, _)| *new != name) {
+        let is_copy = harbor_page::VERSIONED_SERVICES.iter().any(|start| name.starts_with(start));
+        if is_copy && files.iter().all(|(new, _)| *new != name) {
             harbor_lasting::remove(&folder.join(&name)).with_context(|| format!("cannot remove {name}"))?;
         }
     }

@@ -6,7 +6,7 @@ mod prepared;
 
 use std::borrow::Cow;
 
-pub use prepared::{SERVICE, VERSIONED_SERVICE, prepared};
+pub use prepared::{SERVICE, VERSIONED_SERVICES, prepared};
 
 const FILES: &[(&str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/files.rs"));
 pub const INDEX: &str = "index.html";

@@ -16,8 +16,9 @@ const HEAD: &str = r#"
 const SERVICE_SOURCE: &str = "phone/worker/service.js";
 /// At the top, as a service worker serves only its own folder.
 pub const SERVICE: &str = "service.js";
-/// How the name of its copy begins.
-pub const VERSIONED_SERVICE: &str = "service-";
+/// How the names of its copies begin. Phones run the second, and the first is a spare. An upload that goes by name or
+/// by time, in either direction, has finished the spare or [`SERVICE`] before it begins the one that they run.
+pub const VERSIONED_SERVICES: [&str; 2] = ["copy-of-service-", "service-"];
 
 /// `names` has what the gateways' host names resolve to.
 ///
@@ -51,7 +52,8 @@ pub fn prepared(
         .replacen("HASHES = {}", &format!("HASHES = {}", json!(hashes)), 1)
         .replacen(r#"INDEX = """#, &format!("INDEX = {}", json!(index)), 1);
     let version: String = Sha256::digest(&service)[..8].iter().map(|byte| format!("{byte:02x}")).collect();
-    let workers = [format!("{VERSIONED_SERVICE}{version}.js"), SERVICE.into()];
+    let copies = VERSIONED_SERVICES.map(|start| format!("{start}{version}.js"));
+    let workers = copies.into_iter().chain([SERVICE.into()]);
     let files = files.into_iter().map(|(name, bytes)| (name.into(), bytes));
     files.chain(workers.map(|name| (name, service.clone().into_bytes().into()))).collect()
 }

@@ -34,13 +34,15 @@ async function newestService(running) {
   const isWhole = async (/** @type {string} */ version) => (await versionOf(`service-${version}.js`)) === version;
   const newest = await versionOf(POINTER);
   if (newest && (await isWhole(newest))) return `service-${newest}.js`;
-  // The same version is being uploaded again, and the browser would take a cut file for an update. So it gets the other.
+  // The same version is being uploaded again, and the browser would take a cut file for an update. So it gets another.
   const [own] = /[0-9a-f]{16}(?=(\.js)?$)/.exec(running?.scriptURL ?? "") ?? [];
   if (!own) return;
   const copy = await versionOf(`service-${own}.js`);
   if (copy === own) return `service-${own}.js`;
   // A copy that is gone can't be taken for an update.
+  if (!copy && running?.scriptURL === `${SITE}service-${own}.js`) return;
   if (copy && own === newest) return `service.js?${own}`;
+  if ((await versionOf(`copy-of-service-${own}.js`)) === own) return `copy-of-service-${own}.js`;
 }
 
 /**

@@ -3,7 +3,7 @@
 export const isWalkUp = document.querySelector("meta[name=way-in]")?.getAttribute("content") === "walk-up";
 export const SITE = new URL(".", location.href).href;
 
-/** @typedef {"engine" | "kept engine" | `service-${string}.js` | `service.js?${string}`} Script */
+/** @typedef {"engine" | "kept engine" | `${"" | "copy-of-"}service-${string}.js` | `service.js?${string}`} Script */
 
 const ENGINE = "phone/worker/main.js";
 let keptEngine = "";
@@ -29,7 +29,7 @@ export async function keepEngine() {
 function createScriptURL(name) {
   if (name === "engine") return SITE + ENGINE;
   if (name === "kept engine") return keptEngine;
-  if (/^service(-[0-9a-f]+\.js|\.js\?[0-9a-f]+)$/.test(name)) return SITE + name;
+  if (/^((copy-of-)?service-[0-9a-f]+\.js|service\.js\?[0-9a-f]+)$/.test(name)) return SITE + name;
   throw new Error(`no script is named ${name}`);
 }
 
