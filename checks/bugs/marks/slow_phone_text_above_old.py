@@ -2,35 +2,11 @@
 wrote on the laptop. Needs libfaketime. (CONTROL: the phone's clock is right.)"""
 
 import os
-import time
 
-from rig import app, finish, gateway, lines, link, node, page, region, resident, send, until, wrong_clock
+from rig import page, wrong_clock
+from two_devices import finish_in_order, write_at_the_hall, write_on_the_laptop
 
-PASSPHRASE = "seven green herring boxes\n"
-region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
-ana, ben = resident("ana", "quay"), resident("ben", "quay")
-app("ana", "add", ben), app("ben", "add", ana)
-quay = node("quay")
-page("ben", 1)
-assert send("ana", "ben", "Hello", "delivered", 60)
-app("ana", "backup", "backup", input=PASSPHRASE)
-app("laptop", "restore", "backup", input=PASSPHRASE)
-written = ["Hello", "We stay at home", "Come and fetch us there"]
-for text in written[1:]:
-    assert send("laptop", "ben", text, "delivered", 60)
-time.sleep(3)
-quay.kill(), quay.wait()
-node("hall")
+written = write_on_the_laptop()
 page("ana", 0, env=wrong_clock("+0" if os.environ.get("CONTROL") else "-60"))
-for text, *flags in [("We have left for the hall",), ("Do not go to the house", "--emergency")]:
-    assert send("ana", "ben", text, "saved", 60, *flags)
-    written.append(text)
-node("quay")
-
-
-def shown():
-    return [it["text"] for it in lines("ben", "list", "ana") if it.get("text")]
-
-
-assert until(lambda: len(shown()) == len(written), 90), shown()
-finish(shown() == written, f"Ben has {written}", f"he has {shown()}")
+write_at_the_hall("ana", written)
+finish_in_order(written)

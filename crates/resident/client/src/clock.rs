@@ -151,6 +151,11 @@ impl Clock {
         self.wall + (now - self.now)
     }
 
+    /// What the last gateway's wall clock reads by now, or less.
+    pub fn gateways_wall(&self, now: Instant) -> Option<Instant> {
+        self.witness.map(|(said, then)| said.unix + (now - then.steady))
+    }
+
     pub fn utmost(&self, now: Instant) -> Instant {
         self.utmost.now + (now - self.now)
     }

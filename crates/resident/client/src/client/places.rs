@@ -10,8 +10,10 @@ use harbor_bundle::Instant;
 use serde::{Deserialize, Serialize};
 
 use super::Client;
+use super::receive::Incoming;
+use crate::clock::TOLERANCE;
 use crate::state::{Conversation, Sealed, Table};
-use crate::wire::{self, Place};
+use crate::wire::{self, Place, Written};
 use crate::{Error, Event, Storage};
 
 /// Of one contact's messages that have come, and that no gap has yet been opened for.
@@ -27,8 +29,32 @@ pub struct Seam {
     series: u64,
     number: u32,
     pos: u64,
-    /// In the app's steady time, and by its wall clock.
-    written: [Instant; 2],
+    written: Moment,
+    /// By the gateway's clock, if ours is in doubt. That one's error cancels out, but only between two dates of one form.
+    dated: Option<Moment>,
+}
+
+/// In the app's steady time, and by a wall clock. The first may have missed some time, and the second may have been set.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Moment([Instant; 2]);
+
+impl Moment {
+    /// When a message was written, with its date read against `unix`. The nodes never count more time than has passed.
+    fn of(incoming: &Incoming<'_>, written: Written, unix: Option<Instant>, wall: Instant) -> Self {
+        let age = written.age(unix, incoming.delivery.age).max(incoming.delivery.age);
+        Self([incoming.now, wall].map(|at| Instant::ZERO + (at - Instant::ZERO).saturating_sub(age)))
+    }
+
+    /// The wall clock has kept in step with the steady time between the two.
+    fn is_by_the_clock_of(self, other: Self) -> bool {
+        let lead_us =
+            |Self([steady, wall]): Self| i128::from(wall.as_micros()) - i128::from(steady.as_micros());
+        lead_us(self).abs_diff(lead_us(other)) <= TOLERANCE.as_micros()
+    }
+
+    fn is_no_later_than(self, other: Self) -> bool {
+        self.0.into_iter().zip(other.0).all(|(ours, theirs)| ours <= theirs + AGE_GRAIN)
+    }
 }
 
 impl<S: Storage> Client<S> {
@@ -77,17 +103,25 @@ impl<S: Storage> Client<S> {
         Ok(filled)
     }
 
-    /// The seam of a message of this age that has taken the positions from `pos` on.
+    /// The seam of a message that has taken the positions from `pos` on.
     pub(super) fn seam_at(
         &self,
-        now: Instant,
-        age: Duration,
+        incoming: &Incoming<'_>,
+        written: Written,
         (series, number): (u64, u32),
         pos: u64,
     ) -> Seam {
-        let written =
-            [now, self.wall(now)].map(|at| Instant::ZERO + (at - Instant::ZERO).saturating_sub(age));
-        Seam { series, number, pos, written }
+        let (unix, gateways) = (self.true_time_at_least(incoming.now), self.gateways_wall(incoming.now));
+        let is_exact = matches!(written, Written::Second(_)) && written.most_age(gateways).is_some();
+        let dated =
+            (unix.is_none() && is_exact).then(|| Moment::of(incoming, written, Some(gateways), gateways));
+        Seam {
+            series,
+            number,
+            pos,
+            written: Moment::of(incoming, written, unix, self.wall(incoming.now)),
+            dated,
+        }
     }
 
     /// Leaves room above the first new message of a series, or one whose number was used before. Call before telling of it.
@@ -111,12 +145,16 @@ impl<S: Storage> Client<S> {
     }
 
     /// The position of the first seam that a late message belongs above. A lower series or number may be in use again
-    /// later, so its age must bear that out, by both clocks.
+    /// later, so its time of writing must bear that out.
     pub(super) fn seam_below(&self, conversation: &Conversation, late: &Seam) -> Result<Option<u64>, Error> {
         let seams: Vec<Seam> = self.records.get_or_default(Table::Seams, conversation.handle.into())?;
+        let is_dated_before = |(ours, theirs): (Moment, Moment)| {
+            ours.is_by_the_clock_of(theirs) && ours.is_no_later_than(theirs)
+        };
         let follows = |seam: &Seam| {
             (seam.series, seam.number) > (late.series, late.number)
-                && late.written.iter().zip(seam.written).all(|(&ours, theirs)| ours <= theirs + AGE_GRAIN)
+                && (late.written.is_no_later_than(seam.written)
+                    || late.dated.zip(seam.dated).is_some_and(is_dated_before))
         };
         Ok(seams.into_iter().find(follows).map(|seam| seam.pos))
     }

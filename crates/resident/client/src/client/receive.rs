@@ -209,8 +209,8 @@ impl<S: Storage> Client<S> {
         let mut packed = &opened.plain[..];
         let written = opened.expected.is_dated.then(|| Written::take(&mut packed)).transpose()?;
         let extras = Extras::take(incoming.header.extras, &mut packed)?;
-        let age =
-            written.unwrap_or(Written::Unknown).age(self.true_time(incoming.now), incoming.delivery.age);
+        let date = written.unwrap_or(Written::Unknown);
+        let age = date.age(self.true_time(incoming.now), incoming.delivery.age);
         let replaces = match incoming.header.form {
             Form::Introduction { replaces, .. } => replaces,
             _ => None,
@@ -296,7 +296,7 @@ impl<S: Storage> Client<S> {
         }
 
         let new_positions = old_end..conversation.inbox.end_pos();
-        let seam = self.seam_at(incoming.now, age, (opened.expected.series, number), old_end);
+        let seam = self.seam_at(incoming, date, (opened.expected.series, number), old_end);
         let may_be_late = (is_superseded || is_reused) && !new_positions.is_empty();
         let seam_below = if may_be_late { self.seam_below(conversation, &seam)? } else { None };
         if replaces.is_none() && !new_positions.is_empty() && seam_below.is_none() {

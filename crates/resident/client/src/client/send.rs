@@ -244,7 +244,8 @@ impl<S: Storage> Client<S> {
 
     /// To the second, unless it is an ordinary text for the radios. Desks sort emergencies by it.
     fn date(&self, now: Instant, message: &Outgoing, since_writing: Duration, extras: &Extras) -> Written {
-        let Some(unix) = self.true_time(now) else { return Written::Unknown };
+        // A date that is too early could put it above what was written before it.
+        let Some(unix) = self.true_time_at_most(now) else { return Written::Unknown };
         let written = Instant::ZERO + (unix - Instant::ZERO).saturating_sub(since_writing);
         let is_slow = message.class == Class::Normal
             && matches!(self.link.outlook, Some((home, Outlook::Slow { .. })) if home == message.to_home);

@@ -6,7 +6,7 @@ use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
 
 use super::Client;
-use crate::clock::{Clock, Faith, LEAST_LEAP, Now};
+use crate::clock::{Clock, Faith, LEAST_LEAP, Now, TOLERANCE};
 use crate::state::Outgoing;
 use crate::{Error, Identity, Storage};
 
@@ -97,6 +97,21 @@ impl<S: Storage> Client<S> {
     /// Unix time, if a gateway's clock has borne it out.
     pub(super) fn true_time(&self, now: Instant) -> Option<Instant> {
         self.clock.as_ref().is_none_or(|clock| clock.faith == Faith::Confirmed).then(|| self.wall(now))
+    }
+
+    /// A clock that is borne out may still differ from the gateway's, and either may be the right one.
+    pub(super) fn true_time_at_most(&self, now: Instant) -> Option<Instant> {
+        self.true_time(now).map(|unix| self.gateways_wall(now).clamp(unix, unix + TOLERANCE))
+    }
+
+    /// A gateway that is far behind has probably lost power.
+    pub(super) fn true_time_at_least(&self, now: Instant) -> Option<Instant> {
+        let gateways = self.gateways_wall(now);
+        self.true_time(now).map(|unix| if unix - gateways <= TOLERANCE { unix.min(gateways) } else { unix })
+    }
+
+    pub(super) fn gateways_wall(&self, now: Instant) -> Instant {
+        self.clock.as_ref().and_then(|clock| clock.gateways_wall(now)).unwrap_or(self.wall(now))
     }
 
     /// For what must rank above all that this identity has made before, even in a life that it has forgotten.

@@ -17,6 +17,7 @@ mod receipts;
 mod releases;
 mod restore;
 mod roster;
+mod seams;
 mod sending;
 mod series;
 mod trains;

@@ -1,0 +1,124 @@
+//! Where the texts of a phone stand among those of a laptop that was restored from it, when clocks are wrong.
+
+use std::time::Duration;
+
+use harbor_bundle::Class;
+use harbor_client::Draft;
+
+use crate::world::*;
+
+const IN_ORDER: [&str; 2] = ["first", "second"];
+const HOUR_S: i64 = 3600;
+const DAY_S: i64 = 24 * HOUR_S;
+
+fn set_clock(world: &mut World, who: usize, wrong_s: i64) {
+    world.wrong_s[who] = wrong_s;
+    world.restart(who);
+}
+
+/// The phone's text lies on a node that is down, and the laptop's overtakes it.
+fn with_a_forgotten_text(mut world: World, [phone_s, laptop_s, reader_s]: [i64; 3]) -> Vec<String> {
+    set_clock(&mut world, B, reader_s);
+    set_clock(&mut world, A, phone_s);
+    let backup = world.backup(A);
+    world.send(A, B, "first");
+    let held_up = world.take_air();
+    world.wait(secs(10));
+    world.wrong_s[A] = laptop_s;
+    world.restore(A, backup, true);
+    world.send(A, B, "second");
+    world.flush();
+    world.wait(secs(15));
+    held_up.into_iter().for_each(|parcel| _ = world.hand(B, &Parcel { written: world.now, ..parcel }));
+    world.screen(B, A)
+}
+
+/// Both texts are `counted` on their way, and then lie on a node that is down. The reader's clock is set between them.
+fn back_on_the_phone(
+    mut world: World,
+    [phone_s, laptop_s]: [i64; 2],
+    reader_s: [i64; 2],
+    [counted, down]: [Duration; 2],
+) -> Vec<String> {
+    let (phone, mut parcels) = (world.backup(A), Vec::new());
+    for (wrong_s, is_told, class, text) in
+        [(laptop_s, true, Class::Normal, "first"), (phone_s, false, Class::Emergency, "second")]
+    {
+        world.wrong_s[A] = wrong_s;
+        world.restore(A, phone.clone(), is_told);
+        world.send_as(A, B, class, text, Draft::DEFAULT_LIFETIME);
+        parcels.extend(world.take_air().into_iter().filter(Parcel::is_message));
+        world.wait(secs(5));
+    }
+    world.wait(counted + down);
+    for (parcel, wrong_s) in parcels.into_iter().zip(reader_s) {
+        set_clock(&mut world, B, wrong_s);
+        world.hand(B, &Parcel { written: parcel.written + down, ..parcel });
+    }
+    world.screen(B, A)
+}
+
+#[test]
+fn a_forgotten_text_stands_above_a_newer_one_though_their_readers_clock_is_wrong() {
+    for reader_s in [0, 50, 300, -300, 5 * HOUR_S, -5 * HOUR_S, 3 * DAY_S, -400 * DAY_S] {
+        assert_eq!(with_a_forgotten_text(World::on_devices(0), [0, 0, reader_s]), IN_ORDER, "{reader_s}");
+    }
+}
+
+#[test]
+fn a_forgotten_text_stands_above_a_newer_one_from_a_laptop_that_is_a_little_slow() {
+    assert_eq!(with_a_forgotten_text(World::on_devices(0), [0, -50, 0]), IN_ORDER);
+}
+
+#[test]
+#[should_panic(expected = "they are out of order")]
+fn known_issue_a_forgotten_text_from_a_wrong_clock_stands_above_a_newer_one() {
+    assert_eq!(with_a_forgotten_text(World::on_devices(0), [-300, 0, 0]), IN_ORDER, "they are out of order");
+}
+
+#[test]
+#[should_panic(expected = "they are out of order")]
+fn known_issue_a_forgotten_text_stands_above_one_of_seconds_later_for_a_reader_who_is_a_little_slow() {
+    assert_eq!(with_a_forgotten_text(World::on_devices(0), [0, 0, -50]), IN_ORDER, "they are out of order");
+}
+
+#[test]
+fn a_new_text_from_an_old_phone_stays_at_the_end_whichever_devices_clocks_are_wrong() {
+    let errors_s = [0, 60, -60, 300, -300, 9 * DAY_S, 400 * DAY_S];
+    let pairs = || errors_s.into_iter().flat_map(|first| errors_s.map(|second| [first, second]));
+    for (senders_s, reader_s) in pairs().flat_map(|senders| pairs().map(move |reader| (senders, reader))) {
+        for (is_slow, counted) in [(false, secs(0)), (false, secs(200)), (true, secs(200))] {
+            let mut world = World::on_devices(0);
+            world.outlook = if is_slow { BUSY } else { world.outlook };
+            let screen = back_on_the_phone(world, senders_s, reader_s, [counted, secs(0)]);
+            assert_eq!(screen, IN_ORDER, "{senders_s:?} {reader_s:?} {is_slow} {counted:?}");
+        }
+    }
+}
+
+#[test]
+fn a_new_text_from_a_slow_phone_stays_at_the_end_after_an_outage() {
+    for reader_s in [0, 50, -50, 300, -300] {
+        let screen = back_on_the_phone(World::on_devices(0), [-60, 0], [reader_s; 2], [secs(0), secs(600)]);
+        assert_eq!(screen, IN_ORDER, "{reader_s}");
+    }
+}
+
+#[test]
+fn a_new_text_from_an_old_phone_stays_at_the_end_however_wrong_the_gateways_clock() {
+    for gateway_s in [50, -50, 300, -300, 9 * DAY_S, -400 * DAY_S] {
+        for (reader_s, down) in [(0, secs(0)), (-HOUR_S, secs(0)), (-HOUR_S, secs(600))] {
+            let mut world = World::on_devices(0);
+            world.gateway_wrong_s = gateway_s;
+            let screen = back_on_the_phone(world, [0, 0], [reader_s; 2], [secs(0), down]);
+            assert_eq!(screen, IN_ORDER, "{gateway_s} {reader_s} {down:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "they are out of order")]
+fn known_issue_a_new_text_from_an_old_phone_stays_below_an_undated_one_that_was_held_up() {
+    let screen = back_on_the_phone(World::on_devices(0), [0, -300], [0, 0], [secs(0), secs(600)]);
+    assert_eq!(screen, IN_ORDER, "they are out of order");
+}
