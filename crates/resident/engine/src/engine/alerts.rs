@@ -58,6 +58,7 @@ impl Engine {
         extras: Extras,
         term: Option<Term>,
     ) -> Result<Option<Alert>, Problem> {
+        self.take_back_identity()?;
         let now = self.now;
         let id = self.resident()?.0.issue_alert_with(now, thread, warning, extras, term)?.id;
         Ok(self.alert_with(id))

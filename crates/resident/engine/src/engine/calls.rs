@@ -235,6 +235,7 @@ impl Engine {
             Mark::Taken => harbor_client::Mark::Taken,
             Mark::Closed => harbor_client::Mark::Closed,
         };
+        self.take_back_identity()?;
         self.retell(id, call)?;
         let (now, (client, _)) = (self.now, self.resident()?);
         Ok(if withdraws { client.withdraw_mark(now, call) } else { client.mark(now, call, mark) }?)
