@@ -7,7 +7,13 @@ import { SITE, isWalkUp, keepEngine, script } from "./way.js";
 /** @import {Restart, Stop, ToPage, ToWorker} from "./messages.js" */
 /** @typedef {Extract<ToPage, {ready: true} | {line: string} | {stop: Stop}>} News */
 
+/** Tabs that start this close together may each hear the other's claim. A claim that seems older still is by a clock that was put back. */
+const CROSSING_MS = 10_000;
+
 const tabs = otherTabs();
+/** The fraction parts two tabs of one millisecond. */
+const openedAt = Date.now() + Math.random();
+let hasGivenWay = false;
 /** @type {Map<number, import("./sockets.js").Socket>} */
 const sockets = new Map();
 /** @type {News[]} */
@@ -124,7 +130,11 @@ function obey(order) {
 }
 
 // This only spares the older tab a wait. The store itself never lets two tabs write.
-tabs?.addEventListener("message", () => isFleeting || obey({ stop: "elsewhere" }));
+tabs?.addEventListener("message", ({ data }) => {
+  if (isFleeting || (data < openedAt && openedAt - data < CROSSING_MS)) return;
+  hasGivenWay = true;
+  obey({ stop: "elsewhere" });
+});
 addEventListener("online", () => post({ moved: true }));
 document.addEventListener("visibilitychange", () => document.hidden || post({ moved: true }));
 // A page that is kept for the back button would hold the store.
@@ -138,7 +148,7 @@ document.addEventListener("freeze", () => {
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 /** The worker loads meanwhile, but an update goes before it runs, as its downloads would hold that up. */
-export const started = (isWalkUp ? Promise.resolve() : takeUpdate().catch(() => {})).then(() =>
-  tabs?.postMessage("mine"),
-);
+export const started = (isWalkUp ? Promise.resolve() : takeUpdate().catch(() => {})).then(() => {
+  if (!hasGivenWay) tabs?.postMessage(openedAt);
+});
 start();
