@@ -136,9 +136,10 @@ impl<D: Disk> Node<D> {
         is_taken
     }
 
-    /// The same for a record of theirs that is no bundle.
-    pub fn handle_orphan_record(&mut self, now: Instant, record: &[u8]) {
-        self.whereabouts.take_in(context!(self, now), record);
+    /// The same for all the records of one log that are no bundles.
+    pub fn handle_orphan_records(&mut self, now: Instant, records: &[Vec<u8>]) {
+        records.iter().for_each(|record| self.whereabouts.take_in(context!(self, now), record));
+        self.apps.take_in(context!(self, now), records);
     }
 
     /// Counts input that the driver could not decode.

@@ -316,9 +316,9 @@ impl<D: Disk> Stack<D> {
         self.node.store_mut().stats().failing
     }
 
-    /// Takes in the alerts, plans and residents of [`Orphans`]. They are safe once [`Self::durable`] reaches the mark.
+    /// Takes in the records that are no bundles of [`Orphans`]. They are safe once [`Self::durable`] reaches the mark.
     pub fn take_orphan_records(&mut self, now: Instant, records: &[Vec<u8>]) -> Mark {
-        records.iter().for_each(|record| self.node.handle_orphan_record(now, record));
+        self.node.handle_orphan_records(now, records);
         self.bulletins.take_in(now, records);
         self.node.store_mut().mark()
     }

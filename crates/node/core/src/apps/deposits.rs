@@ -50,6 +50,11 @@ fn cost(pieces: &VecDeque<Piece>) -> usize {
     pieces.iter().map(Piece::cost).sum()
 }
 
+fn decode(record: &[u8]) -> Option<(Sender, &[u8])> {
+    let (id, sealed) = record.strip_prefix(&[DEPOSIT_V1])?.split_first_chunk()?;
+    Some((Sender(*id), sealed))
+}
+
 impl Deposits {
     pub fn new(quota_bytes: u64) -> Self {
         let disk_bytes_left = (quota_bytes / QUOTA_DIVISOR).cast_signed();
@@ -58,15 +63,29 @@ impl Deposits {
 
     /// Takes up a record at the start. False if it is no deposit.
     pub fn replay(&mut self, record: Key, bytes: &[u8]) -> bool {
-        let Some((id, sealed)) = bytes.strip_prefix(&[DEPOSIT_V1]).and_then(<[u8]>::split_first_chunk) else {
-            return false;
-        };
+        let Some((resident, sealed)) = decode(bytes) else { return false };
         let piece = Piece { sealed: Bytes::copy_from_slice(sealed), record: Some(record) };
         self.disk_bytes_left -= piece.cost() as i64;
-        let mut pieces = self.take(Sender(*id));
+        let mut pieces = self.take(resident);
         pieces.push_back(piece);
-        self.put(Sender(*id), pieces);
+        self.put(resident, pieces);
         true
+    }
+
+    /// Takes in a record of another log, if it is a deposit. It may be an old backup's, so it stands before the pieces that
+    /// are here, and takes the room of none.
+    pub fn take_in<D: Disk>(&mut self, store: &mut Store<D>, record: &[u8]) {
+        let Some((resident, sealed)) = decode(record) else { return };
+        let mut piece = Piece { sealed: Bytes::copy_from_slice(sealed), record: None };
+        let is_wanted = |(_, pieces): &(_, VecDeque<Piece>)| {
+            pieces.iter().all(|it| it.sealed != sealed) && cost(pieces) + piece.cost() <= MOST_BYTES_EACH
+        };
+        if self.bytes + piece.cost() <= MOST_BYTES && self.held.get(&resident).is_none_or(is_wanted) {
+            self.write(store, resident, &mut piece);
+            let mut pieces = self.take(resident);
+            pieces.push_front(piece);
+            self.put(resident, pieces);
+        }
     }
 
     pub fn add<D: Disk>(&mut self, store: &mut Store<D>, resident: Sender, sealed: &[u8], replaces: bool) {
@@ -85,14 +104,18 @@ impl Deposits {
         {
             self.forget(store, oldest);
         }
-        if piece.record.is_none() && self.disk_bytes_left >= piece.cost() as i64 {
-            piece.record = store.put(&[&[DEPOSIT_V1], &resident.0[..], sealed].concat()).ok();
-            self.disk_bytes_left -= piece.record.map_or(0, |_| piece.cost() as i64);
-        }
+        self.write(store, resident, &mut piece);
         pieces.push_back(piece);
         self.put(resident, pieces);
         while let Some(&oldest) = self.by_serial.values().next().filter(|_| self.bytes > MOST_BYTES) {
             self.take(oldest).into_iter().for_each(|piece| self.forget(store, piece));
+        }
+    }
+
+    fn write<D: Disk>(&mut self, store: &mut Store<D>, resident: Sender, piece: &mut Piece) {
+        if piece.record.is_none() && self.disk_bytes_left >= piece.cost() as i64 {
+            piece.record = store.put(&[&[DEPOSIT_V1], &resident.0[..], &piece.sealed[..]].concat()).ok();
+            self.disk_bytes_left -= piece.record.map_or(0, |_| piece.cost() as i64);
         }
     }
 

@@ -169,6 +169,12 @@ impl Apps {
         }
     }
 
+    /// Takes in what apps had left in another log.
+    pub fn take_in<D: Disk>(&mut self, cx: &mut Context<D>, records: &[Vec<u8>]) {
+        self.standbys.take_in(cx, records);
+        records.iter().rev().for_each(|record| self.deposits.take_in(cx.custody.store_mut(), record));
+    }
+
     /// Runs the timers, and hands out mail. Call it after each turn of routing.
     pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>) {
         self.driven_at = cx.now;

@@ -65,6 +65,11 @@ impl Outcomes {
         true
     }
 
+    /// Those of the marks that are kept, with their calls.
+    pub fn versions(&self) -> impl Iterator<Item = (CallName, u32)> {
+        self.held.iter().map(|(&(_, name), (record, _))| (name, record.version))
+    }
+
     pub fn keep<D: Disk>(
         &mut self,
         cx: &mut Context<D>,

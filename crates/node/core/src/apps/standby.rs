@@ -3,7 +3,7 @@
 //! A caller's app and node let go of a call at its first answer, and a desk's app may stop in any way. So it leaves each
 //! open call here, and says what becomes of it. That costs no air unless the call has to go on.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -123,7 +123,23 @@ impl Standbys {
         true
     }
 
-    fn keep<D: Disk>(&mut self, cx: &mut Context<D>, app: AppId, record: Record) {
+    /// Takes in the open calls of another log. It may be an old backup's, so each is left out if either log has later marks
+    /// of it, or if it is so old that this one would have forgotten them.
+    pub(super) fn take_in<D: Disk>(&mut self, cx: &mut Context<D>, records: &[Vec<u8>]) {
+        let (mut theirs, uptime) = (Self::default(), cx.custody.clock.uptime(cx.now));
+        records.iter().for_each(|record| _ = theirs.replay(cx.now, Key(0), record));
+        let marked = BTreeSet::from_iter(self.outcomes.versions().chain(theirs.outcomes.versions()));
+        for (name, Held { record, .. }) in theirs.held {
+            let is_outdated = marked.range((name, 0)..=(name, u32::MAX)).any(|&(_, it)| it > record.version)
+                || self.held.get(&name).is_some_and(|held| held.record.version >= record.version)
+                || record.written + LONGEST_STAY < uptime;
+            if !is_outdated {
+                self.keep(cx, None, Record { written: uptime, ..record });
+            }
+        }
+    }
+
+    fn keep<D: Disk>(&mut self, cx: &mut Context<D>, app: Option<AppId>, record: Record) {
         if !self.held.contains_key(&record.name) && self.held.len() >= MOST_CALLS {
             return cx.tally.drop("too_many_open_calls");
         }
@@ -139,10 +155,12 @@ impl Standbys {
                 Held::new(cx.now, record, None)
             }
         };
-        held.apps.retain(|&it| it != app);
-        held.apps.push(app);
-        held.is_mailed = false;
-        held.alone_since = held.alone_since.filter(|_| self.unseeing.contains(&app));
+        if let Some(app) = app {
+            held.apps.retain(|&it| it != app);
+            held.apps.push(app);
+            held.is_mailed = false;
+            held.alone_since = held.alone_since.filter(|_| self.unseeing.contains(&app));
+        }
         if held.key.is_none() && self.disk_bytes < cx.custody.quota_bytes() / QUOTA_DIVISOR {
             let bytes = held.record.encode();
             held.key = cx.custody.store_mut().put(&bytes).ok();
@@ -244,7 +262,7 @@ impl Apps {
                 let (written, age) = (cx.custody.clock.uptime(cx.now), age.min(LONGEST_STAY));
                 self.standbys.keep(
                     cx,
-                    app,
+                    Some(app),
                     Record { name, dispatcher: sender.0, sealed, letter, written, age, version },
                 );
             }

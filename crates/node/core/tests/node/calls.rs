@@ -1,7 +1,8 @@
 //! Only a dispatcher's own key stands for their desk.
 
-use harbor_bundle::{Call, Envelope, Kind, Lifetime};
+use harbor_bundle::{Call, Envelope, Instant, Kind, Lifetime};
 use harbor_region::{Desk, NodeId};
+use harbor_store::{Config, MemoryDisk, Store};
 
 use crate::rig::{Manner, Rig, WIFI, region};
 
@@ -33,4 +34,27 @@ fn a_resident_with_a_desks_hint_takes_none_of_its_calls() {
     rig.release(caller, call.id());
     rig.attach(near, 0);
     assert_eq!(rig.apps[near].copies_of(&call), 1);
+}
+
+#[test]
+fn another_logs_open_call_is_taken_in_unless_it_may_have_been_closed() {
+    const OPEN: &[u8] = b"\x09its namedispatch\x04call\x01\x06letter\x05\x00\x3c\x00\x07";
+    let marks = |version| [b"\x0acolleaguits name\x05\x00", &[version][..], b"\x06letter"].concat();
+    let is_taken_in = |here: Option<Vec<u8>>, there: Option<Vec<u8>>| {
+        let config = Config { quota_bytes: 1 << 20, seed: 1 };
+        let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
+        here.iter().for_each(|record| _ = store.put(record).unwrap());
+        let _ = store.drive(0);
+        let mut rig = Rig::line(&[64]);
+        rig.kill(0);
+        rig.start(0, store.into_disk());
+        let before = rig.status(0).store.live_bytes;
+        rig.node(0)
+            .take_orphan_records(Instant::ZERO, &Vec::from_iter(there.into_iter().chain([OPEN.into()])));
+        rig.status(0).store.live_bytes > before
+    };
+    let clock_at = |days: u64| [&[4], &(days * 86_400_000).to_be_bytes()[2..]].concat();
+    assert!([None, Some(marks(7)), Some(clock_at(13))].into_iter().all(|here| is_taken_in(here, None)));
+    assert!(![OPEN.into(), marks(8), clock_at(15)].into_iter().any(|here| is_taken_in(Some(here), None)));
+    assert!(is_taken_in(None, Some(marks(7))) && !is_taken_in(None, Some(marks(8))));
 }

@@ -68,8 +68,7 @@ async fn a_backup_by_an_earlier_release_cuts_off_nothing_after_the_upgrade() -> 
 }
 
 #[tokio::test]
-#[should_panic(expected = "the folder's own records are gone: [false, false]")]
-async fn known_issue_a_backup_that_has_gone_further_leaves_the_folder_its_open_calls_and_deposits() {
+async fn a_backup_that_has_gone_further_leaves_the_folder_its_open_calls_and_deposits() {
     const STANDBY: &[u8] = b"\x09its namedispatch\x04call\x01\x06letter\x05\x00\x3c\x00\x07";
     const DEPOSIT: &[u8] = b"\x08residentsealed bytes";
     let play = async || -> anyhow::Result<[bool; 2]> {
