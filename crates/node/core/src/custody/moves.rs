@@ -22,6 +22,7 @@ impl<D: Disk> Custody<D> {
             return self.merge(key, held, &bundle.route);
         }
         if !self.can_take(&bundle, can_leave) {
+            self.make_room_for_refused(bundle.envelope.sealed.len() as u64);
             return None;
         }
         let record = self.record_of(now, id, bundle);

@@ -268,11 +268,21 @@ impl<D: Disk> Custody<D> {
         }
         // One that is still here when the store has emptied again is like any other.
         let must_wait = self.percent_full_with(0) >= PASSING_FILES_PERCENT && self.passing_file_bytes() > 0;
-        let wanted_bytes = sealed_bytes + self.quota_bytes / 100 * BESIDE_PASSING_FILE_PERCENT;
         !must_wait
             && !self.is_nearly_full()
             && self.leaves_free(sealed_bytes, Claim::Relief)
-            && self.store.room_bytes() + self.aside.bytes >= wanted_bytes
+            && self.store.room_bytes() + self.aside.bytes >= self.room_to_pass(sealed_bytes)
+    }
+
+    fn room_to_pass(&self, file_bytes: u64) -> u64 {
+        file_bytes + self.quota_bytes / 100 * BESIDE_PASSING_FILE_PERCENT
+    }
+
+    /// An idle store leaves some waste for good, which may be all that keeps a file out. Its bringer will try again.
+    pub(super) fn make_room_for_refused(&mut self, sealed_bytes: u64) {
+        if is_file(sealed_bytes) && !self.is_nearly_full() {
+            self.store.want_room(self.room_to_pass(sealed_bytes).saturating_sub(self.aside.bytes));
+        }
     }
 
     /// Whether a text that passes may wait for the radio in a store that is full for others.

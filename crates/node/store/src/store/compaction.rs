@@ -37,6 +37,8 @@ pub(super) struct Compaction {
     settling: Option<(u32, u64)>,
     /// When a segment that is waiting becomes due.
     pub wake_ms: Option<u64>,
+    /// Room that has been asked for, until there is that much or no round would give more.
+    wanted_bytes: u64,
 }
 
 #[derive(Debug, Default)]
@@ -78,6 +80,15 @@ impl Compaction {
 }
 
 impl<D: Disk> Store<D> {
+    /// Frees waste that would otherwise be left, if that can bring [`Self::room_bytes`] up to this.
+    pub fn want_room(&mut self, bytes: u64) {
+        let (room, waste) = (self.room_bytes(), self.log.size_bytes.saturating_sub(self.log.live_bytes));
+        if room < bytes && bytes <= room + waste {
+            self.compaction.wanted_bytes = self.compaction.wanted_bytes.max(bytes);
+            self.changed = true;
+        }
+    }
+
     /// Takes the round as far as one step allows. Whatever is left waits for a sync or `wake_ms`.
     pub(super) fn compact(&mut self, now_ms: u64) -> io::Result<()> {
         self.compaction.wake_ms = None;
@@ -137,7 +148,9 @@ impl<D: Disk> Store<D> {
         // Waste of 5/8, with a round under way, keeps the files under twice the size of 150-byte records.
         let wasteful = total_gain > SLACK_BYTES.max(self.log.live_bytes * 5 / 8);
         // Space is short, or a large record could be refused for want of what is wasted.
-        let tight = self.room_bytes() < (self.quota_bytes / 8).max(total_gain);
+        let is_wanted = self.room_bytes() < self.compaction.wanted_bytes;
+        let tight = is_wanted || self.room_bytes() < (self.quota_bytes / 8).max(total_gain);
+        let copies_for_each_gained = if is_wanted { 32 } else { 8 };
         // One census serves every segment that needs one, but only spare room may pay for it in advance.
         let served = self.log.segments.values().filter(|segment| segment.needs_census).count().max(1) as u64;
         let census_cost =
@@ -149,7 +162,9 @@ impl<D: Disk> Store<D> {
             let gain = u64::from(segment.len()).saturating_sub(live + cost);
             let free = live == 0 && self.log.active != Some(segment.name.number);
             gain > 0
-                && (free || wasteful && gain >= live / 2 || tight && gain >= live.max(segment_bytes / 2) / 8)
+                && (free
+                    || wasteful && gain >= live / 2
+                    || tight && gain >= live.max(segment_bytes / 2) / copies_for_each_gained)
         };
 
         let settling = self.compaction.settling.take();
@@ -169,6 +184,9 @@ impl<D: Disk> Store<D> {
             } else if best.is_none_or(|best| share(segment, best) < share(best, segment)) {
                 best = Some(segment);
             }
+        }
+        if !is_wanted || best.is_none() {
+            self.compaction.wanted_bytes = 0;
         }
         best.map(|segment| segment.name.number)
     }
