@@ -272,10 +272,10 @@ impl<S: Storage> Client<S> {
         if matches!(form, Form::Introduction { .. }) {
             extras.handle = None;
         }
-        if self.outbox.all_of(conversation.handle).next().is_some() {
-            extras.gap_expiry = conversation.sending.horizon.code(now, since_writing, message.lifetime);
-        } else {
-            conversation.sending.horizon = Horizon::default();
+        // A restored recipient may lack what they have confirmed, and that may outlive this message.
+        let horizon = &conversation.sending.horizon;
+        if self.outbox.all_of(conversation.handle).next().is_some() || horizon.covers(message.expiry) {
+            extras.gap_expiry = horizon.code(now, since_writing, message.lifetime);
         }
         // An emergency must stay short, and bulk may be slower than a receipt of its own.
         if message.class == Class::Normal {

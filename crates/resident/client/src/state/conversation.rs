@@ -58,7 +58,7 @@ pub struct Sending {
     pub digest: Print,
     /// Positions go on from one series to the next.
     pub last_pos: u64,
-    /// Covers every message without a receipt.
+    /// Covers every message of the series. A cancellation leaves only those that are unsettled.
     pub horizon: Horizon,
     pub ratchet: Option<Ratchet>,
     pub offer: Option<PendingOffer>,

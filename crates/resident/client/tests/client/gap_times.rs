@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use harbor_bundle::Instant;
 use harbor_bundle::app::Outlook;
+use harbor_bundle::{Class, Instant};
 use harbor_client::Draft;
 
 use crate::world::*;
@@ -102,4 +102,48 @@ fn known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_m
     assert!(world.hand(B, &next));
     world.wait(60 * HOUR);
     assert_ne!(world.screen(B, A), ["-", "next"], "it is missing early");
+}
+
+/// B has confirmed a text, and has then gone back to before it.
+fn after_a_forgotten_text() -> World {
+    let mut world = World::friends();
+    let backup = world.backup(B);
+    let forgotten = world.send(A, B, "forgotten");
+    world.flush();
+    assert!(world.is_delivered(A, forgotten));
+    world.restore(B, backup, true);
+    world.take_air();
+    world
+}
+
+fn is_awaited_for_its_lifetime(mut world: World) {
+    world.wait(Draft::DEFAULT_LIFETIME - HOUR);
+    assert_eq!(world.screen(B, A)[0], "?", "it is missing early");
+    world.wait(3 * HOUR);
+    assert_eq!(world.screen(B, A)[0], "-");
+}
+
+#[test]
+fn a_text_that_a_restored_recipient_had_confirmed_is_not_missing_as_soon_as_a_brief_one_expires() {
+    for order in [&[0][..], &[1], &[1, 0]] {
+        let mut world = after_a_forgotten_text();
+        ["one", "two"].into_iter().for_each(|text| _ = world.send_as(A, B, Class::Normal, text, secs(60)));
+        let brief = world.take_air();
+        order.iter().for_each(|&place| assert!(world.hand(B, &brief[place])));
+        is_awaited_for_its_lifetime(world);
+    }
+}
+
+/// A gap has one time, and the next text says not to wait for a cancelled one.
+#[test]
+#[should_panic(expected = "it is missing early")]
+fn known_issue_a_text_that_a_restored_recipient_had_confirmed_is_not_missing_with_a_cancelled_one() {
+    let mut world = after_a_forgotten_text();
+    let cancelled = world.send(A, B, "cancelled");
+    world.take_air();
+    assert!(world.apps[A].cancel(world.now, cancelled).unwrap());
+    world.send(A, B, "next");
+    let next = world.take_one();
+    assert!(world.hand(B, &next));
+    is_awaited_for_its_lifetime(world);
 }
