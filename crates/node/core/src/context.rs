@@ -30,6 +30,9 @@ impl<D: Disk> Context<'_, D> {
             if self.can_leave(to, journey) {
                 return self.custody.take_in(self.now, bundle, || true);
             }
+            if self.may_bulk_wait_for_air(to, journey) {
+                return self.custody.take_in_bulk_to_wait(self.now, bundle);
+            }
             self.may_wait_for_air(to, journey).then(|| self.custody.take_in_to_wait(self.now, bundle))?
         })
     }
@@ -38,8 +41,24 @@ impl<D: Disk> Context<'_, D> {
     /// not close the way by its modem.
     fn may_wait_for_air(&mut self, to: Mailbox, journey: Journey) -> bool {
         journey.lane == Lane::Text
-            && journey.target != self.me
             && self.custody.has_room_to_wait(to, journey.target, journey.sealed_bytes.into())
+            && self.is_for_air(journey)
+    }
+
+    /// The same for bulk, also if this node is the keeper that sends it on.
+    fn may_bulk_wait_for_air(&mut self, to: Mailbox, journey: Journey) -> bool {
+        journey.lane == Lane::Bulk && self.custody.has_room_for_bulk_to_wait(journey.sealed_bytes.into()) && {
+            let target = match Vec::from_iter(self.directory.claimants(to))[..] {
+                [Claimant { at, .. }] if journey.target == self.me => at,
+                _ => journey.target,
+            };
+            self.is_for_air(Journey { target, ..journey })
+        }
+    }
+
+    /// Whether its next hop is a radio that works.
+    fn is_for_air(&mut self, journey: Journey) -> bool {
+        journey.target != self.me
             && self.routes.route(self.now, journey).is_some_and(|step| {
                 !step.is_blocked && !step.has_window && self.routes.graph().is_metered(step.hop.from)
             })

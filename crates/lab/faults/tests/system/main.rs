@@ -2,6 +2,7 @@
 
 mod alerts;
 mod astray;
+mod bulk_for_air;
 mod calls;
 mod detours;
 mod fairness;

@@ -60,9 +60,3 @@ fn the_seeds_that_once_failed_untraced_pass() {
 fn known_issue_a_megabyte_crosses_its_windows_within_a_day() {
     Trial::draw_on(2_049_995, ModemKind::Ideal).play().unwrap_or_else(|failure| panic!("{failure}"));
 }
-
-#[test]
-#[should_panic(expected = "could have arrived, and was never shown")]
-fn known_issue_a_message_that_could_have_arrived_in_an_untraced_seed_is_shown() {
-    Trial::draw(54_005_077).play().unwrap_or_else(|failure| panic!("{failure}"));
-}

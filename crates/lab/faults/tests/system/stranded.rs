@@ -39,6 +39,12 @@ fn known_issue_a_trial_settles_only_after_more_than_a_day() {
     play_open("21051351");
 }
 
+#[test]
+#[should_panic(expected = "could have arrived, and was never shown")]
+fn known_issue_a_long_text_crosses_a_lossy_channel_of_short_frames() {
+    play_open("55100241");
+}
+
 /// A forger alters deliveries, and a restored app takes one for a contact's locked mail.
 #[test]
 #[should_panic(expected = "a message or gap that nobody sent")]

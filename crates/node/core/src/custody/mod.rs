@@ -5,6 +5,7 @@
 
 mod acks;
 mod aside;
+mod bulk_for_air;
 mod chains;
 mod clock;
 mod entry;
@@ -61,6 +62,8 @@ pub struct Custody<D> {
     /// The size of each sender's own records.
     held_bytes: FxHashMap<Sender, u64>,
     destinations: Destinations,
+    /// The last bulk that was let in past its part of the store, to wait for the radio.
+    bulk_for_air: Option<Fingerprint>,
     aside: Aside,
     misfits: Misfits,
     serial: u32,
@@ -119,6 +122,7 @@ impl<D: Disk> Custody<D> {
             quota_bytes,
             held_bytes,
             destinations,
+            bulk_for_air: None,
             aside: Aside::default(),
             misfits: Misfits::default(),
             serial: 0,
