@@ -134,6 +134,19 @@ fn timed_out() -> Exit {
 /// Collects the mail that came while the app was not running. It times out if a gateway has more than would come.
 pub(super) fn fetch(session: &mut Session) -> anyhow::Result<Exit> {
     session.me()?;
+    let exit = collect(session)?;
+    if is_full_desk(session.status()) {
+        complain("This device is full, so no calls can reach this desk. Free some room.");
+        return Ok(Exit::TimedOut);
+    }
+    Ok(exit)
+}
+
+fn is_full_desk(status: &Status) -> bool {
+    status.leaves_emergencies && status.me.as_ref().is_some_and(|me| me.is_desk)
+}
+
+fn collect(session: &mut Session) -> anyhow::Result<Exit> {
     if !session.is_passing() {
         return Ok(Exit::Done);
     }
@@ -144,7 +157,7 @@ pub(super) fn fetch(session: &mut Session) -> anyhow::Result<Exit> {
     let (mut seen, gives_up) = (session.status().revision, Instant::now() + LONGEST_FETCH);
     while !session.next_changes(None, &mut seen, Some(gives_up.min(Instant::now() + LULL)))?.is_empty() {}
     let gives_up = Instant::now() + LONGEST_COLLECTION;
-    while !session.call::<bool>(&Command::Collect)? {
+    while !is_full_desk(session.status()) && !session.call::<bool>(&Command::Collect)? {
         if Instant::now() > gives_up || !await_gateway(session)? {
             return Ok(timed_out());
         }

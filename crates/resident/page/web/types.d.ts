@@ -461,6 +461,10 @@ reach: { [key in string]: Reach }, handover: Handover | null,
  */
 failure: string | null, room: Room,
 /**
+ * There is no room even for the calls and emergencies that come, so they stay with the node.
+ */
+leaves_emergencies: boolean,
+/**
  * [`super::Command::MoveOut`] has made a backup, and nothing has come here since.
  */
 is_moved_out: boolean, attention: Attention,

@@ -30,6 +30,8 @@ pub struct Status {
     /// Set while the app can't use its disk. It keeps trying.
     pub failure: Option<String>,
     pub room: Room,
+    /// There is no room even for the calls and emergencies that come, so they stay with the node.
+    pub leaves_emergencies: bool,
     /// [`super::Command::MoveOut`] has made a backup, and nothing has come here since.
     pub is_moved_out: bool,
     pub attention: Attention,

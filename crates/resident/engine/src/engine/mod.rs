@@ -140,6 +140,7 @@ impl Engine {
                 if is_for_emergency && engine.failure.is_some() {
                     engine.load()?;
                 }
+                engine.store.set_optional(true);
                 engine.execute(command)
             })
         };
@@ -190,6 +191,7 @@ impl Engine {
             Err(problem) if problem.cause == Cause::Storage => Err(problem),
             outcome => self.drive().and(outcome),
         };
+        self.store.set_optional(false);
         if let Some(problem) = outcome.as_ref().err().filter(|problem| problem.cause == Cause::Storage) {
             // The client may be ahead of its disk, so it starts again from the last commit.
             (self.client, self.failure) = (None, Some(problem.clone()));
@@ -333,6 +335,7 @@ impl Engine {
     fn publish(&mut self) -> Result<(), Problem> {
         let mut status = Status {
             room: self.store.room(),
+            leaves_emergencies: !self.store.admits_emergencies(),
             is_moved_out: self.is_moved_out,
             handover: self.handover,
             alerts: self.alerts(),

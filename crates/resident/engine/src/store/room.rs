@@ -53,7 +53,7 @@ pub(super) enum Need {
     /// Receipts, marks and the like, which need room for their journal, and keep next to none.
     Upkeep,
     TheirEmergency,
-    /// The word that our emergency has arrived, and attaching, without which none can come.
+    /// The word that our emergency has arrived, and whatever a link needs, without which none can come.
     Answer,
     OurEmergency,
 }
@@ -101,6 +101,8 @@ pub(super) struct Space {
     is_for_emergency: Cell<bool>,
     /// An emergency's receipt has come since the last commit, or a link has opened.
     has_answer: Cell<bool>,
+    /// This step has a command, or mail that could have stayed with the node.
+    is_optional: Cell<bool>,
     /// The greatest need that has found no room, until the reserve has recovered.
     unmet: Cell<Option<Need>>,
 }
@@ -121,6 +123,7 @@ impl Space {
             room: Cell::new(room),
             is_for_emergency: Cell::new(false),
             has_answer: Cell::new(false),
+            is_optional: Cell::new(false),
             unmet: Cell::new(None),
         }
     }
@@ -143,6 +146,11 @@ impl Store {
         self.space.is_for_emergency.set(is_for_emergency);
     }
 
+    /// Only a write that can be refused, or kept out, may count as upkeep. A timer's would end each link in turn.
+    pub fn set_optional(&self, is_optional: bool) {
+        self.space.is_optional.set(is_optional);
+    }
+
     /// Changes whenever a failed write has shut out more.
     pub fn shortage(&self) -> impl PartialEq + use<> {
         (self.room(), self.space.unmet.get())
@@ -151,24 +159,33 @@ impl Store {
     /// Whether to take an envelope of this kind now. The rest is left with the node: a write that fails ends the link,
     /// and the same envelope would end the next.
     pub fn admit(&self, kind: Kind) -> bool {
-        let can_meet = |need: Need| {
-            self.space.unmet.get() < Some(need)
-                || self.space.reserve.borrow().left() >= need.floor() + RECEIPTS_SHARE
-                // It may need a handshake, and lends it the room.
-                || self.has_waiting_emergency()
-        };
-        match kind {
+        let is_admitted = match kind {
             Kind::Bulk => self.room() == Room::Ample,
             Kind::Normal => self.room() != Room::OnlyEmergencies,
-            Kind::Receipt => can_meet(Need::Upkeep),
+            Kind::Receipt => self.can_meet(Need::Upkeep),
             Kind::UrgentReceipt => {
-                let is_admitted = can_meet(Need::Answer);
+                let is_admitted = self.can_meet(Need::Answer);
                 self.space.has_answer.set(is_admitted);
                 is_admitted
             }
-            Kind::Emergency => can_meet(Need::TheirEmergency),
+            Kind::Emergency => self.admits_emergencies(),
             Kind::Note => true,
+        };
+        if is_admitted && matches!(kind, Kind::Bulk | Kind::Normal | Kind::Receipt) {
+            self.set_optional(true);
         }
+        is_admitted
+    }
+
+    pub fn admits_emergencies(&self) -> bool {
+        self.can_meet(Need::TheirEmergency)
+    }
+
+    fn can_meet(&self, need: Need) -> bool {
+        self.space.unmet.get() < Some(need)
+            || self.space.reserve.borrow().left() >= need.floor() + RECEIPTS_SHARE
+            // It may need a handshake, and lends it the room.
+            || self.has_waiting_emergency()
     }
 
     /// Timers that the gateway's clock makes due are then written, before the app is attached.
@@ -179,7 +196,8 @@ impl Store {
     /// What the client's commit of these events is for.
     pub(super) fn take_need(&self, events: &[Event]) -> Need {
         let attaches = events.iter().any(|event| matches!(event, Event::Attached { .. }));
-        let otherwise = if self.space.has_answer.take() || attaches { Need::Answer } else { Need::Upkeep };
+        let keeps_link = self.space.has_answer.take() || attaches || !self.space.is_optional.get();
+        let otherwise = if keeps_link { Need::Answer } else { Need::Upkeep };
         Need::of(events).unwrap_or(otherwise)
     }
 
