@@ -178,6 +178,15 @@ impl<S: Storage> Records<S> {
         }
     }
 
+    /// With those that have yet to be committed. It reads the keys of all records.
+    pub fn rows(&self, table: Table) -> Result<Vec<u64>, Error> {
+        let mut keys = self.storage.keys()?;
+        keys.retain(|key| !self.writes.contains_key(key));
+        keys.extend(self.writes.iter().filter(|(_, written)| written.is_some()).map(|(&key, _)| key));
+        keys.sort();
+        Ok(table.rows(&keys).collect())
+    }
+
     pub fn put(&mut self, table: Table, row: u64, value: &impl Serialize) {
         // Most records fit on the stack, which is much faster than growing a vector.
         let bytes = postcard::to_slice(value, &mut [0; 1024]).map(|bytes| bytes.to_vec());

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use harbor_bundle::ResidentKey;
-use harbor_client::{Body, CallDraft, CallEvent, CallId, CallState, Event, MessageId, ShownCall, Spot};
+use harbor_client::{
+    Body, CallDraft, CallEvent, CallId, CallState, Draft, Event, MessageId, ShownCall, Spot,
+};
 use harbor_region::NodeId;
 
 use super::events::Place as Line;
@@ -40,12 +42,14 @@ impl Store {
                 let id = self.put_reply_line(pos, State::Received, revisions)?;
                 self.fill_reply(id, words, Some(age), desk)
             }
-            CallEvent::ReplyPending { pos } => self.put_reply_line(*pos, State::Pending, revisions).map(drop),
+            CallEvent::ReplyPending { pos } => {
+                self.put_reply_line(*pos, self.kind_of_reply_gap()?, revisions).map(drop)
+            }
             &CallEvent::ReplyMissing { pos } => {
                 self.close_gap(&party::DISPATCH, pos..pos + 1, State::Missing, revisions)
             }
             &CallEvent::ReplyVacant { pos } => {
-                [State::Pending, State::Missing].into_iter().try_for_each(|old| {
+                [State::Pending, State::Missing, State::Elsewhere].into_iter().try_for_each(|old| {
                     self.change_gap(&party::DISPATCH, pos..pos + 1, (old, State::Vacant), revisions)
                 })
             }
@@ -112,6 +116,13 @@ impl Store {
     fn put_dispatch(&self) -> rusqlite::Result<()> {
         self.put_party(&party::DISPATCH, NodeId(0), false)?;
         self.name_caller(&party::DISPATCH, party::DISPATCH_NAME)
+    }
+
+    /// A reply lists its colleagues' of the last days, confirmed or not. So the device before a restore may have had one.
+    fn kind_of_reply_gap(&self) -> rusqlite::Result<State> {
+        let restored_ms: Option<i64> = self.value("SELECT restored_at_ms FROM profile", [])?.flatten();
+        let is_recent = restored_ms.is_some_and(|at_ms| self.time_since(at_ms) < Draft::DEFAULT_LIFETIME);
+        Ok(if is_recent { State::Elsewhere } else { State::Pending })
     }
 
     /// A restored app may get a reply to a call that it has forgotten.

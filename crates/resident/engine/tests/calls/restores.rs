@@ -229,3 +229,35 @@ fn the_link_is_told_how_long_a_call_has_had_no_answer() {
     county.run_s(60);
     assert_eq!(county.engine(maria).emergency_waited(), None);
 }
+
+#[test]
+fn a_restored_dispatcher_gets_the_calls_that_her_colleague_reads_just_before_her_question() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    let backup = county.back_up(maria);
+    county.stop(dev);
+    county.call(ana, "help");
+    county.mark(maria, "help", Mark::Closed);
+    county.stop(ana);
+    county.restore(maria, backup);
+    county.start(maria);
+    county.run_s(10);
+    county.start(dev);
+    county.run_s(60);
+    assert_eq!(county.standing(maria, "help"), by(Stage::Closed, "Maria"));
+}
+
+#[test]
+fn a_restored_caller_awaits_no_reply_that_her_lost_device_had() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    let backup = county.back_up(ana);
+    county.call(ana, "help");
+    county.reply(maria, "help", "first");
+    county.restore(ana, backup);
+    county.start(ana);
+    county.run_s(10);
+    county.reply(maria, "help", "second");
+    county.reply(dev, "help", "third");
+    county.run_s(4 * 86_400);
+    assert_eq!(county.replies(ana), ["second", "third"]);
+    assert!(county.own_lines(ana).iter().any(|line| line.state == State::Elsewhere));
+}

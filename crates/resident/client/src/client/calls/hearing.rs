@@ -74,7 +74,13 @@ impl<S: Storage> Client<S> {
             }
             ToDispatcher::Holds(_) | ToDispatcher::Unseen(_) => {}
             ToDispatcher::Secrets(secrets) => self.hear_secrets(secrets)?,
-            ToDispatcher::CatchUp => self.brief(now, &desk, true)?,
+            ToDispatcher::CatchUp => {
+                self.brief(now, &desk, true)?;
+                // It may have overtaken calls that waited with it. Unacknowledged, it comes again.
+                if self.is_collecting(now) {
+                    return Ok(());
+                }
+            }
         }
         // A gateway sends what a dispatcher has left for themselves.
         if desk.key != self.card().key.0 {

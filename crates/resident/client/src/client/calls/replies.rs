@@ -124,7 +124,7 @@ impl<S: Storage> Client<S> {
 
     /// A reply that was waiting in a backup may have been sent or cancelled since.
     pub(super) fn withhold_replies(&mut self) -> Result<(), Error> {
-        for row in Table::SentReplies.rows(&self.records.storage.keys()?) {
+        for row in self.records.rows(Table::SentReplies)? {
             for reply in self.records.get::<Vec<SentReply>>(Table::SentReplies, row)? {
                 if let Some(Letter { is_saved: false, .. }) =
                     self.records.find(Table::Letter, reply.letter)?

@@ -80,7 +80,7 @@ impl<S: Storage> Client<S> {
     /// It reads the keys of all records, so it is only for what is rare.
     fn shown_calls(&self) -> Result<Vec<(CallId, DeskCall)>, Error> {
         let mut calls = Vec::new();
-        for row in Table::DeskCall.rows(&self.records.storage.keys()?) {
+        for row in self.records.rows(Table::DeskCall)? {
             let record: DeskCall = self.records.get(Table::DeskCall, row)?;
             calls.extend(record.caller.is_some().then_some((CallId(row), record)));
         }

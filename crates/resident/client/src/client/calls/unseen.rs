@@ -251,9 +251,13 @@ impl<S: Storage> Client<S> {
 
     /// An app that runs only for moments must get to its chores too, so it asks whether all its mail has come.
     pub(in crate::client) fn ask_if_collected(&mut self, now: Instant) {
-        if self.is_dispatcher() && self.calls.collects_until.is_some_and(|until| until > now) {
+        if self.is_dispatcher() && self.is_collecting(now) {
             self.tell_node(ToNode::AskBacklog);
         }
+    }
+
+    pub(super) fn is_collecting(&self, now: Instant) -> bool {
+        self.calls.collects_until.is_some_and(|until| until > now)
     }
 
     /// They wait for the plan, which says who the desks are, and for the marks that came while the app was away.
