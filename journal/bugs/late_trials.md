@@ -48,7 +48,26 @@ Nodes send calls on 480 times, and emergencies take 103 KB of air where texts ta
 | A and B, and no repeats | 12, 14, 13 |
 
 So repair is not the cause. Each node at which a call waits for the air sends a copy to another desk, and that copy waits and is copied in turn. 85cb530 had rule A and lacked B.
-None of these was kept. Those that help take away what gets a call past an unknown fault or a closed window, and a late call is worse than a late text. Left to try: one bound on both rules for each call at a node, whichever desk its copies are for.
+None of these was kept. Those that help take away what gets a call past an unknown fault or a closed window, and a late call is worse than a late text.
+
+A second attempt, at d132dea5, bounded both rules for each call at a node. That gained little, so we counted what the desks send. A desk tells every dispatcher whom a copy lists that it keeps the call, by an emergency letter, and does so for each further copy.
+With the first bound below, eight calls still came to desks 279 times, and brought about 330 such letters. 0.3.0's program settles the trial's seed and the next eight in 9 to 11 hours.
+
+| change | hours, on its seed and the next two | range on nine seeds |
+| --- | --- | --- |
+| None | 21, 27, 27 | 20 to 28 |
+| C: a waiting call goes on only to a dispatcher for whom this node has had no copy | 18, 26, 22 | 18 to 27 |
+| C, and a node sends each call on only once for waiting | 17, 19, 23 | |
+| The letter for a further copy goes as a text | 19, 23, 25 | |
+| D: no such letter while an earlier one to that dispatcher is unacknowledged | 17, 23, 21 | 16 to 23 |
+| C and D | 18, 19, 21 | 16 to 21 |
+| D, and none for a further copy that lists this desk | 13, 22, 22 | 13 to 22 |
+| D, and none until the call's age has doubled | 16, 18, 21 | 16 to 23 |
+| No letter for a further copy | 12, 20, 19 | |
+| Nor an answer to its caller | 12, 13, 15 | |
+
+None was kept. The last two only show what is to be had: a desk that passes a call on again needs that letter, and a caller needs that answer. The rows that pass the test do so on its seed alone.
+Left to try: a copy names the dispatcher who passed it on, and only she gets the letter. That changes a call's form on the wire.
 
 **Earlier seeds.** Of 22 that had left the lists untraced, 21 pass and are in `seeds.rs`. Seed 7334035 takes 17 hours, which is within the calm. Seed 2049995 takes 28, and
 `known_issue_a_megabyte_crosses_its_windows_within_a_day` plays it. Nothing is stranded there: its two residents are joined only by a link of 9,600 bit/s that is up for 15 s in every 15 minutes, and one sends 678 KB over it.

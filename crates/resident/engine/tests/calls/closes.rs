@@ -243,6 +243,28 @@ fn a_colleague_who_is_back_after_days_gets_a_call_that_came_meanwhile_and_is_sti
     assert_eq!(county.standing(dev, "help"), by(Stage::Taken, "Maria"));
 }
 
+fn is_new_after_a_gateways_restore(is_copied_first: bool) -> bool {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    county.run_s(30);
+    county.call(ana, "help");
+    county.run_s(10);
+    let first = county.copy_disk(HALL);
+    county.mark(maria, "help", Mark::Closed);
+    county.run_s(30);
+    let last = county.copy_disk(HALL);
+    [maria, ana].into_iter().for_each(|who| county.stop(who));
+    county.restore_node(HALL, if is_copied_first { first } else { last });
+    county.run_s(600);
+    !county.queue(pat, Section::New).is_empty()
+}
+
+#[test]
+#[should_panic(expected = "the closed call is new")]
+fn known_issue_a_gateways_backup_makes_no_closed_call_new() {
+    assert!(!is_new_after_a_gateways_restore(false));
+    assert!(!is_new_after_a_gateways_restore(true), "the closed call is new");
+}
+
 /// One call, among moves, outages, restores and new plans. Returns the listed dispatchers, and who closed it.
 fn play(seed: u64) -> (County, Vec<usize>, Option<usize>) {
     let (mut county, [maria, dev, pat, ana]) = County::staffed();

@@ -226,8 +226,16 @@ impl County {
 
     /// Restarts it with nothing on its disk.
     pub fn wipe_node(&mut self, node: usize) {
+        self.restore_node(node, MemoryDisk::default());
+    }
+
+    pub fn copy_disk(&mut self, node: usize) -> MemoryDisk {
+        self.nodes[node].stack.as_mut().unwrap().disk_mut().clone()
+    }
+
+    pub fn restore_node(&mut self, node: usize, disk: MemoryDisk) {
         self.kill_node(node);
-        self.nodes[node].disk = MemoryDisk::default();
+        self.nodes[node].disk = disk;
         self.start_node(node);
     }
 
