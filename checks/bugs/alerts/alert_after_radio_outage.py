@@ -20,15 +20,11 @@ from rig import (
     region,
     resident,
     send,
+    sign,
     until,
 )
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
 
 
 air, tnc = Air(BASE + 14), modem(tcp=f"127.0.0.1:{BASE + 14}")

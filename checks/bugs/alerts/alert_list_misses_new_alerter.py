@@ -2,16 +2,10 @@
 Right: it prints the warning. (Control: their apps had that plan.)"""
 
 import os
-import time
 
-from rig import app, finish, gateway, harbor, node, node_status, region, resident, until
+from rig import app, finish, gateway, harbor, node, node_status, region, resident, sign, until
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
 
 
 region(gateway("hall", 0))

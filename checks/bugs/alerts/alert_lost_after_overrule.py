@@ -6,15 +6,10 @@ import os
 import shutil
 import time
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, until
+from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, sign, until
 
 CONTROL = os.environ.get("CONTROL") == "1"
 KEPT = "sites/nodes/town/data/spare/region.plan"
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
 
 
 def publish(who):

@@ -5,14 +5,9 @@ import os
 import shutil
 import time
 
-from rig import app, finish, gateway, harbor, lines, node_status, page, region, resident, spawn, until
+from rig import app, finish, gateway, harbor, lines, node_status, page, region, resident, sign, spawn, until
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
 
 
 region(gateway("hall", 0))

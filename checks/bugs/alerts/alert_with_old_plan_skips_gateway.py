@@ -3,15 +3,22 @@ The alerter runs `alert send --near hall --km 3`, which exits with 0. People at 
 Right: they are warned, or the command fails. (CONTROL: the alerter's app had that plan.)"""
 
 import os
-import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
-
+from rig import (
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    sign,
+    until,
+)
 
 region(gateway("hall", 0), gateway("hill", 1, x_km=20), link("hall", "hill"))
 harbor("region", "alerter", "cove.toml", "County", resident("county", "hall")), sign()

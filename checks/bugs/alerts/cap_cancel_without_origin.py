@@ -4,14 +4,10 @@ Right: the south's warning stays in force, or the file is refused. (Control: the
 import os
 import time
 
-from office import at, headlines, placed_info
+from office import at, box, headlines, placed_info
 from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def box(south, north):
-    return f"<polygon>{south},-68.1 {north},-68.1 {north},-67.9 {south},-67.9 {south},-68.1</polygon>"
 
 
 def cap(name, sent, kind, references, *infos):

@@ -4,14 +4,10 @@ The south must not be told to leave yet, or the file must be refused. In the con
 import os
 import time
 
-from office import at, cap, headlines, placed_info
+from office import at, box, cap, headlines, placed_info
 from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def box(south, north):
-    return f"<polygon>{south},-68.1 {north},-68.1 {north},-67.9 {south},-67.9 {south},-68.1</polygon>"
 
 
 region(

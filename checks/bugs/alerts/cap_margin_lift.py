@@ -10,10 +10,6 @@ from rig import app, finish, gateway, harbor, link, node, node_status, page, reg
 CONTROL = os.environ.get("CONTROL")
 
 
-def box(south, north):
-    return f"<polygon>{south},-68.1 {north},-68.1 {north},-67.9 {south},-67.9 {south},-68.1</polygon>"
-
-
 region(
     gateway("north", 0, x_km=None, latitude=44.3, longitude=-68.0),
     gateway("south", 1, x_km=None, latitude=44.0, longitude=-68.0),

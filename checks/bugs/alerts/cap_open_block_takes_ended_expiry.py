@@ -4,14 +4,10 @@ The north must be warned, for 24 hours. In the control, the south block expires 
 import os
 import time
 
-from office import cap, headlines, placed_info
+from office import box, cap, headlines, placed_info
 from rig import app, finish, gateway, harbor, link, node, node_status, page, region, resident, until
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def box(south, north):
-    return f"<polygon>{south},-68.1 {north},-68.1 {north},-67.9 {south},-67.9 {south},-68.1</polygon>"
 
 
 region(

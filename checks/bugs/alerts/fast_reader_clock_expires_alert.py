@@ -2,7 +2,6 @@
 Right: it is not called expired. (Control: their clock is right.)"""
 
 import os
-import time
 
 from rig import (
     app,
@@ -15,16 +14,12 @@ from rig import (
     page,
     region,
     resident,
+    sign,
     until,
     wrong_clock,
 )
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
 
 
 region(gateway("hall", 0))

@@ -5,6 +5,7 @@ Needs libfaketime. (CONTROL: the calls are 40 minutes apart.)"""
 import os
 import time
 
+from relay import SlowRelay
 from rig import (
     BASE,
     CHILDREN,
@@ -23,7 +24,6 @@ from rig import (
     until,
     wrong_clock,
 )
-from slow_relay import SlowRelay
 
 CONTROL = bool(os.environ.get("CONTROL"))
 

@@ -5,18 +5,23 @@ import os
 import time
 
 from desks import queue_with_holders, stages
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from rig import (
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    sign,
+    until,
+)
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
-
-
-def stop(child):
-    child.terminate(), child.wait()
 
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))

@@ -4,18 +4,24 @@ Right: no gap, as with a text. (Control: she cancels it before she writes the se
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from rig import (
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    sign,
+    stop,
+    until,
+)
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
-
-
-def stop(child):
-    child.terminate(), child.wait()
 
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))

@@ -4,14 +4,9 @@ Right: the next desk has it after a minute. (Control: the one that dies is the o
 import os
 import time
 
-from rig import finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from rig import finish, gateway, harbor, lines, link, node, node_status, page, region, resident, sign, until
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
 
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))

@@ -15,16 +15,12 @@ from rig import (
     page,
     region,
     resident,
+    sign,
     until,
     wrong_clock,
 )
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
 
 
 region(gateway("hall", 0))

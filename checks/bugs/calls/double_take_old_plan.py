@@ -4,14 +4,23 @@ They never learn of each other. Right: both see the same names. (Control: Tom's 
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from rig import (
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    sign,
+    until,
+)
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
 
 
 region(

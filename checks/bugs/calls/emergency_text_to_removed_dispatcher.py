@@ -2,15 +2,8 @@
 It goes to Maria alone, who can read it and is off the list, and exits with 0. Right: Luis gets it. (CONTROL: Ana's app had that plan.)"""
 
 import os
-import time
 
-from rig import app, finish, gateway, harbor, lines, node, page, region, resident, until
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
-
+from rig import app, finish, gateway, harbor, lines, node, page, region, resident, sign, until
 
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()

@@ -4,14 +4,23 @@ Right: the first dispatcher back has it. (Control: Maria is the first back.)"""
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+from rig import (
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    sign,
+    until,
+)
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
 
 
 region(gateway("quay", 0), gateway("hill", 1), link("quay", "hill"))

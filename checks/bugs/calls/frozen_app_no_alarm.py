@@ -5,14 +5,22 @@ import os
 import signal
 import time
 
-from rig import Browser, finish, gateway, harbor, lines, node, node_status, page, region, resident, until
+from rig import (
+    Browser,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    sign,
+    until,
+)
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
 
 
 region(gateway("hall", 0))

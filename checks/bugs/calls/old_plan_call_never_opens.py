@@ -4,13 +4,21 @@ The call is sealed before the app fetches the plan, and the desk can never open 
 import os
 import time
 
-from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
-
+from rig import (
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    sign,
+    until,
+)
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()

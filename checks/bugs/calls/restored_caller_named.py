@@ -6,14 +6,9 @@ import os
 import socket
 import time
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, until
+from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, sign, until
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
 
 
 def ask(who, command):

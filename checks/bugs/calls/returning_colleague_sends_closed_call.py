@@ -18,20 +18,13 @@ from rig import (
     page,
     region,
     resident,
+    sign,
     spawn,
+    stop,
     until,
 )
 
 CONTROL = os.environ.get("CONTROL")
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
-
-
-def stop(child):
-    child.terminate(), child.wait()
 
 
 region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))

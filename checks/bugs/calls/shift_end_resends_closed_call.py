@@ -6,53 +6,22 @@ import json
 import os
 import time
 
-from desks import queue_with_holders
+from desks import queue_with_holders, stages, start_desks
 from rig import (
     app,
     finish,
-    gateway,
-    harbor,
     lines,
-    link,
     node,
-    node_status,
     page,
-    region,
-    resident,
     spawn,
+    stop,
     until,
 )
 
 CONTROL = os.environ.get("CONTROL")
 
 
-def stop(child):
-    child.terminate(), child.wait()
-
-
-def said(who):
-    return [line for talk in lines(who, "list") for line in lines(who, "list", talk["key"])]
-
-
-def stages(who):
-    return [(line["call"]["stage"], line["call"]["by"]) for line in said(who) if line["call"]]
-
-
-def start(*desks):
-    region(gateway("hall", 0), gateway("hill", 1), link("hall", "hill"))
-    for name, home in desks:
-        harbor("region", "desk", "cove.toml", name, resident(name, home))
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
-    for name, _ in desks:
-        app(name, "--region", "cove/region.plan", "card")
-    resident("ana", "hall")
-    nodes = [node("hall"), node("hill")]
-    assert until(lambda: node_status(0) and node_status(1), 60)
-    return nodes
-
-
-nodes = start(("maria", "hall"), ("dev", "hall"), ("tom", "hill"))
+nodes = start_desks(("maria", "hall"), ("dev", "hall"), ("tom", "hill"))
 maria, dev, _, _ = page("maria", 0), page("dev", 1), page("tom", 2), page("ana", 3)
 time.sleep(4)
 app("ana", "call", "The water is in the house")

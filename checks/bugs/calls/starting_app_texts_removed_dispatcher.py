@@ -4,15 +4,8 @@ under 2 s to answer. The text goes to Maria alone, and exits with 0. Right: Luis
 import os
 import signal
 import threading
-import time
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, until
-
-
-def sign():
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
-
+from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, sign, until
 
 region(gateway("hall", 0))
 harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall")), sign()

@@ -3,21 +3,11 @@
 import os
 import shutil
 import signal
-import time
 
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from rig import finish, gateway, harbor, link, node, node_status, publish, region, resident, sign, until
 from sites import runs_newest
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def sign(*more, must=True):
-    time.sleep(1.1)
-    return harbor("region", "sign", "cove.toml", "cove", *more, must=must)
-
-
-def publish(who):
-    return app(who, "--region", "cove/region.plan", "publish", must=False)
 
 
 region(gateway("hub", 0), gateway("east", 1), gateway("west", 2), link("east", "hub"), link("west", "east"))

@@ -4,21 +4,11 @@ off, its hub is revoked, and it gets a new link, which it dials, to the town. On
 import os
 import re
 import shutil
-import time
 
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from rig import finish, gateway, harbor, link, node, node_status, publish, region, resident, sign, until
 from sites import runs_newest
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def sign(*more, must=True):
-    time.sleep(1.1)
-    return harbor("region", "sign", "cove.toml", "cove", *more, must=must)
-
-
-def publish(who):
-    return app(who, "--region", "cove/region.plan", "publish", must=False)
 
 
 region(gateway("town", 0), gateway("hub", 1), gateway("farm", 2), link("hub", "town"), link("hub", "farm"))

@@ -3,20 +3,10 @@ file that sign can't account for. That must give a plan. In the control no key i
 
 import os
 import shutil
-import time
 
-from rig import app, finish, gateway, harbor, link, node, node_status, region, resident, until
+from rig import finish, gateway, harbor, link, node, node_status, publish, region, resident, sign, until
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def sign(*more, must=True):
-    time.sleep(1.1)
-    return harbor("region", "sign", "cove.toml", "cove", *more, must=must)
-
-
-def publish(who):
-    return app(who, "--region", "cove/region.plan", "publish", must=False)
 
 
 region(gateway("town", 0), gateway("isle", 1), gateway("farm", 2), link("isle", "town"), link("farm", "town"))

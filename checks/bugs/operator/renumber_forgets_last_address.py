@@ -3,21 +3,11 @@ the address at which the link last came up. The control removes no link."""
 
 import os
 import shutil
-import time
 
-from rig import BASE, app, finish, gateway, harbor, link, node, node_status, resident, until
+from rig import BASE, finish, gateway, harbor, link, node, node_status, publish, resident, sign, until
 from sites import runs_newest
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def sign(*more, must=True):
-    time.sleep(1.1)
-    return harbor("region", "sign", "cove.toml", "cove", *more, must=must)
-
-
-def publish(who):
-    return app(who, "--region", "cove/region.plan", "publish", must=False)
 
 
 def write(port, with_farm, *more):

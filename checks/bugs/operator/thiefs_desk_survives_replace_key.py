@@ -6,19 +6,24 @@ import os
 import shutil
 import time
 
-from rig import app, finish, gateway, harbor, lines, node, node_status, page, region, resident, until
+from rig import (
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    node,
+    node_status,
+    page,
+    publish,
+    region,
+    resident,
+    sign,
+    until,
+)
 from sites import runs_newest
 
 CONTROL = os.environ.get("CONTROL") == "1"
-
-
-def sign(*more, must=True):
-    time.sleep(1.1)
-    return harbor("region", "sign", "cove.toml", "cove", *more, must=must)
-
-
-def publish(who):
-    return app(who, "--region", "cove/region.plan", "publish", must=False)
 
 
 region(gateway("town", 0))

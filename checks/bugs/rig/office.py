@@ -29,6 +29,10 @@ def at(minutes):
     return time.strftime("%Y-%m-%dT%H:%M:%S-00:00", time.gmtime(START + 60 * minutes))
 
 
+def box(south, north):
+    return f"<polygon>{south},-68.1 {north},-68.1 {north},-67.9 {south},-67.9 {south},-68.1</polygon>"
+
+
 def info(headline, polygon, expires=180, more=""):
     return (
         f"<info><language>en-US</language><category>Met</category><event>Flood</event>{more}<expires>{at(expires)}</expires>"

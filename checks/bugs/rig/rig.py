@@ -71,6 +71,20 @@ def region(*parts, name="cove"):
     harbor("region", "sign", name + ".toml", name)
 
 
+def sign(*more, must=True):
+    """Signs the region's next plan. Serials go by the second."""
+    time.sleep(1.1)
+    return harbor("region", "sign", "cove.toml", "cove", *more, must=must)
+
+
+def publish(who):
+    return app(who, "--region", "cove/region.plan", "publish", must=False)
+
+
+def stop(child):
+    child.terminate(), child.wait()
+
+
 def node(name, of="cove"):
     return spawn(name, "node", f"{of}/nodes/{name}/node.toml")
 

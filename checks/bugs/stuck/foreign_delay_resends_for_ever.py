@@ -10,8 +10,8 @@ if not os.environ.get("HR_ISOLATED"):
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 import time
 
+from relay import SlowRelay
 from rig import BASE, app, finish, gateway, link, node, node_status, page, region, resident, send, until
-from slow_relay import SlowRelay
 
 CONTROL = bool(os.environ.get("CONTROL"))
 
