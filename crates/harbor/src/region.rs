@@ -94,7 +94,7 @@ enum Command {
         folder: PathBuf,
         /// Where to write it. Keep it apart from the folder, and offline
         file: PathBuf,
-        /// The present spare key, if there is one
+        /// The present spare key, if there is one. The new one replaces it
         #[arg(long, value_name = "FILE")]
         spare: Option<PathBuf>,
     },
@@ -203,6 +203,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Command::SpareKey { folder, file, spare } => {
             let serial = Deployment::open(&folder)?.name_spare(&file, spare.as_deref(), least_serial)?;
             say!("Plan {serial} names the spare key. Publish it, and keep {} offline.", file.display())?;
+            if let Some(old) = spare {
+                say!("The spare key in {} is void wherever that plan arrives.", old.display())?;
+            }
         }
         Command::ReplaceKey { folder, spare, overrule, keep } => {
             let options = SignOptions { least_serial, renumber: false, overrule };

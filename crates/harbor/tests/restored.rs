@@ -173,3 +173,13 @@ fn the_refusal_of_a_desks_card_says_how_to_keep_the_desk_in_a_region_that_is_fou
     fs::write(file, Vec::from_iter(text.lines().filter(|line| !line.starts_with("card"))).join("\n"))?;
     cove.must("region sign cove.toml cove").map(drop)
 }
+
+#[test]
+fn a_second_spare_key_says_that_the_first_is_void() -> Result<()> {
+    let cove = Cove::new()?;
+    ensure!(!cove.must("region spare-key cove first.key")?.contains("void"));
+    let said = cove.must("region spare-key cove second.key --spare first.key")?;
+    ensure!(said.contains("first.key is void"), "{said}");
+    ensure!(cove.run("region replace-key cove --spare first.key")?.0 == Some(1));
+    cove.must("region replace-key cove --spare second.key").map(drop)
+}
