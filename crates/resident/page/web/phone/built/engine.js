@@ -147,20 +147,20 @@ function __wbg_get_imports() {
             const ret = arg0.buffer;
             return ret;
         },
-        __wbg_close_6f413f1b6871f5d9: function(arg0, arg1) {
+        __wbg_close_eb701c9a7118e575: function(arg0, arg1) {
             arg0.close(arg1 >>> 0);
         },
         __wbg_construct_1cd8c248a65f2f3c: function() { return handleError(function (arg0, arg1) {
             const ret = Reflect.construct(arg0, arg1);
             return ret;
         }, arguments); },
-        __wbg_dial_3dc397ac67f3e965: function(arg0, arg1, arg2, arg3) {
+        __wbg_dial_b5663828af354cc0: function(arg0, arg1, arg2, arg3) {
             arg0.dial(arg1 >>> 0, getStringFromWasm0(arg2, arg3));
         },
-        __wbg_error_0cc675bc98137101: function(arg0, arg1) {
+        __wbg_error_3dd4079963f1c7de: function(arg0, arg1) {
             console.error(getStringFromWasm0(arg0, arg1));
         },
-        __wbg_flush_3b40e4e6e15a510d: function() { return handleError(function (arg0) {
+        __wbg_flush_b1cb0a8ecc45bee0: function() { return handleError(function (arg0) {
             arg0.flush();
         }, arguments); },
         __wbg_getRandomValues_2dd18d196cda08aa: function() { return handleError(function (arg0, arg1) {
@@ -177,7 +177,7 @@ function __wbg_get_imports() {
             const ret = Reflect.get(arg0, arg1);
             return ret;
         }, arguments); },
-        __wbg_left_9cdac0a71bcef541: function(arg0) {
+        __wbg_left_b08c0284aaba5de2: function(arg0) {
             const ret = arg0.left();
             return ret;
         },
@@ -212,18 +212,18 @@ function __wbg_get_imports() {
             const ret = Math.random();
             return ret;
         },
-        __wbg_read_e5329540bd171600: function() { return handleError(function (arg0, arg1, arg2, arg3) {
+        __wbg_read_84e8ee204b259d8d: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             const ret = arg0.read(getArrayU8FromWasm0(arg1, arg2), arg3);
             return ret;
         }, arguments); },
-        __wbg_say_fff47f81478155e2: function(arg0, arg1, arg2) {
+        __wbg_say_74e4ae6b228fe567: function(arg0, arg1, arg2) {
             arg0.say(getStringFromWasm0(arg1, arg2));
         },
-        __wbg_size_86c1683ad90e01ba: function() { return handleError(function (arg0) {
+        __wbg_size_094a6768b6c5d00b: function() { return handleError(function (arg0) {
             const ret = arg0.size();
             return ret;
         }, arguments); },
-        __wbg_spend_f43d68b742040a3d: function(arg0) {
+        __wbg_spend_47794b6da82c0b27: function(arg0) {
             const ret = arg0.spend();
             return ret;
         },
@@ -243,31 +243,31 @@ function __wbg_get_imports() {
             const ret = typeof window === 'undefined' ? undefined : window;
             return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
-        __wbg_steadyMs_4058613c1fb26295: function(arg0) {
+        __wbg_steadyMs_9965d9cfe7fd1d94: function(arg0) {
             const ret = arg0.steadyMs();
             return ret;
         },
-        __wbg_topUp_8bb1595bb0a732c4: function(arg0) {
+        __wbg_topUp_9093c1df5fd3751b: function(arg0) {
             const ret = arg0.topUp();
             return ret;
         },
-        __wbg_truncate_797fa84a6d521a57: function() { return handleError(function (arg0, arg1) {
+        __wbg_truncate_f7b0a6d6d73ac470: function() { return handleError(function (arg0, arg1) {
             arg0.truncate(arg1);
         }, arguments); },
         __wbg_wait_2549ff50fd788a9d: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             const ret = Atomics.wait(arg0, arg1 >>> 0, arg2, arg3);
             return ret;
         }, arguments); },
-        __wbg_wallMs_7e9e62eeb263ebb9: function(arg0) {
+        __wbg_wallMs_e2f1130a2ca5211d: function(arg0) {
             const ret = arg0.wallMs();
             return ret;
         },
-        __wbg_write_74b4414d53ad1083: function(arg0, arg1, arg2, arg3) {
+        __wbg_write_336e94d3e9143252: function(arg0, arg1, arg2, arg3) {
             var v0 = getArrayU8FromWasm0(arg2, arg3).slice();
             wasm.__wbindgen_free(arg2, arg3 * 1, 1);
             arg0.write(arg1 >>> 0, v0);
         },
-        __wbg_write_d58929a6b530c4c8: function() { return handleError(function (arg0, arg1, arg2, arg3) {
+        __wbg_write_dab320c1d1e27e14: function() { return handleError(function (arg0, arg1, arg2, arg3) {
             arg0.write(getArrayU8FromWasm0(arg1, arg2), arg3);
         }, arguments); },
         __wbindgen_generic_0000000000000001: function(arg0) {
