@@ -12,13 +12,13 @@ use harbor_bundle::Instant;
 use harbor_bundle::app::{Packet, ToApp};
 use harbor_modem::ModemEvent;
 use harbor_region::ChannelId;
-use harbor_stack::{Adoption, AppConnection, Input, Output, Stack};
+use harbor_stack::{Adoption, AppConnection, Input, LinkStatus, Output, Stack};
 use harbor_status::overview::Overview;
 use harbor_status::{ModemReport, Report};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::clock::{PlanClock, Uptime, is_open};
+use crate::clock::{PlanClock, Uptime, is_open, is_well_open};
 use crate::config::Listen;
 use crate::data::remnants::RemnantsFile;
 use crate::data::{DataFolder, orphans, spare};
@@ -56,6 +56,7 @@ pub struct Daemon {
     /// What the setup lacks.
     gaps: Vec<Concern>,
     adopting: Arc<Concern>,
+    copying: Arc<Concern>,
     /// For links, apps and status.
     listeners: [Listener; 3],
     folder_replaced: Arc<Notify>,
@@ -167,11 +168,13 @@ impl Daemon {
         let courier = Courier::new(Remote(events.0.clone()), setup.keys.clone(), names.clone());
         tokio::spawn(courier.clone().make_rounds());
         let worked = Worked::open(data);
+        let copying = problems.concern("plan", "copy").into();
 
         let mut daemon = Self {
             node,
             adopting: problems.concern("plan", "newest").into(),
-            gaps: setup.report_on(&problems),
+            gaps: setup.report_on(&problems, &copying),
+            copying,
             setup,
             listeners,
             folder_replaced,
@@ -295,7 +298,7 @@ impl Daemon {
     fn handle_input(&mut self, input: Input) {
         match &input {
             Input::Stream(harbor_stream::Input::Closed { connection }) => {
-                self.links.close(*connection);
+                self.close_link(*connection);
                 self.logbook.stir(self.uptime.now());
             }
             Input::AppClosed(connection) => drop(self.apps.remove(connection)),
@@ -343,7 +346,7 @@ impl Daemon {
                 Output::Stream(harbor_stream::Output::Write { connection, bytes }) => {
                     self.links.write(connection, bytes)
                 }
-                Output::Stream(harbor_stream::Output::Close { connection }) => self.links.close(connection),
+                Output::Stream(harbor_stream::Output::Close { connection }) => self.close_link(connection),
                 Output::Modem(channel, command) => {
                     if let Some(modem) = self.modems.get(&channel) {
                         modem.command(command);
@@ -362,6 +365,23 @@ impl Daemon {
             self.worked.note_address(&self.setup, link, address);
         }
         self.node.poll_worked_channels().into_iter().for_each(|channels| self.worked.note_channels(channels));
+    }
+
+    fn close_link(&mut self, connection: harbor_stream::Connection) {
+        // Another version is a problem of its own.
+        self.links.close(connection, |link| self.node.is_link_up(link) || self.node.has_other_version(link));
+    }
+
+    fn note_sessions(&mut self, links: &[LinkStatus]) {
+        let (Setup { plan, dial, .. }, clock) = (&self.setup, self.setup.config.clock);
+        for &link in dial.keys().filter(|&&link| self.node.is_link_up(link)) {
+            let spec = &plan.region.links[link.index()];
+            let is_due = spec.window.is_none_or(|window| is_well_open(window, clock));
+            let unheard = links
+                .iter()
+                .find(|it| it.name == spec.name && is_due && it.unheard && it.peer_version.is_none());
+            self.links.note_session(link, spec, unheard.map(|it| &*it.peer));
+        }
     }
 
     fn sync(&mut self) {
@@ -393,7 +413,7 @@ impl Daemon {
         }
         let old = std::mem::replace(&mut self.setup, setup);
         self.worked.add_addresses(&mut self.setup);
-        self.gaps = self.setup.report_on(&self.problems);
+        self.gaps = self.setup.report_on(&self.problems, &self.copying);
         self.links.forget_problems();
         self.door.place.send_replace(crate::phones::place(&self.setup));
         self.door.plan_serial.store(self.setup.plan.serial, Ordering::Relaxed);
@@ -436,6 +456,8 @@ impl Daemon {
 
     fn report(&mut self, now: Instant) -> Report {
         let stuck_emergency = self.node.stuck_emergency(now);
+        let node = self.node.status(now);
+        self.note_sessions(&node.links);
         let region = &self.setup.plan.region;
         let modem = |id: &ChannelId| ModemReport {
             channel: region.channels[id.index()].name.clone(),
@@ -451,7 +473,7 @@ impl Daemon {
             modems: self.modems.keys().map(modem).collect(),
             problems: self.problems.list(),
             stuck_emergency,
-            node: self.node.status(now),
+            node,
         }
     }
 }

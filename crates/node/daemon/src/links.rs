@@ -38,6 +38,13 @@ struct Socket {
     _open: oneshot::Sender<()>,
 }
 
+/// Why a link that this node dials is down.
+struct Outage {
+    concern: Arc<Concern>,
+    /// Whether the link should have been up at its last dial.
+    is_due: bool,
+}
+
 pub(crate) struct Links {
     events: Events,
     sockets: FxHashMap<Connection, Socket>,
@@ -47,8 +54,7 @@ pub(crate) struct Links {
     /// Connections that were dialled, until their link comes up.
     unproven: FxHashMap<Connection, (LinkId, String, SocketAddr)>,
     problems: Problems,
-    /// Why the last dial of a link failed.
-    dials: FxHashMap<LinkId, Arc<Concern>>,
+    outages: FxHashMap<LinkId, Outage>,
 }
 
 impl Links {
@@ -61,20 +67,20 @@ impl Links {
             courier,
             unproven: FxHashMap::default(),
             problems,
-            dials: FxHashMap::default(),
+            outages: FxHashMap::default(),
         }
     }
 
     /// A link is dialled outside its planned windows too, in case a clock is wrong, but a failure then is no problem.
     pub fn dial(&mut self, link: LinkId, spec: &Link, address: String, is_due: bool) {
-        let concern =
-            self.dials.entry(link).or_insert_with(|| Arc::new(self.problems.concern("link", &spec.name)));
-        let (events, names, concern) = (self.events.clone(), self.names.clone(), concern.clone());
+        let (events, names) = (self.events.clone(), self.names.clone());
+        let outage = self.outage(link, spec);
+        outage.is_due = is_due;
+        let concern = outage.concern.clone();
         let patience = dial_timeout(spec);
         tokio::spawn(async move {
             match tokio::time::timeout(patience, names.connect(&address)).await {
                 Ok(Ok(stream)) => {
-                    concern.clear();
                     let _ = events.send(Event::LinkOpened { stream, dialled: Some((link, address)) }).await;
                 }
                 _ if !is_due => concern.clear(),
@@ -84,9 +90,24 @@ impl Links {
         });
     }
 
+    fn outage(&mut self, link: LinkId, spec: &Link) -> &mut Outage {
+        let concern = || Arc::new(self.problems.concern("link", &spec.name));
+        self.outages.entry(link).or_insert_with(|| Outage { concern: concern(), is_due: false })
+    }
+
+    /// Only a session ends a link's problem: the machine of a node that has hung still takes connections.
+    /// `unheard` names a neighbour that should answer beyond a foreign relay, and does not.
+    pub fn note_session(&mut self, link: LinkId, spec: &Link, unheard: Option<&str>) {
+        let concern = &self.outage(link, spec).concern;
+        match unheard {
+            Some(peer) => concern.raise(format_args!("its relay answers, but {peer} does not")),
+            None => concern.clear(),
+        }
+    }
+
     /// Links may have new numbers and addresses, or be gone.
     pub fn forget_problems(&mut self) {
-        self.dials.clear();
+        self.outages.clear();
         self.unproven.clear();
         self.names.forget_problems();
     }
@@ -132,9 +153,16 @@ impl Links {
         }
     }
 
-    pub fn close(&mut self, connection: Connection) {
+    /// A dialled connection that ends unproven is a failed dial, unless its link `is_answered` all the same.
+    pub fn close(&mut self, connection: Connection, is_answered: impl Fn(LinkId) -> bool) {
         self.sockets.remove(&connection);
-        self.unproven.remove(&connection);
+        let Some((link, address, _)) = self.unproven.remove(&connection) else { return };
+        let Some(Outage { concern, is_due }) = self.outages.get(&link) else { return };
+        if !is_due || is_answered(link) {
+            concern.clear();
+        } else {
+            concern.raise(format_args!("{address} takes connections, but the link does not come up on them"));
+        }
     }
 
     /// Where links have just come up. Once one has, the node closes its other connections, so call this after those outputs.

@@ -29,7 +29,9 @@ impl Logbook {
             return;
         }
         self.next_look = now + LOOK_EVERY;
-        for LinkStatus { name, peer, up, .. } in links() {
+        for LinkStatus { name, peer, up, unheard, .. } in links() {
+            // Only connections are watched here. Silence beyond a foreign relay is logged as a problem.
+            let up = up || unheard;
             if up && self.up.insert(name.clone()) {
                 tracing::info!(link = name, peer, "link up");
             } else if !up && self.up.remove(&name) {

@@ -40,7 +40,7 @@ pub(crate) fn render(report: &Report) -> Result<String> {
     let queued = report.queued().map(|(lane, count)| (lane, count as f64));
     page.gauges("queued_bundles", "Bundles that have yet to leave", "class", queued)?;
     let up = node.links.iter().map(|link| (&*link.name, link.up.into()));
-    page.gauges("link_up", "1 if the link has a session", "link", up)?;
+    page.gauges("link_up", "1 if the neighbour answers on the link", "link", up)?;
     let suspect = node.links.iter().map(|link| (&*link.name, link.suspect.into()));
     page.gauges("link_suspect", "1 if an urgent bundle on the link is unanswered", "link", suspect)?;
     let attached = report.modems.iter().map(|modem| (&*modem.channel, modem.attached.into()));

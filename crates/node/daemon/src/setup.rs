@@ -189,10 +189,10 @@ impl Setup {
     /// Keeps the plan for the next start, and says what this setup lacks for as long as the result is held.
     ///
     /// A link or channel without an address is not an error: its hardware may not be there yet.
-    pub fn report_on(&self, problems: &Problems) -> Vec<Concern> {
+    pub fn report_on(&self, problems: &Problems, copying: &Arc<Concern>) -> Vec<Concern> {
         if self.keepsake.write_if_prompt().is_err() {
             let keepsake = self.keepsake.clone();
-            tokio::spawn(spare::insist(problems.concern("plan", "copy"), move || keepsake.write()));
+            tokio::spawn(spare::insist(copying.clone(), move || keepsake.write()));
         }
         let region = &self.plan.region;
         let links = (0..).map(LinkId).zip(&region.links);

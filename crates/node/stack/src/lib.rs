@@ -219,6 +219,12 @@ impl<D: Disk> Stack<D> {
         self.bulletins.spread.borrow().held_plans()
     }
 
+    /// Whether the neighbour on a link has answered, but in another wire version.
+    pub fn has_other_version(&self, link: LinkId) -> bool {
+        self.streams.other_version(link).is_some()
+    }
+
+    /// Whether it has a session, if only with a foreign relay.
     pub fn is_link_up(&self, link: LinkId) -> bool {
         self.streams.state(link) != ContactState::Down
     }
@@ -259,7 +265,8 @@ impl<D: Disk> Stack<D> {
         let links = own.map(|(id, link)| LinkStatus {
             name: link.name.clone(),
             peer: region.node(if link.a == me { link.b } else { link.a }).name.clone(),
-            up: self.streams.state(id) != ContactState::Down,
+            up: !matches!(self.streams.state(id), ContactState::Down | ContactState::Unheard),
+            unheard: self.streams.state(id) == ContactState::Unheard,
             suspect: self.streams.state(id) == ContactState::Suspect,
             peer_version: self.streams.other_version(id),
             rival_peers: self.streams.has_rival_peers(now, id),

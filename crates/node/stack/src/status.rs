@@ -26,6 +26,9 @@ pub struct LinkStatus {
     pub up: bool,
     /// It is up, but an urgent bundle has gone unanswered.
     pub suspect: bool,
+    /// It is down, though a foreign relay in its middle answers.
+    #[serde(default)]
+    pub unheard: bool,
     /// The neighbour's wire version, if the link is down because that is not [`crate::LINK_VERSION`].
     #[serde(default)]
     pub peer_version: Option<u8>,

@@ -123,6 +123,7 @@ fn span(seconds: f64) -> HumanDuration {
 fn state(link: &LinkStatus) -> &'static str {
     match (link.up, link.suspect) {
         (false, _) if link.peer_version.is_some() => "VERSION",
+        (false, _) if link.unheard => "unheard",
         (false, _) => "down",
         (true, true) => "suspect",
         (true, false) => "up",

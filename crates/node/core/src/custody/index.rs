@@ -9,7 +9,7 @@ use rustc_hash::FxSeededState;
 use super::chains::Chains;
 use super::entry::Packed;
 use super::pages::Pages;
-use super::{Entry, Fingerprint, Place};
+use super::{Entry, Fingerprint, Place, Role};
 
 /// How many bundles are where.
 #[derive(Clone, Copy, Debug, Default)]
@@ -17,23 +17,30 @@ pub struct Census {
     /// Those that have yet to leave, by lane.
     pub leaving: [u64; Lane::ALL.len()],
     pub in_mailboxes: u64,
-    /// Of those in mailboxes.
-    pub waiting_emergencies: u64,
+    /// Of those that are leaving or in mailboxes, as [`Entry::is_first_emergency`] has it.
+    pub first_emergencies: u64,
     pub kept: u64,
+}
+
+impl Entry {
+    /// An emergency that is no timed repair. One that an app has handed in again travels as a repair, and a demoted
+    /// one as a text, but either may be the only copy. Only their origin can tell.
+    pub fn is_first_emergency(&self) -> bool {
+        self.lane == Lane::Emergency
+            || self.marks.is_emergency() && self.role == Role::OwnMessage && self.tries == 0
+    }
 }
 
 impl Census {
     fn count(&mut self, entry: &Entry, change: i64) {
         let add = |count: &mut u64| *count = count.strict_add_signed(change);
         match entry.place {
-            Place::Mailbox | Place::Visiting(_) => {
-                add(&mut self.in_mailboxes);
-                if entry.lane == Lane::Emergency {
-                    add(&mut self.waiting_emergencies);
-                }
-            }
-            Place::Kept(_) => add(&mut self.kept),
+            Place::Mailbox | Place::Visiting(_) => add(&mut self.in_mailboxes),
+            Place::Kept(_) => return add(&mut self.kept),
             _ => add(&mut self.leaving[entry.lane as usize]),
+        }
+        if entry.is_first_emergency() {
+            add(&mut self.first_emergencies);
         }
     }
 }

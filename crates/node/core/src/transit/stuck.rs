@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbor_bundle::{Lane, Standing};
 use harbor_region::NodeId;
-use harbor_routing::{Hindrance, Journey};
+use harbor_routing::{Hindrance, Hop, Journey};
 use harbor_store::{Disk, Key};
 use serde::{Deserialize, Serialize};
 
@@ -43,37 +43,25 @@ impl Stuck {
 
 impl Transit {
     pub fn stuck<D: Disk>(&self, cx: &mut Context<D>) -> Option<Stuck> {
-        let (index, second) = (&cx.custody.index, cx.custody.clock.second(cx.now));
-        if index.census().leaving[Lane::Emergency as usize] + index.census().waiting_emergencies == 0 {
+        if cx.custody.index.census().first_emergencies == 0 {
             return None;
         }
-        // A node that is cut off becomes the heir of every home beyond the cut, and keeps their mail as its own.
-        let me = cx.me;
-        let is_inherited = |entry: &Entry| {
-            matches!(entry.place, Place::Mailbox | Place::Visiting(_))
-                && entry.course.stage == Stage::Open
-                && entry.to.home != me
-                && entry.standing() != Standing::Repair
-        };
+        let second = cx.custody.clock.second(cx.now);
         let is_late = |entry: &Entry| {
-            let is_waiting =
-                matches!(entry.place, Place::Parked(_) | Place::Leaving(_)) || is_inherited(entry);
-            entry.lane == Lane::Emergency
-                && entry.role != Role::Note
-                && is_waiting
-                && entry.age(second) >= LATE
+            entry.is_first_emergency() && entry.role != Role::Note && entry.age(second) >= LATE
         };
+        let keys = (0..cx.custody.index.end() as u32).map(Key);
         let (late, mut count) =
-            ((0..index.end() as u32).filter_map(|key| index.get(Key(key))).filter(is_late), 0);
-        let oldest = late.inspect(|_| count += 1).max_by_key(|entry| entry.age(second))?;
-        let target = if is_inherited(&oldest) { oldest.to.home } else { oldest.course.target };
-        let journey = Journey { target, lane: Lane::Emergency, sealed_bytes: 0 };
-        let hop = cx.routes.route(cx.now, journey).map(|step| step.hop);
-        let hindrance = match hop {
-            None => Hindrance::NoWay,
-            Some(_) if self.refusals.is_refused(&oldest) => Hindrance::Refusal,
-            Some(hop) => cx.routes.hindrance(hop),
-        };
+            (Vec::from_iter(keys.filter_map(|key| cx.custody.index.get(key)).filter(is_late)), 0);
+        let stuck = late.into_iter().filter_map(|entry| {
+            let target = awaited_node(cx, &entry)?;
+            // Outside the emergencies' lane it yields to others, so a wait on an open way is no fault.
+            let is_stuck =
+                entry.lane == Lane::Emergency || self.hindrance(cx, &entry, target).0 != Hindrance::Silence;
+            is_stuck.then_some((entry, target))
+        });
+        let (oldest, target) = stuck.inspect(|_| count += 1).max_by_key(|(entry, _)| entry.age(second))?;
+        let (hindrance, hop) = self.hindrance(cx, &oldest, target);
         let (graph, nodes) = (cx.routes.graph(), &cx.routes.graph().plan().region.nodes);
         let name = |node: NodeId| nodes.get(node.index()).map_or("an unknown node", |node| &node.name);
         let way = hop
@@ -86,5 +74,35 @@ impl Transit {
             reason,
             hindrance,
         })
+    }
+
+    fn hindrance<D>(&self, cx: &mut Context<D>, entry: &Entry, target: NodeId) -> (Hindrance, Option<Hop>) {
+        let journey = Journey { target, lane: Lane::Emergency, sealed_bytes: 0 };
+        let hop = cx.routes.route(cx.now, journey).map(|step| step.hop);
+        let hindrance = match hop {
+            None => Hindrance::NoWay,
+            Some(_) if self.refusals.is_refused(entry) => Hindrance::Refusal,
+            Some(hop) => cx.routes.hindrance(hop),
+        };
+        (hindrance, hop)
+    }
+}
+
+/// The node that a bundle waits to leave for. `None` if it waits only for a phone or a receipt.
+fn awaited_node<D>(cx: &mut Context<D>, entry: &Entry) -> Option<NodeId> {
+    match entry.place {
+        Place::Parked(_) | Place::Leaving(_) => Some(entry.course.target),
+        // A node that is cut off becomes the heir of every home beyond the cut, and keeps their mail as its own.
+        Place::Mailbox | Place::Visiting(_) if entry.to.home != cx.me => {
+            let is_repair = entry.standing() == Standing::Repair && (entry.tries > 0 || !entry.is_own());
+            (entry.course.stage == Stage::Open && !is_repair).then_some(entry.to.home)
+        }
+        // A home holds it for one who has moved, while there is no way to them.
+        Place::Mailbox => {
+            let places = Vec::from_iter(cx.directory.claimants(entry.to).map(|claimant| claimant.at));
+            let are_cut_off = places.iter().all(|&at| !cx.routes.has_route(cx.now, at));
+            places.first().copied().filter(|_| are_cut_off)
+        }
+        Place::Visiting(_) | Place::Queued | Place::Kept(_) => None,
     }
 }

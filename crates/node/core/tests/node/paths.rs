@@ -207,3 +207,66 @@ fn a_photo_goes_round_a_relay_for_as_long_as_that_is_full() {
         rig.run_s(120);
     }
 }
+
+fn stuck_for(rig: &mut Rig, node: usize) -> Option<(u64, String)> {
+    let now = rig.now;
+    rig.node(node).stuck_emergency(now).map(|stuck| (stuck.count, stuck.target))
+}
+
+#[test]
+fn an_emergency_that_was_handed_in_again_is_reported_but_not_a_timed_repair() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, bob) = (rig.resident(0), rig.resident(1));
+    rig.detach(bob);
+    rig.post(ann, bob, Kind::Emergency);
+    rig.run_s(60);
+    rig.cut(0);
+    rig.run_s(600);
+    assert_eq!([0, 1].map(|node| stuck_for(&mut rig, node)), [None, None]);
+    let emergency = rig.seal(ann, bob, Kind::Emergency, 40);
+    rig.submit(ann, &emergency, None, true);
+    for wait_s in [35, 600] {
+        rig.run_s(wait_s);
+        assert_eq!(stuck_for(&mut rig, 0), Some((1, "n1".into())));
+    }
+    rig.restore(0);
+    rig.run_s(35);
+    assert_eq!([0, 1].map(|node| stuck_for(&mut rig, node)), [None, None]);
+}
+
+#[test]
+fn demoted_emergencies_that_have_no_way_are_reported_too() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, bob) = (rig.resident(0), rig.resident(1));
+    rig.cut(0);
+    rig.run_s(20);
+    for _ in 0..12 {
+        rig.post(ann, bob, Kind::Emergency);
+    }
+    rig.run_s(35);
+    assert_eq!(stuck_for(&mut rig, 0), Some((12, "n1".into())));
+}
+
+#[test]
+fn an_emergency_for_a_cut_off_shelter_is_reported_but_not_one_that_waits_for_a_phone() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, bob, cat) = (rig.resident(0), rig.resident(0), rig.resident(0));
+    rig.detach(cat);
+    rig.detach(bob);
+    rig.attach(bob, 1);
+    rig.run_s(5);
+    rig.detach(bob);
+    rig.cut(0);
+    rig.run_s(20);
+    rig.post(ann, cat, Kind::Emergency);
+    rig.run_s(35);
+    assert_eq!(stuck_for(&mut rig, 0), None);
+    rig.post(ann, bob, Kind::Emergency);
+    for wait_s in [35, 600] {
+        rig.run_s(wait_s);
+        assert_eq!(stuck_for(&mut rig, 0), Some((1, "n1".into())));
+    }
+    rig.restore(0);
+    rig.run_s(35);
+    assert_eq!([0, 1].map(|node| stuck_for(&mut rig, node)), [None, None]);
+}

@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::salvage::BLOCK_BYTES;
@@ -99,7 +100,7 @@ pub(crate) fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
 }
 
 /// Tries `job`, which blocks, until it succeeds.
-pub(crate) async fn insist(concern: Concern, job: impl Fn() -> io::Result<()> + Clone + Send + 'static) {
+pub(crate) async fn insist(concern: Arc<Concern>, job: impl Fn() -> io::Result<()> + Clone + Send + 'static) {
     while let Ok(Err(error)) = tokio::task::spawn_blocking(job.clone()).await {
         concern.raise(format_args!("cannot write it: {error}"));
         tokio::time::sleep(REWRITE_PAUSE).await;

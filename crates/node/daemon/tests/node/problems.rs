@@ -43,3 +43,37 @@ async fn two_machines_with_one_key_are_named_by_their_neighbour() -> anyhow::Res
     wait_until(&west, |report| report.problems.iter().any(|it| (&*it.part, &*it.name) == ("key", "east")))
         .await
 }
+
+#[tokio::test]
+async fn an_address_that_takes_connections_and_says_nothing_is_a_problem_until_the_link_is_up()
+-> anyhow::Result<()> {
+    let site = Site::new()?;
+    let port = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let east = site.start("east", &format!("dial.cable = '{}'", port.local_addr()?))?;
+    wait_until(&east, |report| has(report, "link")).await?;
+
+    let west = site.start("west", "")?.report().await?.listen.links;
+    tokio::spawn(async move {
+        while let Ok((mut near, _)) = port.accept().await {
+            tokio::spawn(async move {
+                tokio::io::copy_bidirectional(&mut near, &mut tokio::net::TcpStream::connect(west).await?)
+                    .await
+            });
+        }
+    });
+    wait_until(&east, |report| report.node.links[0].up && !has(report, "link")).await
+}
+
+#[tokio::test]
+async fn plans_that_cannot_be_kept_are_one_problem() -> anyhow::Result<()> {
+    let site = Site::new()?;
+    std::fs::create_dir_all(site.folder.path().join("west/spare/region.plan/in the way"))?;
+    let node = site.start("west", "")?;
+    let copies = |report: &Report| report.problems.iter().filter(|it| it.name == "copy").count();
+    wait_until(&node, |report| copies(report) > 0).await?;
+    site.sign(REGION, 2)?;
+    node.reload().await?;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(copies(&node.report().await?), 1);
+    Ok(())
+}

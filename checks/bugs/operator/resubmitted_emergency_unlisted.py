@@ -1,0 +1,36 @@
+"""Ana's gateway saves her call and then dies. Her app moves to the next gateway and hands the call in again, but the only desk is down.
+That gateway should list the call as stuck from 30 s on. In the control she first calls after her move."""
+
+import os
+import time
+
+from rig import app, finish, gateway, harbor, lines, link, node, node_status, page, region, resident, until
+
+region(
+    gateway("quay", 0),
+    gateway("school", 1),
+    gateway("hall", 2),
+    link("quay", "school"),
+    link("school", "hall"),
+)
+harbor("region", "desk", "cove.toml", "Maria", resident("maria", "hall"))
+time.sleep(1)
+harbor("region", "sign", "cove.toml", "cove")
+resident("ana", "quay")
+quay = node("quay")
+page("ana", 0)
+assert until(lambda: lines("ana", "status")[0]["gateway"] == "quay", 30)
+if not os.environ.get("CONTROL"):
+    app("ana", "call", "--until", "saved", "The water is rising")
+quay.kill(), quay.wait()
+node("school")
+assert until(lambda: lines("ana", "status")[0]["gateway"] == "school", 60)
+if os.environ.get("CONTROL"):
+    app("ana", "call", "--until", "saved", "The water is rising")
+time.sleep(90)
+status = node_status(1)
+finish(
+    any(problem["part"] == "emergency" for problem in status["problems"]),
+    "after 90 s the call is listed as stuck",
+    f"stuck_emergency {status['stuck_emergency']}; problems {[it['part'] for it in status['problems']]}; it holds {status['node']['store']['bundles']} bundles",
+)
