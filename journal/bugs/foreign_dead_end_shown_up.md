@@ -6,9 +6,11 @@
 
 **Cause.** `stack/src/lib.rs` showed every state but `Down` as up, and so `Unheard` too, in which only the relay answers.
 
-**Fix.** Such a link is not up in the status, the metrics or the health record, and is printed as `unheard`. The daemon lists the problem `link`. On a planned link it does so only
-from 15 s into a window, as the far end needs time to be heard. Routing is unchanged, and the relay's address still counts as one that worked.
+**Fix.** Such a link is not up in the status, the metrics or the health record, and is printed as `unheard`. After 30 s of that, within any planned window,
+the daemon lists the problem `link`. Routing is unchanged, and the relay's address still counts as one that worked.
 
-**Test.** The script.
+**Test.** The script, which now asks for both the state and the problem.
+
+**What failed.** Listing the problem at once raised a false alarm for 10 s at the start of `foreign_delay_resends_for_ever`, whose relay is healthy but slow.
 
 **Limit.** A relay that takes over 6 s longer than the plan says is unheard at the start of a session, until the first answer comes. The router sees it the same way.

@@ -23,14 +23,14 @@ isle.kill()
 def is_told() -> bool:
     status = node_status(0)
     [line] = status["node"]["links"]
-    return not line["up"] or line["suspect"] or bool(status["problems"])
+    return not line["up"] and bool(status["problems"])
 
 
 has_told = until(is_told, 60)
 metrics = urllib.request.urlopen(f"http://127.0.0.1:{BASE + 2}/metrics").read().decode().splitlines()
 finish(
     has_told,
-    "the link is down or suspect, or a problem is listed",
+    "the link is not up, and a problem is listed",
     f"{harbor('status', f'127.0.0.1:{BASE + 2}').stdout[:260]}; "
     f"{[it for it in metrics if it.startswith(('harbor_link', 'harbor_problems', 'harbor_reach'))]}",
 )

@@ -62,9 +62,3 @@ pub(crate) fn is_open(window: Window, clock: config::Clock) -> bool {
         (plan_s(clock) - window.offset.as_secs_f64()).rem_euclid(window.every.as_secs_f64());
     since_opening_s < window.open.as_secs_f64()
 }
-
-/// Whether it has been open for long enough that a neighbour beyond a foreign relay should have been heard.
-pub(crate) fn is_well_open(window: Window, clock: config::Clock) -> bool {
-    const GRACE_S: f64 = 15.0;
-    is_open(window, clock) && is_open(window, config::Clock { shift_s: clock.shift_s - GRACE_S, ..clock })
-}

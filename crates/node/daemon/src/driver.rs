@@ -18,7 +18,7 @@ use harbor_status::{ModemReport, Report};
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::clock::{PlanClock, Uptime, is_open, is_well_open};
+use crate::clock::{PlanClock, Uptime, is_open};
 use crate::config::Listen;
 use crate::data::remnants::RemnantsFile;
 use crate::data::{DataFolder, orphans, spare};
@@ -376,7 +376,7 @@ impl Daemon {
         let (Setup { plan, dial, .. }, clock) = (&self.setup, self.setup.config.clock);
         for &link in dial.keys().filter(|&&link| self.node.is_link_up(link)) {
             let spec = &plan.region.links[link.index()];
-            let is_due = spec.window.is_none_or(|window| is_well_open(window, clock));
+            let is_due = spec.window.is_none_or(|window| is_open(window, clock));
             let unheard = links
                 .iter()
                 .find(|it| it.name == spec.name && is_due && it.unheard && it.peer_version.is_none());

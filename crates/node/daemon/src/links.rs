@@ -4,6 +4,7 @@ mod courier;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use harbor_region::{Link, LinkId};
@@ -23,6 +24,8 @@ use crate::problems::{Concern, Problems};
 /// Hundreds of texts a read, and yet a full event queue holds only 4 MiB.
 const READ_BYTES: usize = 32 << 10;
 const PIECES_A_WRITE: usize = 256;
+/// A foreign relay may be slower than the plan says, so the first answer of a session or a window may be late.
+const RELAY_PATIENCE: Duration = Duration::from_secs(30);
 
 pub(crate) async fn serve(listener: TcpListener, events: Events) {
     while events
@@ -43,6 +46,7 @@ struct Outage {
     concern: Arc<Concern>,
     /// Whether the link should have been up at its last dial.
     is_due: bool,
+    unheard_since: Option<Instant>,
 }
 
 pub(crate) struct Links {
@@ -75,7 +79,7 @@ impl Links {
     pub fn dial(&mut self, link: LinkId, spec: &Link, address: String, is_due: bool) {
         let (events, names) = (self.events.clone(), self.names.clone());
         let outage = self.outage(link, spec);
-        outage.is_due = is_due;
+        (outage.is_due, outage.unheard_since) = (is_due, None);
         let concern = outage.concern.clone();
         let patience = dial_timeout(spec);
         tokio::spawn(async move {
@@ -92,14 +96,19 @@ impl Links {
 
     fn outage(&mut self, link: LinkId, spec: &Link) -> &mut Outage {
         let concern = || Arc::new(self.problems.concern("link", &spec.name));
-        self.outages.entry(link).or_insert_with(|| Outage { concern: concern(), is_due: false })
+        self.outages.entry(link).or_insert_with(|| Outage {
+            concern: concern(),
+            is_due: false,
+            unheard_since: None,
+        })
     }
 
     /// Only a session ends a link's problem: the machine of a node that has hung still takes connections.
     /// `unheard` names a neighbour that should answer beyond a foreign relay, and does not.
     pub fn note_session(&mut self, link: LinkId, spec: &Link, unheard: Option<&str>) {
-        let concern = &self.outage(link, spec).concern;
-        match unheard {
+        let Outage { concern, unheard_since, .. } = self.outage(link, spec);
+        *unheard_since = unheard.map(|_| unheard_since.unwrap_or_else(Instant::now));
+        match unheard.filter(|_| unheard_since.is_some_and(|since| since.elapsed() >= RELAY_PATIENCE)) {
             Some(peer) => concern.raise(format_args!("its relay answers, but {peer} does not")),
             None => concern.clear(),
         }
@@ -157,7 +166,7 @@ impl Links {
     pub fn close(&mut self, connection: Connection, is_answered: impl Fn(LinkId) -> bool) {
         self.sockets.remove(&connection);
         let Some((link, address, _)) = self.unproven.remove(&connection) else { return };
-        let Some(Outage { concern, is_due }) = self.outages.get(&link) else { return };
+        let Some(Outage { concern, is_due, .. }) = self.outages.get(&link) else { return };
         if !is_due || is_answered(link) {
             concern.clear();
         } else {
