@@ -167,6 +167,9 @@ impl<S: Storage> Client<S> {
     fn prove(&mut self, now: Instant, challenge: Challenge) {
         let card = self.card();
         let last = self.away_at().unwrap_or(card.home);
+        if challenge.node != last {
+            self.leave_copies(last);
+        }
         if let Some(stamp_ms) = self.stamp_for_new_note(now, challenge.node != last) {
             let note = Whereabouts::sign(&self.identity.signing, card.home, challenge.node, stamp_ms);
             self.profile.note = Some(Box::new(note));
@@ -190,7 +193,7 @@ impl<S: Storage> Client<S> {
         self.link.phase = Phase::Attached(now);
         self.events.push(Event::Attached { node });
         self.offer_alerts(now);
-        self.repeat_releases()?;
+        self.repeat_releases(node)?;
         let unexpired = self.outbox.unexpired(now);
         let accepted = unexpired.iter().filter(|(_, message)| message.is_accepted);
         self.link.repeated = accepted.filter_map(|(_, message)| Some(message.sealed?.bundle)).collect();

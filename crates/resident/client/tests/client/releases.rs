@@ -2,6 +2,7 @@
 
 use harbor_bundle::app::{Obstacle, ToApp};
 use harbor_client::Event;
+use harbor_region::NodeId;
 
 use crate::world::*;
 
@@ -53,6 +54,39 @@ fn a_release_that_may_not_have_been_heard_is_repeated() {
     world.pump(A);
     world.move_to(A, Some(HOME));
     assert!(world.kept.is_empty(), "nor is one lost for want of a node");
+}
+
+#[test]
+fn a_node_that_was_left_hears_on_our_return_of_what_was_settled_and_of_nothing_else() {
+    for is_settled_before_leaving in [false, true] {
+        let mut world = World::friends();
+        world.send(A, B, "all well");
+        let settled = world.take_one();
+        world.send(A, B, "the roof");
+        let unsettled = world.take_one().envelope.id();
+        let copies = world.kept.clone();
+        let settle = |world: &mut World| {
+            world.air = vec![settled.clone()];
+            world.flush();
+        };
+        if is_settled_before_leaving {
+            settle(&mut world);
+        }
+        for shelter in [1, 2] {
+            world.move_to(A, Some(NodeId(shelter)));
+            world.restart(A);
+        }
+        settle(&mut world);
+        for _ in 0..2 {
+            world.wait(secs(120));
+            world.restart(A);
+        }
+        world.kept.clone_from(&copies);
+        world.move_to(A, Some(NodeId(3)));
+        assert_eq!(world.kept.len(), 2, "a node that never had it is not told");
+        world.move_to(A, Some(HOME));
+        assert_eq!(Vec::from_iter(world.kept.keys()), [&unsettled]);
+    }
 }
 
 #[test]
