@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use harbor_bundle::{Call, Lane, Standing};
+use harbor_bundle::{Call, Lane, Mailbox, Standing};
 use harbor_store::{Disk, Key};
 
 use super::Apps;
@@ -25,9 +25,7 @@ pub struct Aside(BTreeSet<(Second, Key)>);
 impl Apps {
     /// False if it should be let go: the home has chosen its claimants, or its origin makes up for its loss.
     pub(super) fn set_aside<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, entry: &Entry) -> bool {
-        let is_vouched =
-            entry.to.home == cx.me || entry.course.stage != Stage::Open && is_home_in_service(cx, entry);
-        if is_vouched
+        if is_vouched(cx, entry.to, entry.course)
             || entry.role != Role::Transit
             || matches!(entry.lane, Lane::Receipt | Lane::UrgentReceipt)
         {
@@ -62,7 +60,7 @@ impl Apps {
             && cx.directory.claimants(entry.to).any(|it| !cx.custody.offers().has_served(key, it.id));
         if has_twin {
             cx.custody.send_on(key, Course::to(entry.to.home, Stage::Open));
-        } else if cx.routes.reaches(entry.to.home) && is_home_in_service(cx, entry) {
+        } else if cx.routes.reaches(entry.to.home) && is_home_in_service(cx, entry.to) {
             // It yields to first copies on any radio beyond the home.
             let Some(kind) = cx.custody.bundle(cx.now, key).map(|bundle| bundle.envelope.kind) else {
                 return;
@@ -92,6 +90,11 @@ impl Apps {
     }
 }
 
-fn is_home_in_service<D>(cx: &mut Context<D>, entry: &Entry) -> bool {
-    cx.routes.takes(cx.now, entry.to.home, true)
+/// Whether the claimants who are known here are all that a bundle on this course is owed to.
+pub(super) fn is_vouched<D>(cx: &mut Context<D>, to: Mailbox, course: Course) -> bool {
+    to.home == cx.me || course.stage != Stage::Open && is_home_in_service(cx, to)
+}
+
+fn is_home_in_service<D>(cx: &mut Context<D>, to: Mailbox) -> bool {
+    cx.routes.takes(cx.now, to.home, true)
 }

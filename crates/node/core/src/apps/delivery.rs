@@ -106,6 +106,10 @@ impl Window {
         is_new
     }
 
+    pub(super) fn forget_preview(&mut self, fingerprint: Fingerprint) {
+        self.previewed.retain(|&(shown, _)| shown != fingerprint);
+    }
+
     fn has_room(&self, lane: Lane, bytes: u32) -> bool {
         if lane.is_urgent() {
             return self.unanswered.len() < 2 * WINDOW_BUNDLES;
@@ -261,11 +265,12 @@ impl Apps {
         if envelope.kind == Kind::Note || !cx.directory.is_attended(envelope.to) {
             return;
         }
-        let (fingerprint, bytes) = (Fingerprint::of(envelope.id()), envelope.sealed.len() as u32);
+        let id = envelope.id();
+        let (fingerprint, bytes) = (Fingerprint::of(id), envelope.sealed.len() as u32);
         let urgent = envelope.kind == Kind::Emergency && bundle.lane().is_urgent();
         let apps = cx.directory.claimants(envelope.to).filter_map(|claimant| claimant.app);
         for app in apps.collect::<Vec<_>>() {
-            let Some(Session { window, .. }) = self.sessions.get_mut(app) else { continue };
+            let Some(Session { window, resident, .. }) = self.sessions.get_mut(app) else { continue };
             let may_share = self.deliveries.has_room() && self.deliveries.queue.is_empty();
             if !window.has_room(if urgent { Lane::Emergency } else { Lane::Receipt }, bytes)
                 || is_large(bytes) && !may_share
@@ -276,6 +281,9 @@ impl Apps {
             }
             let number = self.deliveries.begin_turn(cx.now, bytes);
             window.unanswered.push(Offer { number, key: NO_KEY, fingerprint, bytes, kind: envelope.kind });
+            if envelope.kind == Kind::Bulk {
+                self.previews.begin_turn(cx.now, number, id, *resident);
+            }
             self.tell(
                 app,
                 ToApp::Deliver(Delivery { number, envelope: envelope.clone(), age: *age, urgent }),
@@ -302,6 +310,9 @@ impl Apps {
             self.deliveries.due.push_back(app);
         }
         cx.tally.count(if is_taken { "delivered" } else { "declined" });
+        if offer.key == NO_KEY {
+            return self.previews.hear_answer(number, is_taken);
+        }
         // The bundle may have left since, and its key may be another's.
         if let Some(entry) = cx.custody.index.get(offer.key)
             && (entry.fingerprint, entry.to) == (offer.fingerprint, session.mailbox)

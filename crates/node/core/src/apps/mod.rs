@@ -2,7 +2,8 @@
 //!
 //! An app proves its key (`sessions`), asks leave to send (`requests`, `admission`), and hands its message over
 //! (`submission`, within its `shares`), which is `postponed` if there is no room. Texts for a busy radio wait in `trains`. At the far end, `mailbox` works out whose a bundle may be,
-//! `search` seeks an emergency's recipient, and `delivery` hands it to their apps. `calls` finds a desk for a call, and another if that fails.
+//! `search` seeks an emergency's recipient, and `delivery` hands it to their apps, also as `previews` of what has no room.
+//! `calls` finds a desk for a call, and another if that fails.
 //! `answers` hastens the word back to the caller, and `standby` keeps a desk's open calls in case its device goes.
 //! `settled` keeps what became of those, and `vigil` a caller's in case that gateway goes too.
 
@@ -14,6 +15,7 @@ mod delivery;
 mod deposits;
 mod mailbox;
 mod postponed;
+mod previews;
 mod requests;
 mod search;
 mod sessions;
@@ -44,6 +46,7 @@ use calls::Calls;
 use delivery::{Answer, Deliveries};
 pub use deposits::Deposits;
 use postponed::Postponed;
+use previews::Previews;
 use requests::Requests;
 use search::Searches;
 pub use search::is_spare;
@@ -70,6 +73,7 @@ pub struct Apps {
     trains: Trains,
     next_excess: Instant,
     deliveries: Deliveries,
+    previews: Previews,
     searches: Searches,
     aside: Aside,
     calls: Calls,
@@ -92,6 +96,7 @@ impl Apps {
             trains: Trains::default(),
             next_excess: Instant::ZERO,
             deliveries: Deliveries::default(),
+            previews: Previews::default(),
             searches: Searches::default(),
             aside: Aside::default(),
             calls: Calls::default(),

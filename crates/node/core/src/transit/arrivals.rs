@@ -91,6 +91,10 @@ impl Transit {
             let (held, budget) = (cx.custody.index.len(), bundle.route.budget);
             let taken = if is_backed_up { None } else { cx.take_in(bundle.clone()) };
             let Some(key) = taken else {
+                if target == cx.me && apps.close_preview(cx, &bundle) {
+                    cx.tally.count("taken_unstored");
+                    return Some(Verdict::Kept);
+                }
                 if target != cx.me {
                     self.crowding.note_refusal(now, sealed_bytes.into());
                 }

@@ -177,3 +177,43 @@ fn a_visitor_at_a_photos_origin_gets_it_while_it_is_stuck_before_his_full_home()
         assert!(rig.apps[ben].copies_of(&photo) > 0, "after {away_s} s");
     }
 }
+
+#[test]
+fn a_relay_lets_go_of_a_photo_that_was_taken_at_a_full_gateway() {
+    for bens_home in [2, 0] {
+        let mut rig = Rig::line(&[64, 64, 4]);
+        fill(&mut rig, 2);
+        let (ana, ben) = (rig.resident(0), rig.resident(bens_home));
+        rig.attach(ben, 2);
+        rig.run_s(5);
+        let photo = rig.send(ana, ben, Class::Bulk, PHOTO_BYTES).unwrap();
+        rig.run_s(120);
+        assert!(rig.apps[ben].copies_of(&photo) > 1, "a repair is shown too, and so earns a receipt");
+        rig.release(ana, photo.id());
+        rig.run_s(60);
+        assert_eq!(rig.held(1), 0, "{bens_home}");
+    }
+}
+
+#[test]
+fn a_relay_keeps_a_photo_that_its_owner_has_not_taken_at_a_full_gateway() {
+    for (manner, is_ben_attached) in [(Manner::Greedy, false), (Manner::Greedy, true), (Manner::Honest, true)]
+    {
+        let mut rig = Rig::line(&[64, 64, 4]);
+        fill(&mut rig, 2);
+        let (ana, (ben, bob)) = (rig.resident(0), rig.twins(2));
+        (rig.apps[ben].manner, rig.apps[bob].manner) = (Manner::Silent, manner);
+        if !is_ben_attached {
+            rig.detach(ben);
+        }
+        let photo = rig.send(ana, ben, Class::Bulk, PHOTO_BYTES).unwrap();
+        rig.run_s(8);
+        rig.kill(0);
+        rig.run_s(120);
+        assert_eq!((rig.apps[bob].copies_of(&photo), rig.held(1)), (1, 1));
+        rig.apps[ben].manner = Manner::Honest;
+        rig.attach(ben, 2);
+        rig.run_s(60);
+        assert_eq!((rig.apps[ben].copies_of(&photo), rig.held(1)), (1 + usize::from(is_ben_attached), 0));
+    }
+}
