@@ -7,12 +7,12 @@
 **Cause.** Nothing outside the folder led to the log.
 
 **Fix.** While the data is on the key's mount, each file of the log has a hard link in `node.links`, beside the key, before anything in it is acknowledged (`daemon/src/data/lifeline.rs`).
-A start that finds the data on another mount moves those links to `node.orphans`, and takes their mail in. Links to files that were deleted or moved away are dropped, so a wipe stays a wipe.
+A start that finds the data on another mount moves those links to `node.orphans`, and takes their mail in. Links to files that were deleted or moved away are dropped, so a wipe stays a wipe, [unless the data has also changed mounts](tar_restore_onto_data_disk.md).
 A sync now checks that its file still has its name, where it used to count the file's links.
 
 **Rejected.** Looking beneath the mount with `open_tree`. That would pass the script, which is root in its namespace, and fail for the service's user.
 
-**Tests.** The script of this name, and `only_files_that_a_mount_hides_become_orphans`.
+**Tests.** The script of this name, and `only_files_that_a_mount_may_have_parted_from_the_folder_become_orphans`.
 
 **Cost.** A link and a sync of its folder for each new file. Data that was copied to the new disk is delivered once more, which apps don't show. A deleted data folder keeps its room until the node next starts.
 

@@ -46,7 +46,9 @@ impl Lifeline {
         let mut is_placed = false;
         for place in &self.places {
             let is_on_one_mount = shares_mount(&place.links);
-            place.prune(is_on_one_mount);
+            if is_on_one_mount {
+                place.prune();
+            }
             if is_on_one_mount && !is_placed && place.make().is_ok() {
                 is_placed = true;
             } else if let Err(error) = place.hand_over() {
@@ -80,24 +82,25 @@ impl Place {
         Ok(rustix::fs::access(&self.links, Access::WRITE_OK)?)
     }
 
-    /// What was deleted, or moved out of the folder, was meant to go.
-    fn prune(&self, is_on_one_mount: bool) {
+    /// What was deleted, or moved out of the folder, was meant to go. Only on the folder's mount does a link tell that:
+    /// an archive that is unpacked across two mounts may leave a file with no other name.
+    fn prune(&self) {
         for name in files_in(&self.links).iter().map(FileId::to_string) {
-            let is_gone = |it: fs::Metadata| {
-                it.nlink() == 1 || is_on_one_mount && !is_named(&it, &self.data.join(&name))
-            };
-            if fs::metadata(self.links.join(&name)).is_ok_and(is_gone) {
+            if fs::metadata(self.links.join(&name)).is_ok_and(|it| !is_named(&it, &self.data.join(&name))) {
                 let _ = fs::remove_file(self.links.join(name));
             }
         }
     }
 
     fn hand_over(&self) -> io::Result<()> {
+        // A sandbox may bind the very same folder, and a move to another disk leaves a whole copy there.
         let is_shown = |file: &FileId| {
-            let link = fs::metadata(self.links.join(file.to_string()));
-            link.is_ok_and(|it| is_named(&it, &self.data.join(file.to_string())))
+            let path = self.data.join(file.to_string());
+            fs::metadata(self.links.join(file.to_string())).is_ok_and(|link| {
+                is_named(&link, &path)
+                    || link.nlink() == 1 && fs::metadata(&path).is_ok_and(|copy| copy.len() == link.len())
+            })
         };
-        // A sandbox may bind the very same folder.
         let files = files_in(&self.links);
         if files.iter().all(is_shown) {
             files.iter().for_each(|file| _ = fs::remove_file(self.links.join(file.to_string())));
@@ -113,9 +116,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_files_that_a_mount_hides_become_orphans() -> io::Result<()> {
+    fn only_files_that_a_mount_may_have_parted_from_the_folder_become_orphans() -> io::Result<()> {
         // Moving the folder stands in for covering it, as either leaves its files their other name.
-        let cases = [(false, false, 1), (false, true, 0), (true, false, 0)];
+        let cases = [(false, false, 1), (false, true, 0), (true, false, 1), (true, true, 0)];
         for ((is_deleted, is_on_one_mount, orphans), is_by_key) in
             cases.into_iter().flat_map(|case| [(case, true), (case, false)])
         {
@@ -132,10 +135,32 @@ mod tests {
                 fs::remove_dir_all(hidden)?;
             }
             lifeline.resume(&[], |path| is_on_one_mount && path == place.links);
-            let logs = fs::read_dir(&place.orphans).into_iter().flatten().flatten();
-            assert_eq!(logs.flat_map(|log| files_in(&log.path())).count(), orphans);
+            assert_eq!(count_orphans(place), orphans);
             assert_eq!(files_in(&place.links), []);
         }
         Ok(())
+    }
+
+    #[test]
+    fn a_log_that_has_moved_to_another_disk_is_an_orphan_unless_all_of_it_came() -> io::Result<()> {
+        for (copy, orphans) in [("mail", 0), ("ma", 2)] {
+            let site = tempfile::tempdir()?;
+            let (data, files) = (site.path().join("data"), [FileId(1), FileId(2)]);
+            let lifeline = Lifeline::of(&data, &Outpost::of(&site.path().join("node.key")));
+            let place = &lifeline.places[0];
+            [&data, &place.links].into_iter().try_for_each(fs::create_dir)?;
+            for (file, copy) in files.iter().zip(["mail", copy]) {
+                fs::write(place.links.join(file.to_string()), "mail")?;
+                fs::write(data.join(file.to_string()), copy)?;
+            }
+            lifeline.resume(&files, |_| false);
+            assert_eq!((count_orphans(place), files_in(&place.links)), (orphans, vec![]));
+        }
+        Ok(())
+    }
+
+    fn count_orphans(place: &Place) -> usize {
+        let logs = fs::read_dir(&place.orphans).into_iter().flatten().flatten();
+        logs.flat_map(|log| files_in(&log.path())).count()
     }
 }
