@@ -19,6 +19,9 @@ const URGENT_PATIENCE: Duration = Duration::from_secs(30);
 /// Further looks are a quarter of its age apart, and at least this.
 const SHORTEST_MEMORY: Duration = Duration::from_secs(60);
 
+/// A round of looks is over this long after its last find, as the app has settled at the best by then.
+const ROUND_TAIL: Duration = SETTLING.saturating_mul(3);
+
 /// What the gateway in use says of the region.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Connectivity {
@@ -63,6 +66,8 @@ pub struct Roaming {
     since: Instant,
     /// By address: when it was last seen so, and what it was worth then.
     found: BTreeMap<String, (Instant, Worth)>,
+    /// Of the latest round of looks.
+    round_ends: Instant,
     pub is_transferring: bool,
     /// The age of the resident's latest emergency that nobody has confirmed.
     pub emergency_waited: Option<Duration>,
@@ -79,7 +84,12 @@ impl Roaming {
         self.connectivity = connectivity;
         self.forget_old(now);
         match (address, connectivity.shortfall()) {
-            (Some(address), Some(worth)) => _ = self.found.insert(address.to_owned(), (now, worth)),
+            (Some(address), Some(worth)) => {
+                let is_new = self.found.insert(address.to_owned(), (now, worth)).is_none();
+                if is_new {
+                    self.round_ends = now + ROUND_TAIL;
+                }
+            }
             (Some(address), None) if connectivity != Connectivity::Unknown => _ = self.found.remove(address),
             _ => {}
         }
@@ -94,6 +104,10 @@ impl Roaming {
         let waited = self.emergency_waited.filter(|&waited| waited >= URGENT_PATIENCE);
         let urgent = waited.filter(|_| self.connectivity.shortfall().is_some());
         let memory = urgent.map_or(usual, |waited| usual.min(SHORTEST_MEMORY.max(waited / 4)));
+        // The pause follows the whole round, or the first of many would be forgotten before the last is seen.
+        if !is_well && now < self.round_ends + memory {
+            return;
+        }
         let count = self.found.len();
         self.found.retain(|_, (at, _)| now - *at < memory);
         if self.is_transferring && memory == usual && self.found.len() < count {

@@ -203,3 +203,24 @@ fn an_emergency_that_waits_brings_looks_at_a_gateway_that_was_no_better_even_dur
     assert!((30..=35).contains(&looks_s[0]) && looks_s.len() <= 20, "{looks_s:?}");
     assert!(looks_s.windows(2).all(|pair| pair[1] <= pair[0] * 4 / 3 + 90), "{looks_s:?}");
 }
+
+#[test]
+fn the_app_rests_between_rounds_of_looks_however_many_gateways_are_cut_off() {
+    for (count, has_emergency) in [(4, true), (8, true), (30, true), (70, false)] {
+        let mut town = Town::new(count, &Vec::from_iter((0..count).map(|n| (n, n as u16))));
+        assert_eq!(town.choice_within(0.1), Some(0));
+        let (mut moved, mut rounds) = (town.now, vec![Vec::new()]);
+        while town.now - Instant::ZERO < Duration::from_secs(3600) {
+            town.dialler.set_emergency_waited(has_emergency.then(|| town.now - Instant::ZERO));
+            let Some(at) = town.choice_when(ALONE, 1) else { continue };
+            if town.now - std::mem::replace(&mut moved, town.now) >= Duration::from_secs(60) {
+                rounds.push(Vec::new());
+            }
+            rounds.last_mut().unwrap().push(at);
+        }
+        rounds.pop();
+        rounds.iter_mut().for_each(|round| round.sort());
+        let each_once = Vec::from_iter(0..count);
+        assert!(rounds.len() >= 2 && rounds.iter().all(|round| *round == each_once), "{rounds:?}");
+    }
+}
