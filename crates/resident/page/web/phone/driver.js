@@ -60,7 +60,7 @@ export async function attach(listener) {
       const isUnstored = "problem" in output && output.problem.cause === "storage";
       if (isWalkUp && isUnstored && !standIn && asCall(line)) return restart({ isTooFull: true });
     } else {
-      if (output.status.me && !standIn) rememberResident(output.status.me);
+      if (!standIn) rememberResident(output.status.me);
       if (!output.status.me) forgetCalls();
       // Without this, a phone that runs low on space may erase the identity.
       if (output.status.me && !facts.status?.me && !isWalkUp) navigator.storage.persist?.();

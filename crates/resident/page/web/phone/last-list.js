@@ -1,11 +1,12 @@
 // The top of the list as it last was, which a prepared phone shows while its engine starts.
 
 import { hasStarted, status } from "../backend.js";
-import { byId, coalesced } from "../dom.js";
+import { byId } from "../dom.js";
 import { language, setLanguage } from "../language.js";
 import { openKey } from "../route.js";
 import { showReach } from "../views/chat.js";
 import { drawChats, onChats } from "../views/list.js";
+import { cacheKeeper, fromCache } from "./cached.js";
 import { SITE, isWalkUp } from "./way.js";
 
 /** @import {Row} from "../views/row.js" */
@@ -14,26 +15,13 @@ import { SITE, isWalkUp } from "./way.js";
 const MOST_ROWS = 12;
 /** Of the stored rows. Those of another are not shown. */
 const VERSION = 1;
-/** The name of both the cache and its one entry. */
 const NAME = `${SITE}last-list`;
 
-/** Empty for no copy. */
-let wanted = "";
-/** @type {string | undefined} */
-let kept;
-
-/** An older copy may hold words that have been erased since, so it goes even if there is no room for a newer. */
-const keep = coalesced(async () => {
-  if (wanted === kept) return;
-  kept = wanted;
-  const forget = () => caches.delete(NAME).catch(() => {});
-  const put = async () => (await caches.open(NAME)).put(NAME, new Response(kept));
-  await (kept ? put().catch(forget) : forget());
-});
+const keep = cacheKeeper(NAME);
 
 async function showLast() {
   const isBlank = () => !hasStarted() && !byId("trouble").textContent && !openKey();
-  const text = await (await caches.match(NAME, { cacheName: NAME }))?.text();
+  const text = await fromCache(NAME);
   if (!text) return;
   /** @type {{version: number, language: string, rows: Row[]}} */
   const last = JSON.parse(text);
@@ -53,7 +41,6 @@ if (!isWalkUp && globalThis.caches) {
     // "5:30 PM" would be untrue on another day.
     const top = rows.slice(0, MOST_ROWS).map((row) => ({ ...row, time: "" }));
     const isKept = status().room === "ample" && top.length > 0;
-    wanted = isKept ? JSON.stringify({ version: VERSION, language, rows: top }) : "";
-    keep();
+    keep(isKept ? JSON.stringify({ version: VERSION, language, rows: top }) : "");
   });
 }

@@ -1,16 +1,43 @@
 // A phone that is too full to store even a call makes it from a new identity, which lasts as long as the page.
 
 import { t } from "../language.js";
-import { fromTab, keepInTab } from "../tab.js";
+import { fromDevice, fromTab, keepInTab, keepOnDevice } from "../tab.js";
+import { cacheKeeper, fromCache } from "./cached.js";
 import { post } from "./engine.js";
+import { SITE, isWalkUp } from "./way.js";
 
-const KEY = "resident";
+const KEY = `${SITE}resident`;
 /** The resident would take what these make for their own identity's, or for stored. */
 const LASTING = ["set_memo", "backup", "move_out"];
 
-/** @param {import("../types.js").Me} me */
-export function rememberResident({ name, shares_name, home }) {
-  keepInTab(KEY, { name, shares_name, home });
+/** @typedef {Pick<import("../types.js").Me, "name" | "shares_name" | "home">} Resident */
+
+const hasCache = !isWalkUp && Boolean(globalThis.caches);
+const keepInCache = cacheKeeper(KEY);
+/** @type {Resident | null} As an earlier launch left it. The engine takes far longer to start than this to be read. */
+let earlier = hasCache ? null : fromDevice(KEY, null);
+if (hasCache) {
+  fromCache(KEY)
+    .then((text) => (earlier = JSON.parse(text ?? "null")))
+    .catch(() => {});
+}
+
+/** @returns {Resident} */
+function recallResident() {
+  return fromTab(KEY, earlier) ?? { name: t("Unknown"), shares_name: false, home: "" };
+}
+
+/**
+ * A later launch may be unable to open the store, and must still call from the resident's home.
+ * @param {import("../types.js").Me | null} me
+ */
+export function rememberResident(me) {
+  const resident = me && { name: me.name, shares_name: me.shares_name, home: me.home };
+  keepInTab(KEY, resident);
+  earlier = resident;
+  if (hasCache) return keepInCache(resident ? JSON.stringify(resident) : "");
+  // An older copy could offer a name that its owner has since withheld.
+  if (!keepOnDevice(KEY, resident)) keepOnDevice(KEY, null);
 }
 
 /** @type {{key: string, isNamed: boolean} | undefined} The conversation with the desks, and its latest call */
@@ -42,7 +69,7 @@ function isLasting(line) {
 export class StandIn {
   #here;
   #onMade;
-  #me = fromTab(KEY, { name: t("Unknown"), shares_name: false, home: "" });
+  #me = recallResident();
   /** @type {"homes" | "create_identity" | "share_name" | undefined} */
   #awaited;
   #hasCalled = false;

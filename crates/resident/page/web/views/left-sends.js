@@ -1,6 +1,7 @@
 // Texts that a phone's tab had not yet stored as it left the screen. It may be closed for good, so the next tab sends them.
 
 import { hasStarted, status } from "../backend.js";
+import { fromDevice, keepOnDevice } from "../tab.js";
 
 /** @import {Sending} from "./composer.js" */
 
@@ -13,12 +14,8 @@ const isPhone = Boolean(document.querySelector("meta[name=way-in]"));
  * @returns {Sending[]}
  */
 function read(owner) {
-  try {
-    const left = JSON.parse(localStorage.getItem(NAME) ?? "null");
-    return owner && left?.owner === owner ? left.sendings : [];
-  } catch {
-    return [];
-  }
+  const left = fromDevice(NAME, { owner: "", sendings: [] });
+  return owner && left.owner === owner ? left.sendings : [];
 }
 
 /**
@@ -27,12 +24,7 @@ function read(owner) {
  */
 function write(owner, sendings) {
   if (hasStarted() && status().isTemporary) return;
-  try {
-    if (sendings.length) localStorage.setItem(NAME, JSON.stringify({ owner, sendings }));
-    else localStorage.removeItem(NAME);
-  } catch {
-    // A browser may deny a page its storage, or have no room in it.
-  }
+  keepOnDevice(NAME, sendings.length ? { owner, sendings } : null);
 }
 
 /**

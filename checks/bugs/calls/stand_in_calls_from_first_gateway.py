@@ -1,0 +1,63 @@
+"""Ana lives at the quay, and her prepared phone is opened with its storage full, so it uses a temporary identity. The plan's first gateway is the isle, 30 km off.
+She calls. Right: the quay's desk gets the call, as from the quay. Needs unshare. (CONTROL: the storage is not filled.)"""
+
+import json
+import os
+import time
+
+import isolated  # noqa: F401
+import phones
+from phones import SITE, Prepared, call_for_help, fill_disk, mount_disk
+from rig import app, finish, gateway, harbor, lines, link, node, page, region, resident, until
+
+DESKS = {"maria": "quay", "tom": "isle"}
+
+
+def with_isle(quay: str) -> None:
+    region(gateway("isle", 1, x_km=30), quay, link("isle", "quay"))
+    for name, home in DESKS.items():
+        harbor("region", "desk", "cove.toml", name, resident(name, home))
+    time.sleep(1.1)
+    harbor("region", "sign", "cove.toml", "cove")
+    for name in DESKS:
+        app(name, "--region", "cove/region.plan", "card")
+    node("isle")
+
+
+class AtQuay(Prepared):
+    def fill_in(self, field: str, text: str) -> None:
+        if text == "Ana":
+            assert until(
+                lambda: self.js("(it => it && (it.value = 'quay'))(document.querySelector('form select'))"),
+                30,
+            )
+        super().fill_in(field, text)
+
+
+def calls() -> list[tuple[str, str]]:
+    return [(desk, line["call"]["gateway"]) for desk in DESKS for line in lines(desk, "calls")]
+
+
+mount_disk()
+# As for an app on the Home Screen, the browser never evicts this site's data.
+os.makedirs("device/phone/Default")
+settings = {"exceptions": {"durable_storage": {SITE[:-1] + ",*": {"setting": 1}}}}
+open("device/phone/Default/Preferences", "w").write(json.dumps({"profile": {"content_settings": settings}}))
+phones.region = with_isle
+phone = AtQuay()
+page("maria", 0), page("tom", 1)
+time.sleep(8)
+phone.quit()
+if not os.environ.get("CONTROL"):
+    # With 100 KB the store often opens, and with 30 KB localStorage does.
+    fill_disk(8_000)
+phone.launch()
+assert until(lambda: " · at " in phone.words(), 90), phone.words()
+time.sleep(5)
+call_for_help(phone, "The roof is off")
+assert until(calls, 30), phone.words()
+finish(
+    calls() == [("maria", "quay")] and "Ana · at quay" in phone.words(),
+    "Maria has the call, from the quay, and the phone knows Ana's name",
+    f"{calls()}; the identity is temporary: {'temporary identity' in phone.words()}",
+)
