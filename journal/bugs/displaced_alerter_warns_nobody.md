@@ -11,4 +11,6 @@ A dispatcher's `mark taken` on such a device exited with 0, and the caller heard
 
 **Tests.** Both scripts.
 
-**Cost.** An alert or a mark on the old device makes the other step back, as a text does. Until it has attached, that device knows no more of the other's alerts than a restored one with no gateway. `calls`, `list` and `follow` still don't say that it has stepped back.
+**Cost.** An alert or a mark on the old device makes the other step back, as a text does. Until it has attached, that device knows no more of the other's alerts than a restored one with no gateway.
+
+**Also.** `list` and `follow` on such a device were silent, and `calls` blamed the lack of a gateway. All three now say on standard error that another device has the identity, and `follow` does so whenever that happens. Exit codes are as before. The test is `displaced_scripts_say_nothing`.

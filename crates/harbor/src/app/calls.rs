@@ -103,7 +103,9 @@ fn outcome(message: &Message, goal: Goal) -> Exit {
 /// In order of writing.
 pub(super) fn list(session: &mut Session, with_closed: bool) -> anyhow::Result<Exit> {
     let mut exit = super::mail::fetch(session)?;
-    if matches!(exit, Exit::Done) && session.status().gateway.is_none() {
+    if super::mail::tell_if_displaced(session) {
+        exit = Exit::TimedOut;
+    } else if matches!(exit, Exit::Done) && session.status().gateway.is_none() {
         crate::output::complain("No gateway is in reach, so newer calls may be waiting.");
         exit = Exit::TimedOut;
     }

@@ -41,9 +41,13 @@ pub(super) fn follow(session: &mut Session, args: FollowArgs) -> anyhow::Result<
     let deadline = args.timeout_s.map(|seconds| Instant::now() + Duration::from_secs(seconds.into()));
     let (mut seen, mut left) =
         (args.after.unwrap_or(session.present_revision()), args.count.unwrap_or(usize::MAX));
+    let mut was_displaced = false;
     while left > 0 {
-        let changes = session.next_changes(args.contact.as_deref(), &mut seen, deadline)?;
-        if changes.is_empty() {
+        let is_news = |status: &Status| is_displaced(status) != was_displaced;
+        let changes = session.next_changes_unless(args.contact.as_deref(), &mut seen, deadline, is_news)?;
+        if is_news(session.status()) {
+            was_displaced = tell_if_displaced(session);
+        } else if changes.is_empty() {
             return Ok(Exit::TimedOut);
         }
         if !print(changes.iter().take(left))? {
@@ -56,6 +60,7 @@ pub(super) fn follow(session: &mut Session, args: FollowArgs) -> anyhow::Result<
 
 pub(super) fn list(session: &mut Session, contact: Option<String>) -> anyhow::Result<Exit> {
     let exit = fetch(session)?;
+    tell_if_displaced(session);
     match contact {
         Some(contact) => list_messages(session, &contact)?,
         None => list_conversations(session)?,
@@ -124,6 +129,19 @@ pub(super) fn await_plan(session: &mut Session, has_desk: bool) -> anyhow::Resul
         session.wait_until(Some(Instant::now() + wait), is_current)?;
     }
     Ok(())
+}
+
+fn is_displaced(status: &Status) -> bool {
+    status.network.pace == Pace::Displaced
+}
+
+/// True if it is.
+pub(super) fn tell_if_displaced(session: &Session) -> bool {
+    let status = session.status();
+    if is_displaced(status) {
+        complain(format_args!("{}. `harbor app use-here` takes it back.", status.network.text));
+    }
+    is_displaced(status)
 }
 
 fn timed_out() -> Exit {

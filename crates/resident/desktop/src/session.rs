@@ -182,7 +182,18 @@ impl Session {
         seen: &mut i64,
         deadline: Option<Instant>,
     ) -> anyhow::Result<Vec<Message>> {
-        while deadline.is_none_or(|at| Instant::now() < at) {
+        self.next_changes_unless(contact, seen, deadline, |_| false)
+    }
+
+    /// The same, but empty also once `stops` holds.
+    pub fn next_changes_unless(
+        &mut self,
+        contact: Option<&str>,
+        seen: &mut i64,
+        deadline: Option<Instant>,
+        stops: impl Fn(&Status) -> bool,
+    ) -> anyhow::Result<Vec<Message>> {
+        while deadline.is_none_or(|at| Instant::now() < at) && !stops(&self.status) {
             let asked_at = self.status.revision;
             let changes: Vec<Message> =
                 self.call(&Command::Changes { contact: contact.map(String::from), after: *seen })?;
@@ -192,7 +203,7 @@ impl Session {
             }
             // A revision that the app has not reached is from before a restore.
             *seen = if *seen > self.status.revision { asked_at } else { asked_at.max(*seen) };
-            self.wait_until(deadline, |status| status.revision != *seen)?;
+            self.wait_until(deadline, |status| status.revision != *seen || stops(status))?;
         }
         Ok(Vec::new())
     }
