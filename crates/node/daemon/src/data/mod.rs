@@ -414,6 +414,7 @@ fn survey(site: &Site) -> io::Result<Survey> {
 
 fn put_in_order(site: &Site, mut disk: FileDisk, new_name: renaming::Rule) -> io::Result<Survey> {
     let Site { path, mount, lifeline, roll, .. } = site;
+    renaming::drop_twins(path, &mut disk)?;
     let found = Strays::among(disk.list()?, &roll.all()).map_err(io::Error::other)?;
     found.all().for_each(|stray| disk.ignore(stray));
     let mut unmoved = found.other_logs;
@@ -441,13 +442,16 @@ pub(crate) fn put_away(config: &Config) {
                 Err(error) if error.kind() == ErrorKind::ResourceBusy => {
                     std::thread::sleep(STOP_PATIENCE / 100)
                 }
-                disk => return put_in_order(&site, disk?, harbor_store::closed_name).map(drop),
+                disk => {
+                    let is_done = put_in_order(&site, disk?, harbor_store::closed_name)?.is_in_order;
+                    return if is_done { Ok(()) } else { Err(io::Error::other("some can't be renamed")) };
+                }
             }
         }
         Ok(())
     };
     if let Err(error) = within(STOP_PATIENCE, job) {
-        tracing::warn!(%error, "cannot close the log's files");
+        tracing::warn!(%error, "cannot close the log's files; start and stop the node again before you copy a backup over them");
     }
 }
 

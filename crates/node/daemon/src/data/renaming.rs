@@ -4,10 +4,12 @@
 //! to a file after a restart. So a stop renames every file once, and a start those of such a release.
 //! A log reads the same whichever of its files have their new names, so a crash or a failure leaves nothing to undo.
 
+use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::io;
 use std::path::Path;
 
-use harbor_store::{Disk, FileDisk, FileId};
+use harbor_store::{Disk, FileDisk, FileId, closed_name, identity};
 
 use super::orphans;
 
@@ -31,4 +33,23 @@ pub(super) fn rename(data: &Path, disk: &mut FileDisk, new_name: Rule) -> io::Re
         let _ = disk.begin_sync().run();
     }
     Ok((old_names, is_done))
+}
+
+/// Deletes each file that a backup has brought back under its old name, if the renamed one begins with all its bytes.
+/// As an orphan it would bring nothing, and might fill the disk that must take the orphan in.
+pub(super) fn drop_twins(data: &Path, disk: &mut FileDisk) -> io::Result<()> {
+    let files = disk.list()?.into_iter().map(|(file, _)| file);
+    let (closed, open): (Vec<_>, Vec<_>) = files.partition(|&file| closed_name(file, 0).is_none());
+    let closed = BTreeMap::from_iter(closed.into_iter().map(|file| (identity(file), file)));
+    let holds = |whole: FileId, part: FileId| -> io::Result<bool> {
+        let [whole, part] = [whole, part].map(|file| data.join(file.to_string()));
+        File::open(&whole)?.sync_data()?;
+        Ok(fs::read(whole)?.starts_with(&fs::read(part)?))
+    };
+    for file in open {
+        if closed.get(&identity(file)).is_some_and(|&whole| holds(whole, file).unwrap_or(false)) {
+            let _ = disk.remove(file);
+        }
+    }
+    Ok(())
 }
