@@ -18,3 +18,7 @@ Files that are read-only: root's `cp` ignores that.
 
 **Still open.** A node that was killed or lost power has renamed nothing, and no program of ours runs before the copy replaces its bytes. Only never appending to a file that a backup may have seen would cure that, which is a file or a rename for each sync.
 `live_backup_over_killed_node` shows it. Starting and stopping the node first is enough.
+
+Why nothing less will do: a copy overwrites the file behind each name that the backup saw, and the node can't know when a backup or a snapshot is made. So a confirmed record is safe only in a file none of whose names existed before that record.
+A further hard link fails, as the old name still leads to the same bytes, and a new file every few seconds only narrows the gap. Neither cure was built. A file for each sync takes a block and an inode for each text, which the quota doesn't count.
+A rename for each sync would make a backup of a busy node miss its newest file, which is the more common need.
