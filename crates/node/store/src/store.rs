@@ -114,6 +114,7 @@ pub struct Store<D> {
     retry: Option<Retry>,
     rescue: Option<Rescue>,
     is_out_of_room: bool,
+    is_over_user_quota: bool,
     jotted: Option<Key>,
     /// What was unsynced when the tail was last tidied.
     tidy_bytes: u64,
@@ -152,6 +153,7 @@ impl<D: Disk> Store<D> {
             retry: None,
             rescue: None,
             is_out_of_room: false,
+            is_over_user_quota: false,
             jotted: None,
             tidy_bytes: 0,
             changed: true,
@@ -256,6 +258,11 @@ impl<D: Disk> Store<D> {
         self.is_out_of_room && self.syncing.is_none()
     }
 
+    /// Whether the last write that failed met a limit on its user, and not the end of the disk.
+    pub fn is_over_user_quota(&self) -> bool {
+        self.is_over_user_quota
+    }
+
     /// Writes what has gathered, and does a bounded step of compaction. Call it after each batch of
     /// operations, after [`Self::handle_sync`], and at the deadline.
     ///
@@ -287,6 +294,7 @@ impl<D: Disk> Store<D> {
         if let Err(error) = mended.and_then(|()| self.log.write()) {
             self.counts.failed_writes += 1;
             self.back_off(now_ms);
+            self.is_over_user_quota = error.kind() == ErrorKind::QuotaExceeded;
             return is_full(&error) && self.make_room(now_ms);
         }
         if self.retry.is_some() || self.lazy_sync_due(now_ms) {

@@ -89,7 +89,8 @@ impl<D: Disk> Custody<D> {
             return Vec::new();
         }
         self.misfits.stuck_bytes = Some(self.waste_bytes());
-        if self.has_free(0, 0) {
+        // A full disk that says it has room has just been freed.
+        if self.store.is_over_user_quota() && self.has_free(0, 0) {
             self.misfits.ceiling = Some((self.store.stats().file_bytes, now));
         }
         misfits.iter().for_each(|&(key, _)| self.discard(key));
