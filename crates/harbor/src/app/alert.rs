@@ -58,7 +58,11 @@ pub struct SendArgs {
 }
 
 pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
-    session.me()?;
+    let is_alerter = session.me()?.is_alerter;
+    // Signing would take the identity back too, but before this device has heard what the other one issued.
+    if is_alerter && !matches!(args, Args::List) {
+        session.call::<()>(&Command::UseHere)?;
+    }
     // The gateway may have a later plan, or a later version of an alert.
     let is_caught_up =
         session.wait_until(Some(Instant::now() + TIMEOUT / 6), |status| status.gateway_plan.is_some())?;

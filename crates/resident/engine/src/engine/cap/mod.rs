@@ -99,9 +99,21 @@ impl Engine {
 
     fn study_cap(&self, file: &[u8], everywhere: bool) -> Result<Reading, Problem> {
         let (_, region) = self.viewer()?;
+        if self.client.as_ref().is_some_and(|client| client.is_displaced()) {
+            return Err(Problem::invalid(
+                "another device has this identity, and may have issued alerts; use this device, and open the file again",
+            ));
+        }
         let mut message = Message::read(file).map_err(Problem::invalid)?;
         let times @ Times { passed_s, now_s, latest_s } = self.times_for(&message);
-        message.infos.iter_mut().for_each(|info| _ = info.effective_s.take_if(|at_s| *at_s <= latest_s));
+        // A file in hand has been sent, so one that is dated later shows the clocks to be slow.
+        let sent_ahead_s = message.name.sent_s.filter(|&sent_s| sent_s > latest_s);
+        let begun_s = sent_ahead_s.map_or(latest_s, |sent_s| sent_s + CLOCK_SLACK_S);
+        for at_s in message.infos.iter_mut().filter_map(|info| info.effective_s.as_mut()) {
+            if *at_s <= begun_s {
+                *at_s = now_s.min(*at_s);
+            }
+        }
         let own = self.own_alerts_at(passed_s);
         let mut known = memos::load(&self.store, now_s, &own)?;
         let mut record = record_of(now_s, &message);
@@ -172,14 +184,16 @@ impl Engine {
         let outcome = before.outcome.filter(|&(thread, issued_s)| self.has_signed(thread, issued_s));
         let Some((thread, _)) = outcome else { return Ok(None) };
         let listed = own.iter().find(|alert| alert.thread == thread);
-        let alert =
-            listed.ok_or_else(|| Problem::invalid("it has been issued already, and that alert has ended"))?;
+        // A block may take effect long after the first has ended.
+        if listed.is_none() && message.early_blocks >= before.early_blocks {
+            return Err(Problem::invalid("it has been issued already, and that alert has ended"));
+        }
         if before.texts.is_some() && before.texts != message.texts {
             return Err(Problem::invalid(
                 "a file with this identifier and <sent>, but other words, has been issued; a correction needs a later <sent>",
             ));
         }
-        Ok(Some(alert.clone()))
+        Ok(listed.cloned())
     }
 
     fn carriers(&self, region: &Region) -> Vec<Carrier> {

@@ -1,0 +1,21 @@
+"""Every clock is right. A file says "Stay indoors" until an hour ago, and "Leave now" from then on. The alerter opens it while the gateway is off, which is back at once.
+Right: residents are told only to leave. (CONTROL: the gateway is up as the file is opened.)"""
+
+import os
+
+from office import at, cap, county, in_force, placed_info, start_gateway
+from rig import finish, gateway, lines, until
+
+CONTROL = os.environ.get("CONTROL")
+county("quay", gateway("quay", 0))
+if CONTROL:
+    start_gateway("quay")
+later = placed_info("Leave now", "Shore", "", 180, f"<effective>{at(-60)}</effective>")
+done = cap("first", -120, "Alert", [], placed_info("Stay indoors", "Shore", "", -60), later)
+if not CONTROL:
+    start_gateway("quay")
+lines("desk", "alert", "list")
+texts = until(lambda: in_force("nia"), 20)
+finish(
+    texts == ["Leave now\n\nShore"], "only the words in force", f"{texts}; the command said {done.stderr!r}"
+)
