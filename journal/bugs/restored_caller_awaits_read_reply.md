@@ -10,4 +10,4 @@ Found by the tester `porch`, a model. 85cb530 held no places for replies.
 
 **Tests.** The script, and `a_restored_caller_awaits_no_reply_that_her_lost_device_had` in the engine's `calls/restores.rs`.
 
-**Cost.** In those hours a reply that is really late or lost has that line too. It is still shown in its place if it comes.
+**Cost.** In those hours a reply that is really late or lost has that line too, [unless her first call came after the restore](late_reply_said_on_old_device.md). It is still shown in its place if it comes.

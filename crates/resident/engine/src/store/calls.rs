@@ -118,11 +118,14 @@ impl Store {
         self.name_caller(&party::DISPATCH, party::DISPATCH_NAME)
     }
 
-    /// A reply lists its colleagues' of the last days, confirmed or not. So the device before a restore may have had one.
+    /// A reply lists its colleagues' of the last days, confirmed or not. So the device before a restore may have had one,
+    /// unless the first call came after it.
     fn kind_of_reply_gap(&self) -> rusqlite::Result<State> {
         let restored_ms: Option<i64> = self.value("SELECT restored_at_ms FROM profile", [])?.flatten();
         let is_recent = restored_ms.is_some_and(|at_ms| self.time_since(at_ms) < Draft::DEFAULT_LIFETIME);
-        Ok(if is_recent { State::Elsewhere } else { State::Pending })
+        let sql = "SELECT min(written_at_ms) FROM message WHERE contact = ? AND label IS NOT NULL";
+        let first_call_ms: Option<i64> = self.value(sql, [hex::encode(party::DISPATCH.0)])?.flatten();
+        Ok(if is_recent && first_call_ms < restored_ms { State::Elsewhere } else { State::Pending })
     }
 
     /// A restored app may get a reply to a call that it has forgotten.

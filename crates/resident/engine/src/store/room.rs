@@ -70,7 +70,17 @@ impl Need {
             Event::Queued { draft, .. } => Some(of_body(draft.body.class(), Self::OurEmergency)),
             Event::Shown { body, .. } => Some(of_body(body.class(), Self::TheirEmergency)),
             Event::Call(CallEvent::Queued { .. }) => Some(Self::OurEmergency),
-            Event::Call(CallEvent::Progress { .. } | CallEvent::ShownElsewhere { .. }) => Some(Self::Answer),
+            // These change a line that is there already, and can't be left with the node.
+            Event::Call(
+                CallEvent::Progress { .. }
+                | CallEvent::ShownElsewhere { .. }
+                | CallEvent::Demoted { .. }
+                | CallEvent::PassedOn { .. }
+                | CallEvent::ReplySaved { .. }
+                | CallEvent::ReplyDelivered { .. }
+                | CallEvent::ReplyExpired { .. }
+                | CallEvent::ReplyMissing { .. },
+            ) => Some(Self::Answer),
             Event::Call(_) | Event::Alert(_) => Some(Self::TheirEmergency),
             _ => None,
         });

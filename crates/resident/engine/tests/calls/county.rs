@@ -305,6 +305,15 @@ impl County {
         self.open(who);
     }
 
+    /// Gives each of a desk's calls an id that its caller's nonce doesn't lead to, as 0.3.0 did.
+    pub fn forget_what_is_new_and_the_ids(&mut self, who: usize) {
+        self.stop(who);
+        let sql =
+            "UPDATE record SET key = key + 1 WHERE key >> 56 = 10; UPDATE message SET call_id = call_id + 1";
+        self.apps[who].database.1.execute_batch(sql).unwrap();
+        self.forget_what_is_new(who);
+    }
+
     /// As if its folder had been put back unnoticed, from before any call.
     pub fn forget_own_calls(&mut self, who: usize) {
         self.stop(who);

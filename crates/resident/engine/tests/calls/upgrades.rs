@@ -1,6 +1,6 @@
 //! Calls that were open when their desk's app was upgraded from 0.3.0, which kept no sealed copy of them.
 
-use harbor_engine::api::{Mark, Section, Stage};
+use harbor_engine::api::{Mark, Section, Stage, State};
 
 use crate::county::*;
 use crate::handovers::two_desks;
@@ -146,4 +146,29 @@ fn she_can_send_that_call_again_and_hears_what_becomes_of_it() {
     assert_eq!(county.queue(pat, Section::New), [["help"]]);
     county.mark(pat, "help", Mark::Taken);
     assert_eq!((county.standing(ana, "help"), county.own_lines(ana).len()), (by(Stage::Taken, "Pat"), 1));
+}
+
+#[test]
+fn a_call_that_waited_in_a_backup_from_before_the_upgrade_comes_back_as_its_own_line() {
+    for calls in [1, 2] {
+        let (mut county, [maria, pat, ana]) = two_desks();
+        county.stop(pat);
+        county.leave(ana);
+        county.call(ana, "help");
+        let backup = county.back_up(ana);
+        county.start(ana);
+        county.run_s(600);
+        (calls == 2).then(|| county.call(ana, "help"));
+        county.mark(maria, "help", Mark::Taken);
+        county.stop(ana);
+        county.forget_what_is_new_and_the_ids(maria);
+        county.wipe_node(HALL);
+        county.start(maria);
+        county.run_s(10);
+        county.restore(ana, backup);
+        county.start(ana);
+        county.run_s(60);
+        assert_eq!(county.own_lines(ana).len(), calls);
+        assert!(county.own_lines(ana).iter().all(|line| line.state != State::Withheld));
+    }
 }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox};
 
 use super::caller::MEMORY;
+use super::retelling::RETOLD_NONCE;
 use super::{CALL, Client, Stop};
 use crate::seal::{Key, Secret};
 use crate::state::{CallCopy, ERASED_ROW, OwnCall, Pursuit, SealedCall, Table, WITHHELD_ROW};
@@ -53,7 +54,8 @@ impl<S: Storage> Client<S> {
             self.records.get_or_default(Table::Dispatch, WITHHELD_ROW)?;
         let (me, before) = (self.card().mailbox(), withheld.len());
         for OwnCall { draft, pursuit, .. } in self.calls.own.values().filter(|call| call.state.is_none()) {
-            withheld.extend(pursuit.nonce.map(|nonce| (CallId::hashed(me, nonce, &draft.words), draft.id)));
+            let nonces = pursuit.nonce.into_iter().chain([RETOLD_NONCE]);
+            withheld.extend(nonces.map(|nonce| (CallId::hashed(me, nonce, &draft.words), draft.id)));
         }
         if withheld.len() > before {
             self.records.put(
@@ -116,8 +118,12 @@ impl<S: Storage> Client<S> {
         let gateway = self.node(text.gateway.unwrap_or(self.card().home));
         let withheld: Vec<(CallId, MessageId)> =
             self.records.get_or_default(Table::Dispatch, WITHHELD_ROW)?;
+        // A retold copy has lost its nonce, and is known by its words. Only one can take a line's place.
+        let sought = retold.map_or(id, |_| CallId::hashed(self.card().mailbox(), RETOLD_NONCE, &text.words));
+        let is_free = |label| self.calls.own.values().all(|call| call.draft.id != label);
+        let line = withheld.iter().find(|it| it.0 == sought && (retold.is_none() || is_free(it.1)));
         let draft = CallDraft {
-            id: withheld.iter().find(|it| it.0 == id).map_or(MessageId(id.0), |it| it.1),
+            id: line.map_or(MessageId(id.0), |it| it.1),
             words: text.words,
             name: text.name.unwrap_or_default(),
             position: text.position.and_then(|fix| fix.spot(gateway)),

@@ -14,6 +14,8 @@ use crate::{CallId, Discard, Error, Mark, ShownCall, Storage};
 
 /// It stands in the header, and says nothing.
 const TICKET: Ticket = Ticket([0; 6]);
+/// The history has not kept the true one.
+pub(super) const RETOLD_NONCE: u32 = 0;
 
 fn unseal(role: &Role, whole: &[u8]) -> Option<Vec<u8>> {
     let header = CallHeader::Ticketed(TICKET).encode();
@@ -37,7 +39,7 @@ impl<S: Storage> Client<S> {
         let (mailbox, secret) = record.caller.ok_or(Error::UnknownCall)?;
         let earlier = |time: Instant| Instant::ZERO + (time - Instant::ZERO).saturating_sub(age);
         let text = CallText {
-            nonce: 0,
+            nonce: RETOLD_NONCE,
             is_walk_up,
             written: self.true_time(now).map_or(Written::Unknown, |unix| Written::whole(earlier(unix))),
             gateway: Some(gateway),

@@ -1,0 +1,46 @@
+"""Ana has moved to a new device, with a backup from before she ever called. There she calls. Maria's reply is lost with a gateway, and Dev's arrives.
+Right: a line says that a reply is on its way, and it turns missing at its expiry. (CONTROL: she has not restored.)"""
+
+import os
+import shutil
+import time
+
+from desks import attach
+from rig import app, finish, gateway, harbor, lines, link, node, region, resident, until
+
+PASSPHRASE = "four words at least\n"
+
+
+def thread() -> list[tuple[str, str | None]]:
+    return [(line["state"], line["text"]) for line in lines("ana", "list", "Emergency call")]
+
+
+region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
+for name in ("maria", "dev"):
+    harbor("region", "desk", "cove.toml", name, resident(name, "hall"))
+time.sleep(1.1)
+harbor("region", "sign", "cove.toml", "cove")
+for name in ("maria", "dev"):
+    app(name, "--region", "cove/region.plan", "card")
+resident("ana", "hall")
+if not os.environ.get("CONTROL"):
+    app("ana", "backup", "backup", input=PASSPHRASE)
+    shutil.rmtree("ana")
+    app("ana", "restore", "backup", input=PASSPHRASE)
+hall, _ = node("hall"), node("quay")
+maria, _ = attach("maria", 0), attach("dev", 1)
+app("ana", "call", "The water is in the house")
+caller = until(lambda: lines("maria", "calls") and lines("dev", "calls"), 30)[0]["contact"]
+app("maria", "send", "--to", caller, "Go upstairs")
+assert until(lambda: len(lines("dev", "list", caller)) == 2, 30)
+time.sleep(2)
+maria.terminate(), maria.wait()
+hall.kill(), hall.wait()
+attach("ana", 2)
+app("dev", "send", "--to", caller, "A boat is coming")
+assert until(lambda: ("received", "A boat is coming") in thread(), 60)
+finish(
+    any(state == "pending" for state, _ in thread()),
+    "a line for the reply that is on its way",
+    f"Ana has {thread()}",
+)
