@@ -21,6 +21,7 @@ and a laptop and a reader that were both a minute fast.
 | --- | --- | --- |
 | Its sender's clock was wrong | It has no date, and nothing else has the time that it lay | `known_issue_a_forgotten_text_from_a_wrong_clock_stands_above_a_newer_one` |
 | The reader's clock or their gateway's is up to 60 s slow, and the two texts are closer than that | To believe the later clock would [lift new texts](slow_phone_text_above_old.md) | `known_issue_a_forgotten_text_stands_above_one_of_seconds_later_for_a_reader_who_is_a_little_slow` |
+| Its sender's gateway was up to 60 s fast | [A sender dates by the later clock](forgotten_text_below_by_fast_gateway.md) | `forgotten_text_below_by_fast_gateway` |
 | It was written for the radio | It is dated only to 20 minutes | `forgotten_radio_text_stands_below` |
 
 **Tried for the radio, and not kept.** In `date`, a text got a slot only if its node expected a wait of 20 s or more, and otherwise its second, for 2 more bytes. The script then passes, as do the client's tests.

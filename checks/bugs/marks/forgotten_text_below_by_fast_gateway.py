@@ -1,0 +1,52 @@
+"""Ana's text is saved at her gateway while Ben's is off, and hers then loses power. She restores an earlier backup on a laptop, and writes to Ben at his
+gateway. Hers comes back half a minute after it stopped. Her gateway's clock is 50 s fast, and every other is right. Right: he has the two texts in the order of their writing.
+Needs libfaketime. (CONTROL: it is right too.)"""
+
+import os
+import time
+
+from rig import (
+    app,
+    finish,
+    gateway,
+    lines,
+    link,
+    node,
+    page,
+    region,
+    resident,
+    send,
+    spawn,
+    until,
+    wrong_clock,
+)
+
+CONTROL = os.environ.get("CONTROL")
+PASSPHRASE = "seven green herring boxes\n"
+region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
+ana, ben = resident("ana", "quay"), resident("ben", "hall")
+app("ana", "add", ben), app("ben", "add", ana)
+FAST = wrong_clock("+0" if CONTROL else "+50")
+quay, hall = spawn("quay", "node", "cove/nodes/quay/node.toml", env=FAST), node("hall")
+assert send("ana", "ben", "Hello", "saved", 60)
+assert until(lambda: lines("ben", "list", "ana"), 60)
+assert until(lambda: lines("ana", "list", "ben")[0]["state"] == "delivered", 60)
+app("ana", "backup", "backup", input=PASSPHRASE)
+hall.kill(), hall.wait()
+written = ["Hello", "Come to the house", "Do not come, it is flooded"]
+assert send("ana", "ben", written[1], "saved", 60)
+quay.kill(), quay.wait()
+node("hall"), page("ben", 1)
+time.sleep(10)
+app("laptop", "restore", "backup", input=PASSPHRASE)
+assert send("laptop", "ben", written[2], "delivered", 90)
+time.sleep(15)
+spawn("quay", "node", "cove/nodes/quay/node.toml", env=FAST)
+
+
+def shown():
+    return [it["text"] for it in lines("ben", "list", "ana") if it.get("text")]
+
+
+assert until(lambda: len(shown()) == len(written), 90), shown()
+finish(shown() == written, f"Ben has {written}", f"he has {shown()}")
