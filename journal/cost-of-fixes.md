@@ -83,4 +83,33 @@ These came after 64669ff0. Each figure is from its bug's own file, and they were
 | [Both lives after an untold restore](bugs/forgotten_text_overtaken.md) | 4 or 5 bytes on every message after an app's first run, which the lab's figures don't show. A recipient keeps about 700 B for each of a contact's latest 1,024 messages |
 | [The first evacuee's emergency](bugs/first_evacuee.md) | A shelter may send up to 2 KiB an hour of urgent notes |
 
-The manual's figures are still those of 0.3.0.
+## The manual's figures
+
+85cb530 and d132dea5 took turns on a machine of 32 cores that ran nothing else, with the reference scenarios and their judge. Long stories were stopped early, and no other run broke a promise.
+Times are p99s in seconds, for seeds from 201 up.
+
+| | 85cb530 | d132dea5 |
+| --- | --- | --- |
+| Emergencies, `storm`, `grid` | 2.6, 3.0, 2.7, 2.7, 3.2, 3.2 | 2.6, 2.9, 3.8, 3.3, 3.2, 3.0 |
+| `storm-long`, `shore` | 5.1, 4.8, 4.5, 3.4, 3.9, 5.7 | 5.9, 5.2, 5.4, 3.9, 4.1, 4.4 |
+| `storm-third`, `mesh` | 7.1, 9.7, 7.6, 5.6, 9.4, 12.9 | 6.1, 7.0, 5.3, 6.7, 7.3, 7.3 |
+| `storm`, `mesh` | 12.2, 12.5, 15.6, 13.8, 15.1, 12.9 | 14.0, 12.1, 13.7, 15.6, 15.7, 11.9 |
+| `storm-crashes` | 17.1, 15.0, 16.7 | 17.1, 15.2, 16.6 |
+| Texts, `storm-long`, `grid` | 2,489, 2,138, 2,112, 2,263, 2,093, 2,521 | 2,204, 2,095, 2,050, 2,213, 2,054, 2,464 |
+| `storm-third`, `mesh` | 3,972, 4,113, 4,539, 3,904, 4,492, 4,037 | 4,357, 4,051, 4,574, 4,106, 4,670, 4,106 |
+| Alerts | 20, 19, 52 | 16, 31, 17 |
+| `calls`: until a desk shows one of the burst | 1.9, 1.8, 2.3, 2.3, 2.1, 2.2 | 2.0, 1.8, 2.1, 2.3, 2.1, 2.0 |
+| The same for later calls | 19, 11, 27, 7, 7, 11 | **47, 84, 62, 23, 29, 163** |
+| Until the caller knows | 24, 23, 26, 20, 24, 19 | **269, 272, 228, 95, 248, 251** |
+| Desks that show each call | 1.09, 1.10, 1.11, 1.07, 1.08, 1.13 | **1.42, 1.56, 1.50, 1.27, 1.37, 1.61** |
+
+The stories that the manual has for one seed, but for `thousand`, were played at cb88fec3. So was `harbor bench`, in turn with 85cb530:
+
+| | 85cb530 | cb88fec3 |
+| --- | --- | --- |
+| `relay`, thousands a second | 262, 242, 233 | 229, 225, 224 |
+| `hold`, MiB when full | 61.8, 61.4, 61.5 | 63.8, 63.6, 63.7 |
+| `hold`, MiB while handing over | 63.1, 64.6, 64.2 | **74.9, 75.0, 74.6** |
+| `hold`, seconds to serve again after SIGKILL | 0.53, 0.55, 0.56 | 0.76, 0.73, 0.59 |
+
+The memory while handing over misses its target of 64 MiB, and was not traced.
