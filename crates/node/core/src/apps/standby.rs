@@ -124,15 +124,14 @@ impl Standbys {
     }
 
     /// Takes in the open calls of another log. It may be an old backup's, so each is left out if either log has later marks
-    /// of it, or if it is so old that this one would have forgotten them.
+    /// of it. Its age can't be told: even two copies of one log have clocks of their own once both have run.
     pub(super) fn take_in<D: Disk>(&mut self, cx: &mut Context<D>, records: &[Vec<u8>]) {
         let (mut theirs, uptime) = (Self::default(), cx.custody.clock.uptime(cx.now));
         records.iter().for_each(|record| _ = theirs.replay(cx.now, Key(0), record));
         let marked = BTreeSet::from_iter(self.outcomes.versions().chain(theirs.outcomes.versions()));
         for (name, Held { record, .. }) in theirs.held {
             let is_outdated = marked.range((name, 0)..=(name, u32::MAX)).any(|&(_, it)| it > record.version)
-                || self.held.get(&name).is_some_and(|held| held.record.version >= record.version)
-                || record.written + LONGEST_STAY < uptime;
+                || self.held.get(&name).is_some_and(|held| held.record.version >= record.version);
             if !is_outdated {
                 self.keep(cx, None, Record { written: uptime, ..record });
             }

@@ -37,7 +37,7 @@ fn a_resident_with_a_desks_hint_takes_none_of_its_calls() {
 }
 
 #[test]
-fn another_logs_open_call_is_taken_in_unless_it_may_have_been_closed() {
+fn another_logs_open_call_is_taken_in_unless_it_is_here_or_has_later_marks() {
     const OPEN: &[u8] = b"\x09its namedispatch\x04call\x01\x06letter\x05\x00\x3c\x00\x07";
     let marks = |version| [b"\x0acolleaguits name\x05\x00", &[version][..], b"\x06letter"].concat();
     let is_taken_in = |here: Option<Vec<u8>>, there: Option<Vec<u8>>| {
@@ -54,7 +54,11 @@ fn another_logs_open_call_is_taken_in_unless_it_may_have_been_closed() {
         rig.status(0).store.live_bytes > before
     };
     let clock_at = |days: u64| [&[4], &(days * 86_400_000).to_be_bytes()[2..]].concat();
-    assert!([None, Some(marks(7)), Some(clock_at(13))].into_iter().all(|here| is_taken_in(here, None)));
-    assert!(![OPEN.into(), marks(8), clock_at(15)].into_iter().any(|here| is_taken_in(Some(here), None)));
+    assert!(
+        [None, Some(marks(7)), Some(clock_at(13)), Some(clock_at(15))]
+            .into_iter()
+            .all(|here| is_taken_in(here, None))
+    );
+    assert!(![OPEN.into(), marks(8)].into_iter().any(|here| is_taken_in(Some(here), None)));
     assert!(is_taken_in(None, Some(marks(7))) && !is_taken_in(None, Some(marks(8))));
 }
