@@ -53,4 +53,5 @@ With the gateway's calls sent as repeats, most of the dark desk's had reached no
 **Left to try.** A copy that says that its call has been shown, so that only its answer yields, and that names who passed it on, so that only she gets the letter. Both change a call's form on the wire.
 [Untaken calls in the fault trials](late_trials.md) bring the same letters and answers.
 
-**Test.** None in the suite. `harbor sim --modem sx1262 --until-s 600` on `calls`, seed 206, shows it in a few minutes.
+**Test.** `known_issue_a_repeat_that_waits_beside_a_dispatcher_who_has_had_it_goes_to_no_further_desk`, in the node's tests, shows the fourth cause. Its control has the dispatcher detached, and no copy is sent on.
+It does not show the late answers, which N did not cure. `harbor sim --modem sx1262 --until-s 600` on `calls`, seed 206, shows those in a few minutes.

@@ -13,6 +13,7 @@ mod mailboxes;
 mod moves;
 mod old_store;
 mod paths;
+mod repeats;
 mod rig;
 mod room;
 mod slow;
