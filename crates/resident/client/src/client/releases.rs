@@ -1,7 +1,7 @@
 //! Telling the node that it may let go of a message.
 //!
 //! A node keeps its copy until it is told, so a word that may not have been heard is said once more. An envelope that
-//! has been sealed anew is released only when its replacement is saved, as until then it may be the only copy.
+//! has been sealed anew is released only at a node that has saved its replacement, as until then it may be the only copy.
 //!
 //! Nodes pass a release back to those that the app has left, but only once. So it is also said to each on our return.
 
@@ -138,8 +138,16 @@ impl<S: Storage> Client<S> {
         self.releases.waiting.insert(replacement, (row, bundle));
     }
 
+    /// Only the node that has saved the replacement is told. At another, the old envelope may be the only copy that its
+    /// recipient can reach, so it goes on waiting until the message is settled.
     pub(super) fn release_replaced(&mut self, saved: BundleId) {
-        self.take_replaced(saved).inspect(|&bundle| self.release(bundle));
+        let waiting = &self.releases.waiting;
+        let earlier = |bundle: &BundleId| waiting.get(bundle).map(|&(_, earlier)| earlier);
+        let replaced = Vec::from_iter(std::iter::successors(earlier(&saved), earlier).take(waiting.len()));
+        for bundle in replaced {
+            self.link.postponed.remove(&bundle);
+            self.tell_node(ToNode::Release(bundle));
+        }
     }
 
     fn take_replaced(&mut self, replacement: BundleId) -> Option<BundleId> {
