@@ -1,4 +1,4 @@
-# After three restores during outages, the only device stepped back
+# After three restores during outages, the only device steps back
 
 Found by the tester `porch`, a model. The eras of [slow_second_device_steps_back](slow_second_device_steps_back.md) made it.
 
@@ -6,11 +6,9 @@ Found by the tester `porch`, a model. The eras of [slow_second_device_steps_back
 
 **Cause.** The second life had outbid the first, so its era was above the third's. Its note came after the third had been in touch with its home, which ends the right to outbid, and a signed note of a higher era was believed at once.
 
-**Fix.** In the run in which an app took over, such a note is tested first if it is dated before the take-over, as one by radio is. A device that is in use outbids it again, so the date only decides whether to ask.
+**Tried and undone.** In the run in which an app took over, such a note was tested first if it was dated before the take-over. The script then passed. But the tester `gate`, a model, showed with `fourth_restore_gives_way` that the earlier device then kept the identity
+and the mail after a fourth restore, with right clocks: a stamp that outbids inherits the time of the note that it beats, so a fresh note read as an old one. Mail at the wrong device is worse than an app that says it has stepped back, so **it is open**.
 
-**Tests.** The script of this name, `the_third_restore_of_one_backup_outbids_a_late_note_of_the_second`, and `a_restored_device_gives_way_to_one_that_is_restored_from_it_whatever_that_clock_says`.
+**Left to try.** The same, with a stamp that carries the later of the two times. It would not help an app that is restarted before the late note comes.
 
-**Cost.** If a later device's clock reads earlier than this one's take-over, this one steps back an exchange later. If the later one has been closed meanwhile, this one keeps the identity until that next connects.
-
-**Still open.** An app that is restarted between its restore and the late note steps back as before: `known_issue_a_third_restore_outbids_a_late_note_of_the_second_after_a_restart`. Storing the date would let any device that was ever restored
-outbid a spare with a slow clock, which is why [steps_back_for_forgotten_life](steps_back_for_forgotten_life.md) is open too. The app also tests only once in a run.
+**Tests.** The script of this name, which is expected to fail, and `fourth_restore_gives_way`, which passes.

@@ -26,8 +26,6 @@ pub struct Rivalry {
     is_taking_over: bool,
     /// So was one of this run, and a note that comes late is probably of the device before us. It holds once.
     has_claim: bool,
-    /// What the clock said at that one, or 0.
-    took_over_ms: u64,
     /// We have outbid a late note to see whether its device is still in use.
     has_tested: bool,
     /// The least stamp for the next proof.
@@ -84,7 +82,7 @@ impl<S: Storage> Client<S> {
         let rivalry = &mut self.link.rivalry;
         (rivalry.earlier_ms, rivalry.is_taking_over) = (last_ms, is_taking_over);
         if is_taking_over {
-            (rivalry.has_claim, rivalry.has_tested, rivalry.took_over_ms) = (true, false, wall_ms);
+            (rivalry.has_claim, rivalry.has_tested) = (true, false);
         } else if !has_moved || rivalry.is_outbidding() {
             return rivalry.outbid_ms.take();
         }
@@ -127,8 +125,6 @@ impl<S: Storage> Client<S> {
                 .true_time(now)
                 .is_some_and(|unix| their_ms % ERA_MS <= (unix + TOLERANCE).as_micros() / 1000);
         let rivalry = &mut self.link.rivalry;
-        // An earlier restore of our backup has a higher era than ours if it had to outbid another.
-        let is_before_us = their_ms % ERA_MS < rivalry.took_over_ms;
         let (outbid_ms, has_missed) = if !is_attached {
             // The node knew it before we came, so we are the later device.
             if (their_ms <= rivalry.earlier_ms && their_ms != own_ms) || their_era < own_era {
@@ -141,7 +137,7 @@ impl<S: Storage> Client<S> {
             (above_ms, true)
         } else if std::mem::take(&mut rivalry.has_claim) && !is_after_us {
             (above_ms, false)
-        } else if rivalry.has_tested || (is_signed && their_era > own_era && !is_before_us) {
+        } else if rivalry.has_tested || (is_signed && their_era > own_era) {
             self.step_back();
             return Ok(());
         } else {

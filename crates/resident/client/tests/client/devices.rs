@@ -176,56 +176,6 @@ fn known_issue_the_earlier_of_two_restores_steps_back_although_the_later_has_a_w
     restored_twice(86_400, true);
 }
 
-/// The second of three restores of one backup outbids the first, and its note reaches the third late.
-fn restored_thrice(is_restarted: bool) {
-    let mut world = World::on_devices(0);
-    let backup = world.backup(A);
-    let [first, _] = [7, 8].map(|node| {
-        world.wait(secs(100));
-        world.at[A] = Some(NodeId(node));
-        world.restore(A, backup.clone(), true);
-        note(&world)
-    });
-    let ahead_ms = note(&world).stamp_ms + Whereabouts::ERA_MS + 1;
-    let second =
-        Whereabouts::sign(&ed25519_dalek::SigningKey::from_bytes(&secret(A)), HOME, first.at, ahead_ms);
-    world.wait(secs(100));
-    world.at[A] = Some(HOME);
-    world.restore(A, backup, true);
-    if is_restarted {
-        world.restart(A);
-    }
-    world.apps[A].ask_outlook(HOME);
-    world.pump(A);
-    supersede(&mut world, second, true);
-    assert!(!world.apps[A].is_displaced(), "the only device has stepped back");
-    assert!(note(&world).stamp_ms > second.stamp_ms);
-}
-
-#[test]
-fn the_third_restore_of_one_backup_outbids_a_late_note_of_the_second() {
-    restored_thrice(false);
-}
-
-#[test]
-#[should_panic(expected = "the only device has stepped back")]
-fn known_issue_a_third_restore_outbids_a_late_note_of_the_second_after_a_restart() {
-    restored_thrice(true);
-}
-
-#[test]
-fn a_restored_device_gives_way_to_one_that_is_restored_from_it_whatever_that_clock_says() {
-    for wrong_s in [-86_400, 0, 86_400] {
-        let ((_, mut first), mut second) = (phone_and_spare(0), World::on_devices(wrong_s));
-        first.apps[A].ask_outlook(HOME);
-        first.pump(A);
-        second.wait(secs(3600));
-        second.restore(A, first.backup(A), true);
-        contend(&mut first, &mut second, true);
-        assert!(first.apps[A].is_displaced() && !second.apps[A].is_displaced());
-    }
-}
-
 #[test]
 #[should_panic(expected = "the only device has stepped back")]
 fn known_issue_an_app_does_not_step_back_for_a_life_of_its_own_that_it_has_forgotten() {
