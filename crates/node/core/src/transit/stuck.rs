@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Lane, Standing};
+use harbor_bundle::{Lane, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_routing::{Hindrance, Hop, Journey};
 use harbor_store::{Disk, Key};
@@ -97,6 +97,8 @@ fn awaited_node<D>(cx: &mut Context<D>, entry: &Entry) -> Option<NodeId> {
             let is_repair = entry.standing() == Standing::Repair && (entry.tries > 0 || !entry.is_own());
             (entry.course.stage == Stage::Open && !is_repair).then_some(entry.to.home)
         }
+        // Calls go on to another desk, and what stays for a dispatcher is word of them.
+        Place::Mailbox if is_for_desk(cx, entry.to) => None,
         // A home holds it for one who has moved, while there is no way to them.
         Place::Mailbox => {
             let places = Vec::from_iter(cx.directory.claimants(entry.to).map(|claimant| claimant.at));
@@ -105,4 +107,8 @@ fn awaited_node<D>(cx: &mut Context<D>, entry: &Entry) -> Option<NodeId> {
         }
         Place::Visiting(_) | Place::Queued | Place::Kept(_) => None,
     }
+}
+
+fn is_for_desk<D>(cx: &Context<D>, to: Mailbox) -> bool {
+    cx.routes.graph().plan().region.desks.iter().any(|desk| Mailbox::of(desk) == to)
 }

@@ -81,12 +81,14 @@ impl Roaming {
         if self.connectivity.shortfall().is_none() {
             self.since = now;
         }
+        // A gateway that fails while in use is no find of a round.
+        let was_well = matches!(self.connectivity, Connectivity::Connected { .. });
         self.connectivity = connectivity;
         self.forget_old(now);
         match (address, connectivity.shortfall()) {
             (Some(address), Some(worth)) => {
                 let is_new = self.found.insert(address.to_owned(), (now, worth)).is_none();
-                if is_new {
+                if is_new && !was_well {
                     self.round_ends = now + ROUND_TAIL;
                 }
             }
