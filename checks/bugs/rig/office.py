@@ -2,7 +2,7 @@
 
 import time
 
-from rig import app, harbor, lines, node, node_status, region, resident, until
+from rig import app, harbor, lines, node, node_status, region, resident, sign, until
 
 START = time.time()
 
@@ -11,8 +11,7 @@ def county(home, *parts, env=None):
     """A region of these parts, with the alerter `desk` and the resident `nia` at `home`. `env` is the desk's as it takes the plan."""
     region(*parts)
     harbor("region", "alerter", "cove.toml", "County", resident("desk", home))
-    time.sleep(1.1)
-    harbor("region", "sign", "cove.toml", "cove")
+    sign()
     app("desk", "--region", "cove/region.plan", "card", env=env)
     resident("nia", home)
 

@@ -45,6 +45,12 @@ fn known_issue_a_long_text_crosses_a_lossy_channel_of_short_frames() {
     play_open("55100241");
 }
 
+#[test]
+#[should_panic(expected = "its sender never had the receipt")]
+fn known_issue_calls_that_nobody_takes_hold_no_receipt_up_until_it_expires() {
+    play_open("56000977");
+}
+
 /// A forger alters deliveries, and a restored app takes one for a contact's locked mail.
 #[test]
 #[should_panic(expected = "a message or gap that nobody sent")]
