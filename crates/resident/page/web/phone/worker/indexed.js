@@ -18,6 +18,8 @@ const STORES = ["notes", "sizes", "blocks"];
 const RESERVE_BYTES = 6 << 20;
 /** What the database itself may grow by. */
 const USABLE_BYTES = 1 << 20;
+/** A trial that fails has taken the disk's last byte. Chromium may erase the store if it writes before that is back. */
+const REST_MS = 500;
 
 /**
  * @template T
@@ -34,6 +36,8 @@ function result(request) {
 class Store {
   /** @type {number | undefined} */
   #owner;
+  /** @type {Promise<unknown>} Each write waits for the one before, and for the rest after a failure. */
+  #turn = Promise.resolve();
 
   /** @param {IDBDatabase} database */
   constructor(database) {
@@ -107,6 +111,13 @@ class Store {
 
   /** @param {(stores: IDBObjectStore[]) => Promise<void>} work */
   #transact(work) {
+    const done = this.#turn.then(() => this.#attempt(work));
+    this.#turn = done.catch(() => new Promise((resolve) => setTimeout(resolve, REST_MS)));
+    return done;
+  }
+
+  /** @param {(stores: IDBObjectStore[]) => Promise<void>} work */
+  #attempt(work) {
     return new Promise((resolve, reject) => {
       const transaction = this.database.transaction(STORES, "readwrite", { durability: "strict" });
       transaction.oncomplete = resolve;
