@@ -6,7 +6,7 @@ Found by the tester `gate`, a model. 85cb530 passes. Releases that are said agai
 
 **Cause.** The old envelope was released for good once any node had saved the new one, and that release was said again at other nodes.
 
-**Fix.** A message's old envelope is released at each node only when that node has saved the replacement, or once the message is settled.
+**Fix.** A message's old envelope is released by the app at each node only when that node has saved the replacement, or once the message is settled. [Nodes still pass that release back](passed_back_release_drops_copy.md).
 
 **Test.** The script.
 

@@ -51,6 +51,18 @@ fn known_issue_calls_that_nobody_takes_hold_no_receipt_up_until_it_expires() {
     play_open("56000977");
 }
 
+#[test]
+#[should_panic(expected = "no disk held bundle")]
+fn known_issue_a_bundle_keeps_a_custodian_after_its_senders_home_is_rolled_back() {
+    play_open("57002587");
+}
+
+#[test]
+#[should_panic(expected = "a sign of a restore where there was none")]
+fn known_issue_a_restored_recipient_sees_no_sign_that_the_sender_was_restored() {
+    play_open("57002694");
+}
+
 /// A forger alters deliveries, and a restored app takes one for a contact's locked mail.
 #[test]
 #[should_panic(expected = "a message or gap that nobody sent")]
