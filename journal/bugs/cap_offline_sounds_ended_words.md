@@ -1,4 +1,4 @@
-# With no gateway, an ended block's order sounded above the current one
+# With no gateway, an ended block's order sounds above the current one
 
 Found by the tester `siren`, a model. [The fix for fast devices](cap_fast_offline_ends_early.md) brought it back from 85cb530.
 
@@ -6,8 +6,6 @@ Found by the tester `siren`, a model. [The fix for fast devices](cap_fast_offlin
 
 **Cause.** A block's end went by the file's `sent`, and its start by the device's clock, which joined blocks that are never in force together.
 
-**Fix.** A block that has expired by that clock is left out where another has taken effect since its end. No area loses its warning.
+**Tried and undone.** A block that had expired by that clock was left out where another had taken effect since its end. A fast laptop then [issued only the all-clear](cap_fast_offline_gives_all_clear.md), which is worse, so **it is open**. The command's caution now says that the words stay.
 
-**Test.** The script.
-
-**Cost.** A device with no gateway, whose clock is past the change from one block to the next, issues only the next, also if that clock is fast.
+**Test.** The script, which is expected to fail.

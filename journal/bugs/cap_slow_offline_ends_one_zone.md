@@ -6,8 +6,8 @@ Also `cap_slow_offline_refuses_warning`. Found by the tester `siren`, a model. 8
 
 **Cause.** A block that takes effect later is left out, and the device's clock alone said that this one did.
 
-**Fix.** A file in hand has been sent. If its `sent` is after every clock that the app has, blocks that take effect within 5 minutes of it have begun.
+**Fix.** A file in hand has been sent. If the app has no gateway, and its `sent` is after the device's clock, blocks that take effect within 5 minutes of it have begun.
 
 **Tests.** Both scripts.
 
-**Cost.** A file that its tool has dated ahead is issued at once, as it always was when it had no `effective`.
+**Cost.** A file that its tool has dated ahead is issued at once where [no gateway is in reach](cap_future_file_sounds.md), as it always was when it had no `effective`.

@@ -1330,6 +1330,11 @@ export default {
     "li ekspire depi {minutes} minit, dapre lè aparèy sa a",
     "按本机时钟，它已于 {minutes} 分钟前过期",
   ],
+  "another device has this identity, and may have issued alerts; use this device, and open the file again": [
+    "otro dispositivo tiene esta identidad y puede haber emitido alertas; use este dispositivo y abra el archivo de nuevo",
+    "yon lòt aparèy gen idantite sa a, epi li ka te voye alèt; sèvi ak aparèy sa a, epi louvri fichye a ankò",
+    "另一台设备正在使用此身份，并且可能已发布警报；请改用此设备，然后重新打开该文件",
+  ],
   "by this machine’s clock it has expired, and would only end a warning; open it again with a gateway in reach, or cancel the alert yourself":
     [
       "según el reloj de este equipo ya venció, y solo pondría fin a una alerta; ábralo de nuevo cuando haya conexión, o cancele la alerta usted mismo",

@@ -106,14 +106,11 @@ impl Engine {
         }
         let mut message = Message::read(file).map_err(Problem::invalid)?;
         let times @ Times { passed_s, now_s, latest_s } = self.times_for(&message);
-        // A file in hand has been sent, so one that is dated later shows the clocks to be slow.
-        let sent_ahead_s = message.name.sent_s.filter(|&sent_s| sent_s > latest_s);
+        // With no gateway to bear this device's clock out, a file that is dated later shows it to be slow.
+        let is_alone = self.client.as_ref().and_then(|client| client.gateway_time(self.now)).is_none();
+        let sent_ahead_s = message.name.sent_s.filter(|&sent_s| is_alone && sent_s > latest_s);
         let begun_s = sent_ahead_s.map_or(latest_s, |sent_s| sent_s + CLOCK_SLACK_S);
-        for at_s in message.infos.iter_mut().filter_map(|info| info.effective_s.as_mut()) {
-            if *at_s <= begun_s {
-                *at_s = now_s.min(*at_s);
-            }
-        }
+        message.infos.iter_mut().for_each(|info| _ = info.effective_s.take_if(|at_s| *at_s <= begun_s));
         let own = self.own_alerts_at(passed_s);
         let mut known = memos::load(&self.store, now_s, &own)?;
         let mut record = record_of(now_s, &message);

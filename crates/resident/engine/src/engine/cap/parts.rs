@@ -123,15 +123,7 @@ pub fn divide(
     }
     let mut parts: Vec<Part> = Vec::new();
     for (places, nodes) in audiences {
-        let all = places.iter().map(|&place| &infos[place]);
-        // The clock that says a block has begun also says that one which ended before it has ended.
-        let is_succeeded = |info: &Info| {
-            left_s(now_s, info) <= 0
-                && all
-                    .clone()
-                    .any(|next| next.effective_s >= info.expires_s && next.expires_s != info.expires_s)
-        };
-        let blocks = all.clone().filter(|info| !is_succeeded(info));
+        let blocks = places.iter().map(|&place| &infos[place]);
         let Some(longest) = blocks.clone().max_by_key(|info| left_s(now_s, info)) else { continue };
         let lifetime_s = left_s(passed_s, longest).min(LONGEST_LIFETIME_S) as u32;
         let texts = harbor_cap::texts(blocks).into_iter();

@@ -68,7 +68,7 @@ pub fn cautions(
     let is_unproven = |info| parts::left_s(passed_s, info) > 0 && parts::left_s(now_s, info) <= 0;
     if steps.own_issues > 0 && message.infos.iter().any(is_unproven) {
         cautions.push(
-            "by this machine’s clock a part of it has expired; no gateway bears that out, so that part is issued too, unless another has taken effect since its end".into(),
+            "by this machine’s clock a part of it has expired; no gateway bears that out, so that part is issued too, and its words last as long as any other part for its area".into(),
         );
     }
     match steps.own_issues {
