@@ -63,6 +63,12 @@ fn known_issue_a_restored_recipient_sees_no_sign_that_the_sender_was_restored() 
     play_open("57002694");
 }
 
+#[test]
+#[should_panic(expected = "left pending for too long after its expiry")]
+fn known_issue_a_gap_turns_missing_on_time_in_an_untraced_trial() {
+    play_open("57010783");
+}
+
 /// A forger alters deliveries, and a restored app takes one for a contact's locked mail.
 #[test]
 #[should_panic(expected = "a message or gap that nobody sent")]
