@@ -21,6 +21,7 @@ pub struct Peer<Name> {
     last_heard: Option<([u8; 8], u64)>,
     /// If a digest is owed: whether it opens the meeting.
     digest: Option<bool>,
+    has_met: bool,
     lists: VecDeque<List<Name>>,
     changed: BTreeSet<Name>,
     /// Those of them that are owed only as this side lacks them. Such a row is not sent back if it comes meanwhile.
@@ -60,6 +61,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
             last_number: 0,
             last_heard: None,
             digest: None,
+            has_met: false,
             lists: VecDeque::new(),
             changed: BTreeSet::new(),
             lacking: BTreeSet::new(),
@@ -108,7 +110,10 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         if self.last_heard.is_some_and(|last| last.0 == run && number <= last.1) {
             return heard;
         }
-        self.last_heard = Some((run, number));
+        // Either run may be the stale one, whose rows and digests speak of a table that has been lost since.
+        if self.last_heard.replace((run, number)).is_some_and(|last| last.0 != run) && self.has_met {
+            self.meet();
+        }
         heard.acknowledgement = Some(Message { run, number, items: Vec::new() });
         let prints = LazyCell::new(|| Prints::of(table));
         for item in items {
@@ -120,7 +125,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
                     heard.rows.push((name, value));
                 }
                 Item::Digest { digest, opens } => {
-                    self.lists = prints.lists(&digest).into();
+                    (self.lists, self.has_met) = (prints.lists(&digest).into(), true);
                     self.digest = self.digest.or(opens.then_some(false));
                 }
                 Item::List(list) => {
