@@ -108,6 +108,11 @@ impl Plan {
         self.past.retired.contains(&Role::Node.print(&key.0))
     }
 
+    /// Whether an earlier plan listed this dispatcher, and a later one took them off.
+    pub fn has_retired_desk(&self, key: &[u8; 32]) -> bool {
+        self.past.retired.contains(&Role::Desk.print(key))
+    }
+
     /// Fails if this plan trusts a key that `other`, which may be itself, has retired.
     pub fn respects(&self, other: &Self) -> Result<(), PlanError> {
         let found = self.trusted().find(|holder| other.past.retired.contains(&holder.print()));

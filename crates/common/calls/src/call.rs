@@ -1,0 +1,227 @@
+//! The value. Its join is commutative, associative and idempotent, so copies agree in whatever order they hear of changes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use harbor_region::{NodeId, Plan};
+use serde::{Deserialize, Serialize};
+
+use crate::{Initials, Mark, Marks, Source, Statement};
+
+/// A caller's further words begin a new call.
+pub const MOST_WORDS: usize = 64;
+/// Further replies reach the caller, and not the other dispatchers.
+pub const MOST_REPLIES: usize = 128;
+/// Of one word or reply.
+pub const LARGEST_SEALED_BYTES: usize = 800;
+/// More new keys than a word lives to see.
+const MOST_SEALINGS: usize = 10;
+const MOST_STATEMENTS: usize = 32;
+/// Twice the dispatchers that nodes choose among.
+const MOST_STOPS: usize = 512;
+
+/// A hash of a word's id, which only those who can read the word know. A call has the name of its first word.
+pub type Name = [u8; 8];
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Digest(pub [u8; 4]);
+
+/// A call, or any part of one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Call {
+    pub words: BTreeMap<Name, Word>,
+    /// Sealed for dispatchers: their replies, and whatever else they keep with the call.
+    pub replies: BTreeSet<Bytes>,
+    /// The desks that have shown it, each by its dispatchers' home.
+    pub shown_at: BTreeSet<NodeId>,
+    /// Each of these gateways is told of every change. The stop with the highest *turn* keeps the call, and moving it
+    /// is giving another the next turn. One with turn zero has never had to find it a person.
+    pub stops: BTreeMap<Stop, u16>,
+    /// It has run out of desks to go to, so any dispatcher at any of its stops is shown it while it needs a person.
+    pub is_for_anyone: bool,
+}
+
+/// One message of the caller's.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Word {
+    /// As she sealed it, under each key for calls. It is empty while only its marks have come.
+    pub sealed: BTreeSet<Bytes>,
+    /// When a desk reckoned that it was written, if it doesn't say so itself. The earliest stands.
+    pub unix_s: Option<u32>,
+    /// None of them has only earlier marks than another.
+    pub statements: BTreeSet<Statement>,
+}
+
+/// A desk, by its dispatchers' home, and a gateway at which they work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stop {
+    pub desk: NodeId,
+    pub gateway: NodeId,
+}
+
+impl Stop {
+    pub fn home(desk: NodeId) -> Self {
+        Self { desk, gateway: desk }
+    }
+}
+
+impl Word {
+    pub fn marks(&self) -> Marks {
+        let mut marks = Marks::default();
+        self.statements.iter().for_each(|statement| marks.merge(&statement.marks));
+        marks
+    }
+
+    /// A take counts only while the plan lists its dispatcher.
+    pub fn mark(&self, plan: &Plan) -> Mark {
+        self.marks().mark_among(plan.region.desks.iter().map(|desk| desk.key))
+    }
+
+    fn supersedes(&self, old: &Statement) -> bool {
+        self.statements.iter().any(|new| new.marks != old.marks && new.marks.covers(&old.marks))
+    }
+
+    fn join(&mut self, other: &Self) {
+        // Copies, as a packet may be a slice of a large buffer.
+        self.sealed.extend(other.sealed.iter().map(|sealed| Bytes::copy_from_slice(sealed)));
+        self.unix_s = self.unix_s.into_iter().chain(other.unix_s).min();
+        self.statements.extend(other.statements.iter().cloned());
+        self.statements = self.statements.iter().filter(|it| !self.supersedes(it)).cloned().collect();
+    }
+
+    fn beyond(&self, known: &Self) -> Self {
+        let statements = self.statements.difference(&known.statements).filter(|it| !known.supersedes(it));
+        Self {
+            sealed: &self.sealed - &known.sealed,
+            unix_s: self.unix_s.filter(|&ours| known.unix_s.is_none_or(|theirs| ours < theirs)),
+            statements: statements.cloned().collect(),
+        }
+    }
+}
+
+impl Call {
+    pub fn of_word(name: Name, word: Word) -> Self {
+        Self { words: [(name, word)].into(), ..Self::default() }
+    }
+
+    pub fn of_stop(stop: Stop, turn: u16) -> Self {
+        Self { stops: [(stop, turn)].into(), ..Self::default() }
+    }
+
+    /// Returns what was new, which is empty if nothing has changed.
+    pub fn join(&mut self, other: &Self) -> Self {
+        let news = other.beyond(self);
+        news.words.iter().for_each(|(&name, word)| self.words.entry(name).or_default().join(word));
+        self.replies.extend(news.replies.iter().map(|sealed| Bytes::copy_from_slice(sealed)));
+        self.shown_at.extend(&news.shown_at);
+        self.stops.extend(&news.stops);
+        self.is_for_anyone |= news.is_for_anyone;
+        news
+    }
+
+    /// The least that `known` must join to have all of this.
+    pub fn beyond(&self, known: &Self) -> Self {
+        let none = Word::default();
+        let words = self
+            .words
+            .iter()
+            .map(|(name, word)| (*name, word.beyond(known.words.get(name).unwrap_or(&none))));
+        let stops = self.stops.iter().filter(|&(stop, turn)| known.stops.get(stop) < Some(turn));
+        Self {
+            words: words.filter(|(_, word)| *word != none).collect(),
+            replies: &self.replies - &known.replies,
+            shown_at: &self.shown_at - &known.shown_at,
+            stops: stops.map(|(&stop, &turn)| (stop, turn)).collect(),
+            is_for_anyone: self.is_for_anyone && !known.is_for_anyone,
+        }
+    }
+
+    /// What of another's copy is new, authentic and within the limits, and so may be joined. Nothing displaces what is here.
+    pub fn screen(&self, theirs: Self, plan: &Plan, source: Source) -> Self {
+        fn fit<T: Ord>(
+            new: impl IntoIterator<Item = T>,
+            held: usize,
+            most: usize,
+        ) -> impl Iterator<Item = T> {
+            new.into_iter().take(most.saturating_sub(held))
+        }
+        let (news, none) = (theirs.written_out(plan).beyond(self), Word::default());
+        let is_small = |sealed: &Bytes| sealed.len() <= LARGEST_SEALED_BYTES;
+        let (old, new): (Vec<_>, Vec<_>) =
+            news.words.into_iter().partition(|(name, _)| self.words.contains_key(name));
+        let words = old.into_iter().chain(fit(new, self.words.len(), MOST_WORDS)).map(|(name, word)| {
+            let ours = self.words.get(&name).unwrap_or(&none);
+            let (marks, sealed) = (ours.marks(), word.sealed.into_iter().filter(is_small));
+            let statements = word.statements.into_iter().take(MOST_STATEMENTS).filter(|it| {
+                (ours.statements.len() < MOST_STATEMENTS || it.marks.covers(&marks) && it.marks != marks)
+                    && it.is_credible(plan, source, name, &marks)
+            });
+            let sealed = fit(sealed, ours.sealed.len(), MOST_SEALINGS).collect();
+            (name, Word { sealed, unix_s: word.unix_s, statements: statements.collect() })
+        });
+        let (old, new): (Vec<_>, Vec<_>) =
+            news.stops.into_iter().partition(|(stop, _)| self.stops.contains_key(stop));
+        Self {
+            words: words.filter(|(_, word)| *word != none).collect(),
+            replies: fit(news.replies.into_iter().filter(is_small), self.replies.len(), MOST_REPLIES)
+                .collect(),
+            shown_at: fit(news.shown_at, self.shown_at.len(), MOST_STOPS).collect(),
+            stops: old.into_iter().chain(fit(new, self.stops.len(), MOST_STOPS)).collect(),
+            is_for_anyone: news.is_for_anyone,
+        }
+    }
+
+    /// The same in fewer bytes, for another gateway to [`Call::screen`].
+    pub fn abbreviated(self, plan: &Plan) -> Self {
+        self.map_statements(|statement| statement.abbreviated(plan))
+    }
+
+    pub(crate) fn written_out(self, plan: &Plan) -> Self {
+        self.map_statements(|statement| statement.written_out(plan))
+    }
+
+    fn map_statements(mut self, change: impl Fn(Statement) -> Statement) -> Self {
+        for word in self.words.values_mut() {
+            word.statements = std::mem::take(&mut word.statements).into_iter().map(&change).collect();
+        }
+        self
+    }
+
+    pub fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub fn digest(&self) -> Digest {
+        let hash = blake3::hash(&postcard::to_allocvec(self).expect("a call always encodes"));
+        Digest(std::array::from_fn(|place| hash.as_bytes()[place]))
+    }
+
+    fn marks_of_words(&self, plan: &Plan) -> impl Iterator<Item = Mark> {
+        self.words.values().filter(|word| !word.sealed.is_empty()).map(|word| word.mark(plan))
+    }
+
+    /// Whether it has a word that nobody has taken or closed.
+    pub fn needs_person(&self, plan: &Plan) -> bool {
+        self.marks_of_words(plan).any(|mark| mark == Mark::New)
+    }
+
+    pub fn is_open(&self, plan: &Plan) -> bool {
+        self.marks_of_words(plan).any(|mark| mark != Mark::Closed)
+    }
+
+    /// Whether this dispatcher has put back a word that still needs a person, and so is not that person.
+    pub fn is_declined_by(&self, plan: &Plan, dispatcher: Initials) -> bool {
+        let is_declined = |word: &&Word| word.marks().decliners().any(|by| by == dispatcher);
+        self.words.values().filter(is_declined).any(|word| word.mark(plan) == Mark::New)
+    }
+
+    /// A copy of a word may wait at this desk, whose gateway must therefore hear what becomes of the call.
+    pub fn note_tried(&mut self, desk: NodeId) {
+        self.stops.entry(Stop::home(desk)).or_default();
+    }
+
+    /// The stop whose gateway must find it a person.
+    pub fn keeper(&self) -> Option<Stop> {
+        self.stops.iter().max_by_key(|&(stop, turn)| (turn, stop)).map(|(&stop, _)| stop)
+    }
+}

@@ -1,0 +1,82 @@
+//! A dispatcher's signature on the marks of a word, so that no gateway can take or close a call.
+
+use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use harbor_region::Plan;
+use serde::{Deserialize, Serialize};
+
+use crate::{Initials, Mark, Marks, Name, initials};
+
+/// All the marks that one dispatcher knew of. So they can vouch for those of one who has been revoked.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Statement {
+    pub marks: Marks,
+    by: Signatory,
+    /// In halves, because serde stops at arrays of 32.
+    signature: [[u8; 32]; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+enum Signatory {
+    Key([u8; 32]),
+    /// Only between gateways, whose plans have the rest.
+    Initials(Initials),
+}
+
+/// Where a copy of a call comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// An app's own gateway, which is trusted to have heard a revoked dispatcher before the revocation.
+    OwnGateway,
+    /// For a gateway, a listed dispatcher's app, which is trusted as far.
+    OwnApp,
+    OtherGateway,
+}
+
+fn text(word: Name, marks: &Marks) -> Vec<u8> {
+    postcard::to_extend(&(word, marks), b"harbor call marks 1".to_vec()).expect("marks always encode")
+}
+
+impl Statement {
+    pub fn sign(key: &SigningKey, word: Name, marks: Marks) -> Self {
+        let signature = key.sign(&text(word, &marks));
+        let by = Signatory::Key(key.verifying_key().to_bytes());
+        Self { marks, by, signature: [*signature.r_bytes(), *signature.s_bytes()] }
+    }
+
+    /// It counts only in the table that it is put in. Earlier releases stored marks without signatures.
+    pub fn unsigned(marks: Marks) -> Self {
+        Self { marks, by: Signatory::Key([0; 32]), signature: [[0; 32]; 2] }
+    }
+
+    /// Whether the plan lists the dispatcher who signed it.
+    pub fn is_by_listed(&self, plan: &Plan) -> bool {
+        plan.region.desks.iter().any(|desk| self.by == Signatory::Key(desk.key))
+    }
+
+    pub(crate) fn abbreviated(self, plan: &Plan) -> Self {
+        match self.by {
+            Signatory::Key(key) if self.is_by_listed(plan) => {
+                Self { by: Signatory::Initials(initials(&key)), ..self }
+            }
+            _ => self,
+        }
+    }
+
+    pub(crate) fn written_out(self, plan: &Plan) -> Self {
+        let desk = plan.region.desks.iter().find(|desk| self.by == Signatory::Initials(initials(&desk.key)));
+        Self { by: desk.map_or(self.by, |desk| Signatory::Key(desk.key)), ..self }
+    }
+
+    /// A thief may have a revoked dispatcher's key. So from afar it can only settle a word that she still holds by the
+    /// marks that are `known`, or make one need a person again.
+    pub(crate) fn is_credible(&self, plan: &Plan, source: Source, word: Name, known: &Marks) -> bool {
+        let Signatory::Key(key) = self.by else { return false };
+        let is_harmless = source != Source::OtherGateway
+            || known.holders().any(|holder| holder == initials(&key))
+            || self.marks.mark_among(plan.region.desks.iter().map(|desk| desk.key)) == Mark::New;
+        let signature = Signature::from_components(self.signature[0], self.signature[1]);
+        (self.is_by_listed(plan) || is_harmless && plan.has_retired_desk(&key))
+            && VerifyingKey::from_bytes(&key)
+                .is_ok_and(|key| key.verify_strict(&text(word, &self.marks), &signature).is_ok())
+    }
+}
