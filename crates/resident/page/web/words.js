@@ -128,8 +128,21 @@ export function networkLine({ phrases }) {
  */
 function format(style, ms) {
   const key = `${locale} ${style}`;
-  if (!formats.has(key)) formats.set(key, new Intl.DateTimeFormat(locale, STYLES[style]));
-  return formats.get(key)?.format(ms) ?? "";
+  if (!formats.has(key)) formats.set(key, new Intl.DateTimeFormat(locale, { ...STYLES[style], timeZone: "UTC" }));
+  return formats.get(key)?.format(onWall(ms)) ?? "";
+}
+
+/**
+ * The date whose UTC fields are those of the device's clock. A format would keep the zone that it was made in.
+ * @param {number} ms
+ */
+export function onWall(ms) {
+  return new Date(ms - new Date(ms).getTimezoneOffset() * 60_000);
+}
+
+/** @param {number} ms */
+function dayNumber(ms) {
+  return Math.floor(onWall(ms).getTime() / DAY_MS);
 }
 
 /**
@@ -143,7 +156,7 @@ export function clock(ms, besideMs = Date.now()) {
 /** @param {number} ms */
 export function day(ms) {
   if (isSameDay(ms, Date.now())) return t("Today");
-  return isSameDay(ms, Date.now() - DAY_MS) ? t("Yesterday") : format("date", ms);
+  return dayNumber(ms) === dayNumber(Date.now()) - 1 ? t("Yesterday") : format("date", ms);
 }
 
 /** @param {number} ms */
@@ -156,7 +169,7 @@ export function when(ms) {
  * @param {number} b
  */
 function isSameDay(a, b) {
-  return Math.abs(a - b) < 2 * DAY_MS && new Date(a).getDate() === new Date(b).getDate();
+  return dayNumber(a) === dayNumber(b);
 }
 
 /** @param {number} ms */

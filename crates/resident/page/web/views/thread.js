@@ -3,7 +3,7 @@
 import { ask, status } from "../backend.js";
 import { announce, arrange, byId, el, fill, icon, isWatched, stepFocus } from "../dom.js";
 import { language, t } from "../language.js";
-import { day, nameOf, notice, ownState, summary } from "../words.js";
+import { day, nameOf, notice, onWall, ownState, summary } from "../words.js";
 import { Lines } from "./lines.js";
 import { bubble, noticeLine, showHandover } from "./message.js";
 
@@ -160,7 +160,7 @@ export class Thread {
       count += message.count;
       if (notice(message) && previous && notice(previous, 1) === notice(message, 1)) continue;
       const setting = { isLate, dayMs: placedMs, showsPictures, album };
-      const look = `${message.id} ${message.revision} ${message.handled_at_ms} ${count} ${language} ${showsPictures && Boolean(message.file)}`;
+      const look = `${message.id} ${message.revision} ${message.handled_at_ms} ${count} ${language} ${+onWall(message.at_ms)} ${showsPictures && Boolean(message.file)}`;
       add(look, () => (notice(message) ? noticeLine(message, count) : bubble(message, setting)));
       count = 0;
       if (message.id === this.#unread?.id) {
