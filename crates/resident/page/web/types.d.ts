@@ -8,7 +8,7 @@ export const LARGEST_BACKUP_BYTES: number;
 
 /** Each command's fields, and then its answer. */
 export type Commands = {
-  [It in Command as It["do"]]: [Omit<It, "do">, It["do"] extends keyof Answers ? Answers[It["do"]] : null];
+  [It in Command | GuestCommand as It["do"]]: [Omit<It, "do">, It["do"] extends keyof Answers ? Answers[It["do"]] : null];
 };
 
 /**
@@ -236,6 +236,11 @@ export type Desk = { key: string, name: string,
 is_default: boolean, };
 
 /**
+ * A way to call for help through a gateway in reach that the app's plan doesn't vouch for.
+ */
+export type Detour = { "by": "visit", network: string, name: string, } | { "by": "page", address: string, };
+
+/**
  * How long a file would take.
  */
 export type Estimate = "refused" | number;
@@ -244,6 +249,8 @@ export type Estimate = "refused" | number;
  * A message that was looked for, and where it is.
  */
 export type Found = { conversation: Conversation, message: Message, };
+
+export type GuestCommand = { "do": "visit", network: string, } | { "do": "as_guest", network: string, command: Command, };
 
 /**
  * A file on its way from this device to the gateway.
@@ -449,6 +456,10 @@ gateway: string | null,
  */
 turned_away: string | null,
 /**
+ * While there is none: another way to call for help.
+ */
+detour: Detour | null, visits: Array<Visit>,
+/**
  * What the network can do now, across the region.
  */
 network: Reach,
@@ -486,6 +497,19 @@ gateway_plan: number | null,
 is_published: boolean | null, };
 
 export type Trust = "stranger" | "accepted" | "verified" | "blocked";
+
+/**
+ * A second identity, in another network. It shares no key, contact or message with the resident's own.
+ */
+export type Visit = {
+/**
+ * The network's founding key, in hex.
+ */
+network: string, name: string,
+/**
+ * The device could not store it, so it ends with the app.
+ */
+is_temporary: boolean, status: Status, };
 
 export type Wording = {
 /**

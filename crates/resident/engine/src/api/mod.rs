@@ -11,6 +11,7 @@ mod reach;
 #[cfg(test)]
 mod typescript;
 mod view;
+mod visits;
 
 pub use alerts::{Alert, AlertDraft, AlertState, CapOrder, Shape, Wording};
 pub use calls::*;
@@ -19,6 +20,7 @@ pub use problem::{Cause, Problem};
 pub use reach::{Pace, Phrase, Reach};
 use serde::{Deserialize, Serialize};
 pub use view::*;
+pub use visits::{Detour, GuestCommand, Input, Visit};
 
 /// A backup passes through memory whole.
 pub const LARGEST_BACKUP_BYTES: usize = 256 << 20;

@@ -49,7 +49,7 @@ const HEADING: &str =
 const COMMANDS: &str = r#"
 /** Each command's fields, and then its answer. */
 export type Commands = {
-  [It in Command as It["do"]]: [Omit<It, "do">, It["do"] extends keyof Answers ? Answers[It["do"]] : null];
+  [It in Command | GuestCommand as It["do"]]: [Omit<It, "do">, It["do"] extends keyof Answers ? Answers[It["do"]] : null];
 };
 "#;
 
@@ -81,6 +81,7 @@ impl TypeVisitor for Declarations {
 fn the_page_has_the_types_as_they_are_now() -> std::io::Result<()> {
     let mut found = Declarations(Config::new().with_large_int("number"), BTreeMap::new());
     found.visit::<Command>();
+    found.visit::<GuestCommand>();
     found.visit::<Answers>();
     found.visit::<Output>();
     let types: String = found.1.into_values().collect();

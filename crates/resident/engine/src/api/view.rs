@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Alert, Base64, Call, Party, Reach};
+use super::{Alert, Base64, Call, Detour, Party, Reach, Visit};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
@@ -22,6 +22,10 @@ pub struct Status {
     pub gateway: Option<String>,
     /// While there is none: why the last thing that answered was of no use, such as another region's gateway.
     pub turned_away: Option<String>,
+    /// While there is none: another way to call for help.
+    pub detour: Option<Detour>,
+    #[serde(default)]
+    pub visits: Vec<Visit>,
     /// What the network can do now, across the region.
     pub network: Reach,
     /// The same for the conversations that were opened last, by key.
