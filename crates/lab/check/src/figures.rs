@@ -25,16 +25,22 @@ pub struct Figures {
     pub curves: BTreeMap<Cohort, Curve>,
     /// The messages of those curves, one by one.
     pub trips: Vec<Trip>,
+    /// Each call, until some desk showed it.
+    pub calls: Vec<Trip>,
     /// For each class that has any, the most urgent first.
     pub unshown: Vec<Unshown>,
 }
 
-/// One message's way from its sender's home to its recipient's.
+/// One message's way from its sender's home to its recipient's. A call is for any desk, so both are its caller's.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Trip {
     pub from: NodeId,
     pub to: NodeId,
+    pub sender: ResidentId,
+    /// `None` for a call.
+    pub recipient: Option<ResidentId>,
     pub class: Class,
+    pub sent_s: f32,
     /// Infinite if it was never shown.
     pub wait_s: f32,
 }
@@ -42,9 +48,19 @@ pub struct Trip {
 /// Messages that can be expected to wait alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Cohort {
-    pub class: Class,
-    /// The two homes are on one island, so they need neither fiber nor radio.
-    pub is_local: bool,
+    pub sort: Sort,
+    /// Whether a message's two homes are on one island, so that they need neither fiber nor radio.
+    pub is_local: Option<bool>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Sort {
+    /// Until a desk showed it.
+    Call,
+    /// From a call until its caller was told of that.
+    Answer,
+    Alert,
+    Message(Class),
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -102,13 +118,37 @@ impl Figures {
         let trip = |entry: &Entry| Trip {
             from: scenario.residents[entry.from.index()].home,
             to: scenario.residents[entry.to.index()].home,
+            sender: entry.from,
+            recipient: Some(entry.to),
             class: entry.class,
+            sent_s: seconds(entry.sent) as f32,
             wait_s: seconds(wait(entry, entry.shown)) as f32,
         };
+        // A run that was stopped never made the rest of its timeline's calls and alerts.
+        let was_made = |sent: Micros| seconds(sent) <= summary.ended_s;
+        let calls = || ledger.calls.iter().filter(|call| was_made(call.sent));
+        let alerts = ledger.alerts.iter().filter(|alert| was_made(alert.sent)).count();
+        let alerted =
+            groups.get("alert").into_iter().flatten().take(alerts * islands.len().saturating_sub(1));
+        let notices = [
+            (Sort::Call, calls().map(|call| call.wait(call.first_shown)).collect()),
+            (Sort::Answer, calls().map(|call| call.wait(call.answered)).collect()),
+            (Sort::Alert, alerted.copied().collect()),
+        ];
+        let calls = calls().map(|call| Trip {
+            from: scenario.residents[call.from.index()].home,
+            to: scenario.residents[call.from.index()].home,
+            sender: call.from,
+            recipient: None,
+            class: Class::Emergency,
+            sent_s: seconds(call.sent) as f32,
+            wait_s: seconds(call.wait(call.first_shown)) as f32,
+        });
         Self {
             totals,
+            calls: calls.collect(),
             waits: waits(ledger, groups, is_local, is_abuse),
-            curves: curves(ledger, is_local, is_abuse),
+            curves: curves(ledger, notices, is_local, is_abuse),
             trips: ledger
                 .entries
                 .iter()
@@ -211,12 +251,15 @@ fn waits(
 
 fn curves(
     ledger: &Ledger,
+    notices: [(Sort, Vec<Micros>); 3],
     is_local: impl Fn(&Entry) -> bool,
     is_abuse: impl Fn(&Entry) -> bool,
 ) -> BTreeMap<Cohort, Curve> {
-    let mut cohorts: BTreeMap<_, Vec<Micros>> = BTreeMap::new();
+    let notices = notices.into_iter().filter(|(_, waits)| !waits.is_empty());
+    let mut cohorts =
+        BTreeMap::from_iter(notices.map(|(sort, waits)| (Cohort { sort, is_local: None }, waits)));
     for entry in ledger.entries.iter().filter(|entry| !entry.is_refused() && !is_abuse(entry)) {
-        let cohort = Cohort { class: entry.class, is_local: is_local(entry) };
+        let cohort = Cohort { sort: Sort::Message(entry.class), is_local: Some(is_local(entry)) };
         cohorts.entry(cohort).or_default().push(wait(entry, entry.shown));
     }
     let percents = std::array::from_fn(|index| index + 1);

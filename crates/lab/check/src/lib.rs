@@ -21,6 +21,6 @@ mod verdict;
 
 pub use checker::{Checker, Options, check, check_folder};
 pub use fault::{Breach, Fault, Promise};
-pub use figures::{Cohort, Curve, Figures, Trip, Waits};
+pub use figures::{Cohort, Curve, Figures, Sort, Trip, Waits};
 pub use report::{Limit, Report};
 pub use verdict::{Unfinished, Unshown, Verdict};

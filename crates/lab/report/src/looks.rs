@@ -9,10 +9,12 @@ const SUSTAINED_S: f64 = 30.0;
 
 /// Each node and channel at its worst.
 pub fn scene_of<'a>(region: &'a Region, summary: &Summary) -> Scene<'a> {
-    let mut scene =
-        Scene { meanings: ["longest queue", "cut for a time", "down for a time"], ..Scene::of(region) };
+    let mut scene = Scene {
+        meanings: ["most bundles waiting", "cut for a time", "down for a time"],
+        ..Scene::of(region)
+    };
     for (node, look) in region.nodes.iter().zip(&mut scene.nodes) {
-        look.load = summary.nodes.get(&node.name).map_or(0, |node| node.peak_queued);
+        look.load = summary.nodes.get(&node.name).map_or(0, |node| node.peak_waiting.max(node.peak_queued));
         look.words = format!("at most {} waiting", words::counted(look.load, "bundle"));
     }
     for (channel, look) in region.channels.iter().zip(&mut scene.channels) {

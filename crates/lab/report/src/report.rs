@@ -1,7 +1,7 @@
 //! The report: one page that needs no other file, no script and no network.
 
 use harbor_bundle::Class;
-use harbor_check::{Breach, Cohort, Promise, Report, Verdict};
+use harbor_check::{Breach, Cohort, Promise, Report, Sort, Verdict};
 use harbor_draw::parts::{card, gauge, tiles};
 use harbor_draw::{Row, Scene, frame, node_table, words};
 use harbor_scenario::{FileError, Scenario, Step, Summary};
@@ -18,10 +18,10 @@ const BACKLOG_SIZE: (f64, f64) = (520.0, 300.0);
 const MAP_NOTE: &str = "Everything at its worst. Point at a node, link or channel for its figures.";
 const PLACES_NOTE: &str = "Emergencies and texts, from send to shown, the slowest first. A district is the gateways of \
     one island and the nodes nearest to them, and is named after its first gateway.";
-const NODES_NOTE: &str = "The longest queue first. A name leads to its node on the map.";
+const NODES_NOTE: &str = "Those where most waited come first. A name leads to its node on the map.";
 const WAITS_NOTE: &str = "The share of messages shown within each time from their send. An island is what \
     stays joined without fiber or radio. Refusals, and senders who abuse the emergency flag, are left out.";
-const BACKLOG_NOTE: &str = "Bundles that had yet to leave the nodes that held them.";
+const BACKLOG_NOTE: &str = "Bundles that nodes held for someone else, with or without a route.";
 const AIRTIME_NOTE: &str = "Summed over all channels. Grey is the protocol's overhead.";
 const PROMISES_NOTE: &str = "Checked against what residents' apps saw, and nothing inside the nodes.";
 
@@ -95,10 +95,27 @@ fn headlines(check: &Report) -> Markup {
     ];
     let counts =
         counts.map(|(label, name)| (label, words::count(check.figures.get(name).unwrap_or(0.0) as u64)));
-    let emergencies = check.figures.curves.get(&Cohort { class: Class::Emergency, is_local: false });
-    let wait =
-        emergencies.map(|curve| ("Emergency p99, between islands", words::span(curve.percentiles_s[98])));
-    tiles(counts.into_iter().chain(wait))
+    let curves = &check.figures.curves;
+    let longest = |label, sorts: &[Sort]| {
+        let curves = curves.iter().filter(|(cohort, _)| sorts.contains(&cohort.sort));
+        Some((label, words::span(curves.map(|(_, curve)| curve.percentiles_s[99]).reduce(f64::max)?)))
+    };
+    let between = curves.get(&Cohort { sort: Sort::Message(Class::Emergency), is_local: Some(false) });
+    let between =
+        between.map(|curve| ("Emergency texts' p99, between islands", words::span(curve.percentiles_s[98])));
+    let calls = &check.figures.calls;
+    let count = |label, count: usize| (!calls.is_empty()).then(|| (label, words::count(count as u64)));
+    let urgent = [
+        longest("Longest wait of an emergency", &[Sort::Call, Sort::Message(Class::Emergency)]),
+        count("Calls", calls.len()),
+        count("Calls never shown", calls.iter().filter(|call| call.wait_s.is_infinite()).count()),
+        longest("Longest until a caller knew", &[Sort::Answer]),
+        between,
+    ];
+    html! {
+        @if urgent[0].is_some() { (tiles(urgent.into_iter().flatten())) }
+        (tiles(counts))
+    }
 }
 
 fn nodes(scene: &Scene, summary: &Summary) -> Markup {
@@ -119,7 +136,7 @@ fn nodes(scene: &Scene, summary: &Summary) -> Markup {
     };
     node_table(
         scene,
-        &["Longest queue", "On the air", "Peak duty", "Peak store", "Faults"],
+        &["Most waiting", "On the air", "Peak duty", "Peak store", "Faults"],
         nodes.into_iter().map(row),
     )
 }

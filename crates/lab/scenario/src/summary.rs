@@ -75,6 +75,8 @@ pub struct NodeSummary {
     pub end_store_bytes: u64,
     /// The most bundles that had yet to leave it at any sample.
     pub peak_queued: u64,
+    /// The same, with those that waited for a recipient or had no route.
+    pub peak_waiting: u64,
     /// Of the newest plan that it held at the end, if one was published.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub plan_serial: Option<u64>,
@@ -104,7 +106,7 @@ pub struct HoldingsSample {
     pub dedup_bytes: u64,
 }
 
-/// The bundles that all nodes held at one time.
+/// The bundles that all nodes held for someone else at one time.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct BacklogSample {
     pub t: f64,
@@ -113,6 +115,9 @@ pub struct BacklogSample {
     /// On nodes that are down, as they last reported.
     #[serde(default)]
     pub stranded: u64,
+    /// Of all those, the ones that were bound for another node.
+    #[serde(default)]
+    pub queued: u64,
 }
 
 impl BacklogSample {
@@ -132,7 +137,7 @@ impl BacklogSample {
             };
             *bundles.entry(class.to_owned()).or_default() += sum;
         }
-        Self { t, bundles, stranded: 0 }
+        Self { t, bundles, stranded: 0, queued: 0 }
     }
 
     pub fn total(&self) -> u64 {
@@ -150,9 +155,17 @@ impl Summary {
 
     /// How much of the run is worth drawing: a little past the last time that the backlog was worth seeing.
     pub fn eventful_s(&self) -> f64 {
-        let least =
-            self.backlog.iter().map(BacklogSample::total).max().unwrap_or(0) / NOTABLE_BACKLOG_DIVISOR;
-        let last_s = self.backlog.iter().rfind(|sample| sample.total() >= least).map(|sample| sample.t);
+        self.notable_until_s(BacklogSample::total)
+    }
+
+    /// The same for the air, which mail in a mailbox has no use for.
+    pub fn busy_s(&self) -> f64 {
+        self.notable_until_s(|sample| sample.queued)
+    }
+
+    fn notable_until_s(&self, count: fn(&BacklogSample) -> u64) -> f64 {
+        let least = self.backlog.iter().map(count).max().unwrap_or(0) / NOTABLE_BACKLOG_DIVISOR;
+        let last_s = self.backlog.iter().rfind(|sample| count(sample) >= least).map(|sample| sample.t);
         last_s
             .map(|last_s| 1.25 * last_s + 60.0)
             .filter(|&until_s| until_s < self.ended_s)

@@ -20,6 +20,8 @@ pub struct Tally {
     summary: Summary,
     /// What each node had yet to send when it was last seen.
     queued: BTreeMap<String, u64>,
+    /// All that it then held for someone else.
+    waiting: BTreeMap<String, u64>,
 }
 
 impl Tally {
@@ -70,7 +72,7 @@ impl Tally {
         }
     }
 
-    /// Takes the status of every running node, and records the bundles that have yet to leave, and all
+    /// Takes the status of every running node, and records the bundles that wait, and all
     /// that the nodes hold.
     pub fn sample_backlog(&mut self, at: Duration, statuses: impl IntoIterator<Item = impl Borrow<Status>>) {
         let mut sum = HoldingsSample { t: at.as_secs_f64(), ..HoldingsSample::default() };
@@ -82,24 +84,28 @@ impl Tally {
             sum.table_bytes += status.table_bytes;
             sum.dedup_bytes += status.dedup_bytes;
             self.note_queue(status);
-            status.queued
+            status.waiting
         });
         let mut sample = BacklogSample::of(at.as_secs_f64(), queues);
-        sample.stranded = self.queued.values().sum::<u64>() - sample.total();
+        sample.stranded = self.waiting.values().sum::<u64>() - sample.total();
+        sample.queued = self.queued.values().sum();
         self.sampling.handle_sample(at, sample.total());
         self.summary.backlog.push(sample);
         self.summary.holdings.push(sum);
     }
 
     fn note_queue(&mut self, status: &Status) {
-        let (queued, node) = (status.queued.iter().sum(), self.node(&status.name));
+        let [queued, waiting] = [status.queued, status.waiting].map(|lanes| lanes.iter().sum());
+        let node = self.node(&status.name);
         node.peak_queued = node.peak_queued.max(queued);
+        node.peak_waiting = node.peak_waiting.max(waiting);
+        self.waiting.insert(status.name.clone(), waiting);
         self.queued.insert(status.name.clone(), queued);
     }
 
     pub fn finish(mut self, ended: Duration, region: &Region, air: AirLog) -> Summary {
         self.summary.ended_s = ended.as_secs_f64();
-        Summary { air: air.course(region, self.summary.eventful_s()), ..self.summary }
+        Summary { air: air.course(region, self.summary.busy_s()), ..self.summary }
     }
 }
 

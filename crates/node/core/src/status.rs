@@ -16,9 +16,13 @@ pub struct Status {
     /// How many nodes an IP path reaches, this one included.
     pub reachable_nodes: u64,
     pub attached_apps: u64,
-    /// Bundles that have yet to leave, in the order of [`harbor_bundle::Lane::ALL`].
+    /// All that it holds for someone else, with or without a route, in the order of [`harbor_bundle::Lane::ALL`].
+    /// Spare copies of what another node holds are left out, so the figures of several nodes add up.
+    #[serde(default)]
+    pub waiting: [u64; 5],
+    /// Those of them that are bound for another node, by the lane that they travel in.
     pub queued: [u64; 5],
-    /// Bundles that wait here for their recipients.
+    /// The rest, which wait here for their recipients, or for a way to their homes.
     pub in_mailboxes: u64,
     /// Residents' bundles that have left, and are kept for repair until a receipt comes.
     pub kept_for_repair: u64,
@@ -92,6 +96,7 @@ impl Status {
             name: router.graph().plan().region.node(me).name.clone(),
             reachable_nodes: router.reach().iter().filter(|&&is_reached| is_reached).count() as u64,
             attached_apps: apps.attached() as u64,
+            waiting: census.waiting,
             queued: census.leaving,
             in_mailboxes: census.in_mailboxes,
             kept_for_repair: census.kept,

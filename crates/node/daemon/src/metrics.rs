@@ -23,7 +23,11 @@ pub(crate) fn render(report: &Report) -> Result<String> {
         ("overdue_nodes", "Those of them that have missed three turns", node.health.overdue),
         ("attached_apps", "Residents' apps that are attached", node.attached_apps),
         ("app_connections", "Open WebSocket connections", report.app_connections),
-        ("mailbox_bundles", "Bundles that wait here for their recipients", node.in_mailboxes),
+        (
+            "mailbox_bundles",
+            "Bundles that wait for a recipient, or for a way to their home",
+            node.in_mailboxes,
+        ),
         ("repair_bundles", "Bundles that have left and are kept until a receipt", node.kept_for_repair),
         ("store_bundles", "Bundles in the store", store.bundles),
         ("store_live_bytes", "Bytes of the store's live records", store.live_bytes),
@@ -37,8 +41,15 @@ pub(crate) fn render(report: &Report) -> Result<String> {
         page.0.register(Box::new(gauge))?;
     }
 
+    let waiting = report.waiting().map(|(lane, count)| (lane, count as f64));
+    page.gauges(
+        "waiting_bundles",
+        "Bundles held for someone else, with or without a route",
+        "class",
+        waiting,
+    )?;
     let queued = report.queued().map(|(lane, count)| (lane, count as f64));
-    page.gauges("queued_bundles", "Bundles that have yet to leave", "class", queued)?;
+    page.gauges("queued_bundles", "Waiting bundles that are bound for another node", "class", queued)?;
     let up = node.links.iter().map(|link| (&*link.name, link.up.into()));
     page.gauges("link_up", "1 if the neighbour answers on the link", "link", up)?;
     let suspect = node.links.iter().map(|link| (&*link.name, link.suspect.into()));

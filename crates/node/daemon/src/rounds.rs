@@ -55,8 +55,10 @@ pub(crate) async fn make(remote: Remote, problems: Problems, data: PathBuf) -> O
         let (disk_percent, battery) = tokio::task::spawn_blocking(read).await.ok()?;
         let machine =
             Machine { troubles, disk_percent, battery, hindrance: stuck.map_or(0, |it| it.hindrance as u8) };
-        // The node makes a new report whenever it is told of the machine, so a cut link is told at once too.
-        let state = (machine, Vec::from_iter(report.node.links.iter().map(|link| link.up)));
+        // The node makes a new report whenever it is told of the machine, so a cut link or a waiting emergency
+        // is told at once too.
+        let state =
+            (machine, Vec::from_iter(report.node.links.iter().map(|link| link.up)), report.node.waiting[0]);
         if told.replace(state.clone()) != Some(state) {
             remote.0.send(Event::Input(Input::Machine(machine))).await.ok()?;
         }

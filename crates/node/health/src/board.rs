@@ -16,8 +16,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::Record;
 use crate::air::{self, Air};
+use crate::record::{Record, brief};
 use crate::wire::{self, Cipher, Item};
 
 /// How often a node makes a record, and so how often its links carry one.
@@ -124,7 +124,7 @@ impl Entry {
             edition: self.edition,
             flag,
             age: self.age(now),
-            record: self.record.clone(),
+            record: self.record.slice_ref(brief(&self.record)),
         }
     }
 }
@@ -237,9 +237,7 @@ impl Board {
         let before = self.due.len();
         for (&port, link) in &mut self.links {
             if !link.owed.is_empty() && link.next_batch <= now && self.due.insert(port) {
-                let is_window =
-                    matches!(self.graph.segment(port).capacity, Capacity::Unmetered { window: Some(_), .. });
-                link.next_batch = now + if is_window { RECORD_EVERY } else { LINK_PACE };
+                link.next_batch = now + if is_window(&self.graph, port) { RECORD_EVERY } else { LINK_PACE };
             }
         }
         if self.next_tick <= now && !self.airs.is_empty() {
@@ -306,7 +304,7 @@ impl Board {
                 overdue_after: Duration::ZERO,
             };
             // The same record comes back a little younger or older, as its time on the way is not counted.
-            let is_same = |held: &Entry| held.serial == serial && held.record == entry.record;
+            let is_same = |held: &Entry| held.serial == serial && brief(&held.record) == brief(&entry.record);
             let held = self.entries.get_mut(&node);
             let was_unwanted = held.as_ref().is_none_or(|held| !(is_same(held) && held.is_wanted_afar));
             let heard = match held {
@@ -352,7 +350,11 @@ impl Board {
     fn items_for_link(&mut self, now: Instant, port: PortId, mut room: usize) -> Vec<Item> {
         let (mut items, owed) = (Vec::new(), &mut self.links.entry(port).or_default().owed);
         while let Some(&node) = owed.first() {
-            let item = self.entries[&node].item(now, node, self.entries[&node].by_radio);
+            let entry = &self.entries[&node];
+            let mut item = entry.item(now, node, entry.by_radio);
+            if !is_window(&self.graph, port) {
+                item.record = entry.record.clone();
+            }
             let Some(left) = room.checked_sub(item.encoded_len()) else { break };
             (room, _) = (left, owed.remove(&node));
             items.extend((item.age < wire::OLDEST).then_some(item));
@@ -433,6 +435,10 @@ impl Board {
     fn is_fresh(&self, now: Instant, node: NodeId) -> bool {
         self.entries.get(&node).is_some_and(|entry| !entry.is_old(now))
     }
+}
+
+fn is_window(graph: &Graph, port: PortId) -> bool {
+    matches!(graph.segment(port).capacity, Capacity::Unmetered { window: Some(_), .. })
 }
 
 fn overdue_after(graph: &Graph, node: NodeId, entry: &Entry) -> Duration {

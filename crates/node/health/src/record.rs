@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
+const FIXED_BYTES: usize = 14;
+/// With the hindrance and the links. Only the exact counts come after these.
+const BRIEF_BYTES: usize = FIXED_BYTES + 9;
 /// Counts are logarithms to this base, past the few that are exact. That keeps each within about 4%, up to 160 million.
 const COUNT_BASE: f64 = 1.07;
 const EXACT_COUNTS: u8 = 16;
@@ -17,7 +20,7 @@ pub struct Record {
     pub plan: u32,
     /// Of [`Trouble::bit`].
     pub troubles: u8,
-    /// Emergencies that have yet to leave, and all bundles that have.
+    /// The emergencies that it holds for someone else, and all such bundles.
     pub emergencies: u64,
     pub waiting: u64,
     /// Of the allowance of its hardest-pressed modem.
@@ -88,7 +91,7 @@ impl Record {
         let [emergencies, waiting, uptime] =
             [self.emergencies, self.waiting, self.uptime.as_secs() / 60].map(shrink);
         let (troubles, duty, disk) = (self.troubles, self.duty_percent, self.disk_percent);
-        let fixed = [
+        let fixed: [u8; FIXED_BYTES] = [
             VERSION,
             release[0],
             release[1],
@@ -104,10 +107,15 @@ impl Record {
             battery,
             uptime,
         ];
-        // Zeros at the end are left out, so these take no air while all is well.
-        let tail = [&[self.hindrance][..], &self.links_down.to_le_bytes()].concat();
-        let used = tail.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1);
-        [&fixed[..], &tail[..used]].concat()
+        let mut bytes = [&fixed[..], &[self.hindrance], &self.links_down.to_le_bytes()].concat();
+        let counts = [self.emergencies, self.waiting];
+        if [emergencies, waiting].map(grow) == counts {
+            return brief(&bytes).to_vec();
+        }
+        bytes.extend(
+            counts.map(|count| u32::try_from(count).unwrap_or(u32::MAX).to_be_bytes()).as_flattened(),
+        );
+        bytes
     }
 
     /// `None` for another version's, which nodes pass on all the same.
@@ -133,13 +141,18 @@ impl Record {
             return None;
         };
         let release = u16::from_be_bytes([r0, r1]);
+        let (tail, exact) = tail.split_at(tail.len().min(BRIEF_BYTES - FIXED_BYTES));
+        let [emergencies, waiting] = match *exact.as_chunks().0 {
+            [emergencies, waiting] => [emergencies, waiting].map(|count| u32::from_be_bytes(count).into()),
+            _ => [emergencies, waiting].map(grow),
+        };
         let percent = battery & !DRAINING;
         Some(Self {
             release: [release >> 12, release >> 6 & 63, release & 63].map(|part| part as u8),
             plan: u32::from_be_bytes([p0, p1, p2, p3]),
             troubles,
-            emergencies: grow(emergencies),
-            waiting: grow(waiting),
+            emergencies,
+            waiting,
             duty_percent: duty,
             disk_percent: disk,
             battery: (percent <= 100).then_some(Battery { percent, is_draining: battery & DRAINING != 0 }),
@@ -155,6 +168,20 @@ impl Record {
         let levels = (self.duty_percent >= 90, self.disk_percent >= 75, (self.waiting / 10 + 1).ilog10());
         (self.release, self.plan, self.troubles, self.hindrance, battery, levels)
     }
+}
+
+/// A record as it goes where room is scarce: with rounded counts, and no zeros at its end.
+pub(crate) fn brief(bytes: &[u8]) -> &[u8] {
+    let mut bytes = match bytes {
+        [VERSION, ..] => &bytes[..bytes.len().min(BRIEF_BYTES)],
+        _ => return bytes,
+    };
+    while bytes.len() > FIXED_BYTES
+        && let [rest @ .., 0] = bytes
+    {
+        bytes = rest;
+    }
+    bytes
 }
 
 fn shrink(count: u64) -> u8 {
@@ -173,7 +200,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn version_3_keeps_its_bytes_and_counts_stay_within_4_percent() {
+    fn counts_are_exact_on_a_link_and_take_no_more_air_for_that() {
+        let record = Record { emergencies: 41, waiting: 1585, ..Record::default() };
+        let bytes = record.encode();
+        assert_eq!((Record::decode(&bytes), brief(&bytes).len()), (Some(record), FIXED_BYTES));
+        assert_eq!(Record::decode(brief(&bytes)).map(|record| record.waiting), Some(1593));
+    }
+
+    #[test]
+    fn version_4_keeps_its_bytes_and_counts_stay_within_4_percent() {
         let record = Record {
             release: [0, 2, 1],
             plan: 0x6789_ABCD,
@@ -187,10 +222,10 @@ mod tests {
             hindrance: 3,
             links_down: 0x0102,
         };
-        let bytes = [3, 0, 0x81, 0x67, 0x89, 0xAB, 0xCD, 2, 3, 16, 91, 7, 0xA8, 5, 3, 2, 1];
+        let bytes = [4, 0, 0x81, 0x67, 0x89, 0xAB, 0xCD, 2, 3, 16, 91, 7, 0xA8, 5, 3, 2, 1];
         assert_eq!((record.encode(), Record::decode(&bytes)), (bytes.to_vec(), Some(record)));
         assert_eq!(Record::decode(&Record::default().encode()), Some(Record::default()));
-        assert_eq!(Record::decode(&[2; 14]), None);
+        assert_eq!(Record::decode(&[3; 14]), None);
         for count in (0..3000).chain([100_000, 16_000_000]) {
             assert!(grow(shrink(count)).abs_diff(count) as f64 <= 0.04 * count as f64 + 0.5, "{count}");
         }

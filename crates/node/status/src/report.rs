@@ -63,6 +63,11 @@ pub fn fetch_report(address: &str) -> anyhow::Result<Report> {
 }
 
 impl Report {
+    /// How many bundles it holds for someone else, by the name of their class.
+    pub fn waiting(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+        LANES.into_iter().zip(self.node.waiting)
+    }
+
     /// How many bundles have yet to leave, by the name of their queue.
     pub fn queued(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
         LANES.into_iter().zip(self.node.queued)
@@ -102,13 +107,15 @@ impl Display for Report {
             )?;
         }
         writeln!(out, "\nApps: {} attached, on {} connections", node.attached_apps, self.app_connections)?;
+        let (waiting, emergencies) = (node.waiting.iter().sum::<u64>(), node.waiting[0]);
+        writeln!(out, "\nWaiting: {waiting} bundles, {emergencies} of them emergencies")?;
         let (used, quota) = (BinaryBytes(store.disk_bytes), BinaryBytes(store.quota_bytes));
         let warning = if store.failing { " (THE DISK IS FAILING)" } else { "" };
         writeln!(out, "\nStore: {} bundles, {used} of {quota}{warning}", store.bundles)?;
         for (lane, count) in self.queued() {
             writeln!(out, "  {count:>8} queued as {lane}")?;
         }
-        writeln!(out, "  {:>8} in mailboxes", node.in_mailboxes)?;
+        writeln!(out, "  {:>8} in mailboxes, for a recipient or a way to their home", node.in_mailboxes)?;
         writeln!(out, "  {:>8} kept for repair", node.kept_for_repair)?;
         write_counts(out, "Bundles since the start", &node.counts)?;
         write_counts(out, "Bytes on the air", &node.radio.air_bytes)?;

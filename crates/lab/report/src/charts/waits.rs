@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use harbor_bundle::Class;
-use harbor_check::{Cohort, Curve};
+use harbor_check::{Cohort, Curve, Sort};
 use maud::{Markup, html};
 
 use super::Plot;
@@ -53,8 +53,10 @@ fn table(curves: &BTreeMap<Cohort, Curve>) -> Markup {
                     tr {
                         th scope="row" {
                             (swatch(&style(cohort)))
-                            (names(cohort.class).1)
-                            span.note { @if cohort.is_local { " on one island" } @else { " between islands" } }
+                            (names(cohort.sort).1)
+                            @if let Some(is_local) = cohort.is_local {
+                                span.note { @if is_local { " on one island" } @else { " between islands" } }
+                            }
                         }
                         td { (words::count(curve.count as u64)) }
                         @for percent in [50, 99, 100] { td { (words::span(curve.percentiles_s[percent - 1])) } }
@@ -66,14 +68,17 @@ fn table(curves: &BTreeMap<Cohort, Curve>) -> Markup {
 }
 
 fn style(cohort: &Cohort) -> String {
-    format!("curve {}{}", names(cohort.class).0, if cohort.is_local { " local" } else { "" })
+    format!("curve {}{}", names(cohort.sort).0, if cohort.is_local == Some(true) { " local" } else { "" })
 }
 
 /// For the style sheet, and for people.
-fn names(class: Class) -> (&'static str, &'static str) {
-    match class {
-        Class::Emergency => ("emergency", "Emergency"),
-        Class::Normal => ("normal", "Text"),
-        Class::Bulk => ("bulk", "Bulk"),
+fn names(sort: Sort) -> (&'static str, &'static str) {
+    match sort {
+        Sort::Call => ("call", "Call"),
+        Sort::Answer => ("answer", "Until its caller knew"),
+        Sort::Alert => ("alert", "Alert, for each resident"),
+        Sort::Message(Class::Emergency) => ("emergency", "Emergency text"),
+        Sort::Message(Class::Normal) => ("normal", "Text"),
+        Sort::Message(Class::Bulk) => ("bulk", "Bulk"),
     }
 }

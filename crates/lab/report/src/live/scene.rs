@@ -30,10 +30,11 @@ pub fn draw(mut view: View, region: &Region) -> String {
             ("Messages saved", words::count(view.accepted)),
             ("Messages shown", words::count(view.shown)),
             ("Bundles waiting", words::count(scene.nodes.iter().map(|node| node.load).sum())),
+            ("Emergencies waiting", words::count(view.nodes.iter().map(|node| node.waiting[0]).sum())),
             ("Radio frames", words::count(view.frames)),
         ]))
         section.card aria-label="Map" { (scene.draw()) }
-        (card("Backlog", "Bundles that have yet to leave the nodes that hold them.", backlog(&view)))
+        (card("Backlog", "Bundles that nodes hold for someone else, with or without a route.", backlog(&view)))
         (charts::strain(&scene, &air))
         (card("Nodes", "Those in trouble first. A name leads to its node on the map.", nodes(&view, &scene)))
     };
@@ -43,7 +44,7 @@ pub fn draw(mut view: View, region: &Region) -> String {
 fn scene<'a>(view: &View, region: &'a Region, air: &AirCourse) -> Scene<'a> {
     let mut scene = Scene { full_load: FULL_HALO_BUNDLES, ..Scene::of(region) };
     for (index, (node, look)) in view.nodes.iter().zip(&mut scene.nodes).enumerate() {
-        (look.load, look.is_down) = (node.queued.iter().sum(), view.is_down(index));
+        (look.load, look.is_down) = (node.waiting.iter().sum(), view.is_down(index));
         look.duty = node.duty.values().copied().fold(0.0, f64::max);
         look.words =
             format!("{}, {} waiting", words::counted(node.apps, "app"), words::counted(look.load, "bundle"));

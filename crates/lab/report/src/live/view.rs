@@ -22,7 +22,7 @@ const SILENCE_S: f64 = 7.0;
 pub struct NodeView {
     /// `None` if it never has, as for a node on another machine.
     pub heard_s: Option<f64>,
-    pub queued: [u64; Lane::ALL.len()],
+    pub waiting: [u64; Lane::ALL.len()],
     pub apps: u64,
     /// By the channel's name.
     pub duty: BTreeMap<String, f64>,
@@ -108,7 +108,7 @@ impl View {
             let view = &*self;
             (0..view.nodes.len())
                 .filter(move |&index| view.is_down(index) == is_down)
-                .map(|index| view.nodes[index].queued)
+                .map(|index| view.nodes[index].waiting)
         };
         let sample = BacklogSample {
             stranded: queues(true).flatten().sum(),
@@ -125,7 +125,7 @@ impl NodeView {
         let node = &report.node;
         Self {
             heard_s: Some(at_s),
-            queued: node.queued,
+            waiting: node.waiting,
             apps: node.attached_apps,
             duty: node.radio.duty_used.clone(),
             links_down: node.links.iter().filter(|link| !link.up).map(|link| link.name.clone()).collect(),

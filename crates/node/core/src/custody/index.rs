@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use harbor_bundle::Lane;
+use harbor_bundle::{Lane, Standing};
 use harbor_store::Key;
 use rustc_hash::FxSeededState;
 
@@ -17,6 +17,8 @@ pub struct Census {
     /// Those that have yet to leave, by lane.
     pub leaving: [u64; Lane::ALL.len()],
     pub in_mailboxes: u64,
+    /// Both of those together, by [`Entry::first_lane`].
+    pub waiting: [u64; Lane::ALL.len()],
     /// Of those that are leaving or in mailboxes, as [`Entry::is_first_emergency`] has it.
     pub first_emergencies: u64,
     pub kept: u64,
@@ -29,6 +31,17 @@ impl Entry {
         self.lane == Lane::Emergency
             || self.marks.is_emergency() && self.role == Role::OwnMessage && self.tries == 0
     }
+
+    /// The lane that says what it is. A repair travels in a later one, and may be the only copy that is left.
+    fn first_lane(&self) -> Lane {
+        match self.lane {
+            _ if self.marks.is_emergency() => Lane::Emergency,
+            Lane::Receipt if self.standing() == Standing::Repair && self.role != Role::OwnReceipt => {
+                Lane::Text
+            }
+            lane => lane,
+        }
+    }
 }
 
 impl Census {
@@ -39,6 +52,7 @@ impl Census {
             Place::Kept(_) => return add(&mut self.kept),
             _ => add(&mut self.leaving[entry.lane as usize]),
         }
+        add(&mut self.waiting[entry.first_lane() as usize]);
         if entry.is_first_emergency() {
             add(&mut self.first_emergencies);
         }
