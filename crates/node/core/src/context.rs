@@ -6,6 +6,7 @@ use harbor_routing::{Journey, Router};
 use harbor_store::{Disk, Key};
 
 use crate::custody::Custody;
+use crate::mirror::ties::Ties;
 use crate::status::Tally;
 use crate::upkeep::Changes;
 use crate::whereabouts::{Claimant, Directory};
@@ -17,6 +18,7 @@ pub struct Context<'a, D> {
     pub directory: &'a mut Directory,
     pub changes: &'a mut Changes,
     pub routes: &'a mut Router,
+    pub ties: &'a mut Ties,
     pub tally: &'a mut Tally,
 }
 

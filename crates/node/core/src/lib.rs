@@ -17,7 +17,11 @@
 mod apps;
 mod context;
 mod custody;
+#[allow(dead_code)]
+mod mirror;
 mod node;
+#[allow(dead_code)]
+mod post;
 mod status;
 mod stranded;
 mod transit;

@@ -17,6 +17,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::apps::{Apps, Deposits, Standbys};
 use crate::context::Context;
 use crate::custody::{Ack, Custody};
+use crate::mirror::ties::{self, Run, Ties};
 use crate::status::{Status, Tally};
 use crate::stranded;
 use crate::transit::{Stuck, Transit};
@@ -45,6 +46,7 @@ pub struct Node<D> {
     apps: Apps,
     transit: Transit,
     sweep: Sweep,
+    ties: Ties,
     tally: Tally,
     bulletin_records: Vec<(Key, Vec<u8>)>,
     /// The last reading of the plan's clock, and when it was made.
@@ -65,6 +67,7 @@ macro_rules! context {
             directory: &mut $node.directory,
             changes: &mut $node.changes,
             routes: &mut $node.router,
+            ties: &mut $node.ties,
             tally: &mut $node.tally,
         }
     };
@@ -100,6 +103,7 @@ impl<D: Disk> Node<D> {
             whereabouts: Whereabouts::new(now),
             apps: Apps::new(graph.plan(), rng.random(), deposits, standbys),
             router: Router::new(now, graph, id, rng.random()),
+            ties: Ties::new(Run(rng.clone().random())),
             rng,
             transit: Transit::default(),
             sweep: Sweep::new(now),
@@ -170,6 +174,7 @@ impl<D: Disk> Node<D> {
         }
         self.transit = Transit::default();
         self.sweep.recall_handovers();
+        self.ties.forget_routes();
         self.custody.retain_acks(|ack| !matches!(ack, Ack::ToNode(carrier, _) if replaced.contains(carrier)));
     }
 
@@ -179,6 +184,7 @@ impl<D: Disk> Node<D> {
         self.transit.listen(context!(self, now), &mut self.apps, &mut self.whereabouts, carriers);
         self.sweep.drive(context!(self, now), &mut self.apps, &mut self.whereabouts);
         for _ in 0..MAX_ROUNDS {
+            ties::drive(context!(self, now));
             self.apps.answers.review(context!(self, now));
             self.transit.forward(context!(self, now), &mut self.apps, &mut self.whereabouts);
             while let Some(app) = self.whereabouts.poll_superseded() {
@@ -209,6 +215,7 @@ impl<D: Disk> Node<D> {
                 }
             }
             self.custody.pass_acks(now, |carrier, arrival| carriers[carrier.index()].pass(arrival));
+            self.changes.letters.clear();
             self.transit.send(context!(self, now), carriers);
             self.unfinished =
                 self.transit.listen(context!(self, now), &mut self.apps, &mut self.whereabouts, carriers);
@@ -244,6 +251,7 @@ impl<D: Disk> Node<D> {
             self.router.deadline(),
             self.sweep.deadline(&self.custody, &self.router, &self.changes),
             self.whereabouts.deadline(),
+            self.ties.deadline(self.router.epoch()),
             self.custody.commit_deadline(),
             self.apps.deadline(&self.custody),
         ];

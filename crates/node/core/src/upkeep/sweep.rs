@@ -13,6 +13,7 @@ use super::repair::{self, Repair};
 use crate::apps::Apps;
 use crate::context::Context;
 use crate::custody::{Custody, Entry, Place, Role, Second, Sender};
+use crate::post::Letter;
 use crate::transit::journey;
 use crate::whereabouts::{Whereabouts, detours};
 
@@ -34,6 +35,7 @@ pub struct Changes {
     pub mailboxes: FxHashSet<Mailbox>,
     /// Those of them that a resident has attached at or moved with.
     arrivals: FxHashSet<Mailbox>,
+    pub letters: Vec<Letter>,
     /// Messages whose receipts have come.
     pub receipted: Vec<Entry>,
     /// Nodes that had the first copies of messages whose senders have moved here.

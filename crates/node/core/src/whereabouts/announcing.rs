@@ -15,6 +15,7 @@ use super::directory::Resident;
 use super::{Directory, Note, WORD_LIFE, Whereabouts};
 use crate::context::Context;
 use crate::custody::{Course, Sender, Stage};
+use crate::mirror::ties::VOUCH_V1;
 
 /// The first byte of an envelope: one signed note, which is only read, or a batch.
 const SIGNED_V1: u8 = 1;
@@ -329,6 +330,7 @@ impl Whereabouts {
             Some((&DESK_NOTE_V1, _)) => {
                 cx.changes.desk_notes.extend((envelope.to.home == cx.me).then(|| envelope.sealed.slice(1..)))
             }
+            Some((&VOUCH_V1, note)) if envelope.to.home != cx.me || cx.ties.hear_vouch(cx.now, note) => {}
             _ => cx.tally.drop("malformed_note"),
         }
         envelope.to.hint == 0 && envelope.to.home != cx.me

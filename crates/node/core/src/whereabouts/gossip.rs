@@ -4,9 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Lane, Whereabouts as Signed};
+use harbor_bundle::{Instant, Whereabouts as Signed};
 use harbor_region::NodeId;
-use harbor_routing::Journey;
 use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
@@ -16,17 +15,15 @@ use super::register::Word;
 use super::releases::Release;
 use crate::context::Context;
 use crate::custody::Sender;
+use crate::post::{self, Address, Letter};
 
 /// The receiver checks each new note's signature, so a batch costs it about 3 ms.
 const BATCH: usize = 64;
 const PACE: Duration = Duration::from_millis(20);
 
-/// More than any path of links has. It ends a circle while nodes disagree.
-const MOST_HOPS: u8 = 64;
-
 /// The variant's number is the message's version.
 #[derive(Serialize, Deserialize)]
-pub(super) enum Message {
+pub enum Message {
     Digest(u128),
     Notes(Vec<Signed>),
     /// A home, and a batch that came for it over the air. It floods once, so that senders' nodes know whose
@@ -36,29 +33,7 @@ pub(super) enum Message {
     /// The answer to a digest that differs: that of each part that has notes.
     Parts(Vec<(u8, [u8; 8])>),
     Register(Address, Word),
-}
-
-/// For a message that goes only towards one node, and only while IP reaches that.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Address {
-    node: NodeId,
-    hops_left: u8,
-}
-
-impl Address {
-    pub fn of(node: NodeId) -> Self {
-        Self { node, hops_left: MOST_HOPS }
-    }
-
-    pub fn send<D>(self, cx: &mut Context<D>, message: impl FnOnce(Self) -> Message) {
-        let journey = Journey { target: self.node, lane: Lane::Text, sealed_bytes: 0 };
-        if let Some(hops_left) = self.hops_left.checked_sub(1).filter(|_| cx.routes.reaches(self.node))
-            && let Some(step) = cx.routes.route(cx.now, journey)
-        {
-            let neighbour = cx.routes.graph().contact(step.hop).peer;
-            message(Self { hops_left, ..self }).send(cx, neighbour);
-        }
-    }
+    Post(Address, Letter),
 }
 
 #[derive(Default)]
@@ -78,7 +53,7 @@ struct Cursor {
 
 impl Message {
     /// False if no link to the neighbour is up.
-    pub(super) fn send<D>(&self, cx: &mut Context<D>, neighbour: NodeId) -> bool {
+    pub fn send<D>(&self, cx: &mut Context<D>, neighbour: NodeId) -> bool {
         cx.routes.send_control(neighbour, &postcard::to_allocvec(self).expect("gossip always encodes"))
     }
 }
@@ -124,6 +99,8 @@ impl Whereabouts {
             Ok(Message::Release(to, release)) => to.send(cx, |to| Message::Release(to, release)),
             Ok(Message::Register(to, word)) if to.node == cx.me => word.hear(cx),
             Ok(Message::Register(to, word)) => to.send(cx, |to| Message::Register(to, word)),
+            Ok(Message::Post(to, letter)) if to.node == cx.me => post::deliver(cx, letter),
+            Ok(Message::Post(to, letter)) => to.send(cx, |to| Message::Post(to, letter)),
             Ok(Message::Notes(_)) | Err(_) => cx.tally.drop("malformed_gossip"),
         }
     }

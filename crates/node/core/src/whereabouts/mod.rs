@@ -8,7 +8,7 @@ pub mod addressing;
 mod announcing;
 pub mod detours;
 mod directory;
-mod gossip;
+pub mod gossip;
 mod register;
 pub mod releases;
 

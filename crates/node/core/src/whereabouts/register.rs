@@ -8,15 +8,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Lane};
+use harbor_bundle::Instant;
 use harbor_region::NodeId;
-use harbor_routing::Journey;
 use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
-use super::gossip::{Address, Message};
+use super::gossip::Message;
 use crate::context::Context;
 use crate::custody::Sender;
+use crate::post::{Address, is_linked};
 
 /// No longer than a batch of notes.
 const BATCH: usize = 512;
@@ -98,14 +98,6 @@ impl Word {
             }
         }
     }
-}
-
-fn is_linked<D>(cx: &mut Context<D>, target: NodeId) -> bool {
-    let journey = Journey { target, lane: Lane::Text, sealed_bytes: 0 };
-    target != cx.me
-        && cx.routes.reaches(target)
-        && (!cx.routes.graph().has_windows()
-            || cx.routes.route(cx.now, journey).is_some_and(|step| !step.has_window))
 }
 
 fn names<D>(cx: &Context<D>, home: NodeId) -> Vec<[u8; 8]> {

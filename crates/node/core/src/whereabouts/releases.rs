@@ -7,9 +7,10 @@ use harbor_bundle::BundleId;
 use harbor_store::Disk;
 use serde::{Deserialize, Serialize};
 
-use super::gossip::{Address, Message};
+use super::gossip::Message;
 use crate::context::Context;
 use crate::custody::{Entry, Place, Sender};
+use crate::post::Address;
 
 #[derive(Serialize, Deserialize)]
 pub struct Release {
