@@ -100,6 +100,7 @@ def main() -> int:
     if args.judge:
         return 0 if report(Record.load(args.harbor)) else 1
     folder = Path(tempfile.mkdtemp(prefix="harbor-check-"))
+    (folder / "harbor-scratch").touch()
     print(f"Logs, disks and the record are in {folder}, which stays if the check fails.")
     if not report(play(Program(args.harbor, folder, args.port), LONG if args.long else SHORT, args.seed)):
         return 1

@@ -8,6 +8,7 @@ harbor=$(realpath "$1")
 arm=("$2" "$(realpath "$3")")
 port=${4:-14556}
 scratch=$(mktemp -d)
+touch "$scratch/harbor-scratch"
 trap 'jobs -p | xargs -r kill 2>/dev/null || true; wait; rm -rf "$scratch"' EXIT
 cd "$scratch"
 

@@ -18,6 +18,7 @@ cd "$SCRATCH"
 cp -a /etc etc
 mount --bind etc /etc
 mkdir lib && cp -a /var/lib/dpkg lib/ && mount --bind lib /var/lib
+touch /var/lib/harbor-scratch
 mount -t tmpfs bin /usr/local/bin
 mount -t tmpfs run /run
 mount -t tmpfs log /var/log

@@ -18,6 +18,8 @@ HARBOR = os.path.abspath(sys.argv[1])
 BASE = int(sys.argv[2]) if len(sys.argv) > 2 else 27000  # uses BASE to BASE+19
 TMP = tempfile.mkdtemp(prefix="hr")
 os.chdir(TMP)
+# So a tmpfs can stand in for a small disk.
+open("harbor-scratch", "w").close()
 CHILDREN, LAST = [], ["expected: a result; got: the script itself broke"]
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
 

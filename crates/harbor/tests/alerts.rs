@@ -37,6 +37,7 @@ impl County {
         };
         let link = "[[link]]\nname = 'wifi'\na = 'hill'\nb = 'quay'\ncarrier = 'wifi'\nrate_bps = 1000000\n";
         let county = Self(tempfile::tempdir()?, sockets[5].local_addr()?);
+        harbor_daemon::config::mark_as_scratch(county.0.path())?;
         county.write(
             "region.toml",
             node("quay", 41.51, &sockets[..3]) + &node("hill", 41.7, &sockets[3..]) + link,

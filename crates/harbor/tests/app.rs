@@ -33,6 +33,7 @@ impl Hamlet {
         let ((plan, mut keys), operator) = (Plan::with_seeded_keys(region, 1), OperatorKey::new([7; 32]));
         let key = KeyFile { node: "quay".into(), keys: keys.remove(0), operator: operator.id() };
         let hamlet = Self { folder: tempfile::tempdir()?, plan, operator };
+        harbor_daemon::config::mark_as_scratch(hamlet.folder.path())?;
         hamlet.write("key", key.to_toml())?;
         hamlet.write("plan", hamlet.operator.sign(&hamlet.plan))?;
         let card = |name| hamlet.run(name, &["--region", "plan", "init", name, "quay"]).map(|(_, card)| card);

@@ -65,6 +65,7 @@ fn free_ports() -> Result<u16> {
 fn a_list_of_sites_becomes_a_network_that_carries_an_emergency_by_radio_and_drops_a_revoked_node()
 -> Result<()> {
     let (mut office, port) = (Office { folder: tempfile::tempdir()?, running: Vec::new() }, free_ports()?);
+    harbor_daemon::config::mark_as_scratch(office.folder.path())?;
     fs::write(office.folder.path().join("sites.csv"), SITES)?;
     office.run("region import sites.csv region.toml --band us915")?;
     assert!(office.run("region import sites.csv region.toml --band eu868").is_err());

@@ -17,6 +17,7 @@ struct Cove {
 impl Cove {
     fn new() -> Result<Self> {
         let cove = Self { folder: tempfile::tempdir()?, node: None };
+        harbor_daemon::config::mark_as_scratch(cove.folder.path())?;
         let [links, apps, status] = [ports::free_port()?, ports::free_port()?, ports::free_port()?];
         let node = format!("address = '{links}'\napps = '{apps}'\nstatus = '{status}'");
         let region =

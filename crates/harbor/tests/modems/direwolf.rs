@@ -83,6 +83,7 @@ fn texts_cross_both_ways() -> Result<()> {
         return Ok(writeln!(std::io::stderr(), "SKIPPED: direwolf is not installed")?);
     }
     let folder = tempfile::tempdir()?;
+    harbor_daemon::config::mark_as_scratch(folder.path())?;
     let harbor = |words: &[&str]| {
         let mut command = Command::new(HARBOR);
         command.current_dir(&folder).args(words);

@@ -56,6 +56,7 @@ impl Rig {
         let plan = Plan::new(Region::parse(&text)?, keys.iter().map(|keys| Some(keys.public())).collect());
         let folder = TempDir::with_prefix_in("harbor-rig-", parent)
             .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
+        harbor_daemon::config::mark_as_scratch(folder.path())?;
         fs::write(folder.path().join(PLAN_FILE), operator.sign(&plan))?;
         Ok(Self {
             plan: Arc::new(plan),

@@ -2,12 +2,15 @@
 //!
 //! Everything that all nodes must agree on is in the signed region instead.
 
+mod scratch;
+
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 pub use harbor_region::Port;
 use harbor_region::{Channel, FileError, ModemKind, Site, Tuning, input};
+pub use scratch::{is_scratch, mark_as_scratch};
 use serde::{Deserialize, Serialize};
 
 /// The port that IANA gives to TCPCL. The app and status ports follow it.

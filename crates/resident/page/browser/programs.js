@@ -2,15 +2,22 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 
 export const HARBOR = process.env.HARBOR ?? join(import.meta.dirname, "../../../../target/debug/harbor");
 
+/** Nodes may save in it even if it is in memory. */
+export function scratchFolder() {
+  const folder = mkdtempSync(join(tmpdir(), "harbor-"));
+  writeFileSync(join(folder, "harbor-scratch"), "");
+  return folder;
+}
+
 export class Programs {
-  folder = mkdtempSync(join(tmpdir(), "harbor-"));
+  folder = scratchFolder();
   /** @type {import("node:child_process").ChildProcess[]} */
   #children = [];
 

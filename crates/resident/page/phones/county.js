@@ -4,14 +4,14 @@
 import assert from "node:assert/strict";
 import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, readFileSync, readlinkSync, rmSync, writeFileSync } from "node:fs";
+import { readFileSync, readlinkSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
-import { networkInterfaces, tmpdir } from "node:os";
+import { networkInterfaces } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
-import { HARBOR } from "../browser/programs.js";
+import { HARBOR, scratchFolder } from "../browser/programs.js";
 
 export const GATEWAY_HOST = "10.73.0.1";
 export const WALK_UP = `http://${GATEWAY_HOST}:4557/`;
@@ -76,7 +76,7 @@ duty = 1
 `;
 
 export class County {
-  folder = mkdtempSync(join(tmpdir(), "harbor-"));
+  folder = scratchFolder();
   plan = join(this.folder, "keys/nodes/quay/region.plan");
   /** @type {import("node:child_process").ChildProcess[]} */
   #children = [];

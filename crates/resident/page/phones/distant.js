@@ -2,18 +2,17 @@
 
 import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
+import { rmSync, writeFileSync } from "node:fs";
 import { dirname, join, resolve } from "node:path";
 
-import { HARBOR } from "../browser/programs.js";
+import { HARBOR, scratchFolder } from "../browser/programs.js";
 import { ensureIsolated, until } from "./county.js";
 import { Phone } from "./phone.js";
 
 const REGION = `name = "Sound"
 node = [{ name = "quay", kind = "gateway", x_km = 0, storage_mib = 64, apps = "0.0.0.0:4557", address = "127.0.0.1:4556" }]
 `;
-const [program, cwd] = [resolve(HARBOR), mkdtempSync(join(tmpdir(), "harbor-"))];
+const [program, cwd] = [resolve(HARBOR), scratchFolder()];
 const harbor = (/** @type {string} */ line, /** @type {string[]} */ ...more) =>
   execFileSync(program, [...line.split(" "), ...more], { cwd, encoding: "utf8", stdio: "pipe" }).trim();
 

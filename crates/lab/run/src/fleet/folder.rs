@@ -24,6 +24,7 @@ impl Folder {
         let name = key.node.replace(|c: char| !c.is_ascii_alphanumeric(), "-");
         let path = nodes.join(format!("{:04}-{name:.64}", id.0));
         fs::create_dir_all(&path)?;
+        harbor_daemon::config::mark_as_scratch(&path)?;
         let mut options = OpenOptions::new();
         let mut file =
             options.write(true).create(true).truncate(true).mode(0o600).open(path.join(KEY_FILE))?;

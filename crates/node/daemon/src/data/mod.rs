@@ -4,6 +4,7 @@
 //! acknowledges nothing, and emergencies pass through memory.
 
 mod lifeline;
+mod memory;
 mod mount;
 pub(crate) mod orphans;
 mod outpost;
@@ -94,6 +95,8 @@ struct Opened {
     first_probe: Option<io::Result<()>>,
     /// It took none, and so has files that are yet to be moved. Only an opening does that.
     must_reopen: bool,
+    /// It is in memory, so it is only read.
+    is_forgetful: bool,
 }
 
 /// What an opening has found.
@@ -205,7 +208,8 @@ impl DataFolder {
         change: impl FnOnce(&mut FileDisk) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
         let disk = self.disk.as_mut().ok_or(ErrorKind::NotConnected)?;
-        self.watch.note("write", disk.writer.change(change))
+        let outcome = if disk.is_forgetful { Err(memory::refusal()) } else { disk.writer.change(change) };
+        self.watch.note("write", outcome)
     }
 
     /// For a change whose failure costs only room.
@@ -225,10 +229,25 @@ impl Opened {
         within(OPENING_PATIENCE, move || {
             let Survey { mut disk, strays, is_in_order } = survey(&site)?;
             let footing = Footing::of(&site.path)?;
-            let (first_probe, reader) = (Some(disk.mend()), Reader::new(disk.reader()));
+            let is_forgetful = memory::is_forgetful(&site.path);
+            let first_probe = Some(if is_forgetful { Err(memory::refusal()) } else { disk.mend() });
+            let reader = Reader::new(disk.reader());
             let must_reopen = !is_in_order && matches!(first_probe, Some(Err(_)));
             let (begun, unnoted, writer) = (BTreeSet::new(), Vec::new(), Writer::spawn(disk)?);
-            Ok((Self { site, begun, unnoted, reader, writer, footing, first_probe, must_reopen }, strays))
+            Ok((
+                Self {
+                    site,
+                    begun,
+                    unnoted,
+                    reader,
+                    writer,
+                    footing,
+                    first_probe,
+                    must_reopen,
+                    is_forgetful,
+                },
+                strays,
+            ))
         })
     }
 

@@ -37,6 +37,7 @@ pub struct Site {
 impl Site {
     pub fn new() -> anyhow::Result<Self> {
         let site = Self { folder: tempfile::tempdir()? };
+        harbor_daemon::config::mark_as_scratch(site.folder.path())?;
         site.sign(REGION, 1)?;
         Ok(site)
     }

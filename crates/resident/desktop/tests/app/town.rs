@@ -48,6 +48,7 @@ impl Town {
         let (plan, keys) = Plan::with_seeded_keys(Region::parse(REGION)?, 1);
         let town =
             Self { nodes: [None, None], plan, keys, dial: String::new(), folder: tempfile::tempdir()? };
+        harbor_daemon::config::mark_as_scratch(town.folder.path())?;
         town.sign_for_nodes()?;
         Ok(town)
     }
