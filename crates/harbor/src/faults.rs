@@ -22,9 +22,9 @@ pub struct Args {
     /// How many to play at once [default: one for each core]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
-    /// Add these faults: clocks (devices' clocks are wrong), restores (apps aren't told of them), callers (who leave),
-    /// disks (that hang)
-    #[arg(long, value_name = "KINDS", value_delimiter = ',')]
+    /// Add only these to the plain faults: clocks (devices' clocks are wrong), restores (apps aren't told of them),
+    /// callers (who leave), disks (that hang). With no list, add none
+    #[arg(long, value_name = "KINDS", value_delimiter = ',', num_args = 0.., default_value = "clocks,restores,callers,disks")]
     with: Vec<Harsh>,
     /// Play only the first seed, and write its scenario into this folder
     #[arg(long, value_name = "FOLDER")]

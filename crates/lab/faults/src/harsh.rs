@@ -1,4 +1,4 @@
-//! Draws the faults that a trial has only on request, as some of them break a promise in a way that is known.
+//! Draws the faults that can be left out of a trial, kind by kind, without changing the rest of it.
 
 use std::time::Duration;
 

@@ -6,7 +6,7 @@
 //! | `terrain` | Draws the region |
 //! | `traffic` | Draws the residents and their messages |
 //! | `mishaps` | Draws the faults |
-//! | `harsh` | Draws the faults that a trial has only on request |
+//! | `harsh` | Draws the faults that can be left out of a trial |
 //! | `bulletins` | Draws and judges the alerts and plans |
 //! | `forger` | Tampers with frames, link bytes and deliveries |
 //! | `audit` | Reads the disks as the trial plays, for a bundle that has no custodian |
