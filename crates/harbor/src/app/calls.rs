@@ -37,7 +37,7 @@ enum Goal {
     Waiting,
     /// On a node's disk
     Saved,
-    /// On a desk's screen
+    /// In a desk's queue
     Shown,
     /// Taken or closed by a dispatcher
     Taken,

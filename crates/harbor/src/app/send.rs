@@ -24,9 +24,9 @@ pub(super) const DEMOTED: &str =
 pub struct Args {
     /// The text [default: standard input]
     text: Option<String>,
-    /// A contact's name, key or card; may be repeated [default for an emergency: the nearest desks]
+    /// A contact's name, key or card; may be repeated [default for an emergency: a call to the nearest desk]
     #[arg(long, value_name = "CONTACT", required_unless_present = "emergency")]
-    to: Vec<String>,
+    pub(super) to: Vec<String>,
     /// Send it ahead of all other mail. It may have up to 199 bytes
     #[arg(long)]
     emergency: bool,
@@ -54,18 +54,11 @@ enum Goal {
 pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     session.me()?;
     let content = content(&args)?;
-    let to_desks = match &content {
-        Content::Emergency(words) if args.to.is_empty() => {
-            Some(Command::TextDesks { label: Label::random(), words: words.clone() })
-        }
-        _ => None,
-    };
     let mut messages = Vec::<Message>::new();
-    if let Some(command) = &to_desks {
-        // A text can't be taken back from one who has it, so its recipients are chosen by the newest plan in reach.
+    if let (Content::Emergency(words), []) = (&content, &args.to[..]) {
         let has_desk = !session.status().desks.is_empty();
         super::mail::await_plan(session, has_desk)?;
-        messages = session.call(command)?;
+        messages = session.call(&Command::TextDesks { label: Label::random(), words: words.clone() })?;
         ensure!(!messages.is_empty(), "the region lists no dispatch desk; name a contact with --to");
     }
     let mut contacts = args.to;
@@ -117,12 +110,6 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
             if let Some(message) = messages.iter_mut().find(|message| message.id == change.id) {
                 *message = change;
             }
-        }
-        // A new plan may have given it to other dispatchers.
-        if let Some(command) =
-            to_desks.as_ref().filter(|_| messages.iter().any(|it| it.state == State::Cancelled))
-        {
-            messages = session.call(command)?;
         }
     }
     if messages.iter().any(|message| message.is_demoted) {

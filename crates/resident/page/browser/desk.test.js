@@ -218,6 +218,19 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     );
     assert.match(rows[2], /"open","","Unknown \w{6}",.*"'=HYPERLINK\(""x""\);'\+1, ""año""".*"taken","Dev"/);
     assert.match(rows[3], /A child is inside/);
+    const [hers, his, later] = rows.slice(1).map((row) => row.split(",").at(-1));
+    assert.ok(hers === later && hers !== his);
+  });
+
+  await step("the log tells apart the two halves of an hour that comes twice", async () => {
+    const session = await maria.screen.page.context().newCDPSession(maria.screen.page);
+    await session.send("Emulation.setTimezoneOverride", { timezoneId: "America/St_Johns" });
+    const times = await maria.screen.page.evaluate(async (module) => {
+      const { localTime } = await import(module);
+      return ["04:20", "04:40"].map((time) => localTime(Date.parse(`2026-11-01T${time}Z`)));
+    }, "./calls/log.js");
+    assert.deepEqual(times, ["2026-11-01 01:50:00-02:30", "2026-11-01 01:10:00-03:30"]);
+    await session.detach();
   });
 
   await step("an emergency text joins the queue, and a search finds calls by name and by words", async () => {

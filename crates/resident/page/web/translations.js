@@ -244,10 +244,11 @@ export default {
     "即使你关闭应用，网络也会继续尝试其他调度台。也请尝试其他求助方式。",
   ],
   "Shown at a desk": ["Visible en una central", "Parèt nan yon sant", "已显示在调度台"],
-  "It is on a dispatcher’s screen. No person has taken it yet.": [
-    "Está en la pantalla de un operador. Nadie la ha tomado aún.",
-    "Li sou ekran yon operatè. Pèsonn poko pran l.",
-    "已显示在调度员的屏幕上，尚无人接手。",
+  "Your latest words: {stage}": ["Sus últimas palabras: {stage}", "Dènye mo ou yo: {stage}", "你最新的话：{stage}"],
+  "It is in a desk’s queue. No person has taken it yet, so try any other way to get help too.": [
+    "Está en la cola de una central. Nadie la ha tomado aún, así que intente pedir ayuda también por otros medios.",
+    "Li nan lis datant yon sant. Pèsonn poko pran l, donk eseye nenpòt lòt fason pou jwenn èd tou.",
+    "已进入调度台的队列，尚无人接手，请同时尝试其他求助方式。",
   ],
   "Taken by a person": ["Tomada por una persona", "Yon moun pran l", "已有人接手"],
   "{name} has taken your call.": ["{name} ha tomado su llamada.", "{name} pran apèl ou.", "{name} 已接手你的求助。"],

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use harbor_bundle::{Call, Class, Mailbox};
-use harbor_region::{Node, NodeId};
+use harbor_region::{Node, NodeId, Position};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -24,11 +24,15 @@ const SHARED: u8 = 0x07;
 const REPEAT_SHIFT: u32 = 5;
 const LONG_REPEAT: u32 = 7;
 
+/// A step is at most 11 m.
+const STEPS_A_DEGREE: f64 = 1e4;
+/// Each angle is given modulo this many steps, a quarter of a circle. No region is half as wide.
+const ANGLE_STEPS: i64 = 900_000;
+/// Where a plan with no place on Earth, such as the lab's, is taken to be.
+const NOWHERE: Position = Position { latitude: 0.0, longitude: 0.0 };
+/// This and the next two are for the positions that 0.4.0 sealed.
 const STEP_M: i32 = 10;
-/// Each coordinate is given modulo this many steps, which is enough within 20 km of the gateway.
 const STEPS: i32 = 1 << 12;
-/// A plan may move the gateway a little while the call is on its way.
-const NEAR_STEPS: i32 = 1900;
 /// Says that both coordinates follow whole.
 const FAR: [u8; 3] = [0xFF; 3];
 
@@ -63,11 +67,14 @@ pub struct CallText {
     pub words: Body,
 }
 
-/// A position in steps.
+/// A position in steps. The first two are on the plan's grid, and only calls from 0.4.0 or earlier have them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fix {
+    /// Within 20 km of its gateway.
     Near([u8; 3]),
     Far([i32; 2]),
+    /// A latitude and a longitude, which no later plan can shift.
+    Earth([u8; 5]),
 }
 
 /// After the sender's hint. The first three are not acknowledged, as an answer is repeated with its call.
@@ -282,6 +289,13 @@ impl CallHeader {
 }
 
 impl CallText {
+    /// What a call's tag says of its position, at no cost in bytes: it is on the Earth, or on the grid.
+    pub const FORMS: [u64; 2] = [1, 0];
+
+    pub fn form(&self) -> u64 {
+        (!matches!(self.position, Some(Fix::Near(_) | Fix::Far(_)))).into()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let flags = [
             self.is_walk_up,
@@ -301,6 +315,7 @@ impl CallText {
         match self.position {
             Some(Fix::Near(near)) => put(&mut bytes, &near),
             Some(Fix::Far(far)) => put(&mut bytes, &(FAR, far)),
+            Some(Fix::Earth(angles)) => put(&mut bytes, &angles),
             None => {}
         }
         self.follows.iter().for_each(|call| put(&mut bytes, call));
@@ -308,7 +323,7 @@ impl CallText {
         bytes
     }
 
-    pub fn decode(mut bytes: &[u8]) -> Result<Self, Discard> {
+    pub fn decode(mut bytes: &[u8], form: u64) -> Result<Self, Discard> {
         let bytes = &mut bytes;
         let flags: u8 = take(bytes)?;
         let has = |bit: u8| flags >> bit & 1 == 1;
@@ -319,7 +334,7 @@ impl CallText {
             written: Written::take(bytes)?,
             gateway: has(1).then(|| take(bytes)).transpose()?,
             name: has(2).then(|| take(bytes)).transpose()?,
-            position: has(3).then(|| Fix::take(bytes)).transpose()?,
+            position: has(3).then(|| Fix::take(bytes, form)).transpose()?,
             follows: has(4).then(|| take(bytes)).transpose()?,
             words: words_of(Bytes::copy_from_slice(bytes)),
         };
@@ -333,36 +348,39 @@ pub fn words_of(packed: Bytes) -> Body {
 }
 
 impl Fix {
-    pub fn of(spot: Spot, gateway: Option<&Node>) -> Self {
-        let steps =
-            [spot.east_m, spot.north_m].map(|metres| metres.saturating_add(STEP_M / 2).div_euclid(STEP_M));
-        let is_near = |centre: [i32; 2]| (0..2).all(|axis| (steps[axis] - centre[axis]).abs() <= NEAR_STEPS);
-        let [east, north] = steps.map(|steps| steps.rem_euclid(STEPS));
-        let [_, near @ ..] = (east * STEPS + north).to_be_bytes();
-        if near != FAR && gateway.map(steps_of).is_some_and(is_near) {
-            Self::Near(near)
-        } else {
-            Self::Far(steps)
-        }
+    pub fn of(Spot { east_m, north_m }: Spot, origin: Option<Position>) -> Self {
+        let place = origin.unwrap_or(NOWHERE).at([east_m, north_m].map(|metres| f64::from(metres) / 1e3));
+        let [north, east] = angles_of(place).map(|steps| steps.rem_euclid(ANGLE_STEPS));
+        let [_, _, _, angles @ ..] = (north * ANGLE_STEPS + east).to_be_bytes();
+        Self::Earth(angles)
+    }
+
+    pub fn on_grid(Spot { east_m, north_m }: Spot) -> Self {
+        Self::Far([east_m, north_m].map(|metres| metres.saturating_add(STEP_M / 2).div_euclid(STEP_M)))
     }
 
     /// `None` if it is near a gateway that our plan lacks.
-    pub fn spot(self, gateway: Option<&Node>) -> Option<Spot> {
-        let steps = match self {
-            Self::Far(steps) => steps,
-            Self::Near([high, middle, low]) => {
-                let (both, centre) = (i32::from_be_bytes([0, high, middle, low]), steps_of(gateway?));
-                let nearest = |rest: i32, centre: i32| {
-                    centre + (rest - centre + STEPS / 2).rem_euclid(STEPS) - STEPS / 2
-                };
-                [nearest(both / STEPS, centre[0]), nearest(both % STEPS, centre[1])]
+    pub fn spot(self, origin: Option<Position>, gateway: Option<&Node>) -> Option<Spot> {
+        let [east_m, north_m] = match self {
+            Self::Far(steps) => steps.map(|steps| steps.saturating_mul(STEP_M)),
+            Self::Near(bytes) => {
+                let centre = [gateway?.x_km, gateway?.y_km].map(|km| ((km * 1e3) as i32 / STEP_M).into());
+                nearest(&bytes, STEPS.into(), centre).map(|steps| (steps as i32).saturating_mul(STEP_M))
+            }
+            Self::Earth(bytes) => {
+                let origin = origin.unwrap_or(NOWHERE);
+                let [latitude, longitude] = nearest(&bytes, ANGLE_STEPS, angles_of(origin))
+                    .map(|steps| steps as f64 / STEPS_A_DEGREE);
+                Position { latitude, longitude }.on_grid(origin).map(|km| (km * 1e3).round() as i32)
             }
         };
-        let [east_m, north_m] = steps.map(|steps| steps.saturating_mul(STEP_M));
         Some(Spot { east_m, north_m })
     }
 
-    fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
+    fn take(bytes: &mut &[u8], form: u64) -> Result<Self, Discard> {
+        if form != 0 {
+            return take(bytes).map(Self::Earth);
+        }
         match take(bytes)? {
             FAR => take(bytes).map(Self::Far),
             near => Ok(Self::Near(near)),
@@ -370,6 +388,13 @@ impl Fix {
     }
 }
 
-fn steps_of(node: &Node) -> [i32; 2] {
-    [node.x_km, node.y_km].map(|km| (km * 1e3) as i32 / STEP_M)
+fn angles_of(Position { latitude, longitude }: Position) -> [i64; 2] {
+    [latitude, longitude].map(|degrees| (degrees * STEPS_A_DEGREE).round() as i64)
+}
+
+/// The point closest to `centre` whose coordinates have the two remainders that these bytes hold.
+fn nearest(bytes: &[u8], modulus: i64, centre: [i64; 2]) -> [i64; 2] {
+    let both = bytes.iter().fold(0, |both, &byte| both << 8 | i64::from(byte));
+    [(both / modulus, centre[0]), (both % modulus, centre[1])]
+        .map(|(rest, centre)| centre + (rest - centre + modulus / 2).rem_euclid(modulus) - modulus / 2)
 }

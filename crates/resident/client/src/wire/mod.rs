@@ -64,7 +64,9 @@ pub fn check_parsers(bytes: &[u8]) {
     check(bytes, take::<Handshake>, Handshake::encode);
     check(bytes, CallHeader::take_call, CallHeader::encode);
     check(bytes, |bytes| CallHeader::take_letter(bytes).ok_or(Discard::Malformed), CallHeader::encode);
-    check(bytes, |bytes| CallText::decode(bytes), CallText::encode);
+    for form in CallText::FORMS {
+        check(bytes, |bytes| CallText::decode(bytes, form), CallText::encode);
+    }
     check(bytes, take::<ToCaller>, encode);
     check(bytes, take::<ToDispatcher>, encode);
     check(bytes, take::<Enrolment>, encode);

@@ -16,7 +16,8 @@ use crate::world::*;
 const DAY: usize = 1;
 const NIGHT: usize = 2;
 const FAR: usize = 3;
-const SPOT: Spot = Spot { east_m: -1230, north_m: 8770 };
+/// On whole steps of latitude and longitude.
+const SPOT: Spot = Spot { east_m: -1225, north_m: 8769 };
 
 fn publish(world: &mut World, dispatchers: &[usize], to: &[usize]) {
     let node = |number| {
@@ -102,7 +103,7 @@ fn with_a_ticket_it_costs_34_bytes_and_each_desk_knows_the_name() {
     let mut world = county(Outlook::Fast);
     let plain = press(&mut world, draft(1, "help"));
     let placed = press(&mut world, CallDraft { position: Some(SPOT), ..draft(2, "help") });
-    assert_eq!((plain.overhead("help"), placed.overhead("help")), (34, 37));
+    assert_eq!((plain.overhead("help"), placed.overhead("help")), (34, 39));
     for who in [DAY, FAR] {
         assert!(world.hand(who, &placed) && world.hand(who, &placed));
         let [call] = &shown(&world, who)[..] else { panic!("it is shown once") };
@@ -121,7 +122,7 @@ fn a_newcomers_call_costs_64_bytes_and_its_answer_brings_a_ticket() {
     world.hand(DAY, &first);
     world.flush();
     assert_eq!(states(&world), [Saved, Shown]);
-    let far = Spot { east_m: 90_000, north_m: -40 };
+    let far = Spot { east_m: 90_002, north_m: -44 };
     let second =
         press(&mut world, CallDraft { position: Some(far), follows: Some(MessageId(1)), ..draft(2, "roof") });
     assert!(second.overhead("roof") < 54 && world.hand(DAY, &second));

@@ -174,9 +174,8 @@ pub enum Command {
         label: Label,
         content: Content,
     },
-    /// An emergency text to each of the nearest dispatchers. If a new plan removes one before they have it, theirs is
-    /// cancelled, and it goes to those who are nearest then. The answer is its messages, as they are now if `label` was
-    /// used before.
+    /// A call, with the resident's name unless they have chosen not to give it. Under a plan with no key for calls it is
+    /// an emergency text to each of the nearest dispatchers. The answer is its messages.
     TextDesks {
         label: Label,
         words: String,

@@ -37,7 +37,6 @@ impl Engine {
             self.store.note_clock_gone_back(Duration::ZERO)?;
         }
         self.forget_erased_calls()?;
-        self.review_desk_texts()?;
         self.send_name_ahead()
     }
 
@@ -83,6 +82,24 @@ impl Engine {
             self.call_as(label, words, with_name, position)?;
         }
         Ok(self.store.message_labelled(label)?)
+    }
+
+    /// It is a call, unless the plan was signed before there were calls.
+    pub(super) fn text_desks(&mut self, label: Label, words: &str) -> Result<Vec<Message>, Problem> {
+        let (me, region) = self.viewer()?;
+        if region.plan.call_key().is_some() {
+            return self.call(label, words, self.shares_name != Some(false), None).map(Vec::from_iter);
+        }
+        let (desks, mut messages) =
+            (region.desks_for(me, self.network.gateway().unwrap_or(me.home)), Vec::new());
+        for (desk, rank) in desks.into_iter().filter(|desk| desk.is_default).zip(0..) {
+            messages.extend(self.send(
+                &desk.key,
+                Label(label.0 ^ rank),
+                &Content::Emergency(words.into()),
+            )?);
+        }
+        Ok(messages)
     }
 
     /// It leaves the resident's choice about their name as it is, and gives the name only if that allows.
@@ -156,11 +173,19 @@ impl Engine {
         Ok(())
     }
 
-    /// Whoever has a caller takes their later words by being there when these are shown.
     pub(super) fn attend(&mut self) -> Result<(), Problem> {
-        let (now, later, (client, _)) = (self.now, self.store.later_words_for_me()?, self.resident()?);
-        later.into_iter().try_for_each(|call| client.take_if_unmarked(now, call))?;
+        self.attended_revision = self.store.revision()?;
+        let (now, (client, _)) = (self.now, self.resident()?);
         client.attend(now);
+        self.take_opened_words()
+    }
+
+    /// Whoever has a caller takes their later words by opening them. A page reads whatever comes into its sight, so
+    /// somebody must also have touched it since they came.
+    pub(super) fn take_opened_words(&mut self) -> Result<(), Problem> {
+        let (now, opened) = (self.now, self.store.later_words_opened(self.attended_revision)?);
+        let Some(client) = &mut self.client else { return Ok(()) };
+        opened.into_iter().try_for_each(|call| client.take_if_unmarked(now, call))?;
         Ok(client.drive(now)?)
     }
 

@@ -119,7 +119,8 @@ impl Engine {
                 let closes = !self.is_desk()
                     && known.trust != Trust::Stranger
                     && party::of(&known.card.key) != Party::Caller;
-                Ok(store.mark_read(&known.card.key, revision, in_sight, closes).map(done)?)
+                store.mark_read(&known.card.key, revision, in_sight, closes)?;
+                self.take_opened_words().map(done)
             }
             Command::MarkHandled { contact, revision } => {
                 let messages = store.open_at(&self.find(&contact)?.key, revision)?;

@@ -8,17 +8,13 @@ use harbor_bundle::{Call, Instant};
 
 use super::Engine;
 use super::collecting::Collection;
-use crate::api::{Label, PLAN_WAIT, Problem};
+use crate::api::{PLAN_WAIT, Problem};
 
 /// On this attachment. The gateway keeps whatever goes unanswered, and its window bounds the packets.
 #[derive(Default)]
 pub(super) struct Held {
     awaits_plan_until: Option<Instant>,
     packets: Vec<ToApp>,
-    /// An emergency text waits whose dispatchers the plan may change.
-    pub has_desk_text: bool,
-    /// The messages that were then delivered before the app had the gateway's plan.
-    pub early_receipts: Vec<Label>,
     pub collection: Collection,
 }
 
@@ -30,7 +26,6 @@ impl Held {
     /// The gateway has no newer plan to give.
     pub fn end_wait(&mut self) {
         self.awaits_plan_until = None;
-        self.early_receipts.clear();
     }
 
     pub fn deliveries(&self) -> usize {
@@ -57,7 +52,6 @@ impl Engine {
     pub(super) fn pass_to_client(&mut self, packet: ToApp) -> Result<(), Problem> {
         if packet == ToApp::Attached {
             self.held.await_plan(self.now);
-            self.held.has_desk_text = self.has_waiting_desk_text()?;
         }
         if let ToApp::Backlog { unanswered, waiting } = packet {
             self.hear_backlog(unanswered, waiting);
@@ -79,11 +73,6 @@ impl Engine {
         let awaits_plan = self.held.awaits_plan_until.is_some();
         match packet {
             ToApp::Desk { .. } => awaits_plan,
-            // They give messages their positions, and so keep their order.
-            ToApp::Admitted { .. } => {
-                awaits_plan && self.held.has_desk_text
-                    || self.held.packets.iter().any(|packet| matches!(packet, ToApp::Admitted { .. }))
-            }
             ToApp::Deliver(delivery) => {
                 let envelope = &delivery.envelope;
                 awaits_plan && harbor_client::is_about_calls(envelope)

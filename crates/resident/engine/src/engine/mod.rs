@@ -10,7 +10,6 @@ mod collecting;
 mod commands;
 mod contacts;
 mod conversations;
-mod desk_texts;
 mod gateways;
 mod held;
 mod network;
@@ -83,6 +82,8 @@ pub struct Engine {
     network: Network,
     held: held::Held,
     shows_calls: bool,
+    /// The store's revision when a person was last at this desk.
+    attended_revision: i64,
     handover: Option<Handover>,
     reading: Now,
     /// The client's own time, which no step of the wall clock moves.
@@ -115,6 +116,7 @@ impl Engine {
             network: Network::default(),
             held: held::Held::default(),
             shows_calls: true,
+            attended_revision: 0,
             handover: None,
             reading: now,
             now: now.wall,
@@ -313,8 +315,6 @@ impl Engine {
                     && let Some(message) = self.store.message_labelled(Label(id.0.cast_signed()))?
                 {
                     self.network.hear_receipt(self.now, &message.contact);
-                    let is_early = self.held.has_desk_text && self.status.gateway_plan != self.status.plan;
-                    self.held.early_receipts.extend(is_early.then_some(Label(id.0.cast_signed())));
                 }
             }
         }

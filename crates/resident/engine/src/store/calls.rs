@@ -57,6 +57,9 @@ impl Store {
             CallEvent::Shown(shown) => self.put_shown_call(shown, revisions),
             CallEvent::Named { caller, name } => {
                 revisions.take();
+                let sql = "UPDATE message SET call = json_set(call, '$.name', ?) WHERE contact = ? AND call_id IS NOT NULL
+                    AND call ->> 'name' IS NULL";
+                self.run(sql, (one_line(name), hex::encode(party::caller(*caller).0)))?;
                 self.name_caller(&party::caller(*caller), name)
             }
             CallEvent::PassedOn { call } => {

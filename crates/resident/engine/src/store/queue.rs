@@ -27,6 +27,7 @@ const IS_OVER: &str =
     "(call ->> 'stage' IN ('closed', 'expired') OR call ->> 'stage' IN ('shown', 'taken') AND at_ms < ?2)";
 
 impl Store {
+    /// Of a dispatcher's own callers, those with new words come first.
     pub fn queue(&self, section: Section, skip: u32) -> rusqlite::Result<Vec<Known>> {
         let holder = match section {
             Section::New => 0,
@@ -34,7 +35,7 @@ impl Store {
             Section::Mine => 2,
         };
         let sql = format!(
-            "SELECT unhex(contact) FROM ({CALLERS}) WHERE holder = ? ORDER BY since_ms, first LIMIT ? OFFSET ?"
+            "SELECT unhex(contact) FROM ({CALLERS}) WHERE holder = ? ORDER BY has_untaken DESC, since_ms, first LIMIT ? OFFSET ?"
         );
         let keys = self.rows(&sql, (holder, PAGE_ROWS as i64, skip), |row| row.get(0).map(ResidentKey))?;
         keys.iter().filter_map(|key| self.contact(key).transpose()).collect()
@@ -78,12 +79,6 @@ impl Store {
         self.rows(sql, [since_ms], |row| Ok((row.get(0)?, CallId(row.get::<_, i64>(1)?.cast_unsigned()))))
     }
 
-    /// Our message stands for one that was written this long before it.
-    pub fn backdate(&self, label: Label, by: Duration) -> rusqlite::Result<()> {
-        let sql = "UPDATE message SET written_at_ms = written_at_ms - ? WHERE label = ?";
-        self.run(sql, (by.as_millis() as i64, label.0))
-    }
-
     /// The wall clock has gone back by at least this much, and by enough that no open call has come in the future.
     pub fn note_clock_gone_back(&self, step: Duration) -> rusqlite::Result<()> {
         let sql = "SELECT max(at_ms - clock_ahead_ms) FROM message INDEXED BY message_open WHERE is_open";
@@ -109,13 +104,14 @@ impl Store {
         self.rows(sql, [hex::encode(party::DISPATCH.0)], |row| row.get(0).map(|label| Label(label).into()))
     }
 
-    /// The calls that nobody has taken, of callers whom this dispatcher has.
-    pub fn later_words_for_me(&self) -> rusqlite::Result<Vec<CallId>> {
+    /// The words up to this revision that have been read and not taken, of callers whom this dispatcher has.
+    pub fn later_words_opened(&self, revision: i64) -> rusqlite::Result<Vec<CallId>> {
         let sql = format!(
             "SELECT call_id FROM message INDEXED BY message_open WHERE is_open AND call_id IS NOT NULL
-            AND call ->> 'stage' = 'shown' AND contact IN (SELECT contact FROM ({CALLERS}) WHERE holder = 2)"
+            AND call ->> 'stage' = 'shown' AND NOT is_unread AND revision <= ?
+            AND contact IN (SELECT contact FROM ({CALLERS}) WHERE holder = 2)"
         );
-        self.rows(&sql, [], |row| row.get(0).map(|id: i64| CallId(id.cast_unsigned())))
+        self.rows(&sql, [revision], |row| row.get(0).map(|id: i64| CallId(id.cast_unsigned())))
     }
 
     /// The open calls that nobody has taken, of this message's caller.

@@ -513,6 +513,14 @@ impl County {
         self.run_s(1);
     }
 
+    /// The conversation that has these words is in sight.
+    pub fn read(&mut self, who: usize, words: &str) {
+        let (contact, revision) =
+            (self.shown(who, words).unwrap().contact, self.engine(who).status().revision);
+        self.order(who, Command::MarkRead { contact, revision, in_sight: None });
+        self.run_s(1);
+    }
+
     /// A desk's calls, in order of arrival.
     pub fn log(&mut self, who: usize) -> Vec<Message> {
         let found: Vec<Found> = self.ask(who, Command::Emergencies { only_handled: false, skip: 0 }).unwrap();

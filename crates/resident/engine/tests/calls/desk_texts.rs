@@ -1,6 +1,6 @@
-//! An emergency text to the nearest dispatchers, when the plan changes before they have it.
+//! An emergency text to the desks is a call, and so follows a plan that changes before they have it.
 
-use harbor_engine::api::{Command, Content, Label, Message, State};
+use harbor_engine::api::{Command, Content, Label, Mark, Message, State};
 
 use crate::county::*;
 
@@ -36,15 +36,16 @@ fn one_that_waited_goes_to_the_dispatchers_of_the_new_plan_and_not_to_a_removed_
 }
 
 #[test]
-fn one_that_a_node_holds_for_a_dispatcher_goes_to_her_successor_and_one_that_she_has_read_does_not() {
-    for has_read in [false, true] {
+fn one_that_a_node_holds_for_a_dispatcher_goes_to_her_successor_and_one_that_she_has_closed_does_not() {
+    for has_closed in [false, true] {
         let (mut county, [_, pat, _]) = replaced(|county, [maria, ana]| {
-            (!has_read).then(|| county.stop(maria));
+            (!has_closed).then(|| county.stop(maria));
             county.start(ana);
             text_desks(county, ana);
             county.run_s(5);
+            has_closed.then(|| county.mark(maria, "help", Mark::Closed));
         });
-        assert_eq!(county.shown(pat, "help").is_none(), has_read);
+        assert_eq!(county.shown(pat, "help").is_none(), has_closed);
     }
 }
 
@@ -75,8 +76,7 @@ fn one_that_waited_in_a_backup_goes_to_no_new_dispatcher() {
 }
 
 #[test]
-#[should_panic(expected = "a removed dispatcher has read it")]
-fn known_issue_a_removed_dispatcher_reads_no_emergency_text_that_a_node_held() {
+fn a_removed_dispatcher_reads_no_emergency_text_that_a_node_held() {
     let (mut county, [maria, ..]) = replaced(|county, [maria, ana]| {
         county.stop(maria);
         county.start(ana);

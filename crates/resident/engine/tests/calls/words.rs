@@ -16,6 +16,8 @@ fn a_second_call_goes_to_whoever_has_the_first_and_is_theirs_once_they_are_there
     county.run_s(5);
     county.call(ana, "He has stopped breathing");
     assert_eq!(county.queue(pat, Section::Mine), [["He fell", "He has stopped breathing"]]);
+    county.read(pat, "He fell");
+    assert_eq!(county.stage(ana, "He has stopped breathing"), Some(Stage::Shown));
     county.touch(pat);
     assert_eq!(county.standing(ana, "He has stopped breathing"), by(Stage::Taken, "Pat"));
 }
@@ -231,4 +233,23 @@ fn a_take_whose_close_has_expired_unread_does_not_speak_for_the_next_call() {
         let talk: Conversation = county.ask(ana, Command::Open { contact: DISPATCH.into() }).unwrap();
         assert_eq!(Vec::from_iter(talk.calls.into_iter().filter_map(|call| call.text)), ["again"]);
     }
+}
+
+#[test]
+fn later_words_stay_unread_and_first_in_their_holders_list_until_she_opens_them() {
+    let (mut county, [maria, _, _, ana]) = County::staffed();
+    let ben = county.settle("Ben", QUAY);
+    county.start(ben);
+    for (who, words) in [(ben, "A tree is down"), (ana, "He fell")] {
+        county.call(who, words);
+        county.mark(maria, words, Mark::Taken);
+    }
+    county.say(ana, DISPATCH, "He has stopped breathing");
+    county.touch(maria);
+    county.reply(maria, "A tree is down", "We are coming");
+    assert_eq!(county.engine(maria).status().attention.unseen_emergencies, 1);
+    assert_eq!(county.queue(maria, Section::Mine)[0], ["He fell", "He has stopped breathing"]);
+    assert_eq!(county.stage(ana, "He has stopped breathing"), Some(Stage::Shown));
+    county.read(maria, "He fell");
+    assert_eq!(county.standing(ana, "He has stopped breathing"), by(Stage::Taken, "Maria"));
 }

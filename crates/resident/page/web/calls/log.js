@@ -12,7 +12,7 @@ const COLUMNS = {
   arrived: ({ message }) => localTime(message.at_ms),
   state: ({ message }) => (message.is_open ? "open" : "handled"),
   handled: ({ message }) => localTime(message.handled_at_ms),
-  caller: ({ conversation }) => conversation.name,
+  caller: ({ message, conversation }) => message.call?.name ?? conversation.name,
   home: ({ message, conversation }) => message.call?.gateway ?? conversation.home,
   text: ({ message }) => message.text ?? "",
   card: ({ conversation }) => conversation.card,
@@ -21,6 +21,8 @@ const COLUMNS = {
   latitude: ({ message: { call } }) => call?.position?.degrees?.latitude.toFixed(5) ?? "",
   longitude: ({ message: { call } }) => call?.position?.degrees?.longitude.toFixed(5) ?? "",
   other_desk: ({ message: { call } }) => call?.elsewhere ?? (call?.may_be_elsewhere ? "maybe" : ""),
+  // Callers may share a name, or change theirs. The letter keeps a spreadsheet from reading it as a number.
+  caller_id: ({ conversation }) => `C${conversation.key.slice(0, 12).toUpperCase()}`,
 };
 
 export async function exportLog() {
@@ -46,8 +48,13 @@ function cell(text) {
   return `"${text.replace(/(^|[;\t\r\n])(?=[\s"]*[=+\-@＝＋－＠])/g, "$1'").replaceAll('"', '""')}"`;
 }
 
-/** @param {number?} ms */
-function localTime(ms) {
+/**
+ * With its offset, as one hour comes twice when the clocks go back.
+ * @param {number?} ms
+ */
+export function localTime(ms) {
   if (ms === null) return "";
-  return new Date(ms - new Date(ms).getTimezoneOffset() * 60_000).toISOString().slice(0, 19).replace("T", " ");
+  const aheadMs = -new Date(ms).getTimezoneOffset() * 60_000;
+  const offset = (aheadMs < 0 ? "-" : "+") + new Date(Math.abs(aheadMs)).toISOString().slice(11, 16);
+  return new Date(ms + aheadMs).toISOString().slice(0, 19).replace("T", " ") + offset;
 }

@@ -8,7 +8,7 @@ import { t } from "../language.js";
 import { toast } from "../views/toast.js";
 import { ago, sentence, summary } from "../words.js";
 import { showPlotDialog } from "./plot.js";
-import { degrees, holders, located, progress, standing, whereabouts } from "./words.js";
+import { degrees, holders, leading, located, progress, standing, whereabouts } from "./words.js";
 
 /** @import {Child} from "../dom.js" */
 /** @import {Conversation, Mark, Message} from "../types.js" */
@@ -16,17 +16,16 @@ import { degrees, holders, located, progress, standing, whereabouts } from "./wo
 /** @typedef {{mood: string, parts: Child[]}} Panel */
 
 /**
- * The latest words that are open speak for the call. Once they are shown to whoever has taken it, the take does.
+ * A take speaks for the call, and a second line for any later words that no person has yet.
  * @param {Message[]} calls The resident's latest, and those that followed it
  * @returns {Panel}
  */
 export function callerPanel(calls) {
-  const open = calls.filter(({ call }) => call?.stage !== "closed");
-  const last = open.at(-1) ?? calls[calls.length - 1];
-  const isTheirs = (/** @type {Message} */ { call }) => call?.stage === "taken" && call.by[0] === last.call?.by[0];
-  const { call, is_demoted, refusal, state } = (last.call?.stage === "shown" && open.findLast(isTheirs)) || last;
-  if (!call) return { mood: "", parts: [] };
+  const { last, lead } = leading(calls);
+  const [call, { is_demoted, refusal, state }] = [lead.call, last];
+  if (!call || !last.call) return { mood: "", parts: [] };
   const { text, meaning } = progress(call);
+  const latest = lead !== last && t("Your latest words: {stage}", { stage: progress(last.call).text });
   const slow =
     is_demoted &&
     state === "saved" &&
@@ -37,6 +36,8 @@ export function callerPanel(calls) {
     { role: "status" },
     el("strong", { className: "stage" }, text),
     el("span", {}, meaning),
+    latest && el("span", {}, latest),
+    latest && last.call.stage === "nobody_yet" && el("span", {}, progress(last.call).meaning),
     state === "waiting" && refusal && el("span", {}, sentence(refusal.reason)),
     slow && el("span", {}, slow),
   );

@@ -39,7 +39,7 @@ export function progress({ stage, by }) {
       return {
         icon: "checks",
         text: t("Shown at a desk"),
-        meaning: t("It is on a dispatcher’s screen. No person has taken it yet."),
+        meaning: t("It is in a desk’s queue. No person has taken it yet, so try any other way to get help too."),
       };
     case "taken":
       return { icon: "person", text: t("Taken by a person"), meaning: t("{name} has taken your call.", { name }) };
@@ -53,14 +53,24 @@ export function progress({ stage, by }) {
 }
 
 /**
- * Who has a caller's open calls. `hasNewWords` if a colleague does, and some have not reached them.
+ * The words that speak for a resident's call: the latest that a person has, or else the latest that are open.
+ * @param {Message[]} calls Her latest, and those that followed it
+ */
+export function leading(calls) {
+  const open = calls.filter(({ call }) => call?.stage !== "closed");
+  const last = open.at(-1) ?? calls[calls.length - 1];
+  return { last, lead: open.findLast(({ call }) => call?.stage === "taken") ?? last };
+}
+
+/**
+ * Who has a caller's open calls. `hasNewWords` if this dispatcher has yet to open some, or they have not reached the
+ * colleague who has the call.
  * @param {Message[]} messages
  */
 export function holders(messages) {
   const taken = messages.flatMap(({ call }) => (call?.stage === "taken" ? [call] : []));
   const [isTaken, isMine] = [taken.length > 0, taken.some((call) => call.is_mine)];
-  const hasNewWords =
-    isTaken && !isMine && messages.some(({ call }) => call?.stage === "shown" && !call.is_with_holder);
+  const hasNewWords = isTaken && messages.some(({ call }) => call?.stage === "shown" && !call.is_with_holder);
   const names = [...new Set(taken.flatMap((call) => call.by))];
   /** @type {"taken" | "urgent"} */
   const mood = isTaken && !hasNewWords && names.length < 2 ? "taken" : "urgent";
@@ -71,8 +81,9 @@ export function holders(messages) {
 export function standing(messages) {
   const { isTaken, isMine, hasNewWords, names } = holders(messages);
   if (names.length > 1) return t("Taken twice: {names}", { names: names.join(", ") });
-  if (isMine || !isTaken) return isMine ? t("Yours") : t("New");
-  return (hasNewWords ? `${t("New")} · ` : "") + t("Taken by {name}", { name: names[0] ?? t("Unknown") });
+  if (!isTaken) return t("New");
+  const holder = isMine ? t("Yours") : t("Taken by {name}", { name: names[0] ?? t("Unknown") });
+  return hasNewWords ? `${t("New")} · ${holder}` : holder;
 }
 
 /**

@@ -1,7 +1,7 @@
 // One row of the list: a conversation, or a message that was looked for.
 
 import { status } from "../backend.js";
-import { holders, located, standing, whereabouts } from "../calls/words.js";
+import { holders, leading, located, standing, whereabouts } from "../calls/words.js";
 import { el, icon, unseen } from "../dom.js";
 import { t } from "../language.js";
 import { memo } from "../memos.js";
@@ -36,11 +36,13 @@ const LEAD_LETTERS = 24;
  * @returns {Row}
  */
 export function conversationRow(conversation) {
-  const { key: id, unread, last, trust, emergency, failed } = conversation;
+  const { key: id, unread, last, trust, emergency, failed, calls } = conversation;
   if (emergency) return callRow(conversation);
   const draft = id !== openKey() && unread === 0 && memo(`draft ${id}`);
   const relation = trust === "blocked" ? t("Blocked") : trust === "stranger" && unread > 0 && t("Request");
-  const latest = last ? summary(last) : t("No messages yet");
+  // A call that is open speaks for its row, though a later one is closed.
+  const marked = last?.call?.stage === "closed" && calls.length > 0 ? leading(calls).lead : last;
+  const latest = marked ? summary(marked) : t("No messages yet");
   // The mark must not seem to be about a later message that did arrive.
   const failure = last && hasFailed(last) ? latest : t("an earlier message");
   return {
@@ -51,7 +53,7 @@ export function conversationRow(conversation) {
     preview: (failed ? failure : draft || latest).slice(0, PREVIEW_LETTERS),
     mood: failed ? "failed" : "",
     unread,
-    mark: failed ? { icon: "alert", text: "" } : (last && ownState(last)) || undefined,
+    mark: failed ? { icon: "alert", text: "" } : (!draft && marked && ownState(marked)) || undefined,
   };
 }
 

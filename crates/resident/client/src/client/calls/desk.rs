@@ -7,7 +7,7 @@ use harbor_bundle::app::Delivery;
 use harbor_bundle::{Call, Envelope, Instant, Kind, Lifetime, Mailbox};
 
 use super::dispatchers::Audience;
-use super::sealing::NONCES;
+use super::sealing::{NONCES, unseal};
 use super::unseen::tried_by;
 use super::{Arrived, CALL, Client, Stop, TO_CALLER};
 use crate::seal::{Key, Secret, Ticket};
@@ -130,7 +130,7 @@ impl<S: Storage> Client<S> {
                 CallHeader::Keyed(public) => role.hear(public).ok_or(Discard::Unopened)?,
                 _ => return Err(Discard::Malformed),
             };
-            let Some(plain) = Key::derive(&secret, CALL).open_loose(arrived.header, 0, sealed) else {
+            let Some((plain, form)) = unseal(&Key::derive(&secret, CALL), arrived.header, sealed) else {
                 continue;
             };
             let mut rest = &plain[..];
@@ -141,7 +141,7 @@ impl<S: Storage> Client<S> {
                 let (ticket, may_grant) = role.ticket_for(&secret, mailbox);
                 (mailbox, ticket, Some(may_grant))
             };
-            let text = CallText::decode(rest)?;
+            let text = CallText::decode(rest, form)?;
             let (id, whole) = (CallId::of(mailbox, &text, sealed), Bytes::copy_from_slice(whole));
             // An earlier release may have shown it here, by its tag.
             let by_tag = CallId::starting(sealed);
@@ -221,7 +221,7 @@ impl<S: Storage> Client<S> {
             follows: text.follows,
             caller,
             name: name.filter(|name| !name.is_empty()),
-            position: text.position.and_then(|fix| fix.spot(self.node(gateway))),
+            position: text.position.and_then(|fix| fix.spot(self.origin(), self.node(gateway))),
             gateway,
             words: text.words.clone(),
             // A date that is yet to come is from a clock that was fast.

@@ -9,7 +9,8 @@ use bytes::Bytes;
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox};
 
 use super::caller::MEMORY;
-use super::retelling::RETOLD_NONCE;
+use super::retelling::{RETOLD_FORM, RETOLD_NONCE};
+use super::sealing::unseal;
 use super::{CALL, Client, Stop};
 use crate::seal::{Key, Secret};
 use crate::state::{CallCopy, ERASED_ROW, OwnCall, Pursuit, SealedCall, Table, WITHHELD_ROW};
@@ -92,12 +93,12 @@ impl<S: Storage> Client<S> {
         let mut sealed = &whole[..];
         let is_keyed = matches!(CallHeader::take_call(&mut sealed)?, CallHeader::Keyed(_));
         let header = &whole[..whole.len() - sealed.len()];
-        let plain =
-            retold.map(<[u8]>::to_vec).or_else(|| Key::derive(secret, CALL).open_loose(header, 0, sealed));
-        let plain = plain.ok_or(Discard::Unopened)?;
+        let retold_plain = retold.map(|text| (text.to_vec(), RETOLD_FORM));
+        let plain = retold_plain.or_else(|| unseal(&Key::derive(secret, CALL), header, sealed));
+        let (plain, form) = plain.ok_or(Discard::Unopened)?;
         let mut rest = &plain[..];
         is_keyed.then(|| ReturnAddress::take(&mut rest)).transpose()?;
-        let text = CallText::decode(rest)?;
+        let text = CallText::decode(rest, form)?;
         super::await_model(text.words.packed())?;
         let at = Instant::ZERO + (now - Instant::ZERO).saturating_sub(counted);
         let envelope =
@@ -126,7 +127,7 @@ impl<S: Storage> Client<S> {
             id: line.map_or(MessageId(id.0), |it| it.1),
             words: text.words,
             name: text.name.unwrap_or_default(),
-            position: text.position.and_then(|fix| fix.spot(gateway)),
+            position: text.position.and_then(|fix| fix.spot(self.origin(), gateway)),
             follows: first.map(|first| first.draft.id),
         };
         self.add_call(OwnCall {

@@ -16,6 +16,8 @@ use crate::{CallId, Discard, Error, Mark, ShownCall, Storage};
 const TICKET: Ticket = Ticket([0; 6]);
 /// The history has not kept the true one.
 pub(super) const RETOLD_NONCE: u32 = 0;
+/// The history has its position on the grid.
+pub(super) const RETOLD_FORM: u64 = 0;
 
 fn unseal(role: &Role, whole: &[u8]) -> Option<Vec<u8>> {
     let header = CallHeader::Ticketed(TICKET).encode();
@@ -44,7 +46,7 @@ impl<S: Storage> Client<S> {
             written: self.true_time(now).map_or(Written::Unknown, |unix| Written::whole(earlier(unix))),
             gateway: Some(gateway),
             name: Some(super::enrolment::cut_short(&name.unwrap_or_default()).to_owned()),
-            position: position.map(|spot| Fix::of(spot, None)),
+            position: position.map(Fix::on_grid),
             follows: None,
             words,
         };
@@ -90,7 +92,7 @@ impl<S: Storage> Client<S> {
             ticket: TICKET,
             keyed: None,
             retold_caller: Some(caller),
-            text: CallText::decode(rest)?,
+            text: CallText::decode(rest, RETOLD_FORM)?,
         }))
     }
 }

@@ -12,7 +12,7 @@ use super::{CALL, Client};
 use crate::seal::{Key, Secret};
 use crate::state::{OwnCall, SealedCall};
 use crate::wire::{self, CallHeader, CallText, Fix, Written};
-use crate::{Body, CallEvent, CallId, CallState, Draft, Error, Purpose, Spot, Storage};
+use crate::{Body, CallEvent, CallId, CallState, Draft, Error, Purpose, Storage};
 
 /// Each takes four bytes. Calls of earlier releases have lower numbers, which count repeats.
 pub(super) const NONCES: Range<u32> = 1 << 21..1 << 28;
@@ -30,6 +30,11 @@ struct Opening {
 
 fn nonce_from(bytes: [u8; 4]) -> u32 {
     NONCES.start + u32::from_be_bytes(bytes) % (NONCES.end - NONCES.start)
+}
+
+/// A call's plaintext, and its form.
+pub(super) fn unseal(key: &Key, header: &[u8], sealed: &[u8]) -> Option<(Vec<u8>, u64)> {
+    CallText::FORMS.into_iter().find_map(|form| Some((key.open_loose(header, form, sealed)?, form)))
 }
 
 impl<S: Storage> Client<S> {
@@ -60,7 +65,8 @@ impl<S: Storage> Client<S> {
                 let nonce = *call.pursuit.nonce.get_or_insert_with(of_draft);
                 let text = client.text_of(now, call, nonce, &opening);
                 let plain = [&opening.address[..], &text.encode()].concat();
-                let sealed = Key::derive(&opening.secret, CALL).seal_loose(&opening.header, 0, &plain);
+                let sealed =
+                    Key::derive(&opening.secret, CALL).seal_loose(&opening.header, text.form(), &plain);
                 let id = CallId::of(client.card().mailbox(), &text, &sealed[opening.header.len()..]);
                 let words_bytes = call.draft.words.packed().len();
                 client.stats.spend(Purpose::Text, words_bytes);
@@ -118,14 +124,13 @@ impl<S: Storage> Client<S> {
 
     fn text_of(&self, now: Instant, call: &OwnCall, nonce: u32, opening: &Opening) -> CallText {
         let (draft, gateway) = (&call.draft, self.away_at());
-        let node = self.node(gateway.unwrap_or(self.card().home));
         CallText {
             nonce,
             is_walk_up: self.identity.is_walk_up,
             written: self.date_call(now, call),
             gateway,
             name: Some(draft.name.clone()).filter(|name| opening.implied_name.as_ref() != Some(name)),
-            position: draft.position.map(|spot| Fix::of(self.on_our_grid(spot, call.pursuit.origin), node)),
+            position: draft.position.map(|spot| Fix::of(spot, call.pursuit.origin.or(self.origin()))),
             follows: self.followed_by(call).and_then(|earlier| Some(earlier.sealed.as_ref()?.call)),
             words: draft.words.clone(),
         }
@@ -133,14 +138,6 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn origin(&self) -> Option<Position> {
         self.plan.as_ref()?.region.origin
-    }
-
-    /// A plan may have come since the press that has its grid elsewhere.
-    fn on_our_grid(&self, spot: Spot, origin: Option<Position>) -> Spot {
-        let Some((old, new)) = origin.zip(self.origin()).filter(|(old, new)| old != new) else { return spot };
-        let place = old.at([spot.east_m, spot.north_m].map(|metres| f64::from(metres) / 1e3));
-        let [east_m, north_m] = place.on_grid(new).map(|km| (km * 1e3) as i32);
-        Spot { east_m, north_m }
     }
 
     /// It gives its time in full, as a node can change its age, and may send it to a new dispatcher weeks later.

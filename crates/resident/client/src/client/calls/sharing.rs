@@ -156,7 +156,7 @@ impl<S: Storage> Client<S> {
         }
         for (call, _, copy) in self.current_calls(now)? {
             if let Some((gateway, fix)) = copy.unplaced.filter(|(gateway, _)| gateway.index() < nodes) {
-                let position = fix.and_then(|fix| fix.spot(self.node(gateway)));
+                let position = fix.and_then(|fix| fix.spot(self.origin(), self.node(gateway)));
                 self.tell(CallEvent::Placed { call, gateway, position });
                 self.records.put(Table::CallCopy, call.0, &CallCopy { unplaced: None, ..copy });
             }
