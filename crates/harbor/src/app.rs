@@ -123,6 +123,19 @@ enum Script {
 }
 
 impl Script {
+    /// The arguments that may be contact cards.
+    fn contacts(&self) -> &[String] {
+        match self {
+            Self::Add { card: who, .. } | Self::Trust { contact: who, .. } | Self::Agree { contact: who } => {
+                std::slice::from_ref(who)
+            }
+            Self::List { contact } => contact.as_slice(),
+            Self::Follow(args) => args.contact.as_slice(),
+            Self::Send(args) => &args.to,
+            _ => &[],
+        }
+    }
+
     fn prints_calls(&self) -> bool {
         match self {
             Self::Calls { .. } | Self::List { contact: None } => true,
@@ -184,7 +197,18 @@ fn serve(session: &mut Session, folder: &Folder, port: u16) -> anyhow::Result<Ex
     Ok(Exit::Done)
 }
 
+/// A card that the app's plan refuses may be from a node that was added since. Its gateway then has the newer plan.
+fn await_plan_for_cards(session: &mut Session, contacts: &[String]) -> anyhow::Result<()> {
+    let mut cards = contacts.iter().filter(|text| harbor_desktop::parse_card(text, None).is_ok());
+    let is_doubtful = session.me().is_ok()
+        && cards.any(|text| {
+            session.call::<serde_json::Value>(&Command::ReadCard { text: text.clone() }).is_err()
+        });
+    if is_doubtful { mail::await_plan(session, false) } else { Ok(()) }
+}
+
 fn run_script(session: &mut Session, script: Script, region: GivenPlan) -> anyhow::Result<Exit> {
+    await_plan_for_cards(session, script.contacts())?;
     match script {
         Script::Send(args) => return send::run(session, args),
         Script::Alert(args) => return alert::run(session, args),

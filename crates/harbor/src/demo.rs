@@ -43,6 +43,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     args.listen.map(phones::check).transpose()?;
     let scratch = tempfile::tempdir()?;
     let out = args.out.unwrap_or_else(|| scratch.path().into());
+    let is_free = !out.join("region.plan").exists()
+        || out.join("nodes/region.plan").exists() && !out.join("operator.key").exists();
+    anyhow::ensure!(is_free, "{} holds a region's plan; choose an empty folder", out.display());
     let story = Story::Village.generate(args.seed);
     let [west, middle, _] = Residents::homes(&story.region);
     let mut scenario = if args.stay { stay::calm(story)? } else { call::add(&story, west, middle)? };

@@ -1,5 +1,7 @@
 //! `harbor node`: one daemon, with its logs and signals.
 
+mod watchdog;
+
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -75,6 +77,7 @@ fn live(args: &Args) -> anyhow::Result<End> {
         };
         tokio::select! {
             never = daemon.run() => match never {},
+            never = watchdog::feed(&remote) => match never {},
             () = restart => Ok(End::Restart),
             outcome = attend(&remote, signals, args.supervisor.is_some()) => outcome.map(|()| End::Stop),
         }

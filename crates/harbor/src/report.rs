@@ -30,6 +30,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let check = check_folder(&scenario, &args.out, options)?;
     let page = harbor_report::page(&scenario, &Summary::load(&args.out)?, &check)?;
     let path = args.to.unwrap_or_else(|| args.out.join("report.html"));
+    crate::files::spare_all_but_pages(&path)?;
     std::fs::write(&path, page).with_context(|| format!("cannot write {}", path.display()))?;
     say!("{} The report is {}", check.verdict(), path.display())?;
     Ok(ExitCode::SUCCESS)

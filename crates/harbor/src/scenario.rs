@@ -1,12 +1,11 @@
 //! `harbor scenario`: writes one of the project's scenarios, or looks over a scenario folder.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use harbor_generate::{Map, Story};
-use harbor_region::Region;
-use harbor_scenario::{REGION_FILE, Scenario};
+use harbor_scenario::Scenario;
 
 use crate::output::{say, warn};
 
@@ -42,7 +41,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         if story.has_own_ground() && args.map != Map::default() {
             warn(format_args!("{story} has ground of its own, which is the same on every map"));
         }
-        spare_other_regions(&folder.join(REGION_FILE), &scenario.region.name)?;
         scenario.save(&folder).with_context(|| format!("cannot write into {}", folder.display()))?;
     }
     let outline = scenario.outline()?;
@@ -56,11 +54,4 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         outline.end.as_secs_f64(),
     )?;
     Ok(ExitCode::SUCCESS)
-}
-
-/// A scenario may be written over itself, but not over a region that someone typed.
-fn spare_other_regions(path: &Path, name: &str) -> anyhow::Result<()> {
-    let is_free = !path.exists() || Region::load(path).is_ok_and(|region| region.name == name);
-    ensure!(is_free, "{} holds another region; choose an empty folder", path.display());
-    Ok(())
 }

@@ -28,7 +28,7 @@ pub fn run(Args { plan: path, folder }: Args) -> anyhow::Result<ExitCode> {
     let plan = plan.with_context(|| format!("cannot use {}", path.display()))?;
     let is_empty = fs::read_dir(&folder).map_or(true, |mut entries| entries.next().is_none());
     ensure!(
-        is_empty || folder.join(harbor_page::SERVICE).exists(),
+        is_empty || [harbor_page::SERVICE, harbor_page::PLAN].iter().all(|name| folder.join(name).exists()),
         "{} holds other files; name a new folder",
         folder.display()
     );

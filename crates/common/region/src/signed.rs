@@ -13,7 +13,7 @@ use ed25519_dalek::{Signature, Signer, SigningKey};
 use crate::plan::{Dispatch, Past};
 use crate::{Channel, FileError, NodeId, NodeKeys, Plan, Region, Succession, old_versions};
 
-const MAGIC: &[u8; 8] = b"HARBORPL";
+pub(crate) const MAGIC: &[u8; 8] = b"HARBORPL";
 /// Version 2 added each channel's [`crate::Radio`], version 3 handovers, alerters, the origin and calls, and version 4
 /// the [`Past`]. All are read.
 const VERSION: u8 = 4;

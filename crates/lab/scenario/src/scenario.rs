@@ -183,8 +183,30 @@ impl Scenario {
         Ok(crate::Digest::of(&hash.finalize()).to_string())
     }
 
+    /// A scenario may be written over one of the same name, but not over a region or a list that someone typed.
+    fn spare_other_files(&self, folder: &Path) -> io::Result<()> {
+        let files = [
+            REGION_FILE,
+            RESIDENTS_FILE,
+            CONTACTS_FILE,
+            DESKS_FILE,
+            NEWCOMERS_FILE,
+            UNATTENDED_FILE,
+            TIMELINE_FILE,
+        ];
+        let Some(file) = files.into_iter().find(|file| folder.join(file).exists()) else { return Ok(()) };
+        let is_same = Region::load(&folder.join(REGION_FILE)).is_ok_and(|old| old.name == self.region.name);
+        match is_same && folder.join(TIMELINE_FILE).exists() {
+            true => Ok(()),
+            false => {
+                Err(io::Error::other(format!("it holds another region's {file}; choose an empty folder")))
+            }
+        }
+    }
+
     /// Writes the scenario into another folder than its own, which is made if need be.
     pub fn save(&self, folder: &Path) -> io::Result<()> {
+        self.spare_other_files(folder)?;
         fs::create_dir_all(folder)?;
         fs::write(folder.join(REGION_FILE), self.region.to_toml())?;
         let homes = self.residents.iter().map(|who| [&*who.name, &*self.region.node(who.home).name]);

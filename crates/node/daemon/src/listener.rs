@@ -5,12 +5,12 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::TcpListener;
 
 use crate::problems::Problems;
 
 /// A whole shelter's apps come back at once after a restart.
-const BACKLOG: u32 = 4096;
+const BACKLOG: i32 = 4096;
 pub(crate) const REBIND_PAUSE: Duration = Duration::from_secs(1);
 
 pub(crate) struct Listener {
@@ -57,8 +57,7 @@ impl Listener {
 }
 
 fn bind(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(address.port() != 0)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
+    let socket = harbor_phone_access::bound_socket(address, socket2::Type::STREAM)?;
+    socket.listen(BACKLOG)?;
+    TcpListener::from_std(socket.into())
 }

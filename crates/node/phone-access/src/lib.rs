@@ -11,11 +11,13 @@
 pub mod channels;
 mod pages;
 mod seats;
+mod socket;
 
 use std::io;
 
 pub use pages::{Pages, Place, poster};
 pub use seats::{Seat, Seats};
+pub use socket::bound_socket;
 
 fn on_own_thread<F: Future>(name: &str, work: impl FnOnce() -> F + Send + 'static) -> io::Result<()> {
     let runtime =

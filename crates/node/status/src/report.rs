@@ -53,12 +53,15 @@ pub struct Problem {
 
 /// Asks the node whose status port is at `HOST:PORT`. It blocks.
 pub fn fetch_report(address: &str) -> anyhow::Result<Report> {
-    let request = minreq::get(format!("http://{address}/status")).with_timeout(FETCH_TIMEOUT_S);
-    let response = request.with_follow_redirects(false).send();
-    // As a context, minreq's error would name its cause twice.
-    let response = response.map_err(|error| anyhow!("no node answers at {address}: {error}"))?;
-    ensure!(response.status_code == 200, "{address} answered with HTTP status {}", response.status_code);
-    serde_json::from_slice(response.as_bytes())
+    let request = ureq::get(format!("http://{address}/status")).config().proxy(None).max_redirects(0);
+    let request =
+        request.http_status_as_error(false).timeout_global(Some(Duration::from_secs(FETCH_TIMEOUT_S)));
+    let response = request
+        .build()
+        .call()
+        .map_err(|error| anyhow!("no node answers at {address}: {}", error.into_io()))?;
+    ensure!(response.status() == 200, "{address} answered with HTTP status {}", response.status().as_u16());
+    serde_json::from_reader(std::io::BufReader::new(response.into_body().into_reader()))
         .with_context(|| format!("{address} is not a node's status port"))
 }
 

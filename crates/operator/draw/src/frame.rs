@@ -29,6 +29,11 @@ pub fn standalone(title: &str, content: Markup) -> String {
     page(title, head, content)
 }
 
+/// Whether a file that starts like this came from [`standalone`].
+pub fn is_standalone(start: &str) -> bool {
+    start.starts_with(DOCTYPE.0) && start.contains(POLICY)
+}
+
 /// The page for [`serve`]. It holds nothing of the network but its name.
 pub fn live(title: &str, redraw_every_ms: u32, buttons: Markup) -> String {
     let head = html! {

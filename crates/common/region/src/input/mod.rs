@@ -5,6 +5,7 @@
 mod csv;
 mod fields;
 mod names;
+mod spaces;
 mod value;
 
 use std::fmt;
@@ -17,6 +18,7 @@ use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 pub use self::csv::{Csv, HEADER_WITHIN_ROWS};
 pub use fields::Fields;
 pub use names::{Names, closest, same_word};
+pub use spaces::plain_spaces;
 pub use value::{Data, Value};
 
 /// What is wrong with a file, and where.
@@ -37,7 +39,12 @@ impl FileError {
     pub fn of_toml(text: &str, error: &toml::de::Error) -> Self {
         let line = error.span().map(|span| line_at(text.as_bytes(), span.start));
         let typed = line.and_then(|line| text.lines().nth(line - 1)).unwrap_or_default();
-        Self { line, ..Self::new(format!("{}, in {}", error.message(), quoted(typed))) }
+        let hint = if typed.contains(['“', '”', '„', '‘', '’']) {
+            "; quotes must be straight ones"
+        } else {
+            ""
+        };
+        Self { line, ..Self::new(format!("{}, in {}{hint}", error.message(), quoted(typed))) }
     }
 
     pub fn on_line(self, line: usize) -> Self {
@@ -106,6 +113,16 @@ pub fn read<T>(
 }
 
 pub fn as_text(bytes: &[u8]) -> Result<&str, FileError> {
+    if bytes.starts_with(crate::signed::MAGIC) {
+        return Err(FileError::new(
+            "this is a signed plan, which must not be edited; name the file that it was made from, such as region.toml",
+        ));
+    }
+    if bytes.starts_with(b"PK\x03\x04") {
+        return Err(FileError::new(
+            "this is a workbook or an archive, and not text; `harbor region import` reads a file named .xlsx or .ods",
+        ));
+    }
     str::from_utf8(bytes).map_err(|error| {
         let line = line_at(bytes, error.valid_up_to());
         FileError::new("this is not UTF-8 text; save the file as UTF-8").on_line(line)

@@ -9,9 +9,16 @@ use super::quoted;
 /// Long enough for any place name, and short enough for a file name with a suffix.
 const LONGEST_NAME_BYTES: usize = 200;
 
-/// Whether two keys or keywords differ only in letter case, or in `_` against `-` or a space.
+/// Whether two keys or keywords differ only in letter case or width, or in `_` against `-` or a space.
 pub fn same_word(typed: &str, word: &str) -> bool {
     let fold = |byte: u8| if matches!(byte, b'-' | b' ') { b'_' } else { byte.to_ascii_lowercase() };
+    if !typed.is_ascii() {
+        return String::from_iter(typed.nfkc())
+            .trim()
+            .bytes()
+            .map(fold)
+            .eq(String::from_iter(word.nfkc()).bytes().map(fold));
+    }
     typed == word || typed.trim().bytes().map(fold).eq(word.bytes().map(fold))
 }
 

@@ -39,7 +39,8 @@ const QUEUED_DATAGRAMS: usize = 64;
 
 /// Serves until the receiver is dropped.
 pub fn listen(address: SocketAddr) -> io::Result<(SocketAddr, mpsc::Receiver<Channel>)> {
-    let (socket, (opened, channels)) = (std::net::UdpSocket::bind(address)?, mpsc::channel(1));
+    let socket = std::net::UdpSocket::from(crate::bound_socket(address, socket2::Type::DGRAM)?);
+    let (opened, channels) = mpsc::channel(1);
     let bound = socket.local_addr()?;
     crate::on_own_thread("channels", || async {
         match Port::new(socket) {

@@ -1,7 +1,7 @@
 //! Where gateways may be, with no DNS: the plan's addresses, and what this device has learnt.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use harbor_region::{NodeId, Plan, Site};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ pub const SHARED_ADDRESS: Ipv4Addr = Ipv4Addr::new(10, 73, 0, 1);
 const DEFAULT_PORT: u16 = 4557;
 const MOST_TYPED: usize = 3;
 const MOST_FORMER_A_NODE: usize = 3;
-const MOST_ADDRESSES_A_NAME: usize = 2;
+const MOST_ADDRESSES_A_FAMILY: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Candidate {
@@ -44,6 +44,7 @@ impl Book {
         let text = text.trim().to_lowercase();
         let link = text.strip_prefix("http://");
         let host = link.unwrap_or(&text).split(['/', '#']).next().unwrap_or_default();
+        let host = &*host.parse::<Ipv6Addr>().map_or(host.into(), |bare| format!("[{bare}]"));
         let (host, port) = match host.rsplit_once(':').filter(|_| !host.ends_with(']')) {
             Some((host, port)) => (host, port.parse().ok()),
             None => (host, Some(if link.is_some() { 80 } else { DEFAULT_PORT })),
@@ -64,7 +65,10 @@ impl Book {
     pub fn add_resolved(&mut self, plan: &Plan, name: String, mut addresses: Vec<SocketAddr>) {
         addresses.sort_unstable();
         addresses.dedup();
-        addresses.truncate(MOST_ADDRESSES_A_NAME);
+        // The device may have only one of IPv4 and IPv6.
+        let families = addresses.chunk_by(|a, b| a.is_ipv4() == b.is_ipv4());
+        let addresses =
+            Vec::from_iter(families.flat_map(|all| all.iter().copied().take(MOST_ADDRESSES_A_FAMILY)));
         if !addresses.is_empty() {
             self.resolved.insert(name, addresses);
         }
