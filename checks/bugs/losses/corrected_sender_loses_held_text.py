@@ -1,9 +1,10 @@
 """Ana blocks Ben, and unblocks him ten minutes later. He then writes, on a laptop that is five minutes slow, as is his gateway. Both are put right, and his
-gateway restarts, before he next opens his app. Ana must be shown the text. Needs libfaketime. (CONTROL: the clocks stay slow.)"""
+gateway restarts, before he next opens his app. Ana must get the text. Needs libfaketime. (CONTROL: the clocks stay slow.)"""
 
 import os
 import time
 
+from folds import wording
 from rig import (
     TMP,
     app,
@@ -32,7 +33,7 @@ def start(name, env):
 
 
 def seen():
-    return [m["text"] or m["state"] for m in lines("ana", "list", "ben")]
+    return [wording(m) for m in lines("ana", "list", "ben")]
 
 
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
@@ -63,7 +64,7 @@ time.sleep(5)
 page("ben", 1, env=slow)
 assert send("ben", "ana", "Did you get that?", seconds=60)
 finish(
-    until(lambda: "The road is open" in seen(), 30),
-    "Ana has the text that was written after the block",
+    until(lambda: "(The road is open)" in seen(), 30),
+    "Ana has the text that was written after the block, folded for its date",
     f"she has {seen()}",
 )

@@ -1,10 +1,11 @@
-"""A text that Ben wrote during a block lies on a gateway that is switched off. A day later Ana unblocks him, and her app holds the text and asks for his
-clock. She closes it, he answers, and the gateways are off for another ten minutes. The text must stay away. Every clock is right, and libfaketime moves
+"""A text that Ben wrote during a block lies on a gateway that is switched off. A day later Ana unblocks him. Their apps run in turn,
+and the gateways are off for another ten minutes. The text must be folded. Every clock is right, and libfaketime moves
 the time on. (CONTROL: Ben's own gateway runs through that day, and the second time, they only restart.)"""
 
 import os
 import time
 
+from folds import wording
 from rig import (
     app,
     finish,
@@ -32,7 +33,7 @@ def start(env, *names):
 
 
 def seen():
-    return [m["text"] or m["state"] for m in lines("ana", "list", "ben")]
+    return [wording(m) for m in lines("ana", "list", "ben")]
 
 
 region(gateway("quay", 0), gateway("hall", 1), link("quay", "hall"))
@@ -64,7 +65,7 @@ start(later, "quay", "hall")
 page("ana", 3, env=later), page("ben", 4, env=later)
 assert send("ben", "ana", "After the block", seconds=60)
 finish(
-    until(lambda: seen() == ["Hello", "discarded", "After the block"], 30),
-    "Ana has nothing from the block",
+    until(lambda: seen() == ["Hello", "(From the block)", "After the block"], 30),
+    "the text from the block is folded",
     f"she has {seen()}",
 )

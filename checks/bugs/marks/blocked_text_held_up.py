@@ -1,9 +1,10 @@
 """During a block, one text of Ben's lies on a gateway that is switched off, and another in his closed app. Ana unblocks him a day later. Both must
-stay away. Every clock is right, and libfaketime moves the days on. (CONTROL: both reach her app during the block.)"""
+be folded. Every clock is right, and libfaketime moves the days on. (CONTROL: both reach her app during the block, and are discarded.)"""
 
 import os
 import time
 
+from folds import wording
 from rig import app, finish, gateway, lines, node, page, region, resident, send, spawn, until, wrong_clock
 
 region(gateway("quay", 0))
@@ -34,11 +35,12 @@ assert send("ben", "ana", "After the block", seconds=60)
 
 
 def seen():
-    return [m["text"] or m["state"] for m in lines("ana", "list", "ben")]
+    return [wording(m) for m in lines("ana", "list", "ben")]
 
 
+unwanted = ["discarded"] * 2 if is_control else ["(On the gateway)", "(In the app)"]
 finish(
-    until(lambda: seen() == ["Hello", "discarded", "discarded", "After the block"], 60),
-    "Ana has nothing from the block",
+    until(lambda: seen() == ["Hello", *unwanted, "After the block"], 60),
+    "Ana sees nothing from the block",
     f"she has {seen()}",
 )

@@ -1,7 +1,9 @@
 """A device and its gateway are both five days slow, under a plan that was signed a month ago. They are corrected while the app is closed and the
-gateway restarts. A text that was saved seconds ago must stay saved, and arrive. Needs libfaketime. (CONTROL: their clocks are right.)"""
+gateway restarts. That looks like five days with the power off. A text that was saved seconds ago must say by whose clocks it is overdue, and must
+arrive although the gateway has lost its disk. Needs libfaketime. (CONTROL: their clocks are right.)"""
 
 import os
+import shutil
 import time
 
 from rig import (
@@ -28,9 +30,10 @@ assert until(lambda: node_status(0), 20)
 ana, ben = resident("ana", "hall"), resident("ben", "hall")
 app("ana", "send", "--to", ben, "the road is open", env=clock)
 hall.terminate(), hall.wait()
+shutil.rmtree("cove/nodes/hall/data")
 node("hall"), page("ana", 0)
 time.sleep(8)
-state = lines("ana", "list", ben)[0]["state"]
+by = lines("ana", "list", ben)[0].get("overdue")
 page("ben", 1)
 
 
@@ -44,7 +47,7 @@ def shown():
 
 
 finish(
-    bool(until(shown, 30)) and state == "saved",
-    "the text is still saved, and Ben gets it",
-    f"it was {state}, and Ben has {shown()}",
+    bool(until(shown, 30)) and by == (None if os.environ.get("CONTROL") else "device_and_gateway"),
+    "the text is at most overdue, and Ben gets it",
+    f"it was overdue by {by}, and Ben has {shown()}",
 )

@@ -1,10 +1,11 @@
 """Ana lifts a block. Ben then writes to her at their common gateway, which is ten minutes slow, as is his laptop. The gateway's clock is put right.
-Ana opens her app, which holds the text and asks for Ben's clock, and she closes it. Ben opens his, and she opens hers again. She must be shown the text.
+Ana opens her app and closes it. Ben opens his, and she opens hers again. She must have the text.
 Needs libfaketime. (CONTROL: her app stays open.)"""
 
 import os
 import time
 
+from folds import wording
 from rig import TMP, app, finish, gateway, lines, page, region, resident, send, spawn, until, wrong_clock
 
 
@@ -24,7 +25,7 @@ def stop(*children):
 
 
 def seen():
-    return [m["text"] or m["state"] for m in lines("ana", "list", "ben")]
+    return [wording(m) for m in lines("ana", "list", "ben")]
 
 
 DAY = 86400
@@ -50,7 +51,7 @@ time.sleep(8)
 if not os.environ.get("CONTROL"):
     page("ana", 3, env=right)
 finish(
-    until(lambda: "The road is open" in seen(), 60),
-    "Ana has the text that was written after the block",
+    until(lambda: "(The road is open)" in seen(), 60),
+    "Ana has the text that was written after the block, folded for its date",
     f"she has {seen()}",
 )

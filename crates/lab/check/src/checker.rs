@@ -90,6 +90,8 @@ impl<'a> Checker<'a> {
             What::Shown { place, digest } => self.mark(at, place, Sight::Shown(digest)),
             What::Pending(place) => self.mark(at, place, Sight::Pending),
             What::Missing(place) => self.mark(at, place, Sight::Missing),
+            What::Overdue { ref id, is_so } => self.answer(at, id, Answer::Overdue(is_so)),
+            What::GapOverdue(place) => self.mark(at, place, Sight::Overdue),
             What::Called { ref id, desk, digest } => {
                 self.ledger.calls.show(at, id, desk, digest, &mut self.findings)
             }

@@ -44,6 +44,8 @@ pub(crate) struct Entry {
     pub refused: Micros,
     pub delivered: Micros,
     pub expired: Micros,
+    /// Since when it has been labelled so, unless that was taken back.
+    pub overdue: Micros,
     pub shown: Micros,
     /// When its sender went back to a backup from before it was sent.
     pub forgotten: Micros,
@@ -80,6 +82,7 @@ impl Entry {
             refused: NEVER,
             delivered: NEVER,
             expired: NEVER,
+            overdue: NEVER,
             shown: NEVER,
             forgotten: NEVER,
             withheld: NEVER,

@@ -17,6 +17,7 @@ pub(crate) struct Mark {
 pub(crate) enum Sight {
     Shown(Digest),
     Pending,
+    Overdue,
     Missing,
     Vacant,
     /// The app says that it or the sender's was restored. This and the next have no position.
@@ -36,12 +37,21 @@ struct Slot {
     first_marked: Micros,
     shown: Micros,
     missing: Micros,
+    /// Unless that was taken back.
+    overdue: Micros,
     /// When the earlier positions are due to be marked missing, if this one reveals them.
     gaps_due: Micros,
 }
 
-const BLANK: Slot =
-    Slot { owner: None, digest: None, first_marked: NEVER, shown: NEVER, missing: NEVER, gaps_due: NEVER };
+const BLANK: Slot = Slot {
+    owner: None,
+    digest: None,
+    first_marked: NEVER,
+    shown: NEVER,
+    missing: NEVER,
+    overdue: NEVER,
+    gaps_due: NEVER,
+};
 
 /// The messages from one resident to another. Judging it also fills in each send's `shown`.
 pub(crate) struct Conversation<'a> {
@@ -84,7 +94,8 @@ impl Conversation<'_> {
                 (_, Some(_)) => self.fault(Fault::GapOverMessage, pos),
                 (Sight::Shown(digest), None) => (slot.digest, slot.shown) = (Some(digest), mark.at),
                 (Sight::Missing, None) => slot.missing = slot.missing.min(mark.at),
-                (_, None) => {}
+                (Sight::Overdue, None) => slot.overdue = slot.overdue.min(mark.at),
+                (_, None) => slot.overdue = NEVER,
             }
         }
         slots
@@ -153,7 +164,7 @@ impl Conversation<'_> {
     fn judge_gaps(&mut self, slots: &[Slot], ended: Micros) {
         let (mut revealer, mut earliest_due) = (BLANK, NEVER);
         for (index, slot) in slots.iter().enumerate().rev() {
-            let is_late = match slot.shown.min(slot.missing) {
+            let is_late = match slot.shown.min(slot.missing).min(slot.overdue) {
                 NEVER => earliest_due <= ended,
                 closed => clearly_before(revealer.gaps_due, closed),
             };

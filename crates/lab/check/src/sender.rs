@@ -13,6 +13,7 @@ pub(crate) enum Answer {
     Refused(Reason),
     Delivered,
     Expired { pos: Option<u64> },
+    Overdue(bool),
     Withheld,
 }
 
@@ -29,7 +30,7 @@ impl SenderRules {
         let pos = match answer {
             Answer::Accepted { pos } => Some(pos),
             Answer::Expired { pos } => pos,
-            Answer::Refused(_) | Answer::Delivered | Answer::Withheld => None,
+            Answer::Refused(_) | Answer::Delivered | Answer::Overdue(_) | Answer::Withheld => None,
         };
         let memory = entry.memory;
         let known_pos = if self.is_untold { memory.pos } else { entry.pos };
@@ -43,7 +44,9 @@ impl SenderRules {
                 Answer::Accepted { .. } => (Fault::PositionSkipped, pos == Some(0)),
                 Answer::Refused(reason) => (Fault::RefusedWithoutCause, !self.justifies(reason, entry)),
                 Answer::Delivered => (Fault::DeliveredUnaccepted, !memory.is_accepted),
-                Answer::Expired { .. } => (Fault::ExpiredAfterDelivery, memory.is_delivered),
+                Answer::Expired { .. } | Answer::Overdue(_) => {
+                    (Fault::ExpiredAfterDelivery, memory.is_delivered)
+                }
                 Answer::Withheld => (Fault::WithheldWithoutCause, !memory.may_withhold),
             },
         ];
@@ -51,12 +54,13 @@ impl SenderRules {
         entry.pos = pos.or(entry.pos);
         let memory = &mut entry.memory;
         (memory.pos, memory.may_withhold) = (pos.or(memory.pos), false);
-        memory.is_settled |= !matches!(answer, Answer::Accepted { .. });
+        memory.is_settled |= !matches!(answer, Answer::Accepted { .. } | Answer::Overdue(_));
         match answer {
             Answer::Accepted { .. } => (memory.is_accepted, entry.accepted) = (true, entry.accepted.min(at)),
             Answer::Refused(_) => (memory.is_given_up, entry.refused) = (true, entry.refused.min(at)),
             Answer::Delivered => (memory.is_delivered, entry.delivered) = (true, entry.delivered.min(at)),
             Answer::Expired { .. } => entry.expired = entry.expired.min(at),
+            Answer::Overdue(is_so) => entry.overdue = if is_so { entry.overdue.min(at) } else { NEVER },
             Answer::Withheld => (memory.is_given_up, entry.withheld) = (true, entry.withheld.min(at)),
         }
     }
@@ -74,9 +78,12 @@ impl SenderRules {
         let (outcome, due) = (entry.delivered.min(entry.expired), entry.expiry + REPORT_WITHIN);
         // A restored app must say again how a message ended, unless the message is not in the backup.
         let is_owed_again = |restored: Micros| {
-            entry.forgotten == NEVER && !entry.memory.is_settled && due.max(restored + REPORT_WITHIN) <= ended
+            entry.forgotten.min(entry.overdue) == NEVER
+                && !entry.memory.is_settled
+                && due.max(restored + REPORT_WITHIN) <= ended
         };
-        let is_late = due <= ended && due < outcome.min(entry.forgotten).min(entry.withheld);
+        let is_late =
+            due <= ended && due < outcome.min(entry.overdue).min(entry.forgotten).min(entry.withheld);
         let is_dropped = (is_late && !entry.is_refused()) || self.restored.is_some_and(is_owed_again);
         // Only a refusal that a restore has undone can be followed by an expiry, which `record` sees to.
         let is_carried = entry.accepted.min(entry.shown) != NEVER || outcome <= entry.refused;

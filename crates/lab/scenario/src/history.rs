@@ -46,6 +46,13 @@ pub enum What {
     },
     Pending(Place),
     Missing(Place),
+    /// Only on devices that keep their own time: a clock that none bears out says that the lifetime has passed, or no
+    /// longer does. A gap is then `Pending` again.
+    Overdue {
+        id: MessageId,
+        is_so: bool,
+    },
+    GapOverdue(Place),
 
     /// The digest is of the caller's own words.
     Called {
@@ -137,6 +144,10 @@ impl<W: Write> HistoryWriter<W> {
             }
             What::Pending(place) => self.at("pending", place)?,
             What::Missing(place) => self.at("missing", place)?,
+            What::Overdue { id, is_so } => {
+                self.about(if *is_so { "overdue" } else { "in_time" }, id, None)?
+            }
+            What::GapOverdue(place) => self.at("gap_overdue", place)?,
             What::Called { id, desk, digest } => self.seen_by("called", id, ("desk", *desk), digest)?,
             What::Answered { id } => self.about("answered", id, None)?,
             What::Alerted { id, resident, digest } => {
@@ -213,12 +224,15 @@ impl Iterator for History {
 
 type Read = fn(Line) -> Result<What, FileError>;
 
-const EVENTS: [(&str, Read); 15] = [
+const EVENTS: [(&str, Read); 18] = [
     ("accepted", |line| Ok(What::Accepted { id: line.id()?, pos: line.pos()? })),
     ("shown", |line| Ok(What::Shown { place: line.place()?, digest: line.digest()? })),
     ("delivered", |line| Ok(What::Delivered { id: line.id()? })),
     ("pending", |line| line.place().map(What::Pending)),
     ("missing", |line| line.place().map(What::Missing)),
+    ("overdue", |line| Ok(What::Overdue { id: line.id()?, is_so: true })),
+    ("in_time", |line| Ok(What::Overdue { id: line.id()?, is_so: false })),
+    ("gap_overdue", |line| line.place().map(What::GapOverdue)),
     ("called", |line| {
         Ok(What::Called { id: line.id()?, desk: line.resident("desk")?, digest: line.digest()? })
     }),

@@ -478,6 +478,15 @@ impl Town {
                 return positions
                     .try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(What::Missing(it)))));
             }
+            Event::Overdue { id, lateness } if !lateness.is_reported() => {
+                What::Overdue { id: self.id(id), is_so: lateness.overdue_by().is_some() }
+            }
+            Event::GapOverdue { from, mut positions, lateness }
+                if self.clocks.is_some() && !lateness.is_reported() =>
+            {
+                let line = if lateness.overdue_by().is_some() { What::GapOverdue } else { What::Pending };
+                return positions.try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(line(it)))));
+            }
             Event::Alert(signed) => self.directory.bulletins.line(to, &signed)?,
             Event::Withheld { id } => What::Withheld { id: self.id(id) },
             Event::Vacant { from, pos } => What::Vacant(place(from, pos)?),

@@ -4,13 +4,13 @@
 //! device's monotonic clock. While it is closed or asleep only the wall clock goes on, and a leap of that
 //! looks just like a correction. So such time counts once a gateway has borne it out.
 //!
-//! The steady time errs low, so it proves that time has passed. A second line, the *utmost* time, goes as fast as any
-//! clock says, and so shows that no more has.
+//! A gateway's uptime proves such time. If only its wall clock bears it out, it is a guess, and the *counted* time is the
+//! steady time without those.
 
 use std::time::Duration;
 
+use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
-use harbor_bundle::{Instant, Lifetime};
 use serde::{Deserialize, Serialize};
 
 /// Two clocks that are this close agree.
@@ -21,9 +21,6 @@ pub const LEAST_LEAP: Duration = Duration::from_secs(1);
 /// A packet that comes this long after a leap of the wall clock had not been waiting for the device to wake.
 const WAKING: Duration = Duration::from_secs(5);
 
-/// No reading of a steady clock is later.
-pub const NEVER_READ: Instant = Instant::from_micros(u64::MAX);
-
 /// A reading of a device's two clocks.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Now {
@@ -33,11 +30,46 @@ pub struct Now {
     pub steady: Instant,
 }
 
-impl Now {
-    /// Both clocks have advanced alike since then, so the device has not slept or restarted, nor has its clock been set.
-    fn is_in_step_with(self, then: Self) -> bool {
-        let expected = then.wall + (self.steady - then.steady);
-        self.steady >= then.steady && leap((expected - self.wall).max(self.wall - expected)).is_zero()
+/// What every clock that the app knows of reads.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Readings {
+    pub steady: Instant,
+    pub counted: Instant,
+    pub device: Instant,
+    pub gateway: Instant,
+    /// It differs between two readings if the app may have failed to count some of the time between them.
+    pub breaks: u32,
+    /// It may have failed to count some since it last had a gateway.
+    #[serde(skip)]
+    pub is_adrift: bool,
+    /// A gateway has borne out the device's wall clock.
+    #[serde(skip)]
+    pub is_borne_out: bool,
+    /// A wall clock that reads less than this is slow, and will leap without any time passing.
+    #[serde(skip)]
+    pub passed: Instant,
+}
+
+impl Readings {
+    /// Where `now` is the true time.
+    pub fn true_at(now: Instant) -> Self {
+        Self {
+            steady: now,
+            counted: now,
+            device: now,
+            gateway: now,
+            breaks: 0,
+            is_adrift: false,
+            is_borne_out: true,
+            passed: Instant::ZERO,
+        }
+    }
+
+    pub fn after(&self, span: Duration) -> Self {
+        let [steady, counted, device, gateway] =
+            [self.steady, self.counted, self.device.max(self.passed), self.gateway.max(self.passed)]
+                .map(|at| at + span);
+        Self { steady, counted, device, gateway, ..*self }
     }
 }
 
@@ -57,12 +89,20 @@ pub struct Clock {
     pub faith: Faith,
     /// What the last gateway said, and our two times then.
     witness: Option<(GatewayClock, Now)>,
-    utmost: Utmost,
     /// A Unix time that had passed by then, whatever any clock read.
     passed: Instant,
-    /// Before this steady time, some was counted on the word of wall clocks alone.
-    guessed_until: Instant,
+    /// How much of the steady time rests on the word of wall clocks alone.
+    guessed: Duration,
+    /// How often a gateway has been unable to prove the time for which the app was away.
+    breaks: u32,
+    /// The app has been closed, or the device may have slept, since the witness.
+    #[serde(skip)]
+    was_away: bool,
+    /// What [`Self::take_change`] last saw, unless a clock has leapt since.
+    #[serde(skip)]
+    seen: Option<(bool, bool)>,
     /// What the device's steady clock last read.
+    #[serde(skip)]
     last_reading: Instant,
     #[serde(skip)]
     stored_faith: Option<Faith>,
@@ -74,30 +114,6 @@ pub struct Clock {
     open_leap: Option<(Instant, Duration)>,
 }
 
-/// A moment that only the wall clock has told of.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Unproven {
-    reading: Now,
-    /// How much earlier it was, if that clock was fast.
-    by: Duration,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct Utmost {
-    now: Instant,
-    at_witness: Instant,
-    /// The wall clock has gone back while the app was closed, and so doesn't say for how long that was.
-    is_adrift: bool,
-    /// How much of its advance since the witness only the wall clock has told of.
-    unproven: Duration,
-}
-
-impl Utmost {
-    pub fn new(now: Instant, at_witness: Instant) -> Self {
-        Self { now, at_witness, is_adrift: false, unproven: Duration::ZERO }
-    }
-}
-
 impl Clock {
     pub fn new(now: Instant, wall: Instant) -> Self {
         Self {
@@ -105,10 +121,12 @@ impl Clock {
             wall,
             faith: Faith::Unchecked,
             witness: None,
-            utmost: Utmost::new(now, now),
             passed: Instant::ZERO,
-            guessed_until: Instant::ZERO,
-            last_reading: NEVER_READ,
+            guessed: Duration::ZERO,
+            breaks: 0,
+            was_away: false,
+            seen: None,
+            last_reading: Instant::ZERO,
             stored_faith: None,
             stored_at: now,
             open_leap: None,
@@ -121,11 +139,7 @@ impl Clock {
         if self.wall - reading.wall > TOLERANCE {
             self.faith = Faith::Doubted;
         }
-        // A laptop's steady clock goes on between runs, until it restarts.
-        let (by_wall, by_steady) = (reading.wall - self.wall, reading.steady - self.last_reading);
-        self.utmost.now += by_wall.max(by_steady);
-        self.utmost.unproven += by_wall.saturating_sub(by_steady);
-        self.utmost.is_adrift |= self.wall - reading.wall > LEAST_LEAP;
+        self.was_away = true;
         (self.wall, self.last_reading) = (reading.wall, reading.steady);
     }
 
@@ -156,28 +170,30 @@ impl Clock {
         self.witness.map(|(said, then)| said.unix + (now - then.steady))
     }
 
-    pub fn utmost(&self, now: Instant) -> Instant {
-        self.utmost.now + (now - self.now)
+    pub fn readings(&self, now: Instant) -> Readings {
+        Readings {
+            steady: now,
+            counted: Instant::ZERO + (now - Instant::ZERO).saturating_sub(self.guessed),
+            device: self.wall(now),
+            gateway: self.gateways_wall(now).unwrap_or(self.wall(now)),
+            breaks: self.breaks,
+            // While the link stands, a leap may yet prove to be a step.
+            is_adrift: self.was_away && self.open_leap.is_none(),
+            is_borne_out: self.faith == Faith::Confirmed,
+            passed: self.passed,
+        }
     }
 
-    /// The present moment, unless a gateway or the steady clock vouches for it.
-    pub fn unproven(&self) -> Option<Unproven> {
-        let by = leap(self.utmost.unproven);
-        (!by.is_zero()).then_some(Unproven { reading: self.reading(), by })
+    /// As they were when the last gateway spoke.
+    pub fn witnessed_readings(&self) -> Readings {
+        let then = self.witness.map_or(Now { wall: self.wall, steady: self.now }, |(_, then)| then);
+        Readings { device: then.wall, ..self.readings(then.steady) }
     }
 
-    /// How much more time than the utmost may have passed since then, if the wall clock has been put right unseen.
-    pub fn doubt_since(&self, then: Unproven) -> Duration {
-        if self.reading().is_in_step_with(then.reading) { Duration::ZERO } else { then.by }
-    }
-
-    fn reading(&self) -> Now {
-        Now { wall: self.wall, steady: self.last_reading }
-    }
-
-    /// All that the steady time has advanced since then has surely passed.
-    pub fn is_timed_since(&self, then: Instant) -> bool {
-        then >= self.guessed_until
+    /// True once after the readings have done anything but advance together.
+    pub fn take_change(&mut self) -> bool {
+        let Readings { is_adrift, is_borne_out, .. } = self.readings(self.now);
+        self.seen.replace((is_adrift, is_borne_out)) != Some((is_adrift, is_borne_out))
     }
 
     /// True if the wall clock has been set, so that what it read before is of no use.
@@ -185,8 +201,10 @@ impl Clock {
         let elapsed = reading.steady - std::mem::replace(&mut self.last_reading, reading.steady);
         let expected = std::mem::replace(&mut self.wall, reading.wall) + elapsed;
         self.now += elapsed;
-        self.utmost.now += elapsed + leap(reading.wall - expected);
-        self.utmost.unproven += leap(reading.wall - expected);
+        if !leap((expected - reading.wall).max(reading.wall - expected)).is_zero() {
+            self.seen = None;
+        }
+        self.was_away |= reading.wall - expected > TOLERANCE;
         // A step back by just the lead that the clock had over the gateway's is a correction, and no part of any time
         // that passes. Any other may be a mistake that is undone later.
         if let Some((said, then)) = &mut self.witness {
@@ -218,6 +236,7 @@ impl Clock {
             && let Some((_, then)) = &mut self.witness
         {
             then.wall += step;
+            self.was_away = false;
             self.store();
         }
     }
@@ -229,26 +248,17 @@ impl Clock {
         let (mut missed, mut was_set, mut may_be_set) = (Duration::ZERO, false, false);
         if let Some((said, then)) = self.witness {
             let (ours, ran) = (self.wall - then.wall, self.now - then.steady);
-            let theirs = if said.run == gateway.run {
+            if said.run == gateway.run {
                 let proven = gateway.uptime - said.uptime;
                 (missed, was_set) = (proven.saturating_sub(ran), !agree(then.wall + proven, self.wall));
-                if std::mem::take(&mut self.utmost.is_adrift) {
-                    self.utmost.now += missed;
-                }
-                proven
             } else {
                 missed = self.missed_by_walls((said, then), gateway);
-                if !leap(missed).is_zero() {
-                    self.guessed_until = self.now + missed;
-                }
+                self.guessed += leap(missed);
+                self.breaks = self.breaks.wrapping_add((self.was_away || !leap(missed).is_zero()).into());
                 may_be_set = ours > ran + missed + TOLERANCE;
-                gateway.unix - said.unix
-            };
-            self.utmost.now = self.utmost.now.max(self.utmost.at_witness + theirs);
+            }
         }
-        if std::mem::take(&mut self.utmost.is_adrift) {
-            self.utmost.now += Lifetime::LONGEST.duration();
-        }
+        (self.was_away, self.seen) = (false, None);
         self.now += leap(missed);
         // The next gateway can bear that out again, and a full device must attach without a write.
         self.stored_at += leap(missed);
@@ -261,8 +271,7 @@ impl Clock {
             self.faith = Faith::Unchecked;
         }
         self.witness = Some((gateway, Now { wall: self.wall, steady: self.now }));
-        (self.utmost.at_witness, self.utmost.unproven, self.passed) =
-            (self.utmost.now, Duration::ZERO, passed);
+        self.passed = passed;
         (leap(missed), was_set)
     }
 

@@ -8,7 +8,7 @@ use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Body, CallEvent, Card};
+use crate::{Body, CallEvent, Card, Lateness};
 
 /// The caller's own label for a message that it sends. It comes back in events, and is never sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -83,9 +83,15 @@ pub enum Event {
         id: MessageId,
     },
     /// Its lifetime passed without a receipt. It has a `pos` if it took one but was never accepted.
+    /// If that is only presumed, `Overdue` follows at once.
     Expired {
         id: MessageId,
         pos: Option<u64>,
+    },
+    /// It has become overdue, or is so in another way, or no longer. While it is overdue, it is sent as ever.
+    Overdue {
+        id: MessageId,
+        lateness: Lateness,
     },
     /// The resident took it back. If a node had it, it may still arrive, and `Delivered` may follow.
     Cancelled {
@@ -105,6 +111,11 @@ pub enum Event {
         body: Body,
         age: Duration,
     },
+    /// Follows `Shown`, if some clock says that the message was written while its sender was blocked.
+    MayBeFromBlock {
+        from: ResidentKey,
+        pos: u64,
+    },
     /// Messages that were sent before a shown one have not come yet. There may be 65,536 of them.
     Pending {
         from: ResidentKey,
@@ -116,17 +127,23 @@ pub enum Event {
         from: ResidentKey,
         positions: Range<u64>,
     },
-    /// They are no longer awaited, as their lifetime has passed.
+    /// Their lifetime has passed. If that is only presumed, `GapOverdue` follows at once.
     Missing {
         from: ResidentKey,
         positions: Range<u64>,
+    },
+    /// As `Overdue`, for gaps.
+    GapOverdue {
+        from: ResidentKey,
+        positions: Range<u64>,
+        lateness: Lateness,
     },
     /// Follows `Pending` in an app that was once restored, if its earlier life can't have receipted these.
     Awaited {
         from: ResidentKey,
         positions: Range<u64>,
     },
-    /// These gaps are messages that were written while their sender was blocked, and have been thrown away.
+    /// These gaps are messages that came while their sender was blocked, and have been thrown away.
     Discarded {
         from: ResidentKey,
         positions: Range<u64>,

@@ -6,6 +6,7 @@
 //! | --- | --- |
 //! | `client` | What the app does. Follow a message through `send`, `receive` and `receipts` |
 //! | `clock` | Its own time, which no step of a wall clock moves |
+//! | `expiry` | When a message is overdue, and when its lifetime has ended |
 //! | `state` | What it remembers, and the records that hold it |
 //! | `wire` | The bytes of a sealed envelope |
 //! | `seal` | The cryptography |
@@ -17,6 +18,7 @@ mod client;
 mod clock;
 mod error;
 mod event;
+mod expiry;
 mod identity;
 mod seal;
 mod state;
@@ -33,6 +35,7 @@ pub use client::{AlertStanding, Client, KnownAlert, LONGEST_NAME_BYTES, Term, ac
 pub use clock::Now;
 pub use error::Error;
 pub use event::{Contact, Draft, Event, MessageId, Trust};
+pub use expiry::{Lateness, OverdueBy};
 pub use identity::Identity;
 pub use stats::{Discard, Purpose, Stats};
 pub use storage::{MemoryStorage, RecordKey, Storage, StorageError, Writes, file_records};

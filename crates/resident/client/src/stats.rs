@@ -71,20 +71,11 @@ pub enum Discard {
     Blocked,
     #[error("it is past one of the client's limits")]
     OverLimit,
-    #[error("its date is in a block, and its sender's clock has yet to be checked")]
-    Held,
 }
 
 impl Discard {
-    pub const ALL: [Self; 7] = [
-        Self::Malformed,
-        Self::Unopened,
-        Self::Duplicate,
-        Self::Stale,
-        Self::Blocked,
-        Self::OverLimit,
-        Self::Held,
-    ];
+    pub const ALL: [Self; 6] =
+        [Self::Malformed, Self::Unopened, Self::Duplicate, Self::Stale, Self::Blocked, Self::OverLimit];
 }
 
 /// Sum these to account for a whole town.

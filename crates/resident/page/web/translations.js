@@ -652,6 +652,44 @@ export default {
     "{count} mesaj sou wout toujou",
     "有 {count} 条消息还在路上",
   ],
+  "May have been written while blocked": [
+    "Puede haberse escrito durante el bloqueo",
+    "Li ka te ekri pandan moun nan te bloke",
+    "可能是在被屏蔽期间写的",
+  ],
+  Overdue: ["Atrasado", "An reta", "已逾期"],
+  "The app keeps trying.": ["La aplicación sigue intentándolo.", "Aplikasyon an kontinye eseye.", "应用仍在尝试发送。"],
+  "A message is overdue.": ["Un mensaje está atrasado.", "Yon mesaj an reta.", "有一条消息逾期未到。"],
+  "{count} messages are overdue.": [
+    "{count} mensajes están atrasados.",
+    "{count} mesaj an reta.",
+    "有 {count} 条消息逾期未到。",
+  ],
+  "The time has run out by this device’s clock.": [
+    "El plazo venció según el reloj de este dispositivo.",
+    "Delè a fini dapre lè aparèy sa a.",
+    "按此设备的时钟，时限已过。",
+  ],
+  "The time has run out by the gateway’s clock.": [
+    "El plazo venció según el reloj del punto de acceso.",
+    "Delè a fini dapre lè pwen aksè a.",
+    "按接入点的时钟，时限已过。",
+  ],
+  "The time has run out by this device’s clock and the gateway’s.": [
+    "El plazo venció según el reloj de este dispositivo y el del punto de acceso.",
+    "Delè a fini dapre lè aparèy sa a ak lè pwen aksè a.",
+    "按此设备和接入点的时钟，时限已过。",
+  ],
+  "The time has run out by the date on their next message.": [
+    "El plazo venció según la fecha de su siguiente mensaje.",
+    "Delè a fini dapre dat mesaj ki vin apre a.",
+    "按对方下一条消息的日期，时限已过。",
+  ],
+  "The time has run out by the network’s count.": [
+    "El plazo venció según el tiempo que contó la red.",
+    "Delè a fini dapre tan rezo a konte.",
+    "按网络的计时，时限已过。",
+  ],
   "A message never arrived on this device": [
     "Un mensaje nunca llegó a este dispositivo",
     "Yon mesaj pa janm rive sou aparèy sa a",

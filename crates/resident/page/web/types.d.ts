@@ -245,6 +245,8 @@ export type Detour = { "by": "visit", network: string, name: string, } | { "by":
  */
 export type Estimate = "refused" | number;
 
+export type Folded = { text: string | null, file: Attachment | null, };
+
 /**
  * A message that was looked for, and where it is.
  */
@@ -300,6 +302,18 @@ revision: number, contact: string,
  * The resident's name for the contact, or empty.
  */
 name: string, state: State,
+/**
+ * Whose word it is that its lifetime has passed. Until the app has counted that, it is still sent or awaited.
+ */
+overdue: Overdue | null,
+/**
+ * Theirs, and some clock says that it was written while they were blocked.
+ */
+may_be_from_block: boolean,
+/**
+ * What a line of [`State::Folded`] holds, in place of `text` and `file`.
+ */
+folded: Folded | null,
 /**
  * How many messages the line stands for. Only a long gap has more than one.
  */
@@ -359,6 +373,8 @@ name: string,
 known_as: string | null, };
 
 export type Output = { "answer": JsonValue } | { "problem": Problem } | { "status": Status };
+
+export type Overdue = "device" | "gateway" | "device_and_gateway" | "date" | "age";
 
 export type Pace = "offline" | "displaced" | "unknown" | "fast" | "slow" | "no_path";
 
@@ -432,7 +448,7 @@ export type Shape = { "near": { node: string, km: number, } } | { "circle": { ce
 
 export type Stage = "waiting" | "saved" | "nobody_yet" | "expired" | "shown" | "taken" | "closed";
 
-export type State = "waiting" | "saved" | "delivered" | "expired" | "refused" | "cancelled" | "withheld" | "colleagues" | "received" | "unreadable" | "pending" | "missing" | "elsewhere" | "superseded" | "discarded" | "vacant" | "key_changed" | "restored";
+export type State = "waiting" | "saved" | "delivered" | "expired" | "refused" | "cancelled" | "withheld" | "colleagues" | "received" | "folded" | "unreadable" | "pending" | "missing" | "elsewhere" | "superseded" | "discarded" | "vacant" | "key_changed" | "restored";
 
 export type Status = { revision: number, region: string | null, me: Me | null,
 /**

@@ -3,7 +3,7 @@
 import { progress } from "./calls/words.js";
 import { locale, t, translated } from "./language.js";
 
-/** @import {Conversation, Message, Reach, State, Status} from "./types.js" */
+/** @import {Conversation, Message, Overdue, Reach, State, Status} from "./types.js" */
 /** @typedef {"waiting" | "saved" | "delivered" | "expired" | "refused" | "withheld" | "cancelled"} OwnState */
 /** @typedef {Exclude<State, OwnState | "received" | "colleagues">} NoticeState */
 
@@ -61,6 +61,7 @@ const NOTICES = {
     count > 1
       ? t("{count} messages are not in your backup. They may be on your old device.", { count })
       : t("A message is not in your backup. It may be on your old device."),
+  folded: (count) => t("May have been written while blocked") + (count > 1 ? ` (${count})` : ""),
   discarded: () => t("What they sent while they were blocked was thrown away."),
   unreadable: () => t("A message arrived that can’t be read"),
   vacant: () => "",
@@ -68,8 +69,20 @@ const NOTICES = {
   restored: () => t("An app was restored from a backup. Earlier messages may be absent, out of order or repeated."),
 };
 
+/** @type {Record<Overdue, () => string>} */
+const OVERDUE = {
+  device: () => t("The time has run out by this device’s clock."),
+  gateway: () => t("The time has run out by the gateway’s clock."),
+  device_and_gateway: () => t("The time has run out by this device’s clock and the gateway’s."),
+  date: () => t("The time has run out by the date on their next message."),
+  age: () => t("The time has run out by the network’s count."),
+};
+
 /** @param {Message} message */
-export function ownState({ state, call, author }) {
+export function ownState({ state, call, author, overdue }) {
+  if (overdue && (state === "saved" || state === "expired")) {
+    return { icon: "clock", text: t("Overdue"), meaning: `${OVERDUE[overdue]()} ${t("The app keeps trying.")}` };
+  }
   if (call && !["received", "vacant", "withheld"].includes(state)) return progress(call);
   if (state === "colleagues")
     return { icon: "person", text: author ?? t("Dispatch desk"), meaning: t("Another dispatcher sent it.") };
@@ -82,12 +95,16 @@ export function hasFailed({ state, is_resent, is_agreement }) {
 }
 
 /** @param {Message} message */
-export function isUnderWay({ state }) {
-  return state === "waiting" || state === "saved";
+export function isUnderWay({ state, overdue }) {
+  return state === "waiting" || state === "saved" || (state === "expired" && Boolean(overdue));
 }
 
 /** @param {Message} message */
-export function notice({ state, is_agreement, count: own }, count = own) {
+export function notice({ state, is_agreement, overdue, count: own }, count = own) {
+  if (overdue && state in NOTICES) {
+    const what = count > 1 ? t("{count} messages are overdue.", { count }) : t("A message is overdue.");
+    return `${what} ${OVERDUE[overdue]()}`;
+  }
   if (is_agreement) return state === "received" ? t("They have agreed to write.") : t("You have agreed to write.");
   return state in NOTICES ? NOTICES[/** @type {NoticeState} */ (state)](count) : undefined;
 }

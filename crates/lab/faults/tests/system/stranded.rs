@@ -79,12 +79,6 @@ fn known_issue_a_forger_brings_no_line_in_a_trial_with_a_restore() {
 /// The same, in an envelope that lives for five minutes. The line is missing when that expires.
 #[test]
 #[should_panic(expected = "marked missing within its lifetime")]
-fn known_issue_a_forger_brings_no_brief_line_after_both_apps_are_restored() {
-    play_open("54009887");
-}
-
-#[test]
-#[should_panic(expected = "marked missing within its lifetime")]
 fn known_issue_a_forger_brings_no_brief_line_after_a_desk_is_restored() {
     play_open("54012613");
 }
@@ -105,4 +99,9 @@ fn known_issue_calls_that_nobody_takes_hold_no_text_up_for_sixteen_hours() {
         Err(worse) => panic!("{worse}"),
     };
     assert!(settled.as_secs() < 16 * 3600, "they hold it up for {settled:?}");
+}
+
+#[test]
+fn a_forger_brings_no_brief_line_after_both_apps_are_restored() {
+    play_open("54009887");
 }

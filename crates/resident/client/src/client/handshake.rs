@@ -14,7 +14,7 @@ use super::receive::{Incoming, Stop};
 use super::{Client, next_stamp_ms};
 use crate::seal::{Binding, Key, Print, Ratchet, Rehearsal, Secret, fresh_public, fresh_root};
 use crate::state::{Conversation, PendingOffer, Sending};
-use crate::wire::{Answer, Form, Handshake, Header, MOST_RUNS, Offer};
+use crate::wire::{Answer, Form, Handshake, Header, MOST_RUNS, Offer, Written};
 use crate::{Discard, Error, Event, Purpose, Storage, Trust};
 
 impl<S: Storage> Client<S> {
@@ -146,22 +146,19 @@ impl<S: Storage> Client<S> {
         their_handle: u32,
     ) -> Result<(), Stop> {
         let plain = self.try_key(&conversation.their_lasting_key(), incoming, Expected::default());
-        let (handshake, their_clock, answered) = Handshake::decode(&plain.ok_or(Discard::Unopened)?)?;
+        let (handshake, answered) = Handshake::decode(&plain.ok_or(Discard::Unopened)?)?;
         conversation.shed_alias();
         let must_restart = match handshake {
             // It has no stamp, so a replay of it must change nothing.
             Handshake::Identity => return Ok(()),
             Handshake::Offer(offer) => {
                 self.answer(incoming.now, conversation, their_handle, &offer)?;
-                self.ask_their_clock_again(incoming.now, conversation)?;
                 // Once for each restore, or two restored apps would restart each other for ever.
                 offer.restored_ms.is_some_and(|at| conversation.inbox.restored_ms.replace(at) != Some(at))
             }
             Handshake::Answer(answer) => {
                 let agrees = self.take_up(incoming.now, conversation, &answer, answered)?;
                 self.supersede_locked(conversation);
-                let is_right = self.hear_their_clock(incoming, conversation.handle, their_clock)?;
-                self.settle_disputes(conversation, is_right);
                 !agrees
             }
             Handshake::Overtaken { stamp_ms, series } => {
@@ -221,7 +218,7 @@ impl<S: Storage> Client<S> {
                 series.has(oldest) || (series.has_room_for(oldest) && ratchet.is_none_or(has_key));
             answer.runs = series.runs_from(oldest).take(MOST_RUNS).collect();
         }
-        let (clock, answered) = (self.own_clock(now, conversation).encode(), Print::of(&offer.public));
+        let (clock, answered) = (Written::Unknown.encode(), Print::of(&offer.public));
         let plain = [&Handshake::Answer(answer).encode()[..], &clock, &answered.0].concat();
         self.post_encoded((Kind::Receipt, Purpose::Handshake), conversation, Some(their_handle), &plain);
         Ok(())

@@ -7,7 +7,6 @@ use harbor_bundle::app::{Attach, Challenge, Obstacle, Outlook, Submit, ToApp, To
 use harbor_bundle::{BundleId, Envelope, Instant, Mailbox, Whereabouts};
 use harbor_region::NodeId;
 
-use super::blocks::Held;
 use super::devices::Rivalry;
 use super::repeats::Repeats;
 use super::trains::Waiting;
@@ -34,7 +33,6 @@ pub struct Link {
     pub outlook: Option<(NodeId, Outlook)>,
     pub rivalry: Rivalry,
     pub unread: Unread,
-    pub held: Held,
     pub waiting: BTreeMap<Mailbox, Waiting>,
 }
 
@@ -110,7 +108,7 @@ impl<S: Storage> Client<S> {
                 self.handle_refused(request, refusal)
             }
             (Phase::Attached(_), ToApp::Saved(bundle)) => {
-                self.handle_saved(bundle);
+                self.handle_saved(now, bundle);
                 self.note_saved_call(now, bundle)?;
             }
             (Phase::Attached(_), ToApp::Desk { to, outlook }) => self.handle_desk(now, to, outlook)?,
@@ -126,7 +124,6 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
             (Phase::Attached(_), ToApp::Deliver(delivery)) => {
                 self.handle_delivery(now, &delivery)?;
-                self.reconsider_held(now)?;
                 self.ask_if_collected(now);
             }
             (Phase::Attached(_), ToApp::Backlog { unanswered: 0, waiting: 0 }) => {
@@ -246,13 +243,13 @@ impl<S: Storage> Client<S> {
         id.is_some()
     }
 
-    fn handle_saved(&mut self, bundle: BundleId) {
+    fn handle_saved(&mut self, now: Instant, bundle: BundleId) {
         self.link.repeated.remove(&bundle);
         self.link.repeats.handle_answer(bundle);
         self.link.postponed.remove(&bundle);
         self.release_replaced(bundle);
         if let Some(serial) = self.outbox.unaccepted(&bundle) {
-            self.accept(serial);
+            self.accept(now, serial);
         } else {
             self.forget_control(bundle);
         }

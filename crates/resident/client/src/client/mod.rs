@@ -6,11 +6,11 @@ mod blocks;
 mod calls;
 mod contacts;
 mod devices;
-mod gap_times;
 mod handshake;
 mod link;
 mod locked;
 mod open;
+mod overdue;
 mod places;
 mod receipts;
 mod receive;
@@ -64,7 +64,7 @@ pub struct Client<S = MemoryStorage> {
     outbox: Outbox,
     releases: releases::Releases,
     locked: locked::Locked,
-    disputes: gap_times::Disputes,
+    looks: overdue::Looks,
     plan: Option<Arc<Plan>>,
     calls: Calls,
     link: Link,
@@ -134,7 +134,7 @@ impl<S: Storage> Client<S> {
             outbox: Outbox::default(),
             releases: Default::default(),
             locked: Default::default(),
-            disputes: Default::default(),
+            looks: Default::default(),
             plan: None,
             calls: Calls::default(),
             link: Link::default(),
@@ -149,11 +149,13 @@ impl<S: Storage> Client<S> {
         client.alerts = Alerts::load(&client.records, &keys)?;
         client.releases = releases::Releases::load(&client.records, &keys)?;
         client.locked = locked::Locked::load(&client.records, &keys)?;
-        client.disputes = gap_times::Disputes::load(&client.records, &keys)?;
         client.calls = Calls::load(&client.records, &keys)?;
         for row in Table::Conversation.rows(&keys) {
             let conversation: Conversation = client.records.get(Table::Conversation, row)?;
             client.book.index(&conversation);
+            if conversation.inbox.has_open_gaps() {
+                client.looks.at_gaps(conversation.handle);
+            }
             if conversation.awaits_outlook {
                 client.asking.insert((conversation.contact.card.mailbox(), conversation.handle));
             }
@@ -182,7 +184,7 @@ impl<S: Storage> Client<S> {
         }
         self.expire_due(now)?;
         self.give_up_locked(now)?;
-        self.ask_about_gaps(now)?;
+        self.label_overdue(now)?;
         for handle in std::mem::take(&mut self.prompt_receipts) {
             self.with(handle, |client, conversation| {
                 client.send_receipts(conversation, receipts::Path::Fast);
@@ -226,7 +228,7 @@ impl<S: Storage> Client<S> {
             .chain(self.book.deadline().map(|(at, _)| at))
             .chain(self.link.deadline())
             .chain(self.locked.deadline())
-            .chain(self.disputes.deadline().map(|(at, _)| at))
+            .chain(self.looks.deadline())
             .chain(self.alerts.deadline())
             .chain(self.calls_deadline())
             .chain(self.clock_deadline())

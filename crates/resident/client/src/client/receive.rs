@@ -4,7 +4,6 @@ use harbor_bundle::app::{Delivery, MAILED_DEPOSIT, ToNode};
 use harbor_bundle::{Class, Instant, Kind};
 
 use super::Client;
-use super::blocks::Ages;
 use super::salt::prints_of_draft;
 use crate::seal::{Print, TAG_BYTES, pair_secret};
 use crate::state::{Arrival, Conversation, Series};
@@ -14,7 +13,7 @@ use crate::{Body, Card, Discard, Error, Event, Storage, Trust};
 /// Why the handling of a delivery stopped.
 #[derive(Debug, thiserror::Error)]
 pub enum Stop {
-    /// Unless it is a duplicate or is held, the conversation is as it was.
+    /// Unless it is a duplicate, the conversation is as it was.
     #[error(transparent)]
     Discard(#[from] Discard),
     /// The conversation is as it was.
@@ -154,7 +153,7 @@ impl<S: Storage> Client<S> {
             self.events.push(Event::Contact(loan.conversation.contact.clone()));
         }
         let owes_offer = Self::hear_after_restore(incoming.now, &mut loan.conversation);
-        let has_changed = matches!(result, Ok(()) | Err(Stop::Discard(Discard::Duplicate | Discard::Held)));
+        let has_changed = matches!(result, Ok(()) | Err(Stop::Discard(Discard::Duplicate)));
         self.book.take_back(loan, owes_offer || has_changed);
         result
     }
@@ -218,9 +217,8 @@ impl<S: Storage> Client<S> {
         let places = replaces.and(extras.salt).map_or(Ok(Vec::new()), |_| Place::take_all(&mut packed))?;
         let extras_bytes = opened.plain.len() - packed.len();
         let body = Body { class, packed: Some(bytes::Bytes::from(opened.plain).slice(extras_bytes..)) };
-        let ages = Ages { counted: incoming.delivery.age, dated: age };
-        self.check_places_for_blocks(conversation, (opened.expected.series, number), &places)?;
-        self.check_blocks(incoming, conversation, (opened.expected.series, number), class, ages)?;
+        let place = Place { series: opened.expected.series, number, print: Print::of(incoming.sealed) };
+        self.check_blocks(conversation, place, &places)?;
         if harbor_text::awaits_model(body.packed()) {
             return Err(Stop::NoModel);
         }
@@ -232,8 +230,7 @@ impl<S: Storage> Client<S> {
         };
         let index = index.ok_or(Discard::OverLimit)?;
 
-        let (seal, print) =
-            (conversation.seal_of(incoming.delivery.envelope.id()), Print::of(incoming.sealed));
+        let (seal, print) = (conversation.seal_of(incoming.delivery.envelope.id()), place.print);
         let from = conversation.contact.card.key;
         // Only a restore makes two envelopes of one message, and either of them may come first.
         let is_superseded = index + 1 < conversation.inbox.series.len();
@@ -266,7 +263,7 @@ impl<S: Storage> Client<S> {
             self.spend_key(conversation, (index, number), opened.key.ratchet(), branch)?;
             return Err(Discard::Duplicate.into());
         }
-        let times = self.gap_times(incoming, extras.gap_expiry, written, age);
+        let expiry = self.expiry_of_gap(incoming, extras.gap_expiry, written);
         let (begins_series, old_end) = (inbox.series[index].is_empty(), inbox.end_pos());
         let is_reused = inbox.series[index].has(number);
         let arrival = if is_reused {
@@ -280,7 +277,7 @@ impl<S: Storage> Client<S> {
                 self.events.push(Event::Restored { contact: from });
             }
             let has_place = is_copy || places.iter().any(|place| inbox.awaits(place));
-            inbox.insert(index, number, print, times.likelier, has_place)
+            inbox.insert(index, number, print, Some(expiry), has_place)
         } else {
             return Err(Discard::OverLimit.into());
         };
@@ -313,7 +310,6 @@ impl<S: Storage> Client<S> {
             if self.first_series != 0 && is_new {
                 self.events.push(Event::Awaited { from, positions: arrival.gap });
             }
-            self.dispute_gap(incoming.now, conversation.handle, opened.expected.series, first..number, times);
             self.tell_of_discarded_among(conversation, opened.expected.series, first..number)?;
         }
         self.events.staged.extend(seam_below.map(|before| Event::Earlier {
@@ -329,7 +325,15 @@ impl<S: Storage> Client<S> {
         if may_supersede {
             self.tell_of_superseded_gaps(conversation);
         }
-        self.events.staged.extend(shown.map(|pos| Event::Shown { from, pos, body, age }));
+        if let Some(pos) = shown {
+            self.events.push(Event::Shown { from, pos, body, age });
+            if self.may_be_from_block(incoming, conversation.handle, place, date)? {
+                self.events.push(Event::MayBeFromBlock { from, pos });
+            }
+        }
+        if conversation.inbox.has_open_gaps() {
+            self.looks.at_gaps(conversation.handle);
+        }
         self.events.staged.extend(closed.map(|pos| Event::Vacant { from, pos }));
         if replaces.is_some() || begins_series && opened.expected.series != 0 {
             self.forget_locked(conversation);

@@ -112,16 +112,6 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    /// For a message that is given up on a guess. Its copies stay until their nodes have counted its lifetime.
-    pub(super) fn leave_to_expire(&mut self, bundle: BundleId) {
-        self.link.postponed.remove(&bundle);
-        let mut next = Some(bundle);
-        while let Some(bundle) = next {
-            self.take_left(|it, _| it == bundle);
-            next = self.take_replaced(bundle);
-        }
-    }
-
     /// For an envelope that is submitted again after its release, as a call may be.
     pub(super) fn forget_release(&mut self, bundle: BundleId) {
         self.take_left(|it, _| it == bundle);

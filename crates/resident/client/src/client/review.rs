@@ -1,13 +1,13 @@
-//! A conversation's timers: gaps that expire, and the choices that depend on what the network can do.
+//! A conversation's timers: the choices that depend on what the network can do.
 
 use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, ToNode};
-use harbor_bundle::{Class, Instant, Mailbox, ResidentKey};
+use harbor_bundle::{Class, Instant, Mailbox};
 
 use super::{Client, next_stamp_ms};
-use crate::state::{Conversation, Sending, Series, Waiting};
-use crate::{Error, Event, Storage};
+use crate::state::{Conversation, Sending, Waiting};
+use crate::{Error, Storage};
 
 const HOUR: Duration = Duration::from_secs(3600);
 /// Silence for this long may mean that one app was restored. Over IP, asking costs nothing.
@@ -33,17 +33,12 @@ const SLOW_RENEWAL_MESSAGES: u32 = 400;
 impl<S: Storage> Client<S> {
     pub(super) fn wake(&mut self, now: Instant, conversation: &mut Conversation) {
         let card = conversation.contact.card;
-        conversation.inbox.series.iter_mut().for_each(|series| self.give_up(now, card.key, series));
         if conversation.review_at().is_some_and(|at| at <= now) {
             conversation.awaits_outlook = true;
             if self.asking.insert((card.mailbox(), conversation.handle)) {
                 self.tell_node(ToNode::AskWay(card.mailbox()));
             }
         }
-    }
-
-    pub(super) fn give_up(&mut self, now: Instant, from: ResidentKey, series: &mut Series) {
-        self.events.staged.extend(series.give_up(now).map(|positions| Event::Missing { from, positions }));
     }
 
     pub(super) fn handle_way(&mut self, now: Instant, to: Mailbox, outlook: Outlook) -> Result<(), Error> {

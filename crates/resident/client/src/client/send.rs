@@ -4,15 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_bundle::app::{Outlook, Refusal, Submit, ToNode};
-use harbor_bundle::{BundleId, Class, Instant, Lifetime, Mailbox};
+use harbor_bundle::{Class, Instant, Lifetime, Mailbox};
 use harbor_region::NodeId;
 
 use super::Client;
 use super::trains::Coupling;
+use crate::expiry::{Expiry, TimeLeft};
 use crate::seal::{Binding, Key, Print, Recipe, TAG_BYTES, Veil};
 use crate::state::{Conversation, Outgoing, Sealed, Table};
 use crate::wire::{Car, Extras, Form, GapExpiry, Header, Horizon, ReturnAddress, Sender, Written};
-use crate::{Body, Draft, Error, Event, MessageId, Purpose, Storage};
+use crate::{Body, Draft, Error, Event, Lateness, MessageId, Purpose, Storage};
 
 /// An expired message is forgotten when another expires this many numbers later.
 const EXPIRED_REACH: u32 = 4096;
@@ -24,6 +25,7 @@ impl<S: Storage> Client<S> {
     pub fn send(&mut self, now: Instant, draft: Draft) -> Result<(), Error> {
         self.take_back_identity(now)?;
         let handle = self.handle_for(draft.to)?;
+        let left = draft.lifetime.min(Lifetime::LONGEST.duration());
         let message = Outgoing {
             id: draft.id,
             handle,
@@ -32,11 +34,15 @@ impl<S: Storage> Client<S> {
             body_bytes: draft.body.packed().len() as u32,
             written: self.wall_unless_doubted(now),
             sent: now,
-            expiry: now + draft.lifetime.min(Lifetime::LONGEST.duration()),
+            expiry: now + left,
             lifetime: Lifetime::at_least(draft.lifetime),
             sealed: None,
             is_accepted: false,
             is_expired: false,
+            by_clocks: self
+                .clock
+                .as_ref()
+                .map(|clock| Expiry::new(&clock.readings(now), TimeLeft::exactly(left))),
         };
         let serial = match (&draft.body.packed, self.outbox.next_serial()) {
             (None, _) => Err(Refusal::Invalid),
@@ -272,8 +278,11 @@ impl<S: Storage> Client<S> {
         if matches!(form, Form::Introduction { .. }) {
             extras.handle = None;
         }
+        let horizon = &mut conversation.sending.horizon;
+        // Time that was only guessed has put off the end of what is still being sent.
+        let latest = self.outbox.all_of(conversation.handle).rev().find(|(_, it, _)| !it.is_expired);
+        latest.into_iter().for_each(|(_, it, _)| horizon.cover(it.sent, it.expiry));
         // A restored recipient may lack what they have confirmed, and that may outlive this message.
-        let horizon = &conversation.sending.horizon;
         if self.outbox.all_of(conversation.handle).next().is_some() || horizon.covers(message.expiry) {
             extras.gap_expiry = horizon.code(now, since_writing, message.lifetime);
         }
@@ -325,11 +334,12 @@ impl<S: Storage> Client<S> {
         })
     }
 
-    pub(super) fn accept(&mut self, serial: u64) {
+    pub(super) fn accept(&mut self, now: Instant, serial: u64) {
         if let Some(message @ Outgoing { sealed: Some(sealed), is_accepted: false, .. }) =
             self.outbox.get(serial)
         {
-            self.outbox.put(&mut self.records, serial, Outgoing { is_accepted: true, ..message });
+            let by_clocks = message.by_clocks.map(|it| it.renewed(&self.readings(now), message.expiry - now));
+            self.outbox.put(&mut self.records, serial, Outgoing { is_accepted: true, by_clocks, ..message });
             self.events.push(Event::Accepted { id: message.id, pos: sealed.pos });
         }
     }
@@ -341,7 +351,7 @@ impl<S: Storage> Client<S> {
             return Ok(false);
         };
         self.events.push(Event::Cancelled { id });
-        self.abandon(serial, message, Self::release);
+        self.abandon(serial, message);
         // So that the next message tells them not to wait for this one.
         self.with(message.handle, |client, conversation| {
             let horizon = &mut conversation.sending.horizon;
@@ -360,17 +370,14 @@ impl<S: Storage> Client<S> {
         while let Some((_, serial)) = self.outbox.deadline().filter(|&(at, _)| at <= now)
             && let Some(message) = self.outbox.get(serial)
         {
-            let pos = message.sealed.filter(|_| !message.is_accepted).map(|sealed| sealed.pos);
-            self.events.push(Event::Expired { id: message.id, pos });
-            // Wall clocks that were put right together look just like time that has passed. The node counts for itself.
-            let is_proven = self.is_timed_since(message.sent);
-            self.abandon(serial, message, if is_proven { Self::release } else { Self::leave_to_expire });
+            self.tell_of_message(&message, Lateness::Ended);
+            self.abandon(serial, message);
             resealed.extend(message.sealed.filter(Sealed::is_replacement).map(|_| message.handle));
         }
         resealed.into_iter().try_for_each(|handle| self.close_ranks(now, handle))
     }
 
-    fn abandon(&mut self, serial: u64, message: Outgoing, let_go: fn(&mut Self, BundleId)) {
+    fn abandon(&mut self, serial: u64, message: Outgoing) {
         if message.class == Class::Bulk && !message.is_accepted {
             self.tell_node(ToNode::Forgo(serial));
         }
@@ -378,7 +385,7 @@ impl<S: Storage> Client<S> {
             return self.outbox.remove(&mut self.records, serial);
         };
         self.outbox.put(&mut self.records, serial, Outgoing { is_expired: true, ..message });
-        let_go(self, sealed.bundle);
+        self.release(sealed.bundle);
         let distant = self.outbox.among(message.handle, 0..=sealed.number.saturating_sub(EXPIRED_REACH));
         let forgotten: Vec<_> =
             distant.filter(|(_, old, _)| old.is_expired).map(|(serial, ..)| serial).collect();

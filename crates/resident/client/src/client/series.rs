@@ -5,7 +5,7 @@ use harbor_bundle::{Instant, Lifetime};
 use super::Client;
 use crate::seal::Print;
 use crate::state::{Conversation, Prints, Table};
-use crate::{Error, Storage};
+use crate::{Error, Lateness, Storage};
 
 /// A series' id is the second at which it began, above this many random bits.
 const RANDOM_BITS: u32 = 24;
@@ -48,7 +48,7 @@ impl<S: Storage> Client<S> {
         begun.push(now);
         self.records.put(Table::SeriesBegun, row, &begun);
         for mut dropped in inbox.begin(id, LEAST_KEPT.max(begun.len() + 1)) {
-            self.give_up(Instant::from_micros(u64::MAX), conversation.contact.card.key, &mut dropped);
+            self.tell_of_gaps(conversation.contact.card.key, dropped.relabel(|_| Lateness::Ended));
         }
         Ok(inbox.index_of(id))
     }

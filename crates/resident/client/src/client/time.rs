@@ -6,7 +6,7 @@ use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
 
 use super::Client;
-use crate::clock::{Clock, Faith, LEAST_LEAP, Now, TOLERANCE};
+use crate::clock::{Clock, Faith, LEAST_LEAP, Now, Readings, TOLERANCE};
 use crate::state::Outgoing;
 use crate::{Error, Identity, Storage};
 
@@ -30,6 +30,7 @@ impl<S: Storage> Client<S> {
         clock.resume(reading);
         let now = clock.now();
         client.clock = Some(Box::new(clock));
+        client.discount_guessed_time(now);
         client.drive(now)?;
         Ok(client)
     }
@@ -50,17 +51,19 @@ impl<S: Storage> Client<S> {
         let Some(clock) = &mut self.clock else { return now };
         let signed_at = self.plan.as_ref().map_or(Duration::ZERO, |plan| plan.signed_at());
         let (missed, was_set) = clock.hear(gateway, Instant::ZERO + signed_at);
+        let (now, readings) = (clock.now(), clock.readings(clock.now()));
         // Nobody can say whether these were written before that time or after it, and there is no other copy.
         self.outbox.edit(&mut self.records, |message| {
             let is_spared = !message.is_accepted && !missed.is_zero();
             if is_spared {
                 *message =
                     Outgoing { sent: message.sent + missed, expiry: message.expiry + missed, ..*message };
+                message.by_clocks = message.by_clocks.map(|it| it.renewed(&readings, message.expiry - now));
             }
             message.written.take_if(|_| was_set).is_some() || is_spared
         });
-        let now = clock.now();
         if !missed.is_zero() {
+            self.discount_guessed_time(now);
             self.spare_calls(missed);
         }
         self.date_alerts(now, gateway, missed);
@@ -80,9 +83,8 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    /// No time since then was counted on the word of wall clocks alone.
-    pub(super) fn is_timed_since(&self, then: Instant) -> bool {
-        self.clock.as_ref().is_none_or(|clock| clock.is_timed_since(then))
+    pub(super) fn readings(&self, now: Instant) -> Readings {
+        self.clock.as_ref().map_or(Readings::true_at(now), |clock| clock.readings(now))
     }
 
     /// What the wall clock reads, right or wrong.

@@ -89,17 +89,15 @@ impl<S: Storage> Client<S> {
         let mut loan = self.book.lend(&self.records, handle)?;
         let envelopes = self.uncouple(&mut loan.conversation, incoming);
         self.book.take_back(loan, false);
-        let mut outcome = Ok(());
         for envelope in envelopes? {
             match self.receive(incoming.now, &Delivery { envelope, ..*incoming.delivery }) {
                 Err(Stop::Discard(reason @ (Discard::Duplicate | Discard::Stale | Discard::Blocked))) => {
                     self.stats.discard(reason)
                 }
-                held @ Err(Stop::Discard(Discard::Held)) => outcome = held,
                 result => result?,
             }
         }
-        outcome
+        Ok(())
     }
 
     /// The envelopes of a train's texts, but for those that have come already and whose keys are gone.

@@ -1,48 +1,49 @@
-//! When a contact was blocked, and which of their messages that took.
+//! When a contact was blocked, and which of their messages came meanwhile.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use harbor_bundle::Instant;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::Unproven;
+use crate::Now;
+use crate::clock::LEAST_LEAP;
+use crate::seal::Print;
+use crate::wire::Place;
 
 #[derive(Serialize, Deserialize)]
 pub struct Block {
-    /// In the [utmost time](crate::clock). It is empty until the block has ended.
-    pub span: Range<Instant>,
-    /// In the steady time.
-    pub began: Instant,
-    /// Its end, if that may have been earlier.
-    pub doubt: Option<Unproven>,
-    pub their_clock: TheirClock,
-}
-
-/// What the contact has said of their clock since a block.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum TheirClock {
-    Unasked,
-    /// First at this utmost time.
-    Asked(Instant),
-    /// At this steady time it was no further behind ours than this, besides what any two clocks may differ by.
-    Heard {
-        at: Instant,
-        lag: Duration,
-    },
-    Doubtful,
+    pub began: Now,
+    /// The same, until it has ended.
+    pub ended: Now,
+    /// A gateway had borne out the wall clock at one of the two.
+    pub had_true_time: bool,
 }
 
 impl Block {
-    pub fn new(began: Instant, span: Range<Instant>) -> Self {
-        Self { span, began, doubt: None, their_clock: TheirClock::Unasked }
+    /// By either clock, it lasted `age` ago.
+    pub fn covers(&self, now: Now, age: Duration) -> bool {
+        let by = |read: fn(Now) -> Instant| {
+            (read(now) - read(self.ended) + LEAST_LEAP..=read(now) - read(self.began)).contains(&age)
+        };
+        by(|at| at.steady) || by(|at| at.wall)
     }
 }
 
-/// Messages of one series that were written in one block.
+/// A message that was discarded.
 #[derive(Serialize, Deserialize)]
-pub struct BlockedRun {
-    pub block_start: Instant,
+pub struct Blocked {
     pub series: u64,
+    /// Version 4 kept runs of numbers, with no prints.
     pub numbers: RangeInclusive<u32>,
+    /// A sender who has gone back in time gives the same number to another message.
+    pub print: Option<Print>,
+}
+
+impl Blocked {
+    pub fn has(&self, place: &Place) -> bool {
+        self.series == place.series
+            && self.numbers.contains(&place.number)
+            && self.print.is_none_or(|print| print == place.print)
+    }
 }

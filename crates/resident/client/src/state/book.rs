@@ -56,7 +56,7 @@ impl Book {
     /// Lists a conversation that storage already has.
     pub fn index(&mut self, conversation: &Conversation) {
         self.handles.insert(conversation.contact.card.key, conversation.handle);
-        self.deadlines.extend(conversation.deadline().map(|at| (at, conversation.handle)));
+        self.deadlines.extend(conversation.review_at().map(|at| (at, conversation.handle)));
     }
 
     pub fn add(&mut self, conversation: Conversation) {
@@ -82,11 +82,11 @@ impl Book {
             Some(conversation) => (conversation, true),
             None => (records.get(Table::Conversation, handle.into())?, false),
         };
-        Ok(Loan { deadline: conversation.deadline(), conversation, had_changed })
+        Ok(Loan { deadline: conversation.review_at(), conversation, had_changed })
     }
 
     pub fn take_back(&mut self, loan: Loan, has_changed: bool) {
-        let (handle, deadline) = (loan.conversation.handle, loan.conversation.deadline());
+        let (handle, deadline) = (loan.conversation.handle, loan.conversation.review_at());
         if deadline != loan.deadline {
             if let Some(at) = loan.deadline {
                 self.deadlines.remove(&(at, handle));

@@ -174,10 +174,6 @@ impl Conversation {
         let due = [self.hold.map(|hold| hold.review_at), self.sending.review_at];
         due.into_iter().flatten().min().filter(|_| !self.awaits_outlook)
     }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        self.review_at().into_iter().chain(self.inbox.next_missing()).min()
-    }
 }
 
 impl Sending {

@@ -6,10 +6,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use harbor_bundle::Instant;
 use serde::{Deserialize, Serialize};
 
 use super::series::{Place, Series};
+use crate::expiry::Expiry;
 use crate::seal::Print;
 use crate::wire;
 
@@ -105,11 +105,11 @@ impl Inbox {
         series: usize,
         number: u32,
         print: Print,
-        missing_at: Instant,
+        expiry: Option<Expiry>,
         has_place: bool,
     ) -> Arrival {
         self.prints.remember(print);
-        match self.series[series].insert(number, print, missing_at, self.last_pos + 1) {
+        match self.series[series].insert(number, print, expiry, self.last_pos + 1) {
             Place::InGap { pos } => Arrival { gap: 0..0, pos: Some(pos) },
             Place::AtEnd { gap } => {
                 self.last_pos = gap.end - 1;
@@ -134,7 +134,7 @@ impl Inbox {
     /// The position of the gap that it stood in, if any.
     pub fn fill(&mut self, place: &wire::Place) -> Option<u64> {
         let index = self.index_of(place.series).filter(|_| self.awaits(place))?;
-        self.insert(index, place.number, place.print, Instant::from_micros(u64::MAX), true).pos
+        self.insert(index, place.number, place.print, None, true).pos
     }
 
     /// The first position that is not in use.
@@ -156,8 +156,9 @@ impl Inbox {
         self.offers.push((series, stamp_ms));
     }
 
-    pub fn next_missing(&self) -> Option<Instant> {
-        self.series.iter().filter_map(Series::next_missing).min()
+    /// Some gap's lifetime has yet to end.
+    pub fn has_open_gaps(&self) -> bool {
+        self.series.iter().flat_map(Series::expiries).next().is_some()
     }
 }
 

@@ -12,8 +12,9 @@ mod series;
 mod version_1;
 mod version_2;
 mod version_3;
+mod version_4;
 
-pub use blocks::{Block, BlockedRun, TheirClock};
+pub use blocks::{Block, Blocked};
 pub use book::Book;
 pub use calls::{
     CallCopy, Caller, Calls, Chore, DeskCall, ERASED_ROW, FORMER_ROW, HEARD_ROW, Heard, Letter, OUTSET_ROW,

@@ -11,6 +11,7 @@ use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{Records, Table};
+use crate::expiry::Expiry;
 use crate::seal::Print;
 use crate::{MessageId, Storage};
 
@@ -26,6 +27,7 @@ pub struct Outgoing {
     pub body_bytes: u32,
     /// What the wall clock read, unless it was in doubt or has been set since.
     pub written: Option<Instant>,
+    /// These two move on by any time that does not count against it.
     pub sent: Instant,
     pub expiry: Instant,
     pub lifetime: Lifetime,
@@ -33,6 +35,8 @@ pub struct Outgoing {
     pub sealed: Option<Sealed>,
     pub is_accepted: bool,
     pub is_expired: bool,
+    /// Present on a real device, once it is accepted.
+    pub by_clocks: Option<Expiry>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use crate::clock::Clock;
 use crate::{Error, Event, RecordKey, Storage, Writes};
 
 /// The first byte of the profile. It covers the encoding of every record.
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 /// A key is a table's number above a row's.
 const ROW_BITS: u32 = 56;
 /// A row of the profile's table that only an app which has been restored has.
@@ -29,9 +29,9 @@ pub enum Table {
     Outgoing,
     Body,
     Envelope,
-    /// These two go by the handle of a contact who has ever been blocked: when that was, and what they wrote then.
+    /// These two go by the handle of a contact who has ever been blocked: when that was, and what came from them then.
     Blocks,
-    BlockedRuns,
+    Blocked,
     /// [`super::Calls`] describes these.
     OwnCall = 8,
     Letter,
@@ -61,7 +61,7 @@ pub enum Table {
     /// And these two: the earlier places of messages that have come, and the line for mail that a restore has locked.
     PlacesAhead,
     Locked,
-    /// By handle, the gaps whose times a date and the nodes' count disagree on.
+    /// Only version 4 had this.
     Disputes,
     /// What is left of the keys of a contact's latest numbers, and by handle the ratchets that they have left.
     Used,
@@ -123,11 +123,14 @@ impl<S: Storage> Records<S> {
         match version {
             1 => super::version_1::upgrade(self)?,
             2 => super::version_2::upgrade(self)?,
-            3 | VERSION => {}
+            3..=VERSION => {}
             _ => return Err(Error::Version(version)),
         }
-        if version < VERSION {
+        if version < 4 {
             super::version_3::upgrade(self)?;
+        }
+        if version < VERSION {
+            super::version_4::upgrade(self)?;
         }
         let (_, profile): (u8, Profile) = self.get(Table::Profile, 0)?;
         if profile.owner == owner { Ok(profile) } else { Err(Error::WrongIdentity) }

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use harbor_bundle::Instant;
 use serde::{Deserialize, Serialize};
 
+use crate::Lateness;
+use crate::expiry::Expiry;
 use crate::seal::{Leaf, Print, Ratchet};
 use crate::wire::Run;
 
@@ -30,8 +31,9 @@ struct Span {
     gap_first: u32,
     /// Where `gap_first` is shown.
     gap_pos: u64,
-    /// Present while the gap is pending.
-    missing_at: Option<Instant>,
+    /// Present until the gap's lifetime has ended.
+    #[serde(with = "super::version_4::gap_expiry")]
+    expiry: Option<Expiry>,
     run: Run,
     owed: Owed,
 }
@@ -56,6 +58,10 @@ pub enum Place {
 }
 
 impl Span {
+    fn is_pending(&self) -> bool {
+        self.expiry.is_some_and(|expiry| !expiry.told.is_reported())
+    }
+
     fn gap_positions(&self) -> Range<u64> {
         self.gap_pos..self.gap_pos + u64::from(self.run.first - self.gap_first)
     }
@@ -89,28 +95,22 @@ impl Series {
             Some(span) => (span.gap_first, number + 1 == span.run.first),
             None => (self.next(), false),
         };
-        let may_add_span = self.spans.len() < MOST_SPANS || self.spans[0].missing_at.is_none();
+        let may_add_span = self.spans.len() < MOST_SPANS || !self.spans[0].is_pending();
         number
             .checked_sub(gap_first)
             .is_some_and(|gap| gap <= LONGEST_GAP && (gap == 0 || ends_gap || may_add_span))
     }
 
     /// Notes the arrival of a number that there is room for. `end_pos` is the first unused position.
-    pub fn insert(&mut self, number: u32, print: Print, missing_at: Instant, end_pos: u64) -> Place {
+    pub fn insert(&mut self, number: u32, print: Print, expiry: Option<Expiry>, end_pos: u64) -> Place {
         let index = self.index_of(number);
         let run = Run { first: number, last: number, digest: print };
-        let mut span = Span {
-            gap_first: self.next(),
-            gap_pos: end_pos,
-            missing_at: Some(missing_at),
-            run,
-            owed: Owed::Nothing,
-        };
+        let mut span = Span { gap_first: self.next(), gap_pos: end_pos, expiry, run, owed: Owed::Nothing };
         let place = match self.spans.get_mut(index) {
             None => Place::AtEnd { gap: span.gap_positions() },
             Some(split) => {
                 (span.gap_first, span.gap_pos) = (split.gap_first, split.gap_pos);
-                span.missing_at = split.missing_at.map(|at| at.min(missing_at));
+                span.expiry = split.expiry.map(|old| expiry.map_or(old, |new| old.narrowed(new)));
                 let pos = span.gap_positions().end;
                 (split.gap_first, split.gap_pos) = (number + 1, pos + 1);
                 Place::InGap { pos }
@@ -129,7 +129,7 @@ impl Series {
         let Some(span) = self.spans.get_mut(index).filter(|span| span.gap_first == span.run.first) else {
             return;
         };
-        span.missing_at = None;
+        span.expiry = None;
         if index > 0 {
             let Span { run, owed, .. } = self.spans.remove(index);
             let before = &mut self.spans[index - 1];
@@ -139,13 +139,13 @@ impl Series {
         }
     }
 
-    pub fn next_missing(&self) -> Option<Instant> {
-        self.spans.iter().filter_map(|span| span.missing_at).min()
+    pub fn expiries(&self) -> impl Iterator<Item = &Expiry> {
+        self.spans.iter().filter_map(|span| span.expiry.as_ref())
     }
 
     /// The positions of the gaps that are still awaited.
     pub fn pending(&self) -> impl Iterator<Item = Range<u64>> {
-        self.spans.iter().filter(|span| span.missing_at.is_some()).map(Span::gap_positions)
+        self.spans.iter().filter(|span| span.is_pending()).map(Span::gap_positions)
     }
 
     /// The positions of those of these numbers that stand in gaps.
@@ -158,21 +158,15 @@ impl Series {
         })
     }
 
-    pub fn is_pending_among(&self, numbers: &Range<u32>) -> bool {
-        self.spans.iter().any(|span| span.missing_at.is_some() && numbers.contains(&span.gap_first))
-    }
-
-    /// For what is still pending of a gap that had these numbers.
-    pub fn await_until(&mut self, numbers: &Range<u32>, missing_at: Instant) {
-        let parts = self.spans.iter_mut().filter(|span| numbers.contains(&span.gap_first));
-        parts.filter_map(|span| span.missing_at.as_mut()).for_each(|at| *at = missing_at);
-    }
-
-    /// The gaps that have just become missing.
-    pub fn give_up(&mut self, now: Instant) -> impl Iterator<Item = Range<u64>> {
-        let expired =
-            move |span: &mut Span| span.missing_at.take_if(|at| *at <= now).map(|_| span.gap_positions());
-        self.spans.iter_mut().filter_map(expired)
+    /// Returns the gaps whose lateness has changed, with the old and the new.
+    pub fn relabel(&mut self, judge: impl Fn(&Expiry) -> Lateness) -> Vec<(Range<u64>, [Lateness; 2])> {
+        let relabel = |span: &mut Span| {
+            let old = span.expiry?;
+            let new = judge(&old);
+            span.expiry = (new != Lateness::Ended).then(|| old.with_told(new));
+            (new != old.told).then(|| (span.gap_positions(), [old.told, new]))
+        };
+        self.spans.iter_mut().filter_map(relabel).collect()
     }
 
     /// The run that has this number is owed a receipt.

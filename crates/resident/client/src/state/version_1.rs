@@ -73,5 +73,6 @@ fn outgoing((about, (sent, expiry, lifetime), (sealed, is_accepted, is_expired))
         sealed,
         is_accepted,
         is_expired,
+        by_clocks: None,
     }
 }

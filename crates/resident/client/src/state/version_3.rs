@@ -1,12 +1,14 @@
 //! Rewrites the records of version 3, and those that the upgrades of earlier versions have just written.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
 
-use super::{Block, Conversation, Profile, Pursuit, Records, Table};
-use crate::clock::{Faith, NEVER_READ, Now, Utmost};
+use super::version_4::{CLOCK_ROW, OldBlock, OldInquiry, Utmost};
+use super::{Conversation, Profile, Pursuit, Records, Table};
+use crate::clock::{Faith, Now};
 use crate::{Error, Storage, wire};
 
 /// The writes join the next commit, so a crash leaves one version or the other.
@@ -25,23 +27,23 @@ pub fn upgrade<S: Storage>(records: &mut Records<S>) -> Result<(), Error> {
     Ok(())
 }
 
-const CLOCK_ROW: u64 = 2;
 /// The steady time, the wall clock, the faith in it, and the witness.
-type OldClock = (Instant, Instant, Faith, Option<(GatewayClock, Now)>);
+pub(super) type OldClock = (Instant, Instant, Faith, Option<(GatewayClock, Now)>);
 
 /// The utmost time begins at the steady time, in which blocks were kept.
 fn upgrade_times<S: Storage>(records: &mut Records<S>) -> Result<(), Error> {
-    if let Some((now, _, _, witness)) = records.find::<OldClock>(Table::Profile, CLOCK_ROW)? {
-        let utmost = Utmost::new(now, witness.map_or(now, |(_, then)| then.steady));
+    if let Some((now, ..)) = records.find::<OldClock>(Table::Profile, CLOCK_ROW)? {
+        let utmost: Utmost = (now, now, false, Duration::ZERO);
         records.append(
             Table::Profile,
             CLOCK_ROW,
-            &wire::encode(&(utmost, Instant::ZERO, now, NEVER_READ)),
+            &wire::encode(&(utmost, Instant::ZERO, now, Instant::ZERO)),
         )?;
     }
     for row in Table::Blocks.rows(&records.storage.keys()?) {
         let spans: Vec<Range<Instant>> = records.get(Table::Blocks, row)?;
-        let blocks = Vec::from_iter(spans.into_iter().map(|span| Block::new(span.start, span)));
+        let blocks: Vec<OldBlock> =
+            spans.into_iter().map(|span| (span.clone(), span.start, None, OldInquiry::Unasked)).collect();
         records.put(Table::Blocks, row, &blocks);
     }
     Ok(())

@@ -67,8 +67,8 @@ impl Handshake {
         bytes
     }
 
-    /// Since version 4, what its sender's clock read follows an answer, and then the start of the offer's key.
-    pub fn decode(mut bytes: &[u8]) -> Result<(Self, Written, Option<Print>), Discard> {
-        Ok((take(&mut bytes)?, Written::take(&mut bytes).unwrap_or(Written::Unknown), take(&mut bytes).ok()))
+    /// Since version 4, a date that nothing reads follows an answer, and then the start of the offer's key.
+    pub fn decode(mut bytes: &[u8]) -> Result<(Self, Option<Print>), Discard> {
+        Ok((take(&mut bytes)?, Written::take(&mut bytes).and_then(|_| take(&mut bytes)).ok()))
     }
 }

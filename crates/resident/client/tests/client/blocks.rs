@@ -1,4 +1,4 @@
-//! What was written in a block stays away, and nothing else does, whatever the clocks say.
+//! What comes in a block stays away. No clock throws away anything else, but any may label it.
 
 use harbor_bundle::app::GatewayClock;
 use harbor_bundle::{Class, Instant};
@@ -12,8 +12,14 @@ fn set_trust(world: &mut World, trust: Trust) {
     world.pump(B);
 }
 
+/// What is labelled stands in brackets.
 fn shown(world: &World) -> Vec<String> {
-    world.screen(B, A).into_iter().filter(|line| line.len() > 1).collect()
+    let (from, screen) = (world.card(A).key, world.screen(B, A));
+    let label = |(pos, line)| match world.history(B).contains(&Event::MayBeFromBlock { from, pos }) {
+        true => format!("({line})"),
+        false => line,
+    };
+    (1..).zip(screen).filter(|(_, line)| line.len() > 1).map(label).collect()
 }
 
 /// B's app is closed for this long, and then opens with no gateway in reach.
@@ -39,7 +45,14 @@ fn what_is_written_after_an_unblock_is_shown_whatever_the_two_clocks_say() {
         world.wait(secs(10));
         world.send(A, B, "after");
         world.flush();
-        assert_eq!(shown(&world), ["after"], "{wrong_s:?}");
+        world.wait(secs(3600));
+        world.send(A, B, "later");
+        world.flush();
+        assert_eq!(
+            shown(&world),
+            [if wrong_s == [-40, 0] { "after" } else { "(after)" }, "later"],
+            "{wrong_s:?}"
+        );
     }
 }
 
@@ -57,7 +70,11 @@ fn what_is_written_after_an_unblock_is_shown_though_the_app_was_closed_and_clock
         reopen_after(&mut world, 600, |world| _ = world.send(A, B, "after"));
         world.move_to(B, Some(HOME));
         world.flush();
-        assert_eq!(shown(&world), ["after"], "{flags}");
+        assert_eq!(
+            shown(&world),
+            [if device_loses || restarts_gateway && gateway_loses { "(after)" } else { "after" }],
+            "{flags}"
+        );
     }
 }
 
@@ -73,7 +90,7 @@ fn a_block_lasts_from_when_it_is_set_to_when_it_is_lifted_with_no_gateway_in_rea
         world.gateway_started = if restarts_gateway { world.now } else { world.gateway_started };
         world.move_to(B, Some(HOME));
         world.calm(3);
-        assert_eq!(shown(&world), ["before", "after"], "{seconds} {restarts_gateway}");
+        assert_eq!(shown(&world), ["before", "(during)", "after"], "{seconds} {restarts_gateway}");
     }
 }
 
@@ -103,7 +120,8 @@ fn a_gap_is_called_discarded_only_where_a_message_was() {
     assert_eq!(discarded(&world), [1]);
     world.hand(B, &unwanted);
     world.hand(B, &unwanted);
-    assert_eq!(discarded(&world), [1, 2]);
+    assert_eq!(discarded(&world), [1]);
+    assert_eq!(shown(&world), ["(comes after it)", "prompt"]);
     assert_eq!(world.screen(B, A)[2..], ["?", "prompt"]);
 }
 
@@ -132,7 +150,7 @@ fn a_block_that_version_3_recorded_still_holds() {
         world.restore(B, phone, false);
         world.send(A, B, "after");
         world.flush();
-        assert_eq!(shown(&world), ["after"], "{attached_s} {is_written_last}");
+        assert_eq!(shown(&world), ["(during)", "after"], "{attached_s} {is_written_last}");
     }
 }
 
@@ -178,7 +196,7 @@ fn a_clock_that_is_fast_at_an_offline_unblock_costs_no_later_message() {
         for is_counted in [true, false] {
             for class in [Class::Normal, Class::Emergency, Class::Bulk] {
                 let shown = shown_after_a_fast_unblock(fast_s, is_counted, class);
-                assert_eq!(shown, ["after"], "{fast_s} {is_counted} {class:?}");
+                assert_eq!(shown, ["(after)"], "{fast_s} {is_counted} {class:?}");
             }
         }
     }
@@ -208,16 +226,16 @@ fn shown_after_a_phone_unblocks_offline(class: Class, is_closed_again: bool) -> 
 }
 
 #[test]
-fn what_a_block_took_stays_away_if_the_steady_clock_has_run_since_an_offline_unblock() {
+fn what_was_written_before_an_offline_unblock_is_labelled() {
     for class in [Class::Normal, Class::Emergency] {
-        assert_eq!(shown_after_a_phone_unblocks_offline(class, false), [""; 0], "{class:?}");
+        for is_closed_again in [false, true] {
+            assert_eq!(
+                shown_after_a_phone_unblocks_offline(class, is_closed_again),
+                ["(during)"],
+                "{class:?}"
+            );
+        }
     }
-}
-
-#[test]
-#[should_panic(expected = "it is shown")]
-fn known_issue_a_text_from_a_block_stays_away_though_a_phone_is_closed_after_an_offline_unblock() {
-    assert!(shown_after_a_phone_unblocks_offline(Class::Normal, true).is_empty(), "it is shown");
 }
 
 /// A writes halfway through a block of two hours, and the nodes count none of the time until it has ended.
@@ -239,44 +257,21 @@ fn written_in_a_block(class: Class, waits_in_app: bool) -> World {
 }
 
 #[test]
-fn what_waited_in_a_closed_app_or_on_a_node_that_was_down_stays_away() {
-    for (class, waits_in_app) in [(Class::Normal, true), (Class::Normal, false), (Class::Bulk, true)] {
-        let mut world = written_in_a_block(class, waits_in_app);
-        world.calm(3);
-        world.send(A, B, "after");
-        world.calm(3);
-        assert_eq!(shown(&world), ["after"], "{class:?} {waits_in_app}");
-        assert!(world.history(B).contains(&Event::Discarded { from: world.card(A).key, positions: 1..2 }));
+fn what_waited_in_a_closed_app_or_on_a_node_that_was_down_is_labelled_and_confirmed() {
+    for class in [Class::Emergency, Class::Normal, Class::Bulk] {
+        for waits_in_app in [false, true] {
+            let mut world = written_in_a_block(class, waits_in_app);
+            world.send(A, B, "after");
+            world.flush();
+            assert_eq!(shown(&world), ["(during)", "after"], "{class:?} {waits_in_app}");
+            assert!(world.kept.is_empty());
+        }
     }
 }
 
-/// The text is an hour older than the unblock, which a clock that is slow by the answer's delay may or may not explain.
+/// Its recipient gets just what they do in the test above.
 #[test]
-fn an_answer_that_lay_on_a_node_that_was_down_counts_for_what_it_proves() {
-    for (delay_s, expected) in [(600, &[][..]), (3000, &[]), (3700, &["during"])] {
-        let mut world = written_in_a_block(Class::Normal, false);
-        let text = world.take_one();
-        assert!(!world.hand(B, &text));
-        let offer = world.take_one();
-        world.hand(A, &offer);
-        let answer = world.take_air().into_iter().find(|parcel| !parcel.is_message()).unwrap();
-        world.now += secs(delay_s);
-        world.hand(B, &Parcel { written: world.now, ..answer });
-        world.calm(3);
-        assert_eq!(shown(&world), expected, "{delay_s}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "it is shown")]
-fn known_issue_an_emergency_from_a_block_that_lay_on_a_node_that_was_down_stays_away() {
-    let mut world = written_in_a_block(Class::Emergency, false);
-    world.calm(3);
-    assert!(shown(&world).is_empty(), "it is shown");
-}
-
-#[test]
-fn a_text_that_only_a_slow_clock_puts_in_a_block_is_left_with_the_nodes_until_its_sender_answers() {
+fn a_text_that_only_a_slow_clock_puts_in_a_block_is_labelled_and_confirmed_at_once() {
     let mut world = World::on_devices(0);
     (world.wrong_s[A], world.gateway_wrong_s) = (-3600, -3600);
     world.restart(A);
@@ -284,14 +279,40 @@ fn a_text_that_only_a_slow_clock_puts_in_a_block_is_left_with_the_nodes_until_it
     world.wait(secs(7200));
     set_trust(&mut world, Trust::Accepted);
     let id = world.send(A, B, "after");
-    let text = world.take_one();
-    assert!(!world.hand(B, &text));
-    // The question is lost, and so is the app's own copy of the text.
-    world.take_air();
-    world.gateway_wrong_s = 0;
-    world.restart(B);
-    world.calm(70);
-    assert!(shown(&world) == ["after"] && world.is_delivered(A, id));
+    world.flush();
+    assert!(shown(&world) == ["(after)"] && world.is_delivered(A, id));
+}
+
+#[test]
+fn a_readers_clock_that_stays_wrong_labels_only_what_is_from_the_block() {
+    for wrong_s in [-86_400, -3600, 3600, 86_400] {
+        let mut world = World::friends();
+        world.wrong_s = vec![0, wrong_s, 0];
+        [A, B, C].into_iter().for_each(|who| world.restart(who));
+        set_trust(&mut world, Trust::Blocked);
+        world.wait(secs(100_000));
+        world.send(A, B, "during");
+        world.wait(secs(30));
+        set_trust(&mut world, Trust::Accepted);
+        world.air[0].written = world.now;
+        world.send(A, B, "after");
+        world.flush();
+        assert_eq!(shown(&world), ["(during)", "after"], "{wrong_s}");
+    }
+}
+
+#[test]
+fn a_new_text_that_has_the_number_of_a_discarded_one_is_shown() {
+    let mut world = World::friends();
+    let backup = world.backup(A);
+    set_trust(&mut world, Trust::Blocked);
+    world.send(A, B, "during");
+    world.flush();
+    set_trust(&mut world, Trust::Accepted);
+    world.restore(A, backup, false);
+    world.send(A, B, "after");
+    world.calm(3);
+    assert_eq!(shown(&world), ["after"]);
 }
 
 #[test]
@@ -304,7 +325,7 @@ fn a_sender_who_is_days_fast_with_their_gateway_loses_no_text_to_a_long_block() 
     world.restart(A);
     world.send(A, B, "after");
     world.flush();
-    assert_eq!(shown(&world), ["after"]);
+    assert_eq!(shown(&world), ["(after)"]);
 }
 
 #[test]
@@ -348,7 +369,7 @@ fn what_a_block_took_leaves_no_pending_gap_when_it_is_sealed_anew() {
 }
 
 #[test]
-fn a_sender_whose_clock_may_have_been_put_right_unseen_vouches_for_no_date() {
+fn a_sender_whose_clock_was_put_right_unseen_loses_no_text() {
     let mut world = World::on_devices(0);
     (world.wrong_s[A], world.gateway_wrong_s) = (-600, -600);
     world.restart(A);
@@ -360,5 +381,5 @@ fn a_sender_whose_clock_may_have_been_put_right_unseen_vouches_for_no_date() {
     world.restart(A);
     world.air.truncate(1);
     world.flush();
-    assert_eq!(shown(&world), ["after"]);
+    assert_eq!(shown(&world), ["(after)"]);
 }

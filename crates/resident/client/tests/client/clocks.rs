@@ -134,7 +134,11 @@ fn days_with_the_app_closed_count_once_a_gateway_bears_them_out() {
         [A, B].into_iter().for_each(|who| world.restart(who));
         world.move_to(A, Some(HOME));
         world.flush();
-        assert_eq!(world.fate(A, saved), ["accepted 1", "expired"]);
+        // Wall clocks alone end nothing.
+        assert_eq!(
+            world.fate(A, saved),
+            ["accepted 1", "expired", "delivered"][..2 + usize::from(restarts_gateway)]
+        );
         assert!(world.is_delivered(A, draft));
         assert!(resets_clock || last_age(&world, B).as_secs().abs_diff(20 * DAY as u64) <= 1);
     }

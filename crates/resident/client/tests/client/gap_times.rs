@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use harbor_bundle::app::Outlook;
 use harbor_bundle::{Class, Instant};
-use harbor_client::Draft;
+use harbor_client::{Draft, Event, Lateness, OverdueBy};
 
 use crate::world::*;
 
@@ -18,11 +18,12 @@ fn after_a_loss(world: &mut World) -> Parcel {
     world.take_one()
 }
 
-fn is_awaited_despite_an_overstated_age(mut world: World) {
+fn is_awaited_despite_an_overstated_age(mut world: World, meanwhile: Lateness) {
     let mut next = after_a_loss(&mut world);
     next.written = Instant::ZERO + (next.written - Instant::ZERO).saturating_sub(71 * HOUR);
     assert!(world.hand(B, &next));
     world.wait(Draft::DEFAULT_LIFETIME - HOUR / 2);
+    assert_eq!(world.lateness(B), meanwhile);
     assert_ne!(world.screen(B, A), ["-", "next"], "it is missing early");
     world.wait(2 * HOUR);
     assert_eq!(world.screen(B, A), ["-", "next"]);
@@ -33,40 +34,52 @@ fn an_overstated_age_makes_no_gap_missing_early() {
     for outlook in [Outlook::Fast, BUSY] {
         let mut world = World::on_devices(0);
         world.outlook = outlook;
-        is_awaited_despite_an_overstated_age(world);
+        is_awaited_despite_an_overstated_age(world, Lateness::InTime);
     }
 }
 
 #[test]
-#[should_panic(expected = "it is missing early")]
-fn known_issue_an_overstated_age_makes_no_gap_missing_early_between_wrong_clocks() {
-    is_awaited_despite_an_overstated_age(World::on_devices(-7200));
+fn an_overstated_age_makes_no_gap_missing_early_between_wrong_clocks() {
+    is_awaited_despite_an_overstated_age(World::on_devices(-7200), Lateness::Overdue(OverdueBy::Age));
 }
 
-/// Hours pass in which the two apps reach each other, though the lost message never comes.
-fn stay_in_touch(world: &mut World, hours: u32) {
-    for _ in 0..hours * 2 {
-        world.wait(HOUR / 2);
-        world.air.retain(|parcel| !parcel.is_message());
-        world.flush();
-    }
-}
-
+/// An outage and a sender who is slow with their gateway give the recipient the same bytes.
 #[test]
-fn the_senders_answer_tells_a_long_outage_from_a_slow_clock() {
-    for (slow_hours, outage_hours) in [(0, 10), (0, 48), (0, 65), (2, 0), (24, 0), (48, 0), (-120, 0)] {
+fn a_date_makes_a_gap_overdue_and_only_the_apps_own_count_ends_it() {
+    for (slow_hours, outage_hours) in [(0, 10), (0, 24), (0, 48), (0, 65), (2, 0), (24, 0), (48, 0)] {
         let mut world = World::on_devices(0);
-        (world.wrong_s[A], world.gateway_wrong_s) = (-3600 * slow_hours, -3600 * slow_hours);
+        let wrong_s = -3600 * i64::from(slow_hours);
+        (world.wrong_s[A], world.gateway_wrong_s) = (wrong_s, wrong_s);
         world.restart(A);
         let next = after_a_loss(&mut world);
         world.wait(outage_hours * HOUR);
         assert!(world.hand(B, &Parcel { written: world.now, ..next }));
         world.gateway_wrong_s = 0;
         world.restart(B);
-        stay_in_touch(&mut world, 71 - outage_hours);
-        assert_eq!(world.screen(B, A), ["?", "next"], "{slow_hours} {outage_hours}");
-        stay_in_touch(&mut world, 2);
-        assert_eq!(world.screen(B, A), ["-", "next"], "{slow_hours} {outage_hours}");
+        let (hours, presumed): (u32, _) = (slow_hours + outage_hours, Lateness::Presumed(OverdueBy::Date));
+        for (wait_hours, lateness) in
+            [(71 - hours, Lateness::InTime), (2, presumed), (hours - 2, presumed), (2, Lateness::Ended)]
+        {
+            world.wait(wait_hours * HOUR);
+            assert_eq!(world.lateness(B), lateness, "{slow_hours} {outage_hours}");
+        }
+        assert_eq!(world.history(B).iter().filter(|event| matches!(event, Event::Missing { .. })).count(), 1);
+    }
+}
+
+#[test]
+fn a_date_that_is_over_a_lifetime_off_only_labels_a_gap() {
+    for wrong_s in [-5 * 86_400, 5 * 86_400] {
+        let mut world = World::on_devices(0);
+        (world.wrong_s[A], world.gateway_wrong_s) = (wrong_s, wrong_s);
+        world.restart(A);
+        let next = after_a_loss(&mut world);
+        assert!(world.hand(B, &next));
+        world.wait(71 * HOUR);
+        assert_eq!(world.lateness(B), Lateness::Overdue(OverdueBy::Date));
+        assert_eq!(world.screen(B, A), ["?", "next"]);
+        world.wait(2 * HOUR);
+        assert_eq!(world.screen(B, A), ["-", "next"]);
     }
 }
 
@@ -87,21 +100,8 @@ fn a_gap_turns_missing_on_time_after_an_outage_of_hours() {
 }
 
 #[test]
-#[should_panic(expected = "it is still pending")]
-fn known_issue_a_gap_turns_missing_on_time_after_an_outage_of_two_days() {
+fn a_gap_turns_missing_on_time_after_an_outage_of_two_days() {
     turns_missing_on_time_after(48 * HOUR);
-}
-
-#[test]
-#[should_panic(expected = "it is missing early")]
-fn known_issue_a_sender_who_is_a_day_slow_with_their_gateway_has_no_gap_called_missing_early() {
-    let mut world = World::on_devices(0);
-    (world.wrong_s[A], world.gateway_wrong_s) = (-86_400, -86_400);
-    world.restart(A);
-    let next = after_a_loss(&mut world);
-    assert!(world.hand(B, &next));
-    world.wait(60 * HOUR);
-    assert_ne!(world.screen(B, A), ["-", "next"], "it is missing early");
 }
 
 /// B has confirmed a text, and has then gone back to before it.

@@ -1,9 +1,7 @@
 //! Cards, strangers, blocking, changed keys, moves, and a desk that everyone writes to.
 
 use harbor_bundle::{Class, ResidentKey};
-use harbor_client::{
-    Card, CardError, Client, Draft, Error, Event, PrintedCard, Storage, Trust, safety_number,
-};
+use harbor_client::{Card, CardError, Client, Draft, Error, Event, PrintedCard, Trust, safety_number};
 use harbor_region::{NodeId, OperatorId, Region};
 use rand::{RngExt, SeedableRng};
 
@@ -107,7 +105,7 @@ fn a_stranger_is_shown_until_blocked() {
 }
 
 #[test]
-fn texts_by_radio_from_a_blocks_last_minutes_stay_unshown_however_fresh_their_copies_look() {
+fn texts_by_radio_from_a_blocks_last_minutes_are_discarded_or_labelled_however_fresh_their_copies_look() {
     let mut world = World::friends();
     world.outlook = BUSY;
     let key = world.card(A).key;
@@ -122,9 +120,6 @@ fn texts_by_radio_from_a_blocks_last_minutes_stay_unshown_however_fresh_their_co
     world.wait(secs(10));
     world.apps[B].set_trust(world.now, &key, Trust::Accepted).unwrap();
     world.pump(B);
-    // The record as version 3 stores it: one run, its block's start, its series and its two numbers.
-    let stored = [1, 128, 128, 226, 196, 242, 162, 153, 3, 0, 1, 3];
-    assert_eq!(world.backup(B).records.get(6 << 56).unwrap().unwrap(), stored);
     world.restart(B);
     world.wait(secs(10));
     for parcel in unwanted {
@@ -132,8 +127,9 @@ fn texts_by_radio_from_a_blocks_last_minutes_stay_unshown_however_fresh_their_co
     }
     world.send(A, B, "wanted");
     world.flush();
-    let texts = world.history(B).iter().filter(|event| matches!(event, Event::Shown { .. })).count();
-    assert!(texts == 1 && world.screen(B, A).ends_with(&["wanted".into()]));
+    assert_eq!(world.screen(B, A), ["?", "two", "?", "wanted"]);
+    let labelled = world.history(B).iter().filter(|event| matches!(event, Event::MayBeFromBlock { .. }));
+    assert_eq!(Vec::from_iter(labelled), [&Event::MayBeFromBlock { from: key, pos: 2 }]);
 }
 
 #[test]

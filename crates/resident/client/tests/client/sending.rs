@@ -178,7 +178,7 @@ fn storage_that_is_foreign_newer_or_damaged_is_an_error() {
         Client::open(identity(who), phone, [0; 32], world.now).err()
     };
     assert!(matches!(open(B, 0, None), Some(Error::WrongIdentity)));
-    assert!(matches!(open(A, 0, Some(vec![5])), Some(Error::Version(5))));
+    assert!(matches!(open(A, 0, Some(vec![6])), Some(Error::Version(6))));
     for key in world.backup(A).keys().unwrap().into_iter().take(3) {
         let value = world.backup(A).get(key).unwrap().unwrap();
         for length in 0..value.len() {
@@ -201,7 +201,7 @@ fn the_records_of_version_3_do_not_change_but_for_their_version_and_open() {
     let mut world = World::friends();
     let mut phone = world.backup(A);
     let mut profile = phone.get(0).unwrap().unwrap();
-    assert_eq!(std::mem::replace(&mut profile[0], 3), 4);
+    assert_eq!(std::mem::replace(&mut profile[0], 3), 5);
     phone.commit([(0, Some(profile))].into(), &[]).unwrap();
     assert_eq!(hash_of(&phone), "0e4709d454d5efeb");
     world.restore(A, phone, false);

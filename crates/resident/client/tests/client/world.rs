@@ -10,7 +10,7 @@ use harbor_bundle::app::{
 };
 use harbor_bundle::{BundleId, Class, Envelope, Instant, Kind, ResidentKey};
 use harbor_client::{
-    Body, Card, Client, Draft, Event, Identity, MemoryStorage, MessageId, Now, RecordKey, Storage,
+    Body, Card, Client, Draft, Event, Identity, Lateness, MemoryStorage, MessageId, Now, RecordKey, Storage,
     StorageError, Writes,
 };
 use harbor_region::{NodeId, Plan};
@@ -431,6 +431,14 @@ impl World {
                 Event::Missing { from, positions } if is_theirs(from) => {
                     (positions.clone(), Some("-".into()))
                 }
+                Event::GapOverdue { from, positions, lateness } if is_theirs(from) => {
+                    for line in &mut screen[positions.start as usize - 1..positions.end as usize - 1] {
+                        line.iter_mut()
+                            .filter(|it| *it == "-" && !lateness.is_reported())
+                            .for_each(|it| *it = "?".into());
+                    }
+                    continue;
+                }
                 Event::Vacant { from, pos } if is_theirs(from) => (*pos..pos + 1, None),
                 _ => continue,
             };
@@ -464,6 +472,16 @@ impl World {
             _ => None,
         });
         told.collect()
+    }
+
+    /// The latest word on whether a message or a gap is overdue.
+    pub fn lateness(&self, who: usize) -> Lateness {
+        let told = self.history(who).iter().rev().find_map(|event| match event {
+            Event::Overdue { lateness, .. } | Event::GapOverdue { lateness, .. } => Some(*lateness),
+            Event::Expired { .. } | Event::Missing { .. } => Some(Lateness::Ended),
+            _ => None,
+        });
+        told.unwrap_or_default()
     }
 
     pub fn is_delivered(&self, who: usize, id: MessageId) -> bool {

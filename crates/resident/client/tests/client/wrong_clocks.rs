@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use harbor_bundle::{Class, Instant};
-use harbor_client::{Draft, Event};
+use harbor_client::{Draft, Event, Lateness, OverdueBy};
 use harbor_region::{Plan, Region};
 
 use crate::world::*;
@@ -158,28 +158,80 @@ fn what_has_expired_in_an_old_backup_leaves_no_gap() {
 }
 
 #[test]
-#[should_panic(expected = "it is not reported expired")]
-fn known_issue_a_clock_that_is_put_back_two_days_while_the_app_is_closed_makes_no_expiry_later() {
+fn a_clock_that_is_put_back_while_the_app_is_closed_leaves_a_text_overdue_by_the_gateways() {
     let mut world = World::on_devices(0);
     world.wrong_s[A] = 2 * DAY;
     world.restart(A);
-    let id = world.send(A, B, "are you there?");
+    world.send(A, B, "are you there?");
     switch_off(&mut world, 4);
     world.wrong_s[A] = 0;
     world.restart(A);
-    assert_eq!(world.fate(A, id), ["accepted 1", "expired"], "it is not reported expired");
+    assert_eq!(world.lateness(A), Lateness::Overdue(OverdueBy::Gateway));
+}
+
+/// Both ends of a lost text are told the same.
+fn assert_both(world: &World, lateness: Lateness) {
+    assert_eq!([A, B].map(|who| world.lateness(who)), [lateness; 2]);
+    assert_eq!(world.screen(B, A), [if lateness.is_reported() { "-" } else { "?" }, "prompt"]);
 }
 
 /// No steady clock counts the four days.
 #[test]
-#[should_panic(expected = "it is not reported expired")]
-fn known_issue_a_phone_that_opens_out_of_reach_reports_an_expiry_on_time() {
+fn a_phone_that_opens_out_of_reach_says_at_once_what_is_overdue_until_a_gateway_disproves_it() {
     let mut world = World::on_devices(0);
-    let id = world.send(A, B, "are you there?");
+    overtake(&mut world);
+    for who in [A, B] {
+        world.move_to(who, None);
+        world.wrong_s[who] = 4 * DAY;
+        world.restart(who);
+    }
+    assert_both(&world, Lateness::Overdue(OverdueBy::Device));
+    [A, B].into_iter().for_each(|who| world.move_to(who, Some(HOME)));
+    assert_both(&world, Lateness::InTime);
+}
+
+#[test]
+fn a_label_follows_the_clocks_and_a_text_is_sent_until_its_lifetime_has_been_counted() {
+    let mut world = World::on_devices(0);
+    overtake(&mut world);
+    let both = OverdueBy::DeviceAndGateway;
+    for (device_days, gateway_days, lateness) in [
+        (4, 0, Lateness::Overdue(OverdueBy::Device)),
+        (0, 0, Lateness::InTime),
+        (0, 4, Lateness::Overdue(OverdueBy::Gateway)),
+        (0, 0, Lateness::InTime),
+        (4, 4, Lateness::Presumed(both)),
+        (0, 4, Lateness::Overdue(OverdueBy::Gateway)),
+        (0, 0, Lateness::InTime),
+    ] {
+        (world.gateway_wrong_s, world.gateway_started) = (gateway_days * DAY, world.now);
+        world.kept.clear();
+        for who in [A, B] {
+            world.wrong_s[who] = device_days * DAY;
+            world.restart(who);
+        }
+        assert_both(&world, lateness);
+        let ages = Vec::from_iter(world.kept.values().map(|parcel| world.now - parcel.written));
+        assert!(matches!(ages[..], [age] if age < secs(60)), "{ages:?}");
+        world.wait(secs(1));
+    }
+    world.wait(Draft::DEFAULT_LIFETIME);
+    assert_both(&world, Lateness::Ended);
+    assert!(world.kept.is_empty());
+}
+
+/// All is as if the device had slept for two hours.
+#[test]
+fn a_device_that_is_set_ahead_between_two_gateways_calls_a_text_overdue_and_delivers_it() {
+    let mut world = World::on_devices(0);
+    let id = world.send_as(A, B, Class::Normal, "the road is open", secs(1800));
     world.move_to(A, None);
-    world.wrong_s[A] = 4 * DAY;
-    world.restart(A);
-    assert_eq!(world.fate(A, id), ["accepted 1", "expired"], "it is not reported expired");
+    (world.wrong_s[A], world.gateway_wrong_s, world.gateway_started) = (7200, 7200, world.now);
+    (world.air, world.kept) = Default::default();
+    world.move_to(A, Some(harbor_region::NodeId(1)));
+    assert_eq!(world.lateness(A), Lateness::Presumed(OverdueBy::DeviceAndGateway));
+    world.flush();
+    assert!(world.screen(B, A) == ["the road is open"] && world.is_delivered(A, id));
 }
 
 /// A device and its gateway are five days slow, and are put right as both restart.
@@ -197,8 +249,24 @@ fn slow_together() -> (World, harbor_client::MessageId) {
 #[test]
 fn a_text_arrives_although_clocks_that_were_slow_together_say_that_it_has_expired() {
     let (mut world, id) = slow_together();
+    assert_eq!(world.lateness(A), Lateness::Presumed(OverdueBy::DeviceAndGateway));
+    (world.air, world.kept) = Default::default();
     world.restart(A);
     world.calm(1);
     assert_eq!(world.screen(B, A), ["the road is open"]);
     assert!(world.is_delivered(A, id) && world.kept.is_empty());
+}
+
+#[test]
+fn a_draft_that_has_lain_in_a_closed_app_is_overdue_and_still_goes() {
+    let mut world = World::on_devices(0);
+    world.move_to(A, None);
+    world.restart(A);
+    let id = world.send(A, B, "are you there?");
+    switch_off(&mut world, 4);
+    world.restart(A);
+    assert_eq!(world.lateness(A), Lateness::Overdue(OverdueBy::Device));
+    world.move_to(A, Some(HOME));
+    world.flush();
+    assert_eq!(world.fate(A, id), ["accepted 1", "delivered"]);
 }

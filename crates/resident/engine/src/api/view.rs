@@ -211,6 +211,12 @@ pub struct Message {
     /// The resident's name for the contact, or empty.
     pub name: String,
     pub state: State,
+    /// Whose word it is that its lifetime has passed. Until the app has counted that, it is still sent or awaited.
+    pub overdue: Option<Overdue>,
+    /// Theirs, and some clock says that it was written while they were blocked.
+    pub may_be_from_block: bool,
+    /// What a line of [`State::Folded`] holds, in place of `text` and `file`.
+    pub folded: Option<Folded>,
     /// How many messages the line stands for. Only a long gap has more than one.
     pub count: u32,
     /// Unix time at which it was written here, or came here.
@@ -242,6 +248,26 @@ pub struct Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(rename_all = "snake_case")]
+pub enum Overdue {
+    Device,
+    Gateway,
+    DeviceAndGateway,
+    /// The sender's date on the message after a gap.
+    Date,
+    /// The time that the nodes have counted on that message.
+    Age,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
+pub struct Folded {
+    pub text: Option<String>,
+    pub file: Option<File>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(ts_rs::TS))]
+#[serde(rename_all = "snake_case")]
 pub enum State {
     /// Ours, and only on this device.
     Waiting,
@@ -260,6 +286,8 @@ pub enum State {
     Colleagues,
 
     Received,
+    /// Theirs, and kept out of sight, as it may have been written while they were blocked. No emergency is.
+    Folded,
     /// Theirs and authentic, but not packed as any sound app would.
     Unreadable,
     /// They sent a message here that has not come yet.
@@ -270,7 +298,7 @@ pub enum State {
     Elsewhere,
     /// A gap from before the sender began afresh. Its message may be sent again further down.
     Superseded,
-    /// A gap from a time when they were blocked.
+    /// A gap whose message came while they were blocked.
     Discarded,
     /// This gap proved to be none, or this line was erased. Only [`super::Command::Changes`] tells of it.
     Vacant,

@@ -96,6 +96,9 @@ impl Engine {
             }
             _ => self.send(&original.contact, label.of_copy(), &content)?,
         };
+        if original.overdue.is_some() {
+            self.cancel(id)?;
+        }
         self.store.mark_resent(id)?;
         Ok(copy)
     }

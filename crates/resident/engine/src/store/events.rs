@@ -35,6 +35,7 @@ impl Store {
             Event::Accepted { id, .. } => self.advance(*id, State::Saved, None, revisions),
             Event::Delivered { id } => self.advance(*id, State::Delivered, None, revisions),
             Event::Expired { id, .. } => self.advance(*id, State::Expired, None, revisions),
+            Event::Overdue { id, lateness } => self.label_message(*id, *lateness, revisions),
             Event::Demoted { id } => {
                 let sql = "UPDATE message SET is_demoted = 1, revision = ? WHERE label = ?";
                 self.run(sql, (revisions.take(), id.0.cast_signed()))
@@ -54,6 +55,12 @@ impl Store {
                 let id = self.put_theirs(from, *pos, State::Received, revisions)?;
                 self.fill(id, body, Some(*age))
             }
+            Event::MayBeFromBlock { from, pos } => {
+                let sql = "UPDATE message SET may_be_from_block = 1,
+                    state = iif(state = 'received' AND NOT (is_emergency OR is_agreement), 'folded', state)
+                    WHERE contact = ? AND pos = ?";
+                self.run(sql, (hex::encode(from.0), pos.cast_signed()))
+            }
             Event::Pending { from, positions } => {
                 self.open_gap(from, positions.clone(), self.kind_of_gap(from)?, revisions)
             }
@@ -66,6 +73,9 @@ impl Store {
                 [State::Pending, State::Superseded].into_iter().chain(unexplained).try_for_each(|old| {
                     self.change_gap(from, positions.clone(), (old, State::Missing), revisions)
                 })
+            }
+            Event::GapOverdue { from, positions, lateness } => {
+                self.label_gap(from, positions.clone(), *lateness, revisions)
             }
             Event::Awaited { from, positions } => {
                 self.change_gap(from, positions.clone(), (State::Elsewhere, State::Pending), revisions)
@@ -141,7 +151,7 @@ impl Store {
         };
         let sql = "INSERT INTO message (contact, label, pos, state, at_ms, written_at_ms, revision)
             VALUES (?1, ?2, ?3, ?4, ?5, ?5, ?6) ON CONFLICT (contact, pos) DO UPDATE
-            SET state = ?4, revision = ?6 RETURNING id";
+            SET state = ?4, overdue = NULL, revision = ?6 RETURNING id";
         let params = (hex::encode(contact.0), label, pos, Spelt(state), self.now_ms.get(), revision);
         self.db.prepare_cached(sql)?.query_row(params, |row| row.get(0))
     }
@@ -186,7 +196,7 @@ impl Store {
         refusal: Option<Refusal>,
         revisions: &mut Revisions,
     ) -> rusqlite::Result<()> {
-        let sql = "UPDATE message SET state = ?, refusal = ?, revision = ? WHERE label = ?";
+        let sql = "UPDATE message SET state = ?, overdue = NULL, refusal = ?, revision = ? WHERE label = ?";
         self.run(sql, (Spelt(state), refusal.map(Spelt), revisions.take(), id.0.cast_signed()))
     }
 
@@ -260,6 +270,43 @@ mod tests {
             store.commit(Writes::new(), &[event])?;
             let message = store.messages(&to.key, None, 1)?.remove(0);
             assert_eq!((message.state, message.refusal.is_some()), (state, says_why));
+        }
+        Ok(())
+    }
+
+    #[test]
+    fn a_text_that_a_later_one_has_overtaken_is_no_wait() -> Result<(), StorageError> {
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
+        let (to, body) =
+            (Card { key: ResidentKey([1; 32]), home: NodeId(0) }, Body::pack(Class::Normal, b"text"));
+        for id in [1, 2].map(MessageId) {
+            let draft = Draft { id, to, body: body.clone(), lifetime: Draft::DEFAULT_LIFETIME };
+            store.commit(
+                Writes::new(),
+                &[Event::Queued { draft, at: Instant::ZERO }, Event::Accepted { id, pos: id.0 }],
+            )?;
+        }
+        store.set_clock(Instant::ZERO + Duration::from_secs(600));
+        assert_eq!(store.waits(Some(to.key))?.text_s, 600);
+        store.commit(Writes::new(), &[Event::Delivered { id: MessageId(2) }])?;
+        assert_eq!(store.waits(Some(to.key))?.text_s, 0);
+        Ok(())
+    }
+
+    #[test]
+    fn what_may_be_from_a_block_is_folded_unless_it_is_an_emergency() -> Result<(), StorageError> {
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
+        let from = ResidentKey([1; 32]);
+        for (pos, class, state) in [(1, Class::Normal, State::Folded), (2, Class::Emergency, State::Received)]
+        {
+            let shown = Event::Shown { from, pos, body: Body::pack(class, b"text"), age: Duration::ZERO };
+            store.commit(Writes::new(), &[shown, Event::MayBeFromBlock { from, pos }])?;
+            let line = store.messages(&from, None, 1)?.remove(0);
+            assert_eq!(
+                (line.state, line.may_be_from_block, line.text.is_none()),
+                (state, true, state == State::Folded)
+            );
+            assert_eq!(line.folded.map_or(line.text, |folded| folded.text).as_deref(), Some("text"));
         }
         Ok(())
     }

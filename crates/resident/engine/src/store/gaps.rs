@@ -106,7 +106,7 @@ impl Store {
             (hex::encode(from.0), positions.start.cast_signed(), positions.end.cast_signed(), Spelt(old));
         for id in self.rows(sql, params, |row| row.get::<_, i64>(0))? {
             self.run(
-                "UPDATE message SET state = ?, revision = ? WHERE id = ?",
+                "UPDATE message SET state = ?, overdue = NULL, revision = ? WHERE id = ?",
                 (Spelt(state), revisions.take(), id),
             )?;
         }
@@ -138,8 +138,8 @@ impl Store {
         let Some((id, last, count)) = line.filter(|&(_, last, count)| count > 1 && last - count < pos) else {
             return Ok(());
         };
-        let sql = "INSERT INTO message (id, contact, pos, count, state, at_ms, written_at_ms, revision)
-            SELECT id - pos + ?2, contact, ?2, ?3, state, at_ms, written_at_ms, ?4 FROM message WHERE id = ?1
+        let sql = "INSERT INTO message (id, contact, pos, count, state, overdue, at_ms, written_at_ms, revision)
+            SELECT id - pos + ?2, contact, ?2, ?3, state, overdue, at_ms, written_at_ms, ?4 FROM message WHERE id = ?1
             ON CONFLICT DO UPDATE SET count = ?3, revision = ?4";
         let mut before = last - count;
         let ends = after.iter().map(|end| end.cast_signed()).chain([last]);

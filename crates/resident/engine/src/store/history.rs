@@ -7,7 +7,7 @@ use rusqlite::{Params, Row};
 
 use super::queue::CALLERS;
 use super::{Spelt, Store};
-use crate::api::{Attention, Call, Label, Message, PAGE_ROWS, Stage, State};
+use crate::api::{Attention, Call, Folded, Label, Message, PAGE_ROWS, Stage, State};
 use crate::words::Query;
 
 /// An emergency text may go to several people at once, and has been confirmed if any of them has it.
@@ -87,7 +87,7 @@ impl Store {
 
     /// The newest first. There is no index of words, as it would keep traces of what has been erased.
     pub fn search(&self, query: &Query, skip: u32) -> rusqlite::Result<Vec<Message>> {
-        let sql = "SELECT id, coalesce(text, file ->> 'name', '') FROM message ORDER BY id DESC";
+        let sql = "SELECT id, coalesce(text, file ->> 'name', '') FROM message WHERE state != 'folded' ORDER BY id DESC";
         let mut scan = self.db.prepare_cached(sql)?;
         let hits =
             scan.query_map([], |row| query.finds(row.get_ref(1)?.as_str()?).then(|| row.get(0)).transpose())?;
@@ -101,7 +101,8 @@ impl Store {
                 (SELECT coalesce(given_name, name) FROM contact WHERE key = message.contact), ''),
                 state, at_ms, travelled_s, is_emergency, text, file, refusal, written_at_ms, is_open,
                 handled_at_ms, is_resent, count, is_demoted, is_agreement, call, author,
-                (SELECT home FROM contact WHERE key = message.contact), clock_ahead_ms FROM message WHERE {clause}"
+                (SELECT home FROM contact WHERE key = message.contact), clock_ahead_ms, overdue, may_be_from_block
+                FROM message WHERE {clause}"
         );
         self.rows(&sql, params, |row| {
             let mut message = read_message(row)?;
@@ -110,6 +111,9 @@ impl Store {
             }
             if let Some(call) = &mut message.call {
                 call.clock_ahead_ms = row.get("clock_ahead_ms")?;
+            }
+            if message.state == State::Folded {
+                message.folded = Some(Folded { text: message.text.take(), file: message.file.take() });
             }
             Ok(message)
         })
@@ -144,8 +148,11 @@ impl Store {
         self.value(sql, [])
     }
 
+    /// A text that a later one has overtaken, as after a block, says nothing of the way to its recipient.
     pub fn waits(&self, key: Option<ResidentKey>) -> rusqlite::Result<Waits> {
-        let sql = "SELECT min(written_at_ms), min(written_at_ms) FILTER (WHERE is_emergency AND (?1 IS NOT NULL
+        let sql = "SELECT min(written_at_ms) FILTER (WHERE id > coalesce((SELECT id FROM message
+                    WHERE contact = ?1 AND state = 'delivered' AND NOT is_emergency ORDER BY id DESC LIMIT 1), 0)),
+                min(written_at_ms) FILTER (WHERE is_emergency AND (?1 IS NOT NULL
                 OR call IS NOT NULL OR NOT EXISTS (SELECT 1 FROM message AS copy WHERE copy.state = 'delivered'
                     AND copy.id BETWEEN message.id - ?2 AND message.id + ?2 AND copy.text = message.text)))
             FROM message INDEXED BY message_unconfirmed
@@ -185,6 +192,9 @@ fn cleared(id: i64) -> Message {
         contact: String::new(),
         name: String::new(),
         state: State::Vacant,
+        overdue: None,
+        may_be_from_block: false,
+        folded: None,
         count: 1,
         at_ms: 0,
         written_at_ms: 0,
@@ -210,6 +220,9 @@ fn read_message(row: &Row<'_>) -> rusqlite::Result<Message> {
         contact: row.get(2)?,
         name: row.get(3)?,
         state: row.get::<_, Spelt<_>>(4)?.0,
+        overdue: row.get::<_, Option<Spelt<_>>>("overdue")?.map(|by| by.0),
+        may_be_from_block: row.get("may_be_from_block")?,
+        folded: None,
         at_ms: row.get(5)?,
         travelled_s: row.get(6)?,
         is_emergency: row.get(7)?,

@@ -11,6 +11,7 @@ use crate::api::Mark;
 /// Nothing is erased that may still change, or that somebody must still deal with. Nor is a desk's log,
 /// which the third parameter asks for, nor the resident's own open call since the fourth.
 const IS_SETTLED: &str = "state NOT IN ('waiting', 'saved', 'pending') AND NOT is_open
+    AND NOT (state = 'expired' AND overdue IS NOT NULL)
     AND NOT (state = 'delivered' AND call IS NOT NULL AND call ->> 'stage' != 'closed' AND at_ms > ?4)
     AND NOT (?3 AND is_emergency AND state = 'received')";
 

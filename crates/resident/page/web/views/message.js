@@ -28,14 +28,18 @@ const PHOTO_REM = 18;
 /**
  * @param {Message} message
  * @param {number} count How many of its kind stand in a row
+ * @param {() => void} unfold
  */
-export function noticeLine(message, count) {
-  const sign = icon(
-    { pending: "clock", restored: "info", elsewhere: "info", superseded: "info", discarded: "info" }[
-      String(message.state)
-    ] ?? (message.is_agreement ? "check" : "alert"),
+export function noticeLine(message, count, unfold) {
+  const kind = message.overdue ? "pending" : message.state;
+  const isRemark = ["restored", "elsewhere", "superseded", "discarded", "folded"].includes(kind);
+  const item = el(
+    "li",
+    { className: `notice ${kind}` },
+    icon(kind === "pending" ? "clock" : isRemark ? "info" : message.is_agreement ? "check" : "alert"),
+    notice(message, count),
+    kind === "folded" && button(t("Show"), unfold, "inside"),
   );
-  const item = el("li", { className: `notice ${message.state}` }, sign, notice(message, count));
   item.dataset.id = String(message.id);
   return item;
 }
@@ -66,6 +70,7 @@ export function bubble(message, setting) {
         handled_at_ms ? ` · ${t("Closed")} ${clock(handled_at_ms)}` : "",
       ),
     !own && message.author && el("strong", { className: "author", dir: "auto" }, message.author),
+    message.may_be_from_block && el("strong", { className: "author" }, t("May have been written while blocked")),
     text !== null && el("p", { className: "text", dir: "auto" }, text),
     !own && text !== null && /HARBOR\d:/.test(text) && button(t("Add this card"), () => showAddContact(text), "inside"),
     file && attachment(message, file, setting),
@@ -73,6 +78,7 @@ export function bubble(message, setting) {
     facts(message, setting),
     file && state === "waiting" && button(t("Cancel"), () => ask("cancel", { message: id }), "inside"),
     state === "waiting" && message.refusal && el("p", { className: "failure" }, sentence(message.refusal.reason)),
+    state === "saved" && message.overdue && el("p", { className: "failure" }, own?.meaning),
     message.is_demoted &&
       state === "saved" &&
       el(

@@ -141,6 +141,18 @@ export class Thread {
     await turn.finally(() => (this.#isPaging = false));
   }
 
+  /** The revision at which the resident asked to see what is folded. */
+  #unfoldedAt = -1;
+
+  /**
+   * @param {import("../types.js").Message} message
+   * @returns {import("../types.js").Message}
+   */
+  #unfolded(message) {
+    const { folded, revision } = message;
+    return folded && revision <= this.#unfoldedAt ? { ...message, ...folded, state: "received" } : message;
+  }
+
   /** Works back from the end, as a message that filled a gap belongs to the day of the one after it. */
   #paint() {
     if (current !== this) return;
@@ -148,10 +160,14 @@ export class Thread {
     const items = new Map();
     const add = (/** @type {string} */ look, /** @type {() => HTMLElement} */ make) =>
       items.set(look, this.#items.get(look) ?? make());
-    const messages = this.#lines.messages.filter(({ state }) => state !== "vacant");
+    const messages = this.#lines.messages.filter(({ state }) => state !== "vacant").map((it) => this.#unfolded(it));
+    const unfold = () => {
+      this.#unfoldedAt = this.revision;
+      this.#paint();
+    };
     // A stranger's picture is not put before the resident's eyes unasked, but a desk needs to see it.
     const showsPictures = !["stranger", "blocked"].includes(this.#conversation.trust) || Boolean(status().me?.is_desk);
-    const album = () => this.#lines.messages.filter(({ file }) => file?.picture);
+    const album = () => this.#lines.messages.map((it) => this.#unfolded(it)).filter(({ file }) => file?.picture);
     let [placedMs, count] = [Infinity, 0];
     for (let at = messages.length - 1; at >= 0; at--) {
       const [message, previous] = [messages[at], messages[at - 1]];
@@ -160,8 +176,8 @@ export class Thread {
       count += message.count;
       if (notice(message) && previous && notice(previous, 1) === notice(message, 1)) continue;
       const setting = { isLate, dayMs: placedMs, showsPictures, album };
-      const look = `${message.id} ${message.revision} ${message.handled_at_ms} ${count} ${language} ${+onWall(message.at_ms)} ${showsPictures && Boolean(message.file)}`;
-      add(look, () => (notice(message) ? noticeLine(message, count) : bubble(message, setting)));
+      const look = `${message.id} ${message.revision} ${message.state} ${message.handled_at_ms} ${count} ${language} ${+onWall(message.at_ms)} ${showsPictures && Boolean(message.file)}`;
+      add(look, () => (notice(message) ? noticeLine(message, count, unfold) : bubble(message, setting)));
       count = 0;
       if (message.id === this.#unread?.id) {
         const { count } = this.#unread;

@@ -1,0 +1,151 @@
+//! Labelling the messages and gaps that are [overdue](crate::expiry).
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Lifetime, ResidentKey};
+
+use super::Client;
+use super::receive::Incoming;
+use crate::clock::Readings;
+use crate::expiry::{Expiry, TimeLeft};
+use crate::state::Outgoing;
+use crate::wire::{GapExpiry, Written};
+use crate::{Draft, Error, Event, Lateness, OverdueBy, Storage};
+
+/// A date that needs nodes to have been down for longer is more likely from a wrong clock.
+const LONGEST_OUTAGE: Duration = Draft::DEFAULT_LIFETIME;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Message { serial: u64 },
+    Gaps { handle: u32 },
+}
+
+/// When to look at each label again. None is stored, so a clock that changes no label costs no write.
+#[derive(Default)]
+pub struct Looks(BTreeSet<(Instant, Subject)>);
+
+impl Looks {
+    /// For a conversation whose gaps may have changed.
+    pub fn at_gaps(&mut self, handle: u32) {
+        self.0.insert((Instant::ZERO, Subject::Gaps { handle }));
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.0.first().map(|&(at, _)| at)
+    }
+
+    fn take_due(&mut self, now: Instant) -> Option<Subject> {
+        self.deadline().filter(|&at| at <= now)?;
+        self.0.pop_first().map(|(_, subject)| subject)
+    }
+}
+
+impl<S: Storage> Client<S> {
+    /// Of the gap that a message may reveal. One of version 1 has no date.
+    pub(super) fn expiry_of_gap(
+        &self,
+        &Incoming { now, delivery, .. }: &Incoming<'_>,
+        code: Option<GapExpiry>,
+        written: Option<Written>,
+    ) -> Expiry {
+        let (lifetime, unix) = (delivery.envelope.lifetime, self.true_time(now));
+        let left_at = |age| {
+            let left = match code.zip(unix) {
+                Some((code, unix)) if written.is_none() => code.left_in_version_1(unix, lifetime),
+                _ => GapExpiry::after_writing(written.and(code), lifetime).saturating_sub(age),
+            };
+            left.min(Lifetime::LONGEST.duration())
+        };
+        let date = written.unwrap_or(Written::Unknown);
+        // Nothing vouches for the nodes' count. A date comes round again only after the usual lifetime.
+        let most_age = unix.filter(|_| lifetime <= Lifetime::DEFAULT).and_then(|unix| date.most_age(unix));
+        let dated = date.age(unix, delivery.age).min(most_age.unwrap_or(Duration::MAX));
+        let counted = delivery.age.min(dated);
+        let is_plausible = |age: &Duration| age.saturating_sub(counted) < LONGEST_OUTAGE;
+        let likely = if dated > counted && (is_plausible(&dated) || matches!(date, Written::Whole(_))) {
+            (left_at(dated), OverdueBy::Date)
+        } else {
+            (left_at(counted), OverdueBy::Age)
+        };
+        let doubted = [self.wall(now), self.gateways_wall(now)].into_iter().filter(|_| unix.is_none());
+        let oldest =
+            doubted.map(|wall| date.age(Some(wall), counted)).filter(is_plausible).fold(dated, Ord::max);
+        Expiry::new(
+            &self.readings(now),
+            TimeLeft { most: left_at(Duration::ZERO), likely, least: left_at(oldest) },
+        )
+    }
+
+    /// The time that wall clocks alone have told of is taken off the age of each saved message. Its record implies that.
+    pub(super) fn discount_guessed_time(&mut self, now: Instant) {
+        let readings = self.readings(now);
+        for (serial, message) in self.outbox.unexpired(Instant::ZERO) {
+            let end = message.by_clocks.map(|expiry| expiry.ends_at(&readings));
+            if let Some(expiry) = end.filter(|&end| end > message.expiry) {
+                let sent = message.sent + (expiry - message.expiry);
+                self.outbox.index(serial, Outgoing { sent, expiry, ..message });
+            }
+        }
+    }
+
+    pub(super) fn label_overdue(&mut self, now: Instant) -> Result<(), Error> {
+        if self.clock.as_mut().is_some_and(|clock| clock.take_change()) {
+            let ours = self.outbox.unexpired(now).into_iter().map(|(serial, _)| Subject::Message { serial });
+            let all = self.looks.0.iter().map(|&(_, subject)| subject).chain(ours);
+            self.looks.0 = all.map(|subject| (now, subject)).collect();
+        }
+        while let Some(subject) = self.looks.take_due(now) {
+            let readings = self.readings(now);
+            let next = match subject {
+                Subject::Message { serial } => self.label_message(&readings, serial),
+                Subject::Gaps { handle } => self.label_gaps(&readings, handle)?,
+            };
+            self.looks.0.extend(next.map(|at| (at, subject)));
+        }
+        Ok(())
+    }
+
+    /// Returns when to look again, as does the next.
+    fn label_message(&mut self, now: &Readings, serial: u64) -> Option<Instant> {
+        let message = self.outbox.get(serial).filter(|message| !message.is_expired)?;
+        let expiry = message.by_clocks?;
+        let told = expiry.lateness(now);
+        if told != expiry.told {
+            self.tell_of_message(&message, told);
+            let by_clocks = Some(expiry.with_told(told));
+            self.outbox.put(&mut self.records, serial, Outgoing { by_clocks, ..message });
+        }
+        expiry.next_change(now).filter(|&at| at < message.expiry)
+    }
+
+    fn label_gaps(&mut self, now: &Readings, handle: u32) -> Result<Option<Instant>, Error> {
+        let mut loan = self.book.lend(&self.records, handle)?;
+        let (from, all) = (loan.conversation.contact.card.key, &mut loan.conversation.inbox.series);
+        let changes = Vec::from_iter(all.iter_mut().flat_map(|series| series.relabel(|it| it.lateness(now))));
+        let next = all.iter().flat_map(|series| series.expiries()).filter_map(|it| it.next_change(now)).min();
+        self.book.take_back(loan, !changes.is_empty());
+        self.tell_of_gaps(from, changes);
+        Ok(next)
+    }
+
+    pub(super) fn tell_of_message(&mut self, message: &Outgoing, lateness: Lateness) {
+        let (id, was) = (message.id, message.by_clocks.map_or(Lateness::InTime, |expiry| expiry.told));
+        let pos = message.sealed.filter(|_| !message.is_accepted).map(|sealed| sealed.pos);
+        self.tell_of_change([was, lateness], Event::Expired { id, pos }, Event::Overdue { id, lateness });
+    }
+
+    pub(super) fn tell_of_gaps(&mut self, from: ResidentKey, changes: Vec<(Range<u64>, [Lateness; 2])>) {
+        for (positions, change @ [_, lateness]) in changes {
+            let missing = Event::Missing { from, positions: positions.clone() };
+            self.tell_of_change(change, missing, Event::GapOverdue { from, positions, lateness });
+        }
+    }
+
+    fn tell_of_change(&mut self, [old, new]: [Lateness; 2], report: Event, label: Event) {
+        self.events.staged.extend((new.is_reported() && !old.is_reported()).then_some(report));
+        self.events.staged.extend(old.overdue_by().or(new.overdue_by()).map(|_| label));
+    }
+}
