@@ -75,10 +75,11 @@ fn a_call_carries_only_what_its_caller_allows_and_a_repeated_command_is_one_call
 
     assert_eq!((ana.messages("Emergency call")?.len(), &*fire.name), (1, "Ana"));
     assert_eq!((flood.name, flood.position, flood.gateway.as_deref()), (None, None, Some("west")));
+    // A position is rounded to a ten-thousandth of a degree.
     let pins = maria.0.call::<Plot>(&Command::Plot)?.callers;
     assert_eq!(
         Vec::from_iter(pins.iter().map(|pin| (pin.east_km, pin.north_km, pin.is_exact))),
-        [(1.5, -0.25, true), (1.0, 0.0, false)]
+        [(1.503, -0.255, true), (1.0, 0.0, false)]
     );
     Ok(())
 }
