@@ -17,6 +17,9 @@ const LOOK_ALIKES: [&str; 2] = [
 /// These look the same only in this letter case, so Ian is not Lan.
 const SAME_SHAPES: [&str; 2] = ["Il1|", "Oo0"];
 
+/// Small Latin letters in order, as an English keyboard types them. Unicode doesn't part a stroke from its letter.
+const PLAIN: &[(char, &str)] = include!(concat!(env!("OUT_DIR"), "/plain.rs"));
+
 pub struct Query(Vec<String>);
 
 impl Query {
@@ -24,7 +27,7 @@ impl Query {
         if text.len() > LONGEST_QUERY_BYTES {
             return Err(Problem::invalid("this is too long to search for"));
         }
-        Ok(Self(fold(text).split_whitespace().map(str::to_owned).collect()))
+        Ok(Self(plain(text).split_whitespace().map(str::to_owned).collect()))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -33,7 +36,7 @@ impl Query {
 
     /// A word may stand inside another, as Chinese has no spaces.
     pub fn finds(&self, text: &str) -> bool {
-        let text = fold(text);
+        let text = plain(text);
         self.0.iter().all(|word| text.contains(word))
     }
 }
@@ -69,6 +72,18 @@ fn is_invisible(c: char) -> bool {
     matches!(c, '\u{ad}' | '\u{34f}' | '\u{61c}' | '\u{115f}'..='\u{1160}' | '\u{17b4}'..='\u{17b5}'
         | '\u{180b}'..='\u{180f}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{206f}'
         | '\u{2800}' | '\u{fe00}'..='\u{fe0f}' | '\u{feff}' | '\u{1d173}'..='\u{1d17a}' | '\u{e0000}'..='\u{e0fff}')
+}
+
+fn plain(text: &str) -> String {
+    let folded = fold(text);
+    if folded.is_ascii() {
+        return folded;
+    }
+    let spelling = |(at, c): (usize, char)| match PLAIN.binary_search_by_key(&c, |row| row.0) {
+        Ok(row) => PLAIN[row].1,
+        Err(_) => &folded[at..at + c.len_utf8()],
+    };
+    folded.char_indices().map(spelling).collect()
 }
 
 fn fold(text: &str) -> String {
@@ -113,6 +128,10 @@ mod tests {
             ("jose", "José Peña"),
             ("PEÑA jo", "Jose\u{301} Pena"),
             ("strasse", "Hauptstraße 4"),
+            ("duc dong ha", "Đức, at Đông Hà"),
+            ("lukasz soren", "ŁUKASZ and Søren"),
+            ("Łukasz", "Lukasz"),
+            ("aegir thor coeur hamrun isik", "Ægir Þór, Sacré-Cœur, Ħamrun, Işık"),
             ("o'neil", "O’Neil"),
             ("避难", "学校是避难所"),
             ("ماء", "نحتاج مَاء"),
