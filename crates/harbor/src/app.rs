@@ -10,10 +10,11 @@ use std::fs::File;
 use std::io::{ErrorKind, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use harbor_desktop::api::{
-    Base64, Cause, Command, Conversation, LARGEST_BACKUP_BYTES, Message, Problem, Trust,
+    Base64, Cause, Command, Conversation, Detour, LARGEST_BACKUP_BYTES, Message, Problem, Trust,
 };
 use harbor_desktop::{Folder, Page, Session};
 
@@ -22,6 +23,9 @@ use crate::output::{complain, say, warn};
 
 const EXIT_CODES: &str = "Exit codes: 0 done, 1 failed, 2 wrong usage, 3 no such contact, file or identity, \
     4 refused, 5 expired, 6 timed out";
+
+/// For a search of the likely addresses, and the download of a plan.
+const VISIT_WAIT: Duration = Duration::from_secs(15);
 
 /// What a script can tell apart, besides clap's 2.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,6 +50,12 @@ pub struct Args {
     /// The operator has lost the region's key, and made that plan with a new one. Be sure that it is theirs
     #[arg(long, global = true, requires = "region")]
     trust_new_operator: bool,
+    /// Also look for a gateway at this address, as it stands on its poster
+    #[arg(long, global = true, value_name = "ADDRESS")]
+    gateway: Option<String>,
+    /// Run the command as a visitor of another region's network whose gateway is in reach, under an identity of its own
+    #[arg(long, global = true)]
+    visit: bool,
     /// With no command, serve the page on this loopback port [default: any that is free]
     #[arg(long)]
     port: Option<u16>,
@@ -173,10 +183,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         script => Session::open_for(&folder, script.as_ref().is_none_or(Script::prints_calls))?,
     };
     let region = GivenPlan { path: args.region.as_deref(), is_founded_anew: args.trust_new_operator };
-    let outcome = region.set(&mut session).and_then(|()| match args.script {
-        Some(script) => run_script(&mut session, script, region),
-        None => serve(&mut session, &folder, args.port.unwrap_or(0)),
-    });
+    let look = |session: &mut Session| {
+        args.gateway.map_or(Ok(()), |address| session.call(&Command::AddGateway { address }))
+    };
+    let outcome =
+        region.set(&mut session).and_then(|()| look(&mut session)).and_then(|()| match args.script {
+            Some(script) if args.visit => {
+                visit(&mut session).and_then(|()| run_script(&mut session, script, region))
+            }
+            Some(script) => run_script(&mut session, script, region).inspect(|_| tell_of_detour(&session)),
+            None => serve(&mut session, &folder, args.port.unwrap_or(0)),
+        });
     let exit =
         outcome.or_else(|error| match error.downcast_ref::<Problem>().map(|problem| problem.cause) {
             Some(Cause::NotFound | Cause::NoIdentity) => {
@@ -186,6 +203,26 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             _ => Err(error),
         })?;
     Ok(ExitCode::from(exit as u8))
+}
+
+fn visit(session: &mut Session) -> anyhow::Result<()> {
+    let name = session.visit(Instant::now() + VISIT_WAIT)?;
+    complain(format_args!(
+        "You are a visitor of a network that calls itself {name:?}. Your own does not vouch for it."
+    ));
+    Ok(())
+}
+
+fn tell_of_detour(session: &Session) {
+    match &session.status().detour {
+        Some(Detour::Visit { name, .. }) => complain(format_args!(
+            "The gateway in reach is of another network, which calls itself {name:?}. `harbor app call --visit` calls its desk."
+        )),
+        Some(Detour::Page { address }) => complain(format_args!(
+            "The gateway in reach is of another version. To call for help, open http://{address}/ in a browser."
+        )),
+        None => {}
+    }
 }
 
 fn serve(session: &mut Session, folder: &Folder, port: u16) -> anyhow::Result<Exit> {

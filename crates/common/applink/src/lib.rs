@@ -21,9 +21,12 @@ use harbor_bundle::app::{ToApp, ToNode};
 pub use error::LinkError;
 pub use lanes::Speech;
 pub use link::{Event, Link};
-pub use noise::Gateway;
+pub use noise::{Gateway, Stranger};
 
 /// The first byte of each side's first record. It covers the packets too.
+///
+/// In every version, a node answers a first record of another version with this byte alone. That is how an outdated
+/// app knows to call through the gateway's own page.
 pub const VERSION: u8 = 4;
 /// What every browser's data channel takes as one message.
 pub const LARGEST_RECORD_BYTES: usize = 16 << 10;

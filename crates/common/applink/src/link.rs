@@ -13,7 +13,7 @@ use snow::{HandshakeState, TransportState};
 
 use crate::lanes::{Lanes, SHORT_PACKET_BYTES, Turn};
 use crate::window::Window;
-use crate::{Gateway, LARGEST_RECORD_BYTES, LinkError, Speech, noise};
+use crate::{Gateway, LARGEST_RECORD_BYTES, LinkError, Speech, Stranger, noise};
 
 const TAG_BYTES: usize = 16;
 /// What a record has for packets and pieces, less the tag and the chunks that go beside them.
@@ -83,9 +83,9 @@ pub struct Link<T: Speech> {
     handshake: Option<Vec<u8>>,
     /// On an app's end, the node that the handshake proved.
     node: Option<NodeId>,
-    /// All that an app will say to a stranger: one who proves no key of its plan, and claims to have a later plan.
+    /// All that an app will say to a stranger.
     for_stranger: Option<Packet<T>>,
-    is_stranger: bool,
+    stranger: Option<Stranger>,
     lanes: Lanes,
     window: Window,
     incoming: Option<Incoming>,
@@ -104,21 +104,23 @@ impl Link<ToNode> {
         Self { handshake: Some(record), ..Self::new(now, Phase::Dialling(Box::new(handshake), plan)) }
     }
 
-    /// A gateway may have got its key from a plan that the app has missed. Then, in place of failing, the link asks it
-    /// for that plan, which proves itself. It never opens, and carries nothing else.
+    /// A gateway may have got its key from a plan that the app has missed, or be of another region. Then, in place of
+    /// failing, the link asks it for its plan. It never opens, and carries nothing else.
     pub fn ask_strangers_for_plans(&mut self) {
         self.for_stranger = Some(ToNode::Bulletin(BulletinRequest::PlanAfter(0)).into());
     }
 
-    pub fn is_with_stranger(&self) -> bool {
-        self.is_stranger
+    pub fn stranger(&self) -> Option<Stranger> {
+        self.stranger
     }
 
-    /// A stranger's answer, as a [`harbor_region::delta`] that needs no base. The link is then of no more use.
+    /// A stranger's answer, as a [`harbor_region::delta`] that needs no base, or empty if it has none to give. The
+    /// link is then of no more use.
     pub fn poll_strangers_plan(&mut self) -> Option<Bytes> {
-        let mut answers = self.is_stranger.then(|| self.events.drain(..))?.filter_map(Event::into_packet);
+        let mut answers = self.stranger.map(|_| self.events.drain(..))?.filter_map(Event::into_packet);
         answers.find_map(|packet| match packet.body {
             ToApp::Bulletin(Bulletin::Plan { delta, .. }) => Some(delta),
+            ToApp::Bulletin(Bulletin::PlanSerial(_)) => Some(Bytes::new()),
             _ => None,
         })
     }
@@ -139,7 +141,7 @@ impl<T: Speech> Link<T> {
             handshake: None,
             node: None,
             for_stranger: None,
-            is_stranger: false,
+            stranger: None,
             lanes: Lanes::default(),
             window: Window::new(),
             incoming: None,
@@ -153,7 +155,7 @@ impl<T: Speech> Link<T> {
     }
 
     pub fn send(&mut self, packet: &Packet<T>) {
-        if !self.is_stranger {
+        if self.stranger.is_none() {
             self.lanes.push(packet);
         }
     }
@@ -192,7 +194,7 @@ impl<T: Speech> Link<T> {
     }
 
     pub fn poll_event(&mut self) -> Option<Event<T::Reply>> {
-        self.events.pop_front_if(|_| !self.is_stranger)
+        self.events.pop_front_if(|_| self.stranger.is_none())
     }
 
     pub fn deadline(&self) -> Instant {
@@ -226,13 +228,16 @@ impl<T: Speech> Link<T> {
         self.phase = Phase::Open(match std::mem::replace(&mut self.phase, Phase::Failed) {
             Phase::Dialling(handshake, plan) => {
                 let (keys, gateway) = noise::verify(*handshake, record, &plan)?;
-                if let Some(gateway) = gateway {
-                    self.node = Some(gateway.node);
-                    self.events.push_back(Event::Opened(gateway));
-                } else {
-                    let question = self.for_stranger.take().ok_or(LinkError::UnknownToOldPlan)?;
-                    (self.lanes, self.is_stranger) = (Lanes::default(), true);
-                    self.lanes.push(&question);
+                match gateway {
+                    Ok(gateway) => {
+                        self.node = Some(gateway.node);
+                        self.events.push_back(Event::Opened(gateway));
+                    }
+                    Err(stranger) => {
+                        let question = self.for_stranger.take().ok_or(stranger.error)?;
+                        (self.lanes, self.stranger) = (Lanes::default(), Some(stranger));
+                        self.lanes.push(&question);
+                    }
                 }
                 Box::new(keys)
             }
@@ -271,7 +276,7 @@ impl<T: Speech> Link<T> {
                 (is_long && self.incoming.is_none()).then_some(())?;
                 self.incoming = Some(Incoming { bytes: Vec::new(), total_bytes, is_granted: false });
                 // An app has one link, and so always has room.
-                match self.node.is_some() || self.is_stranger {
+                match self.node.is_some() || self.stranger.is_some() {
                     true => self.grant_turn(),
                     false => self.events.push_back(Event::WantsTurn),
                 }

@@ -23,6 +23,21 @@ pub struct Gateway {
     pub clock: GatewayClock,
 }
 
+/// Something that has proved a key which the app's plan lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stranger {
+    pub node: NodeId,
+    pub key: [u8; 32],
+    /// Why the link won't open.
+    pub error: LinkError,
+}
+
+impl Stranger {
+    pub fn is_of(&self, plan: &Plan) -> bool {
+        plan.key(self.node).is_some_and(|key| key.0 == self.key)
+    }
+}
+
 /// The app's half, and its first record.
 pub fn dial(seed: [u8; 32]) -> (HandshakeState, Vec<u8>) {
     let mut handshake = builder(seed).build_initiator().expect("the pattern needs no key of the app");
@@ -46,20 +61,20 @@ pub fn answer(
     Ok((handshake.into_transport_mode().map_err(|_| LinkError::Malformed)?, reply))
 }
 
-/// The gateway is `None` if the plan lacks its key, and it says that it has a later plan.
 pub fn verify(
     mut handshake: HandshakeState,
     record: &[u8],
     plan: &Plan,
-) -> Result<(TransportState, Option<Gateway>), LinkError> {
+) -> Result<(TransportState, Result<Gateway, Stranger>), LinkError> {
     let payload =
         read(&mut handshake, LinkError::check_version(record, false)?).ok_or(LinkError::Impostor)?;
     let gateway: Gateway = postcard::from_bytes(&payload).map_err(|_| LinkError::Impostor)?;
-    let is_proven = plan.key(gateway.node).is_some_and(|key| handshake.get_remote_static() == Some(&key.0));
-    if !is_proven && gateway.plan_serial <= plan.serial {
-        return Err(LinkError::Impostor);
-    }
-    Ok((handshake.into_transport_mode().map_err(|_| LinkError::Malformed)?, is_proven.then_some(gateway)))
+    let key = handshake.get_remote_static().and_then(|key| key.try_into().ok()).ok_or(LinkError::Impostor)?;
+    let error =
+        if gateway.plan_serial > plan.serial { LinkError::UnknownToOldPlan } else { LinkError::Impostor };
+    let stranger = Stranger { node: gateway.node, key, error };
+    let keys = handshake.into_transport_mode().map_err(|_| LinkError::Malformed)?;
+    Ok((keys, if stranger.is_of(plan) { Ok(gateway) } else { Err(stranger) }))
 }
 
 fn write(handshake: &mut HandshakeState, payload: &[u8]) -> Result<Vec<u8>, LinkError> {

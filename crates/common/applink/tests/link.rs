@@ -172,6 +172,22 @@ fn a_false_hotspot_gets_no_packet_and_is_not_heard() {
 }
 
 #[test]
+fn another_regions_gateway_hears_only_that_its_plan_is_wanted() -> Result<(), LinkError> {
+    let (theirs, keys) = plan(2);
+    let mut pair = Pair::with(&keys[0], gateway(QUAY));
+    pair.app.end.ask_strangers_for_plans();
+    for _ in 0..2 {
+        pair.app.send(ToNode::Hello);
+        pair.node.send(ToApp::Attached);
+        pair.run(1.0)?;
+    }
+    let question = ToNode::Bulletin(harbor_bundle::app::BulletinRequest::PlanAfter(0));
+    assert!(pair.node.heard.len() == 1 && pair.node.heard_at(question).is_some());
+    assert!(pair.app.heard.is_empty() && pair.app.end.stranger().is_some_and(|it| it.is_of(&theirs)));
+    Ok(())
+}
+
+#[test]
 fn a_node_cannot_pass_on_anothers_challenge() {
     let mut pair = Pair::new();
     pair.node.send(ToApp::Challenge(Challenge { node: HILL, nonce: [0; 16] }));

@@ -6,14 +6,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
 use harbor_bundle::Instant;
-use harbor_engine::link::{Action, App, SocketEvent};
+use harbor_engine::link::{Action, Device, Lodging, SocketEvent};
 use harbor_engine::{Database, Engine, Now};
 use rustix::time::{ClockId, clock_gettime};
 use serde_json::Value;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use crate::Folder;
-use crate::api::{Command, Problem, Status};
+use crate::api::{Input, Problem, Status};
 use crate::link::{DIALS_AT_ONCE, Sockets};
 use crate::reserve::ReserveFile;
 
@@ -26,7 +26,7 @@ const STEADY_CLOCK: ClockId = cfg_select! {
 };
 
 pub struct Request {
-    pub command: Command,
+    pub input: Input,
     pub answer: oneshot::Sender<Result<Value, Problem>>,
 }
 
@@ -41,7 +41,7 @@ pub enum Errand {
 }
 
 pub struct Driver {
-    app: App,
+    app: Device,
     sockets: Sockets,
     news: mpsc::Receiver<SocketEvent>,
     pub status: watch::Sender<Status>,
@@ -57,19 +57,9 @@ pub struct Driver {
 impl Driver {
     pub fn open(folder: &Folder, errand: Errand) -> Result<Self, Problem> {
         folder.remove_old_copies();
-        let database = Database::open(folder.database().map_err(Problem::storage)?)?;
-        let mut engine = match folder.reserve() {
-            Ok(file) => Engine::with_reserve(database, Box::new(ReserveFile::new(file)), now())?,
-            Err(_) => Engine::open(database, now())?,
-        };
-        if errand != Errand::ShowCalls {
-            engine.hide_calls();
-        }
-        // An app on a full disk must still open.
-        let _ = crate::copies::begin_run(folder, &mut engine, now());
-        let app = App::new(engine, DIALS_AT_ONCE, now());
-        let ((sender, news), status) =
-            (mpsc::channel(BATCH_RECORDS), watch::Sender::new(app.status().clone()));
+        let engine = open_engine(folder, errand, now())?;
+        let app = Device::new(engine, Box::new(folder.clone()), DIALS_AT_ONCE, now());
+        let ((sender, news), status) = (mpsc::channel(BATCH_RECORDS), watch::Sender::new(app.status()));
         Ok(Self {
             app,
             sockets: Sockets::new(sender),
@@ -88,8 +78,8 @@ impl Driver {
         loop {
             self.flush();
             tokio::select! {
-                Some(Request { command, answer }) = requests.recv() => {
-                    let outcome = self.app.handle_command(now(), command);
+                Some(Request { input, answer }) = requests.recv() => {
+                    let outcome = self.app.handle_input(now(), input);
                     self.flush();
                     let _ = answer.send(outcome);
                 }
@@ -146,10 +136,31 @@ impl Driver {
                 action => self.sockets.obey(action),
             }
         }
-        if *self.status.borrow() != *self.app.status() {
-            self.status.send_replace(self.app.status().clone());
+        let status = self.app.status();
+        if *self.status.borrow() != status {
+            self.status.send_replace(status);
         }
     }
+}
+
+impl Lodging for Folder {
+    fn open(&mut self, network: &str, now: Now) -> Result<Engine, Problem> {
+        open_engine(&self.of_visit(network).map_err(Problem::storage)?, Errand::Mail, now)
+    }
+}
+
+fn open_engine(folder: &Folder, errand: Errand, now: Now) -> Result<Engine, Problem> {
+    let database = Database::open(folder.database().map_err(Problem::storage)?)?;
+    let mut engine = match folder.reserve() {
+        Ok(file) => Engine::with_reserve(database, Box::new(ReserveFile::new(file)), now)?,
+        Err(_) => Engine::open(database, now)?,
+    };
+    if errand != Errand::ShowCalls {
+        engine.hide_calls();
+    }
+    // An app on a full disk must still open.
+    let _ = crate::copies::begin_run(folder, &mut engine, now);
+    Ok(engine)
 }
 
 fn now() -> Now {

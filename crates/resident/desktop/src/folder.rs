@@ -44,6 +44,11 @@ impl Folder {
         self.reserve().is_ok_and(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)))
     }
 
+    /// Where the resident's identity in another network is kept.
+    pub(crate) fn of_visit(&self, network: &str) -> anyhow::Result<Self> {
+        Self::open(&self.0.join(format!("visit-{network}")))
+    }
+
     pub(crate) fn socket(&self) -> PathBuf {
         self.0.join("app.sock")
     }

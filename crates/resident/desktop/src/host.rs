@@ -18,7 +18,7 @@ use tokio::task::{JoinSet, LocalSet};
 use tokio_util::codec::{Framed, LinesCodec};
 
 use crate::Folder;
-use crate::api::{Command, LONGEST_LINE_BYTES, Output, Status};
+use crate::api::{Command, Input, LONGEST_LINE_BYTES, Output, Status};
 use crate::driver::{Driver, Errand, Request};
 
 /// The line with which a session has an app dial that was started for a backup.
@@ -139,8 +139,11 @@ async fn accept(
     }
 }
 
-fn is_of_backup(command: &Command) -> bool {
-    matches!(command, Command::Backup { .. } | Command::SetRegion { .. } | Command::TrustNewOperator { .. })
+fn is_of_backup(input: &Input) -> bool {
+    matches!(
+        input,
+        Input::Own(Command::Backup { .. } | Command::SetRegion { .. } | Command::TrustNewOperator { .. })
+    )
 }
 
 pub(crate) fn lines(stream: UnixStream) -> Framed<UnixStream, LinesCodec> {
@@ -167,13 +170,14 @@ async fn serve(
                     welcome();
                     Output::Answer(serde_json::Value::Null)
                 }
-                Ok(command) => {
+                Ok(input) => {
                     // A program that writes to the socket by itself doesn't ask for a gateway.
-                    if is_guest && !is_of_backup(&command) {
+                    if is_guest && !is_of_backup(&input) {
                         welcome();
                     }
-                    screen = screen.or(screens.upgrade().filter(|_| matches!(command, Command::ShowCalls)));
-                    answer(command, &requests).await?
+                    screen = screen
+                        .or(screens.upgrade().filter(|_| matches!(input, Input::Own(Command::ShowCalls))));
+                    answer(input, &requests).await?
                 }
                 Err(problem) => Output::Problem(problem),
             };
@@ -202,8 +206,8 @@ async fn serve(
     }
 }
 
-async fn answer(command: Command, requests: &mpsc::Sender<Request>) -> Option<Output> {
+async fn answer(input: Input, requests: &mpsc::Sender<Request>) -> Option<Output> {
     let (answer, answered) = oneshot::channel();
-    requests.send(Request { command, answer }).await.ok()?;
+    requests.send(Request { input, answer }).await.ok()?;
     Some(answered.await.ok()?.map_or_else(Output::Problem, Output::Answer))
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use serde::de::DeserializeOwned;
 
 use crate::Folder;
-use crate::api::{Command, Me, Message, Output, Problem, Status};
+use crate::api::{Command, Detour, GuestCommand, Me, Message, Output, Problem, Status};
 use crate::driver::Errand;
 use crate::host::{Host, WANTS_GATEWAY};
 
@@ -28,6 +28,8 @@ pub struct Session {
     host: Option<Host>,
     stays: bool,
     errand: Errand,
+    /// The other network in which its commands are carried out, and whose status it has.
+    visited: Option<String>,
 }
 
 enum Heard {
@@ -66,6 +68,7 @@ impl Session {
                     host,
                     stays: false,
                     errand,
+                    visited: None,
                 };
                 if let Heard::Output(_) = session.listen(Some(HOST_TIMEOUT))? {
                     if errand != Errand::Offline && !session.is_host() && !session.ask_for_gateway()? {
@@ -141,6 +144,32 @@ impl Session {
     /// A command that is not carried out gives an [`crate::api::Problem`]. If the host ends before it
     /// answers, the command goes to the next one, which is safe: a send has a label.
     pub fn call<T: DeserializeOwned>(&mut self, command: &Command) -> anyhow::Result<T> {
+        match self.visited.clone() {
+            Some(network) => self.exchange(&GuestCommand::AsGuest { network, command: command.clone() }),
+            None => self.exchange(command),
+        }
+    }
+
+    /// From now on the session is the resident's identity in another network: the one that has a gateway in reach by
+    /// `deadline`, or else one that they are visiting. It returns that network's name.
+    pub fn visit(&mut self, deadline: Instant) -> anyhow::Result<String> {
+        self.me()?;
+        let in_reach = |status: &Status| match &status.detour {
+            Some(Detour::Visit { network, .. }) => Some(network.clone()),
+            _ => status.visits.iter().find(|it| it.status.gateway.is_some()).map(|it| it.network.clone()),
+        };
+        self.wait_until(Some(deadline), |status| in_reach(status).is_some())?;
+        let network = in_reach(&self.status).or_else(|| Some(self.status.visits.first()?.network.clone()));
+        let network = network.context("no gateway of another network is in reach")?;
+        self.exchange::<()>(&GuestCommand::Visit { network: network.clone() })?;
+        let visit =
+            self.status.visits.drain(..).find(|it| it.network == network).context("the visit has ended")?;
+        (self.visited, self.status) = (Some(network), visit.status);
+        self.host.iter_mut().for_each(|host| host.first_revision = self.status.revision);
+        Ok(visit.name)
+    }
+
+    fn exchange<T: DeserializeOwned>(&mut self, command: &impl serde::Serialize) -> anyhow::Result<T> {
         let line = serde_json::to_string(command)? + "\n";
         loop {
             if self.stream.get_mut().write_all(line.as_bytes()).is_ok() {
@@ -212,12 +241,24 @@ impl Session {
         if self.is_host() {
             bail!("the app has stopped");
         }
-        let stays = self.stays;
+        let (stays, visited, status) = (self.stays, self.visited.take(), std::mem::take(&mut self.status));
         *self = Self::open_on(&self.folder, self.errand)?;
+        if visited.is_some() {
+            self.visited = visited;
+            let own = std::mem::replace(&mut self.status, status);
+            self.take_status(&own);
+        }
         if stays {
             self.stay();
         }
         Ok(())
+    }
+
+    fn take_status(&mut self, own: &Status) {
+        let visit = own.visits.iter().find(|it| Some(&it.network) == self.visited.as_ref());
+        if let Some(status) = visit.map(|it| &it.status).or(self.visited.is_none().then_some(own)) {
+            self.status.clone_from(status);
+        }
     }
 
     fn listen(&mut self, patience: Option<Duration>) -> anyhow::Result<Heard> {
@@ -230,7 +271,7 @@ impl Session {
         let output = serde_json::from_slice(&std::mem::take(&mut self.line));
         let output = output.context("the app that is running is of another version")?;
         if let Output::Status(status) = &output {
-            self.status.clone_from(status);
+            self.take_status(status);
         }
         Ok(Heard::Output(output))
     }

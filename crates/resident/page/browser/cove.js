@@ -10,6 +10,7 @@ import { Programs, stop } from "./programs.js";
 export const QUAY = { latitude: 41.5, longitude: -71.3 };
 const SITES = { quay: QUAY, hill: { latitude: 41.52, longitude: -71.25 } };
 export const DISPATCHERS = ["Maria", "Dev"];
+export const ALERTER = "County";
 
 export class Cove extends Programs {
   plan = join(this.folder, "cove/region.plan");
@@ -29,8 +30,9 @@ export class Cove extends Programs {
     this.run("region", "keys", "cove.toml", "cove");
     this.sign();
     for (const name of DISPATCHERS) this.run("region", "desk", "cove.toml", name, this.settle(name, "hill"));
+    this.run("region", "alerter", "cove.toml", ALERTER, this.settle(ALERTER, "hill"));
     this.sign();
-    for (const name of DISPATCHERS) this.script(name, "--region", this.plan, "card");
+    for (const name of [...DISPATCHERS, ALERTER]) this.script(name, "--region", this.plan, "card");
     await Promise.all(servers.map((server) => once(server.close(), "close")));
     this.startNodes();
   }

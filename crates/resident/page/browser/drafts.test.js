@@ -21,6 +21,21 @@ function loseAnswers() {
   };
 }
 
+/** Runs in the page. The app hears only the first of two sends, and is then out of reach until `mend()`. */
+function breakSocketAfterTwoSends() {
+  const [{ send }, token] = [WebSocket.prototype, sessionStorage.getItem("token") ?? ""];
+  let sends = 0;
+  WebSocket.prototype.send = function (/** @type {string} */ line) {
+    this.onmessage = null;
+    if (!line.includes('"do":"send"')) return;
+    if (++sends === 1) return send.call(this, line);
+    WebSocket.prototype.send = send;
+    sessionStorage.removeItem("token");
+    this.close();
+  };
+  Object.assign(window, { mend: () => sessionStorage.setItem("token", token) });
+}
+
 test("words outlast a reload", { timeout: 900_000 }, async (context) => {
   const [cove, browser] = [new Cove(), await launch()];
   context.after(() => Promise.all([browser.close(), cove.close()]));
@@ -62,6 +77,28 @@ test("words outlast a reload", { timeout: 900_000 }, async (context) => {
     await ana.page.reload();
     await ana.sees("That is all");
     assert.equal(await draftOn(ana).inputValue(), "We need insulin\nBring water");
-    assert.deepEqual(ana.faults, []);
   });
+
+  await step("a row that shows a draft has no mark of the message before it", async () => {
+    await ana.page.keyboard.press("Escape");
+    const row = ana.list.getByRole("listitem").filter({ hasText: "Draft We need insulin" });
+    await row.waitFor();
+    assert.equal(await row.locator(".mark").count(), 0);
+  });
+
+  await step(
+    "texts that the app had not answered for when it was lost go once it is back, and are no draft",
+    async () => {
+      await ana.openChat("Ben");
+      await ana.page.evaluate(breakSocketAfterTwoSends);
+      for (const text of ["Meet at the school", "No, at the church"]) await ana.say(text);
+      await ana.isTold(/“Meet at the school” may not have gone yet/);
+      await ana.page.evaluate("mend()");
+      await ana.sees("No, at the church");
+      assert.match(cove.script("Ana", "list", "Ben"), /the school.*the church/s);
+      assert.deepEqual([times("the school"), times("the church"), await draftOn(ana).inputValue()], [1, 1, ""]);
+      assert.equal(await ana.page.locator("#composer-problem").textContent(), "");
+      assert.deepEqual(ana.faults, []);
+    },
+  );
 });

@@ -161,12 +161,29 @@ export class Screen {
     await this.press("Send");
   }
 
+  /** @param {string} words */
+  async call(words) {
+    await this.press("Emergency");
+    await this.dialog.getByLabel("Emergency text").fill(words);
+    await this.press("Send emergency text");
+  }
+
   /** @param {(string | RegExp)[]} texts All in one line of the conversation */
   sees(...texts) {
     return texts
       .reduce((line, hasText) => line.filter({ hasText }), this.thread.getByRole("listitem"))
       .first()
       .waitFor();
+  }
+
+  /** @param {import("playwright-core").Locator} target It is on the screen, with nothing over it and with no scrolling. */
+  async hasInSight(target) {
+    const isOnTop = (/** @type {Element} */ it) => {
+      const { left, top, width, height } = it.getBoundingClientRect();
+      return [0.1, 0.9].every((part) => it.contains(document.elementFromPoint(left + width / 2, top + part * height)));
+    };
+    for (const ends = Date.now() + PATIENCE_MS; !(await target.evaluate(isOnTop)); await this.page.waitForTimeout(100))
+      assert(Date.now() < ends, `${target} is out of sight`);
   }
 
   /** @param {RegExp} text */

@@ -11,18 +11,20 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
-import { HARBOR, scratchFolder } from "../browser/programs.js";
+import { HARBOR, scratchFolder, stop } from "../browser/programs.js";
 
 export const GATEWAY_HOST = "10.73.0.1";
 export const WALK_UP = `http://${GATEWAY_HOST}:4557/`;
 export const PHONE_HOST = "10.73.0.50";
 export const DESK = "County Dispatch";
 const GATEWAYS = /** @type {const} */ (["quay", "hill"]);
+/** The last is the one gateway of the next county, which has a network of its own. */
+const PLACES = /** @type {const} */ ([...GATEWAYS, "ford"]);
 const KISS_PORT = 8001;
 const FEND = 0xc0;
 export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 180_000);
 
-/** @typedef {(typeof GATEWAYS)[number]} Gateway */
+/** @typedef {(typeof PLACES)[number]} Gateway */
 
 /** @param {string} line Words with no spaces in them */
 export function run(line) {
@@ -106,6 +108,32 @@ export class County {
     this.walkTo("quay");
   }
 
+  /** Its desk and alerter has the folder `host`. */
+  async startNextCounty() {
+    const [file, keys, plan] = ["marsh.toml", "marsh", "marsh/region.plan"].map((name) => this.path(name));
+    const region = (/** @type {string[]} */ ...words) => execFileSync(HARBOR, ["region", ...words], { stdio: "pipe" });
+    writeFileSync(file, `name = "Marsh"${gateway("ford", GATEWAYS.length).replace(/modem.*/, "")}`);
+    for (const step of ["keys", "sign"]) region(step, file, keys);
+    const card = await this.script("host", "--region", plan, "init", "Marsh Dispatch", "ford");
+    for (const role of ["desk", "alerter"]) region(role, file, "Marsh Dispatch", card);
+    region("sign", file, keys);
+    this.#start("ford", "node", this.path("marsh/nodes/ford/node.toml"));
+    await once(this.#start("ford", "app", "--folder", this.path("host"), "--region", plan).stdout, "data");
+  }
+
+  /**
+   * An app on the phones' Wi-Fi.
+   * @param {string} name Its folder
+   */
+  async startLaptop(name) {
+    const child = spawn(HARBOR, ["app", "--folder", this.path(name)]);
+    this.#children.push(child);
+    let said = "";
+    child.stdout.on("data", (text) => (said += text));
+    await until(() => /http:\S+\n/.test(said));
+    return { link: /http:\S+/.exec(said)?.[0] ?? "", stop: () => stop(child) };
+  }
+
   /** @param {string} name */
   path(name) {
     return join(this.folder, name);
@@ -126,7 +154,7 @@ export class County {
 
   /** @param {Gateway | "nowhere"} place Nothing is closed, as when a phone goes out of range. */
   walkTo(place) {
-    for (const name of GATEWAYS) run(`ip link set ${name} ${name === place ? "master wifi" : "nomaster"}`);
+    for (const name of PLACES) run(`ip link set ${name} ${name === place ? "master wifi" : "nomaster"}`);
     run("ip neighbour flush dev wifi");
   }
 
@@ -174,7 +202,7 @@ export class County {
     for (const bridge of ["wifi", "fiber"]) run(`ip link add ${bridge} up type bridge`);
     run(`ip address add ${PHONE_HOST}/20 dev wifi`);
     run("ip route add default via 10.73.0.1");
-    for (const [index, name] of GATEWAYS.entries()) {
+    for (const [index, name] of PLACES.entries()) {
       const holder = spawn("unshare", ["--net", "cat"]);
       this.#children.push(holder);
       await until(() => readlinkSync(`/proc/${holder.pid}/ns/net`) !== readlinkSync("/proc/self/ns/net"));

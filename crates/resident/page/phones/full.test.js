@@ -5,7 +5,7 @@ import { spawnSync } from "node:child_process";
 import { mkdirSync, rmSync, statSync, truncateSync } from "node:fs";
 import { after, afterEach, before, beforeEach, test } from "node:test";
 
-import { County, run, until } from "./county.js";
+import { County, WALK_UP, run, until } from "./county.js";
 import { Phone } from "./phone.js";
 import { PREPARED, Website } from "./website.js";
 
@@ -53,9 +53,7 @@ function fillDisk(leftBytes) {
 /** @param {string} words */
 async function callForHelp(words) {
   await ana.isTold(/at quay/);
-  await ana.press("Emergency");
-  await ana.dialog.getByLabel("Emergency text").fill(words);
-  await ana.press("Send emergency text");
+  await ana.call(words);
   await until(async () => (await county.script("desk", "calls")).includes(words));
   assert.deepEqual(ana.faults, []);
 }
@@ -80,14 +78,21 @@ test("a page that is frozen after its call gets the answer", { skip: make !== "f
   await ana.isTold(/Where are you\?/);
 });
 
-const EXPECTED_TO_FAIL = { todo: "Chromium drops every site's service worker", skip: make !== "chromium" };
-
-test("known_issue_a_browser_that_has_started_on_a_full_disk_opens_the_app_offline", EXPECTED_TO_FAIL, async () => {
-  await phone.close();
-  fillDisk(0);
-  await phone.open(PREPARED).catch(() => {});
-  await phone.close();
-  rmSync(VIDEOS);
-  ana = await phone.open(PREPARED);
-  await callForHelp("The water is in the house");
-});
+// Chromium then drops every site's service worker, so nothing of the app can open offline.
+test(
+  "a browser that has started on a full disk calls from the gateway's page, and keeps its identity",
+  { skip: make !== "chromium" },
+  async () => {
+    await phone.close();
+    fillDisk(0);
+    await phone.open(PREPARED).catch(() => {});
+    await phone.close();
+    rmSync(VIDEOS);
+    ana = await phone.open(WALK_UP);
+    await ana.page.getByLabel("Your name").fill("Ana again");
+    await ana.press("Create my identity");
+    await callForHelp("The water is in the house");
+    await website.setUp(true);
+    await (await phone.open(PREPARED)).isTold(/Ana · at quay/);
+  },
+);

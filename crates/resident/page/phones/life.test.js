@@ -162,6 +162,7 @@ test("cards, texts and files pass both ways", async () => {
     await ana.isTold(/once they have agreed too/);
     await county.script("ben", "agree", "Ana");
     await ana.sees("They have agreed");
+    assert.equal(await ana.page.locator("#composer-problem").textContent(), "");
   }
   await talk("are you safe?");
   assert.equal((await county.list("ben")).find((it) => it.name === "Ana")?.is_walk_up, isWalkUp);

@@ -198,3 +198,13 @@ for (const [way, link, plant] of /** @type {const} */ ([
     assert.deepEqual(ana.faults, []);
   });
 }
+
+test("a page that has been moved out of doesn't say that its waiting call goes by itself", async (context) => {
+  const ana = await walkUp((await newPhone()).phone);
+  county.walkTo("nowhere");
+  context.after(() => county.walkTo("quay"));
+  await ana.call("The stairs are gone");
+  await ana.isTold(/It goes by itself/);
+  await ana.page.evaluate(`import("./main.js").then(({ ask }) => ask("move_out", { passphrase: "a long phrase" }))`);
+  await ana.isTold(/This copy sends nothing/);
+});

@@ -1,6 +1,9 @@
 // The page's only way to the app: commands out, answers and status in. Nothing else knows which driver runs it.
 
-/** @import {Commands, Content, Output, Status} from "./types.js" */
+import { closeChat } from "./route.js";
+import { fromTab, keepInTab } from "./tab.js";
+
+/** @import {Commands, Output, Status} from "./types.js" */
 
 /**
  * What a driver tells the page.
@@ -21,6 +24,15 @@ let whyLost;
 /** @type {Status | undefined} */
 let latest;
 
+const VIEWED = "viewed network";
+/** These are the device's, whichever network is on screen. */
+const OF_DEVICE = ["memos", "set_memo", "add_gateway", "visit"];
+const DRAIN_MS = 20;
+
+/** The network that the resident is visiting on screen, or "" for their own. */
+export let viewed = fromTab(VIEWED, "");
+let tellStatus = () => {};
+
 /** A phone shows its list a moment before the app has started. */
 export function hasStarted() {
   return Boolean(latest);
@@ -31,16 +43,37 @@ export function hasStarted() {
  * A full phone's identity `isTemporary`, and all that the page keeps is then still the resident's own identity's.
  * @returns {Status & {site?: string, here?: string, isTemporary?: boolean}}
  */
-export function status() {
+export function ownStatus() {
   if (!latest) throw new Error(whyLost ?? LOST);
   return latest;
 }
 
+/** That of the network on screen. */
+export function status() {
+  const own = ownStatus();
+  return viewed ? { ...own, ...own.visits.find(({ network }) => network === viewed)?.status } : own;
+}
+
+/** @param {string} network */
+export async function view(network) {
+  closeChat();
+  // What a view has read of one network must not lead it to a command in another.
+  do await new Promise((resolve) => setTimeout(resolve, DRAIN_MS));
+  while (unanswered.length > 0);
+  keepInTab(VIEWED, (viewed = network));
+  if (!whyLost) tellStatus();
+}
+
+export function isLost() {
+  return Boolean(whyLost);
+}
+
 /**
- * @param {(status: Status) => void} onStatus
+ * @param {() => void} onStatus
  * @param {(why: string) => void} onLost
  */
 export async function connect(onStatus, onLost) {
+  tellStatus = onStatus;
   const isPhone = document.querySelector("meta[name=way-in]");
   const { attach } = await (isPhone ? import("./phone/driver.js") : import("./laptop.js"));
   attach({
@@ -51,7 +84,11 @@ export async function connect(onStatus, onLost) {
     onOutput(output) {
       if ("status" in output) {
         latest = output.status;
-        onStatus(latest);
+        if (viewed && latest.visits.every(({ network }) => network !== viewed)) {
+          keepInTab(VIEWED, (viewed = ""));
+          closeChat();
+        }
+        onStatus();
       } else if ("problem" in output) {
         unanswered.shift()?.reject(new Error(output.problem.text, { cause: output.problem.cause }));
       } else {
@@ -71,24 +108,19 @@ export async function connect(onStatus, onLost) {
  * @template {keyof Commands} Name
  * @param {Name} name
  * @param {Commands[Name][0]} fields
+ * @param {string} [network] Otherwise the one on screen
  * @returns {Promise<Commands[Name][1]>}
  */
-export function ask(name, fields) {
+export function ask(name, fields, network = viewed) {
+  const command = { do: name, ...fields };
+  const input = network && !OF_DEVICE.includes(name) ? { do: "as_guest", network, command } : command;
   // Half of a surrogate pair is no UTF-8.
-  const line = JSON.stringify({ do: name, ...fields }, (_, it) => (typeof it === "string" ? it.toWellFormed() : it));
+  const line = JSON.stringify(input, (_, it) => (typeof it === "string" ? it.toWellFormed() : it));
   return new Promise((resolve, reject) => {
     if (whyLost) throw new Error(whyLost);
     unanswered.push({ line, resolve: (answer) => resolve(/** @type {Commands[Name][1]} */ (answer)), reject });
     write?.(line);
   });
-}
-
-/**
- * @param {string} contact
- * @param {Content} content
- */
-export function send(contact, content, label = newLabel()) {
-  return ask("send", { contact, label, content });
 }
 
 /** A command that is repeated after a lost connection keeps its label, and so is carried out once. */

@@ -4,7 +4,7 @@ import { language, onLanguage, setLanguage, t } from "./language.js";
 import "./presses.js";
 
 import { refreshAlerts } from "./alerts/board.js";
-import { LOST, ask, connect, status } from "./backend.js";
+import { LOST, ask, connect, ownStatus, status } from "./backend.js";
 import { showMyCard } from "./dialogs/card.js";
 import { followCardLink, showAddContact } from "./dialogs/contact.js";
 import { refreshEmergency, showEmergency } from "./dialogs/emergency.js";
@@ -13,12 +13,14 @@ import { byId, coalesced, setText } from "./dom.js";
 import { loadMemos, memo } from "./memos.js";
 import { tellLost, tellNews } from "./news.js";
 import { fromTab, keepInTab } from "./tab.js";
+import { isSending } from "./unstored.js";
 import { refreshChat, showReach } from "./views/chat.js";
-import { isSending, resumeSends } from "./views/composer.js";
+import { resumeSends } from "./views/interrupted.js";
 import { refreshList } from "./views/list.js";
 import { showTips } from "./views/tips.js";
 import { complain } from "./views/toast.js";
 import { showWelcome } from "./views/welcome.js";
+import { hideVisits, otherWay, refreshVisits } from "./visits.js";
 import { sentence, when } from "./words.js";
 
 /** Ages and "Today" go stale. */
@@ -31,7 +33,7 @@ const EARLY_PRESS = "early press";
 let loadedFor;
 /** @type {string?} */
 let triedLanguageAt = null;
-let isConnected = false;
+let [isConnected, hasResumed] = [false, false];
 /** @type {Map<string, () => unknown>} */
 const actions = new Map();
 /** The id of a button. It outlasts the reload with which an update takes over. */
@@ -39,13 +41,15 @@ let earlyPress = fromTab(EARLY_PRESS, "");
 
 const show = coalesced(async () => {
   if (!isConnected) return;
-  const key = status().me?.key ?? null;
+  const key = ownStatus().me?.key ?? null;
   if (loadedFor !== key) {
     if (!status().isTemporary) await loadMemos();
-    loadedFor = key;
-    resumeSends();
+    [loadedFor, hasResumed] = [key, false];
     await setLanguage(memo("language"));
   }
+  if (!isConnected) return;
+  if (!hasResumed) resumeSends();
+  hasResumed = true;
   const { me, gateway, network, turned_away } = status();
   showTrouble();
   refreshAlerts();
@@ -61,8 +65,9 @@ const show = coalesced(async () => {
   setText(byId("me"), `${me.name} · ${gateway ? t("at {gateway}", { gateway }) : t("offline")}`);
   showReach(byId("network"), network);
   byId("displaced").hidden = network.pace !== "displaced";
-  byId("turned-away").hidden = !turned_away || Boolean(gateway);
+  byId("turned-away").hidden = !turned_away || Boolean(gateway || otherWay());
   setText(byId("turned-away"), turned_away ? sentence(turned_away) : "");
+  refreshVisits();
   showTips();
   followCardLink();
   refreshChat();
@@ -88,7 +93,8 @@ function showTrouble() {
 
 /** @param {string} [why] */
 function showLost(why = LOST) {
-  isConnected = false;
+  [isConnected, hasResumed] = [false, false];
+  hideVisits();
   setText(byId("trouble"), t(why));
   tellLost();
   // The last word about the network is no longer known to be true.

@@ -3,6 +3,85 @@
 
 /** @type {Record<string, string[]>} */
 export default {
+  // Other networks, and an app that is out of reach
+  "“{text}” may not have gone yet. It goes once, when this page has the app again.": [
+    "Puede que «{text}» aún no haya salido. Saldrá una sola vez, cuando esta página recupere la app.",
+    "“{text}” ka poko ale. L ap ale yon sèl fwa, lè paj sa a jwenn aplikasyon an ankò.",
+    "“{text}”可能尚未发出。此页面重新连上应用后会发出，且只发一次。",
+  ],
+  "Call through the gateway’s own page": [
+    "Llamar desde la página del punto de acceso",
+    "Rele nan paj pwen aksè a",
+    "通过接入点的页面求助",
+  ],
+  "This app and the gateway are of different versions. Its own page can still call for help, but whoever runs this Wi-Fi could read the call.":
+    [
+      "Esta app y el punto de acceso tienen versiones distintas. Su página aún puede pedir ayuda, pero quien administra este Wi-Fi podría leer la llamada.",
+      "Aplikasyon sa a ak pwen aksè a pa menm vèsyon. Paj pa l la ka toujou mande sekou, men moun ki jere Wi-Fi sa a ta ka li apèl la.",
+      "此应用与接入点的版本不同。接入点的页面仍可求助，但此 Wi-Fi 的管理者可能读到求助内容。",
+    ],
+  "Call the desk of “{name}”": ["Llamar a la central de «{name}»", "Rele sant “{name}”", "向“{name}”的调度台求助"],
+  "Another network is in reach, which calls itself “{name}”. Your own does not vouch for it.": [
+    "Hay otra red al alcance, que dice llamarse «{name}». Su propia red no responde por ella.",
+    "Gen yon lòt rezo toupre, ki di li rele “{name}”. Rezo pa w la pa garanti l.",
+    "附近有另一个网络，自称“{name}”。你自己的网络不为它担保。",
+  ],
+  "Your own network is in reach.": ["Su propia red está al alcance.", "Rezo pa w la toupre.", "你自己的网络就在附近。"],
+  "You are visiting “{name}”, which is not your own network.": [
+    "Está de visita en «{name}», que no es su red.",
+    "W ap vizite “{name}”, ki pa rezo pa w.",
+    "你正在访问“{name}”，这不是你自己的网络。",
+  ],
+  "This device can’t store the visit, so keep the app open.": [
+    "Este dispositivo no puede guardar la visita, así que deje la app abierta.",
+    "Aparèy sa a pa ka sere vizit la, donk kite aplikasyon an louvri.",
+    "本设备无法保存此次访问，请保持应用打开。",
+  ],
+  "Visit “{name}”": ["Visitar «{name}»", "Vizite “{name}”", "访问“{name}”"],
+  "This copy sends nothing while another device has your messages.": [
+    "Esta copia no envía nada mientras otro dispositivo tenga sus mensajes.",
+    "Kopi sa a pa voye anyen toutotan yon lòt aparèy gen mesaj ou yo.",
+    "另一台设备接收你的消息期间，此副本不会发送任何内容。",
+  ],
+  "Back to {name}": ["Volver a {name}", "Tounen nan {name}", "返回{name}"],
+  "a visit has no backup, so go back to your own network first": [
+    "una visita no tiene copia de seguridad; vuelva primero a su propia red",
+    "yon vizit pa gen sovgad, donk tounen nan rezo pa w la anvan",
+    "访问身份无法备份，请先返回你自己的网络",
+  ],
+  "no gateway of that network is in reach": [
+    "no hay ningún punto de acceso de esa red al alcance",
+    "pa gen okenn pwen aksè rezo sa a toupre",
+    "附近没有该网络的接入点",
+  ],
+  "This copy hears nothing while another device has your messages. These alerts may have changed or ended.": [
+    "Esta copia no recibe nada mientras otro dispositivo tenga sus mensajes. Estas alertas pueden haber cambiado o terminado.",
+    "Kopi sa a pa resevwa anyen toutotan yon lòt aparèy gen mesaj ou yo. Alèt sa yo ka deja chanje oswa fini.",
+    "另一台设备接收你的消息期间，此副本收不到任何内容。这些警报可能已更改或结束。",
+  ],
+  "Harbor Reach is open in another tab, which doesn’t answer. Close that one and reload to get your messages. Until then, this page can call for help from a temporary identity.":
+    [
+      "Harbor Reach está abierto en otra pestaña, que no responde. Ciérrela y recargue para ver sus mensajes. Mientras tanto, esta página puede pedir ayuda con una identidad temporal.",
+      "Harbor Reach louvri nan yon lòt onglè ki pa reponn. Fèmen l epi rechaje pou jwenn mesaj ou yo. Annatandan, paj sa a ka mande sekou ak yon idantite tanporè.",
+      "Harbor Reach 已在另一个没有响应的标签页中打开。关闭它并重新加载即可查看消息。在此之前，此页面可用临时身份求助。",
+    ],
+  "This version of the app can’t open what this phone has stored, and leaves it as it is. This page can call for help from a temporary identity. Keep it open for the answer.":
+    [
+      "Esta versión de la app no puede abrir lo que guardó este teléfono, y lo deja intacto. Esta página puede pedir ayuda con una identidad temporal. Déjela abierta para recibir la respuesta.",
+      "Vèsyon aplikasyon sa a pa ka louvri sa telefòn nan te sere, e li kite l jan l ye a. Paj sa a ka mande sekou ak yon idantite tanporè. Kite l louvri pou repons lan.",
+      "此版本的应用无法打开这部手机保存的内容，也不会改动它。此页面可用临时身份求助。请保持页面打开以接收回复。",
+    ],
+  "This page uses a temporary identity, which keeps nothing.": [
+    "Esta página usa una identidad temporal, que no guarda nada.",
+    "Paj sa a sèvi ak yon idantite tanporè, ki pa sere anyen.",
+    "此页面正在使用临时身份，不会保存任何内容。",
+  ],
+  "Not sent, as the page was closed too soon: {names}": [
+    "No se envió, porque la página se cerró demasiado pronto: {names}",
+    "Pa voye, paske paj la te fèmen twò bonè: {names}",
+    "页面关闭过早，未能发送：{names}",
+  ],
+
   // Walk-up identities
   "They have agreed to write.": ["La otra persona aceptó escribirse.", "Li dakò pou nou ekri.", "对方已同意通信。"],
   "You have agreed to write.": ["Usted aceptó escribirse.", "Ou dakò pou nou ekri.", "你已同意通信。"],
@@ -1182,11 +1261,6 @@ export default {
       "WebAssembly fèmen nan navigatè sa a, epi aplikasyon an bezwen l. Sou yon iPhone, fèmen Lockdown Mode pou sit sa a. Sinon, limen l nan reglaj navigatè a, oswa eseye yon lòt navigatè.",
       "此浏览器已关闭本应用所需的 WebAssembly。在 iPhone 上，请为此网站关闭锁定模式。其他手机请在浏览器设置中开启，或换一个浏览器。",
     ],
-  "This page uses a temporary identity. Free some space and reload first.": [
-    "Esta página usa una identidad temporal. Primero libere espacio y recárguela.",
-    "Paj sa a sèvi ak yon idantite tanporè. Fè plas epi rechaje l anvan.",
-    "此页面正在使用临时身份。请先释放空间并重新加载。",
-  ],
   "Your text was not sent, and is kept as a draft in this tab.": [
     "Su mensaje no se envió y queda como borrador en esta pestaña.",
     "Mesaj ou a pa t ale, li rete kòm bouyon nan onglè sa a.",

@@ -1,6 +1,6 @@
 // Times, sizes, names and states in a resident's words.
 
-import { progress } from "./calls/words.js";
+import { progress, whyWaiting } from "./calls/words.js";
 import { locale, t, translated } from "./language.js";
 
 /** @import {Conversation, Message, Overdue, Reach, State, Status} from "./types.js" */
@@ -22,7 +22,7 @@ const OWN_STATES = {
   waiting: () => ({
     icon: "clock",
     text: t("Waiting to send"),
-    meaning: t("It is only on this device. It goes by itself while the app is open."),
+    meaning: whyWaiting(),
   }),
   saved: () => ({ icon: "check", text: t("Saved"), meaning: t("The network has it, and it is on its way.") }),
   delivered: () => ({

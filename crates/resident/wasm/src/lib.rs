@@ -10,8 +10,8 @@ mod vfs;
 use std::collections::BTreeMap;
 
 use harbor_bundle::Instant;
-use harbor_engine::api::{Base64, Command, Output, Problem, Status};
-use harbor_engine::link::{Action, App, Socket, SocketEvent};
+use harbor_engine::api::{Base64, Command, Input, Output, Problem, Status};
+use harbor_engine::link::{Action, Device, Lodging, Socket, SocketEvent};
 use harbor_engine::{Database, Engine, Now, Reserve};
 use wasm_bindgen::prelude::*;
 
@@ -35,6 +35,9 @@ extern "C" {
     fn spend_reserve(this: &Host) -> bool;
     #[wasm_bindgen(method, js_name = left)]
     fn reserve_left(this: &Host) -> f32;
+    /// One of SQLite's files, if the worker has it open.
+    #[wasm_bindgen(method)]
+    fn file(this: &Host, name: &str) -> Option<File>;
     /// One line of the interface, for the page.
     #[wasm_bindgen(method)]
     fn say(this: &Host, line: &str);
@@ -88,6 +91,20 @@ impl Reserve for Host {
     }
 }
 
+struct Visits {
+    is_walk_up: bool,
+}
+
+impl Lodging for Visits {
+    fn open(&mut self, network: &str, now: Now) -> Result<Engine, Problem> {
+        Engine::open(Database::open(format!("visit-{network}.db"))?, now)
+    }
+
+    fn is_walk_up(&self) -> bool {
+        self.is_walk_up
+    }
+}
+
 /// False if these are not the model's bytes.
 #[wasm_bindgen]
 pub fn supply_model(file: Vec<u8>) -> bool {
@@ -99,7 +116,7 @@ pub fn supply_model(file: Vec<u8>) -> bool {
 
 #[wasm_bindgen]
 pub struct Phone {
-    app: App,
+    app: Device,
     host: Host,
     news: Vec<SocketEvent>,
     told: Option<Status>,
@@ -108,19 +125,17 @@ pub struct Phone {
 
 #[wasm_bindgen]
 impl Phone {
-    pub fn open(host: Host, database: File, journal: File, is_walk_up: bool) -> Result<Phone, JsError> {
+    pub fn open(host: Host, is_walk_up: bool) -> Result<Phone, JsError> {
         std::panic::set_hook(Box::new(|panic| complain(&panic.to_string())));
-        cfg_select! {
-            target_family = "wasm" => vfs::install(database, journal)?,
-            _ => drop((database, journal)),
-        }
+        #[cfg(target_family = "wasm")]
+        vfs::install(host.clone())?;
         let reserve: Box<dyn Reserve> = match is_walk_up {
             true => Box::new(host.clone()),
             false => Box::new(spare::Spare::new(Database::open(DATABASE)?, host.clone())),
         };
         let engine = Engine::with_reserve(Database::open(DATABASE)?, reserve, host.now())?;
         Ok(Self {
-            app: App::new(engine, DIALS_AT_ONCE, host.now()),
+            app: Device::new(engine, Box::new(Visits { is_walk_up }), DIALS_AT_ONCE, host.now()),
             host,
             news: Vec::new(),
             told: None,
@@ -131,12 +146,12 @@ impl Phone {
     /// Takes what came with the page: the plan, the address of the gateway that served it, and the JSON of
     /// what the plan's names resolved to. A plan that is older than ours, or another region's, is passed over.
     pub fn introduce(&mut self, plan: Vec<u8>, gateway: Option<String>, names: &str) -> Result<(), JsError> {
-        let outcome = self.app.handle_command(self.host.now(), Command::SetRegion { plan: Base64(plan) });
+        let outcome = self.execute(Input::Own(Command::SetRegion { plan: Base64(plan) }));
         if self.app.status().region.is_none() {
             outcome?;
         }
         if let Some(address) = gateway {
-            self.app.handle_command(self.host.now(), Command::AddGateway { address })?;
+            self.execute(Input::Own(Command::AddGateway { address }))?;
         }
         let names: BTreeMap<_, _> = serde_json::from_str(names).unwrap_or_default();
         self.news.extend(names.into_iter().map(|(name, addresses)| SocketEvent::Resolved(name, addresses)));
@@ -147,7 +162,7 @@ impl Phone {
 
     /// A status comes before the answer to the command that changed it.
     pub fn command(&mut self, line: &str) {
-        let outcome = line.parse().and_then(|command| self.execute(command));
+        let outcome = line.parse().and_then(|input| self.execute(input));
         self.tell_status();
         self.say(&outcome.map_or_else(Output::Problem, Output::Answer));
     }
@@ -188,22 +203,23 @@ impl Phone {
         (self.app.patience(now).as_secs_f64() * 1000.0).ceil()
     }
 
-    fn execute(&mut self, mut command: Command) -> Result<serde_json::Value, Problem> {
-        match &mut command {
-            Command::CreateIdentity { is_walk_up, .. } => *is_walk_up = self.is_walk_up,
+    fn execute(&mut self, mut input: Input) -> Result<serde_json::Value, Problem> {
+        match &mut input {
+            Input::Own(Command::CreateIdentity { is_walk_up, .. }) => *is_walk_up = self.is_walk_up,
             // Its keys would be the gateway's to read, and its contacts would not be told.
-            Command::Restore { .. } if self.is_walk_up => {
+            Input::Own(Command::Restore { .. }) if self.is_walk_up => {
                 return Err(Problem::invalid("a backup can't be restored on a gateway's own page"));
             }
             _ => {}
         }
-        self.app.handle_command(self.host.now(), command)
+        self.app.handle_input(self.host.now(), input)
     }
 
     fn tell_status(&mut self) {
-        if self.told.as_ref() != Some(self.app.status()) {
-            self.told = Some(self.app.status().clone());
-            self.say(&Output::Status(Box::new(self.app.status().clone())));
+        let status = self.app.status();
+        if self.told.as_ref() != Some(&status) {
+            self.told = Some(status.clone());
+            self.say(&Output::Status(Box::new(status)));
         }
     }
 

@@ -1,6 +1,6 @@
-//! SQLite's file system: a database and its journal, which the worker keeps and has already opened.
+//! SQLite's file system: databases and their journals, which the worker keeps and has already opened.
 //!
-//! Only one worker has them, so there are no locks. Both always exist, and deleting one empties it.
+//! Only one worker has them, so there are no locks. They always exist, and deleting one empties it.
 
 use sqlite_wasm_rs::WasmOsCallback;
 use sqlite_wasm_rs::vfs::{
@@ -9,29 +9,16 @@ use sqlite_wasm_rs::vfs::{
 };
 use wasm_bindgen::prelude::*;
 
-use crate::{DATABASE, File};
+use crate::{File, Host};
 
-struct Files {
-    database: File,
-    journal: File,
-}
+struct Files(Host);
 
-/// Every connection that is opened from now on has these files.
+/// Every connection that is opened from now on has the host's files.
 #[expect(unsafe_code)]
-pub fn install(database: File, journal: File) -> Result<(), JsError> {
+pub fn install(host: Host) -> Result<(), JsError> {
     // SAFETY: all callbacks are the library's defaults, there is one thread, and nothing unregisters it.
-    unsafe { register_vfs::<Files, Files>("worker", Files { database, journal }, true) }?.into_raw();
+    unsafe { register_vfs::<Files, Files>("worker", Files(host), true) }?.into_raw();
     Ok(())
-}
-
-impl Files {
-    fn named(&self, name: &str) -> Option<&File> {
-        match name.strip_prefix(DATABASE)? {
-            "" => Some(&self.database),
-            "-journal" => Some(&self.journal),
-            _ => None,
-        }
-    }
 }
 
 fn failure(code: VfsErrorCode) -> impl FnOnce(JsValue) -> VfsError {
@@ -79,11 +66,11 @@ impl VfsStore for Files {
     fn open_file(files: &Self, request: OpenRequest<'_>) -> VfsResult<OpenedFile<File>> {
         let file = match request.options.kind() {
             Some(FileKind::MainDb | FileKind::MainJournal) => {
-                request.filename.and_then(|it| files.named(it.path()))
+                request.filename.and_then(|it| files.0.file(it.path()))
             }
             _ => None,
         };
-        let file = file.ok_or_else(|| VfsError::new(VfsErrorCode::CantOpen, "no such file".into()))?.clone();
+        let file = file.ok_or_else(|| VfsError::new(VfsErrorCode::CantOpen, "no such file".into()))?;
         Ok(OpenedFile { file, access: request.options.access() })
     }
 
@@ -93,7 +80,7 @@ impl VfsStore for Files {
 
     /// As on Unix, an empty file counts as none.
     fn access(files: &Self, name: &str, _: AccessMode) -> VfsResult<bool> {
-        Ok(files.named(name).map_or(Ok(0), File::size)? > 0)
+        Ok(files.0.file(name).as_ref().map_or(Ok(0), File::size)? > 0)
     }
 
     fn full_pathname(_: &Self, name: &str) -> VfsResult<String> {
@@ -102,7 +89,7 @@ impl VfsStore for Files {
 
     fn delete_file(files: &Self, name: &str, _: bool) -> VfsResult<()> {
         let empty = |file: &File| file.set_size(0.0).and_then(|()| file.flush());
-        files.named(name).map_or(Ok(()), empty).map_err(failure(VfsErrorCode::IoDelete))
+        files.0.file(name).as_ref().map_or(Ok(()), empty).map_err(failure(VfsErrorCode::IoDelete))
     }
 }
 

@@ -13,4 +13,5 @@ mod marks;
 mod network_line;
 mod old_store;
 mod town;
+mod visits;
 mod walk_up;

@@ -10,19 +10,19 @@ use harbor_bundle::app::{ToApp, ToNode};
 use harbor_region::{NodeId, Plan};
 
 use super::dialler::{Dialler, Step};
+use super::strangers::{Met, Strangers};
 use super::{Action, Socket};
 use crate::{Order, Traffic};
 
 /// A node that answers pings may still have stopped serving.
 const ATTACH_TIMEOUT: Duration = Duration::from_secs(10);
-/// A gateway of another region claims a later plan at every try, and that may be large.
-const STRANGERS_PLAN_EVERY: Duration = Duration::from_secs(30);
 const REBUFFED: &str = "something answered, but not as a gateway does";
 const OTHER_VERSION: &str =
     "this app and the gateway are of different versions, so the older must be updated";
 
 struct Line {
     link: AppEnd,
+    plan: Arc<Plan>,
     gateway: Option<Gateway>,
 }
 
@@ -36,24 +36,26 @@ struct InUse {
 pub struct Lines {
     pub dialler: Dialler,
     pub actions: VecDeque<Action>,
+    pub strangers: Strangers,
+    addresses: BTreeMap<Socket, String>,
     open: BTreeMap<Socket, Line>,
     in_use: Option<InUse>,
     traffic: Vec<Traffic>,
     arrival: Option<(String, NodeId)>,
-    asks_strangers_at: Instant,
 }
 
 impl Lines {
     pub fn new(dials_at_once: usize) -> Self {
-        let (actions, open, in_use, traffic, arrival, asks_strangers_at) = Default::default();
+        let (actions, strangers, addresses, open, in_use, traffic, arrival) = Default::default();
         Self {
             dialler: Dialler::new(dials_at_once),
             actions,
+            strangers,
+            addresses,
             open,
             in_use,
             traffic,
             arrival,
-            asks_strangers_at,
         }
     }
 
@@ -61,10 +63,8 @@ impl Lines {
         if self.dialler.is_trying(socket) {
             self.dialler.handle_progress(now, socket);
             let mut link = AppEnd::dial(now, crate::random(), plan.clone());
-            if self.asks_strangers_at <= now {
-                link.ask_strangers_for_plans();
-            }
-            self.open.insert(socket, Line { link, gateway: None });
+            link.ask_strangers_for_plans();
+            self.open.insert(socket, Line { link, plan: plan.clone(), gateway: None });
         }
     }
 
@@ -77,17 +77,29 @@ impl Lines {
 
     pub fn handle_record(&mut self, now: Instant, socket: Socket, record: &[u8]) {
         let Some(line) = self.open.get_mut(&socket) else { return };
-        match line.link.handle_message(now, record) {
-            Ok(()) if line.link.is_with_stranger() => match line.link.poll_strangers_plan() {
-                Some(delta) => {
-                    self.asks_strangers_at = now + STRANGERS_PLAN_EVERY;
-                    self.fail(now, socket, LinkError::UnknownToOldPlan);
-                    self.traffic.push(Traffic::StrangersPlan(delta));
+        let (error, met) = match (line.link.handle_message(now, record), line.link.stranger()) {
+            (Ok(()), None) => return self.take_events(now, socket),
+            (Ok(()), Some(stranger)) => {
+                match (line.link.poll_strangers_plan(), self.strangers.recognise(now, &stranger)) {
+                    (Some(delta), _) => {
+                        let met = self.strangers.hear_plan(now, &stranger, &delta, &line.plan);
+                        self.traffic.push(Traffic::StrangersPlan(delta));
+                        (stranger.error, met)
+                    }
+                    (None, None) if self.strangers.may_ask(now, &stranger) => {
+                        return self.dialler.handle_progress(now, socket);
+                    }
+                    (None, met) => (stranger.error, met),
                 }
-                None => self.dialler.handle_progress(now, socket),
-            },
-            Ok(()) => self.take_events(now, socket),
-            Err(error) => self.fail(now, socket, error),
+            }
+            (Err(error), _) => {
+                (error, matches!(error, LinkError::Version { .. }).then_some(Met::OtherVersion))
+            }
+        };
+        let address = self.addresses.remove(&socket).filter(|_| self.in_use.is_none());
+        self.fail(now, socket, error);
+        if let Some(address) = address {
+            self.strangers.note(&address, met);
         }
     }
 
@@ -127,7 +139,10 @@ impl Lines {
             && let Some(step) = self.dialler.poll(now, is_attached)
         {
             match step {
-                Step::Dial(socket, candidate) => self.actions.push_back(Action::Dial(socket, candidate)),
+                Step::Dial(socket, candidate) => {
+                    self.addresses.insert(socket, candidate.address.clone());
+                    self.actions.push_back(Action::Dial(socket, candidate));
+                }
                 Step::Abandon(socket) => self.close(socket),
                 Step::Choose(socket) => self.choose(socket),
             }
@@ -162,6 +177,7 @@ impl Lines {
             self.close(old.socket);
             self.traffic.push(Traffic::Closed);
         }
+        self.strangers.keep_only(|_| false);
         self.traffic.push(Traffic::Opened(gateway));
     }
 
@@ -224,6 +240,9 @@ impl Lines {
     }
 
     fn close(&mut self, socket: Socket) {
+        if let Some(address) = self.addresses.remove(&socket) {
+            self.strangers.note(&address, None);
+        }
         self.open.remove(&socket);
         self.actions.push_back(Action::Close(socket));
     }

@@ -6,11 +6,17 @@
 //! | `dialler` | Which to try, and which to take |
 //! | `roaming` | When a gateway is worth leaving |
 //! | `lines` | The Noise link on each socket |
+//! | `strangers` | What answers that the plan doesn't vouch for |
+//! | `guest` | A second identity, in a network that the resident visits |
+//! | `device` | The resident's own app and those guests, as one |
 
 mod book;
+mod device;
 mod dialler;
+mod guest;
 mod lines;
 mod roaming;
+mod strangers;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -23,6 +29,8 @@ use serde_json::Value;
 
 pub(crate) use self::book::Book;
 pub use self::book::{Candidate, SHARED_ADDRESS, names};
+pub use self::device::Device;
+pub use self::guest::Lodging;
 use self::lines::Lines;
 pub(crate) use self::roaming::Connectivity;
 use crate::api::{Command, Problem, Status};
@@ -44,7 +52,16 @@ pub enum Action {
     Resolve(String),
 }
 
-#[derive(Debug)]
+impl Action {
+    fn socket_mut(&mut self) -> Option<&mut Socket> {
+        match self {
+            Self::Dial(socket, _) | Self::Write(socket, _) | Self::Close(socket) => Some(socket),
+            Self::Resolve(_) => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
 pub enum SocketEvent {
     Opened(Socket),
     Heard(Socket, Bytes),
@@ -54,6 +71,16 @@ pub enum SocketEvent {
     Moved,
 }
 
+impl SocketEvent {
+    fn renumbered(&self, number: impl Fn(Socket) -> Option<Socket>) -> Option<Self> {
+        let mut event = self.clone();
+        if let Self::Opened(socket) | Self::Heard(socket, _) | Self::Closed(socket) = &mut event {
+            *socket = number(*socket)?;
+        }
+        Some(event)
+    }
+}
+
 /// What the candidates were worked out from.
 struct Aim {
     plan: Arc<Plan>,
@@ -61,7 +88,8 @@ struct Aim {
     book: Book,
 }
 
-pub struct App {
+/// One identity.
+struct App {
     engine: Engine,
     lines: Lines,
     aim: Option<Aim>,
@@ -172,13 +200,16 @@ impl App {
     fn take_aim(&mut self, now: Instant) {
         let Some((plan, home, book)) = self.engine.bearings() else {
             self.aim = None;
+            self.lines.strangers.keep_only(|_| false);
             return self.lines.dialler.aim(now, NodeId(0), &[]);
         };
         let old = self.aim.as_ref().filter(|aim| Arc::ptr_eq(&aim.plan, plan));
         if old.is_some_and(|aim| aim.home == home && aim.book == *book) {
             return;
         }
-        self.lines.dialler.aim(now, home, &book.candidates(plan, home, self.near.unwrap_or(home)));
+        let candidates = book.candidates(plan, home, self.near.unwrap_or(home));
+        self.lines.strangers.keep_only(|address| candidates.iter().any(|each| each.address == address));
+        self.lines.dialler.aim(now, home, &candidates);
         let (is_new_plan, book) = (old.is_none(), book.clone());
         self.aim = Some(Aim { plan: plan.clone(), home, book: book.clone() });
         if is_new_plan {

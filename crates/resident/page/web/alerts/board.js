@@ -20,15 +20,24 @@ const told = new Set();
 let shown = "";
 
 export function refreshAlerts() {
-  const { alerts, me } = status();
+  const { alerts, me, network } = status();
+  // Such a copy attaches nowhere, and so would never hear of an alert's end.
+  const isDeaf = network.pace === "displaced";
   // Drawing again would take the focus, and close the other languages.
-  const wanted = JSON.stringify([alerts, me?.is_alerter, language, new Date().toDateString()]);
+  const wanted = JSON.stringify([
+    alerts,
+    me?.is_alerter,
+    isDeaf,
+    language,
+    new Date().toDateString(),
+    new Date().getTimezoneOffset(),
+  ]);
   if (wanted === shown) return;
   shown = wanted;
 
-  const news = alerts.filter((it) => it.is_news);
+  const news = alerts.filter((it) => it.is_news && !isDeaf);
   const putAway = (/** @type {Alert} */ { id }) => button(t("I have read this"), () => ask("mark_alert_read", { id }));
-  const count = alerts.filter((it) => isInForce(it) && (it.is_here || it.is_own)).length;
+  const count = alerts.filter((it) => isInForce(it) && !isDeaf && (it.is_here || it.is_own)).length;
   const hasList = alerts.some((it) => !news.includes(it) && (isInForce(it) || it.is_here));
   const strip = el(
     "div",
@@ -39,7 +48,14 @@ export function refreshAlerts() {
   );
   fill(board, ...news.map((alert) => card(alert, putAway(alert))), strip.hasChildNodes() && strip);
   [board.hidden, board.ariaLabel] = [!board.hasChildNodes(), t("Alerts")];
-  fill(list, ...alerts.map((alert) => card(alert, ...(alert.is_own && isInForce(alert) ? ownActions(alert) : []))));
+  const doubt = t(
+    "This copy hears nothing while another device has your messages. These alerts may have changed or ended.",
+  );
+  fill(
+    list,
+    isDeaf && el("p", { className: "note" }, doubt),
+    ...alerts.map((alert) => card(alert, ...(alert.is_own && isInForce(alert) ? ownActions(alert) : []))),
+  );
   news.forEach(tell);
 }
 

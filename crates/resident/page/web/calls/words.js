@@ -1,8 +1,15 @@
 // A call's stage and place, in a caller's words and a dispatcher's.
 
+import { hasStarted, status } from "../backend.js";
 import { locale, t } from "../language.js";
 
 /** @import {Call, Message, Place} from "../types.js" */
+
+export function whyWaiting() {
+  return hasStarted() && status().network.pace === "displaced"
+    ? t("This copy sends nothing while another device has your messages.")
+    : t("It is only on this device. It goes by itself while the app is open.");
+}
 
 /**
  * What its caller is told. Nothing is said that the app has not heard.
@@ -16,7 +23,7 @@ export function progress({ stage, by }) {
       return {
         icon: "clock",
         text: t("Not sent yet"),
-        meaning: t("It is only on this device. It goes by itself while the app is open."),
+        meaning: whyWaiting(),
       };
     case "saved":
       return { icon: "check", text: t("Saved"), meaning: t("The network has your call. No desk has it yet.") };

@@ -1,14 +1,15 @@
 // Sending photos and files. A radio carries a few dozen bytes a second, so photos are offered in sizes.
 
-import { ask, send, status } from "../backend.js";
+import { ask, isLost, newLabel, status, viewed } from "../backend.js";
 import { el, fill, icon, tool } from "../dom.js";
 import { encode } from "../files.js";
 import { isHeif, pictureAlone } from "../heif.js";
 import { t } from "../language.js";
 import { image, openPicture, shrink } from "../pictures.js";
 import { LARGEST_FILE_BYTES } from "../types.js";
+import { expect, forget, handOver, interrupt } from "../unstored.js";
 import { hideToast, toast } from "../views/toast.js";
-import { about, nameOf, size } from "../words.js";
+import { about, nameOf, sentence, size } from "../words.js";
 import { choice, form, showDialog } from "./dialog.js";
 
 /** @import {Conversation} from "../types.js" */
@@ -88,12 +89,28 @@ export async function showAttach(to, files) {
     const revealing = !allowsLocation.checked && items.find(mayHoldLocation);
     if (revealing)
       throw new Error(`${revealing.file.name}: ${t("It may hold its location. Allow that, or leave it out.")}`);
-    // Each leaves the list as it goes, so that another try after a failure repeats none.
-    while (dialog.open) {
-      const [item] = items;
-      const { name, blob } = version(item);
-      await send(to.key, { file: { name, bytes: await encode(blob) } });
-      drop(item);
+    /** @type {Map<Item, import("../unstored.js").Sending>} */
+    const waiting = new Map(
+      items.map((it) => [
+        it,
+        { kind: "file", network: viewed, key: to.key, text: version(it).name, label: newLabel() },
+      ]),
+    );
+    waiting.forEach(expect);
+    try {
+      // Each leaves the list as it goes, so that another try after a failure repeats none.
+      for (const [item, sending] of waiting) {
+        if (!dialog.open || !items.includes(item)) continue;
+        await handOver(sending, await encode(version(item).blob));
+        drop(item);
+      }
+    } catch (error) {
+      if (dialog.open && !isLost()) throw error;
+      dialog.close();
+      if (!isLost()) toast(`${t("Not sent")}. ${sentence(error)}`);
+    } finally {
+      // Whichever page has the app next says which of them it lacks.
+      waiting.forEach(isLost() ? interrupt : forget);
     }
   };
   if (items.length === 0) return;

@@ -1,13 +1,16 @@
 // The emergency button: one call to the nearest staffed desk, and perhaps the same words to a contact. With a plan
 // that has no key for calls, it is an emergency text to the nearest desks.
 
-import { ask, newLabel, send, status } from "../backend.js";
+import { ask, newLabel, status, viewed } from "../backend.js";
 import { PositionChoice } from "../calls/position.js";
 import { el, fill } from "../dom.js";
 import { t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
 import { openChat } from "../route.js";
 import { LONGEST_EMERGENCY_BYTES } from "../types.js";
+import { UNANSWERED, handOver, unanswered } from "../unstored.js";
+import { complain } from "../views/toast.js";
+import { callBy, describe, otherWay } from "../visits.js";
 import { bytesIn, nameOf, networkLine, sentence } from "../words.js";
 import { choice, field, form, showDialog } from "./dialog.js";
 
@@ -20,6 +23,21 @@ const CALL = "call";
 const MOST_LISTED = 4;
 
 const outlookBox = el("div", { role: "status" });
+/** @type {import("../types.js").Detour | undefined} As the dialog shows it. */
+let shownWay;
+let [showWay, isWayTaken] = [() => {}, () => false];
+
+/**
+ * Words that were handed over earlier, and prove not to have been sent, come back to the dialog.
+ * @param {string} words
+ * @param {unknown} error
+ */
+export async function keepEmergency(words, error) {
+  if (error instanceof Error && error.cause === UNANSWERED) return;
+  if (!memo(DRAFT).includes(words)) setMemo(DRAFT, `${memo(DRAFT)}\n${words}`.trim());
+  await showEmergency();
+  complain(`${t("Not sent")}. ${sentence(error)}`);
+}
 
 /** @param {Conversation} [open] The conversation that it was called from */
 export async function showEmergency(open) {
@@ -51,7 +69,7 @@ export async function showEmergency(open) {
       checked: (is_default && !me?.is_desk) || key === open?.key,
     })),
   ];
-  if (recipients.length === 0) {
+  if (recipients.length === 0 && !otherWay()) {
     showDialog(
       t("Emergency"),
       el(
@@ -77,27 +95,48 @@ export async function showEmergency(open) {
 
   const withName = el("input", { type: "checkbox", checked: me?.shares_name !== false });
   const where = can_call && takes_positions && PositionChoice.isPossible() ? new PositionChoice() : undefined;
-  const call = (/** @type {string} */ words) =>
-    ask("call", { label: newLabel(), words, with_name: withName.checked, position: where?.position ?? null });
+  const [takesWay, wayBox] = [el("input", { type: "checkbox", value: CALL }), el("div", { className: "note" })];
+  let hasChosenName = false;
+  withName.onchange = () => (hasChosenName = true);
+  showWay = () => {
+    const { action = "", reason = "" } = shownWay ? describe(shownWay) : {};
+    [takesWay.checked, wayBox.hidden] = [Boolean(shownWay), !shownWay];
+    fill(wayBox, el("p", {}, reason), choice(takesWay, action));
+    // They have chosen only what their usual desks may know.
+    if (!hasChosenName) withName.checked = !shownWay && me?.shares_name !== false;
+  };
+  takesWay.onchange = refreshEmergency;
+  isWayTaken = () => takesWay.checked;
 
   const submit = async () => {
-    const [chosen, emergency] = [boxes.filter((box) => box.checked), text.value.trim()];
-    if (!emergency) throw new Error(text.placeholder);
+    const [way, words] = [takesWay.checked ? shownWay : undefined, text.value.trim()];
+    const chosen = [...boxes.filter((box) => !(way && box.value === CALL)), takesWay].filter((box) => box.checked);
+    if (!words) throw new Error(text.placeholder);
     if (chosen.length === 0) throw new Error(t("Choose who gets it."));
-    const [failures, sent] = /** @type {string[][]} */ ([[], []]);
-    for (const box of chosen) {
-      // One that fails stops no other, and another try repeats none that went.
+    const call = { label: newLabel(), words, with_name: withName.checked, position: where?.position ?? null };
+    /** @type {string[]} */
+    const failures = [];
+    // One that fails stops no other, and another try repeats none that went or is still to go.
+    const sendTo = async (/** @type {HTMLInputElement} */ box) => {
+      const sending = { network: viewed, key: box.value, text: words, label: newLabel() };
       try {
-        sent.push((await (box.value === CALL ? call(emergency) : send(box.value, { emergency }))).contact);
-        box.checked = false;
+        const key =
+          box.value === CALL ? await callBy(way, [call]) : (await handOver({ kind: "emergency", ...sending })).contact;
+        [...boxes, takesWay].filter(({ value }) => value === box.value).forEach((it) => (it.checked = false));
+        return key;
       } catch (error) {
-        failures.push(`${t("Not sent to {name}.", { name: recipients[boxes.indexOf(box)].name })} ${sentence(error)}`);
+        const name = recipients[boxes.indexOf(box)]?.name ?? t("Dispatch desk");
+        box.checked = Object(error).cause !== UNANSWERED;
+        failures.push(box.checked ? `${t("Not sent to {name}.", { name })} ${sentence(error)}` : unanswered(words));
       }
-    }
-    if (failures.length > 0) throw new Error(failures.join(" "));
+    };
+    const sent = await Promise.all(chosen.map(sendTo));
+    if (failures.length > 0) throw new Error([...new Set(failures)].join(" "));
+    // The other page may fail to load, so the words stay. Closing would step back in the history, which cancels its loading.
+    if (way?.by === "page") return void (takesWay.checked = true);
     setMemo(DRAFT, "");
     dialog.close();
-    openChat(sent[0]);
+    openChat((way ? sent.at(-1) : sent[0]) ?? "");
   };
   const choices = recipients.map(({ name, note }, index) => choice(boxes[index], name, note));
   const more =
@@ -105,6 +144,7 @@ export async function showEmergency(open) {
     el("details", {}, el("summary", {}, t("Show more")), ...choices.splice(MOST_LISTED));
   const fields = [
     field(t("Emergency text"), text, counter),
+    wayBox,
     (!can_call || recipients.length > 1 || me?.is_desk) &&
       el("fieldset", {}, el("legend", {}, t("Send to")), ...choices, more),
     can_call &&
@@ -124,13 +164,19 @@ export async function showEmergency(open) {
       ),
     outlookBox,
   ];
+  shownWay = otherWay();
+  showWay();
   refreshEmergency();
   const dialog = showDialog(t("Emergency"), form(fields, t("Send emergency text"), submit, "danger"));
   dialog.addEventListener("close", () => where?.stop());
 }
 
 export function refreshEmergency() {
-  const line = outlook();
+  if (JSON.stringify(otherWay()) !== JSON.stringify(shownWay)) {
+    shownWay = otherWay();
+    showWay();
+  }
+  const line = isWayTaken() ? el("span") : outlook();
   if (line.textContent !== outlookBox.textContent) fill(outlookBox, line);
 }
 

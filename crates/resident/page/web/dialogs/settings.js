@@ -1,6 +1,6 @@
 // The resident's language, notifications and name, their backup, and a new plan of the region.
 
-import { ask, status } from "../backend.js";
+import { ask, status, viewed } from "../backend.js";
 import { button, el, fill } from "../dom.js";
 import { decode, download, encode } from "../files.js";
 import { LANGUAGES, language, setLanguage, t } from "../language.js";
@@ -9,7 +9,9 @@ import { notificationState } from "../news.js";
 import { trySiren } from "../ringer.js";
 import { LARGEST_BACKUP_BYTES } from "../types.js";
 import { showTips } from "../views/tips.js";
+import { onWall } from "../words.js";
 import { choice, field, form, showDialog } from "./dialog.js";
+import { showFind } from "./gateway.js";
 
 /** @type {(() => import("../dom.js").Child)[]} What a driver of the page adds. */
 export const settingsSections = [];
@@ -43,8 +45,14 @@ export function showSettings() {
     el("hr"),
     notifications(),
     el("hr"),
-    el("div", { className: "pair" }, leading(t("Back up"), showBackup), leading(t("Update the region"), showRegion)),
-    ...settingsSections.map((section) => section()),
+    !viewed &&
+      el("div", { className: "pair" }, leading(t("Back up"), showBackup), leading(t("Update the region"), showRegion)),
+    el(
+      "div",
+      { className: "pair" },
+      button(t("Find a gateway"), showFind),
+      ...settingsSections.map((section) => section()),
+    ),
   );
 }
 
@@ -153,7 +161,7 @@ export function backupForm(make, onSaved, option) {
   const submit = async () => {
     if (passphrase.value !== repeated.value) throw new Error(t("The two passphrases differ."));
     const backup = await make(passphrase.value);
-    download(decode(backup), `harbor-${new Date().toISOString().slice(0, 10)}.backup`);
+    download(decode(backup), `harbor-${onWall(Date.now()).toISOString().slice(0, 10)}.backup`);
     onSaved();
   };
   return form(fields, t("Save the backup"), submit);

@@ -4,8 +4,9 @@ import { hideAlerts } from "../alerts/board.js";
 import { closeChat, openChat } from "../route.js";
 import { listen, post, restart, started } from "./engine.js";
 import { install } from "./install.js";
+import { followCallLink } from "./linked-call.js";
 import { explain, showNotes } from "./notes.js";
-import { StandIn, asCall, rememberDispatch, rememberResident } from "./stand-in.js";
+import { StandIn, asCall, isOfGuest, rememberDispatch, rememberResident } from "./stand-in.js";
 import { callAgain, forgetCalls, noteCall, noteProgress } from "./waiting-calls.js";
 import { SITE, isWalkUp } from "./way.js";
 
@@ -41,7 +42,7 @@ export async function attach(listener) {
     if ("ready" in news) {
       if (news.fleeting) note({ storing: news.fleeting });
       unanswered = [];
-      standIn = news.fleeting === "full" ? new StandIn(origin.here, open) : undefined;
+      standIn = news.fleeting && news.fleeting !== "blocked" ? new StandIn(origin.here, open) : undefined;
       // What is open is the other identity's, and would go on saying that its call is on its way.
       return standIn ? closeChat() : open();
     }
@@ -58,7 +59,7 @@ export async function attach(listener) {
       output = standIn?.answer(line, output) ?? output;
       if ("answer" in output) followCalls(line, output.answer);
       const isUnstored = "problem" in output && output.problem.cause === "storage";
-      if (isWalkUp && isUnstored && !standIn && asCall(line)) return restart({ isTooFull: true });
+      if (isWalkUp && isUnstored && !standIn && asCall(line)) return restart({ standIn: "full" });
     } else {
       if (!standIn) rememberResident(output.status.me);
       if (!output.status.me) forgetCalls();
@@ -67,6 +68,7 @@ export async function attach(listener) {
       note({ status: Object.assign(output.status, origin, { isTemporary: Boolean(standIn) }) });
     }
     listener.onOutput(output);
+    if ("status" in output) followCallLink();
   });
 }
 
@@ -75,6 +77,7 @@ export async function attach(listener) {
  * @param {unknown} answer
  */
 function followCalls(line, answer) {
+  if (isOfGuest(line)) return;
   const call = asCall(line);
   if (call) return noteCall(call, /** @type {import("../types.js").Message} */ (answer));
   const dispatch = [answer]

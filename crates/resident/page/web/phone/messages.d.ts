@@ -14,8 +14,8 @@ export type Restart = {
   isReadOnly?: boolean;
   // The browser closed the store, as it does both when it erases it and when the disk is full.
   wasClosed?: boolean;
-  // The store can't keep even a call, so it is left alone.
-  isTooFull?: boolean;
+  // Why the store can't keep even a call. It is left alone.
+  standIn?: Fleeting;
 };
 
 // Before or after it comes `{ module }`: the compiled engine, if the page could get it.
@@ -29,7 +29,7 @@ export type Start = Restart & {
 };
 
 // Why nothing outlasts the page.
-export type Fleeting = "blocked" | "full";
+export type Fleeting = "blocked" | "full" | "held" | "unreadable";
 
 export type Stop = "elsewhere" | "erased" | "unsupported" | "no_webassembly" | "unreachable" | "broken";
 

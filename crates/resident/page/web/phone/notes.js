@@ -1,9 +1,11 @@
 // The line atop every screen of a phone, and what a phone adds to the settings.
 
+import { viewed } from "../backend.js";
+import { showFind } from "../dialogs/gateway.js";
 import { settingsSections } from "../dialogs/settings.js";
 import { button, byId, el, fill } from "../dom.js";
 import { language, onLanguage, t } from "../language.js";
-import { showFind, showMove } from "./dialogs.js";
+import { showMove } from "./dialogs.js";
 import { isWalkUp } from "./way.js";
 
 /**
@@ -44,7 +46,7 @@ export function explain(stop) {
 export function showNotes(facts) {
   redraw = () => showNotes(facts);
   const { storing, alteredFile = "", status, stop, detail } = facts;
-  if (!status?.me || status.gateway) {
+  if (!status?.me || status.gateway || status.detour || status.visits.some((it) => it.status.gateway)) {
     clearTimeout(search);
     [search, hasSearched] = [undefined, false];
   } else {
@@ -72,6 +74,18 @@ export function showNotes(facts) {
           "This phone can’t store anything, most likely as it is full, so this page uses a temporary identity. If you need help, call now, even if you have called before. Keep the page open for the answer. Your own messages are back once you free some space and reload.",
         ),
       ),
+    storing === "held" &&
+      line(
+        t(
+          "Harbor Reach is open in another tab, which doesn’t answer. Close that one and reload to get your messages. Until then, this page can call for help from a temporary identity.",
+        ),
+      ),
+    storing === "unreadable" &&
+      line(
+        t(
+          "This version of the app can’t open what this phone has stored, and leaves it as it is. This page can call for help from a temporary identity. Keep it open for the answer.",
+        ),
+      ),
     storing === "altered" &&
       line(
         t(
@@ -93,11 +107,4 @@ export function showNotes(facts) {
 }
 
 onLanguage(() => redraw());
-settingsSections.push(() =>
-  el(
-    "div",
-    { className: "pair" },
-    button(t("Find a gateway"), showFind),
-    isWalkUp && button(t("Move to a safer app"), showMove),
-  ),
-);
+settingsSections.push(() => isWalkUp && !viewed && button(t("Move to a safer app"), showMove));

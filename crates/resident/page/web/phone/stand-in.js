@@ -1,4 +1,4 @@
-// A phone that is too full to store even a call makes it from a new identity, which lasts as long as the page.
+// A phone that can't open its store, or is too full to keep even a call there, calls from a new identity, which lasts as long as the page.
 
 import { t } from "../language.js";
 import { fromDevice, fromTab, keepInTab, keepOnDevice } from "../tab.js";
@@ -61,6 +61,11 @@ export function asCall(line) {
 }
 
 /** @param {string} line */
+export function isOfGuest(line) {
+  return line.startsWith('{"do":"as_guest"');
+}
+
+/** @param {string} line */
 function isLasting(line) {
   return LASTING.includes(JSON.parse(line).do);
 }
@@ -105,7 +110,7 @@ export class StandIn {
    */
   answer(line, output) {
     this.#hasCalled ||= "answer" in output && Boolean(asCall(line));
-    const text = t("This page uses a temporary identity. Free some space and reload first.");
+    const text = t("This page uses a temporary identity, which keeps nothing.");
     return isLasting(line) ? { problem: { cause: "storage", text } } : output;
   }
 

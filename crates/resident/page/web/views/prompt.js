@@ -2,6 +2,7 @@
 
 import { ask, status } from "../backend.js";
 import { callerPanel, dispatcherPanel } from "../calls/panel.js";
+import { whyWaiting } from "../calls/words.js";
 import { showAddContact } from "../dialogs/contact.js";
 import { showBlock } from "../dialogs/details.js";
 import { button, byId, el, fill } from "../dom.js";
@@ -31,7 +32,7 @@ export function showPrompt(conversation, isNew) {
     calls.map(({ call, is_demoted, written_at_ms }) => [call, is_demoted, ago(written_at_ms)]),
     open_emergencies,
   ];
-  const look = JSON.stringify([question, details, language, isDesk, party, conversation.last?.state]);
+  const look = JSON.stringify([question, details, language, isDesk, party, conversation.last?.state, whyWaiting()]);
   if (look === shownLook) return;
   if (question !== shownQuestion) settledAt = isNew ? 0 : performance.now() + SETTLE_MS;
   [shownLook, shownQuestion] = [look, question];

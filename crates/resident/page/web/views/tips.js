@@ -6,22 +6,50 @@ import { language, t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
 import { notificationState } from "../news.js";
 import { isSilenced } from "../ringer.js";
+import { openKey } from "../route.js";
+import { toast } from "./toast.js";
+
+const UNSENT_FILES = "unsent files";
 
 let shown = "";
+
+/** @param {string} name Its page was closed before the app had stored it. */
+export function tellOfUnsentFile(name) {
+  setMemo(UNSENT_FILES, [memo(UNSENT_FILES), name].filter(Boolean).join(", "));
+  showTips();
+  if (openKey()) toast(unsentFiles());
+}
+
+function unsentFiles() {
+  const names = memo(UNSENT_FILES);
+  return names && t("Not sent, as the page was closed too soon: {names}", { names });
+}
 
 export function showTips() {
   const isMute = Boolean(status().me?.is_desk) && isSilenced();
   const mayNotify = notificationState() === "default" && !memo("declined notifications");
-  const look = `${language} ${isMute} ${mayNotify}`;
+  const look = `${language} ${isMute} ${mayNotify} ${unsentFiles()}`;
   if (look === shown) return;
   shown = look;
   const decline = () => {
     setMemo("declined notifications", "yes");
     showTips();
   };
+  const dismiss = () => {
+    setMemo(UNSENT_FILES, "");
+    showTips();
+  };
   const allow = button(t("Turn on notifications"), () => Notification.requestPermission().then(showTips), "plain");
   fill(
     byId("tips"),
+    unsentFiles() &&
+      el(
+        "div",
+        { className: "tip warning", role: "status" },
+        icon("file"),
+        el("p", {}, unsentFiles()),
+        tool("close", t("Close"), dismiss),
+      ),
     isMute &&
       el("div", { className: "tip warning" }, icon("bell"), button(t("Turn on the alarm sound"), showTips, "plain")),
     mayNotify && el("div", { className: "tip" }, icon("bell"), allow, tool("close", t("Not now"), decline)),

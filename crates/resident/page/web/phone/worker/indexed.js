@@ -171,7 +171,7 @@ function filesIn(volume) {
  */
 export async function openFleeting(fleeting) {
   const files = await filesIn(new Volume());
-  return { ...files, fleeting, commit: async () => {}, topUp: () => true, left: () => 0, spend: () => false };
+  return { files, fleeting, commit: async () => {}, topUp: () => true, left: () => 0, spend: () => false };
 }
 
 async function openDatabase() {
@@ -192,7 +192,7 @@ export async function openIndexed({ isReadOnly, wasClosed }, halt) {
   );
   if (typeof database === "string") return openFleeting(database);
   database.onversionchange = () => halt(new Halt({ stop: "erased" }));
-  database.onclose = () => halt(new Halt({ restart: wasClosed ? { isTooFull: true } : { wasClosed: true } }));
+  database.onclose = () => halt(new Halt({ restart: wasClosed ? { standIn: "full" } : { wasClosed: true } }));
   const store = new Store(database);
   if (wasClosed) await store.giveUpReserve();
   const isOurs = (await store.claim()) || (await store.giveUpReserve().then(() => store.claim()));
@@ -242,7 +242,7 @@ export async function openIndexed({ isReadOnly, wasClosed }, halt) {
   database.onclose = () => halt(new Halt({ restart: { wasClosed: true, isReadOnly: isSaving && !isAmple } }));
 
   return {
-    ...files,
+    files,
     async commit() {
       [volume.roomBytes, lentBytes] = [Math.max(volume.roomBytes - lentBytes, 0), 0];
       isSaving = true;

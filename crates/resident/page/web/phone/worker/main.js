@@ -7,12 +7,10 @@ import { loadModel, noteSockets } from "./model.js";
 import { openOpfs } from "./opfs.js";
 
 /** @import {Start, ToPage, ToWorker} from "../messages.js" */
-/** @import {RoomyJournal, SqliteFile} from "./sqlite.js" */
 
 /**
  * @typedef {object} Disk
- * @property {SqliteFile} database
- * @property {SqliteFile | RoomyJournal} journal
+ * @property {Awaited<ReturnType<typeof import("./sqlite.js").findFiles>>} files
  * @property {import("../messages.js").Fleeting} [fleeting]
  * @property {() => Promise<void>} commit Resolves once all that was written is stored, and is still ours.
  * @property {() => boolean} topUp As the engine's `Reserve`.
@@ -22,6 +20,7 @@ import { openOpfs } from "./opfs.js";
 
 /** The first screen comes first. */
 const MODEL_DELAY_MS = 1000;
+const VISIT = /^\{"do":"visit","network":"([0-9a-f]{64})"/;
 
 /** @type {ToWorker[]} */
 const inputs = [];
@@ -52,37 +51,34 @@ function unreachable() {
 }
 
 /** @param {Start} start */
-async function run({ site, keptPlan, isWalkUp, isScratch, isTooFull, ...last }) {
+async function run({ site, keptPlan, isWalkUp, isScratch, standIn, ...last }) {
   if (typeof WebAssembly === "undefined") throw new Halt({ stop: "no_webassembly" });
   const [disk, plan, names] = await Promise.all([
-    isScratch || isTooFull
-      ? openFleeting(isTooFull ? "full" : undefined)
-      : isWalkUp
-        ? openIndexed(last, halt)
-        : openOpfs(),
+    isScratch || standIn ? openFleeting(standIn) : isWalkUp ? openIndexed(last, halt) : openOpfs(),
     isScratch ? undefined : (keptPlan ?? download(`${site}region.plan`).catch(unreachable)),
     isWalkUp ? undefined : download(`${site}names.json`).catch(unreachable),
     compiled
       .then((module) => init({ module_or_path: module ?? `${site}phone/built/engine_bg.wasm` }))
       .catch((error) => (error instanceof TypeError ? unreachable() : Promise.reject(error))),
   ]);
-  const phone = Phone.open(
-    {
-      topUp: disk.topUp,
-      left: disk.left,
-      spend: disk.spend,
-      wallMs: Date.now,
-      steadyMs: () => performance.now(),
-      say: (/** @type {string} */ line) => held.push({ line }),
-      dial: (/** @type {number} */ dial, /** @type {string} */ address) => held.push({ dial, address }),
-      write: (/** @type {number} */ write, /** @type {Uint8Array<ArrayBuffer>} */ record) =>
-        held.push({ write, record }),
-      close: (/** @type {number} */ close) => held.push({ close }),
-    },
-    disk.database,
-    disk.journal,
-    isWalkUp,
-  );
+  const host = {
+    file: (/** @type {string} */ name) => disk.files.named.get(name),
+    topUp: disk.topUp,
+    left: disk.left,
+    spend: disk.spend,
+    wallMs: Date.now,
+    steadyMs: () => performance.now(),
+    say: (/** @type {string} */ line) => held.push({ line }),
+    dial: (/** @type {number} */ dial, /** @type {string} */ address) => held.push({ dial, address }),
+    write: (/** @type {number} */ write, /** @type {Uint8Array<ArrayBuffer>} */ record) => held.push({ write, record }),
+    close: (/** @type {number} */ close) => held.push({ close }),
+  };
+  const phone = await Promise.resolve()
+    .then(() => Phone.open(host, isWalkUp))
+    .catch((error) => {
+      // As when a gateway of a later release has served this address.
+      throw isScratch || disk.fleeting ? error : new Halt({ restart: { standIn: "unreadable" } });
+    });
   held.push({ ready: true, fleeting: disk.fleeting });
   if (plan) {
     phone.introduce(plan, isWalkUp ? new URL(site).origin : undefined, new TextDecoder().decode(names));
@@ -92,6 +88,9 @@ async function run({ site, keptPlan, isWalkUp, isScratch, isTooFull, ...last }) 
   for (;;) {
     const heard = inputs.splice(0);
     for (const input of heard) {
+      const [, network] = ("line" in input && VISIT.exec(input.line)) || [];
+      // Without its files, the guest lives in memory.
+      if (network) await disk.files.provide(`visit-${network}.db`).catch(() => {});
       if ("line" in input) phone.command(input.line);
       else if ("opened" in input) phone.opened(input.opened);
       else if ("heard" in input) phone.heard(input.heard, new Uint8Array(input.record));
@@ -101,7 +100,7 @@ async function run({ site, keptPlan, isWalkUp, isScratch, isTooFull, ...last }) 
     const patienceMs = phone.turn();
     if (isWalkUp) noteSockets([...heard, ...held]);
     const woken = new Promise((resolve) => (wake = () => resolve(undefined)));
-    const timer = setTimeout(wake, patienceMs);
+    const timer = setTimeout(wake, inputs.length > 0 ? 0 : patienceMs);
     await disk.commit();
     if (held.length) postMessage(held.splice(0));
     await woken;

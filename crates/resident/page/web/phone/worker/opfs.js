@@ -4,7 +4,7 @@ import { Halt } from "./halt.js";
 import { AMPLE_BYTES, FREEING_MS, PROBE_EVERY_MS, RESERVE_BYTES, STEP_BYTES, ballast } from "./reserve.js";
 import { FOLDERS, RoomyJournal, findFiles } from "./sqlite.js";
 
-/** A tab that is running gives way at once. One that the phone has frozen must be closed by hand. */
+/** A tab that is running gives way at once. One that the phone has suspended keeps its files until it is closed. */
 const TAKEOVER_MS = 10_000;
 const RETRY_MS = 50;
 /** How often a store that is only read is checked for eviction. The engine takes a turn every 2 s. */
@@ -15,12 +15,12 @@ export async function openOpfs() {
   if (!navigator.storage?.getDirectory || !navigator.locks) throw new Halt({ stop: "unsupported" });
   const root = await navigator.storage.getDirectory().catch(({ name }) => {
     // That is Chromium's word for a full disk. Asking it again may make it erase the site's files.
-    throw new Halt(name === "InvalidStateError" ? { restart: { isTooFull: true } } : { stop: "unsupported" });
+    throw new Halt(name === "InvalidStateError" ? { restart: { standIn: "full" } } : { stop: "unsupported" });
   });
   const signal = AbortSignal.timeout(TAKEOVER_MS);
   await new Promise((resolve, reject) => {
     const hold = () => new Promise(() => resolve(undefined));
-    navigator.locks.request("store", { signal }, hold).catch(() => reject(new Halt({ stop: "elsewhere" })));
+    navigator.locks.request("store", { signal }, hold).catch(() => reject(new Halt({ restart: { standIn: "held" } })));
   });
   /** A full phone may refuse even an empty file. */
   const open = async (/** @type {string} */ name) => {
@@ -62,17 +62,15 @@ export async function openOpfs() {
   const files = await filesIn(root).catch((error) =>
     isAmple || error instanceof Halt ? Promise.reject(error) : undefined,
   );
-  if (!files) throw new Halt({ restart: { isTooFull: true } });
-  const { database, journal } = files;
+  if (!files) throw new Halt({ restart: { standIn: "full" } });
   let [probedAt, checkedAt] = [-Infinity, performance.now()];
 
   return {
-    database,
-    journal: new RoomyJournal(journal),
+    files,
     // After an eviction, Firefox has closed the files. In Chromium, writes to them go on succeeding.
     async commit() {
-      if (!database.wasWritten && performance.now() - checkedAt < CHECK_EVERY_MS) return;
-      [database.wasWritten, checkedAt] = [false, performance.now()];
+      if (!files.wereWritten() && performance.now() - checkedAt < CHECK_EVERY_MS) return;
+      checkedAt = performance.now();
       const isThere = await root.getDirectoryHandle(FOLDERS[0]).then(Boolean, () => false);
       if (!isThere || !succeeds(() => reserve?.getSize())) throw new Halt({ stop: "erased" });
     },
@@ -102,7 +100,11 @@ async function filesIn(folder) {
   for (const name of FOLDERS) folder = await folder.getDirectoryHandle(name, { create: true });
   const handles = [];
   for await (const file of folder.values()) handles.push(take(/** @type {FileSystemFileHandle} */ (file)));
-  return findFiles(await Promise.all(handles), (name) => folder.getFileHandle(name, { create: true }).then(take));
+  return findFiles(
+    await Promise.all(handles),
+    (name) => folder.getFileHandle(name, { create: true }).then(take),
+    (file) => new RoomyJournal(file),
+  );
 }
 
 /** @param {() => unknown} act */
@@ -131,5 +133,5 @@ async function take(file) {
       if (Object(error).name !== "NoModificationAllowedError") throw error;
     }
   }
-  throw new Halt({ stop: "elsewhere" });
+  throw new Halt({ restart: { standIn: "held" } });
 }

@@ -1,4 +1,4 @@
-// The two files behind the engine's SQLite file system (crates/resident/wasm/src/vfs.rs), on either kind of store.
+// The files behind the engine's SQLite file system (crates/resident/wasm/src/vfs.rs), on either kind of store.
 //
 // They are in store/.opaque/, under any names. Each begins with a header of 4,096 bytes: SQLite's name for it,
 // padded with zeros to 512 bytes, and then SQLite's flag for its kind, big-endian. One with no name is free.
@@ -16,7 +16,8 @@
 export const FOLDERS = ["store", ".opaque"];
 const HEADER_BYTES = 4096;
 const NAME_BYTES = 512;
-const KINDS = { "app.db": 0x100, "app.db-journal": 0x800 };
+const [OWN_DATABASE, JOURNAL] = ["app.db", "-journal"];
+const [DATABASE_KIND, JOURNAL_KIND] = [0x100, 0x800];
 /** A text changes some tens of pages. With the header, this is one of Chromium's steps. */
 const KEPT_BYTES = (1 << 20) - HEADER_BYTES;
 /** SQLite ignores a journal whose first sector is zeros, whatever its length. */
@@ -172,23 +173,44 @@ export class RoomyJournal {
 /**
  * @param {Handle[]} handles All that are in the folder
  * @param {(name: string) => Handle | Promise<Handle>} create
+ * @param {(file: SqliteFile) => SqliteFile | RoomyJournal} asJournal
  */
-export async function findFiles(handles, create) {
-  const names = handles.map((handle) => {
-    const name = new Uint8Array(NAME_BYTES);
-    handle.read(name, { at: 0 });
-    return new TextDecoder().decode(name).split("\0", 1)[0];
-  });
-  const free = handles.filter((_, at) => !names[at]);
-  const find = async (/** @type {keyof KINDS} */ name) => {
-    if (names.includes(name)) return new SqliteFile(handles[names.indexOf(name)]);
-    const [handle, header] = [free.pop() ?? (await create(`${Date.now()}-${name}`)), new Uint8Array(HEADER_BYTES)];
-    header.set(new TextEncoder().encode(name));
-    new DataView(header.buffer).setUint32(NAME_BYTES, KINDS[name]);
-    handle.truncate(HEADER_BYTES);
-    handle.write(header, { at: 0 });
-    handle.flush();
-    return new SqliteFile(handle);
+export async function findFiles(handles, create, asJournal = (file) => file) {
+  /** @type {Map<string, SqliteFile | RoomyJournal>} */
+  const named = new Map();
+  const add = (/** @type {string} */ name, /** @type {Handle} */ handle) =>
+    named.set(name, name.endsWith(JOURNAL) ? asJournal(new SqliteFile(handle)) : new SqliteFile(handle));
+  /** @type {Handle[]} */
+  const free = [];
+  for (const handle of handles) {
+    const bytes = new Uint8Array(NAME_BYTES);
+    handle.read(bytes, { at: 0 });
+    const [name] = new TextDecoder().decode(bytes).split("\0", 1);
+    if (!name) free.push(handle);
+    else if (!named.has(name)) add(name, handle);
+  }
+  /** SQLite can't wait for a file, so a database's two are made before the engine is asked to open it. */
+  const provide = async (/** @type {string} */ database) => {
+    for (const name of [database, database + JOURNAL].filter((name) => !named.has(name))) {
+      const [handle, header] = [free.pop() ?? (await create(`${Date.now()}-${name}`)), new Uint8Array(HEADER_BYTES)];
+      header.set(new TextEncoder().encode(name));
+      new DataView(header.buffer).setUint32(NAME_BYTES, name === database ? DATABASE_KIND : JOURNAL_KIND);
+      handle.truncate(HEADER_BYTES);
+      handle.write(header, { at: 0 });
+      handle.flush();
+      add(name, handle);
+    }
   };
-  return { database: await find("app.db"), journal: await find("app.db-journal") };
+  await provide(OWN_DATABASE);
+  return {
+    named,
+    provide,
+    database: /** @type {SqliteFile} */ (named.get(OWN_DATABASE)),
+    /** Since it was last asked. */
+    wereWritten() {
+      const written = [...named.values()].filter((file) => file instanceof SqliteFile).filter((it) => it.wasWritten);
+      written.forEach((file) => (file.wasWritten = false));
+      return written.length > 0;
+    },
+  };
 }

@@ -1,0 +1,233 @@
+// Calling for help at a gateway that is of another county, or of another version. BROWSER chooses the phone.
+
+import assert from "node:assert/strict";
+import { readFileSync, readdirSync } from "node:fs";
+import { after, afterEach, before, test } from "node:test";
+
+import { County, WALK_UP, until } from "./county.js";
+import { Phone } from "./phone.js";
+import { PREPARED, Website } from "./website.js";
+
+/** @import {Screen} from "../browser/screen.js" */
+
+const ALERT = "The dam is failing, leave now";
+const make = process.env.BROWSER === "firefox" ? "firefox" : "chromium";
+const county = new County();
+/** @type {Website} */
+let website;
+/** @type {Phone} */
+let phone;
+let count = 0;
+
+before(async () => {
+  await county.start();
+  await county.startNextCounty();
+  await county.script("host", "alert", "send", ALERT);
+  website = new Website(county);
+});
+
+afterEach(async (context) => {
+  if ("passed" in context && !context.passed) console.log("On screen:", JSON.stringify(await phone.words()));
+  await phone.close();
+  await website.setUp(false);
+});
+
+after(() => county.close());
+
+/**
+ * Ana, at home with no internet, and a way to start her app again.
+ * @param {"walk-up phone" | "prepared phone" | "laptop"} device
+ */
+async function resident(device) {
+  const folder = `ana-${++count}`;
+  county.walkTo("quay");
+  phone = new Phone(make, county.path(`profile-${count}`));
+  if (device === "prepared phone") {
+    await website.setUp(true);
+    const ana = await phone.prepare("Anastasia", "quay");
+    await website.setUp(false);
+    return { ana, reopen: () => phone.open(PREPARED) };
+  }
+  if (device === "walk-up phone") {
+    const ana = await phone.open(WALK_UP);
+    await ana.page.getByLabel("Your name").fill("Anastasia");
+    await ana.press("Create my identity");
+    return { ana, reopen: () => phone.open(WALK_UP) };
+  }
+  await county.script(folder, "--region", county.plan, "init", "Anastasia", "quay");
+  let app = await county.startLaptop(folder);
+  const reopen = () => app.stop().then(async () => phone.open((app = await county.startLaptop(folder)).link));
+  return { ana: await phone.open(app.link), reopen };
+}
+
+/**
+ * @param {"desk" | "host"} desk
+ * @param {string} words
+ */
+async function callAt(desk, words) {
+  const lines = async () => (await county.script(desk, "calls")).split("\n").filter((line) => line.includes(words));
+  await until(async () => (await lines()).length > 0);
+  const [line, ...others] = await lines();
+  assert.deepEqual(others, []);
+  const reply = (/** @type {string} */ text) => county.script(desk, "send", "--to", JSON.parse(line).contact, text);
+  return { line, reply };
+}
+
+/** All that the next county's gateway and desk have written. */
+function hostsFiles() {
+  const names = readdirSync(county.folder, { recursive: true, encoding: "utf8" });
+  const theirs = names.filter((name) => /^(marsh\/.*\.log|host\/app\.db(-wal)?)$/.test(name));
+  return Buffer.concat(theirs.map((name) => readFileSync(county.path(name))));
+}
+
+/**
+ * @param {Screen} screen
+ * @param {string} name
+ */
+async function inspect(screen, name) {
+  if (make === "chromium") await screen.inspect(`${name}-${count}`);
+}
+
+for (const device of /** @type {const} */ (["walk-up phone", "prepared phone", "laptop"])) {
+  test(`an evacuee's ${device} calls the next county's desk and shows its alert, and keeps her own mail`, async () => {
+    let { ana, reopen } = await resident(device);
+    await ana.isTold(/at quay/);
+    await ana.call(`The road is gone, says the ${device}`);
+    const atHome = await callAt("desk", `The road is gone, says the ${device}`);
+    await atHome.reply("Go to the bus");
+    await ana.sees("Go to the bus");
+    await ana.page.close();
+
+    county.walkTo("ford");
+    ana = await reopen();
+    await ana.isTold(/Another network is in reach, which calls itself “Marsh”/);
+    assert.equal(await ana.page.getByText(ALERT).count(), 0, "a stranger's alert shows only once she visits");
+    await inspect(ana, "visit-offered");
+    await ana.press("Emergency");
+    await ana.dialog.getByLabel("Emergency text").fill(`Chest pain, says the ${device}`);
+    await inspect(ana, "visit-dialog");
+    await ana.press("Send emergency text");
+    await (await callAt("host", `Chest pain, says the ${device}`)).reply("A nurse is coming");
+    await ana.sees("A nurse is coming");
+    await ana.isTold(new RegExp(ALERT));
+    if (make === "chromium") {
+      await ana.page.setViewportSize({ width: 375, height: 553 });
+      await ana.hasInSight(ana.thread.getByText("A nurse is coming"));
+    }
+    await inspect(ana, "visit-call");
+    assert(hostsFiles().includes("A nurse is coming") && !hostsFiles().includes("Anastasia"));
+    await ana.page.close();
+
+    await atHome.reply("Welcome home");
+    ana = await reopen();
+    await ana.isTold(/You are visiting “Marsh”/);
+    await ana.openChat("Emergency call");
+    await ana.sees("A nurse is coming");
+    county.walkTo("quay");
+    await ana.isTold(/Your own network is in reach/);
+    await ana.click(ana.page.getByRole("button", { name: "Back to Sound" }));
+    await ana.page.getByText(ALERT).first().waitFor({ state: "hidden" });
+    await ana.openChat("Emergency call");
+    await ana.sees("Go to the bus");
+    await ana.sees("Welcome home");
+    assert.doesNotMatch(await ana.thread.innerText(), /Chest pain|nurse/);
+    assert.doesNotMatch(await county.script("desk", "calls"), /Chest pain/);
+    assert.deepEqual(ana.faults, []);
+  });
+}
+
+test("a call that was written out of reach goes to the next county with one press, and once", async () => {
+  const { ana } = await resident("prepared phone");
+  county.walkTo("nowhere");
+  await ana.isTold(/offline/);
+  await ana.call("Our bus is in a ditch");
+  await ana.sees("Our bus is in a ditch");
+  county.walkTo("ford");
+  for (let presses = 0; presses < 2; presses++) {
+    await ana.press("Call the desk of “Marsh”");
+    await ana.isTold(/You are visiting/);
+    await ana.sees("Our bus is in a ditch");
+    assert.equal(await ana.thread.getByText("Our bus is in a ditch").count(), 1);
+    await callAt("host", "Our bus is in a ditch");
+    await ana.press("Back to Sound");
+  }
+});
+
+/** Runs in the page. The prepared app seems to be of the link's version before, and the gateway to it of the next. */
+function outdate() {
+  if (location.protocol !== "https:") return;
+  for (const { prototype } of [WebSocket, RTCDataChannel]) {
+    const { send } = prototype;
+    prototype.send = function (/** @type {any} */ record) {
+      const hear = /** @type {Function} */ (Object(this).onmessage);
+      Object(this).onmessage = (/** @type {MessageEvent} */ event) => (new Uint8Array(event.data)[0]++, hear(event));
+      record[0]--;
+      Reflect.apply(send, this, [record]);
+    };
+  }
+}
+
+test("a phone that is older than the gateway calls through the gateway's page, with no further press", async () => {
+  const { ana } = await resident("prepared phone");
+  const words = "Água & fogo: #4, 100% + 救命";
+  await ana.page.addInitScript(outdate);
+  await ana.page.reload();
+  await ana.isTold(/of different versions/);
+  await ana.press("Emergency");
+  await ana.dialog.getByLabel("Emergency text").fill(words);
+  await ana.dialog.getByLabel("Send my name").check();
+  await inspect(ana, "outdated");
+  await ana.press("Send emergency text");
+  const call = await callAt("desk", words);
+  assert.match(call.line, /Anastasia/);
+  await call.reply("A boat is coming");
+  await ana.sees("A boat is coming");
+  assert.equal(await ana.page.evaluate(() => location.href), WALK_UP);
+});
+
+// Phones that were put away have this form built in, so this link must never change.
+const FROZEN_LINK = `${WALK_UP}#call=We+are+on+the+roof&label=71&call=Three+of+us&label=72&name=Eve&latitude=41.5&longitude=-71.3`;
+
+test("the link of this release makes its calls once, even where the browser holds another county's identity", async () => {
+  const { ana } = await resident("walk-up phone");
+  await ana.isTold(/at quay/);
+  await ana.page.close();
+  county.walkTo("ford");
+  for (let times = 0; times < 2; times++) {
+    const eve = await phone.open(FROZEN_LINK);
+    await eve.sees("Three of us");
+    assert.equal(await eve.thread.getByText(/We are on the roof|Three of us/).count(), 2);
+    await Promise.all(["We are on the roof", "Three of us"].map((words) => callAt("host", words)));
+    await eve.page.close();
+  }
+});
+
+/** Runs in the page. It sets SQLite's `user_version` in a walk-up phone's store, and returns the one before. */
+async function setStoreVersion(/** @type {number} */ version) {
+  const result = (/** @type {IDBRequest} */ it) => new Promise((resolve) => (it.onsuccess = () => resolve(it.result)));
+  const transaction = (await result(indexedDB.open("harbor"))).transaction("blocks", "readwrite");
+  const blocks = transaction.objectStore("blocks");
+  const [places, all] = await Promise.all([blocks.getAllKeys(), blocks.getAll()].map(result));
+  const at = all.findIndex((/** @type {Uint8Array} */ it) => new TextDecoder().decode(it).startsWith("app.db\0"));
+  const old = all[at][4096 + 63];
+  all[at][4096 + 63] = version;
+  blocks.put(all[at], places[at]);
+  await new Promise((resolve) => (transaction.oncomplete = resolve));
+  return old;
+}
+
+test("a walk-up phone whose store is of a later release calls, and leaves that store as it is", async () => {
+  const { ana, reopen } = await resident("walk-up phone");
+  await ana.isTold(/at quay/);
+  await ana.call("Before the move");
+  await callAt("desk", "Before the move");
+  await ana.page.goto(`${WALK_UP}logo.svg`);
+  const version = await ana.page.evaluate(setStoreVersion, 200);
+  const later = await reopen();
+  await later.isTold(/can’t open what this phone has stored/);
+  await later.call("At the older gateway");
+  await callAt("desk", "At the older gateway");
+  await later.page.close();
+  assert.equal(await ana.page.evaluate(setStoreVersion, version), 200);
+  await (await reopen()).isTold(/Before the move/);
+});
