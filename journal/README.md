@@ -22,6 +22,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [app-link](app-link.md): Authenticating the link to a node, and letting emergencies pass
 - [desk](desk.md): A dispatcher's queue
 - [phones](phones.md): Running the same engine in a browser
+- [visitors](visitors.md): Calling for help at a gateway of another region or version
 - [shelter](shelter.md): Serving a crowd of phones from one gateway
 
 ## Custody and storage
