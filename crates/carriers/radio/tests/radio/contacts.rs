@@ -191,8 +191,7 @@ fn another_machine_with_this_nodes_key_is_reported_for_an_hour() {
 }
 
 #[test]
-#[should_panic(expected = "neither machine raises the alarm")]
-fn known_issue_another_machine_with_this_nodes_key_is_reported_though_only_one_hears_the_other() {
+fn another_machine_with_this_nodes_key_is_reported_though_only_one_hears_the_other() {
     let mut rig = Rig::new(region(&[&[0, 1, 2]]), 1);
     rig.kill(2);
     // The second machine hears the first, and nobody hears it.
@@ -204,6 +203,11 @@ fn known_issue_another_machine_with_this_nodes_key_is_reported_though_only_one_h
     }
     assert_eq!(rig.hosts[1].delivered.len(), 30);
     assert!(rivals(&mut rig).contains(&true), "neither machine raises the alarm");
+    for _ in 0..36 {
+        rig.send_texts(0, 1, 1);
+        rig.run(secs(300));
+        assert_eq!(rivals(&mut rig), [false, false, true], "the alarm lasts");
+    }
 }
 
 #[test]
