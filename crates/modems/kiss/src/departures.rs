@@ -101,8 +101,8 @@ mod tests {
 
     const NEVER: u64 = 1 << 40;
 
-    #[test]
-    fn no_frame_that_left_is_doubted_and_next_to_all_that_stayed_are() {
+    /// Of 2,000 frames that stay in the modem, how many are taken to have left. None that left is doubted.
+    fn missed() -> usize {
         let (mut rng, mut missed) = (ChaCha8Rng::seed_from_u64(1), 0);
         for _ in 0..2000 {
             let (mut bursts, mut ms) = (Vec::new(), 0);
@@ -118,6 +118,18 @@ mod tests {
             bursts.push([last_began + 10 + draw(15_000), NEVER, NEVER]);
             missed += usize::from(!is_doubted(&bursts));
         }
+        missed
+    }
+
+    #[test]
+    fn no_frame_that_left_is_doubted_and_next_to_all_that_stayed_are() {
+        let missed = missed();
         assert!(missed < 60, "{missed}");
+    }
+
+    #[test]
+    #[should_panic(expected = "some frames are taken to have left")]
+    fn known_issue_every_frame_that_stays_in_an_rnode_is_doubted() {
+        assert_eq!(missed(), 0, "some frames are taken to have left");
     }
 }

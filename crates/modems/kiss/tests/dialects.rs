@@ -270,14 +270,15 @@ fn an_rnode_keeps_no_frame_that_it_is_given_just_after_a_burst() {
     assert!(is_restarted, "the RNode keeps the frame");
 }
 
-/// The channel stays busy with what the modem can't read, so it says nothing, as it would on an empty one.
+/// The channel stays busy with what the modem can't read, so it says nothing. A plain one says as little on an empty channel.
 #[test]
-#[should_panic(expected = "the frame is taken to have left")]
-fn known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left() {
-    let mut host = host(ModemKind::Kiss);
-    host.handle_command(at(0), transmit(b"a"));
-    let is_given_up = (1..60).any(|second| host.drive(at(1000 * second)).is_err());
-    assert!(is_given_up || !events(&mut host).contains(&ModemEvent::Left), "the frame is taken to have left");
+fn only_with_ackmode_does_silence_show_that_a_frame_is_held() {
+    for (kind, is_known) in [(ModemKind::Kiss, false), (ModemKind::KissAckmode, true)] {
+        let mut host = host(kind);
+        host.handle_command(at(0), transmit(b"a"));
+        let is_given_up = (1..60).any(|second| host.drive(at(1000 * second)).is_err());
+        assert_eq!((is_given_up, events(&mut host).contains(&ModemEvent::Left)), (is_known, !is_known));
+    }
 }
 
 #[test]
