@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, PoisonError, mpsc};
 use std::time::Duration;
 
 use harbor_generate::Story;
-use harbor_report::LiveMap;
+use harbor_report::{Ending, LiveMap};
 use harbor_run::{News, Options, Run, Stage};
 
 use self::narrator::{Narrator, print};
@@ -67,7 +67,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         (Mutex::new(Narrator::new(&scenario)?), invitation(&residents, &map, args.stay));
     let (ports, reported) = mpsc::channel();
     let mut watcher = map.watching(Arc::new(move |news: News| match news {
-        // The radios' threads must never wait for the terminal.
+        // The radios' threads must never wait for the narrator.
         News::Frame(..) => {}
         News::Report(node, report) => _ = ports.send((node, report.listen.apps)),
         // Counts would scroll the links out of sight.
@@ -97,9 +97,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
                 residents.locate(node, apps)
             })
         });
-        let outcome = crate::run::play(run, &scenario, &outline, watcher);
+        let outcome = crate::run::play(run, &scenario, &outline, watcher, Some(&map));
         guide.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)).and(outcome)
-    })?;
+    });
+    narrator::finish();
+    let outcome = outcome?;
     if args.stay {
         return Ok(ExitCode::SUCCESS);
     }
@@ -114,6 +116,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let report =
         harbor_check::check_folder(&scenario, &out, harbor_check::Options { limits, ..Default::default() })?;
     say!("{report}")?;
+    if !report.holds() {
+        map.end(Ending::Failed(report.verdict().to_string()));
+    }
     Ok(if report.holds() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

@@ -20,6 +20,7 @@ mod run;
 mod scenario;
 mod sim;
 mod site;
+mod spool;
 mod status;
 mod stick;
 mod watch;

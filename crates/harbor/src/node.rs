@@ -2,7 +2,7 @@
 
 mod watchdog;
 
-use std::io::{self, Write};
+use std::io;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -10,11 +10,18 @@ use std::time::Duration;
 use harbor_daemon::{Daemon, Remote};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::spool::Spool;
+
 /// Fresh enough for a live map, and cheap enough for a thousand nodes.
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 /// A folder that keeps changing must leave the node time to work.
 const SHORTEST_LIFE: Duration = Duration::from_secs(3);
 const SYNC_PATIENCE: Duration = Duration::from_secs(10);
+/// About a megabyte, kept while nobody reads the log.
+const MOST_UNREAD_LINES: usize = 8192;
+/// How long a node that is stopping waits for its last words to be read.
+const LOG_PATIENCE: Duration = Duration::from_secs(1);
+const REPORT_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[command(after_help = "SIGHUP makes the node read its configuration and the signed region again.")]
@@ -41,16 +48,28 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
         anyhow::ensure!(std::os::unix::process::parent_id() == parent, "the supervisor has already gone");
     }
-    let logs = tracing_subscriber::fmt().with_writer(io::stderr).with_max_level(args.log).with_target(false);
-    // Otherwise a log that can't be written is reported on standard error, which panics if that is closed.
-    let logs = logs.log_internal_errors(false);
+    let log = Spool::start(io::stderr(), MOST_UNREAD_LINES, |lines| {
+        tracing::warn!(lines, "nobody read the log for a time, so its older lines are left out")
+    });
+    let writer = log.clone();
+    let logs = tracing_subscriber::fmt().with_writer(move || writer.clone()).with_max_level(args.log);
+    // Otherwise its own errors go straight to standard error, which panics if that is closed.
+    let logs = logs.with_target(false).log_internal_errors(false);
     if args.log_json {
         logs.json().flatten_event(true).init();
     } else {
         logs.init();
     }
 
-    while live(&args)? == End::Restart {
+    let reports = args.supervisor.map(|_| Spool::start(io::stdout(), 1, drop));
+    let outcome = live_until_stopped(&args, reports.as_ref());
+    reports.inspect(|reports| reports.drain(REPORT_PATIENCE));
+    log.drain(LOG_PATIENCE);
+    outcome
+}
+
+fn live_until_stopped(args: &Args, reports: Option<&Spool>) -> anyhow::Result<ExitCode> {
+    while live(args, reports)? == End::Restart {
         tracing::warn!("the data folder has changed, so the node starts again");
     }
     Ok(ExitCode::SUCCESS)
@@ -63,7 +82,7 @@ enum End {
 }
 
 /// One life of the node. Its end is a crash as far as the protocol knows, which is always safe.
-fn live(args: &Args) -> anyhow::Result<End> {
+fn live(args: &Args, reports: Option<&Spool>) -> anyhow::Result<End> {
     let runtime = harbor_daemon::runtime()?;
     let mut closing = None;
     let outcome = runtime.block_on(async {
@@ -79,7 +98,7 @@ fn live(args: &Args) -> anyhow::Result<End> {
             never = daemon.run() => match never {},
             never = watchdog::feed(&remote) => match never {},
             () = restart => Ok(End::Restart),
-            outcome = attend(&remote, signals, args.supervisor.is_some()) => outcome.map(|()| End::Stop),
+            outcome = attend(&remote, signals, reports) => outcome.map(|()| End::Stop),
         }
     });
     // A sync holds the folder's lock, but one that is stuck on a dying disk must not keep the process alive.
@@ -107,12 +126,12 @@ impl Signals {
 }
 
 /// Returns when the node is told to stop, or when nobody reads its reports any more.
-async fn attend(remote: &Remote, mut signals: Signals, is_supervised: bool) -> anyhow::Result<()> {
-    let mut reports = tokio::time::interval(REPORT_EVERY);
-    reports.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+async fn attend(remote: &Remote, mut signals: Signals, reports: Option<&Spool>) -> anyhow::Result<()> {
+    let mut ticks = tokio::time::interval(REPORT_EVERY);
+    ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     loop {
         tokio::select! {
-            _ = reports.tick(), if is_supervised => print_report(remote).await?,
+            _ = ticks.tick(), if reports.is_some() => print_report(remote, reports).await?,
             _ = signals.hangup.recv() => {
                 if let Err(error) = remote.reload().await {
                     tracing::error!(error = format!("{error:#}"), "cannot reload, so nothing has changed");
@@ -123,10 +142,13 @@ async fn attend(remote: &Remote, mut signals: Signals, is_supervised: bool) -> a
         }
     }
     tracing::info!("stopping");
-    if is_supervised { print_report(remote).await } else { Ok(()) }
+    print_report(remote, reports).await
 }
 
-async fn print_report(remote: &Remote) -> anyhow::Result<()> {
-    let line = serde_json::to_string(&remote.report().await?)? + "\n";
-    Ok(io::stdout().write_all(line.as_bytes())?)
+async fn print_report(remote: &Remote, reports: Option<&Spool>) -> anyhow::Result<()> {
+    if let Some(reports) = reports {
+        anyhow::ensure!(!reports.has_failed(), "the supervisor takes no more reports");
+        reports.push(serde_json::to_string(&remote.report().await?)? + "\n");
+    }
+    Ok(())
 }

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use harbor_report::LiveMap;
+use harbor_report::{Ending, LiveMap};
 use harbor_run::{News, Options, Outcome, Run, Spread, Stage, Watcher};
 use harbor_scenario::{Outline, Scenario};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -17,6 +17,7 @@ use crate::output::{say, warn};
 pub const INTERRUPTED: u8 = 130;
 /// The most that the scenario format allows.
 const SETTLING: Duration = Duration::from_secs(10);
+const MOST_UNDRAWN: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -96,7 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some(map) = &map {
         watcher = map.watching(watcher);
     }
-    let outcome = play(Run::new(options), &scenario, &outline, watcher);
+    let outcome = play(Run::new(options), &scenario, &outline, watcher, map.as_ref());
     bar.finish_and_clear();
     let Outcome { summary, was_stopped, lateness } = outcome?;
 
@@ -116,22 +117,43 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     Ok(if was_stopped { ExitCode::from(INTERRUPTED) } else { ExitCode::SUCCESS })
 }
 
-/// Ctrl-C, SIGTERM or SIGHUP stops the run in good order.
-pub fn play(run: Run, scenario: &Scenario, outline: &Outline, watcher: Watcher) -> anyhow::Result<Outcome> {
+/// Ctrl-C, SIGTERM or SIGHUP stops the run in good order. The map is told how it ended.
+pub fn play(
+    run: Run,
+    scenario: &Scenario,
+    outline: &Outline,
+    watcher: Watcher,
+    map: Option<&LiveMap>,
+) -> anyhow::Result<Outcome> {
     let controls = run.controls();
     ctrlc::set_handler(move || controls.stop())?;
-    run.play(scenario, outline, watcher)
+    let outcome = run.play(scenario, outline, watcher);
+    if let Some(map) = map {
+        map.end(match &outcome {
+            Ok(outcome) if outcome.was_stopped => Ending::Stopped,
+            Ok(_) => Ending::Played,
+            Err(error) => Ending::Failed(format!("{error:#}")),
+        });
+    }
+    outcome
 }
 
+/// The bar is drawn on a thread of its own, so that a paused terminal doesn't hold up the timeline.
 fn show_progress(bar: ProgressBar, sends: u64) -> Watcher {
-    Arc::new(move |news| match news {
-        News::Stage(Stage::MakingApps) => bar.set_message("making the residents' keys and contacts"),
-        News::Stage(Stage::Starting) => bar.set_message("starting the nodes"),
-        News::Stage(Stage::Stopping) => bar.set_message("stopping the nodes"),
-        News::Progress(progress) => {
-            bar.set_position(progress.at.as_secs());
-            bar.set_message(format!("{} of {sends} messages settled", progress.settled));
+    let (sender, changes) = mpsc::sync_channel::<(Option<Duration>, String)>(MOST_UNDRAWN);
+    std::thread::spawn(move || {
+        for (at, words) in changes.iter().take_while(|_| !bar.is_finished()) {
+            at.inspect(|at| bar.set_position(at.as_secs()));
+            bar.set_message(words);
         }
-        _ => {}
+    });
+    Arc::new(move |news| {
+        let _ = sender.try_send(match news {
+            News::Stage(Stage::MakingApps) => (None, "making the residents' keys and contacts".into()),
+            News::Stage(Stage::Starting) => (None, "starting the nodes".into()),
+            News::Stage(Stage::Stopping) => (None, "stopping the nodes".into()),
+            News::Progress(it) => (Some(it.at), format!("{} of {sends} messages settled", it.settled)),
+            _ => return,
+        });
     })
 }

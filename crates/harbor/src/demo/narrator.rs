@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt::Display;
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use harbor_bundle::Class;
@@ -9,9 +10,13 @@ use harbor_region::{NodeId, Region};
 use harbor_run::{News, Stage};
 use harbor_scenario::{Action, Digest, Event, FileError, MessageId, ResidentId, Scenario, Step, What};
 
-use crate::output::say;
+use crate::spool::Spool;
 
 const COUNT_EVERY: Duration = Duration::from_secs(10);
+/// Far more than a story has.
+const MOST_UNREAD_LINES: usize = 4096;
+
+static LINES: LazyLock<Spool> = LazyLock::new(|| Spool::start(std::io::stdout(), MOST_UNREAD_LINES, drop));
 
 struct Emergency {
     sent: Duration,
@@ -198,7 +203,12 @@ fn say(at: Duration, words: impl Display) {
     print(format_args!("{:>5.1} s  {words}", at.as_secs_f64()));
 }
 
-/// A failed write must not end the run from inside one of its threads.
+/// A write that fails or waits must not end or hold up the run, from inside one of its threads.
 pub(super) fn print(line: impl Display) {
-    let _ = say!("{line}");
+    LINES.push(format!("{line}\n"));
+}
+
+/// Waits until all has been told.
+pub(super) fn finish() {
+    LINES.drain(Duration::MAX);
 }

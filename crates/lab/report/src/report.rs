@@ -2,6 +2,7 @@
 
 use harbor_bundle::Class;
 use harbor_check::{Breach, Cohort, Promise, Report, Sort, Verdict};
+use harbor_draw::frame::Mood;
 use harbor_draw::parts::{card, gauge, tiles};
 use harbor_draw::{Row, Scene, frame, node_table, words};
 use harbor_scenario::{FileError, Scenario, Step, Summary};
@@ -11,13 +12,16 @@ use maud::{Markup, html};
 use crate::charts::{self, Backlog};
 use crate::faults::{Course, Faults};
 use crate::looks::scene_of;
+use crate::why::{self, Past};
 
 /// Half of the page's width.
 const BACKLOG_SIZE: (f64, f64) = (520.0, 300.0);
 
 const MAP_NOTE: &str = "Everything at its worst. Point at a node, link or channel for its figures.";
-const PLACES_NOTE: &str = "Emergencies and texts, from send to shown, the slowest first. A district is the gateways of \
+const PLACES_NOTE: &str = "Calls, emergencies and texts, from send to shown, the slowest first. A district is the gateways of \
     one island and the nodes nearest to them, and is named after its first gateway.";
+const WHY_NOTE: &str = "Mail that waited for 10 s or more, in the slowest districts. A sample of each row is traced through \
+    the timeline, along its quickest way at that time. Times count from the start of the run.";
 const NODES_NOTE: &str = "Those where most waited come first. A name leads to its node on the map.";
 const WAITS_NOTE: &str = "The share of messages shown within each time from their send. An island is what \
     stays joined without fiber or radio. Refusals, and senders who abuse the emergency flag, are left out.";
@@ -28,12 +32,14 @@ const PROMISES_NOTE: &str = "Checked against what residents' apps saw, and nothi
 /// Draws the run of `scenario` that left this summary and this check. It reads the timeline once.
 pub fn page(scenario: &Scenario, summary: &Summary, check: &Report) -> Result<String, FileError> {
     let (region, mut course, mut suffered) = (&scenario.region, Course::default(), Faults::default());
+    let mut past = Past::new(scenario, summary.ended_s);
     for step in scenario.timeline()? {
         let Step { at, action } = step?;
         if at.as_secs_f64() > summary.ended_s {
             break;
         }
         course.follow(at.as_secs_f64(), &action);
+        past.follow(at.as_secs_f64(), &action);
         suffered.suffer(&action);
     }
     let mut scene = scene_of(region, summary);
@@ -46,18 +52,20 @@ pub fn page(scenario: &Scenario, summary: &Summary, check: &Report) -> Result<St
     } else {
         ""
     };
+    let trips = check.figures.calls.iter().chain(&check.figures.trips);
     let content = html! {
         (heading(scenario, summary, check))
         (headlines(check))
         (card("Map", MAP_NOTE, scene.draw()))
         (card("Waits by class", WAITS_NOTE, charts::waits(&check.figures.curves)))
-        (card("Waits by place", PLACES_NOTE, charts::places(&scene, &check.figures.trips)))
+        (card("Waits by place", PLACES_NOTE, charts::places(&scene, trips)))
+        (card("Why they waited", WHY_NOTE, why::table(&past, &summary.air, &check.figures)))
         (charts::strain(&scene, &summary.air))
         div.pair {
             (card("Backlog over time", &[BACKLOG_NOTE, calm].concat(), charts::backlog(backlog, BACKLOG_SIZE)))
             (card("Airtime by purpose", AIRTIME_NOTE, charts::airtime(region, summary)))
         }
-        (card("Nodes", NODES_NOTE, nodes(&scene, summary)))
+        (card("Nodes", NODES_NOTE, nodes(&scene, summary, &past)))
         (card("The promises", PROMISES_NOTE, promises(check)))
     };
     Ok(frame::standalone(&format!("{}: run report", region.name), content))
@@ -76,11 +84,11 @@ fn heading(scenario: &Scenario, summary: &Summary, check: &Report) -> Markup {
             }
             @let verdict = check.verdict();
             @let mood = match verdict {
-                Verdict::Held => "good",
-                Verdict::Unfinished(_) => "warning",
-                _ => "bad",
+                Verdict::Held => Mood::Good,
+                Verdict::Unfinished(_) => Mood::Doubtful,
+                _ => Mood::Bad,
             };
-            p.badge.(mood) { (verdict) }
+            p.badge.(mood.class()) { (verdict) }
         }
     }
 }
@@ -118,7 +126,7 @@ fn headlines(check: &Report) -> Markup {
     }
 }
 
-fn nodes(scene: &Scene, summary: &Summary) -> Markup {
+fn nodes(scene: &Scene, summary: &Summary, past: &Past) -> Markup {
     let mut nodes = Vec::from_iter(scene.region.node_ids());
     nodes.sort_by_key(|id| std::cmp::Reverse(scene.nodes[id.index()].load));
     let row = |node: harbor_region::NodeId| {
@@ -130,7 +138,7 @@ fn nodes(scene: &Scene, summary: &Summary) -> Markup {
             html! { (words::span(modems.fold(0.0, |sum, modem| sum + modem.airtime_s))) },
             gauge(look.duty),
             html! { (BinaryBytes(counted.peak_store_bytes)) },
-            html! { @if look.is_down { span.bad { (scene.meanings[2]) } } },
+            html! { span.prose.bad { (why::faults_of(past, node)) } },
         ];
         Row { node, cells }
     };

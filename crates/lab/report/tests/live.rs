@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use harbor_generate::Story;
 use harbor_region::{Medium, NodeId};
-use harbor_report::LiveMap;
+use harbor_report::{Ending, LiveMap};
 use harbor_run::{News, Stage};
 use harbor_scenario::{Action, Paths};
 
@@ -55,18 +55,45 @@ fn only_its_own_page_with_the_token_can_watch_or_steer() {
     assert!(!minreq::get(origin).send().unwrap().as_str().unwrap().contains("<button"));
 }
 
-#[test]
-fn an_open_page_is_told_that_the_run_is_over() {
-    let map = LiveMap::serve(&Story::Village.generate(1).region, 0, None).unwrap();
+fn last_scene(play: impl FnOnce(&LiveMap)) -> String {
+    let map = LiveMap::serve(&Story::Village.generate(1).region, 0, None).expect("a port is free");
+    play(&map);
     let link = map.link().to_owned();
-    let (origin, token) = link.split_once("/#").unwrap();
+    let (origin, token) = link.split_once("/#").expect("the link has a token");
     let scene = || {
         let request = minreq::post(format!("{origin}/scene")).with_header("Origin", origin);
-        request.with_header("Authorization", token).send().unwrap().as_str().unwrap().to_owned()
+        request
+            .with_header("Authorization", token)
+            .send()
+            .expect("the map answers")
+            .as_str()
+            .expect("a scene is text")
+            .to_owned()
     };
     assert!(!scene().contains("data-last"));
     let ending = std::thread::spawn(|| drop(map));
-    let last = std::iter::repeat_with(scene).find(|scene| scene.contains("data-last")).unwrap();
-    assert!(last.contains(">The run is over<"));
-    ending.join().unwrap();
+    let last = std::iter::repeat_with(scene)
+        .find(|scene| scene.contains("data-last"))
+        .expect("the scenes never end");
+    ending.join().expect("the map ends");
+    last
+}
+
+#[test]
+fn an_open_page_is_told_that_the_run_is_over() {
+    let last = last_scene(|map| map.end(Ending::Played));
+    assert!(last.contains(">The run is over<") && last.contains("badge good"));
+}
+
+#[test]
+fn a_run_that_fails_or_is_stopped_does_not_end_green() {
+    let failed = last_scene(|map| {
+        map.watching(Arc::new(|_| {}))(News::Failed(NodeId(1)));
+        map.end(Ending::Failed("the disk is full".into()));
+    });
+    for words in ["badge bad", ">The run failed<", "the disk is full", "<span class=\"bad\">down<"] {
+        assert!(failed.contains(words), "{words}");
+    }
+    assert!(last_scene(|_| {}).contains(">The run failed<"));
+    assert!(last_scene(|map| map.end(Ending::Stopped)).contains("badge warning"));
 }

@@ -23,6 +23,8 @@ pub enum News<'a> {
     Event(&'a Event),
     /// Each running node reports every few seconds. A report has the port that its apps connect to.
     Report(NodeId, &'a Report),
+    /// A node's process has failed, and with it the run.
+    Failed(NodeId),
     /// A radio frame has ended.
     Frame(ChannelId, &'a Transmission),
 }

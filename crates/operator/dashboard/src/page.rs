@@ -1,5 +1,6 @@
 //! A survey as a map and a table.
 
+use harbor_draw::frame::Mood;
 use harbor_draw::parts::{card, gauge, tiles};
 use harbor_draw::{NodeLook, Row, Scene, frame, node_table, words};
 use harbor_health::Record;
@@ -9,12 +10,15 @@ use crate::survey::{Sighting, State, Survey};
 
 /// So that one bundle doesn't look like a flood.
 const FULL_HALO_BUNDLES: u64 = 100;
+/// The map shows the rest.
+const MOST_LINKS_NAMED: usize = 20;
 const HEADINGS: [&str; 10] =
     ["State", "Heard", "Waiting", "Emergencies", "Duty", "Disk", "Battery", "Up for", "Plan", "Version"];
 const MAP_NOTE: &str = "Each node and link as it was last reported. A channel has the colour of the most duty that any of \
     its members has spent.";
 const NODES_NOTE: &str = "Every figure in a row is as old as its report. A late node has missed a turn on the air, and an \
-    overdue one three. Old news has come over several radio hops, which can take hours.";
+    overdue one three. Old news has come over several radio hops, which can take hours. A count of over 16 that came by \
+    radio is within 4%.";
 const ATTENTION_NOTE: &str = "The most urgent first. A name leads to its node on the map.";
 
 /// `is_lost` if the gateway has stopped answering.
@@ -31,7 +35,7 @@ pub fn draw(survey: &Survey, is_lost: bool) -> String {
         }
         (tiles([
             ("Reporting", format!("{up} of {}", survey.nodes.len())),
-            ("Overdue", words::count(survey.count(State::Overdue))),
+            ("Unreachable or overdue", words::count(survey.count(State::Overdue) + survey.count(State::Unreachable))),
             ("Cut off", words::count(survey.count(State::CutOff))),
             ("Old or no news", words::count(survey.count(State::Old) + survey.count(State::Unheard))),
             ("Bundles waiting", words::count(records().map(|record| record.waiting).sum())),
@@ -45,12 +49,12 @@ pub fn draw(survey: &Survey, is_lost: bool) -> String {
         true => format!("No gateway has answered for {}", words::span(survey.since.as_secs().max(1) as f64)),
         false => survey.headline(),
     };
-    frame::scene(&survey.plan.region.name, survey.is_well() && !is_lost, &state, content)
+    frame::scene(&survey.plan.region.name, if is_lost { Mood::Bad } else { survey.mood() }, &state, content)
 }
 
 fn scene<'a>(survey: &Survey<'a>) -> Scene<'a> {
     let region = &survey.plan.region;
-    let meanings = ["bundles waiting", "down", "overdue"];
+    let meanings = ["bundles waiting", "down", "unreachable or overdue"];
     let mut scene = Scene {
         full_load: FULL_HALO_BUNDLES,
         meanings,
@@ -65,7 +69,7 @@ fn scene<'a>(survey: &Survey<'a>) -> Scene<'a> {
         scene.nodes[sighting.node.index()] = NodeLook {
             load: record.waiting,
             duty: f64::from(record.duty_percent) / 100.0,
-            is_down: sighting.state == State::Overdue,
+            is_down: sighting.state <= State::Unreachable,
             is_unknown: [State::CutOff, State::Unheard, State::Old].contains(&sighting.state),
             words: words.unwrap_or_default(),
         };
@@ -82,15 +86,18 @@ fn attention(survey: &Survey, scene: &Scene) -> Markup {
         node: it.node,
         cells: vec![state(it), html! { span.prose { (it.worries.join("; ")) } }],
     };
-    html! {
-        @if !worried.is_empty() {
-            (card("Needs attention", ATTENTION_NOTE, node_table(scene, &["State", "Why"], worried.iter().map(row))))
-        }
-    }
+    let region = &survey.plan.region;
+    let links = survey.cut_links.iter().map(|link| &region.links[link.index()].name);
+    let body = html! {
+        @for notice in &survey.rollout.notices { p.breach { (notice) } }
+        @if !survey.cut_links.is_empty() { p.breach { "Links down: " (words::some(links, MOST_LINKS_NAMED)) "." } }
+        @if !worried.is_empty() { (node_table(scene, &["State", "Why"], worried.iter().map(row))) }
+    };
+    html! { @if !body.0.is_empty() { (card("Needs attention", ATTENTION_NOTE, body)) } }
 }
 
 fn state(sighting: &Sighting) -> Markup {
-    let (is_bad, is_doubtful) = (sighting.state == State::Overdue, sighting.state <= State::Late);
+    let (is_bad, is_doubtful) = (sighting.state <= State::Unreachable, sighting.state <= State::Late);
     html! { span.bad[is_bad].warning[is_doubtful && !is_bad] { (sighting.state_words()) } }
 }
 

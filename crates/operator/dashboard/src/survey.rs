@@ -1,286 +1,188 @@
 //! What the gateways' answers say of each node and link of the plan.
 
+mod rollout;
+mod sighting;
+mod wiring;
+
 use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
+use harbor_draw::frame::Mood;
 use harbor_draw::words;
-use harbor_health::{Heard, Record, Trouble};
-use harbor_region::{Link, LinkId, NodeId, Plan, Region};
-use harbor_status::{Stuck, printable};
+use harbor_health::Heard;
+use harbor_region::{LinkId, NodeId, NodeKind, Plan};
+use harbor_status::printable;
 
+use self::rollout::Rollout;
+use self::sighting::LONGEST_JOURNEY;
+pub(crate) use self::sighting::{Sighting, State};
+pub(crate) use self::wiring::Wiring;
 use crate::watch::Answer;
 
-const LOW_BATTERY_PERCENT: u8 = 25;
-const FULL_PERCENT: u8 = 90;
-/// A report by link is overdue at this age. One by radio may rightly be older, but says less of the present.
-const PRESENT: Duration = Duration::from_secs(180);
+/// One report's age differs by less than this between two gateways.
+const AGE_SLACK: Duration = Duration::from_secs(60);
+const MOST_IN_HEADLINE: usize = 3;
 
 pub struct Survey<'a> {
     pub(crate) plan: &'a Plan,
     /// The node that was asked, unless the plan has since revoked it, and how long ago.
     pub(crate) source: Option<&'a str>,
     pub(crate) since: Duration,
-    /// Those in most need of attention first. Revoked nodes are left out.
+    /// Those in most need of attention first. A revoked node is left out once none is known to trust it.
     pub(crate) nodes: Vec<Sighting>,
     pub(crate) cut_links: BTreeSet<LinkId>,
-}
-
-pub(crate) struct Sighting {
-    pub node: NodeId,
-    pub state: State,
-    pub age: Option<Duration>,
-    pub by_radio: bool,
-    /// `None` if it was never heard, or is of another release.
-    pub record: Option<Record>,
-    pub has_latest_plan: bool,
-    pub worries: Vec<String>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum State {
-    /// It is silent, though a node that is up has a direct way to it.
-    Overdue,
-    /// It is silent, and so is every way to it, so it may well be running.
-    CutOff,
-    Unheard,
-    /// Too far away by radio for silence to mean anything.
-    Old,
-    /// It has missed a turn on the air, as it does whenever a frame is lost.
-    Late,
-    /// It is behind a planned link, whose next window has yet to come.
-    BetweenWindows,
-    Up,
+    pub(crate) rollout: Rollout,
+    /// The source has run for so short a time that first reports may still be on their way.
+    is_young: bool,
 }
 
 impl<'a> Survey<'a> {
-    /// The first answer is the source. The others tell only of nodes that it has lost.
-    pub(crate) fn of(plan: &'a Plan, answers: &[Answer]) -> Self {
-        let region = &plan.region;
-        let first = answers.first().and_then(|answer| Some((answer, answer.node(plan)?)));
-        let sight = |node, heard| Sighting::of(plan.serial as u32, node, heard);
-        let mut nodes = Vec::from_iter(
-            region.node_ids().map(|node| sight(node, first.and_then(|(answer, _)| heard_of(answer, node)))),
-        );
-        let is_live =
-            Vec::from_iter(nodes.iter().map(|it| it.state >= State::Late && !region.node(it.node).revoked));
-        for sighting in nodes.iter_mut().filter(|it| it.state <= State::Unheard) {
-            let node = sighting.node;
-            let elsewhere = answers.iter().skip(1).find_map(|answer| {
-                let seen = sight(node, heard_of(answer, node));
-                Some((seen, answer.node(plan)?)).filter(|(seen, _)| {
-                    seen.state == State::Up && seen.age < sighting.age.or(Some(Duration::MAX))
-                })
-            });
-            if let Some((seen, witness)) = elsewhere {
-                // A first report takes minutes to cross the radios, so never having had one shows no cut.
-                *sighting = Sighting { state: sighting.state.max(State::CutOff), ..seen };
-                sighting.worries.insert(0, format!("it is running, as {} knows", region.node(witness).name));
-            } else if sighting.state == State::Overdue {
-                sighting.explain_silence(region, &is_live);
+    /// The first answer is the source. The others tell only of nodes that it has lost, or knows by older news.
+    /// `earlier` has the plans that nodes may still run, as far as those are known.
+    pub(crate) fn of(plan: &'a Plan, earlier: &[Plan], answers: &[Answer]) -> Self {
+        let (region, wiring) = (&plan.region, Wiring::new(plan, earlier));
+        let source = answers.first().and_then(|answer| answer.node(plan));
+        let mut nodes = sightings(&wiring, answers.first());
+        for answer in answers.iter().skip(1) {
+            let Some(witness) = answer.node(plan) else { continue };
+            for (sighting, seen) in nodes.iter_mut().zip(sightings(&wiring, Some(answer))) {
+                corroborate(sighting, seen, &region.node(witness).name);
             }
         }
-        let cut_links = cut_links(region, &nodes);
-        nodes.retain(|it| !region.node(it.node).revoked);
+        let rollout = Rollout::of(plan, earlier, &nodes);
+        let counts =
+            |it: &Sighting| !region.node(it.node).revoked || rollout.still_trusted.contains(&it.node);
+        let is_live = Vec::from_iter(nodes.iter().map(|it| it.is_current() && counts(it)));
+        for sighting in nodes.iter_mut().filter(|it| it.state <= State::Unreachable) {
+            sighting.explain_silence(region, &is_live);
+        }
+        for node in &rollout.still_trusted {
+            nodes[node.index()].worries = vec!["the newest plan revokes it, but it is still trusted".into()];
+        }
+        let cut_links = wiring.cut_links(&nodes);
+        let is_young =
+            source.and_then(|node| nodes[node.index()].record).is_some_and(|it| it.uptime < LONGEST_JOURNEY);
+        nodes.retain(counts);
         nodes.sort_by_key(|it| {
-            (!it.has_stuck_emergency(), it.state != State::Overdue, it.worries.is_empty(), it.state)
+            (!it.has_stuck_emergency(), it.state > State::Unreachable, it.worries.is_empty(), it.state)
         });
         let since = answers.first().map_or(Duration::ZERO, |answer| answer.at.elapsed());
-        Self { plan, source: first.map(|(_, node)| &*region.node(node).name), since, nodes, cut_links }
+        let source = source.map(|node| &*region.node(node).name);
+        Self { plan, source, since, nodes, cut_links, rollout, is_young }
     }
 
     pub(crate) fn count(&self, state: State) -> u64 {
         self.nodes.iter().filter(|node| node.state == state).count() as u64
     }
 
-    pub(crate) fn has_silent_nodes(&self) -> bool {
-        self.nodes.iter().any(|node| node.state <= State::Unheard)
+    /// Whether another gateway may know more.
+    pub(crate) fn is_partial(&self) -> bool {
+        let is_gateway = |node: NodeId| self.plan.region.node(node).kind == NodeKind::Gateway;
+        let knows_more = |it: &Sighting| it.by_radio || it.state != State::Up || !it.has_latest_plan;
+        self.nodes.iter().any(|it| it.state <= State::Unheard || is_gateway(it.node) && knows_more(it))
     }
 
     fn worried(&self) -> u64 {
-        self.nodes.iter().filter(|node| node.state >= State::Late && !node.worries.is_empty()).count() as u64
+        self.nodes.iter().filter(|node| node.state >= State::Old && !node.worries.is_empty()).count() as u64
     }
 
     pub fn is_well(&self) -> bool {
-        self.nodes.iter().all(|node| node.state >= State::Late)
-            && self.worried() == 0
-            && self.cut_links.is_empty()
+        self.mood() == Mood::Good
+    }
+
+    /// Old news is all that a sound network gives of its far nodes, and at first it gives none.
+    pub(crate) fn mood(&self) -> Mood {
+        let is_wrong = |it: &Sighting| it.state < State::Unheard || it.has_stuck_emergency();
+        if self.nodes.iter().any(is_wrong) || self.worried() > 0 || !self.cut_links.is_empty() {
+            return Mood::Bad;
+        }
+        match self.count(State::Unheard) {
+            0 if self.rollout.notices.is_empty() => Mood::Good,
+            1.. if !self.is_young => Mood::Bad,
+            _ => Mood::Doubtful,
+        }
     }
 
     pub(crate) fn headline(&self) -> String {
-        let stuck = self.nodes.iter().filter(|node| node.has_stuck_emergency()).count() as u64;
-        let counts = [
-            (stuck, "node", "with a stuck emergency"),
-            (self.count(State::Overdue), "node", "overdue"),
-            (self.count(State::CutOff), "node", "cut off"),
-            (self.count(State::Unheard), "node", "not heard"),
-            (self.count(State::Old), "node", "known only by old news"),
-            (self.worried(), "node", "in trouble"),
-            (self.cut_links.len() as u64, "link", "down"),
-            (self.count(State::Late), "node", "late"),
-            (self.count(State::BetweenWindows), "node", "between windows"),
+        let told = |count, noun, fate| (count > 0).then(|| format!("{} {fate}", words::counted(count, noun)));
+        let named = |fate, has_it: &dyn Fn(&&Sighting) -> bool| {
+            let names = self.nodes.iter().filter(has_it).map(|it| &self.plan.region.node(it.node).name);
+            let words = told(names.clone().count() as u64, "node", fate)?;
+            Some(format!("{words} ({})", words::some(names, MOST_IN_HEADLINE)))
+        };
+        let troubles = [
+            named("with a stuck emergency", &|it| it.has_stuck_emergency()),
+            named("overdue", &|it| it.state == State::Overdue),
+            named("unreachable", &|it| it.state == State::Unreachable),
+            told(self.count(State::CutOff), "node", "cut off"),
+            told(self.count(State::Unheard), "node", "not heard"),
+            told(self.rollout.is_unpublished.into(), "plan", "not yet published"),
+            told(self.rollout.still_trusted.len() as u64, "revoked node", "still trusted"),
+            told(self.worried(), "node", "in trouble"),
+            told(self.cut_links.len() as u64, "link", "down"),
         ];
-        let counts = counts.into_iter().filter(|count| count.0 > 0);
-        let counts = Vec::from_iter(
-            counts.map(|(count, noun, fate)| format!("{} {fate}", words::counted(count, noun))),
-        );
-        if counts.is_empty() { "Every node is up".into() } else { counts.join(", ") }
+        let remarks = [
+            told(self.count(State::Old), "node", "known only by old news"),
+            told(self.count(State::Late), "node", "late"),
+            told(self.count(State::BetweenWindows), "node", "between windows"),
+        ];
+        let all = Vec::from_iter(troubles.into_iter().chain(remarks).flatten()).join(", ");
+        match self.mood() {
+            _ if all.is_empty() => "Every node is up".into(),
+            Mood::Good => format!("No trouble is known: {all}"),
+            _ => all,
+        }
     }
 
     pub(crate) fn revoked(&self) -> impl Iterator<Item = &str> {
-        self.plan.region.nodes.iter().filter(|node| node.revoked).map(|node| &*node.name)
+        self.rollout.revoked.iter().map(|&node| &*self.plan.region.node(node).name)
     }
 }
 
-fn heard_of(answer: &Answer, node: NodeId) -> Option<Heard> {
-    let heard = answer.heard.iter().find(|heard| heard.node == node)?;
-    Some(Heard { age: heard.age.saturating_add(answer.at.elapsed()), ..heard.clone() })
-}
-
-fn links_of(region: &Region, node: NodeId) -> impl Iterator<Item = (LinkId, &Link, NodeId)> {
-    let links =
-        (0..).map(LinkId).zip(&region.links).filter(move |(_, link)| link.a == node || link.b == node);
-    links.map(move |(id, link)| (id, link, if link.a == node { link.b } else { link.a }))
-}
-
-/// Each link is as the newer of its ends' reports has it. A planned link is down for most of the time, and one
-/// to a revoked node for good.
-fn cut_links(region: &Region, nodes: &[Sighting]) -> BTreeSet<LinkId> {
-    let mut newest = vec![None; region.links.len()];
-    for sighting in nodes.iter().filter(|it| !region.node(it.node).revoked) {
-        let (Some(age), Some(record)) = (sighting.age, sighting.record) else { continue };
-        for (place, (id, link, peer)) in links_of(region, sighting.node).enumerate() {
-            let is_down =
-                record.is_link_down(place).filter(|_| link.window.is_none() && !region.node(peer).revoked);
-            newest[id.index()] =
-                is_down.map(|is_down| (age, is_down)).into_iter().chain(newest[id.index()]).min();
+/// Every node of the plan as one answer has it, unless the plan doesn't trust that.
+pub(crate) fn sightings(wiring: &Wiring, answer: Option<&Answer>) -> Vec<Sighting> {
+    let sight = |node, heard| Sighting::of(wiring.plan.serial as u32, node, heard);
+    let mut nodes = Vec::from_iter(wiring.plan.region.node_ids().map(|node| sight(node, None)));
+    if let Some((answer, asked)) = answer.and_then(|answer| Some((answer, answer.node(wiring.plan)?))) {
+        let since = answer.at.elapsed();
+        for heard in &answer.heard {
+            if let Some(sighting) = nodes.get_mut(heard.node.index()) {
+                *sighting =
+                    sight(heard.node, Some(Heard { age: heard.age.saturating_add(since), ..heard.clone() }));
+            }
         }
+        wiring.mark_unreachable(asked, &mut nodes);
     }
-    (0..)
-        .map(LinkId)
-        .zip(newest)
-        .filter(|(_, word)| matches!(word, Some((_, true))))
-        .map(|(id, _)| id)
-        .collect()
+    nodes
 }
 
-impl Sighting {
-    /// `latest` is what a report must say of its plan to show that it has the latest.
-    fn of(latest: u32, node: NodeId, heard: Option<Heard>) -> Self {
-        let record = heard.as_ref().and_then(|heard| Record::decode(&heard.record));
-        let has_latest_plan = record.is_some_and(|record| record.plan == latest);
-        let state = match &heard {
-            None => State::Unheard,
-            Some(heard) if heard.is_overdue() => State::Overdue,
-            Some(heard) if heard.is_old() => State::Old,
-            // Half of its patience is a turn and a half.
-            Some(heard) if heard.by_radio && !heard.is_far && heard.age > heard.overdue_after / 2 => {
-                State::Late
-            }
-            Some(_) => State::Up,
-        };
-        let worries = match record {
-            // A silent node may have taken up a newer plan since.
-            Some(record) => worries(&record, has_latest_plan || state < State::Late),
-            None => Vec::from_iter(heard.is_some().then_some("its report is of another release")),
-        };
-        let (age, by_radio) = (heard.as_ref().map(|it| it.age), heard.is_some_and(|it| it.by_radio));
-        let hindrance = record.map(|record| record.hindrance).filter(|&number| number != 0);
-        let stuck = hindrance
-            .map(|number| format!("an emergency can't leave it, because {}", Stuck::explain(number)));
-        let worries = stuck.into_iter().chain(worries.into_iter().map(String::from)).collect();
-        Self { node, state, age, by_radio, record, has_latest_plan, worries }
+/// Takes what another gateway has `seen` of a node, if that is the newer.
+fn corroborate(sighting: &mut Sighting, seen: Sighting, witness: &str) {
+    let has_only_link = seen.is_linked() && sighting.state == State::Unreachable;
+    let slack = if seen.is_linked() && sighting.by_radio { Duration::ZERO } else { AGE_SLACK };
+    let is_newer = seen.age.is_some_and(|age| sighting.age.is_none_or(|own| age.saturating_add(slack) < own));
+    if seen.state != State::Up || !(has_only_link || is_newer) {
+        return;
     }
-
-    /// Tells a node that should have been heard from one that could not have been.
-    fn explain_silence(&mut self, region: &Region, is_live: &[bool]) {
-        let (node, name) = (self.node, |node: NodeId| &region.node(node).name);
-        let links = || links_of(region, node).filter(|(_, _, peer)| is_live[peer.index()]);
-        let channels = region.channels.iter().filter(|channel| channel.members.contains(&node));
-        let mut hearers = channels.flat_map(|channel| {
-            channel.members.iter().copied().filter(move |&other| region.in_range(channel, node, other))
-        });
-        let (_, islands) = region.components(|link| link.window.is_none());
-        let is_all_silent = |island: &&Vec<NodeId>| !island.iter().any(|member| is_live[member.index()]);
-        let island =
-            islands.iter().find(|island| island.contains(&node)).filter(is_all_silent).into_iter().flatten();
-        let windows =
-            island.flat_map(|&member| links_of(region, member)).filter(|(_, _, peer)| is_live[peer.index()]);
-        let longest_wait =
-            windows.filter_map(|(_, link, _)| link.window).map(|window| window.every + PRESENT).max();
-        let is_between_windows = longest_wait.is_some_and(|wait| self.age.is_some_and(|age| age <= wait));
-
-        let linked = links()
-            .find(|(_, link, _)| link.window.is_none() || !is_between_windows)
-            .map(|(_, _, peer)| peer);
-        let (state, cause) = match (linked, hearers.find(|other| is_live[other.index()])) {
-            (None, _) if is_between_windows && !self.by_radio => return self.state = State::BetweenWindows,
-            (_, Some(hearer)) if self.by_radio => (
-                State::Overdue,
-                format!("{} no longer hears it: it is down, or too busy with mail to report", name(hearer)),
-            ),
-            (Some(peer), None) => {
-                (State::Overdue, format!("it is down, or its link to {} is cut", name(peer)))
-            }
-            (_, Some(_)) => {
-                (State::Overdue, "it is down, or has lost its links and has yet to report by radio".into())
-            }
-            (None, None) => (State::CutOff, "every way to it is silent too, so it may be running".into()),
-        };
-        self.state = state;
-        self.worries.insert(0, cause);
+    if sighting.state > State::Unheard {
+        return *sighting = seen;
     }
-
-    fn has_stuck_emergency(&self) -> bool {
-        self.record.is_some_and(|record| record.hindrance != 0)
-    }
-
-    pub fn state_words(&self) -> &'static str {
-        match self.state {
-            State::Overdue => "overdue",
-            State::CutOff => "cut off",
-            State::Unheard => "not heard",
-            State::Old => "old news",
-            State::Late => "late",
-            State::BetweenWindows => "no window",
-            State::Up if self.age > Some(PRESENT) => "was up",
-            State::Up => "up",
-        }
-    }
-
-    pub fn age_words(&self) -> String {
-        let way = if self.by_radio { ", by radio" } else { "" };
-        self.age.map_or(String::new(), |age| format!("{} ago{way}", words::span(age.as_secs().max(1) as f64)))
-    }
-}
-
-fn worries(record: &Record, has_latest_plan: bool) -> Vec<&'static str> {
-    let said =
-        Trouble::ALL.into_iter().filter(|trouble| record.troubles & trouble.bit() != 0).map(|trouble| {
-            match trouble {
-                Trouble::Store => "its disk is failing",
-                Trouble::Modem => "a modem is not working, or is short of duty",
-                Trouble::Link => "it can't dial a link",
-                Trouble::Listener => "it can't listen",
-                Trouble::Plan => "its plan's file is at fault",
-                Trouble::OtherVersion => "a neighbour has another release",
-                Trouble::SharedKey => "two machines share a key, which its status names",
-                Trouble::Other => "see its status",
-            }
-        });
-    let seen = [
-        (record.battery.is_some_and(|battery| battery.percent < LOW_BATTERY_PERCENT), "its battery is low"),
-        (record.disk_percent >= FULL_PERCENT, "its disk is nearly full"),
-        (record.duty_percent >= FULL_PERCENT, "its duty is nearly spent"),
-        (!has_latest_plan, "it lacks the latest plan"),
-    ];
-    said.chain(seen.into_iter().filter(|it| it.0).map(|it| it.1)).collect()
+    // A first report takes minutes to cross the radios, so never having had one shows no cut.
+    *sighting = Sighting { state: sighting.state.max(State::CutOff), is_witnessed: true, ..seen };
+    sighting.worries.insert(0, format!("it is running, as {witness} knows"));
 }
 
 /// A line for each node, for a terminal.
 impl fmt::Display for Survey<'_> {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        writeln!(out, "{}, as {} knows it.", self.headline(), printable(self.source.unwrap_or("nobody")))?;
+        writeln!(
+            out,
+            "{}, as {} knows it.",
+            printable(&self.headline()),
+            printable(self.source.unwrap_or("nobody"))
+        )?;
+        self.rollout.notices.iter().try_for_each(|notice| writeln!(out, "{}", printable(notice)))?;
         let width = self.plan.region.nodes.iter().map(|node| node.name.chars().count()).max().unwrap_or(0);
         for sighting in &self.nodes {
             let name = printable(&self.plan.region.node(sighting.node).name);
@@ -288,7 +190,7 @@ impl fmt::Display for Survey<'_> {
                 sighting.record.map_or(String::new(), |record| format!("{} waiting", record.waiting));
             let (state, age) = (sighting.state_words(), sighting.age_words());
             let line =
-                format!("{name:<width$} {state:<10} {age:<24} {waiting:<14} {}", sighting.worries.join("; "));
+                format!("{name:<width$} {state:<11} {age:<24} {waiting:<14} {}", sighting.worries.join("; "));
             writeln!(out, "{}", line.trim_end().replace(char::is_control, " "))?;
         }
         for link in &self.cut_links {

@@ -1,7 +1,8 @@
 //! Whom to ask and believe, and which plan is the newest.
 //!
 //! One gateway is asked each time. A stolen one would call itself healthy and the rest overdue, so an answer counts only
-//! under a key that the newest plan trusts. Whenever some node is silent, the plan's other gateways are asked too.
+//! under a key that the newest plan trusts. Whenever another may know more, the plan's other gateways are asked too, and
+//! the one that hears the most becomes the usual one.
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -13,12 +14,14 @@ use harbor_region::{Node, NodeId, NodeKeys, OperatorId, Plan, PublicKey};
 use harbor_status::overview;
 use tokio::task::JoinSet;
 
-use crate::Survey;
+use crate::survey::{Survey, Wiring, sightings};
 
 /// Asking every gateway takes a connection to each.
 const ASK_ALL_EVERY: Duration = Duration::from_secs(10);
 /// Once one gateway has answered, those behind a cut are not waited for.
 const STRAGGLERS: Duration = Duration::from_secs(1);
+/// Nodes seldom run more than two plans between them.
+const MOST_EARLIER_PLANS: usize = 8;
 
 /// What lets someone watch a region.
 pub struct Pass {
@@ -32,6 +35,8 @@ pub struct Pass {
 pub struct Watch {
     pass: Pass,
     pub(crate) plan: Plan,
+    /// Those before it that nodes may still run.
+    earlier: Vec<Plan>,
     /// The page is drawn from the first. The rest may know of nodes that are cut off from it.
     answers: Vec<Answer>,
     asked_all: Option<Instant>,
@@ -48,7 +53,7 @@ pub(crate) struct Answer {
 impl Watch {
     /// Asks `gateway`, the `HOST:PORT` of an app port, or else all that the plan has.
     pub async fn start(pass: Pass, plan: Plan, gateway: Option<String>) -> anyhow::Result<Self> {
-        let mut watch = Self { pass, plan, answers: Vec::new(), asked_all: None };
+        let mut watch = Self { pass, plan, earlier: Vec::new(), answers: Vec::new(), asked_all: None };
         if let Some(gateway) = gateway {
             watch.answers = watch.ask([gateway].into()).await?;
         }
@@ -63,7 +68,7 @@ impl Watch {
     }
 
     pub fn survey(&self) -> Survey<'_> {
-        Survey::of(&self.plan, &self.answers)
+        Survey::of(&self.plan, &self.earlier, &self.answers)
     }
 
     /// It fails if no trusted gateway answers.
@@ -76,11 +81,11 @@ impl Watch {
         self.look_around(is_lost).await
     }
 
-    /// Asks the other gateways if the usual one is lost or revoked, or has silent nodes.
+    /// Asks the other gateways if the usual one is lost or revoked, or may not know all.
     async fn look_around(&mut self, is_lost: bool) -> anyhow::Result<()> {
         let has_source = !is_lost && self.answers.first().is_some_and(|answer| self.is_trusted(answer));
         let is_recent = self.asked_all.is_some_and(|at| at.elapsed() < ASK_ALL_EVERY);
-        if has_source && !Survey::of(&self.plan, &self.answers[..1]).has_silent_nodes() {
+        if has_source && !Survey::of(&self.plan, &self.earlier, &self.answers[..1]).is_partial() {
             self.answers.truncate(1);
             return Ok(());
         } else if has_source && is_recent {
@@ -94,10 +99,6 @@ impl Watch {
             Err(error) if usual.is_none() => return Err(error),
             others => others.unwrap_or_default(),
         };
-        // What a gateway knows by link is the freshest.
-        let hears =
-            |answer: &Answer| answer.heard.iter().filter(|heard| !heard.is_old() && !heard.by_radio).count();
-        answers.sort_by_key(|answer| std::cmp::Reverse(hears(answer)));
         answers.splice(..0, usual);
         let asked = answers.first().map_or(String::new(), |answer| answer.address.clone());
         answers.retain(|answer| self.is_trusted(answer));
@@ -107,6 +108,11 @@ impl Watch {
                 self.plan.serial
             ));
         }
+        // What a gateway knows by link is the freshest. Among equals the usual one stays first.
+        let wiring = Wiring::new(&self.plan, &self.earlier);
+        answers.sort_by_cached_key(|answer| {
+            std::cmp::Reverse(sightings(&wiring, Some(answer)).iter().filter(|it| it.is_linked()).count())
+        });
         self.answers = answers;
         Ok(())
     }
@@ -117,7 +123,16 @@ impl Watch {
         for address in addresses {
             let (keys, serial, line) =
                 (self.pass.keys.clone(), self.plan.serial, self.plan.succession.clone());
-            asking.spawn(async move { (overview::fetch(&address, &keys, (serial, &line)).await, address) });
+            let known = Vec::from_iter(self.earlier.iter().map(|plan| plan.serial));
+            asking.spawn(async move {
+                let mut answer = overview::fetch(&address, &keys, (serial, &line)).await;
+                let running = answer.as_ref().map_or(serial, |answer| answer.overview.plan_serial);
+                if running < serial && !known.contains(&running) {
+                    // A node gives its plan only to one who seems to lack it.
+                    answer = overview::fetch(&address, &keys, (0, &line)).await.or(answer);
+                }
+                (answer, address)
+            });
         }
         let (mut answers, mut failure) =
             (Vec::<Answer>::new(), anyhow!("the plan gives no gateway's address"));
@@ -152,8 +167,13 @@ impl Watch {
     }
 
     fn offer(&mut self, plan: Option<Plan>) {
-        if let Some(newer) = plan.filter(|plan| plan.outranks(&self.plan).is_ok()) {
-            self.plan = newer;
+        let Some(mut plan) = plan else { return };
+        if plan.outranks(&self.plan).is_ok() {
+            std::mem::swap(&mut self.plan, &mut plan);
+        }
+        if plan.serial < self.plan.serial && self.earlier.iter().all(|known| known.serial != plan.serial) {
+            self.earlier.insert(0, plan);
+            self.earlier.truncate(MOST_EARLIER_PLANS);
         }
     }
 

@@ -72,11 +72,29 @@ async fn admit(State(guard): State<Arc<Guard>>, request: Request, next: Next) ->
     }
 }
 
+/// The colour of a page's badge.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mood {
+    Good,
+    Doubtful,
+    Bad,
+}
+
+impl Mood {
+    pub fn class(self) -> &'static str {
+        match self {
+            Self::Good => "good",
+            Self::Doubtful => "warning",
+            Self::Bad => "bad",
+        }
+    }
+}
+
 /// What a [`live`] page shows now. `state` sums it up.
-pub fn scene(title: &str, is_well: bool, state: &str, content: Markup) -> String {
+pub fn scene(title: &str, mood: Mood, state: &str, content: Markup) -> String {
     let scene = html! {
         h1 #title { (title) }
-        p #state .badge.good[is_well].bad[!is_well] role="status" { (state) }
+        p #state .badge.(mood.class()) role="status" { (state) }
         div #scene { (content) }
     };
     scene.into_string()

@@ -3,6 +3,8 @@
 const REDRAW_EVERY_MS = Number(document.querySelector("header")?.dataset.redrawMs);
 const REQUEST_TIMEOUT_MS = 20_000;
 const FORBIDDEN = 403;
+/** @type {Intl.DateTimeFormatOptions} A page may stay open past midnight, or a change of the clocks. */
+const WHOLE_TIME = { dateStyle: "medium", timeStyle: "long" };
 
 /** @type {Date | undefined} */
 let lastDrawn;
@@ -62,7 +64,7 @@ async function redraw() {
       if (shown) update(shown, fresh);
     }
   } else if (state) {
-    const since = lastDrawn ? ` since ${lastDrawn.toLocaleTimeString()}` : "";
+    const since = lastDrawn ? ` since ${lastDrawn.toLocaleString(undefined, WHOLE_TIME)}` : "";
     const words = status === FORBIDDEN ? "Open the whole link that harbor printed" : `No answer${since}. Still trying`;
     state.className = "badge bad";
     if (state.textContent !== words) state.textContent = words;

@@ -28,3 +28,23 @@ pub fn span(span_s: f64) -> String {
 pub fn percent(share: f64) -> String {
     if share < 0.0995 { format!("{:.1}%", 100.0 * share) } else { format!("{:.0}%", 100.0 * share) }
 }
+
+/// A time from the start of a run, as in "1:40" and "2:03:20".
+pub fn clock(at_s: f64) -> String {
+    let (minutes, seconds) = (at_s as u64 / 60, at_s as u64 % 60);
+    match minutes {
+        ..60 => format!("{minutes}:{seconds:02}"),
+        _ => format!("{}:{:02}:{seconds:02}", minutes / 60, minutes % 60),
+    }
+}
+
+/// As in "hall and quay" and "hall, quay and 7 more".
+pub fn some(names: impl IntoIterator<Item = impl ToString>, most: usize) -> String {
+    let mut names = names.into_iter();
+    let mut listed = Vec::from_iter(names.by_ref().take(most).map(|name| name.to_string()));
+    listed.extend(
+        Some(names.count() as u64).filter(|&more| more > 0).map(|more| format!("{} more", count(more))),
+    );
+    let last = listed.pop().unwrap_or_default();
+    if listed.is_empty() { last } else { format!("{} and {last}", listed.join(", ")) }
+}

@@ -1,28 +1,25 @@
-//! Waits by place: who waited, for mail from where, and what was full there.
+//! Waits by place: who waited, and for mail from where.
 
 use std::collections::BTreeMap;
 
 use harbor_bundle::Class;
 use harbor_check::Trip;
-use harbor_draw::parts::{gauge, nothing};
+use harbor_draw::parts::nothing;
 use harbor_draw::{Scene, words};
-use harbor_region::Districts;
+use harbor_region::{Districts, Region};
 use maud::{Markup, html};
 
 /// A grid of more would not fit a page.
 const MOST_IN_GRID: usize = 32;
 /// The waits at which each colour of the grid begins, after the first.
 const HEATS_S: [f64; 4] = [10.0, 60.0, 600.0, 3600.0];
-/// A channel that has used less of its time and duty than this held nobody up for long.
-const NOTABLE_STRAIN: f64 = 0.5;
-const HEADINGS: [&str; 7] = [
-    "District",
+const HEADINGS: [&str; 6] = [
     "Emergencies from it, p99",
     "Texts from it, p99",
     "Texts to it, p99",
     "Within it, p99",
     "Never shown",
-    "Its fullest channel",
+    "Members",
 ];
 
 #[derive(Clone, Default)]
@@ -42,6 +39,7 @@ impl Waits {
 
 #[derive(Clone, Default)]
 struct Place {
+    calls: Waits,
     emergencies: Waits,
     texts_out: Waits,
     texts_in: Waits,
@@ -49,8 +47,8 @@ struct Place {
     unshown: u64,
 }
 
-/// The scene says how full each channel was. Bulk is left out.
-pub fn places(scene: &Scene, trips: &[Trip]) -> Markup {
+/// Bulk is left out.
+pub fn places<'a>(scene: &Scene, trips: impl IntoIterator<Item = &'a Trip>) -> Markup {
     let districts = Districts::of(scene.region);
     let (mut places, mut pairs) =
         (vec![Place::default(); districts.names.len()], BTreeMap::<_, Waits>::new());
@@ -58,6 +56,7 @@ pub fn places(scene: &Scene, trips: &[Trip]) -> Markup {
         let (from, to) = (districts.containing(trip.from), districts.containing(trip.to));
         match trip.class {
             Class::Bulk => continue,
+            _ if trip.recipient.is_none() => places[from].calls.0.push(trip.wait_s),
             _ if from == to => places[from].within.0.push(trip.wait_s),
             Class::Emergency => places[from].emergencies.0.push(trip.wait_s),
             Class::Normal => {
@@ -69,29 +68,35 @@ pub fn places(scene: &Scene, trips: &[Trip]) -> Markup {
         places[from].unshown += u64::from(trip.wait_s.is_infinite());
     }
     let slowness = |place: &Place| {
-        let waits = [&place.emergencies, &place.texts_out, &place.texts_in, &place.within];
+        let waits = [&place.calls, &place.emergencies, &place.texts_out, &place.texts_in, &place.within];
         (place.unshown > 0, waits.map(|waits| waits.percentile_s(99).map(f64::to_bits)))
     };
     let mut order =
-        Vec::from_iter((0..places.len()).filter(|&index| slowness(&places[index]).1 != [None; 4]));
+        Vec::from_iter((0..places.len()).filter(|&index| slowness(&places[index]).1 != [None; 5]));
     if order.is_empty() {
         return nothing("No emergency or text was taken for sending.");
     }
     order.sort_by_cached_key(|&index| std::cmp::Reverse(slowness(&places[index])));
+    let has_calls = places.iter().any(|place| !place.calls.0.is_empty());
     html! {
         div.scroll.tall tabindex="0" {
             table.compact {
-                thead { tr { @for heading in HEADINGS { th scope="col" { (heading) } } } }
+                thead { tr {
+                    th scope="col" { "District" }
+                    @if has_calls { th scope="col" { "Calls from it, p99" } }
+                    @for heading in HEADINGS { th scope="col" { (heading) } }
+                } }
                 @for &index in &order {
                     @let place = &places[index];
                     tr {
                         th scope="row" { (districts.names[index]) }
+                        @if has_calls { td { (place.calls.p99()) } }
                         td { (place.emergencies.p99()) }
                         td { (place.texts_out.p99()) }
                         td { (place.texts_in.p99()) }
                         td { (place.within.p99()) }
                         td.bad[place.unshown > 0] { (words::count(place.unshown)) }
-                        td { (fullest(scene, &districts, index)) }
+                        td { (members(scene.region, &districts, index)) }
                     }
                 }
             }
@@ -100,19 +105,12 @@ pub fn places(scene: &Scene, trips: &[Trip]) -> Markup {
     }
 }
 
-fn fullest(scene: &Scene, districts: &Districts, district: usize) -> Markup {
-    let near = scene.region.channels.iter().zip(&scene.channels).filter_map(|(channel, look)| {
-        let members = channel.members.iter().filter(|&&member| districts.containing(member) == district);
-        // A node's figure may be that of its modem on another channel.
-        let duty = members.map(|member| scene.nodes[member.index()].duty).reduce(f64::max)?.min(look.duty);
-        Some([(duty, "a modem's duty", channel), (look.busy.unwrap_or(0.0), "its time", channel)])
-    });
-    match near.flatten().max_by(|a, b| a.0.total_cmp(&b.0)) {
-        Some((share, what, channel)) if share >= NOTABLE_STRAIN => {
-            html! { (channel.name) ": " (gauge(share)) " of " (what) }
-        }
-        Some(_) => html! { span.note { "none was half full" } },
-        None => html! { span.note { "it has no radio" } },
+fn members(region: &Region, districts: &Districts, district: usize) -> Markup {
+    let members = region.node_ids().filter(|&node| districts.containing(node) == district);
+    let names =
+        Vec::from_iter(members.map(|node| region.node(node)).filter(|it| !it.revoked).map(|it| &*it.name));
+    html! {
+        details { summary { (words::counted(names.len() as u64, "node")) } span.prose { (names.join(", ")) } }
     }
 }
 

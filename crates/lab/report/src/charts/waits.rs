@@ -75,9 +75,9 @@ fn style(cohort: &Cohort) -> String {
 fn names(sort: Sort) -> (&'static str, &'static str) {
     match sort {
         Sort::Call => ("call", "Call"),
-        Sort::Answer => ("answer", "Until its caller knew"),
+        Sort::Answer => ("answer", "Call, until its caller knew"),
         Sort::Alert => ("alert", "Alert, for each resident"),
-        Sort::Message(Class::Emergency) => ("emergency", "Emergency text"),
+        Sort::Message(Class::Emergency) => ("emergency", "Emergency"),
         Sort::Message(Class::Normal) => ("normal", "Text"),
         Sort::Message(Class::Bulk) => ("bulk", "Bulk"),
     }

@@ -34,6 +34,14 @@ pub struct LiveMap {
     shared: Arc<Shared>,
 }
 
+#[derive(Clone)]
+pub enum Ending {
+    Played,
+    Stopped,
+    /// With the reason.
+    Failed(String),
+}
+
 struct Shared {
     region: Region,
     view: Mutex<View>,
@@ -60,6 +68,11 @@ impl LiveMap {
 
     pub fn link(&self) -> &str {
         self.server.link()
+    }
+
+    /// What the last scene will say. Until this is called, that is that the run failed.
+    pub fn end(&self, ending: Ending) {
+        self.shared.view().ending = ending;
     }
 
     /// A watcher that tells the map, and then `next`.

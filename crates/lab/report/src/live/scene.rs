@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 
+use harbor_draw::frame::Mood;
 use harbor_draw::parts::{card, gauge, tiles};
 use harbor_draw::{Row, Scene, frame, node_table, words};
 use harbor_region::{LinkId, Medium, NodeId, Region};
@@ -9,6 +10,7 @@ use harbor_run::Stage;
 use harbor_scenario::AirCourse;
 use maud::{Markup, html};
 
+use super::Ending;
 use super::view::View;
 use crate::charts::{self, Backlog};
 
@@ -22,11 +24,12 @@ pub fn draw(mut view: View, region: &Region) -> String {
     view.samples.make_contiguous();
     let air = view.air.clone().course(region, view.at_s);
     let scene = scene(&view, region, &air);
-    let (is_well, state) = state(if view.is_over { Stage::Stopping } else { view.stage }, &scene);
+    let (mood, state) = state(&view, &scene);
     let content = html! {
         p.note hidden[!view.is_over] data-last[view.is_over] { "This is how the run ended. The page no longer changes." }
+        @if let (true, Ending::Failed(reason)) = (view.is_over, &view.ending) { p.breach { "Why: " (reason) } }
         (tiles([
-            ("Time", format!("{}:{:02}", view.at_s as u64 / 60, view.at_s as u64 % 60)),
+            ("Time", words::clock(view.at_s)),
             ("Messages saved", words::count(view.accepted)),
             ("Messages shown", words::count(view.shown)),
             ("Bundles waiting", words::count(scene.nodes.iter().map(|node| node.load).sum())),
@@ -38,7 +41,7 @@ pub fn draw(mut view: View, region: &Region) -> String {
         (charts::strain(&scene, &air))
         (card("Nodes", "Those in trouble first. A name leads to its node on the map.", nodes(&view, &scene)))
     };
-    frame::scene(&region.name, is_well, &state, content)
+    frame::scene(&region.name, mood, &state, content)
 }
 
 fn scene<'a>(view: &View, region: &'a Region, air: &AirCourse) -> Scene<'a> {
@@ -98,23 +101,33 @@ fn nodes(view: &View, scene: &Scene) -> Markup {
 }
 
 /// Whether all is well, and the words for it.
-fn state(stage: Stage, scene: &Scene) -> (bool, String) {
+fn state(view: &View, scene: &Scene) -> (Mood, String) {
+    let running = || view.nodes.iter().zip(&scene.nodes).filter(|(_, look)| !look.is_down);
+    let with = |part| running().filter(|(node, _)| node.problems.iter().any(|it| it.part == part)).count();
     let is_fiber =
         scene.cut_links.iter().all(|link| scene.region.links[link.index()].medium == Medium::Fiber);
     let troubles = [
         (scene.cut_links.len(), if is_fiber { "fiber link" } else { "link" }, "cut"),
         (scene.channels.iter().filter(|channel| channel.is_cut).count(), "channel", "cut"),
         (scene.nodes.iter().filter(|node| node.is_down).count(), "node", "down"),
+        (with("emergency"), "node", "with a stuck emergency"),
+        (with("store"), "node", "with a failing disk"),
+        (with("room"), "node", "too full for texts"),
     ];
     let troubles = troubles.into_iter().filter(|trouble| trouble.0 > 0);
     let troubles = Vec::from_iter(
         troubles.map(|(count, noun, fate)| format!("{} {fate}", words::counted(count as u64, noun))),
     );
-    match stage {
-        Stage::MakingApps => (true, "Making the residents' apps".into()),
-        Stage::Starting => (true, "Starting the nodes".into()),
-        Stage::Stopping => (true, "The run is over".into()),
-        Stage::Playing if troubles.is_empty() => (true, "Nothing is cut".into()),
-        Stage::Playing => (false, troubles.join(", ")),
+    let troubles = troubles.join(", ");
+    match (view.is_over.then_some(&view.ending), view.stage) {
+        (Some(Ending::Failed(_)), _) => (Mood::Bad, "The run failed".into()),
+        (Some(Ending::Stopped), _) => (Mood::Doubtful, "The run was stopped before its end".into()),
+        (Some(Ending::Played), _) if troubles.is_empty() => (Mood::Good, "The run is over".into()),
+        (Some(Ending::Played), _) => (Mood::Doubtful, format!("The run is over, and leaves {troubles}")),
+        (None, Stage::MakingApps) => (Mood::Good, "Making the residents' apps".into()),
+        (None, Stage::Starting) => (Mood::Good, "Starting the nodes".into()),
+        (None, Stage::Stopping) => (Mood::Doubtful, "Stopping the nodes".into()),
+        (None, Stage::Playing) if troubles.is_empty() => (Mood::Good, "Nothing is cut".into()),
+        (None, Stage::Playing) => (Mood::Bad, troubles),
     }
 }

@@ -9,6 +9,7 @@ use harbor_run::{News, Stage};
 use harbor_scenario::{Action, AirLog, BacklogSample, What};
 use harbor_status::{Problem, Report};
 
+use super::Ending;
 use crate::faults::Course;
 
 const SAMPLE_EVERY_S: f64 = 1.0;
@@ -33,7 +34,9 @@ pub struct NodeView {
 #[derive(Clone)]
 pub struct View {
     pub stage: Stage,
+    /// The page is told for the last time.
     pub is_over: bool,
+    pub ending: Ending,
     pub at_s: f64,
     pub course: Course,
     pub nodes: Vec<NodeView>,
@@ -49,6 +52,7 @@ impl View {
         Self {
             stage: Stage::MakingApps,
             is_over: false,
+            ending: Ending::Failed("see the terminal".into()),
             at_s: 0.0,
             course: Course::default(),
             nodes: vec![NodeView::default(); region.nodes.len()],
@@ -77,6 +81,7 @@ impl View {
                 self.frames += 1;
             }
             News::Frame(..) => {}
+            News::Failed(id) => _ = self.course.now.nodes.insert(id),
         }
     }
 

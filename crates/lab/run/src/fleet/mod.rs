@@ -26,7 +26,7 @@ pub(crate) use self::keeper::NodeRecord;
 use self::keeper::{Keeper, Order};
 use crate::Options;
 use crate::layout::Layout;
-use crate::watch::{Controls, Watcher};
+use crate::watch::{Controls, News, Watcher};
 
 const PLAN_FILE: &str = "region.plan";
 
@@ -83,9 +83,10 @@ impl Fleet {
                 record: NodeRecord::default(),
             };
             members.insert(id, Member { orders, status: keeper.status.subscribe() });
-            let controls = controls.clone();
+            let (controls, watcher) = (controls.clone(), watcher.clone());
             keepers.push(async move {
                 let record = keeper.run(receiver).await.with_context(|| format!("node {name:?} failed"));
+                let record = record.inspect_err(|_| watcher(News::Failed(id)));
                 Some((id, record.map_err(|error| controls.fail(error)).ok()?))
             });
         }

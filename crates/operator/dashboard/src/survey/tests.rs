@@ -1,5 +1,8 @@
 use std::time::Instant;
 
+use harbor_health::Record;
+use harbor_region::{Desk, Region};
+
 use super::*;
 
 /// ```text
@@ -52,7 +55,7 @@ fn states(survey: &Survey) -> Vec<&'static str> {
 fn a_dead_node_differs_from_one_behind_it_and_the_cut_is_drawn() {
     let plan = plan();
     let hall = answer(&plan, 0, [(0, 0b11), (5, 0), (5, 0), (0, 0), (0, 0)]);
-    let survey = Survey::of(&plan, std::slice::from_ref(&hall));
+    let survey = Survey::of(&plan, &[], std::slice::from_ref(&hall));
     assert_eq!(states(&survey), ["up", "overdue", "cut off", "up", "up"]);
     assert_eq!(survey.cut_links, [LinkId(1)].into());
     let page = crate::page::draw(&survey, false);
@@ -61,7 +64,7 @@ fn a_dead_node_differs_from_one_behind_it_and_the_cut_is_drawn() {
     assert!(place("its link to hall is cut") < place("Map of the region"));
 
     let farm = answer(&plan, 2, [(5, 0), (0, 0b01), (0, 0), (5, 0), (20, 0)]);
-    let survey = Survey::of(&plan, &[hall, farm]);
+    let survey = Survey::of(&plan, &[], &[hall, farm]);
     assert_eq!(states(&survey), ["up", "cut off", "cut off", "up", "up"]);
     assert!(survey.to_string().contains("it is running, as farm knows"));
 }
@@ -71,7 +74,7 @@ fn a_silent_radio_node_is_not_called_up() {
     let plan = plan();
     for (minutes, state) in [(1, "up"), (4, "was up"), (11, "late"), (16, "overdue")] {
         let answers = [answer(&plan, 0, [(0, 0), (0, 0), (0, 0), (0, 0), (minutes, 0)])];
-        assert_eq!(states(&Survey::of(&plan, &answers))[usize::from(BARN)], state);
+        assert_eq!(states(&Survey::of(&plan, &[], &answers))[usize::from(BARN)], state);
     }
 }
 
@@ -80,7 +83,7 @@ fn a_closed_window_is_no_trouble_until_one_is_missed() {
     let plan = plan();
     for (minutes, state, is_well) in [(50, "no window", true), (70, "overdue", false)] {
         let survey =
-            Survey::of(&plan, &[answer(&plan, 0, [(0, 0b01), (0, 0), (0, 0), (minutes, 0), (0, 0)])]);
+            Survey::of(&plan, &[], &[answer(&plan, 0, [(0, 0b01), (0, 0), (0, 0), (minutes, 0), (0, 0)])]);
         assert_eq!((states(&survey)[3], survey.is_well()), (state, is_well));
     }
 }
@@ -91,7 +94,7 @@ fn a_stuck_emergency_comes_first_with_its_reason() {
     let mut hall = answer(&plan, 0, [(0, 0), (5, 0), (5, 0), (0, 0), (0, 0)]);
     hall.heard[4].record =
         Record { plan: plan.serial as u32, hindrance: 3, ..Record::default() }.encode().into();
-    let said = Survey::of(&plan, &[hall]).to_string();
+    let said = Survey::of(&plan, &[], &[hall]).to_string();
     let lines = Vec::from_iter(said.lines());
     assert!(lines[0].starts_with("1 node with a stuck emergency"), "{said}");
     assert!(
@@ -105,7 +108,7 @@ fn a_node_whose_first_report_has_yet_to_come_is_not_called_cut_off() {
     let plan = plan();
     let [mut hall, farm] = [0, 2].map(|from| answer(&plan, from, [(0, 0); 5]));
     hall.heard.retain(|heard| heard.node != NodeId(BARN));
-    let survey = Survey::of(&plan, &[hall, farm]);
+    let survey = Survey::of(&plan, &[], &[hall, farm]);
     assert_eq!(states(&survey)[usize::from(BARN)], "not heard");
     assert!(survey.to_string().contains("it is running, as farm knows"));
 }
@@ -114,7 +117,7 @@ fn a_node_whose_first_report_has_yet_to_come_is_not_called_cut_off() {
 fn the_lines_for_a_terminal_keep_apostrophes_and_their_columns() {
     let region = REGION.replace("\"barn\"", "\"St Mary's Barn on the Upper Road\"");
     let plan = Plan::with_seeded_keys(Region::parse(&region).expect("a sound region"), 1).0;
-    let lines = Survey::of(&plan, &[answer(&plan, 0, [(0, 0); 5])]).to_string();
+    let lines = Survey::of(&plan, &[], &[answer(&plan, 0, [(0, 0); 5])]).to_string();
     assert!(lines.contains("St Mary's Barn"), "{lines}");
     let columns = BTreeSet::from_iter(lines.lines().skip(1).map(|line| line.find(" up ")));
     assert_eq!(columns.len(), 1, "{lines}");
@@ -124,13 +127,90 @@ fn the_lines_for_a_terminal_keep_apostrophes_and_their_columns() {
 fn a_plan_whose_serial_ends_like_the_running_ones_is_not_taken_to_have_come() {
     let mut plan = plan();
     let hall = [answer(&plan, 0, [(0, 0); 5])];
-    assert!(Survey::of(&plan, &hall).is_well());
+    assert!(Survey::of(&plan, &[], &hall).is_well());
     plan.serial += 1 << 16;
-    let survey = Survey::of(&plan, &hall);
+    let survey = Survey::of(&plan, &[], &hall);
     assert!(!survey.is_well() && survey.nodes.iter().all(|node| !node.has_latest_plan));
 
     let mut alone = answer(&plan, 0, [(0, 0); 5]);
     alone.heard[3] = hall[0].heard[3].clone();
-    let behind = Survey::of(&plan, &[alone]).nodes.into_iter().filter(|node| !node.has_latest_plan);
+    let behind = Survey::of(&plan, &[], &[alone]).nodes.into_iter().filter(|node| !node.has_latest_plan);
     assert_eq!(Vec::from_iter(behind.map(|it| it.node)), [NodeId(3)]);
+}
+
+#[test]
+fn a_dead_node_and_its_link_are_named_as_soon_as_its_neighbour_has_lost_it() {
+    let plan = plan();
+    let hall = answer(&plan, 0, [(0, 0b11), (0, 0), (0, 0), (0, 0), (0, 0)]);
+    let survey = Survey::of(&plan, &[], std::slice::from_ref(&hall));
+    assert_eq!(states(&survey), ["up", "unreachable", "cut off", "up", "up"]);
+    assert!(survey.headline().starts_with("1 node unreachable (mast), 1 node cut off"), "{survey}");
+    assert!(crate::page::draw(&survey, false).contains("Links down: near."));
+
+    // The farm has the mast's last report too, which is no sign of life.
+    let farm = answer(&plan, 2, [(0, 0), (0, 0), (0, 0b1), (0, 0), (0, 0)]);
+    let survey = Survey::of(&plan, &[], &[hall, farm]);
+    assert_eq!(states(&survey), ["up", "unreachable", "cut off", "up", "up"]);
+    assert_eq!(survey.to_string().matches("it is running").count(), 1);
+    assert_eq!(survey.cut_links, [LinkId(1), LinkId(2)].into());
+}
+
+#[test]
+fn old_news_of_a_far_node_is_no_trouble_until_no_journey_could_explain_it() {
+    let plan = plan();
+    for (hours, state, mood) in [(3, "old news", Mood::Good), (13, "overdue", Mood::Bad)] {
+        let mut hall = answer(&plan, 0, [(0, 0), (0, 0), (0, 0), (0, 0), (60 * hours, 0)]);
+        hall.heard[4].is_far = true;
+        let survey = Survey::of(&plan, &[], &[hall]);
+        assert_eq!((states(&survey)[4], survey.mood()), (state, mood));
+    }
+    for (hours, mood) in [(1, Mood::Doubtful), (13, Mood::Bad)] {
+        let (mut hall, uptime) = (answer(&plan, 0, [(0, 0); 5]), Duration::from_secs(3600 * hours));
+        hall.heard[0].record =
+            Record { plan: plan.serial as u32, uptime, ..Record::default() }.encode().into();
+        hall.heard.pop();
+        assert_eq!(Survey::of(&plan, &[], &[hall]).mood(), mood);
+    }
+}
+
+#[test]
+fn a_stuck_call_that_only_another_gateway_has_heard_of_is_shown() {
+    let plan = plan();
+    let hall = answer(&plan, 0, [(0, 0), (0, 0), (0, 0), (0, 0), (5, 0)]);
+    let mut farm = answer(&plan, 2, [(0, 0); 5]);
+    farm.heard[4].record =
+        Record { plan: plan.serial as u32, hindrance: 1, ..Record::default() }.encode().into();
+    assert!(
+        Survey::of(&plan, &[], &[hall, farm]).headline().starts_with("1 node with a stuck emergency (barn)")
+    );
+}
+
+#[test]
+fn a_key_is_not_called_revoked_while_a_node_trusts_it() {
+    let (mut old, mut new) = (plan(), plan());
+    old.region.desks.push(Desk { name: "Maria".into(), key: [1; 32], home: NodeId(0) });
+    (new.serial, new.region.nodes[2].revoked) = (old.serial + 1, true);
+    // The hall's first bit is still that of the planned link, which this plan lacks.
+    new.region.links.remove(0);
+    let (mut hall, taken) =
+        (answer(&old, 0, [(0, 0b01), (0, 0), (0, 0), (0, 0), (0, 0)]), answer(&new, 0, [(0, 0); 5]));
+    let said =
+        |hall: &Answer| Survey::of(&new, std::slice::from_ref(&old), std::slice::from_ref(hall)).to_string();
+
+    let signed = said(&hall);
+    assert!(signed.contains("not yet published") && !signed.contains("link near is down"), "{signed}");
+    assert!(signed.contains("hall, mast and barn still trust farm and the dispatcher Maria."), "{signed}");
+    assert!(signed.contains("\nfarm up") && !signed.ends_with("revoked\n"), "{signed}");
+
+    for node in [0, 3, 4] {
+        hall.heard[node] = taken.heard[node].clone();
+    }
+    let spreading = said(&hall);
+    assert!(
+        !spreading.contains("published") && spreading.contains(", mast still trusts farm"),
+        "{spreading}"
+    );
+
+    hall.heard[1] = taken.heard[1].clone();
+    assert!(said(&hall).ends_with("farm revoked\n") && !said(&hall).contains("trust"), "{}", said(&hall));
 }

@@ -1,0 +1,59 @@
+"""An operator runs the hall's node in a terminal, and pauses its output with Ctrl-S to read it. A neighbour then restarts, which the node logs.
+Right: the node goes on, so a call from a resident at the hall still reaches the desk. (Control: the terminal is not paused.)"""
+
+import os
+import pty
+import subprocess
+import threading
+import time
+
+from rig import (
+    CHILDREN,
+    HARBOR,
+    app,
+    finish,
+    gateway,
+    harbor,
+    lines,
+    link,
+    node,
+    node_status,
+    page,
+    region,
+    resident,
+    sign,
+    until,
+)
+
+region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
+harbor("region", "desk", "cove.toml", "maria", resident("maria", "hall"))
+sign()
+app("maria", "--region", "cove/region.plan", "card")
+resident("ana", "hall")
+keyboard, terminal = pty.openpty()
+CHILDREN.append(
+    subprocess.Popen(
+        [HARBOR, "node", "cove/nodes/hall/node.toml"], stdin=terminal, stdout=terminal, stderr=terminal
+    )
+)
+threading.Thread(
+    target=lambda: [None for _ in iter(lambda: os.read(keyboard, 4096), b"")], daemon=True
+).start()
+quay = node("quay")
+assert until(lambda: (status := node_status(0)) and all(it["up"] for it in status["node"]["links"]), 30)
+page("maria", 0), page("ana", 1)
+assert until(lambda: all(lines(who, "status")[0]["gateway"] == "hall" for who in ("maria", "ana")), 30)
+time.sleep(2)
+if not os.environ.get("CONTROL"):
+    os.write(keyboard, b"\x13")
+quay.terminate(), quay.wait()
+time.sleep(5)
+called = app("ana", "call", "--timeout-s", 60, "The water is at the door", must=False)
+answers = node_status(0) is not None
+os.write(keyboard, b"\x11")
+later = bool(until(lambda: lines("maria", "calls"), 30))
+finish(
+    called.returncode == 0 and answers,
+    "the call is shown within 60 s, and the node answers `status`",
+    f"`call` exits with {called.returncode}, `status` {'answers' if answers else 'gets no answer'}; after Ctrl-Q the desk {'has' if later else 'lacks'} the call",
+)

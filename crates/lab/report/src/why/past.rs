@@ -1,0 +1,145 @@
+//! What was wrong with each node, link and channel at each time of a run, and where each resident was.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use harbor_region::{ChannelId, LinkId, NodeId, Region};
+use harbor_scenario::{Action, DiskState, Paths, ResidentId, Scenario, StartDisk};
+
+/// The end of what was never mended. It is finite, so that a way can be traced past it.
+const NEVER_S: f64 = 1e9;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    Node(NodeId),
+    Link(LinkId),
+    Channel(ChannelId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    Down,
+    Frozen,
+    Revoked,
+    /// For all, or only for what this node sends.
+    Cut(Option<NodeId>),
+    Lossy,
+    Disk(DiskState),
+    /// Its disk was emptied, or went back to a snapshot. That takes no time.
+    Wiped,
+}
+
+pub struct Outage {
+    pub part: Part,
+    pub harm: Harm,
+    pub span_s: Range<f64>,
+}
+
+pub struct Past<'a> {
+    pub scenario: &'a Scenario,
+    pub ended_s: f64,
+    /// Each in the order of their starts.
+    outages: BTreeMap<Part, Vec<Outage>>,
+    moves: BTreeMap<ResidentId, Vec<(f64, Option<NodeId>)>>,
+}
+
+impl Outage {
+    /// Whether nothing can be handed over between these nodes meanwhile. That needs both directions.
+    pub fn parts(&self, ends: [NodeId; 2]) -> bool {
+        match self.harm {
+            Harm::Down | Harm::Frozen | Harm::Revoked => true,
+            Harm::Cut(from) => from.is_none_or(|from| ends.contains(&from)),
+            Harm::Lossy | Harm::Disk(_) | Harm::Wiped => false,
+        }
+    }
+}
+
+impl<'a> Past<'a> {
+    pub fn new(scenario: &'a Scenario, ended_s: f64) -> Self {
+        Self { scenario, ended_s, outages: BTreeMap::new(), moves: BTreeMap::new() }
+    }
+
+    /// Takes the timeline's steps in order.
+    pub fn follow(&mut self, at_s: f64, action: &Action) {
+        let each = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().copied().map(Part::Node));
+        let lasting = at_s..NEVER_S;
+        match action {
+            Action::Kill(nodes) => self.begin(&each(nodes), Harm::Down, lasting),
+            Action::Pause(nodes) => self.begin(&each(nodes), Harm::Frozen, lasting),
+            Action::Publish { revoke, .. } => self.begin(&each(revoke), Harm::Revoked, lasting),
+            Action::Resume(nodes) => self.end(&each(nodes), at_s, |harm| harm == Harm::Frozen),
+            Action::Start { nodes, disk } => {
+                self.end(&each(nodes), at_s, |harm| matches!(harm, Harm::Down | Harm::Frozen));
+                if *disk != StartDisk::Kept {
+                    self.begin(&each(nodes), Harm::Wiped, at_s..at_s);
+                }
+            }
+            Action::Disk { nodes, state } => {
+                self.end(&each(nodes), at_s, |harm| matches!(harm, Harm::Disk(_)));
+                if *state != DiskState::Healthy {
+                    self.begin(&each(nodes), Harm::Disk(*state), lasting);
+                }
+            }
+            Action::Cut { paths, from } => self.begin(&parts(paths), Harm::Cut(*from), lasting),
+            Action::Restore(paths) => self.end(&parts(paths), at_s, |harm| matches!(harm, Harm::Cut(_))),
+            Action::Degrade { paths, loss } => {
+                let mut parts = parts(paths);
+                self.end(&parts, at_s, |harm| harm == Harm::Lossy);
+                parts.retain(|&part| *loss > usual_loss(&self.scenario.region, part));
+                self.begin(&parts, Harm::Lossy, lasting);
+            }
+            Action::Move { resident, node } => self.moves.entry(*resident).or_default().push((at_s, *node)),
+            _ => {}
+        }
+    }
+
+    pub fn outages(&self, part: Part) -> &[Outage] {
+        self.outages.get(&part).map_or(&[], Vec::as_slice)
+    }
+
+    /// The nodes at which a resident's app was, and when. One that left for good comes home long after the run.
+    pub fn stays(&self, who: ResidentId) -> Vec<(NodeId, Range<f64>)> {
+        let home = Some(self.scenario.residents[who.index()].home);
+        let mut moves = vec![(0.0, home)];
+        moves.extend(self.moves.get(&who).into_iter().flatten());
+        if moves.last().is_some_and(|(_, node)| node.is_none()) {
+            moves.push((NEVER_S, home));
+        }
+        moves.push((f64::INFINITY, None));
+        moves.windows(2).filter_map(|pair| Some((pair[0].1?, pair[0].0..pair[1].0))).collect()
+    }
+
+    fn begin(&mut self, parts: &[Part], harm: Harm, span_s: Range<f64>) {
+        for &part in parts {
+            let outages = self.outages.entry(part).or_default();
+            if !outages.iter().any(|it| it.harm == harm && it.span_s.end == NEVER_S) {
+                outages.push(Outage { part, harm, span_s: span_s.clone() });
+            }
+        }
+    }
+
+    fn end(&mut self, parts: &[Part], at_s: f64, is_mended: fn(Harm) -> bool) {
+        for part in parts {
+            let outages = self.outages.get_mut(part).into_iter().flatten();
+            outages.filter(|it| is_mended(it.harm)).for_each(|it| it.span_s.end = it.span_s.end.min(at_s));
+        }
+    }
+}
+
+fn parts(paths: &Paths) -> Vec<Part> {
+    paths
+        .links
+        .iter()
+        .copied()
+        .map(Part::Link)
+        .chain(paths.channels.iter().copied().map(Part::Channel))
+        .collect()
+}
+
+fn usual_loss(region: &Region, part: Part) -> f64 {
+    match part {
+        Part::Node(_) => 0.0,
+        Part::Link(link) => region.links[link.index()].loss,
+        Part::Channel(channel) => region.channels[channel.index()].loss,
+    }
+}
