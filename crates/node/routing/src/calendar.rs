@@ -71,8 +71,14 @@ impl Call {
             + left_over % each
     }
 
+    /// Whether a link that has been down for all this while has missed a call. There is none before the plan's zero,
+    /// unless the clock still reads so, and is therefore wrong.
+    pub fn is_missed(window: &Window, down_since: i64, time: i64) -> bool {
+        Self::late_after(window, if time >= 0 { down_since.max(0) } else { down_since }) <= time
+    }
+
     /// The first moment after `time` at which a link that is still down has missed a call.
-    pub fn late_after(window: &Window, time: i64) -> i64 {
+    fn late_after(window: &Window, time: i64) -> i64 {
         let call = Self::at(window, time);
         let late = call.start + LATE_MICROS.min((call.end - call.start) / 2);
         if late > time { late } else { late + call.every }

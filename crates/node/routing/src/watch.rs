@@ -89,9 +89,8 @@ impl Watch {
             timers.extend(check.into_iter().chain([link.unstable_until]));
             let is_expected = match window {
                 Some(window) => {
-                    !link.is_up
-                        && Call::late_after(&window, clock.read(link.last_drop.unwrap_or(self.started)))
-                            <= time
+                    let down_since = clock.read(link.last_drop.unwrap_or(self.started));
+                    !link.is_up && Call::is_missed(&window, down_since, time)
                 }
                 None => link.last_drop.is_some() || now - self.started >= START_UP,
             };

@@ -11,6 +11,8 @@ use harbor_region::{LinkId, NodeId, Region};
 use harbor_scenario::{Action, Body, Message, MessageId, Paths, Resident, ResidentId, Scenario, Step, What};
 use harbor_sim::{Options, Outcome};
 
+use crate::story::{ANN, BOB, Story, WIFI};
+
 use crate::valley::play_with;
 
 /// Each call carries about 9 kB, and the two are never open together.
@@ -131,4 +133,16 @@ fn a_photo_that_went_to_an_heir_keeps_to_a_window_that_takes_many_calls() {
         outcome.summary.counts["sent_to_heir"], 1,
         "it goes to an heir during the cut, and then stays"
     );
+}
+
+#[test]
+fn a_text_takes_a_boat_on_its_first_round_and_not_a_later_satellite() {
+    let [quay, north, south] =
+        [5, 25, 45].map(|at_s| format!("{WIFI}, every_s = 60, for_s = 12, offset_s = {at_s}"));
+    let satellite =
+        "carrier = 'satellite', rate_bps = 256000, delay_ms = 300, every_s = 75, for_s = 12, offset_s = 12";
+    let mut story =
+        Story::new([2, 3], &[(1, 0, &quay), (1, 2, &north), (1, 3, &south), (0, 3, satellite)], &[]);
+    story.send(10, [ANN, BOB], 20);
+    story.play(60, &["unshown=0"]);
 }
