@@ -132,7 +132,7 @@ impl Session {
                     let segment = Segment { flags, transfer, data };
                     match self.receiver.receive(now, segment, neighbour, remnants, outbox)? {
                         Some(ForSender::Mark(mark)) => self.sender.handle_mark(now, mark, outbox),
-                        Some(ForSender::Remnants(list)) => self.sender.head_starts.replace(list),
+                        Some(ForSender::Remnants(list)) => self.sender.handle_remnants(list),
                         Some(ForSender::Confirmed(list)) => {
                             for Confirmation { salt, transfer, fate } in list {
                                 if self.beyond.as_mut().is_some_and(|it| it.hear(now, salt, transfer)) {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Lane};
+use harbor_bundle::{BundleId, Instant, Lane};
 use harbor_carrier::{Backlog, Contact, Event, Ticket};
 
 use super::Peer;
@@ -64,7 +64,9 @@ struct Load {
 pub struct Sender {
     contact: Contact,
     lanes: [LaneState; Lane::ALL.len()],
-    pub head_starts: HeadStarts,
+    head_starts: HeadStarts,
+    /// The neighbour may hold pieces from an earlier session. It says so no later than with its first mark.
+    awaits_head_starts: bool,
     flights: VecDeque<Flight>,
     ordinary: Load,
     urgent: Load,
@@ -109,6 +111,7 @@ impl Sender {
             contact: neighbour.contact(),
             lanes: Default::default(),
             head_starts: HeadStarts::default(),
+            awaits_head_starts: peer == Peer::Own,
             flights: VecDeque::new(),
             ordinary: Load::default(),
             urgent: Load::default(),
@@ -189,7 +192,8 @@ impl Sender {
             leaving.abandon(&mut self.head_starts);
         }
         loop {
-            if state.leaving.is_some() && self.awaited_piece.is_some() {
+            let expects_head_starts = self.awaits_head_starts && !self.flights.is_empty();
+            if state.leaving.is_some() && (self.awaited_piece.is_some() || expects_head_starts) {
                 return None;
             }
             if let Some(mut leaving) = state.leaving.take() {
@@ -249,7 +253,13 @@ impl Sender {
         load.bytes < self.window_bytes && load.transfers < MOST_TRANSFERS
     }
 
+    pub fn handle_remnants(&mut self, list: Vec<(BundleId, u32)>) {
+        self.head_starts.replace(list);
+        self.awaits_head_starts = false;
+    }
+
     pub fn handle_mark(&mut self, now: Instant, mark: Mark, outbox: &mut Outbox) {
+        self.awaits_head_starts = false;
         while let Some(flight) = self.flights.pop_front_if(|flight| flight.transfer < mark.answered) {
             let fate = mark.fate(flight.transfer);
             self.land(now, flight, fate, outbox);

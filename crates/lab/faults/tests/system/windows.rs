@@ -12,7 +12,6 @@ use harbor_scenario::{Action, Body, Message, MessageId, Paths, Resident, Residen
 use harbor_sim::{Options, Outcome};
 
 use crate::story::{ANN, BOB, Story, WIFI};
-
 use crate::valley::play_with;
 
 /// Each call carries about 9 kB, and the two are never open together.

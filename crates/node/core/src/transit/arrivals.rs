@@ -47,6 +47,7 @@ impl Transit {
             }
         }
         cx.tally.count("returned");
+        self.returned.insert(key);
         cx.custody.requeue(key);
     }
 

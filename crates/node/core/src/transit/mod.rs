@@ -52,6 +52,8 @@ pub struct Transit {
     /// The budgets of bundles that neighbours have handed over, until those are routed. One that is routed again, for
     /// something that has happened here since, starts with a full one.
     handed: FxHashMap<Key, Handed>,
+    /// Those that a carrier has given back, until they are queued again.
+    returned: FxHashSet<Key>,
     in_flight: InFlight,
     /// The router's epoch when those were last reviewed.
     reviewed_epoch: u64,
@@ -118,6 +120,7 @@ impl Transit {
         self.standoffs.shrink(now);
         self.handed.retain(|_, handed| handed.pause.is_none_or(|(until, _)| now < until));
         self.handed.shrink_to(2 * self.handed.len());
+        self.returned.shrink_to(2 * self.returned.len());
         self.in_flight.shrink_to(2 * self.in_flight.len());
     }
 
