@@ -17,7 +17,7 @@ export class Phone {
      */
     introduce(plan: Uint8Array | number[], gateway: string | null | undefined, names: string): void;
     moved(): void;
-    static open(host: any, database: any, journal: any, is_walk_up: boolean): Phone;
+    static open(host: any, is_walk_up: boolean): Phone;
     opened(socket: number): void;
     /**
      * Returns the milliseconds until the next turn is due.
@@ -40,7 +40,7 @@ export interface InitOutput {
     readonly phone_heard: (a: number, b: number, c: number, d: number) => void;
     readonly phone_introduce: (a: number, b: number, c: number, d: number, e: number, f: number, g: number) => [number, number];
     readonly phone_moved: (a: number) => void;
-    readonly phone_open: (a: any, b: any, c: any, d: number) => [number, number, number];
+    readonly phone_open: (a: any, b: number) => [number, number, number];
     readonly phone_opened: (a: number, b: number) => void;
     readonly phone_turn: (a: number) => number;
     readonly supply_model: (a: number, b: number) => number;

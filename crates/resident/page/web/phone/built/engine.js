@@ -74,13 +74,11 @@ export class Phone {
     }
     /**
      * @param {any} host
-     * @param {any} database
-     * @param {any} journal
      * @param {boolean} is_walk_up
      * @returns {Phone}
      */
-    static open(host, database, journal, is_walk_up) {
-        const ret = wasm.phone_open(host, database, journal, is_walk_up);
+    static open(host, is_walk_up) {
+        const ret = wasm.phone_open(host, is_walk_up);
         if (ret[2]) {
             throw takeFromExternrefTable0(ret[1]);
         }
@@ -159,6 +157,10 @@ function __wbg_get_imports() {
         },
         __wbg_error_3dd4079963f1c7de: function(arg0, arg1) {
             console.error(getStringFromWasm0(arg0, arg1));
+        },
+        __wbg_file_72b5f15fe8925bbc: function(arg0, arg1, arg2) {
+            const ret = arg0.file(getStringFromWasm0(arg1, arg2));
+            return isLikeNone(ret) ? 0 : addToExternrefTable0(ret);
         },
         __wbg_flush_b1cb0a8ecc45bee0: function() { return handleError(function (arg0) {
             arg0.flush();
