@@ -65,7 +65,7 @@ pub struct Sender {
     contact: Contact,
     lanes: [LaneState; Lane::ALL.len()],
     head_starts: HeadStarts,
-    /// The neighbour may hold pieces from an earlier session. It says so no later than with its first mark.
+    /// The neighbour may hold pieces from the window's last call. It says so no later than with its first mark.
     awaits_head_starts: bool,
     flights: VecDeque<Flight>,
     ordinary: Load,
@@ -111,7 +111,7 @@ impl Sender {
             contact: neighbour.contact(),
             lanes: Default::default(),
             head_starts: HeadStarts::default(),
-            awaits_head_starts: peer == Peer::Own,
+            awaits_head_starts: peer == Peer::Own && neighbour.spec.window.is_some(),
             flights: VecDeque::new(),
             ordinary: Load::default(),
             urgent: Load::default(),
