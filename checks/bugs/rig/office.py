@@ -51,7 +51,7 @@ def undrawn_info(headline, expires):
     return placed_info(headline, "Shore", "", expires)
 
 
-def cap(name, sent, kind, references, *infos, env=None):
+def cap(name, sent, kind, references, *infos, env=None, who="desk", now=None):
     """Issues a file, whose `sent` is so many minutes from the start. A reference is a name and its `sent`."""
     references = " ".join(f"office@example.org,{other},{at(when)}" for other, when in references)
     open("alert.xml", "w").write(
@@ -61,7 +61,7 @@ def cap(name, sent, kind, references, *infos, env=None):
         + "".join(infos)
         + "</alert>"
     )
-    return app("desk", "alert", "cap", "alert.xml", must=False, env=env)
+    return app(who, "alert", "cap", "alert.xml", *(["--now", now] if now else []), must=False, env=env)
 
 
 def current_here(who):

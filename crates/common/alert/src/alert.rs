@@ -40,9 +40,12 @@ pub struct Extras {
     pub sequels: Vec<Sequel>,
     /// Each later alert of the thread repeats it too, unless it has its own.
     pub source: Option<Source>,
+    /// The start of the key that began its [line](crate::Line), unless that is its signer's.
+    #[serde(skip)]
+    pub origin: Option<[u8; 8]>,
 }
 
-/// The CAP message that a thread carries. Only its signer reads this, after a restore has made it forget the message.
+/// The CAP message that a thread carries. An alerter reads this who has never had the file, or has forgotten it in a restore.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Source {
     /// Digests of its name, and of those of the messages that it has replaced, the latest first.
@@ -58,7 +61,7 @@ pub struct Source {
     pub early_blocks: u8,
 }
 
-/// For some whom a thread no longer warns, the warning has not ended, but goes on in another thread of the same key.
+/// For some whom a thread no longer warns, the warning has not ended, but goes on in another line.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sequel {
     pub area: Area,
@@ -126,7 +129,7 @@ impl<T> Alert<T> {
         self.extras != Extras::default()
     }
 
-    /// Appends it in postcard, and then its extras if it has any.
+    /// Appends it in postcard, then its extras if it has any, and then its origin if it has one.
     pub fn encode(&self, bytes: Vec<u8>) -> Vec<u8>
     where
         T: Serialize,
@@ -135,7 +138,9 @@ impl<T> Alert<T> {
             true => postcard::to_extend(&(self, &self.extras), bytes),
             false => postcard::to_extend(self, bytes),
         };
-        encoded.expect("a vector always has room")
+        let mut bytes = encoded.expect("a vector always has room");
+        bytes.extend(self.extras.origin.iter().flatten());
+        bytes
     }
 
     pub fn decode<'a>(bytes: &'a [u8]) -> Option<Self>
@@ -143,7 +148,12 @@ impl<T> Alert<T> {
         T: Deserialize<'a>,
     {
         let (alert, rest) = postcard::take_from_bytes::<Self>(bytes).ok()?;
-        Some(if rest.is_empty() { alert } else { Self { extras: postcard::from_bytes(rest).ok()?, ..alert } })
+        if rest.is_empty() {
+            return Some(alert);
+        }
+        let (extras, rest) = postcard::take_from_bytes::<Extras>(rest).ok()?;
+        let origin = if rest.is_empty() { None } else { Some(rest.try_into().ok()?) };
+        Some(Self { extras: Extras { origin, ..extras }, ..alert })
     }
 }
 

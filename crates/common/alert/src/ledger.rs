@@ -11,12 +11,34 @@ pub const THREADS_EACH: usize = 256;
 /// An app signs no more while it has so many in force.
 pub const MOST_CURRENT: usize = 16;
 
-/// An alert with its updates and its cancellation.
+/// What one key has signed of a [`Line`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Thread {
     pub key: ResidentKey,
     /// When its first alert was issued.
     pub begun_s: u32,
+}
+
+/// An alert with its updates and its cancellation, whoever has signed them. Each signer's latest is kept, so revoking a
+/// key undoes what it did to another's alert.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Line {
+    /// The start of the key that began it.
+    pub origin: [u8; 8],
+    pub begun_s: u32,
+}
+
+impl Line {
+    pub fn origin_of(key: &ResidentKey) -> [u8; 8] {
+        std::array::from_fn(|place| key.0[place])
+    }
+}
+
+impl Signed {
+    /// It is a later version of the same line.
+    pub fn replaces(&self, other: &Self) -> bool {
+        self.line == other.line && rank(self) > rank(other)
+    }
 }
 
 /// `T` is whatever its owner notes beside each alert.
@@ -76,7 +98,7 @@ fn worth(alert: &Signed) -> (u32, (u32, [u8; 6])) {
     (alert.issued_s.saturating_add(alert.kept_s), rank(alert))
 }
 
-/// Within a thread.
+/// Within a line.
 fn rank(alert: &Signed) -> (u32, [u8; 6]) {
     (alert.issued_s, alert.id.0)
 }

@@ -5,10 +5,10 @@ use ed25519_dalek::{SIGNATURE_LENGTH, Signature, Signer, SigningKey, VerifyingKe
 use harbor_bundle::ResidentKey;
 use harbor_bundle::app::BulletinId;
 
-use crate::{Alert, AlertError, LONGEST_LIFETIME, Thread, Warning};
+use crate::{Alert, AlertError, LONGEST_LIFETIME, Line, Thread, Warning};
 
-/// An alert has the first unless it has [`crate::Extras`].
-const VERSIONS: [u8; 2] = [1, 2];
+/// An alert has the first unless it has [`crate::Extras`], and the last if those name an origin.
+const VERSIONS: [u8; 3] = [1, 2, 3];
 const CONTEXT: &[u8] = b"harbor alert";
 /// Room for the 1,800 characters of a broadcast alert in four languages, and it is still one packet to an app.
 pub const LARGEST_BYTES: usize = 8000;
@@ -19,6 +19,7 @@ pub struct Signed {
     bytes: Bytes,
     pub id: BulletinId,
     pub thread: Thread,
+    pub line: Line,
     pub issued_s: u32,
     pub kept_s: u32,
 }
@@ -63,7 +64,9 @@ impl Signed {
         alert.check()?;
         let Alert { issued_s, revises_s, kept_s, .. } = alert;
         let thread = Thread { key, begun_s: issued_s - revises_s };
-        Ok(Self { id: BulletinId::of(&bytes), bytes, thread, issued_s, kept_s })
+        let line =
+            Line { origin: alert.extras.origin.unwrap_or(Line::origin_of(&key)), begun_s: thread.begun_s };
+        Ok(Self { id: BulletinId::of(&bytes), bytes, thread, line, issued_s, kept_s })
     }
 
     pub fn bytes(&self) -> &Bytes {
@@ -85,7 +88,7 @@ impl Signed {
 }
 
 fn body(alert: &Alert) -> Vec<u8> {
-    alert.encode(vec![VERSIONS[usize::from(alert.has_extras())]])
+    alert.encode(vec![VERSIONS[usize::from(alert.has_extras()) + usize::from(alert.extras.origin.is_some())]])
 }
 
 fn split(bytes: &[u8]) -> Option<(Alert, &[u8; SIGNATURE_LENGTH])> {

@@ -92,7 +92,7 @@ fn an_alert_of_each_version_opens_and_only_one_with_extras_has_the_second() {
         (&include_bytes!("version-1.alert")[..], Extras::default()),
         (
             include_bytes!("version-2.alert"),
-            Extras { doubt_s: 7200, lead_s: 111, sequels: vec![sequel], source: Some(source) },
+            Extras { doubt_s: 7200, lead_s: 111, sequels: vec![sequel], source: Some(source), origin: None },
         ),
     ];
     for (version, (sample, extras)) in (1..).zip(samples) {

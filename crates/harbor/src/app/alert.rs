@@ -26,8 +26,11 @@ pub enum Args {
         /// Warn the whole region, whatever area the file gives
         #[arg(long)]
         everywhere: bool,
+        /// The true time, such as 2027-03-14T12:30:00-05:00, for a file whose alerts depend on a clock that is in doubt
+        #[arg(long, value_name = "TIME", value_parser = unix_s)]
+        now: Option<u32>,
     },
-    /// Cancel an alert of this app's, by the `thread` that was printed for it
+    /// Cancel any alerter's alert, by the `thread` that was printed for it
     Cancel { thread: u32 },
 }
 
@@ -52,7 +55,7 @@ pub struct SendArgs {
     /// Mark it as a drill
     #[arg(long)]
     test: bool,
-    /// Replace an alert of this app's, by the `thread` that was printed for it
+    /// Replace any alerter's alert, by the `thread` that was printed for it
     #[arg(long, value_name = "THREAD")]
     update: Option<u32>,
 }
@@ -69,11 +72,11 @@ pub(super) fn run(session: &mut Session, args: Args) -> anyhow::Result<Exit> {
     let issued = match args {
         Args::List => return list(session, is_caught_up),
         Args::Send(args) => vec![session.call(&Command::IssueAlert { draft: draft(args) })?],
-        Args::Cap { file, everywhere } => follow_cap(session, &file, everywhere)?,
+        Args::Cap { file, everywhere, now } => follow_cap(session, &file, everywhere, now)?,
         Args::Cancel { thread } => vec![session.call(&Command::CancelAlert { thread })?],
     };
     let is_issued =
-        |alert: &&Alert| alert.is_own && issued.iter().any(|it: &Alert| it.thread == alert.thread);
+        |alert: &&Alert| alert.can_revise && issued.iter().any(|it: &Alert| it.thread == alert.thread);
     let is_saved = session.wait_until(Some(Instant::now() + TIMEOUT), |status| {
         !status.alerts.iter().filter(is_issued).any(|alert| alert.is_waiting)
     })?;
@@ -114,16 +117,30 @@ fn draft(args: SendArgs) -> AlertDraft {
     }
 }
 
-fn follow_cap(session: &mut Session, path: &Path, everywhere: bool) -> anyhow::Result<Vec<Alert>> {
+fn unix_s(time: &str) -> anyhow::Result<u32> {
+    let time_s = harbor_cap::unix_s(time).and_then(|time_s| time_s.try_into().ok());
+    time_s.context("give a date, a time and a zone, as `date -Iseconds` prints them")
+}
+
+fn follow_cap(
+    session: &mut Session,
+    path: &Path,
+    everywhere: bool,
+    now_s: Option<u32>,
+) -> anyhow::Result<Vec<Alert>> {
     // This names the file beside the line of any fault, and keeps one that is too large out of memory.
     if path.exists() {
         harbor_cap::Message::load(path)?;
     }
     let file = super::read(path)?;
     let order: CapOrder = session
-        .call(&Command::ReadCap { file: file.clone(), everywhere })
+        .call(&Command::ReadCap { file: file.clone(), everywhere, now_s })
         .with_context(|| format!("cannot issue {}", path.display()))?;
     order.issued.iter().for_each(|_| warn("this message has been issued already"));
     order.cautions.iter().for_each(warn);
-    session.call(&Command::IssueCap { file, everywhere })
+    let issued = session.call(&Command::IssueCap { file, everywhere, now_s });
+    match order.unsure_s {
+        Some(_) => issued.with_context(|| format!("cannot issue {} without --now", path.display())),
+        None => issued,
+    }
 }

@@ -10,7 +10,8 @@ use harbor_region::{FileError, input};
 use roxmltree::Document;
 use serde::{Deserialize, Serialize};
 
-use self::element::{Element, unix_s};
+use self::element::Element;
+pub use self::element::unix_s;
 pub use self::info::texts;
 
 const NAMESPACES: [&str; 2] =

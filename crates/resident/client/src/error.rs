@@ -23,7 +23,7 @@ pub enum Error {
     TooManyConversations,
     #[error("the region's plan doesn't name this app as an alerter")]
     NotAlerter,
-    #[error("this app has issued no such alert, or has forgotten it")]
+    #[error("this app knows of no such alert, or of two that other alerters began in the same second")]
     UnknownAlert,
     #[error("this app has {} alerts in force; update or cancel one of those", harbor_alert::MOST_CURRENT)]
     TooManyAlerts,

@@ -106,7 +106,9 @@ impl Expiry {
     /// For a draft, against which only the time that the app runs counts. The device's clock may still call it overdue.
     pub fn renewed(self, now: &Readings, left: Duration) -> Self {
         let mut new = Self::new(now, TimeLeft::exactly(left)).with_told(self.told);
-        (new.due.0.device, new.due.0.breaks) = (self.due.0.device, self.due.0.breaks);
+        // Time that it is spared is a break in the count.
+        let breaks = self.due.0.breaks.wrapping_sub((new.end > self.end).into());
+        (new.due.0.device, new.due.0.breaks) = (self.due.0.device, breaks);
         new
     }
 

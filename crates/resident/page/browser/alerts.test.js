@@ -29,6 +29,7 @@ test("an alert", { timeout: 900_000 }, async (context) => {
   const ben = await Screen.open(browser, village.ben.link, { ...PHONE, locale: "es-MX" });
   const send = async () => {
     await desk.press("Continue");
+    await desk.dialog.getByText("This is a real alert.").waitFor();
     await desk.press("Send the alert");
   };
   await village.pressEnter();
@@ -118,6 +119,22 @@ test("an alert", { timeout: 900_000 }, async (context) => {
       await board(ana).getByRole("article", { name: "Cancelled by Village Dispatch" }).waitFor();
     },
   );
+
+  await step("a drill's whole draft comes back, and its confirmation says what it is", async () => {
+    await desk.press("Issue an alert");
+    await desk.dialog.getByLabel("Text", { exact: true }).fill("Evacuate the quay.");
+    await desk.dialog.getByLabel("Hours until it expires").fill("1");
+    await desk.dialog.getByLabel("Only for a part of the region").check();
+    await desk.dialog.getByLabel("Gateways").selectOption(village.ben.home);
+    await desk.dialog.getByLabel("This is only a test").check();
+    await desk.page.keyboard.press("Escape");
+    await desk.press("Issue an alert");
+    assert.equal(await desk.dialog.getByLabel("Hours until it expires").inputValue(), "1");
+    await desk.press("Continue");
+    await desk.dialog.getByText("This is a drill. This warns everyone near").waitFor();
+    await desk.press("Send the alert");
+    await board(ben).locator(".drill").getByText("Evacuate the quay.").waitFor();
+  });
 
   assert.deepEqual([...desk.faults, ...ana.faults, ...ben.faults], []);
 });

@@ -1468,6 +1468,29 @@ export default {
   "Send the alert": ["Enviar la alerta", "Voye alèt la", "发送警报"],
   "Add a language": ["Agregar un idioma", "Ajoute yon lang", "添加语言"],
   "Hours until it expires": ["Horas hasta que venza", "Konbyen èdtan anvan li ekspire", "多少小时后过期"],
+  "This is a drill.": ["Esto es un simulacro.", "Sa a se yon egzèsis.", "这是演习。"],
+  "This is a real alert.": ["Esta es una alerta real.", "Sa a se yon vrè alèt.", "这是真实警报。"],
+  "The alert has changed since you opened this form.": [
+    "La alerta cambió desde que abrió este formulario.",
+    "Alèt la chanje depi ou louvri fòm sa a.",
+    "打开此表单后，警报已有变动。",
+  ],
+  "This file’s alerts depend on the time, which may be anything from {early} to {late}.": [
+    "Las alertas de este archivo dependen de la hora, que puede ser cualquiera entre {early} y {late}.",
+    "Alèt fichye sa a depann de lè a, ki ka nenpòt lè ant {early} ak {late}.",
+    "此文件的警报取决于当前时间，而当前时间可能在 {early} 到 {late} 之间。",
+  ],
+  "The true date and time": ["La fecha y la hora correctas", "Vrè dat ak lè a", "正确的日期和时间"],
+  "It cancels this alert only in a part of its area:": [
+    "Cancela esta alerta solo en una parte de su zona:",
+    "Li anile alèt sa a sèlman nan yon pati nan zòn li:",
+    "它只在部分区域取消此警报：",
+  ],
+  "It has expired by the date that its sender gave it.": [
+    "Venció según la fecha que le puso su emisor.",
+    "Li ekspire dapre dat moun ki voye l la ba li.",
+    "按发布者所注的日期，它已过期。",
+  ],
   "This is only a test": ["Esto es solo una prueba", "Se yon tès sèlman", "这只是测试"],
   "Say what is happening, where, and what to do. A short alert travels fastest.": [
     "Diga qué pasa, dónde y qué hacer. Una alerta corta viaja más rápido.",

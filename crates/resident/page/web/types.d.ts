@@ -20,7 +20,7 @@ export type Alert = {
  */
 id: string,
 /**
- * When its first version was issued, in Unix seconds. Its signer names it by this.
+ * When its first version was issued, in Unix seconds. Alerters name it by this.
  */
 thread: number,
 /**
@@ -46,7 +46,15 @@ is_here: boolean,
 /**
  * The resident should be told of it, and has not yet put it away.
  */
-is_news: boolean, is_read: boolean, is_own: boolean,
+is_news: boolean, is_read: boolean,
+/**
+ * The resident has signed this version.
+ */
+is_own: boolean,
+/**
+ * The resident is an alerter, and may update or cancel it by its `thread`.
+ */
+can_revise: boolean,
 /**
  * It is the resident's own, and no node has it yet.
  */
@@ -54,7 +62,7 @@ is_waiting: boolean, };
 
 export type AlertDraft = {
 /**
- * The thread of the resident's own that it updates.
+ * The thread that it updates.
  */
 thread: number | null,
 /**
@@ -162,9 +170,17 @@ name: string,
  */
 issued: Alert | null, draft: AlertDraft | null,
 /**
- * For other areas that have their own words, and for earlier alerts that it lifts only in part.
+ * For other areas that have their own words.
  */
 further_drafts: Array<AlertDraft>, cancels: Array<Alert>,
+/**
+ * The alerts that it ends only in part, each with just the nodes where it does.
+ */
+lifts: Array<Alert>,
+/**
+ * Two Unix times that it may be, at which the file gives different alerts. It does nothing until `now_s` is given.
+ */
+unsure_s: [number, number] | null,
 /**
  * How the alert differs from what the file asks.
  */
@@ -175,7 +191,7 @@ export type Cause = "invalid" | "no_identity" | "not_found" | "name_taken" | "ca
 /**
  * Wherever a command has a `contact`, it takes a key, a card, or the name of a contact or a desk.
  */
-export type Command = { "do": "set_region", plan: Base64, } | { "do": "trust_new_operator", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "read_cap", file: Base64, everywhere: boolean, } | { "do": "issue_cap", file: Base64, everywhere: boolean, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "unblock", contact: string, } | { "do": "conversations", search: string,
+export type Command = { "do": "set_region", plan: Base64, } | { "do": "trust_new_operator", plan: Base64, } | { "do": "add_gateway", address: string, } | { "do": "homes" } | { "do": "create_identity", name: string, home: string, is_walk_up?: boolean, } | { "do": "rename", name: string, } | { "do": "backup", passphrase: string, with_files: boolean, } | { "do": "move_out", passphrase: string, } | { "do": "restore", backup: Base64, passphrase: string, } | { "do": "publish_plan" } | { "do": "issue_alert", draft: AlertDraft, } | { "do": "cancel_alert", thread: number, } | { "do": "read_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "issue_cap", file: Base64, everywhere: boolean, now_s: number | null, } | { "do": "mark_alert_read", id: string, } | { "do": "set_memo", key: string, text: string, } | { "do": "memos" } | { "do": "card_qr", link: string | null, } | { "do": "read_card", text: string, } | { "do": "read_qr", width: number, pixels: Base64, } | { "do": "add_contact", card: string, name: string, replace: boolean, } | { "do": "set_trust", contact: string, trust: Trust, } | { "do": "agree", contact: string, } | { "do": "unblock", contact: string, } | { "do": "conversations", search: string,
 /**
  * Null gives all of them at once, as each message that comes between two pages changes their order.
  */

@@ -66,6 +66,10 @@ impl Alerts {
         self.ledger.get(alert.thread).is_some()
     }
 
+    pub fn has_line_of(&self, alert: &Signed) -> bool {
+        self.ledger.iter().any(|(held, _)| held.line == alert.line)
+    }
+
     pub fn get(&self, id: BulletinId) -> Option<&Held> {
         self.ledger.iter().find(|(alert, _)| alert.id == id).map(|(_, held)| held)
     }
@@ -74,10 +78,11 @@ impl Alerts {
         self.ledger.iter().map(|(_, held)| held).filter(move |held| now < held.expires_at)
     }
 
-    /// With their ages.
+    /// With their ages. Those that another key has replaced come last, so that they sound in no app.
     pub fn live_signed(&self, now: Instant) -> impl Iterator<Item = (&Signed, Duration)> {
-        let live = self.ledger.iter().filter(move |(_, held)| now < held.expires_at);
-        live.map(move |(alert, held)| (alert, held.bulletin.age(now)))
+        let mut live = Vec::from_iter(self.ledger.iter().filter(|(_, held)| now < held.expires_at));
+        live.sort_by_cached_key(|(alert, _)| self.ledger.iter().any(|(other, _)| other.replaces(alert)));
+        live.into_iter().map(move |(alert, held)| (alert, held.bulletin.age(now)))
     }
 
     pub fn insert(

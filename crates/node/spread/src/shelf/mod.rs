@@ -84,7 +84,7 @@ impl Shelf {
         let Some(Content::Alert(bytes)) = bulletin.unpack() else { return false };
         self.alerts.open(bytes).is_ok_and(|signed| {
             signed.issued_s > signed.thread.begun_s
-                && !self.alerts.has_thread_of(&signed)
+                && !self.alerts.has_line_of(&signed)
                 && signed.alert().warning.is_some_and(|warning| warning.lifetime_s <= age_s)
         })
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub struct Alert {
     /// It changes with each update.
     pub id: String,
-    /// When its first version was issued, in Unix seconds. Its signer names it by this.
+    /// When its first version was issued, in Unix seconds. Alerters name it by this.
     pub thread: u32,
     /// The name that the plan gives its signer, unless that has been revoked.
     pub from: Option<String>,
@@ -26,7 +26,10 @@ pub struct Alert {
     /// The resident should be told of it, and has not yet put it away.
     pub is_news: bool,
     pub is_read: bool,
+    /// The resident has signed this version.
     pub is_own: bool,
+    /// The resident is an alerter, and may update or cancel it by its `thread`.
+    pub can_revise: bool,
     /// It is the resident's own, and no node has it yet.
     pub is_waiting: bool,
 }
@@ -58,7 +61,7 @@ pub struct Wording {
 #[cfg_attr(test, derive(ts_rs::TS))]
 #[serde(deny_unknown_fields)]
 pub struct AlertDraft {
-    /// The thread of the resident's own that it updates.
+    /// The thread that it updates.
     pub thread: Option<u32>,
     /// The first is for readers who have none of the languages.
     pub wordings: Vec<Wording>,
@@ -77,9 +80,13 @@ pub struct CapOrder {
     /// What has become of it, if it has been issued before. It then does nothing.
     pub issued: Option<Alert>,
     pub draft: Option<AlertDraft>,
-    /// For other areas that have their own words, and for earlier alerts that it lifts only in part.
+    /// For other areas that have their own words.
     pub further_drafts: Vec<AlertDraft>,
     pub cancels: Vec<Alert>,
+    /// The alerts that it ends only in part, each with just the nodes where it does.
+    pub lifts: Vec<Alert>,
+    /// Two Unix times that it may be, at which the file gives different alerts. It does nothing until `now_s` is given.
+    pub unsure_s: Option<[i64; 2]>,
     /// How the alert differs from what the file asks.
     pub cautions: Vec<String>,
 }

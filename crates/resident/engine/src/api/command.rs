@@ -62,14 +62,19 @@ pub enum Command {
         thread: u32,
     },
     /// The [`super::CapOrder`] of a CAP file. Nothing is sent. With `everywhere`, its area is ignored.
+    /// `now_s` is the Unix time by the alerter's own word, in place of any clock's.
     ReadCap {
         file: Base64,
         everywhere: bool,
+        #[serde(default)]
+        now_s: Option<u32>,
     },
     /// Carries that order out, and answers with the [`super::Alert`]s that it has issued or cancelled.
     IssueCap {
         file: Base64,
         everywhere: bool,
+        #[serde(default)]
+        now_s: Option<u32>,
     },
     MarkAlertRead {
         id: String,

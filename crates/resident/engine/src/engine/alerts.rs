@@ -15,6 +15,14 @@ const REPEAT_S: u64 = 60;
 
 impl Engine {
     pub(super) fn issue_alert(&mut self, draft: AlertDraft) -> Result<Option<Alert>, Problem> {
+        let (now, (client, _)) = (self.now, self.resident()?);
+        let line = draft.thread.and_then(|thread| client.line_begun_at(thread));
+        if client
+            .alerts(now)
+            .any(|it| Some(it.signed.line) == line && it.standing == AlertStanding::Cancelled)
+        {
+            return Err(Problem::invalid("this alert has been cancelled; to warn again, issue a new one"));
+        }
         self.sign_alert(draft.thread, Some(self.warning_of(draft)?))
     }
 
@@ -82,7 +90,7 @@ impl Engine {
     }
 
     pub(super) fn describe_alerts(&self, known: impl Iterator<Item = KnownAlert>) -> Vec<Alert> {
-        let (Some(_), Some(region), Some(me)) = (&self.client, &self.region, self.me) else {
+        let (Some(client), Some(region), Some(me)) = (&self.client, &self.region, self.me) else {
             return self.status.alerts.clone();
         };
         let wall_s = (self.reading.wall - Instant::ZERO).as_secs();
@@ -131,6 +139,9 @@ impl Engine {
                 is_news,
                 is_read,
                 is_own,
+                can_revise: client.is_alerter()
+                    && client.line_begun_at(signed.line.begun_s) == Some(signed.line)
+                    && state != AlertState::Withdrawn,
                 is_waiting: is_unsaved,
             })
         };

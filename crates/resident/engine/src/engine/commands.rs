@@ -33,9 +33,13 @@ impl Engine {
             Command::IssueAlert { draft } => answer(self.issue_alert(draft)?),
             Command::CancelAlert { thread } => answer(self.sign_alert(Some(thread), None)?),
             #[cfg(feature = "cap")]
-            Command::ReadCap { file, everywhere } => answer(self.read_cap(&file.0, everywhere)?),
+            Command::ReadCap { file, everywhere, now_s } => {
+                answer(self.read_cap(&file.0, everywhere, now_s)?)
+            }
             #[cfg(feature = "cap")]
-            Command::IssueCap { file, everywhere } => answer(self.issue_cap(&file.0, everywhere)?),
+            Command::IssueCap { file, everywhere, now_s } => {
+                answer(self.issue_cap(&file.0, everywhere, now_s)?)
+            }
             #[cfg(not(feature = "cap"))]
             Command::ReadCap { .. } | Command::IssueCap { .. } => {
                 Err(Problem::invalid("only the app on a laptop reads CAP files"))

@@ -3,7 +3,7 @@
 //! The plan has the key for calls, the dispatchers and the gateways' places, so an app that has just attached takes its
 //! gateway's newer one first. And a desk's app must not answer a call that it will show to nobody.
 
-use harbor_bundle::app::ToApp;
+use harbor_bundle::app::{Bulletin, ToApp};
 use harbor_bundle::{Call, Instant};
 
 use super::Engine;
@@ -15,6 +15,8 @@ use crate::api::{PLAN_WAIT, Problem};
 pub(super) struct Held {
     awaits_plan_until: Option<Instant>,
     packets: Vec<ToApp>,
+    /// CAP files are applied to these once the gateway has given them all.
+    has_new_alerts: bool,
     pub collection: Collection,
 }
 
@@ -56,6 +58,7 @@ impl Engine {
         if let ToApp::Backlog { unanswered, waiting } = packet {
             self.hear_backlog(unanswered, waiting);
         }
+        self.held.has_new_alerts |= matches!(packet, ToApp::Bulletin(Bulletin::Alert { .. }));
         if self.must_hold(&packet) {
             self.held.packets.push(packet);
         } else if let Some(client) = &mut self.client {
@@ -65,6 +68,10 @@ impl Engine {
     }
 
     pub(super) fn release_held(&mut self) -> Result<(), Problem> {
+        if self.status.gateway_plan.is_some() && std::mem::take(&mut self.held.has_new_alerts) {
+            #[cfg(feature = "cap")]
+            self.apply_cap_to_latecomers()?;
+        }
         self.held.awaits_plan_until.take_if(|until| *until <= self.now);
         std::mem::take(&mut self.held.packets).into_iter().try_for_each(|packet| self.pass_to_client(packet))
     }

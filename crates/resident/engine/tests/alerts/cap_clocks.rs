@@ -32,7 +32,12 @@ fn an_alert_expires_when_its_file_says_whichever_clock_is_wrong() {
         let (mut desk, _) = coast();
         desk.attach(gateways);
         let file = file.replace("2027-03-14T18:30:00-05:00", &format!("2027-01-15T{expires}:00:00-00:00"));
-        desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: true }).unwrap();
+        let mut file = Command::IssueCap { file: Base64(file.into()), everywhere: true, now_s: None };
+        if expires_s < unix_s(gateways.max(WALL)) {
+            assert_asks(&mut desk, file.clone());
+            file = at_told_time(file, gateways.min(WALL));
+        }
+        desk.ask(file).unwrap();
         let alert = &desk.engine.status().alerts[0];
         let date_s = unix_s(gateways.min(WALL));
         assert_eq!((alert.issued_s, alert.expires_s), (date_s, Some(expires_s)));
@@ -45,12 +50,26 @@ fn days_ago(days: u32) -> Instant {
 
 /// A file that was sent two days ago.
 fn issue_old(desk: &mut App, expires: &str) -> Result<(), Problem> {
+    desk.ask(old_file(expires))
+}
+
+fn at_told_time(file: Command, time: Instant) -> Command {
+    let Command::IssueCap { file, everywhere, .. } = file else { panic!("it is a file") };
+    Command::IssueCap { file, everywhere, now_s: Some(unix_s(time)) }
+}
+
+fn assert_asks(desk: &mut App, file: Command) {
+    assert!(desk.ask(file).unwrap_err().to_string().contains("say what time it is"));
+    assert!(desk.engine.status().alerts.is_empty());
+}
+
+fn old_file(expires: &str) -> Command {
     let file = format!(
         "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>1</identifier><sender>office</sender>\
          <sent>2027-01-13T08:00:00-00:00</sent><status>Actual</status><msgType>Alert</msgType><scope>Public</scope>\
          <info>{expires}<headline>Boil water</headline></info></alert>"
     );
-    desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: true })
+    Command::IssueCap { file: Base64(file.into()), everywhere: true, now_s: None }
 }
 
 #[test]
@@ -90,7 +109,7 @@ fn dated_file(number: u32, earlier: Option<&str>, [sent, expires]: [&str; 2]) ->
          <references>{references}</references>\
          <info><expires>2027-01-{expires}:00:00-00:00</expires><headline>Leave {number}</headline></info></alert>"
     );
-    Command::IssueCap { file: Base64(file.into()), everywhere: true }
+    Command::IssueCap { file: Base64(file.into()), everywhere: true, now_s: None }
 }
 
 /// The lifetime and the end of its only alert, in hours, of which the end counts from this device's time.
@@ -166,7 +185,7 @@ fn zoned_file(kind: &str, sent: &str, blocks: &[(f64, Option<&str>)]) -> Command
          <references>office,Alert,2027-01-14T07:00:00-00:00</references>{}</alert>",
         String::from_iter(blocks.iter().map(block))
     );
-    Command::IssueCap { file: Base64(file.into()), everywhere: false }
+    Command::IssueCap { file: Base64(file.into()), everywhere: false, now_s: None }
 }
 
 /// The state, words and end of Ana's news after so long.
@@ -316,7 +335,7 @@ fn is_issued_at_slow_gateway(neighbours: Option<Instant>) -> bool {
 
 #[test]
 fn an_expired_file_is_refused_where_a_neighbour_shows_the_gateway_to_be_slow() {
-    assert_eq!([WALL, WALL + DAY].map(Some).map(is_issued_at_slow_gateway), [false, true]);
+    assert_eq!([WALL, WALL + DAY].map(Some).map(is_issued_at_slow_gateway), [false, false]);
 }
 
 #[test]
@@ -329,22 +348,39 @@ fn an_expired_file_is_refused_where_its_own_date_shows_the_gateway_to_be_slow() 
     }
 }
 
+/// A slow gateway and a fast laptop, which may have signed the plan, give the same readings.
 #[test]
-#[should_panic(expected = "an expired file was issued")]
-fn known_issue_an_expired_file_is_refused_at_a_slow_gateway_that_is_alone() {
-    assert!(!is_issued_at_slow_gateway(None), "an expired file was issued");
+fn the_alerter_is_asked_the_time_for_a_file_that_has_expired_by_one_of_two_clocks() {
+    for (is_plan_new, is_gateway_slow) in [(false, false), (false, true), (true, false), (true, true)] {
+        let ((mut desk, _), gateways) = (coast(), days_ago(2) + DAY / 2);
+        let mut plan = desk.plan.clone();
+        plan.serial = if is_plan_new { unix_s(WALL).into() } else { plan.serial + 1 };
+        desk.take(&plan);
+        desk.attach(gateways);
+        let file = old_file("<expires>2027-01-14T08:00:00-00:00</expires>");
+        assert_asks(&mut desk, file.clone());
+        let outcome = desk.ask(at_told_time(file, if is_gateway_slow { WALL } else { gateways }));
+        assert_eq!(outcome.is_err(), is_gateway_slow);
+    }
 }
 
 #[test]
-#[should_panic(expected = "an expired file was issued")]
-fn known_issue_an_expired_file_is_refused_at_a_slow_gateway_whose_plan_is_newer_than_its_end() {
-    let (mut desk, _) = coast();
-    let mut plan = desk.plan.clone();
-    plan.serial = (WALL - Instant::ZERO).as_secs();
-    desk.take(&plan);
-    desk.attach(days_ago(2) + DAY / 2);
-    let outcome = issue_old(&mut desk, "<expires>2027-01-14T08:00:00-00:00</expires>");
-    assert!(outcome.is_err(), "an expired file was issued");
+fn of_two_blocks_in_a_row_only_the_one_for_the_alerters_time_sounds() {
+    let file = "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>1</identifier><sender>office</sender>\
+        <sent>2027-01-14T08:00:00-00:00</sent><status>Actual</status><msgType>Alert</msgType><scope>Public</scope>\
+        <info><expires>2027-01-15T07:00:00-00:00</expires><headline>Leave</headline></info>\
+        <info><effective>2027-01-15T07:00:00-00:00</effective><headline>Return</headline></info></alert>";
+    let file = Command::IssueCap { file: Base64(file.into()), everywhere: true, now_s: None };
+    for (time, words) in [(days_ago(1), "Leave"), (WALL, "Return")] {
+        for has_gateway in [false, true] {
+            let (mut desk, _) = coast();
+            restart(&mut desk);
+            has_gateway.then(|| desk.attach(days_ago(1)));
+            assert_asks(&mut desk, file.clone());
+            desk.ask(at_told_time(file.clone(), time)).unwrap();
+            assert_eq!(desk.engine.status().alerts[0].wordings[0].text, words);
+        }
+    }
 }
 
 #[test]
@@ -356,7 +392,7 @@ fn a_long_warning_stays_cancelled_for_as_long_as_its_file_runs() {
              <references>office,boil,2027-01-15T07:10:00-00:00</references>\
              <info><expires>2027-06-01T08:00:00-00:00</expires><headline>Boil water</headline></info></alert>"
         );
-        Command::IssueCap { file: Base64(file.into()), everywhere: true }
+        Command::IssueCap { file: Base64(file.into()), everywhere: true, now_s: None }
     };
     for (days, is_cancelled) in [(16, true), (100, true), (100, false)] {
         let (mut desk, _) = coast();

@@ -1,17 +1,23 @@
 //! What CAP files leave of each other, also after an upgrade or a restore.
 
+use harbor_engine::api::CapOrder;
 use harbor_region::Node;
 
 use super::*;
 
 /// A box, as kilometres west, east, south and north.
-type Outline = [f64; 4];
-const COAST: Outline = [-9.0, 9.0, -9.0, 39.0];
-const SOUTH: Outline = [-9.0, 9.0, -9.0, 9.0];
-const NORTH: Outline = [-9.0, 9.0, 21.0, 39.0];
+pub type Outline = [f64; 4];
+pub const COAST: Outline = [-9.0, 9.0, -9.0, 39.0];
+pub const SOUTH: Outline = [-9.0, 9.0, -9.0, 9.0];
+pub const NORTH: Outline = [-9.0, 9.0, 21.0, 39.0];
+
+pub fn issue(desk: &mut App, name: (&str, u32), refers_to: u32, blocks: &[(&str, Outline)]) -> bool {
+    desk.ask(Command::IssueCap { file: file(name, refers_to, blocks), everywhere: false, now_s: None })
+        .is_ok()
+}
 
 /// Message `n` is sent `n` minutes past seven.
-fn issue(desk: &mut App, (kind, number): (&str, u32), refers_to: u32, blocks: &[(&str, Outline)]) -> bool {
+fn file((kind, number): (&str, u32), refers_to: u32, blocks: &[(&str, Outline)]) -> Base64 {
     let sent = |number| format!("2027-01-15T07:{number:02}:00-00:00");
     let block = |&(words, [west, east, south, north]): &(&str, Outline)| {
         let corners = [[west, south], [east, south], [east, north], [west, north], [west, south]];
@@ -29,7 +35,21 @@ fn issue(desk: &mut App, (kind, number): (&str, u32), refers_to: u32, blocks: &[
         sent(refers_to),
         String::from_iter(blocks.iter().map(block))
     );
-    desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: false }).is_ok()
+    Base64(file.into())
+}
+
+#[test]
+fn a_cancellation_for_a_part_is_read_out_as_one() {
+    let (mut desk, _) = coast();
+    assert!(issue(&mut desk, ("Alert", 1), 0, &[("Leave", COAST)]));
+    let read = Command::ReadCap {
+        file: file(("Cancel", 2), 1, &[("Clear", NORTH)]),
+        everywhere: false,
+        now_s: None,
+    };
+    let order: CapOrder = serde_json::from_value(desk.engine.handle_command(NOW, read).unwrap()).unwrap();
+    assert!(order.draft.is_none() && order.cancels.is_empty());
+    assert_eq!(Vec::from_iter(order.lifts.iter().map(|alert| &alert.nodes[..])), [["north"]]);
 }
 
 #[test]
@@ -249,16 +269,9 @@ fn cancelled_past_a_missed_file() -> (App, App, Result<(), Problem>) {
     let file = "<alert xmlns='urn:oasis:names:tc:emergency:cap:1.2'><identifier>4</identifier><sender>office</sender>\
          <sent>2027-01-15T07:04:00-00:00</sent><status>Actual</status><msgType>Cancel</msgType><scope>Public</scope>\
          <references>office,1,2027-01-15T07:01:00-00:00 office,3,2027-01-15T07:03:00-00:00</references></alert>";
-    let outcome = desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: false });
+    let outcome = desk.ask(Command::IssueCap { file: Base64(file.into()), everywhere: false, now_s: None });
     ana.engine.handle_traffic(NOW, desk.issued());
     (desk, ana, outcome)
-}
-
-#[test]
-#[should_panic(expected = "the update stays in force")]
-fn known_issue_a_cancellation_with_no_area_ends_a_line_whose_last_file_was_missed() {
-    let (_, ana, _) = cancelled_past_a_missed_file();
-    assert_eq!(ana.news(), [(AlertState::Cancelled, "Leave")], "the update stays in force");
 }
 
 #[test]

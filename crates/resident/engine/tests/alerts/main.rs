@@ -5,6 +5,8 @@
 mod cap_clocks;
 #[cfg(feature = "cap")]
 mod cap_incidents;
+#[cfg(feature = "cap")]
+mod colleagues;
 
 use std::time::Duration;
 

@@ -37,7 +37,7 @@ export function refreshAlerts() {
 
   const news = alerts.filter((it) => it.is_news && !isDeaf);
   const putAway = (/** @type {Alert} */ { id }) => button(t("I have read this"), () => ask("mark_alert_read", { id }));
-  const count = alerts.filter((it) => isInForce(it) && !isDeaf && (it.is_here || it.is_own)).length;
+  const count = alerts.filter((it) => isInForce(it) && !isDeaf && (it.is_here || it.can_revise)).length;
   const hasList = alerts.some((it) => !news.includes(it) && (isInForce(it) || it.is_here));
   const strip = el(
     "div",
@@ -54,7 +54,7 @@ export function refreshAlerts() {
   fill(
     list,
     isDeaf && el("p", { className: "note" }, doubt),
-    ...alerts.map((alert) => card(alert, ...(alert.is_own && isInForce(alert) ? ownActions(alert) : []))),
+    ...alerts.map((alert) => card(alert, ...(alert.can_revise && isInForce(alert) ? revisions(alert) : []))),
   );
   news.forEach(tell);
 }
@@ -66,7 +66,7 @@ export function hideAlerts() {
 }
 
 /** @param {Alert} alert */
-function ownActions(alert) {
+function revisions(alert) {
   const cancel = () => ask("cancel_alert", { thread: alert.thread });
   return [
     button(t("Update"), () => showAlertForm(alert)),

@@ -71,6 +71,9 @@ function details({ issued_s, expires_s, nodes, is_here, is_waiting, state }) {
     nodes.length > 0 && placesOf(nodes),
     !is_here && t("Not for your area"),
     state === "unsure" && t("This may have expired. Check this device’s clock."),
+    state === "expired" &&
+      1000 * (expires_s ?? 0) < Date.now() &&
+      t("It has expired by the date that its sender gave it."),
     is_waiting && t("No gateway has it yet"),
   ].filter(Boolean);
 }

@@ -9,19 +9,41 @@ import { pickCapFile } from "./cap.js";
 
 /** @import {Alert, Wording} from "../types.js" */
 
+/**
+ * @typedef {{isLocal: boolean, places: string[], km: string}} Where
+ * @typedef {Where & {wordings: Wording[], hours: string, isTest: boolean}} Entries All that the form holds
+ */
+
 const DEFAULT_HOURS = 24;
 const LONGEST_HOURS = 168;
 const DRAFT_MEMO = "alert-draft";
 
+/**
+ * @param {Alert} [earlier]
+ * @returns {Entries}
+ */
+function firstEntries(earlier) {
+  const leftHours = earlier?.expires_s ? Math.ceil((earlier.expires_s - Date.now() / 1000) / 3600) : DEFAULT_HOURS;
+  const places = earlier?.nodes ?? [];
+  /** @type {Entries | Wording[]} Release 0.4 kept only the words. */
+  const kept = JSON.parse((!earlier && memo(DRAFT_MEMO)) || "{}");
+  return {
+    wordings: earlier?.wordings ?? [{ language, text: "" }],
+    hours: `${Math.max(1, leftHours)}`,
+    isTest: earlier?.is_test ?? false,
+    isLocal: places.length > 0,
+    places,
+    km: "0",
+    .../** @type {Partial<Entries>} */ (Array.isArray(kept) ? { wordings: kept } : kept),
+  };
+}
+
 /** @param {Alert} [earlier] The one to update */
 export async function showAlertForm(earlier) {
-  const [homes, kept] = [await ask("homes", {}), earlier ? "" : memo(DRAFT_MEMO)];
-  /** @type {Wording[]} */
-  const first = earlier?.wordings ?? (kept ? JSON.parse(kept) : [{ language, text: "" }]);
-  const rows = first.map(wordingRow);
+  const [homes, first] = [await ask("homes", {}), firstEntries(earlier)];
+  const rows = first.wordings.map(wordingRow);
   const wordings = () => rows.map(({ tag, text }) => ({ language: tag.value, text: text.value }));
   const texts = el("div", { className: "form" }, ...rows.map((row) => row.element));
-  if (!earlier) texts.oninput = () => setMemo(DRAFT_MEMO, JSON.stringify(wordings()));
   const addLanguage = () => {
     const unused = Object.keys(LANGUAGES).find((tag) => rows.every((row) => row.tag.value !== tag));
     const row = wordingRow({ language: unused ?? "", text: "" });
@@ -30,11 +52,10 @@ export async function showAlertForm(earlier) {
     row.text.focus();
   };
 
-  const leftHours = earlier?.expires_s ? Math.ceil((earlier.expires_s - Date.now() / 1000) / 3600) : DEFAULT_HOURS;
   const hours = el("input", { type: "number", min: "0.1", max: `${LONGEST_HOURS}`, step: "any", required: true });
-  hours.value = `${Math.max(1, leftHours)}`;
-  const isTest = el("input", { type: "checkbox", checked: earlier?.is_test ?? false });
-  const area = areaFields(homes, earlier?.nodes ?? []);
+  hours.value = first.hours;
+  const isTest = el("input", { type: "checkbox", checked: first.isTest });
+  const area = areaFields(homes, first);
 
   const review = async () => {
     const draft = {
@@ -53,7 +74,10 @@ export async function showAlertForm(earlier) {
       draft.area.length > 0
         ? t("This warns everyone near the gateways that you chose.")
         : t("This warns everyone in {region}.", { region: status().region ?? "" });
-    showConfirm(t("Send the alert?"), whom, t("Send the alert"), issue);
+    const kind = draft.is_test ? t("This is a drill.") : t("This is a real alert.");
+    const isStale = earlier && !status().alerts.some(({ id }) => id === earlier.id);
+    const caution = isStale ? ` ${t("The alert has changed since you opened this form.")}` : "";
+    showConfirm(t("Send the alert?"), `${kind} ${whom}${caution}`, t("Send the alert"), issue);
   };
   const tags = Object.entries(LANGUAGES).map(([value, name]) => el("option", { value }, name));
   const fields = [
@@ -66,6 +90,9 @@ export async function showAlertForm(earlier) {
     choice(isTest, t("This is only a test")),
   ];
   const dialog = showDialog(earlier ? t("Update the alert") : t("Issue an alert"), form(fields, t("Continue"), review));
+  /** @returns {Entries} */
+  const entries = () => ({ wordings: wordings(), hours: hours.value, isTest: isTest.checked, ...area.entries() });
+  if (!earlier) dialog.addEventListener("input", () => setMemo(DRAFT_MEMO, JSON.stringify(entries())));
 }
 
 /** @param {Wording} wording */
@@ -80,15 +107,16 @@ function wordingRow(wording) {
 
 /**
  * @param {string[]} homes
- * @param {string[]} chosen None for the whole region
+ * @param {Where} first
  */
-function areaFields(homes, chosen) {
-  const isLocal = el("input", { type: "checkbox", checked: chosen.length > 0 });
+function areaFields(homes, first) {
+  const chosen = first.places;
+  const isLocal = el("input", { type: "checkbox", checked: first.isLocal });
   const places = el("select", { multiple: true, size: 6 });
   // An earlier alert may be for a gateway that has been revoked since.
   const offered = [...new Set([...homes, ...chosen])];
   fill(places, ...offered.map((value) => el("option", { value, selected: chosen.includes(value) }, value)));
-  const km = el("input", { type: "number", min: "0", step: "any", value: "0" });
+  const km = el("input", { type: "number", min: "0", step: "any", value: first.km });
   const local = el(
     "div",
     { className: "form" },
@@ -100,6 +128,11 @@ function areaFields(homes, chosen) {
   const near = (/** @type {HTMLOptionElement} */ { value }) => ({ near: { node: value, km: km.valueAsNumber || 0 } });
   return {
     element: el("div", { className: "form" }, choice(isLocal, t("Only for a part of the region")), local),
+    entries: () => ({
+      isLocal: isLocal.checked,
+      places: Array.from(places.selectedOptions, (it) => it.value),
+      km: km.value,
+    }),
     shapes: () => (isLocal.checked ? Array.from(places.selectedOptions, near) : []),
   };
 }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use harbor_alert::{Alert, AlertError, Extras, LONGEST_LIFETIME, MOST_CURRENT, Signed, Thread, Warning};
+use harbor_alert::{
+    Alert, AlertError, Extras, LONGEST_LIFETIME, Line, MOST_CURRENT, Signed, Thread, Warning,
+};
 use harbor_bundle::Instant;
 use harbor_bundle::app::{BulletinRequest, GatewayClock, ToNode};
 
@@ -16,7 +18,7 @@ fn unix_s(time: Instant) -> u32 {
 }
 
 impl<S: Storage> Client<S> {
-    /// Begins a thread, or revises the one that was begun at that time. With no warning, it cancels that thread.
+    /// Begins a line, or revises the one that any alerter began at that time. With no warning, it cancels that line.
     pub fn issue_alert(
         &mut self,
         now: Instant,
@@ -39,8 +41,7 @@ impl<S: Storage> Client<S> {
         if !self.is_alerter() {
             return Err(Error::NotAlerter);
         }
-        let key = self.card().key;
-        let earlier = begun_s.and_then(|begun_s| self.alerts.ledger.get(Thread { key, begun_s }));
+        let earlier = begun_s.and_then(|begun_s| self.head(self.line_begun_at(begun_s)?));
         if earlier.is_none() && (begun_s.is_some() || warning.is_none()) {
             return Err(Error::UnknownAlert);
         }
@@ -121,14 +122,16 @@ impl<S: Storage> Client<S> {
         mut extras: Extras,
     ) -> Result<Signed, Error> {
         let (key, ledger) = (self.card().key, &self.alerts.ledger);
-        let earlier = begun_s.and_then(|begun_s| ledger.get(Thread { key, begun_s }));
+        let earlier = begun_s.and_then(|begun_s| self.head(self.line_begun_at(begun_s)?));
         let date_s = unix_s(date);
         let mut issued_s =
             earlier.map_or(date_s, |(earlier, _)| date_s.max(earlier.issued_s.saturating_add(1)));
-        let own = ledger.iter().map(|(signed, _)| signed).filter(|signed| signed.thread.key == key);
-        while issued_s < u32::MAX
-            && own.clone().any(|it| [it.issued_s, it.thread.begun_s].contains(&issued_s))
-        {
+        let is_taken = |at_s| {
+            ledger
+                .iter()
+                .any(|(it, _)| it.thread.begun_s == at_s || (it.thread.key, it.issued_s) == (key, at_s))
+        };
+        while issued_s < u32::MAX && is_taken(issued_s) {
             issued_s += 1;
         }
         // This app may have forgotten a version that lasts longer, and its clock can't prove that any has ended.
@@ -140,14 +143,16 @@ impl<S: Storage> Client<S> {
         let inherited = earlier.map(|(earlier, _)| earlier.alert().extras).unwrap_or_default();
         extras.lead_s = start_s.map_or(0, |start_s| issued_s.saturating_sub(start_s));
         extras.source = extras.source.or(inherited.source);
+        extras.origin = earlier.map(|(it, _)| it.line.origin).filter(|&it| it != Line::origin_of(&key));
         extras.sequels =
             sequels::merge(inherited.sequels, extras.sequels, warning.as_ref().map(|it| &it.area));
         let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s, warning, extras: Extras::default() };
         let sign = |extras| Signed::new(&self.identity.signing, Alert { extras, ..alert.clone() });
-        let least = Extras { lead_s: extras.lead_s, ..Extras::default() };
+        let bare = Extras { origin: extras.origin, ..Extras::default() };
+        let least = Extras { lead_s: extras.lead_s, ..bare.clone() };
         let signed = match sign(extras) {
             // Its words come first, and then its end.
-            Err(AlertError::TooLarge) => sign(least).or_else(|_| sign(Extras::default()))?,
+            Err(AlertError::TooLarge) => sign(least).or_else(|_| sign(bare))?,
             signed => signed?,
         };
         if ledger.admits(&signed) { Ok(signed) } else { Err(Error::TooManyThreads) }
@@ -157,7 +162,7 @@ impl<S: Storage> Client<S> {
     pub(in crate::client) fn date_alerts(&mut self, now: Instant, gateway: GatewayClock, missed: Duration) {
         (self.alerts.gateway_clock, self.alerts.neighbours_clock) = (Some((now, gateway.unix)), None);
         let lag = self.lag_behind_gateway(now);
-        let unsaved = self.alerts.ledger.iter().filter(|(_, note)| note.is_unsaved);
+        let unsaved = self.alerts.ledger.iter().filter(|(it, note)| note.is_unsaved && !self.is_replaced(it));
         for (signed, Note { heard, term, moved_s, .. }) in Vec::from_iter(unsaved.cloned()) {
             // It may have been issued after that time.
             let (heard, issued) = (heard + missed, unix(signed.issued_s.saturating_sub(moved_s)));

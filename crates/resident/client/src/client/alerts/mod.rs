@@ -1,6 +1,7 @@
 //! Alerts: checking and keeping those that come, and what each means for this resident.
 
 mod issuing;
+mod lines;
 mod saving;
 mod sequels;
 mod term;
@@ -61,7 +62,7 @@ impl Note {
     }
 }
 
-/// The latest alert of one thread.
+/// The latest alert of one line.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct KnownAlert {
     pub signed: Signed,
@@ -121,7 +122,7 @@ impl Alerts {
 impl<S: Storage> Client<S> {
     /// Give it the plan after each start, and each new one. No alert is believed without it.
     pub fn set_alerters(&mut self, now: Instant, plan: Arc<Plan>) {
-        let was_current = Vec::from_iter(self.alerts(now).filter(|alert| alert.standing.is_in_force()));
+        let before = Vec::from_iter(self.alerts(now).filter(|alert| self.is_listed(&alert.signed)));
         let old = self.alerts.plan.replace(Arc::clone(&plan));
         // This plan, or one that the app has missed, may have had nodes drop its alerts for a while.
         if old.as_ref().is_some_and(|old| old.serial != plan.serial) {
@@ -131,9 +132,16 @@ impl<S: Storage> Client<S> {
             self.tell_node(ToNode::Bulletin(BulletinRequest::Alerts));
         }
         // Whoever has read a thief's alert must hear that it was one.
-        for KnownAlert { signed, .. } in was_current {
-            if !self.alerts.keys().any(|key| key == signed.thread.key) {
-                self.edit_alert(signed.id, |note| note.is_read = false);
+        for KnownAlert { signed, standing, .. } in before {
+            if !self.is_listed(&signed) {
+                // What it had replaced holds again.
+                let head =
+                    self.head(signed.line).filter(|(it, note)| self.standing(now, it, note).is_in_force());
+                for id in
+                    head.map(|(it, _)| it.id).into_iter().chain(standing.is_in_force().then_some(signed.id))
+                {
+                    self.edit_alert(id, |note| note.is_read = false);
+                }
             }
         }
     }
@@ -143,7 +151,13 @@ impl<S: Storage> Client<S> {
     }
 
     pub fn alerts(&self, now: Instant) -> impl Iterator<Item = KnownAlert> {
-        self.alerts.ledger.iter().map(move |(signed, note)| self.describe_alert(now, signed, note))
+        let is_void = |signed: &Signed| {
+            let is_undone = || self.head(signed.line).is_some_and(|(head, _)| head.id != signed.id);
+            self.is_replaced(signed)
+                || !self.is_listed(signed) && signed.alert().warning.is_none() && is_undone()
+        };
+        let latest = self.alerts.ledger.iter().filter(move |(signed, _)| !is_void(signed));
+        latest.map(move |(signed, note)| self.describe_alert(now, signed, note))
     }
 
     pub fn mark_alert_read(&mut self, id: BulletinId) {
@@ -173,7 +187,7 @@ impl<S: Storage> Client<S> {
             Note { heard: Instant::ZERO + (now - Instant::ZERO).saturating_sub(age), ..Note::default() };
         if let Some(first) = self.first_signing(now, &signed, note.heard) {
             note.is_read = first.is_read;
-        } else if self.standing(now, &signed, &note).is_in_force() {
+        } else if self.standing(now, &signed, &note).is_in_force() && !self.is_replaced(&signed) {
             self.alerts.unwritten.events.push(Event::Alert(signed.clone()));
         }
         self.keep_alert(now, signed, note);
@@ -190,7 +204,8 @@ impl<S: Storage> Client<S> {
     }
 
     fn keep_alert(&mut self, now: Instant, signed: Signed, mut note: Note) {
-        if let Some((earlier, earlier_note)) = self.alerts.ledger.get(signed.thread) {
+        let head = self.head(signed.line).filter(|(head, _)| signed.replaces(head));
+        if let Some((earlier, earlier_note)) = head.or(self.alerts.ledger.get(signed.thread)) {
             let had = self.describe_alert(now, earlier, earlier_note);
             let was_told = had.is_here && had.standing != AlertStanding::Expired;
             note.ended =
@@ -220,10 +235,11 @@ impl<S: Storage> Client<S> {
     }
 
     /// The warning that this resident had, if the thread now warns only others, or nobody.
+    /// An alerter sees each alert as it stands, so as to revise it.
     fn lost_warning<'a>(&self, signed: &Signed, note: &'a Note) -> Option<&'a Warning> {
         let ended = note.ended.as_deref().filter(|ended| self.is_in(&ended.area))?;
         let is_warned = signed.alert().warning.is_some_and(|warning| self.is_in(&warning.area));
-        (!is_warned && signed.thread.key != self.card().key).then_some(ended)
+        (!is_warned && signed.thread.key != self.card().key && !self.is_alerter()).then_some(ended)
     }
 
     fn describe_alert(&self, now: Instant, signed: &Signed, note: &Note) -> KnownAlert {
@@ -244,13 +260,16 @@ impl<S: Storage> Client<S> {
             };
         }
         let is_here = last_warning.as_ref().is_some_and(|it| self.is_in(&it.area));
+        let was_here = note.ended.as_ref().is_some_and(|it| self.is_alerter() && self.is_in(&it.area));
         KnownAlert {
             signed: signed.clone(),
             standing,
             last_warning,
             age: now - note.heard,
             is_here,
-            is_news: is_here && !note.is_read && (standing != AlertStanding::Expired || note.ended.is_some()),
+            is_news: (is_here || was_here)
+                && !note.is_read
+                && (standing != AlertStanding::Expired || note.ended.is_some()),
             is_read: note.is_read,
             is_unsaved: note.is_unsaved,
         }
@@ -266,7 +285,7 @@ impl<S: Storage> Client<S> {
         let alert = signed.alert();
         let expires = unix(alert.start_s()) + seconds(lifetime_s);
         match self.alerts.gateway_time(now).or(self.true_time(now)) {
-            _ if !self.alerts.keys().any(|key| key == signed.thread.key) => AlertStanding::Withdrawn,
+            _ if !self.is_listed(signed) => AlertStanding::Withdrawn,
             _ if now >= note.heard + seconds(lifetime_s) => AlertStanding::Expired,
             _ if self.wall(now) < expires => AlertStanding::Current,
             Some(time) if time >= expires + seconds(alert.extras.doubt_s) => AlertStanding::Expired,

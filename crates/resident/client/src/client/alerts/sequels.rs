@@ -3,7 +3,7 @@
 //! The two threads' alerts may come in either order. So the old warning stays in force until its sequel has come, and
 //! from then on the sequel stands for it, as an update would.
 
-use harbor_alert::{Area, Sequel, Signed, THREADS_EACH, Thread};
+use harbor_alert::{Area, Sequel, Signed, THREADS_EACH};
 
 use super::Note;
 use crate::Storage;
@@ -26,7 +26,9 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn held_sequel(&self, of: &Signed, sequel: &Sequel) -> Option<&Signed> {
-        let (held, _) = self.alerts.ledger.get(Thread { begun_s: sequel.begun_s, ..of.thread })?;
+        let named = self.alerts.ledger.iter().filter(|(it, _)| it.line.begun_s == sequel.begun_s);
+        let (named, _) = named.max_by_key(|(it, _)| it.thread.key == of.thread.key)?;
+        let (held, _) = self.head(named.line)?;
         (held.issued_s >= sequel.issued_s).then_some(held)
     }
 

@@ -40,9 +40,12 @@ pub struct Record {
     /// When it can no longer be issued, if that is known.
     #[serde(default)]
     pub expires_s: Option<i64>,
-    /// This app had forgotten it, and knows of it from the alert that carries it.
+    /// This app knows of it only from the alert that carries it.
     #[serde(default)]
     pub is_recalled: bool,
+    /// The alerts that it has been applied to, each as its thread and the digest of its file's name.
+    #[serde(default)]
+    pub seen: Option<Vec<(u32, [u8; 6])>>,
 }
 
 /// One incident's messages.
@@ -94,6 +97,10 @@ impl<'a> Incident<'a> {
             members.push(member);
         }
         Self(members)
+    }
+
+    pub fn members(self) -> impl Iterator<Item = &'a Record> {
+        self.0.into_iter()
     }
 
     /// Each thread, with the message that it carries now.

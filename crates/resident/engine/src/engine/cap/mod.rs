@@ -1,10 +1,12 @@
 //! Issuing, updating and cancelling alerts as CAP files say.
 //!
 //! `parts` gives each area of a message its own words, `history` says what the message leaves of earlier ones, and
-//! `steps` turns both into alerts to sign. `times` says which clock each of them goes by.
+//! `steps` turns both into alerts to sign. `times` says which clock each of them goes by, and `latecomers` applies a file
+//! to alerts that come after it.
 
 mod cover;
 mod history;
+mod latecomers;
 mod memos;
 mod parts;
 mod remarks;
@@ -14,7 +16,7 @@ mod times;
 
 use harbor_alert::{Extras, MOST_CURRENT, Source};
 use harbor_cap::Message;
-use harbor_client::{AlertStanding, KnownAlert, Term};
+use harbor_client::{AlertStanding, Client, KnownAlert, Term};
 
 use self::cover::Cover;
 use self::history::{Incident, Nodes, Record, digest};
@@ -33,26 +35,52 @@ struct Reading {
     issued: Option<Alert>,
     steps: Steps,
     times: Times,
+    /// It has no steps either, if the alerter must say which of these times it is.
+    unsure_s: Option<[i64; 2]>,
     source: Source,
     cautions: Vec<String>,
 }
 
 impl Engine {
-    pub(super) fn read_cap(&self, file: &[u8], everywhere: bool) -> Result<CapOrder, Problem> {
-        let (Reading { record, issued, steps, times, cautions, .. }, (_, region)) =
-            (self.study_cap(file, everywhere)?, self.viewer()?);
+    pub(super) fn read_cap(
+        &self,
+        file: &[u8],
+        everywhere: bool,
+        told_s: Option<u32>,
+    ) -> Result<CapOrder, Problem> {
+        let (Reading { record, issued, steps, times, unsure_s, cautions, .. }, (_, region)) =
+            (self.study_cap(file, everywhere, told_s)?, self.viewer()?);
         let draft =
             |issue: &Issue| AlertDraft { lifetime_s: issue.part.left_s(times.now_s), ..issue.draft(region) };
-        let mut drafts = steps.issues.iter().map(draft);
+        let mut drafts = steps.issues[..steps.own_issues].iter().map(draft);
         let (draft, further_drafts) = (drafts.next(), drafts.collect());
+        let lifts = steps.issues[steps.own_issues..].iter().filter_map(|it| it.lifted(region)).collect();
         let cancels = steps.cancels.into_iter().map(|it| it.alert).collect();
-        Ok(CapOrder { name: record.name.id, issued, draft, further_drafts, cancels, cautions })
+        Ok(CapOrder {
+            name: record.name.id,
+            issued,
+            draft,
+            further_drafts,
+            cancels,
+            lifts,
+            unsure_s,
+            cautions,
+        })
     }
 
-    pub(super) fn issue_cap(&mut self, file: &[u8], everywhere: bool) -> Result<Vec<Alert>, Problem> {
-        let Reading { mut record, issued, steps, times, source, .. } = self.study_cap(file, everywhere)?;
+    pub(super) fn issue_cap(
+        &mut self,
+        file: &[u8],
+        everywhere: bool,
+        told_s: Option<u32>,
+    ) -> Result<Vec<Alert>, Problem> {
+        let Reading { mut record, issued, steps, times, unsure_s, source, .. } =
+            self.study_cap(file, everywhere, told_s)?;
         if let Some(issued) = issued {
             return Ok(vec![issued]);
+        }
+        if let Some(unsure_s) = unsure_s {
+            return Err(remarks::question_of_time(unsure_s));
         }
         // If its memo can't be kept, nothing is issued.
         memos::save(&self.store, &record)?;
@@ -97,7 +125,7 @@ impl Engine {
         Ok(signed.into_iter().chain(cancelled).flatten().collect())
     }
 
-    fn study_cap(&self, file: &[u8], everywhere: bool) -> Result<Reading, Problem> {
+    fn study_cap(&self, file: &[u8], everywhere: bool, told_s: Option<u32>) -> Result<Reading, Problem> {
         let (_, region) = self.viewer()?;
         if self.client.as_ref().is_some_and(|client| client.is_displaced()) {
             return Err(Problem::invalid(
@@ -105,19 +133,22 @@ impl Engine {
             ));
         }
         let mut message = Message::read(file).map_err(Problem::invalid)?;
-        let times @ Times { passed_s, now_s, latest_s } = self.times_for(&message);
-        // With no gateway to bear this device's clock out, a file that is dated later shows it to be slow.
-        let is_alone = self.client.as_ref().and_then(|client| client.gateway_time(self.now)).is_none();
-        let sent_ahead_s = message.name.sent_s.filter(|&sent_s| is_alone && sent_s > latest_s);
-        let begun_s = sent_ahead_s.map_or(latest_s, |sent_s| sent_s + CLOCK_SLACK_S);
+        let times @ Times { passed_s, now_s, .. } = self.times_for(&message, told_s);
+        let (blocks, doubt) =
+            (message.infos.clone(), told_s.is_none().then(|| self.doubt_for(times, &message)));
+        let begun_s = doubt.map_or(now_s, |doubt| doubt.begun_s);
         message.infos.iter_mut().for_each(|info| _ = info.effective_s.take_if(|at_s| *at_s <= begun_s));
-        let own = self.own_alerts_at(passed_s);
-        let mut known = memos::load(&self.store, now_s, &own)?;
+        let alerts = self.alerts_at(passed_s);
+        let mut known = memos::load(&self.store, now_s, &alerts)?;
         let mut record = record_of(now_s, &message);
-        sources::recall(&mut known, &record, self.carriers(region));
+        self.ensure_within_reach(&record)?;
+        let carriers = self.carriers(region);
+        record.seen =
+            Some(carriers.iter().filter(|it| it.is_listed_in(&alerts)).map(Carrier::name).collect());
+        sources::recall(&mut known, &record, carriers);
         let before = take_record(&mut known, &message);
         (record.threads, record.is_recalled) = (before.threads.clone(), before.is_recalled);
-        let issued = self.outcome_of(&before, &record, &own)?;
+        let issued = self.outcome_of(&before, &record, &alerts)?;
         if issued.is_some() && !message.is_cancellation && record.early_blocks >= before.early_blocks {
             // Its alert doesn't say what it drew, which a cancellation for a part of that needs.
             if before.has_lost_outline()
@@ -129,8 +160,13 @@ impl Engine {
             return Ok(Reading { record, issued, ..Reading::default() });
         }
 
+        let unsure_s =
+            doubt.map(|it| it.question(region, &message, &blocks, everywhere)).transpose()?.flatten();
+        if unsure_s.is_some() {
+            return Ok(Reading { record, unsure_s, ..Reading::default() });
+        }
         let parts = place(times, region, everywhere, &mut message, &mut record, &known)?;
-        let in_force = self.standing_among(&own)?;
+        let in_force = self.standing_among(&alerts)?;
         let steps = Steps::new(passed_s, &record, parts, &known, &in_force);
         if steps.is_empty() && issued.is_some() {
             return Ok(Reading { record, issued, ..Reading::default() });
@@ -144,19 +180,18 @@ impl Engine {
                 None => remarks::why_no_warning(now_s, &message, &record),
             });
         }
-        times::ensure_not_ended_by_clock(times, &message)?;
         if issued.is_none() {
-            ensure_not_overtaken(now_s, &record, &known, &own)?;
+            ensure_not_overtaken(now_s, &record, &known, &alerts)?;
         }
-        self.ensure_all_can_be_issued(&steps, in_force.len())?;
+        self.ensure_all_can_be_issued(&steps, in_force.iter().filter(|it| it.alert.is_own).count())?;
         let mut cautions = remarks::cautions(times, &message, &record, &steps);
         cautions.extend(remarks::what_is_lacking(&record, &known, &steps));
         let source = sources::of(&record, &known);
-        Ok(Reading { record, issued: None, steps, times, source, cautions })
+        Ok(Reading { record, issued: None, steps, times, unsure_s, source, cautions })
     }
 
     /// One that may have been in force then still may be, unless its age has ended it.
-    fn own_alerts_at(&self, passed_s: i64) -> Vec<Alert> {
+    fn alerts_at(&self, passed_s: i64) -> Vec<Alert> {
         let doubt = |known: KnownAlert| {
             let alert = known.signed.alert();
             let may_last = alert.warning.as_ref().is_some_and(|it| {
@@ -166,21 +201,46 @@ impl Engine {
             let is_unsure = known.standing == AlertStanding::Expired && may_last;
             KnownAlert { standing: if is_unsure { AlertStanding::Unsure } else { known.standing }, ..known }
         };
-        self.describe_alerts(self.known_own_alerts().map(doubt))
+        self.describe_alerts(self.revisable().map(doubt))
     }
 
-    fn known_own_alerts(&self) -> impl Iterator<Item = KnownAlert> {
+    /// Those of every alerter whom the plan lists.
+    fn revisable(&self) -> impl Iterator<Item = KnownAlert> {
         self.client.iter().flat_map(|client| {
-            client.alerts(self.now).filter(|alert| alert.signed.thread.key == client.card().key)
+            client.alerts(self.now).filter(|KnownAlert { signed, standing, .. }| {
+                *standing != AlertStanding::Withdrawn
+                    && client.line_begun_at(signed.line.begun_s) == Some(signed.line)
+            })
         })
     }
 
+    fn ensure_within_reach(&self, message: &Record) -> Result<(), Problem> {
+        let is_out_of_reach = |client: &Client<_>| {
+            client.alerts(self.now).any(|KnownAlert { signed, standing, .. }| {
+                standing.is_in_force()
+                    && client.line_begun_at(signed.line.begun_s) != Some(signed.line)
+                    && signed.alert().extras.source.is_some_and(|source| sources::is_named(&source, message))
+            })
+        };
+        match self.client.iter().any(is_out_of_reach) {
+            true => Err(Problem::invalid(
+                "it is about a colleague’s alert that has the same number as another, as both began in one second; that colleague must open it",
+            )),
+            false => Ok(()),
+        }
+    }
+
     /// The alert that stands for an earlier reading of the same message, if that was issued.
-    fn outcome_of(&self, before: &Record, message: &Record, own: &[Alert]) -> Result<Option<Alert>, Problem> {
+    fn outcome_of(
+        &self,
+        before: &Record,
+        message: &Record,
+        alerts: &[Alert],
+    ) -> Result<Option<Alert>, Problem> {
         // A crash may have kept the memo, and not the alert.
         let outcome = before.outcome.filter(|&(thread, issued_s)| self.has_signed(thread, issued_s));
         let Some((thread, _)) = outcome else { return Ok(None) };
-        let listed = own.iter().find(|alert| alert.thread == thread);
+        let listed = alerts.iter().find(|alert| alert.thread == thread);
         // A block may take effect long after the first has ended.
         if listed.is_none() && message.early_blocks >= before.early_blocks {
             return Err(Problem::invalid("it has been issued already, and that alert has ended"));
@@ -202,23 +262,22 @@ impl Engine {
                 ((signed.thread.begun_s, signed.issued_s), warning.is_some_and(|it| it.is_test));
             Some(Carrier { source, version, is_test, nodes })
         };
-        self.known_own_alerts().filter_map(carrier).collect()
+        self.revisable().filter_map(carrier).collect()
     }
 
     /// Whether the thread has a version of at least this date.
     fn has_signed(&self, begun_s: u32, issued_s: u32) -> bool {
-        self.known_own_alerts()
-            .any(|it| it.signed.thread.begun_s == begun_s && it.signed.issued_s >= issued_s)
+        self.revisable().any(|it| it.signed.thread.begun_s == begun_s && it.signed.issued_s >= issued_s)
     }
 
-    fn standing_among(&self, own: &[Alert]) -> Result<Vec<Standing>, Problem> {
+    fn standing_among(&self, alerts: &[Alert]) -> Result<Vec<Standing>, Problem> {
         let (_, region) = self.viewer()?;
         let standing = |KnownAlert { signed, .. }| {
-            let alert = own.iter().find(|alert| alert.thread == signed.thread.begun_s)?;
+            let alert = alerts.iter().find(|alert| alert.thread == signed.thread.begun_s)?;
             let is_in_force = matches!(alert.state, AlertState::Current | AlertState::Unsure);
             is_in_force.then(|| Standing::new(region, alert.clone(), signed.alert().start_s()))
         };
-        Ok(self.known_own_alerts().filter_map(standing).collect())
+        Ok(self.revisable().filter_map(standing).collect())
     }
 
     fn ensure_all_can_be_issued(&self, steps: &Steps, in_force: usize) -> Result<(), Problem> {
@@ -239,11 +298,11 @@ fn ensure_not_overtaken(
     now_s: i64,
     message: &Record,
     known: &[Record],
-    own: &[Alert],
+    alerts: &[Alert],
 ) -> Result<(), Problem> {
     let incident = Incident::of(message, known);
     // A date that a fast clock gave says nothing of what came before it.
-    let mut dated = own.iter().filter(|alert| i64::from(alert.issued_s) <= now_s + CLOCK_SLACK_S);
+    let mut dated = alerts.iter().filter(|alert| i64::from(alert.issued_s) <= now_s + CLOCK_SLACK_S);
     match dated.find(|alert| incident.may_have_overtaken(message, alert)) {
         Some(Alert { thread, .. }) => Err(Problem::invalid(format_args!(
             "it was sent before alert {thread} was last changed, and an earlier release kept no date of the file that did so; if this is the latest, change the alert yourself"

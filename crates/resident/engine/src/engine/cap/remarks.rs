@@ -20,7 +20,7 @@ pub fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem
     } else if message.is_cancellation {
         Problem::new(
             Cause::NotFound,
-            "the file cancels nothing that this app has in force, and a drill cancels only drills",
+            "the file cancels nothing that this app knows to be in force, and a drill cancels only drills; if its alert comes later, this app ends it then",
         )
     } else if left_s <= 0 {
         let minutes = -left_s / 60;
@@ -32,6 +32,13 @@ pub fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem
     }
 }
 
+pub fn question_of_time([early_s, late_s]: [i64; 2]) -> Problem {
+    let minutes = (late_s - early_s) / 60;
+    Problem::invalid(format_args!(
+        "what this file warns of depends on the time, which this app knows only to within {minutes} minutes; say what time it is"
+    ))
+}
+
 /// A cancellation may leave an alert in force only for want of a file, and the alerter can put that right.
 pub fn what_is_lacking(record: &Record, known: &[Record], steps: &Steps) -> Option<String> {
     let incident = Some(Incident::of(record, known)).filter(|_| record.is_cancellation)?;
@@ -39,7 +46,7 @@ pub fn what_is_lacking(record: &Record, known: &[Record], steps: &Steps) -> Opti
     if record.nodes.is_some() {
         let (thread, _) = staying.find(|(_, warning)| warning.has_lost_outline())?;
         Some(format!(
-            "this app was restored without the outline of alert {thread}, which so stays wherever the file leaves any ground within 2 km; open that alert's own file, and then this one again"
+            "this app lacks the outline of alert {thread}, which so stays wherever the file leaves any ground within 2 km; open that alert's own file, and then this one again"
         ))
     } else {
         let (thread, _) = staying.next().filter(|_| incident.lacks_reference_of(record))?;
@@ -68,7 +75,7 @@ pub fn cautions(
     let is_unproven = |info| parts::left_s(passed_s, info) > 0 && parts::left_s(now_s, info) <= 0;
     if steps.own_issues > 0 && message.infos.iter().any(is_unproven) {
         cautions.push(
-            "by this machine’s clock a part of it has expired; no gateway bears that out, so that part is issued too, and its words last as long as any other part for its area".into(),
+            "by this machine’s clock a part of it has expired; no gateway bears that out, so that part is issued too, and residents’ own clocks end it".into(),
         );
     }
     match steps.own_issues {

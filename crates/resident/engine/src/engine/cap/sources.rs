@@ -1,4 +1,4 @@
-//! What an alert says of the message that it carries. A restored app gets its alerts back from the network, but not its
+//! What an alert says of the message that it carries. A colleague, or a restored app, gets alerts from the network but no
 //! memos, and works out from this which files they were issued for.
 
 use std::cmp::Reverse;
@@ -8,6 +8,7 @@ use harbor_alert::Source;
 use harbor_cap::Name;
 
 use super::history::{Nodes, Record};
+use crate::api::Alert;
 
 /// Each takes air. A longer line keeps its first message, its latest, and any between that could still be issued.
 const USUAL_REFERENCES: usize = 32;
@@ -59,13 +60,33 @@ pub fn of(record: &Record, known: &[Record]) -> Source {
     }
 }
 
-/// The latest alert of one of this app's threads.
+pub fn is_of(source: &Source, message: &Record) -> bool {
+    digest(&message.name) == source.name && message.name.sent_s == Some(source.sent_s.into())
+}
+
+/// Whether the message is that one, or refers to it.
+pub fn is_named(source: &Source, message: &Record) -> bool {
+    message.references.iter().chain([&message.name]).any(|name| digest(name) == source.name)
+}
+
+/// The latest alert of one thread.
+#[derive(Clone)]
 pub struct Carrier {
     pub source: Source,
     /// Its thread, and its own date.
     pub version: (u32, u32),
     pub is_test: bool,
     pub nodes: Nodes,
+}
+
+impl Carrier {
+    pub fn name(&self) -> (u32, [u8; 6]) {
+        (self.version.0, self.source.name)
+    }
+
+    pub fn is_listed_in(&self, alerts: &[Alert]) -> bool {
+        alerts.iter().any(|alert| alert.thread == self.version.0)
+    }
 }
 
 /// Adds a record for each message that an alert carries and `known` lacks. `message` is the one that is being read.

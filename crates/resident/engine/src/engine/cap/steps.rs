@@ -10,7 +10,7 @@ use super::times::{self, Times};
 use crate::api::{Alert, AlertDraft, Shape};
 use crate::engine::Region;
 
-/// One of this app's alerts that is in force.
+/// An alert that is in force.
 #[derive(Clone)]
 pub struct Standing {
     pub alert: Alert,
@@ -32,6 +32,8 @@ pub struct Steps {
     pub issues: Vec<Issue>,
     pub own_issues: usize,
     pub cancels: Vec<Standing>,
+    /// The alerts that carry the message's words already.
+    pub carrying: Vec<Standing>,
     /// The incident's earlier threads that stay in force, with how many nodes each keeps.
     pub staying: Vec<(u32, usize)>,
 }
@@ -44,6 +46,15 @@ impl Standing {
 }
 
 impl Issue {
+    /// The alert that it replaces, for the nodes that it leaves out.
+    pub fn lifted(&self, region: &Region) -> Option<Alert> {
+        let Standing { alert, nodes, .. } = self.replaced.clone()?;
+        Some(Alert {
+            nodes: nodes.difference(&self.part.nodes).map(|&node| region.node_name(node)).collect(),
+            ..alert
+        })
+    }
+
     pub fn draft(&self, region: &Region) -> AlertDraft {
         let Part { nodes, wordings, lifetime_s, .. } = &self.part;
         let near = nodes.iter().map(|&node| Shape::Near { node: region.node_name(node), km: 0.0 });
@@ -133,10 +144,10 @@ impl Steps {
         self.issues.is_empty() && self.cancels.is_empty()
     }
 
-    /// How many more alerts it leaves in force.
+    /// How many more alerts it leaves in force under this app's key.
     pub fn growth(&self) -> isize {
-        let begun = self.issues.iter().filter(|issue| issue.replaced.is_none()).count();
-        begun.cast_signed() - self.cancels.len().cast_signed()
+        let replaced = self.issues.iter().filter_map(|issue| issue.replaced.as_ref()).chain(&self.cancels);
+        self.issues.len().cast_signed() - replaced.filter(|it| it.alert.is_own).count().cast_signed()
     }
 
     /// Where the message warns the nodes that a thread loses. `signed` has the alerts of the issues that begin threads.
@@ -156,6 +167,13 @@ impl Steps {
             let area = Area::from_iter(lost & &part.nodes);
             (!lost.is_disjoint(&part.nodes)).then_some(Sequel { area, begun_s, issued_s, expires_s })
         };
-        self.issues[..self.own_issues].iter().zip(signed).filter_map(sequel).collect()
+        let carrying = self.carrying.iter().filter(|it| !lost.is_disjoint(&it.nodes));
+        let earlier = carrying.map(|Standing { alert, nodes, .. }| Sequel {
+            area: Area::from_iter(lost & nodes),
+            begun_s: alert.thread,
+            issued_s: alert.issued_s,
+            expires_s: alert.expires_s.unwrap_or(0),
+        });
+        self.issues[..self.own_issues].iter().zip(signed).filter_map(sequel).chain(earlier).collect()
     }
 }

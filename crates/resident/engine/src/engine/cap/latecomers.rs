@@ -1,0 +1,60 @@
+//! Applying a file to an alert that comes after it was opened, as from another device or from across a partition.
+
+use super::history::{Incident, Record};
+use super::sources::{self, Carrier};
+use super::steps::{Standing, Steps};
+use super::{Engine, memos};
+use crate::api::{Cause, Problem};
+
+impl Engine {
+    /// Call when the gateway has given its alerts, and after each further one.
+    pub(in crate::engine) fn apply_cap_to_latecomers(&mut self) -> Result<(), Problem> {
+        if !self.client.as_ref().is_some_and(|it| it.is_alerter()) {
+            return Ok(());
+        }
+        let (times, alerts) = (self.times_by_clocks(), self.describe_alerts(self.revisable()));
+        let (in_force, mut read) =
+            (self.standing_among(&alerts)?, memos::load(&self.store, times.now_s, &alerts)?);
+        for carrier in self.carriers(self.viewer()?.1) {
+            let Some((place, steps)) = steps_for(times.passed_s, &carrier, &read, &in_force) else {
+                continue;
+            };
+            // Any other refusal is one that the alerter hears on opening the file again.
+            if let Err(problem) = self.sign_steps(&steps, &carrier.source, times, None)
+                && problem.cause == Cause::Storage
+            {
+                return Err(problem);
+            }
+            let now = self.now;
+            self.resident()?.0.drive(now)?;
+            read[place].seen.get_or_insert_default().push(carrier.name());
+            memos::save(&self.store, &read[place])?;
+        }
+        Ok(())
+    }
+}
+
+/// The latest file of its incident that has yet to be applied to the alert, and what that does to it.
+///
+/// Only files that this app has `read` count. Of a colleague's, some alerts may have come and others be on their way.
+fn steps_for(
+    passed_s: i64,
+    carrier: &Carrier,
+    read: &[Record],
+    in_force: &[Standing],
+) -> Option<(usize, Steps)> {
+    let standing = in_force.iter().find(|it| it.alert.thread == carrier.version.0)?;
+    let mut known = read.to_vec();
+    sources::recall(&mut known, &Record::default(), vec![carrier.clone()]);
+    let carried = known.iter().find(|it| sources::is_of(&carrier.source, it))?;
+    let later =
+        |it: &&Record| it.seen.is_some() && it.name != carried.name && it.name.sent_s >= carried.name.sent_s;
+    let message = Incident::of(carried, &known).members().filter(later).max_by_key(|it| it.name.sent_s)?;
+    message.seen.as_ref().filter(|seen| !seen.contains(&carrier.name()))?;
+    let carries_it = |it: &&Standing| message.threads.iter().any(|&(thread, _)| thread == it.alert.thread);
+    let mut steps = Steps::new(passed_s, message, Vec::new(), &known, std::slice::from_ref(standing));
+    steps.carrying = in_force.iter().filter(carries_it).cloned().collect();
+    // If the older file has taken the later one's own thread, ending that would leave no warning at all.
+    let is_due = !steps.is_empty() && !carries_it(&standing);
+    read.iter().position(|it| is_due && it.name == message.name).map(|place| (place, steps))
+}

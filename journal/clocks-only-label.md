@@ -1,0 +1,36 @@
+# A clock may label a message, and never decides its fate
+
+## The problem
+
+Eleven of 0.4.0's known issues were about time and blocks. In each, the client had to choose between two stories that give it the same inputs, and the choice was final: it threw a text away, stopped repeating one, or called a gap missing. Each fix had added a way to guess better: a second line of time that erred high, deliveries that were held back, and two kinds of question about the sender's clock. Three of those fixes made new bugs ([one](bugs/corrected_sender_loses_held_text.md) lost a text).
+
+## What was chosen
+
+The design is that of a model which read the code and wrote none of it. A guess only sets a label, which follows its evidence. What is final rests on time that the app has counted, or on the order of events on the device.
+
+| change | what it gained alone |
+| --- | --- |
+| A block discards only what arrives during it, and knows that again by number and print | No clock can lose a text. Nor can a sender who uses a number again, which the old runs of numbers allowed. Held deliveries and the questions went |
+| Guessed time is taken off a message's age | With two slow clocks put right and the gateway's disk wiped, the text now arrives. 0.4.0 had stopped repeating it |
+| One `Expiry` for a message and for a gap | A phone with no gateway says "Overdue" at once, at both ends. The disputes about gaps went |
+| A date is believed for outages of up to 72 hours, where it was 36 | A gap is missing on time after an outage of two days |
+
+## Options that were ruled out
+
+None of these was built. They were ruled out by working through the existing scripts.
+
+- **Report only what is counted.** A phone and its gateway that were off for four days would say "Saved" for three more. `fast_clock_corrected` rightly wants that text reported. So there is a middle state, which is reported and still sent.
+- **Keep guessed time out of the steady time.** That is simpler, but calls and alerts want a closed app's days to count, and lose nothing by it.
+- **Keep a sum of each clock's unproven advance.** A label could then never be taken back when the clock is put right. Each expiry holds what every clock should read at its end.
+- **Remember several gateways' uptimes.** A phone that moves between two would count more time. But an uptime proves a span, and not which part of it came after a message was written.
+- **Stop repeating what both clocks call expired.** That saves air, and is the loss in the second row above.
+
+## Wrong guesses
+
+The first version labelled only saved messages. Fault seeds 61000338 and 61001265 then showed a draft whose app was restarted with no gateway, and that was never called late. A draft is now overdue by the device's clock too, and still gets its whole lifetime.
+
+Trial 57010783, in which a gap stays pending too long, was taken for a matter of clocks. All of its clocks are true. Its conversation has one message, so its line is no gap: it stands for mail that a restored app could not open.
+
+## What it costs
+
+A text from a block that 0.4.0 threw away is now on the device, folded. A sender whose clock is slow has a first text after an unblock folded, where 0.4.0 showed it after a round trip. An app that counts little time may repeat an unconfirmed text for weeks.
