@@ -2,14 +2,9 @@
 Right: the node goes on, so a call from a resident at the hall still reaches the desk. (Control: the terminal is not paused.)"""
 
 import os
-import pty
-import subprocess
-import threading
 import time
 
 from rig import (
-    CHILDREN,
-    HARBOR,
     app,
     finish,
     gateway,
@@ -24,21 +19,14 @@ from rig import (
     sign,
     until,
 )
+from watching import in_terminal
 
 region(gateway("hall", 0), gateway("quay", 1), link("hall", "quay"))
 harbor("region", "desk", "cove.toml", "maria", resident("maria", "hall"))
 sign()
 app("maria", "--region", "cove/region.plan", "card")
 resident("ana", "hall")
-keyboard, terminal = pty.openpty()
-CHILDREN.append(
-    subprocess.Popen(
-        [HARBOR, "node", "cove/nodes/hall/node.toml"], stdin=terminal, stdout=terminal, stderr=terminal
-    )
-)
-threading.Thread(
-    target=lambda: [None for _ in iter(lambda: os.read(keyboard, 4096), b"")], daemon=True
-).start()
+keyboard = in_terminal("node", "cove/nodes/hall/node.toml")
 quay = node("quay")
 assert until(lambda: (status := node_status(0)) and all(it["up"] for it in status["node"]["links"]), 30)
 page("maria", 0), page("ana", 1)

@@ -168,3 +168,11 @@ fn a_call_that_waits_for_its_desk_is_in_the_tiles_the_chart_and_the_tables() {
     let reasons = reasons(&page, "saltby", "call from");
     assert_eq!(reasons, ["the app of ben was away from 6:40 to 23:40"]);
 }
+
+#[test]
+fn nothing_is_blamed_that_came_after_a_message_had_expired() {
+    let (at_s, Action::Send(text)) = send(105, Class::Normal, ANA, BEN) else { unreachable!() };
+    let text = (at_s, Action::Send(Message { lifetime: Duration::from_secs(60), ..text }));
+    let (page, _) = play(&[down(PUMP, 100, 210), vec![text], down(NodeId(0), 500, 1500)]);
+    assert_eq!(reasons(&page, "saltby", "text from"), ["pump was down from 1:40 to 3:30"]);
+}

@@ -71,6 +71,7 @@ fn scene<'a>(survey: &Survey<'a>) -> Scene<'a> {
             duty: f64::from(record.duty_percent) / 100.0,
             is_down: sighting.state <= State::Unreachable,
             is_unknown: [State::CutOff, State::Unheard, State::Old].contains(&sighting.state),
+            is_still_trusted: survey.rollout.still_trusted.contains(&sighting.node),
             words: words.unwrap_or_default(),
         };
     }

@@ -47,7 +47,7 @@ impl<'a> Survey<'a> {
         for answer in answers.iter().skip(1) {
             let Some(witness) = answer.node(plan) else { continue };
             for (sighting, seen) in nodes.iter_mut().zip(sightings(&wiring, Some(answer))) {
-                corroborate(sighting, seen, &region.node(witness).name);
+                corroborate(sighting, seen, (witness, &region.node(witness).name));
             }
         }
         let rollout = Rollout::of(plan, earlier, &nodes);
@@ -158,7 +158,7 @@ pub(crate) fn sightings(wiring: &Wiring, answer: Option<&Answer>) -> Vec<Sightin
 }
 
 /// Takes what another gateway has `seen` of a node, if that is the newer.
-fn corroborate(sighting: &mut Sighting, seen: Sighting, witness: &str) {
+fn corroborate(sighting: &mut Sighting, seen: Sighting, (witness, name): (NodeId, &str)) {
     let has_only_link = seen.is_linked() && sighting.state == State::Unreachable;
     let slack = if seen.is_linked() && sighting.by_radio { Duration::ZERO } else { AGE_SLACK };
     let is_newer = seen.age.is_some_and(|age| sighting.age.is_none_or(|own| age.saturating_add(slack) < own));
@@ -170,7 +170,9 @@ fn corroborate(sighting: &mut Sighting, seen: Sighting, witness: &str) {
     }
     // A first report takes minutes to cross the radios, so never having had one shows no cut.
     *sighting = Sighting { state: sighting.state.max(State::CutOff), is_witnessed: true, ..seen };
-    sighting.worries.insert(0, format!("it is running, as {witness} knows"));
+    let proof =
+        if sighting.node == witness { "and answers the watch".into() } else { format!("as {name} knows") };
+    sighting.worries.insert(0, format!("it is running, {proof}"));
 }
 
 /// A line for each node, for a terminal.

@@ -18,7 +18,7 @@ pub fn node_table(scene: &Scene, headings: &[&str], rows: impl IntoIterator<Item
             table.nodes {
                 thead { tr { @for heading in ["Node", "Kind"].iter().chain(headings) { th scope="col" { (heading) } } } }
                 tbody {
-                    @for Row { node, cells } in rows.into_iter().filter(|row| !region.node(row.node).revoked) {
+                    @for Row { node, cells } in rows.into_iter().filter(|row| scene.shows(row.node)) {
                         tr {
                             th scope="row" { a href={ "#" (scene.anchor(node)) } { (region.node(node).name) } }
                             td { (word_for(&NodeKind::WORDS, region.node(node).kind)) }

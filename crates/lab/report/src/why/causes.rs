@@ -23,11 +23,14 @@ pub struct Cause {
     /// It follows "was".
     fate: &'static str,
     span_s: Range<f64>,
+    /// It comes and goes by its nature, so one sentence tells of all its times.
+    recurs: bool,
+    has_breaks: bool,
 }
 
 impl Cause {
     fn new(name: String, fate: &'static str, span_s: Range<f64>) -> Self {
-        Self { names: [name].into(), fate, span_s }
+        Self { names: [name].into(), fate, span_s, recurs: true, has_breaks: false }
     }
 
     pub fn of(past: &Past, Outage { part, harm, span_s }: &Outage) -> Self {
@@ -49,15 +52,17 @@ impl Cause {
             Harm::Disk(_) => "on a failing disk",
             Harm::Wiped => "started on an empty or older disk",
         };
-        Self::new(name, fate, span_s.clone())
+        Self { recurs: false, ..Self::new(name, fate, span_s.clone()) }
     }
 
     /// Takes in another, if one sentence can tell of both.
     pub fn absorb(&mut self, other: &Self) -> bool {
         let (own_s, other_s) = (&mut self.span_s, &other.span_s);
+        let is_apart = overlap_s(own_s, other_s) < 0.0;
         let is_one = self.fate == other.fate
-            && (own_s == other_s || self.names == other.names && overlap_s(own_s, other_s) >= 0.0);
+            && (own_s == other_s || self.names == other.names && (self.recurs || !is_apart));
         if is_one {
+            self.has_breaks |= is_apart;
             *own_s = own_s.start.min(other_s.start)..own_s.end.max(other_s.end);
             self.names.extend(other.names.iter().cloned());
         }
@@ -71,7 +76,8 @@ impl Cause {
     }
 
     pub fn fate_and_time(&self, ended_s: f64) -> String {
-        let (fate, from) = (self.fate, words::clock(self.span_s.start));
+        let fate = [self.fate, if self.has_breaks { " at times" } else { "" }].concat();
+        let from = words::clock(self.span_s.start);
         match self.span_s.end {
             _ if self.span_s.is_empty() => format!("{fate} at {from}"),
             end_s if end_s > ended_s => format!("{fate} from {from} to the end"),
@@ -90,8 +96,7 @@ pub struct Inquiry<'a> {
 impl Inquiry<'_> {
     /// `None` if the region has no way at all between the two ends.
     pub fn causes(&self, trip: &Trip) -> Option<Vec<Cause>> {
-        let sent_s = f64::from(trip.sent_s);
-        let wait_s = sent_s..(sent_s + f64::from(trip.wait_s)).min(self.past.ended_s);
+        let wait_s = self.past.wait_s(trip);
         let length_s = wait_s.end - wait_s.start;
         let is_notable = |span_s: &Range<f64>| overlap_s(span_s, &wait_s) >= NOTABLE_SHARE * length_s;
 

@@ -95,7 +95,7 @@ fn reasons(inquiry: &Inquiry, trips: &[&Trip]) -> Vec<String> {
         let causes = inquiry.causes(trip);
         match causes.as_deref() {
             None => _ = remarks.insert("some had no link or radio that leads to their reader"),
-            Some([]) => _ = remarks.insert("some met no fault and no full channel on their quickest way"),
+            Some([]) => _ = remarks.insert("for some, no fault or full channel accounts for the wait"),
             Some(_) => {}
         }
         for cause in causes.into_iter().flatten() {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use harbor_check::Trip;
 use harbor_region::{ChannelId, LinkId, NodeId, Region};
 use harbor_scenario::{Action, DiskState, Paths, ResidentId, Scenario, StartDisk};
 
@@ -41,6 +42,8 @@ pub struct Past<'a> {
     /// Each in the order of their starts.
     outages: BTreeMap<Part, Vec<Outage>>,
     moves: BTreeMap<ResidentId, Vec<(f64, Option<NodeId>)>>,
+    /// Of the messages whose lifetimes end within the run, by what a [`Trip`] says of each.
+    expiries_s: BTreeMap<(ResidentId, Option<ResidentId>, u32), f64>,
 }
 
 impl Outage {
@@ -56,7 +59,13 @@ impl Outage {
 
 impl<'a> Past<'a> {
     pub fn new(scenario: &'a Scenario, ended_s: f64) -> Self {
-        Self { scenario, ended_s, outages: BTreeMap::new(), moves: BTreeMap::new() }
+        Self {
+            scenario,
+            ended_s,
+            outages: BTreeMap::new(),
+            moves: BTreeMap::new(),
+            expiries_s: BTreeMap::new(),
+        }
     }
 
     /// Takes the timeline's steps in order.
@@ -89,8 +98,22 @@ impl<'a> Past<'a> {
                 self.begin(&parts, Harm::Lossy, lasting);
             }
             Action::Move { resident, node } => self.moves.entry(*resident).or_default().push((at_s, *node)),
+            Action::Send(message) if at_s + message.lifetime.as_secs_f64() < self.ended_s => {
+                let sent_s = ((1e3 * at_s).round() / 1e3) as f32;
+                self.expiries_s.insert(
+                    (message.from, Some(message.to), sent_s.to_bits()),
+                    at_s + message.lifetime.as_secs_f64(),
+                );
+            }
             _ => {}
         }
+    }
+
+    /// One that was never shown waited until it expired, or the run ended.
+    pub fn wait_s(&self, trip: &Trip) -> Range<f64> {
+        let (sent_s, wait_s) = (f64::from(trip.sent_s), f64::from(trip.wait_s));
+        let expiry_s = self.expiries_s.get(&(trip.sender, trip.recipient, trip.sent_s.to_bits()));
+        sent_s..if wait_s.is_finite() { sent_s + wait_s } else { *expiry_s.unwrap_or(&self.ended_s) }
     }
 
     pub fn outages(&self, part: Part) -> &[Outage] {

@@ -1,5 +1,6 @@
 //! What one report says of its node, and what its age does.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use harbor_draw::words;
@@ -105,7 +106,13 @@ impl Sighting {
                 State::Overdue,
                 format!("{} no longer hears it: it is down, or too busy with mail to report", name(hearer)),
             ),
-            (Some(peer), None) => (self.state, format!("it is down, or its link to {} is cut", name(peer))),
+            (Some(peer), None) if links().all(|(.., other)| other == peer) => {
+                (self.state, format!("it is down, or its link to {} is cut", name(peer)))
+            }
+            (Some(_), None) => {
+                let peers = words::some(BTreeSet::from_iter(links().map(|(.., peer)| name(peer))), 4);
+                (self.state, format!("it is down, or its links to {peers} are all cut"))
+            }
             (_, Some(_)) => {
                 (self.state, "it is down, or has lost its links and has yet to report by radio".into())
             }

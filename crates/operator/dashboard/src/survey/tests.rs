@@ -202,6 +202,9 @@ fn a_key_is_not_called_revoked_while_a_node_trusts_it() {
     assert!(signed.contains("hall, mast and barn still trust farm and the dispatcher Maria."), "{signed}");
     assert!(signed.contains("\nfarm up") && !signed.ends_with("revoked\n"), "{signed}");
 
+    let page = crate::page::draw(&Survey::of(&new, std::slice::from_ref(&old), &[hall.clone()]), false);
+    assert!(page.contains(">farm</a>") && page.contains("<title>farm") && !page.contains("Revoked"));
+
     for node in [0, 3, 4] {
         hall.heard[node] = taken.heard[node].clone();
     }

@@ -55,8 +55,7 @@ impl Layout {
     }
 
     /// Each name that can stand beside its node, at some zoom, without covering another name or node.
-    pub fn names(&self, region: &Region) -> Vec<Name> {
-        let mut nodes = Vec::from_iter(region.node_ids().filter(|&id| !region.node(id).revoked));
+    pub fn names(&self, region: &Region, mut nodes: Vec<NodeId>) -> Vec<Name> {
         nodes.sort_by_key(|&id| region.node(id).kind == NodeKind::Radio);
         let (mut names, mut unnamed) = (Vec::<Name>::new(), nodes.clone());
         let half = |id| (LETTER.0 * region.node(id).name.chars().count() as f64 / 2.0, LETTER.1 / 2.0);

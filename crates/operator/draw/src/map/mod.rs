@@ -48,6 +48,8 @@ pub struct NodeLook {
     pub is_down: bool,
     /// Nothing recent can be known of it, so it may be up or down.
     pub is_unknown: bool,
+    /// It is drawn though the region has revoked it.
+    pub is_still_trusted: bool,
     /// For its tooltip.
     pub words: String,
 }
@@ -78,6 +80,10 @@ impl ChannelLook {
 }
 
 impl<'a> Scene<'a> {
+    pub(crate) fn shows(&self, node: NodeId) -> bool {
+        !self.region.node(node).revoked || self.nodes[node.index()].is_still_trusted
+    }
+
     /// An idle region in good order.
     pub fn of(region: &'a Region) -> Self {
         Self {
@@ -119,13 +125,11 @@ impl<'a> Scene<'a> {
     /// From the bottom up.
     fn layers(&self, layout: &Layout, shapes: &Shapes) -> Markup {
         let region = self.region;
-        let nodes = || region.node_ids().filter(|&id| !region.node(id).revoked);
+        let nodes = || region.node_ids().filter(|&id| self.shows(id));
         let full_load = self.nodes.iter().map(|node| node.load).fold(self.full_load.max(1), u64::max);
         let mut links = Vec::from_iter((0..region.links.len() as u16).map(LinkId));
         links.retain(|id| {
-            [region.links[id.index()].a, region.links[id.index()].b]
-                .iter()
-                .all(|&end| !region.node(end).revoked)
+            [region.links[id.index()].a, region.links[id.index()].b].iter().all(|&end| self.shows(end))
         });
         links.sort_by_key(|id| region.links[id.index()].medium != Medium::Fiber);
         let channels = |as_area| {
@@ -145,7 +149,7 @@ impl<'a> Scene<'a> {
                 @for (index, shape) in channels(false) { (self.channel(layout, index, shape)) }
             }
             g stroke-width=(tenth(0.22 * layout.mark)) { @for id in nodes() { (self.node(layout, id)) } }
-            @for name in layout.names(region) {
+            @for name in layout.names(region, nodes().collect()) {
                 g.name data-zoom=(name.least_zoom) transform=(moved_to(layout.place(name.node))) {
                     text.steady x=(tenth(name.offset.0)) y=(tenth(name.offset.1)) { (region.node(name.node).name) }
                 }
