@@ -21,6 +21,7 @@ let ana;
 
 before(async () => {
   await county.start();
+  await county.startNextCounty();
   website = new Website(county);
   mkdirSync(DISK);
 });
@@ -63,6 +64,16 @@ for (const leftBytes of [100_000, 0]) {
     fillDisk(leftBytes);
     await ana.page.reload();
     await callForHelp(`The roof is off at number ${leftBytes}.`);
+  });
+
+  test(`a phone with ${leftBytes} bytes left calls in the next county`, async (context) => {
+    fillDisk(leftBytes);
+    county.walkTo("ford");
+    context.after(() => county.walkTo("quay"));
+    await ana.page.reload();
+    await ana.isTold(/Another network is in reach/);
+    await ana.call(`We are in room ${leftBytes}.`);
+    await until(async () => (await county.script("host", "calls")).includes(`We are in room ${leftBytes}.`));
   });
 }
 

@@ -147,6 +147,10 @@ test("a call that was written out of reach goes to the next county with one pres
     await ana.press("Call the desk of “Marsh”");
     await ana.isTold(/You are visiting/);
     await ana.sees("Our bus is in a ditch");
+    // The call that waits for her own desk is handed over again at each start.
+    await ana.page.waitForFunction(() => history.state.depth === 1);
+    await ana.page.reload();
+    await ana.sees("Our bus is in a ditch");
     assert.equal(await ana.thread.getByText("Our bus is in a ditch").count(), 1);
     await callAt("host", "Our bus is in a ditch");
     await ana.press("Back to Sound");

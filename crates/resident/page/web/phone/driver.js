@@ -2,7 +2,7 @@
 
 import { hideAlerts } from "../alerts/board.js";
 import { closeChat, openChat } from "../route.js";
-import { listen, post, restart, started } from "./engine.js";
+import { listen, noteGuests, post, restart, started } from "./engine.js";
 import { install } from "./install.js";
 import { followCallLink } from "./linked-call.js";
 import { explain, showNotes } from "./notes.js";
@@ -62,6 +62,7 @@ export async function attach(listener) {
       if (isWalkUp && isUnstored && !standIn && asCall(line)) return restart({ standIn: "full" });
     } else {
       if (!standIn) rememberResident(output.status.me);
+      noteGuests(output.status);
       if (!output.status.me) forgetCalls();
       // Without this, a phone that runs low on space may erase the identity.
       if (output.status.me && !facts.status?.me && !isWalkUp) navigator.storage.persist?.();

@@ -27,6 +27,7 @@ let compiled;
 let isReady = false;
 /** It holds no store, and its identity would end with it. */
 let isFleeting = false;
+let hasFleetingGuest = false;
 /** @type {Uint8Array<ArrayBuffer> | undefined} */
 let keptPlan;
 
@@ -34,6 +35,11 @@ let keptPlan;
 export function listen(listener) {
   tell = listener;
   early.splice(0).forEach(listener);
+}
+
+/** @param {import("../types.js").Status} status A guest that lives in memory would end with the worker. */
+export function noteGuests({ visits }) {
+  hasFleetingGuest = visits.some((it) => it.is_temporary);
 }
 
 /** @param {ToWorker} message */
@@ -141,7 +147,7 @@ document.addEventListener("visibilitychange", () => document.hidden || post({ mo
 addEventListener("pagehide", end);
 // So would one that the phone freezes, which can't give way to a newer tab. A walk-up tab holds nothing.
 document.addEventListener("freeze", () => {
-  if (isWalkUp || isFleeting || !worker) return;
+  if (isWalkUp || isFleeting || hasFleetingGuest || !worker) return;
   end();
   document.addEventListener("resume", () => start(), { once: true });
 });

@@ -1,6 +1,6 @@
 // The top of the list as it last was, which a prepared phone shows while its engine starts.
 
-import { hasStarted, status } from "../backend.js";
+import { hasStarted, status, viewed } from "../backend.js";
 import { byId } from "../dom.js";
 import { language, setLanguage } from "../language.js";
 import { openKey } from "../route.js";
@@ -37,7 +37,7 @@ if (!isWalkUp && globalThis.caches) {
   // The true rows follow in any case.
   showLast().catch(() => {});
   onChats((rows) => {
-    if (status().isTemporary) return;
+    if (status().isTemporary || viewed) return;
     // "5:30 PM" would be untrue on another day.
     const top = rows.slice(0, MOST_ROWS).map((row) => ({ ...row, time: "" }));
     const isKept = status().room === "ample" && top.length > 0;

@@ -38,7 +38,7 @@ export function forgetCalls() {
   keep([]);
 }
 
-/** The identity that made a call knows its label, and so makes no second one. */
+/** The identity that made a call knows its label, and so makes no second one. None is for a network that is visited. */
 export function callAgain() {
-  return Promise.any(waiting.map(({ fields }) => ask("call", fields))).catch(() => undefined);
+  return Promise.any(waiting.map(({ fields }) => ask("call", fields, ""))).catch(() => undefined);
 }
