@@ -32,9 +32,17 @@ REGION
 "$harbor" pi deploy/nodes/hall kit --country US --ssid "Cove Café" --program "$harbor" --any-machine
 
 echo "== The script, twice"
-shellcheck kit/install.sh
+shellcheck kit/install.sh kit/etc/harbor/isolate.sh
 sh kit/install.sh
+install -d -o harbor /var/lib/disk
+sed -i 's|^data = .*|data = "/var/lib/disk/mail"|' /var/lib/harbor/node.toml
 sh kit/install.sh
+grep /var/lib/disk/mail /var/lib/harbor/node.toml
+"$harbor" region keys region.toml other
+"$harbor" region sign region.toml other
+"$harbor" pi other/nodes/hall other-kit --no-wifi --program "$harbor" --any-machine
+if sh other-kit/install.sh; then echo "another region's kit took the machine" >&2 && exit 1; fi
+cmp kit/node/node.key /var/lib/harbor/node.key
 units=(/etc/systemd/system/harbor-*.service)
 [[ ${#units[@]} == 4 ]]
 systemctl is-enabled "${units[@]##*/}"

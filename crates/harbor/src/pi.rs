@@ -1,6 +1,6 @@
 //! `harbor pi`: all that a fresh Raspberry Pi needs to be one node.
 
-use std::net::Ipv4Addr;
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
@@ -22,12 +22,12 @@ pub struct Args {
     /// Take a program that is not for a Pi, as for a PC with Debian
     #[arg(long, requires = "program")]
     any_machine: bool,
-    /// Give the Pi this fixed address for its links, such as 10.20.0.5/24 [default: leave it to DHCP]
+    /// Give the Pi this fixed address for its links, such as 10.20.0.5/24 or fd20::5/64 [default: leave it to DHCP]
     #[arg(long, value_name = "IP/PREFIX")]
     address: Option<Cidr>,
     /// The router and name server that go with it
     #[arg(long, value_name = "IP", requires = "address")]
-    router: Option<Ipv4Addr>,
+    router: Option<IpAddr>,
     /// The Ethernet interface that gets it
     #[arg(long, value_name = "INTERFACE", default_value = "eth0", requires = "address")]
     links_interface: String,

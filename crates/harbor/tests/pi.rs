@@ -118,6 +118,13 @@ fn a_kit_sets_the_country_the_address_and_the_vlan() -> Result<()> {
         "=10.20.0.5/24\ngateway=10.20.0.1\n",
     )?;
 
+    make("deploy/nodes/hall kit --country US --address fd20::5/64 --router fd20::1")?;
+    holds(
+        "etc/NetworkManager/system-connections/harbor-links.nmconnection",
+        "[ipv6]\nmethod=manual\naddress1=fd20::5/64\n",
+    )?;
+    holds("etc/systemd/journald.conf.d/harbor.conf", "Storage=persistent")?;
+
     make("deploy/nodes/hall kit --access-point br-phones")?;
     holds("etc/systemd/system/harbor-lan.service", r"BindsTo=sys-subsystem-net-devices-br\x2dphones.device")?;
     make("deploy/nodes/hall kit --access-point eth0.10")?;

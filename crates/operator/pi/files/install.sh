@@ -1,6 +1,6 @@
 #!/bin/sh
 # Installs this node on Raspberry Pi OS or Debian. Run it as root, and then reboot.
-# Running it again updates the node, and keeps its mail.
+# Running it again updates the node, and keeps its mail. With --replace, the machine may have been another node.
 set -eu
 cd "$(dirname "$0")"
 packages='@PACKAGES@'
@@ -9,6 +9,11 @@ buses='@BUSES@'
 country='@COUNTRY@'
 needed_address='@NEEDED_ADDRESS@'
 profile=etc/NetworkManager/system-connections/harbor-links.nmconnection
+home=/var/lib/harbor
+
+identity() {
+    grep -E '^(node|operator) ' "$1"
+}
 
 fail() {
     echo "$1" >&2
@@ -17,8 +22,12 @@ fail() {
 
 [ "$(id -u)" = 0 ] || fail "Run this with sudo."
 [ -f harbor ] || fail "Put the program 'harbor' from this machine's release archive ($(uname -m)) beside this script."
-if [ -f needs-key ] && ! grep -qsxFf needs-key /var/lib/harbor/node.key; then
+if [ -f needs-key ] && ! grep -qsxFf needs-key "$home/node.key"; then
     fail "This kit has no key, so it only updates the machine whose key has $(cat needs-key). For another, run 'harbor region keys --renew', sign, and make a new kit."
+fi
+if [ -f node/node.key ] && [ -s "$home/node.key" ] && [ "${1:-}" != --replace ] &&
+    [ "$(identity node/node.key)" != "$(identity "$home/node.key")" ]; then
+    fail "This machine has the key of another node or region ($(grep '^node ' "$home/node.key")). To give it this kit's in place of that, add --replace."
 fi
 # A copy from a USB stick has lost its permissions.
 install -m 755 harbor /usr/local/bin/harbor.new
@@ -38,12 +47,25 @@ if [ -n "$missing" ]; then
 fi
 mv /usr/local/bin/harbor.new /usr/local/bin/harbor
 
-id harbor >/dev/null 2>&1 || useradd --system --home-dir /var/lib/harbor --shell /usr/sbin/nologin harbor
+id harbor >/dev/null 2>&1 || useradd --system --home-dir "$home" --shell /usr/sbin/nologin harbor
 for group in dialout spi gpio; do
     if getent group "$group" >/dev/null; then usermod --append --groups "$group" harbor; fi
 done
-install -d -o harbor -g harbor -m 700 /var/lib/harbor
-install -o harbor -g harbor -m 600 node/* /var/lib/harbor/
+install -d -o harbor -g harbor -m 700 "$home"
+# The kit may be an older one, and this the only copy of the newer key.
+if [ -f node/node.key ] && [ -f "$home/node.key" ] && ! cmp -s node/node.key "$home/node.key"; then
+    cp -p --backup=numbered "$home/node.key" "$home/node.key.replaced"
+fi
+# A node whose mail was moved to another folder would otherwise start without it.
+if data=$(grep -sE '^[[:space:]]*data[[:space:]]*=' "$home/node.toml"); then
+    data=$data awk '$0 == "data = \"data\"" { $0 = ENVIRON["data"] } 1' node/node.toml
+else
+    cat node/node.toml
+fi >"$home/node.toml.new"
+chown harbor:harbor "$home/node.toml.new"
+chmod 600 "$home/node.toml.new"
+find node -type f ! -name node.toml -exec install -o harbor -g harbor -m 600 -t "$home" {} +
+mv "$home/node.toml.new" "$home/node.toml"
 
 # What an earlier kit put here may not be wanted now.
 for unit in harbor-wifi harbor-dhcp harbor-lan harbor-vlan; do

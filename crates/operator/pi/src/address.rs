@@ -1,6 +1,6 @@
 //! The address at which other nodes dial this one.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::IpAddr;
 use std::str::FromStr;
 
 use anyhow::{Context, ensure};
@@ -10,10 +10,10 @@ use crate::lan::{SHARED, check_interface};
 /// The length of the prefix that `harbor-lan.service` gives the phones' network.
 const PHONES_PREFIX_BITS: u32 = 20;
 
-/// An IPv4 address and the length of its network's prefix, as in `10.20.0.5/24`.
+/// An address and the length of its network's prefix, as in `10.20.0.5/24` or `fd20::5/64`.
 #[derive(Clone, Copy, Debug)]
 pub struct Cidr {
-    pub ip: Ipv4Addr,
+    pub ip: IpAddr,
     prefix_bits: u32,
 }
 
@@ -24,8 +24,10 @@ impl FromStr for Cidr {
         let parts =
             text.trim().split_once('/').and_then(|(ip, bits)| Some((ip.parse().ok()?, bits.parse().ok()?)));
         let (ip, prefix_bits) = parts
-            .filter(|(_, bits)| (1..=Ipv4Addr::BITS).contains(bits))
-            .context("give the address and the length of its network's prefix, such as 10.20.0.5/24")?;
+            .filter(|(ip, bits): &(IpAddr, _)| (1..=if ip.is_ipv4() { 32 } else { 128 }).contains(bits))
+            .context(
+                "give the address and the length of its network's prefix, such as 10.20.0.5/24 or fd20::5/64",
+            )?;
         Ok(Self { ip, prefix_bits })
     }
 }
@@ -36,7 +38,7 @@ pub struct FixedAddress {
     pub interface: String,
     pub address: Cidr,
     /// It also answers for names.
-    pub router: Option<Ipv4Addr>,
+    pub router: Option<IpAddr>,
 }
 
 impl FixedAddress {
@@ -44,7 +46,7 @@ impl FixedAddress {
 
     /// `needed` is the address at which the node listens for links, if it names one.
     pub(crate) fn check(&self, needed: Option<IpAddr>, phones_interface: Option<&str>) -> anyhow::Result<()> {
-        let Self { interface, address: Cidr { ip, .. }, .. } = self;
+        let Self { interface, address: Cidr { ip, .. }, router } = self;
         check_interface(interface)?;
         ensure!(
             phones_interface != Some(interface),
@@ -53,6 +55,11 @@ impl FixedAddress {
         if let Some(needed) = needed {
             ensure!(needed == *ip, "the region file has this node listen at {needed}, not at {ip}");
         }
+        ensure!(
+            router.is_none_or(|router| router.is_ipv4() == ip.is_ipv4()),
+            "the address and its router must both be IPv4, or both IPv6"
+        );
+        let IpAddr::V4(ip) = ip else { return Ok(()) };
         let common_bits = (ip.to_bits() ^ SHARED.ip().to_bits()).leading_zeros();
         ensure!(
             phones_interface.is_none() || common_bits < PHONES_PREFIX_BITS,
@@ -66,6 +73,7 @@ impl FixedAddress {
         let routing = router.map_or(String::new(), |router| format!("gateway={router}\ndns={router};\n"));
         include_str!("../files/harbor-links.nmconnection")
             .replace("@INTERFACE@", interface)
+            .replace("@FAMILY@", if ip.is_ipv4() { "ipv4" } else { "ipv6" })
             .replace("@ADDRESS@\n", &format!("{ip}/{prefix_bits}\n{routing}"))
     }
 }

@@ -120,6 +120,7 @@ impl Kit {
         let mut templates = vec![
             (SCRIPT, include_str!("../files/install.sh")),
             ("etc/systemd/system.conf.d/harbor.conf", include_str!("../files/watchdog.conf")),
+            ("etc/systemd/journald.conf.d/harbor.conf", include_str!("../files/journal.conf")),
         ];
         let mut blanks = Vec::new();
         if let Some(lan) = lan {

@@ -72,6 +72,7 @@ impl Lan {
         }
         if self.wifi.is_some() {
             files.push(("etc/modprobe.d/harbor.conf", include_str!("../files/country.conf")));
+            files.push(("etc/harbor/isolate.sh", include_str!("../files/isolate.sh")));
             files.push(("etc/harbor/hostapd.conf", include_str!("../files/hostapd.conf")));
             files.push((
                 "etc/systemd/system/harbor-wifi.service",
