@@ -34,7 +34,14 @@ fn feed<T: Speech>(mut end: Link<T>, records: impl Iterator<Item = Vec<u8>>) -> 
 fn play(input: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
     let (plan, keys) = Plan::with_seeded_keys(Region::parse(REGION)?, 1);
     let clock = GatewayClock { unix: Instant::ZERO, run: 0, uptime: Instant::ZERO };
-    let node = || NodeEnd::answer(Instant::ZERO, [1; 32], &keys[ME.index()], Gateway { node: ME, plan_serial: 0, clock });
+    let node = || {
+        NodeEnd::answer(
+            Instant::ZERO,
+            [1; 32],
+            &keys[ME.index()],
+            Gateway { node: ME, plan_serial: 0, clock },
+        )
+    };
     let raw = || pieces(input).map(<[u8]>::to_vec);
     assert_eq!(feed(AppEnd::dial(Instant::ZERO, [2; 32], plan.into()), raw()), 0, "a forgery passed");
     feed(node(), raw());

@@ -34,7 +34,13 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
             3 => spread.handle_express(now, NEIGHBOUR, &message),
             4 => spread.handle_hearsay(now, way, NEIGHBOUR, &message),
             5 => _ = spread.import(now, &keys, &[b"HARBORN2", body].concat()),
-            6 => _ = spread.import(now, &keys, &postcard::to_extend(&vec![entry], b"HARBORN1".to_vec()).expect("it fits")),
+            6 => {
+                _ = spread.import(
+                    now,
+                    &keys,
+                    &postcard::to_extend(&vec![entry], b"HARBORN1".to_vec()).expect("it fits"),
+                )
+            }
             _ => _ = postcard::from_bytes::<Record>(body).map(|record| spread.restore(now, record)),
         }
         now += Duration::from_secs(1 << (form >> 3 & 7));

@@ -18,7 +18,8 @@ const NOW: Instant = Instant::from_micros(1_800_000_000_000_000);
 
 /// Both apps are dispatchers, so that every envelope about calls has a key to try.
 static PLAN: LazyLock<Arc<Plan>> = LazyLock::new(|| {
-    let desk = |who| Desk { name: format!("{who}"), key: Identity::new([who; 32], ME).card().key.0, home: ME };
+    let desk =
+        |who| Desk { name: format!("{who}"), key: Identity::new([who; 32], ME).card().key.0, home: ME };
     let mut plan = Plan::unkeyed(MAP.plan.region.clone());
     plan.region.desks = vec![desk(1), desk(2)];
     OperatorKey::new([3; 32]).entrust(&mut plan);

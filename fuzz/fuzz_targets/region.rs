@@ -2,8 +2,8 @@
 
 #![no_main]
 
-use harbor_stack::Atlas;
 use harbor_region::{KeyFile, OperatorId, OperatorKey, Plan, Region};
+use harbor_stack::Atlas;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Ok(operator) = OperatorId::claimed_by(input) {

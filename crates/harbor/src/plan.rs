@@ -8,9 +8,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use harbor_planner::{Ground, Options, Prices, Progress};
 use harbor_region::{ModemKind, NodeKind, Region, Survey};
-use harbor_setup::Spectrum;
+use harbor_setup::{Spectrum, unlawful};
 use indicatif::{ProgressBar, ProgressStyle};
 
+use crate::files;
 use crate::modem_args::one_of;
 use crate::output::{complain, say, warn};
 use crate::region::{kilometres, write_new};
@@ -155,13 +156,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         "the page's name must end in .html"
     );
     check_writable(&path)?;
+    files::spare_all_but_pages(&path)?;
     if let Some(planned) = &args.write {
         ensure!(!planned.exists(), "{} exists, and a region file is never overwritten", planned.display());
         check_writable(planned)?;
     }
+    let breaches = if args.afresh { Vec::new() } else { unlawful(&survey) };
+    ensure!(
+        breaches.is_empty() || args.write.is_none(),
+        "{}\nCorrect that, or lay the channels out anew with --afresh",
+        breaches.join("\nerror: ")
+    );
+    breaches.iter().for_each(warn);
     // The lab's tuning, which --modem gives to untuned channels, says nothing of the region's band.
-    let spectrum =
-        Spectrum::of(&survey.region, &args.frequencies, args.fill_band).map_err(anyhow::Error::msg)?;
+    let spectrum = Spectrum::of(&survey, &args.frequencies, args.fill_band).map_err(anyhow::Error::msg)?;
     let spectrum = spectrum.filter(|_| is_tuned);
     ensure!(
         spectrum.is_some() || !args.afresh && args.frequencies.is_empty(),
@@ -204,15 +212,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     say!("That took {} s. The page is {}", began.elapsed().as_secs(), path.display())?;
     match &args.write {
         Some(path) => {
-            let region = findings.region();
-            let pairs = region.nodes.iter().zip(&findings.ground.survey.region.nodes);
+            let planned = findings.survey();
+            let pairs = planned.region.nodes.iter().zip(&findings.ground.survey.region.nodes);
             let addressed = pairs.filter(|(new, old)| new.site.address != old.site.address).count();
             if addressed > 0 {
                 say!(
                     "It made up an address in 10.20.0.0/16 for {addressed} of the nodes, as their links need one."
                 )?;
             }
-            let planned = Survey { region, ..findings.ground.survey };
             write_new(path, &(PLANNED_HEADER.to_owned() + &planned.to_toml()), &planned)?;
         }
         None if findings.planned.is_some() => {

@@ -8,7 +8,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, bail};
 use harbor_region::input::quoted;
-use harbor_region::{Region, Survey};
+use harbor_region::{Holder, Plan, Region, Role, Survey};
 use harbor_setup::{Audit, Deployment, Overruled, RegionFile, Replaced, Replacement, SignOptions, audit};
 
 pub use self::convert::{kilometres, write_new};
@@ -118,7 +118,7 @@ enum Command {
         region: PathBuf,
         /// The node's name
         name: String,
-        /// The name is a dispatch desk's, which is taken off the list
+        /// The name is a dispatch desk's, whose key is void for good once you sign
         #[arg(long)]
         desk: bool,
         /// The name is an alerter's, who is taken off the list. Their alerts are withdrawn
@@ -151,7 +151,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Command::Validate { region, strict, print } => {
             let survey = Survey::load(&region)?;
-            let audit = audit(&survey.region);
+            let audit = audit(&survey);
             audit.weak_spots.iter().for_each(warn);
             look_over(&audit, false)?;
             if strict && !(audit.warnings.is_empty() && audit.weak_spots.is_empty()) {
@@ -169,8 +169,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             say!("New node keys: {made}. Keep {} private, and back it up.", paths.folder.display())?;
         }
         Command::Sign { paths, allow_unreachable, renumber, keep } => {
-            let region = Region::load(&paths.region)?;
-            let audit = audit(&region);
+            let survey = Survey::load(&paths.region)?;
+            let (audit, Survey { region, revoked, .. }) = (audit(&survey), survey);
             if !audit.weak_spots.is_empty() {
                 warn("there are single points of failure, which `harbor region validate` lists");
             }
@@ -178,8 +178,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             let mut deployment = Deployment::open(&paths.folder)?;
             RegionFile::open(&paths.region)?.check_cards(&deployment.founder())?;
             deployment.vouch_for(&region, &keep)?;
+            deployment.revoke(revoked);
+            let before = deployment.latest().cloned();
             let serial = deployment.sign(region, SignOptions { least_serial, renumber, overrule: false })?;
             say!("Signed plan {serial}. Each node's folder is in {}.", paths.folder.join("nodes").display())?;
+            before.iter().zip(deployment.latest()).for_each(|(old, new)| tell_of_keys(old, new));
             warn_of_branch(deployment.stranded_plan());
         }
         Command::Desk { region, name, card } => {
@@ -241,6 +244,25 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// A slip, such as an older copy of the region file, should show before the plan is published.
+fn tell_of_keys(old: &Plan, new: &Plan) {
+    let names =
+        |holders: Vec<Holder>| holders.iter().map(Holder::to_string).reduce(|all, next| all + ", " + &next);
+    let (void, absent) = old.trusted_beyond(new).partition(|holder| new.voids(holder));
+    if let Some(names) = names(new.trusted_beyond(old).filter(|it| it.role != Role::Node).collect()) {
+        complain(format_args!("Unlike the plan before, it trusts the key that is now listed for {names}."));
+    }
+    if let Some(names) = names(void) {
+        complain(format_args!("It voids for good the key that the plan before had for {names}."));
+    }
+    if let Some(names) = names(absent) {
+        warn(format_args!(
+            "it leaves out the key that the plan before had for {names}. If that is a slip, sign a file that has it. \
+             Only `harbor region revoke` voids a key for good"
+        ));
+    }
 }
 
 fn warn_of_branch(stranded_plan: Option<u64>) {

@@ -1,10 +1,11 @@
 //! The licence-free bands, and what each allows. The figures are from secondary sources.
 
+use std::fmt;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, Tuning};
+use crate::{Antenna, Channel, Tuning};
 
 /// Whose rules a channel is checked against. The plan holds a band as its place here.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,16 +26,53 @@ pub struct Breach {
     pub cause: String,
 }
 
-struct SubBand {
+/// A part of a band. All that one site sends in it shares its limit on duty.
+#[derive(Debug, PartialEq)]
+pub struct SubBand {
     low_hz: u32,
     high_hz: u32,
     least_width_hz: u32,
+    /// What no modem may be set to exceed, whatever its antenna.
     most_dbm: u8,
-    most_duty: f64,
+    power: Power,
+    pub most_duty: f64,
+}
+
+#[derive(Debug, PartialEq)]
+enum Power {
+    /// The limit is on what the antenna radiates, as compared with a dipole.
+    Radiated,
+    /// The limit is on what the modem gives, less any gain beyond `free_dbi`.
+    Conducted { dbm: f64, free_dbi: f64 },
+}
+
+impl SubBand {
+    /// The highest `power_dbm` that is lawful into this antenna. `None` if even 0 is not.
+    pub fn most_dbm_into(&self, antenna: Antenna) -> Option<u8> {
+        let dbm = match self.power {
+            Power::Radiated => f64::from(self.most_dbm) + Antenna::DIPOLE.gain_dbi - antenna.net_dbi(),
+            Power::Conducted { dbm, free_dbi } => dbm - (antenna.net_dbi() - free_dbi).max(0.0),
+        };
+        // A sum of decimal fractions may fall just short of a whole number.
+        u8::try_from((dbm + 1e-9).floor() as i64).ok().map(|dbm| dbm.min(self.most_dbm))
+    }
+}
+
+impl fmt::Display for SubBand {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        write!(out, "{} MHz", span(self.low_hz, self.high_hz))
+    }
 }
 
 const fn european(low_khz: u32, high_khz: u32, most_dbm: u8, most_duty: f64) -> SubBand {
-    SubBand { low_hz: 1000 * low_khz, high_hz: 1000 * high_khz, least_width_hz: 0, most_dbm, most_duty }
+    SubBand {
+        low_hz: 1000 * low_khz,
+        high_hz: 1000 * high_khz,
+        least_width_hz: 0,
+        most_dbm,
+        power: Power::Radiated,
+        most_duty,
+    }
 }
 
 const EU868: [SubBand; 6] = [
@@ -51,6 +89,8 @@ const US915: [SubBand; 1] = [SubBand {
     high_hz: 928_000_000,
     least_width_hz: 500_000,
     most_dbm: 30,
+    // The limit of 8 dBm in any 3 kHz comes first. LoRa at 500 kHz reaches it at 25 to 27 dBm.
+    power: Power::Conducted { dbm: 25.0, free_dbi: 6.0 },
     most_duty: 1.0,
 }];
 const HOUR: Duration = Duration::from_secs(3600);
@@ -112,7 +152,8 @@ impl Band {
         }
     }
 
-    fn part_for(self, tuning: &Tuning) -> Option<&'static SubBand> {
+    /// The sub-band that holds the whole width of this tuning.
+    pub fn part_for(self, tuning: &Tuning) -> Option<&'static SubBand> {
         let (low, high) = edges_hz(tuning);
         self.parts().iter().find(|part| part.low_hz <= low && high <= part.high_hz)
     }

@@ -5,6 +5,7 @@
 //! public keys, islands and heirs. The operator signs a plan into a compact file, and that file
 //! with a [`KeyFile`] is all that a node needs to know of the others.
 
+mod antenna;
 mod band;
 pub mod delta;
 mod desk_key;
@@ -29,7 +30,8 @@ mod survey;
 mod wiring;
 mod write;
 
-pub use band::{Band, Breach};
+pub use antenna::Antenna;
+pub use band::{Band, Breach, SubBand};
 pub use districts::Districts;
 pub use input::FileError;
 pub use key_file::{KeyFile, Roll, SpareFile};

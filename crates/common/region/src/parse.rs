@@ -36,6 +36,10 @@ impl Region {
             "alerter",
             "origin",
             "walk_up_chat",
+            "antenna_dbi",
+            "cable_loss_db",
+            "revoked_desks",
+            "revoked_alerters",
         ])?;
         let node_names = names_in(file, "node", MOST_NUMBERED)?;
         let channel_names = names_in(file, "channel", MOST_NUMBERED)?;
@@ -111,6 +115,8 @@ fn node(
         "residents",
         "dispatch",
         "height_m",
+        "antenna_dbi",
+        "cable_loss_db",
         "range_km",
         "storage_mib",
         "revoked",
@@ -148,7 +154,11 @@ fn node(
 }
 
 fn socket(value: &Value) -> Result<SocketAddr, FileError> {
-    value.text()?.trim().parse().map_err(|_| value.expected("an IP address and port, such as 127.0.0.1:4556"))
+    value
+        .text()?
+        .trim()
+        .parse()
+        .map_err(|_| value.expected("an IP address and port, such as 127.0.0.1:4556 or [::1]:4556"))
 }
 
 pub(crate) fn host_and_port(value: &Value) -> Result<String, FileError> {
@@ -161,7 +171,7 @@ pub(crate) fn host_and_port(value: &Value) -> Result<String, FileError> {
     if is_named || socket(value).is_ok() {
         Ok(text.to_owned())
     } else {
-        Err(value.expected("a host and port, such as hill.example.org:4556"))
+        Err(value.expected("a host and port, such as hill.example.org:4556 or [fd20::5]:4556"))
     }
 }
 

@@ -1,9 +1,9 @@
-//! What the planner wants to know of a site, and nodes never do.
+//! What the operator's tools want to know of a site, and nodes never do.
 
 use std::ops::RangeInclusive;
 
 use crate::input::{Fields, FileError, Value, same_word};
-use crate::{NodeId, Survey};
+use crate::{Antenna, NodeId, Survey};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Premises {
@@ -13,6 +13,8 @@ pub struct Premises {
     pub height_m: Option<f64>,
     /// How far it hears an ordinary site, at the band's default tuning.
     pub range_km: Option<f64>,
+    /// Of several, the one with the most gain.
+    pub antenna: Option<Antenna>,
 }
 
 impl Premises {
@@ -20,13 +22,14 @@ impl Premises {
     pub const HEIGHTS_M: RangeInclusive<f64> = 0.0..=9000.0;
     pub const RANGES_KM: RangeInclusive<f64> = 0.0..=1000.0;
 
-    pub(crate) fn read(fields: Fields) -> Result<Self, FileError> {
+    pub(crate) fn read<'v, 'a>(fields: Fields<'v, 'a>, file: Fields<'v, 'a>) -> Result<Self, FileError> {
         let is_dispatch = fields.optional("dispatch", Value::flag)?.unwrap_or(false);
         if is_dispatch && same_word(fields.require("kind")?.text()?, "relay") {
             return Err(fields.require("dispatch")?.error("a relay only forwards, so no desk can be there"));
         }
         Ok(Self {
             is_dispatch,
+            antenna: Antenna::read(fields, file)?,
             height_m: fields.optional("height_m", |value| value.number(Self::HEIGHTS_M))?,
             range_km: fields.optional("range_km", |value| value.number(Self::RANGES_KM))?,
         })

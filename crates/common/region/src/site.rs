@@ -1,6 +1,6 @@
 //! A node's real addresses and modems. The lab ignores them, and supplies its own.
 
-use std::net::SocketAddr;
+use std::net::{Ipv6Addr, SocketAddr, SocketAddrV6};
 
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,18 @@ pub struct Site {
     /// Where it serves its status and metrics.
     pub status: Option<SocketAddr>,
     pub modems: Vec<Modem>,
+}
+
+impl Site {
+    /// A listener on every interface is dialled at the host of `address`. If that is IPv6, `0.0.0.0` would not hear it.
+    pub fn widened(&self, listener: SocketAddr) -> SocketAddr {
+        let is_ipv6 = self.address.as_ref().is_some_and(|address| address.parse::<SocketAddrV6>().is_ok());
+        if is_ipv6 && listener.ip().is_unspecified() {
+            (Ipv6Addr::UNSPECIFIED, listener.port()).into()
+        } else {
+            listener
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use crate::input::{self, Fields, FileError, Value};
-use crate::{Axis, Position, Premises, Region};
+use crate::{Antenna, Axis, Position, Premises, Region, Role, desk_key};
 
 /// Room for the most nodes and links that a region may have, with comments.
 pub const LARGEST_REGION_MIB: u64 = 32;
@@ -23,7 +23,12 @@ pub struct Survey {
     pub premises: Vec<Premises>,
     /// Those from which desks and alerters were listed, by their keys. `sign` checks them.
     pub cards: BTreeMap<[u8; 32], String>,
+    /// The keys of desks and alerters that are void for good.
+    pub revoked: Vec<(Role, [u8; 32])>,
 }
+
+pub(crate) const REVOKED_LISTS: [(&str, Role); 2] =
+    [("revoked_desks", Role::Desk), ("revoked_alerters", Role::Alerter)];
 
 impl From<Region> for Survey {
     fn from(region: Region) -> Self {
@@ -38,7 +43,8 @@ impl Survey {
     }
 
     pub fn parse(text: &str) -> Result<Self, FileError> {
-        let root = Value::from_toml(text)?;
+        let text = input::plain_spaces(text);
+        let root = Value::from_toml(&text)?;
         let region = Region::read(&root)?;
         let (file, mut positions) = (root.fields()?, Vec::new());
         let is_on_earth = file.each("node", |table| position(table.fields()?))?.iter().any(Option::is_some);
@@ -60,7 +66,12 @@ impl Survey {
             }
             fields.optional("residents", |value| Ok(value.whole(0..=MOST_RESIDENTS.into())? as u32))
         })?;
-        let premises = file.each("node", |table| Premises::read(table.fields()?))?;
+        Antenna::read(file, file)?;
+        let premises = file.each("node", |table| Premises::read(table.fields()?, file))?;
+        let mut revoked = Vec::new();
+        for (list, role) in REVOKED_LISTS {
+            revoked.extend(file.each(list, |key| Ok((role, desk_key::read(key, role.word())?)))?);
+        }
         let mut cards = BTreeMap::new();
         let alerters = Vec::from_iter(region.alerters.iter().map(|alerter| alerter.key));
         // Of one who is both, the desk's card is kept, as its home matters.
@@ -71,7 +82,7 @@ impl Survey {
             })?;
             cards.extend(keys.into_iter().zip(found).filter_map(|(key, card)| Some((key, card?))));
         }
-        Ok(Self { premises, cards, ..Self::new(region, positions, residents) })
+        Ok(Self { premises, cards, revoked, ..Self::new(region, positions, residents) })
     }
 
     /// Puts the nodes on a grid whose origin is the first, as that one is never moved or removed.
@@ -81,7 +92,7 @@ impl Survey {
             [node.x_km, node.y_km] = position.on_grid(positions[0]);
         }
         let premises = vec![Premises::default(); region.nodes.len()];
-        Self { premises, region, positions, residents, cards: BTreeMap::new() }
+        Self { premises, region, positions, residents, cards: BTreeMap::new(), revoked: Vec::new() }
     }
 }
 

@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use toml::Value;
 
+use crate::survey::REVOKED_LISTS;
+use crate::{Antenna, Position, Premises, Survey};
 use crate::{Band, Channel, Dialect, Link, Medium, Modem, Node, NodeId, NodeKind, Port, Region, Tuning};
-use crate::{Position, Premises, Survey};
 
 /// The word for a meaning, in a table of words that has one for each.
 pub fn word_for<T: PartialEq>(words: &[(&'static str, T)], meaning: T) -> &'static str {
@@ -31,8 +32,20 @@ impl Survey {
         if region.bars_walk_up_chat {
             out.put("walk_up_chat", false);
         }
+        for (list, role) in REVOKED_LISTS {
+            let keys =
+                Vec::from_iter(self.revoked.iter().filter(|it| it.0 == role).map(|it| hex::encode(it.1)));
+            if !keys.is_empty() {
+                out.put(list, keys);
+            }
+        }
+        let first = self.premises.first().and_then(|site| site.antenna);
+        let common = first.filter(|_| self.premises.iter().all(|site| site.antenna == first));
+        out.antenna(common);
         for (index, node) in region.nodes.iter().enumerate() {
-            out.node(node, self.positions.get(index), self.residents[index], self.premises[index]);
+            let mut premises = self.premises[index];
+            premises.antenna.take_if(|_| common.is_some());
+            out.node(node, self.positions.get(index), self.residents[index], premises);
         }
         region.links.iter().for_each(|link| out.link(link));
         region.channels.iter().for_each(|channel| out.channel(channel));
@@ -102,6 +115,7 @@ impl<'a> Writer<'a> {
         }
         premises.height_m.into_iter().for_each(|metres| self.number("height_m", metres));
         premises.range_km.into_iter().for_each(|km| self.number("range_km", km));
+        self.antenna(premises.antenna);
         self.number("storage_mib", node.storage_bytes as f64 / f64::from(1 << 20));
         if node.revoked {
             self.put("revoked", true);
@@ -116,6 +130,13 @@ impl<'a> Writer<'a> {
             }
         }
         site.modems.iter().for_each(|modem| self.modem(modem));
+    }
+
+    fn antenna(&mut self, antenna: Option<Antenna>) {
+        if let Some(Antenna { gain_dbi, cable_loss_db }) = antenna {
+            self.number("antenna_dbi", gain_dbi);
+            self.number("cable_loss_db", cable_loss_db);
+        }
     }
 
     fn modem(&mut self, modem: &Modem) {

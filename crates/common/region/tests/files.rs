@@ -156,3 +156,12 @@ proptest! {
         prop_assert!(Plan::open(&bytes, &key_file().operator).is_err());
     }
 }
+
+#[test]
+fn a_no_break_space_is_a_space_unless_it_is_in_quotes() {
+    let clean = "name = \"St~Ives\" # ours\n [[node]]\n name = 'a'\nkind = 'relay'\nstorage_mib = 9 \n";
+    let [clean, pasted] = [clean.into(), clean.replace(' ', "\u{a0}")]
+        .map(|text: String| Region::parse(&text.replace('~', "\u{a0}")));
+    assert_eq!(pasted, clean);
+    assert_eq!(pasted.unwrap().name, "St\u{a0}Ives");
+}

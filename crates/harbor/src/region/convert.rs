@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use harbor_region::{Band, ModemKind, Position, Survey};
+use harbor_region::{Antenna, Band, ModemKind, Position, Survey};
 use harbor_setup::{Encoding, ImportOptions, audit, on_loopback, to_geojson};
 
 use super::counts;
@@ -13,7 +13,7 @@ use crate::output::{self, say, warn};
 const TUNED_MODEMS: [(&str, ModemKind); 3] =
     [("sx1262", ModemKind::Sx1262), ("meshcore", ModemKind::MeshCore), ("rnode", ModemKind::RNode)];
 const IMPORT_HEADER: &str = "# Drafted by `harbor region import`. This file is now the one to edit.\n\
-    # Storage, rates, losses, radio range and the modems' ports are assumed, so check them on site.\n";
+    # Storage, rates, losses, antennas, radio range and the modems' ports are assumed, so check them on site.\n";
 const LOOPBACK_HEADER: &str =
     "# A copy to practise on, from `harbor region loopback`. Everything is on this machine.\n";
 
@@ -38,6 +38,12 @@ pub struct ImportArgs {
     /// How far one radio hears another, at the band's default tuning
     #[arg(long, value_name = "KM", default_value_t = 6.0, value_parser = kilometres)]
     range_km: f64,
+    /// The gain of each antenna that the list doesn't state. The channels' power is lawful with it
+    #[arg(long, value_name = "DBI", default_value_t = Antenna::USUAL.gain_dbi, allow_hyphen_values = true)]
+    antenna_dbi: f64,
+    /// What its cable loses
+    #[arg(long, value_name = "DB", default_value_t = Antenna::USUAL.cable_loss_db)]
+    cable_loss_db: f64,
     /// If the list states no Wi-Fi links, join gateways that are this near; 0 joins none
     #[arg(long, value_name = "KM", default_value_t = 1.0, value_parser = kilometres)]
     wifi_km: f64,
@@ -82,12 +88,16 @@ pub fn import(args: ImportArgs) -> anyhow::Result<()> {
     let ImportArgs { band, modem, range_km, wifi_km, encoding, .. } = args;
     let other = args.frequency_hz.zip(args.duty);
     ensure!(other.is_none() || band == Band::Other, "--frequency-hz and --duty are only for --band other");
+    let antenna = Antenna { gain_dbi: args.antenna_dbi, cable_loss_db: args.cable_loss_db };
+    let is_real =
+        Antenna::GAINS_DBI.contains(&antenna.gain_dbi) && Antenna::LOSSES_DB.contains(&antenna.cable_loss_db);
+    ensure!(is_real, "no real antenna has {antenna}");
     let imported = harbor_setup::import(
         &args.sites,
-        &ImportOptions { band, modem, other, range_km, wifi_km, encoding },
+        &ImportOptions { band, modem, other, antenna, range_km, wifi_km, encoding },
     )?;
     imported.notes.iter().for_each(warn);
-    if let Some(complaint) = audit(&imported.survey.region).unreachable {
+    if let Some(complaint) = audit(&imported.survey).unreachable {
         warn(format_args!(
             "with radios that carry {range_km} km, {complaint}; `harbor plan --write` designs a network that does"
         ));
@@ -117,6 +127,7 @@ pub fn loopback(args: LoopbackArgs) -> anyhow::Result<()> {
     survey.region = on_loopback(survey.region, args.port).context("there are too few ports above --port")?;
     // The copy is signed with another key, to which they would be another region's.
     survey.cards.clear();
+    survey.revoked.clear();
     write_new(&args.copy, &(LOOPBACK_HEADER.to_owned() + &survey.to_toml()), &survey)
 }
 

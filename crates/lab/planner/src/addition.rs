@@ -1,7 +1,7 @@
 //! What an operator could buy next.
 
-use harbor_region::{Channel, ChannelId, Link, Medium, NodeId, Region};
-use harbor_setup::{most_modems, on_free_frequency};
+use harbor_region::{Antenna, Channel, ChannelId, Link, Medium, NodeId, Region};
+use harbor_setup::{excesses, most_modems, on_free_frequency};
 
 use crate::Ground;
 
@@ -36,13 +36,14 @@ impl Addition {
     }
 
     /// The region with it, at the end of its list as a running network needs. `None` if it is there
-    /// already, or there is no frequency or port for it.
+    /// already, or there is no frequency or port for it, or the radio rules forbid it.
     pub fn added_to(self, region: &Region, ground: &Ground) -> Option<Region> {
         let (mut grown, ends) = (region.clone(), self.ends());
         let has_room = |site: &NodeId| {
             let count = region.channels.iter().filter(|channel| channel.members.contains(site)).count();
             ground.spectrum.as_ref().is_none_or(|spectrum| count < most_modems(spectrum.modem()))
         };
+        let antenna = |site: NodeId| ground.survey.premises[site.index()].antenna;
         match self {
             Self::Wifi(_) => {
                 let (island_of, _) = region.components(Link::is_lasting);
@@ -53,7 +54,7 @@ impl Addition {
                 ends.iter().all(has_room).then_some(())?;
                 grown.channels.push(match &ground.spectrum {
                     Some(spectrum) => spectrum.trunk(region, ends, ground.stretch(ends))?,
-                    None => trunk_like_its_neighbour(region, ends)?,
+                    None => trunk_like_its_neighbour(region, ends, Antenna::strongest(ends.map(antenna)))?,
                 });
             }
             Self::Modem { node, channel, .. } => {
@@ -61,7 +62,8 @@ impl Addition {
                 (has_room(&node) && !members.contains(&node)).then(|| members.push(node))?;
             }
         }
-        Some(grown)
+        let count = |region, site| excesses(region, site, antenna(site)).len();
+        ends.iter().all(|&end| count(&grown, end) <= count(region, end)).then_some(grown)
     }
 
     pub fn describe(self, region: &Region) -> String {
@@ -78,11 +80,12 @@ impl Addition {
 }
 
 /// Where nothing is known of tunings, a trunk has the settings of a channel at one of its ends.
-fn trunk_like_its_neighbour(region: &Region, ends: [NodeId; 2]) -> Option<Channel> {
+fn trunk_like_its_neighbour(region: &Region, ends: [NodeId; 2], antenna: Antenna) -> Option<Channel> {
     let local = region.channels.iter().find(|channel| ends.iter().any(|end| channel.members.contains(end)));
     let like = local.or(region.channels.first())?.clone();
     on_free_frequency(
         region,
         Channel { name: region.unused_name(ends), range_km: None, members: ends.into(), ..like },
+        antenna,
     )
 }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use harbor_draw::words::counted;
-use harbor_region::{Channel, NodeId, NodeKind, Region};
+use harbor_region::{Antenna, Channel, NodeId, NodeKind, Region, Survey};
 use harbor_setup::{Isolation, add_addresses, add_modems, fill_in, groups_without_fiber};
 
 use crate::design::{Ladder, design};
@@ -15,8 +15,8 @@ use crate::losses::{self, Loss};
 use crate::model::Demand;
 use crate::spares::{self, Spare};
 use crate::storm::Storm;
-use crate::trial::{Bench, PROGRESS_STEPS, Trial, Variant, Waits, join};
-use crate::{Ground, Progress, Watcher};
+use crate::trial::{Bench, PROGRESS_STEPS, Trial, Variant, join};
+use crate::{Ground, Progress, Waits, Watcher};
 
 /// A simulation of either size takes about a minute. A larger one is shortened to fit.
 const NODE_HOURS_A_TRIAL: f64 = 375.0;
@@ -91,6 +91,29 @@ impl Findings {
         }
         region
     }
+
+    /// The file to write. A site that gets a modem, and states no antenna, has the one that is in the list of parts.
+    pub fn survey(&self) -> Survey {
+        let mut survey = Survey { region: self.region(), ..self.ground.survey.clone() };
+        for (index, channel) in survey.region.channels.iter().enumerate() {
+            let old = self.ground.region().channels.get(index).filter(|_| !self.is_designed());
+            for site in
+                channel.members.iter().filter(|site| old.is_none_or(|old| !old.members.contains(site)))
+            {
+                survey.premises[site.index()].antenna.get_or_insert(Antenna::USUAL);
+            }
+        }
+        survey
+    }
+
+    /// Whether the plan replaces the region's channels.
+    pub(crate) fn is_designed(&self) -> bool {
+        matches!(self.planned, Some(Planned { method: Method::Designed(_), .. }))
+    }
+
+    pub(crate) fn is_of_draft(&self) -> bool {
+        self.ground.spectrum.is_some() && is_draft(&self.ground)
+    }
 }
 
 impl Assessment {
@@ -107,7 +130,7 @@ impl Assessment {
 
 pub fn plan(ground: Ground, watcher: &Watcher) -> anyhow::Result<Findings> {
     watcher(Progress::Stage("Making up the residents and their messages".into()));
-    let (storm, jobs) = (Storm::on(&ground)?, ground.options.jobs.get());
+    let (storm, jobs) = (Storm::on(&ground, ground.options.seed)?, ground.options.jobs.get());
     let shortening = ground.options.shortening.map_or_else(|| fitting_shortening(&ground), u32::from);
     let whole = Bench { ground: &ground, storm: &storm, watcher, jobs: &|| jobs };
     let (short, demand) = (Bench { storm: &storm.shortened(shortening), ..whole }, storm.demand());

@@ -13,9 +13,11 @@ const MARGIN: f64 = 0.75;
 impl Waits {
     /// The worst of the three waits, as a multiple of what the test allows.
     pub fn strain(&self) -> f64 {
-        (self.emergency_p99_s / EMERGENCY_P99_S)
-            .max(self.text_median_s / TEXT_MEDIAN_S)
-            .max(self.text_p99_s / TEXT_P99_S)
+        (self.emergency_p99_s / EMERGENCY_P99_S).max(self.text_strain())
+    }
+
+    pub(crate) fn text_strain(&self) -> f64 {
+        (self.text_median_s / TEXT_MEDIAN_S).max(self.text_p99_s / TEXT_P99_S)
     }
 
     pub fn passes(&self) -> bool {

@@ -6,7 +6,8 @@ use harbor_region::Region;
 use harbor_setup::groups_without_fiber;
 
 use crate::model::Demand;
-use crate::trial::{Bench, Trial, Variant, Waits};
+use crate::trial::{Bench, Trial, Variant};
+use crate::waits::Waits;
 use crate::{Addition, Ground, Progress, candidates};
 
 /// It is the same on any machine, so the findings are too.

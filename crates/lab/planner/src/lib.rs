@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | `findings` | The order of the work, and what comes of it |
 //! | `ground`, `prices`, `goal` | The sites and their reach, what equipment costs, and the test |
-//! | `storm`, `trial` | The people and messages, and the waits that a simulation of them gives |
+//! | `storm`, `trial`, `waits` | The people and messages, and the waits that a simulation of them gives |
 //! | `design` | A whole network, from the places and the demand |
 //! | `growth` | Additions to a built network, one at a time |
 //! | `addition`, `candidates`, [`model`] | What could be added, and the flow model that ranks it |
@@ -31,6 +31,7 @@ mod prices;
 mod spares;
 mod storm;
 mod trial;
+mod waits;
 
 use std::num::NonZero;
 use std::time::Duration;
@@ -43,7 +44,7 @@ pub use losses::{Loss, Outage};
 pub use page::{page, verdict};
 pub use prices::Prices;
 pub use spares::{Risk, Spare};
-pub use trial::Waits;
+pub use waits::Waits;
 
 #[derive(Clone, Debug)]
 pub struct Options {

@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use crate::Ground;
 use crate::model::{Demand, Flow};
-use crate::trial::Waits;
+use crate::waits::Waits;
 
 /// A site whose modems send less than this share of the texts slows nobody by going.
 const LEAST_SENT_SHARE: f64 = 0.002;

@@ -15,12 +15,13 @@ use crate::losses::Outage;
 use crate::{Ground, Options};
 
 /// People write for this long after the cut.
-const WRITING: Duration = Duration::from_hours(1);
+pub const WRITING: Duration = Duration::from_hours(1);
 
 impl Options {
-    /// The trial ends with the cut. So the last text must have had all the time that the test allows it by then.
-    pub(crate) fn played_cut(&self) -> Duration {
-        self.cut.max(self.cut.min(WRITING) + Duration::from_secs_f64(TEXT_P99_S))
+    /// A trial ends with the cut if the last text has had all the time that the test allows it by then. Otherwise the
+    /// fiber returns, and what still waits has the rest of that time.
+    fn settling(&self) -> Duration {
+        (self.cut.min(WRITING) + Duration::from_secs_f64(TEXT_P99_S)).saturating_sub(self.cut)
     }
 }
 
@@ -37,18 +38,19 @@ pub enum Way {
 pub struct Storm {
     whole: Scenario,
     steps: Vec<Step>,
+    pub seed: u64,
     /// How many times shorter than the real storm this one is.
     pub shortening: u32,
 }
 
 impl Storm {
-    pub fn on(ground: &Ground) -> anyhow::Result<Self> {
+    pub fn on(ground: &Ground, seed: u64) -> anyhow::Result<Self> {
         let (desks, Ground { residents, options, .. }) = (ground.survey.dispatch_sites(), ground);
-        let cut = options.played_cut();
-        let whole = storm_on(ground.region().clone(), residents, &desks, cut, Duration::ZERO, options.seed)?;
+        let whole =
+            storm_on(ground.region().clone(), residents, &desks, options.cut, options.settling(), seed)?;
         let mut steps: Vec<_> = whole.timeline()?.collect::<Result<_, _>>()?;
         steps.retain(|step| !matches!(step.action, Action::Send(_)) || step.at < BURST.start + options.cut);
-        Ok(Self { steps, whole, shortening: 1 })
+        Ok(Self { steps, whole, seed, shortening: 1 })
     }
 
     /// The storm at the same rates for a fraction of the time: one conversation in `times`, on a clock
@@ -64,7 +66,12 @@ impl Storm {
                 (_, Some(since_cut)) => Some(Step { at: BURST.start + since_cut / times, ..step.clone() }),
                 (_, None) => Some(step.clone()),
             });
-        Self { whole: self.whole.clone(), steps: steps.collect(), shortening: self.shortening * times }
+        Self {
+            whole: self.whole.clone(),
+            steps: steps.collect(),
+            seed: self.seed,
+            shortening: self.shortening * times,
+        }
     }
 
     fn homes(&self, message: &Message) -> [NodeId; 2] {

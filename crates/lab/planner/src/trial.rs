@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
 
 use anyhow::Context;
-use harbor_bundle::Class;
 use harbor_check::Figures;
 use harbor_generate::BURST;
 use harbor_region::Region;
@@ -13,12 +13,17 @@ use harbor_scenario::Summary;
 use harbor_sim::Tap;
 
 use crate::losses::Outage;
-use crate::storm::{Storm, Way};
+use crate::storm::{Storm, WRITING, Way};
+use crate::waits::{Sample, Waits};
 use crate::{Ground, Progress, Watcher};
 
-/// In the score, an emergency's wait counts as that of this many texts.
-const EMERGENCY_WEIGHT: f64 = 20.0;
 pub const PROGRESS_STEPS: f64 = 1000.0;
+/// The further storms are the same for every seed, so that what chance is left in a verdict hardly turns on it.
+const FIRST_FURTHER_SEED: u64 = 1 << 63;
+/// A verdict that is still open after so many storms, or after those of so many residents in all, is too near to settle.
+const MOST_STORMS: u64 = 32;
+const MOST_RESIDENTS_PLAYED: u64 = 100_000;
+const DRAINING: Duration = Duration::from_mins(10);
 
 pub struct Variant {
     pub region: Region,
@@ -30,23 +35,6 @@ pub struct Trial {
     pub summary: Summary,
     pub figures: Figures,
     pub waits: Waits,
-}
-
-/// The percentiles are of the messages that go by radio. One that never came has waited for ever.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Waits {
-    pub emergency_p99_s: f64,
-    pub text_median_s: f64,
-    pub text_p99_s: f64,
-    /// The share of all texts and emergencies that go by radio.
-    pub radio_share: f64,
-    /// Not shown when the fiber returns, with those that only the fiber could carry.
-    pub unshown_texts: usize,
-    /// The same, with those that the sender's node turned away.
-    pub unshown_photos: usize,
-    /// The mean by which variants are ranked. It is over all texts and emergencies, so that variants
-    /// compare: one that stays on its island waits for no time, and one that never came for the whole cut.
-    pub score_s: f64,
 }
 
 #[derive(Clone, Copy)]
@@ -88,75 +76,55 @@ impl Bench<'_> {
         trials.into_iter().map(|trial| trial.1).collect()
     }
 
-    /// `report` is told of progress, in steps of a thousandth.
+    /// `report` is told of progress, in steps of a thousandth. Where few messages go by radio, one storm can't tell
+    /// whether 99 in 100 are in time, so the waits are those of as many storms as that takes.
     pub(crate) fn play(&self, variant: &Variant, report: &dyn Fn(u64)) -> anyhow::Result<Trial> {
+        let mut sample = Sample::new(self.ground.options.cut, self.storm.shortening);
+        let (summary, figures) = self.play_once(variant, None, &mut sample, report)?;
+        let is_judged = self.storm.shortening == 1 && variant.outage.is_none();
+        let most =
+            if is_judged { MOST_STORMS.min(MOST_RESIDENTS_PLAYED / self.ground.population()) } else { 1 };
+        while sample.wants_more(most as usize) {
+            let Waits { storms, text_p99_s, .. } = sample.waits();
+            let storm = &Storm::on(self.ground, FIRST_FURTHER_SEED + storms as u64)?;
+            // Once the texts are through, only the nodes' chatter and the photos are left.
+            let until =
+                (2.0 * text_p99_s < DRAINING.as_secs_f64()).then_some(BURST.start + WRITING + DRAINING);
+            Bench { storm, ..*self }.play_once(variant, until, &mut sample, &|_| {})?;
+        }
+        Ok(Trial { summary, figures, waits: sample.waits() })
+    }
+
+    fn play_once(
+        &self,
+        variant: &Variant,
+        until: Option<Duration>,
+        sample: &mut Sample,
+        report: &dyn Fn(u64),
+    ) -> anyhow::Result<(Summary, Figures)> {
         let scenario = self.storm.scenario(&variant.region, variant.outage);
-        let (cut_s, times) =
-            (self.ground.options.played_cut().as_secs_f64(), f64::from(self.storm.shortening));
-        let mut meter = Meter { end_s: cut_s / times, steps: 0, report };
+        let end_s = self.ground.options.cut.as_secs_f64() / f64::from(self.storm.shortening);
+        let mut meter = Meter { end_s, steps: 0, report };
         let (way, mut sent) = (self.storm.way(&variant.region, variant.outage), BTreeMap::new());
         self.storm
             .messages()
             .for_each(|message| *sent.entry((message.class, way(message))).or_insert(0) += 1);
         // With no mail to play, hours of the nodes' own chatter would show nothing.
-        let until = sent.keys().all(|&(_, way)| way != Way::Radio).then_some(BURST.start);
-        let options = harbor_sim::Options { seed: self.ground.options.seed, until, ..Default::default() };
+        let until = sent.keys().all(|&(_, way)| way != Way::Radio).then_some(BURST.start).or(until);
+        let options = harbor_sim::Options { seed: self.storm.seed, until, ..Default::default() };
         let played = harbor_sim::play(&scenario, &options, &mut meter).context("the simulation failed")?;
         meter.reach(1.0);
         let figures =
             harbor_check::check(&scenario, &played.history, &played.summary, Default::default())?.figures;
 
-        let waits =
-            Waits::of(&figures, |class, way| sent.get(&(class, way)).copied().unwrap_or(0), cut_s, times);
-        Ok(Trial { summary: played.summary, figures, waits })
+        sample.add(&figures.trips, sent);
+        Ok((played.summary, figures))
     }
 }
 
 /// A panic on the thread becomes the caller's.
 pub fn join<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-impl Waits {
-    /// `sent` counts the messages of a storm that is `times` times shorter than the real one.
-    fn of(figures: &Figures, sent: impl Fn(Class, Way) -> usize, cut_s: f64, times: f64) -> Self {
-        let [emergencies_s, texts_s, photos_s] =
-            [Class::Emergency, Class::Normal, Class::Bulk].map(|class| {
-                // An emergency passes the queues, so a shorter storm leaves its wait as it is.
-                let stretch = if class == Class::Emergency { 1.0 } else { times };
-                let trips = figures.trips.iter().filter(|trip| trip.class == class);
-                let mut waits_s: Vec<_> = trips.map(|trip| stretch * f64::from(trip.wait_s)).collect();
-                // The checker has no wait for what was refused.
-                waits_s.resize(sent(class, Way::Radio), f64::INFINITY);
-                waits_s.sort_by(f64::total_cmp);
-                waits_s
-            });
-        let percentile = |waits_s: &[f64], percent: usize| {
-            (waits_s.len() * percent).div_ceil(100).checked_sub(1).map_or(0.0, |rank| waits_s[rank])
-        };
-        let unshown = |class, waits_s: &[f64]| {
-            (sent(class, Way::Severed) + waits_s.iter().filter(|wait_s| wait_s.is_infinite()).count())
-                * times as usize
-        };
-        let sum_s = |class, waits_s: &[f64]| {
-            cut_s * sent(class, Way::Severed) as f64
-                + waits_s.iter().map(|wait_s| wait_s.min(cut_s)).sum::<f64>()
-        };
-        let [emergencies, texts] = [Class::Emergency, Class::Normal].map(|class| {
-            (sent(class, Way::Local) + sent(class, Way::Radio) + sent(class, Way::Severed)) as f64
-        });
-        Self {
-            emergency_p99_s: percentile(&emergencies_s, 99),
-            text_median_s: percentile(&texts_s, 50),
-            text_p99_s: percentile(&texts_s, 99),
-            radio_share: (emergencies_s.len() + texts_s.len()) as f64 / (emergencies + texts).max(1.0),
-            unshown_texts: unshown(Class::Emergency, &emergencies_s) + unshown(Class::Normal, &texts_s),
-            unshown_photos: unshown(Class::Bulk, &photos_s),
-            score_s: (EMERGENCY_WEIGHT * sum_s(Class::Emergency, &emergencies_s)
-                + sum_s(Class::Normal, &texts_s))
-                / (EMERGENCY_WEIGHT * emergencies + texts).max(1.0),
-        }
-    }
 }
 
 struct Meter<'a> {

@@ -69,7 +69,7 @@ impl Default for Listen {
 /// Where the plan has a node listen for links. That is beyond loopback only on an IP address that the operator wrote down.
 pub fn links_listener(site: &Site) -> SocketAddr {
     let address = site.address.as_deref().unwrap_or_default();
-    site.listen.or_else(|| address.parse().ok()).unwrap_or_else(|| {
+    site.listen.map(|listen| site.widened(listen)).or_else(|| address.parse().ok()).unwrap_or_else(|| {
         let (default, port) = (Listen::default().links, address.rsplit_once(':'));
         SocketAddr::new(default.ip(), port.and_then(|(_, port)| port.parse().ok()).unwrap_or(default.port()))
     })
@@ -145,7 +145,10 @@ impl Clock {
 impl Config {
     /// Reads the file, and resolves its relative paths.
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let parse = |text: &str| toml::from_str(text).map_err(|error| FileError::of_toml(text, &error));
+        let parse = |text: &str| {
+            let text = input::plain_spaces(text);
+            toml::from_str(&text).map_err(|error| FileError::of_toml(&text, &error))
+        };
         let mut config: Self = input::load(path, LARGEST_FILE_MIB, parse)?;
         let folder = path.parent().unwrap_or(Path::new(""));
         for path in [&mut config.region, &mut config.key, &mut config.data] {

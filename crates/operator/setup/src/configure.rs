@@ -1,6 +1,9 @@
 //! Works out one node's configuration from the addresses and modems in the region file.
 
+use std::path::{Path, PathBuf};
+
 use harbor_config::{self as config, Config, Listen};
+use harbor_region::input::{self, Value};
 use harbor_region::{Modem, NodeId, Plan, Site};
 
 pub(crate) const PLAN_FILE: &str = "region.plan";
@@ -27,8 +30,16 @@ pub(crate) fn configure(plan: &Plan, node: NodeId) -> Config {
     }
 }
 
+/// As an earlier configuration states it. A node that lost this setting would start without its mail.
+pub(crate) fn data_folder(config: &Path) -> Option<PathBuf> {
+    let read = |text: &str| {
+        Ok(Value::from_toml(&input::plain_spaces(text))?.fields()?.require("data")?.text()?.into())
+    };
+    input::load(config, harbor_region::LARGEST_REGION_MIB, read).ok()
+}
+
 pub(crate) fn listeners(site: &Site) -> Listen {
     let defaults = Listen::default();
     let (apps, status) = (site.apps.unwrap_or(defaults.apps), site.status.unwrap_or(defaults.status));
-    Listen { links: config::links_listener(site), apps, status }
+    Listen { links: config::links_listener(site), apps: site.widened(apps), status }
 }

@@ -10,11 +10,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use harbor_region::input::quoted;
-use harbor_region::{NodeId, OperatorId, OperatorKey, Plan, Region};
+use harbor_region::{NodeId, OperatorId, OperatorKey, Plan, Region, Role};
 
 pub use self::overruling::Overruled;
 pub use self::replacement::{Replaced, Replacement};
-use crate::configure::{PLAN_FILE, configure};
+use crate::configure::{PLAN_FILE, configure, data_folder};
 
 const OPERATOR_FILE: &str = "operator.key";
 /// The plan that this folder signed last, which differs from its latest once a newer one has been copied in.
@@ -27,8 +27,7 @@ const ROLL_FILE: &str = "own.keys";
 const BRANCH_FILE: &str = "branch.plan";
 const CONFIG_FILE: &str = "node.toml";
 const UNIT_FILE: &str = "harbor-node.service";
-const CONFIG_HEADER: &str =
-    "# `harbor region sign` writes this file anew each time. Make changes in the region file.\n";
+const CONFIG_HEADER: &str = "# `harbor region sign` writes this file anew each time, and keeps only `data`. Make other changes in the region file.\n";
 
 const NEVER_AGAIN: &str =
     "Such a key is never trusted again: take it off the list, or list the card of a new identity";
@@ -42,6 +41,8 @@ pub struct Deployment {
     signed_here: Option<Plan>,
     /// The nodes about whose keys a plan that was copied in is right.
     vouched: Vec<String>,
+    /// The keys of desks and alerters that the next plan voids.
+    revoked: Vec<(Role, [u8; 32])>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -81,7 +82,14 @@ impl Deployment {
             key.display()
         );
         let signed_here = latest.as_ref().and_then(|latest| signed_here(folder, latest));
-        Ok(Self { folder: folder.to_owned(), operator, latest, signed_here, vouched: Vec::new() })
+        Ok(Self {
+            folder: folder.to_owned(),
+            operator,
+            latest,
+            signed_here,
+            vouched: Vec::new(),
+            revoked: Vec::new(),
+        })
     }
 
     pub fn founder(&self) -> OperatorId {
@@ -101,6 +109,15 @@ impl Deployment {
 
     pub fn node_folder(&self, name: &str) -> PathBuf {
         self.folder.join("nodes").join(harbor_config::folder_name(name))
+    }
+
+    pub fn latest(&self) -> Option<&Plan> {
+        self.latest.as_ref()
+    }
+
+    /// Has the next plan void these keys for good. Any other desk or alerter that it leaves out may be listed again.
+    pub fn revoke(&mut self, keys: impl IntoIterator<Item = (Role, [u8; 32])>) {
+        self.revoked.extend(keys);
     }
 
     /// Signs the region, and brings every node's folder up to date. Returns the plan's serial.
@@ -125,6 +142,7 @@ impl Deployment {
         let spent =
             earlier().map(|it| it.serial).filter(|&serial| serial < plan.succession.serials().end).max();
         plan.serial = (spent.unwrap_or(0) + 1).max(least_serial);
+        self.revoked.iter().for_each(|(role, key)| plan.retire(*role, key));
         plan.follow(earlier());
         if let Some((own, latest)) = self.signed_here.as_ref().zip(self.latest.as_ref()) {
             plan.follow_gap(own, latest);
@@ -179,7 +197,9 @@ impl Deployment {
             return Ok(());
         }
         write_private(&folder.join(PLAN_FILE), signed)?;
-        write_private(&folder.join(CONFIG_FILE), CONFIG_HEADER.to_owned() + &configure(plan, id).to_toml()?)?;
+        let (path, mut config) = (folder.join(CONFIG_FILE), configure(plan, id));
+        config.data = data_folder(&path).unwrap_or(config.data);
+        write_private(&path, CONFIG_HEADER.to_owned() + &config.to_toml()?)?;
         write_private(&folder.join(UNIT_FILE), include_str!("../harbor-node.service"))
     }
 }

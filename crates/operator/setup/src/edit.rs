@@ -19,7 +19,7 @@ pub struct RegionFile<'a> {
 
 impl<'a> RegionFile<'a> {
     pub fn open(path: &'a Path) -> anyhow::Result<Self> {
-        let text = input::load(path, LARGEST_REGION_MIB, |text| Ok(text.to_owned()))?;
+        let text = input::load(path, LARGEST_REGION_MIB, |text| Ok(input::plain_spaces(text).into_owned()))?;
         let region = Region::parse(&text).map_err(|error| error.in_file(path))?;
         Ok(Self {
             path,
@@ -43,12 +43,16 @@ impl<'a> RegionFile<'a> {
         put(table, "key", desk.key_text());
         put(table, "home", home);
         put(table, "card", printed.to_string());
+        self.set_revoked("revoked_desks", &desk.key_text(), false);
         Ok(old.is_none())
     }
 
     pub fn remove_desk(&mut self, name: &str) -> anyhow::Result<()> {
         let index = self.desk_names().find(name).map_err(anyhow::Error::msg)?;
         self.tables("desk").remove(index);
+        let gone = self.region.desks.remove(index);
+        let is_unused = self.region.desks.iter().all(|other| other.key != gone.key);
+        self.set_revoked("revoked_desks", &gone.key_text(), is_unused);
         Ok(())
     }
 
@@ -59,12 +63,16 @@ impl<'a> RegionFile<'a> {
         let table = self.table("alerter", old, &alerter.name)?;
         put(table, "key", alerter.key_text());
         put(table, "card", printed.to_string());
+        self.set_revoked("revoked_alerters", &alerter.key_text(), false);
         Ok(old.is_none())
     }
 
     pub fn remove_alerter(&mut self, name: &str) -> anyhow::Result<()> {
         let index = self.alerter_names().find(name).map_err(anyhow::Error::msg)?;
         self.tables("alerter").remove(index);
+        let gone = self.region.alerters.remove(index);
+        let is_unused = self.region.alerters.iter().all(|other| other.key != gone.key);
+        self.set_revoked("revoked_alerters", &gone.key_text(), is_unused);
         Ok(())
     }
 
@@ -119,6 +127,24 @@ impl<'a> RegionFile<'a> {
         let text = if self.has_crlf { text.replace('\n', "\r\n") } else { text };
         harbor_lasting::replace(&path, permissions.mode(), text.as_bytes())
             .with_context(|| format!("cannot write {shown}"))
+    }
+
+    /// Puts a key on a list of those that `sign` voids, or takes it off.
+    fn set_revoked(&mut self, list: &str, key: &str, is_revoked: bool) {
+        let list = as_typed(&self.document, list);
+        let mut keys = match self.document.get(&list).and_then(Item::as_value) {
+            Some(Value::Array(keys)) => keys.clone(),
+            lone => lone.into_iter().collect(),
+        };
+        let digits = |key: &str| key.trim().split('-').next().map(str::to_lowercase);
+        keys.retain(|other| other.as_str().and_then(digits) != digits(key));
+        if is_revoked {
+            keys.push(key);
+        }
+        match keys.is_empty() {
+            true => drop(self.document.remove(&list)),
+            false => put(&mut self.document, &list, keys),
+        }
     }
 
     fn desk_names(&self) -> Names {

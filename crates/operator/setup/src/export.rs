@@ -32,6 +32,8 @@ pub fn to_geojson(survey: &Survey, origin: Option<Position>) -> Option<String> {
             "dispatch": survey.premises[id.index()].is_dispatch,
             "height_m": survey.premises[id.index()].height_m,
             "range_km": survey.premises[id.index()].range_km,
+            "antenna_dbi": survey.premises[id.index()].antenna.map(|antenna| antenna.gain_dbi),
+            "cable_loss_db": survey.premises[id.index()].antenna.map(|antenna| antenna.cable_loss_db),
             "host": region.node(id).site.address,
             "channels": Vec::from_iter(channels.map(|channel| &*channel.name)).join("; "),
         });

@@ -1,7 +1,8 @@
 //! Which frequencies a region's channels are on, and where there is room for another.
 
-use harbor_region::{Channel, ChannelId, Dialect, NodeId, Region, Tuning};
+use harbor_region::{Antenna, Channel, ChannelId, Dialect, NodeId, Region, Tuning};
 
+use crate::law::transmitters;
 use crate::tunings::{lawful, range_scale, usual_frequencies_hz};
 
 /// In a band with rules unknown, neighbours keep this many bandwidths apart.
@@ -47,8 +48,8 @@ pub(crate) fn in_earshot(region: &Region, channels: [&Channel; 2]) -> Option<[No
 
 /// Moves a channel that is not yet in the region to the best frequency of its band that no channel
 /// in earshot has, with the power, duty and range that it has there. `None` if all are taken. A channel that
-/// states no tuning is left as it is.
-pub fn on_free_frequency(region: &Region, mut channel: Channel) -> Option<Channel> {
+/// states no tuning is left as it is. `antenna` is the strongest of its members.
+pub fn on_free_frequency(region: &Region, mut channel: Channel, antenna: Antenna) -> Option<Channel> {
     let (Some(like), Some(band)) = (channel.lora(), channel.radio.band) else { return Some(channel) };
     let near = (0..)
         .map(ChannelId)
@@ -58,10 +59,13 @@ pub fn on_free_frequency(region: &Region, mut channel: Channel) -> Option<Channe
     let frequencies_hz = usual_frequencies_hz(band).unwrap_or_else(|| {
         (0..OTHER_CHANNELS).map(|step| like.frequency_hz + step * OTHER_SPACING * like.bandwidth_hz).collect()
     });
+    let in_use = channel.members.iter().flat_map(|&member| transmitters(region, member));
+    let in_use = Vec::from_iter(in_use.map(|modem| modem.sub_band));
     let (tuning, duty) = frequencies_hz
         .into_iter()
-        .filter_map(|frequency_hz| lawful(&channel, Tuning { frequency_hz, ..like }))
-        .find(|(tuning, _)| !taken.iter().any(|other| overlap(tuning, other)))?;
+        .filter_map(|frequency_hz| lawful(&channel, Tuning { frequency_hz, ..like }, antenna))
+        .filter(|(tuning, _)| !taken.iter().any(|other| overlap(tuning, other)))
+        .min_by_key(|(tuning, _)| band.part_for(tuning).is_some_and(|it| in_use.contains(&it)))?;
     channel.range_km = channel.range_km.map(|km| to_ten_metres(km * range_scale(&tuning, &like)));
     (channel.radio.tuning, channel.duty) = (Some(tuning), duty);
     Some(channel)

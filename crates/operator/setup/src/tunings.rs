@@ -1,6 +1,6 @@
 //! The lawful tunings of a band, and how far each carries beside the band's default.
 
-use harbor_region::{Band, Channel, ChannelId, ModemKind, NodeId, Region, Tuning};
+use harbor_region::{Antenna, Band, Channel, ChannelId, ModemKind, NodeId, Region, Survey, Tuning};
 
 use crate::spectrum::{in_earshot, overlap, to_ten_metres, tuning_of};
 
@@ -14,8 +14,8 @@ const EU868_KHZ: [u32; 12] = [
 /// these steps keep them far apart.
 const US915_STEP_MHZ: u32 = 11;
 const US915_CHANNELS: u32 = 25;
-/// The most that an SX1262 gives, and what Europe allows outside its 10% band.
-const POWERS_DBM: [u8; 2] = [22, 14];
+/// The most that an SX1262 gives.
+const MOST_DBM: u8 = 22;
 /// Over rough ground a signal falls with about this power of the distance. In free space it is 2.
 const PATH_LOSS_EXPONENT: f64 = 3.5;
 /// What each step of the spreading factor adds to a receiver's sensitivity.
@@ -33,6 +33,8 @@ const ASSUMED_RANGE_KM: f64 = 6.0;
 pub struct Spectrum {
     /// A new channel has this one's kind of modem, frame size and losses.
     like: Channel,
+    /// The strongest of the region, so that any site may have any setting.
+    pub antenna: Antenna,
     /// The band's default tuning, and how far that carries between two ordinary sites.
     pub default: Tuning,
     pub range_km: f64,
@@ -60,7 +62,7 @@ pub struct Setting {
 
 /// Each gives between 3 and 4 kbit/s. `None` where the rules are unknown.
 pub(crate) fn default_tuning(band: Band) -> Option<Tuning> {
-    let strong = Tuning { power_dbm: POWERS_DBM[0], ..Tuning::LAB };
+    let strong = Tuning { power_dbm: MOST_DBM, ..Tuning::LAB };
     match band {
         Band::Eu868 => Some(strong),
         Band::Us915 => {
@@ -79,14 +81,16 @@ pub(crate) fn usual_frequencies_hz(band: Band) -> Option<Vec<u32>> {
     }
 }
 
-/// The tuning at the most power that the channel's band allows there, and the most duty.
-pub(crate) fn lawful(channel: &Channel, tuning: Tuning) -> Option<(Tuning, f64)> {
+/// The tuning at the most power that the channel's band allows into this antenna, and the most duty.
+pub(crate) fn lawful(channel: &Channel, tuning: Tuning, antenna: Antenna) -> Option<(Tuning, f64)> {
     let Some(band) = channel.radio.band.filter(|&band| band != Band::Other) else {
         return Some((tuning, channel.duty));
     };
-    let duty = band.most_duty(&tuning)?;
-    let mut tunings = POWERS_DBM.into_iter().map(|power_dbm| Tuning { power_dbm, ..tuning });
-    Some((tunings.find(|tuning| band.check(tuning, duty, channel.duty_window).is_ok())?, duty))
+    let sub_band = band.part_for(&tuning)?;
+    let tuning = Tuning { power_dbm: sub_band.most_dbm_into(antenna)?.min(MOST_DBM), ..tuning };
+    band.check(&tuning, sub_band.most_duty, channel.duty_window)
+        .is_ok()
+        .then_some((tuning, sub_band.most_duty))
 }
 
 /// The range of `tuning` as a multiple of that of `other`, from their link budgets.
@@ -101,7 +105,8 @@ pub(crate) fn range_scale(tuning: &Tuning, other: &Tuning) -> f64 {
 impl Spectrum {
     /// From the region's tuned channels, and `None` if it has none. `listed_hz` replaces the band's
     /// usual frequencies. With `fills_band`, a channel may run to the very edges of its sub-band.
-    pub fn of(region: &Region, listed_hz: &[u32], fills_band: bool) -> Result<Option<Self>, String> {
+    pub fn of(survey: &Survey, listed_hz: &[u32], fills_band: bool) -> Result<Option<Self>, String> {
+        let region = &survey.region;
         let tuned = || region.channels.iter().filter_map(|channel| Some((channel, channel.lora()?)));
         let Some((like, first)) = tuned().next() else { return Ok(None) };
         let band = like.radio.band.unwrap_or(Band::Other);
@@ -110,7 +115,9 @@ impl Spectrum {
         let ranges_km =
             tuned().filter_map(|(channel, tuning)| Some(channel.range_km? / range_scale(&tuning, &default)));
         let range_km = ranges_km.reduce(f64::min).unwrap_or(ASSUMED_RANGE_KM);
-        let mut spectrum = Self { like: like.clone(), default, range_km, frequencies: Vec::new() };
+        let live = region.nodes.iter().zip(&survey.premises).filter(|(node, _)| !node.revoked);
+        let antenna = Antenna::strongest(live.map(|(_, site)| site.antenna.or(Some(Antenna::USUAL))));
+        let mut spectrum = Self { like: like.clone(), antenna, default, range_km, frequencies: Vec::new() };
 
         let usual = usual_frequencies_hz(band).filter(|_| listed_hz.is_empty());
         let in_use = || tuned().map(|(_, tuning)| tuning.frequency_hz).collect();
@@ -119,8 +126,15 @@ impl Spectrum {
         for (index, &hz) in all_hz.iter().enumerate().filter(|&(index, hz)| !all_hz[..index].contains(hz)) {
             let settings = spectrum.settings(band, hz, fills_band);
             let Some(duty) = settings.first().map(|setting| setting.duty) else {
+                // A strong antenna rules out the usual frequencies that allow little power.
+                if listed_hz.is_empty() && index > 0 {
+                    continue;
+                }
                 let band = harbor_region::word_for(&Band::WORDS, band);
-                return Err(format!("{band} has no room for a channel at {} MHz", f64::from(hz) / 1e6));
+                return Err(format!(
+                    "{band} has no room for a channel at {} MHz, with an antenna of {antenna}",
+                    f64::from(hz) / 1e6
+                ));
             };
             let is_beside = |&other: &u32| {
                 let span =
@@ -156,7 +170,7 @@ impl Spectrum {
             tuning.symbol().as_millis() < LONGEST_SYMBOL_MS || tuning.symbol() <= self.default.symbol()
         };
         let setting = |tuning| {
-            let (tuning, duty) = lawful(&self.like, tuning)?;
+            let (tuning, duty) = lawful(&self.like, tuning, self.antenna)?;
             let preamble = self.modem().preamble_symbols(&tuning);
             let frame_s = tuning.airtime(preamble, self.like.frame_bytes).as_secs_f64();
             Some(Setting { tuning, duty, reach: range_scale(&tuning, &self.default), frame_s })

@@ -7,7 +7,15 @@ use rust_xlsxwriter::{Format, Workbook, Worksheet};
 
 fn imported(extension: &str, bytes: impl AsRef<[u8]>) -> Result<Imported, FileError> {
     let (band, modem) = (Band::Eu868, ModemKind::MeshCore);
-    let options = ImportOptions { band, modem, other: None, range_km: 6.0, wifi_km: 0.0, encoding: None };
+    let options = ImportOptions {
+        band,
+        modem,
+        other: None,
+        antenna: harbor_region::Antenna::USUAL,
+        range_km: 6.0,
+        wifi_km: 0.0,
+        encoding: None,
+    };
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("sites").with_extension(extension);
     std::fs::write(&path, bytes).unwrap();

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use harbor_region::{Band, FileError, Medium, ModemKind, NodeId, NodeKind, Position, Region, Survey};
+use harbor_region::{Band, FileError, Medium, ModemKind, NodeId, NodeKind, Position, Survey};
 use harbor_setup::{Encoding, ImportOptions, Imported, audit, import, on_loopback, to_geojson};
 
 const COUNTY: &str = include_str!("../../../../docs/examples/sites.csv");
@@ -12,6 +12,7 @@ const OPTIONS: ImportOptions = ImportOptions {
     band: Band::Eu868,
     modem: ModemKind::MeshCore,
     other: None,
+    antenna: harbor_region::Antenna::USUAL,
     range_km: 6.0,
     wifi_km: 1.0,
     encoding: None,
@@ -35,11 +36,11 @@ fn survey(extension: &str, bytes: impl AsRef<[u8]>) -> Survey {
 #[test]
 fn the_sample_county_can_work_in_each_band_and_on_loopback() {
     for (band, other) in [(Band::Eu868, None), (Band::Us915, None), (Band::Other, Some((433_500_000, 0.1)))] {
-        let region =
-            imported("csv", COUNTY, &ImportOptions { band, other, ..OPTIONS }).unwrap().survey.region;
+        let survey = imported("csv", COUNTY, &ImportOptions { band, other, ..OPTIONS }).unwrap().survey;
+        let region = survey.region.clone();
         assert_eq!((region.nodes.len(), region.channels[0].members.len()), (40, 38));
         for region in [region.clone(), on_loopback(region, 24000).unwrap()] {
-            let found = audit(&Region::parse(&region.to_toml()).unwrap());
+            let found = audit(&Survey::parse(&Survey { region, ..survey.clone() }.to_toml()).unwrap());
             assert_eq!((found.unreachable, found.errors), (None, Vec::new()));
             let is_expected = |warning: &String| warning.contains("no [[desk]]");
             assert!(found.warnings.iter().all(is_expected), "{:?}", found.warnings);
@@ -192,5 +193,57 @@ fn heights_and_ranges_are_read_in_their_own_units_and_survive_geojson() {
             .unwrap()
             .cause
             .contains("must be a length")
+    );
+}
+
+#[test]
+fn every_row_at_fault_is_named() {
+    let rows = String::from_iter((0..57).map(|number| format!("Farm {number},,,12\n")));
+    let error =
+        imported("csv", format!("name,lat,lon,residents\nHall,53.9,-4.3,9\n{rows}"), &OPTIONS).err().unwrap();
+    assert_eq!(error.line, Some(3));
+    assert!((0..57).all(|number| error.cause.contains(&format!("\"Farm {number}\""))), "{error}");
+}
+
+#[test]
+fn a_site_with_no_elevation_is_level_with_the_others() {
+    for unknown in ["", "N/A", "0"] {
+        let elevations = ["1601", unknown, unknown, "1704", unknown, unknown, "1598"].into_iter().enumerate();
+        let rows = String::from_iter(
+            elevations.map(|(number, metres)| format!("s{number},47.{number},9,{metres}\n")),
+        );
+        let premises = survey("csv", format!("name,lat,lon,altitude\n{rows}")).premises;
+        assert_eq!(Vec::from_iter(premises.iter().filter_map(|site| site.height_m)), [113.0]);
+    }
+}
+
+#[test]
+fn a_site_listens_for_the_kind_of_address_that_it_is_dialled_at() {
+    for (host, address, apps) in [
+        ("fd20::1", Some("[fd20::1]:4556"), "[::]:4557"),
+        ("[FD20::1]", Some("[fd20::1]:4556"), "[::]:4557"),
+        ("[fd20::1]:99", Some("[fd20::1]:99"), "[::]:4557"),
+        ("hall.example", Some("hall.example:4556"), "[::]:4557"),
+        ("10.20.0.1", Some("10.20.0.1:4556"), "0.0.0.0:4557"),
+        ("none", None, "10.73.0.1:4557"),
+    ] {
+        let site =
+            survey("csv", format!("name,lat,lon,ip\nHall,53.9,-4.3,{host}")).region.nodes.remove(0).site;
+        assert_eq!((site.address.as_deref(), site.apps), (address, apps.parse().ok()));
+    }
+}
+
+#[test]
+fn a_draft_is_lawful_with_each_sites_antenna_and_all_of_its_channels() {
+    let farms = String::from_iter((1..=6).map(|number| format!("f{number},53.9{number},-4.3,,c{number}\n")));
+    let list =
+        format!("name,lat,lon,Antenna gain,channels\nHub,53.9,-4.3,\"6,85 dBd\",c1;c2;c3;c4;c5;c6\n{farms}");
+    let survey = survey("csv", list);
+    assert_eq!(audit(&survey).errors, [""; 0]);
+    // 9 dBi, less 1 dB of cable, is 5.85 dB over a dipole.
+    let settings = survey.region.channels.iter().map(|it| (it.lora().unwrap().power_dbm, it.duty));
+    assert_eq!(
+        Vec::from_iter(settings),
+        [(21, 0.1), (8, 0.01), (8, 0.0033), (8, 0.01), (8, 0.0033), (8, 0.0033)]
     );
 }

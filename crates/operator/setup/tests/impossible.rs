@@ -34,7 +34,7 @@ fn cove() -> String {
 
 /// Errors begin with "error".
 fn findings(text: &str) -> String {
-    let found = audit(&Region::parse(text).expect("a well-formed region"));
+    let found = audit(&harbor_region::Survey::parse(text).expect("a well-formed region"));
     found
         .errors
         .iter()

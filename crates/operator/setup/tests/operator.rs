@@ -35,12 +35,12 @@ fn boot(deployment: &Deployment, name: &str) -> (Config, KeyFile, Plan) {
 
 #[test]
 fn the_audit_passes_a_ring_and_names_each_weak_spot() {
-    let ring = audit(&region(RING));
+    let ring = audit(&region(RING).into());
     assert_eq!((ring.unreachable, ring.errors, ring.weak_spots), (None, Vec::new(), Vec::new()));
     assert!(matches!(&ring.warnings[..], [only] if only.contains("no [[desk]]")));
 
     let warnings = |text: &str| {
-        let found = audit(&region(text));
+        let found = audit(&region(text).into());
         [found.weak_spots, found.warnings].concat().join("\n")
     };
     let farm = warnings(&format!("{RING}{FARM}"));
@@ -52,7 +52,7 @@ fn the_audit_passes_a_ring_and_names_each_weak_spot() {
     assert!(warnings(&RING.replace(":15556", ":14556")).contains("the same \"address\""));
     assert!(warnings(&RING.replace("127.0.0.1:15556", "school.example:1")).contains("needs \"listen\""));
 
-    let far = audit(&region(&format!("{RING}{FARM}").replace("x_km = 10", "x_km = 12")));
+    let far = audit(&region(&format!("{RING}{FARM}").replace("x_km = 10", "x_km = 12")).into());
     assert_eq!(far.unreachable.unwrap(), "no link or channel reaches \"../farm\"");
 }
 

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use anyhow::Result;
 use ed25519_dalek::SigningKey;
-use harbor_region::{Alerter, Desk, Node, NodeId, OperatorId, Plan, PlanError, Region, SpareFile};
+use harbor_region::{Alerter, Desk, Node, NodeId, OperatorId, Plan, PlanError, Region, Role, SpareFile};
 use harbor_setup::{Deployment, Overruled, Replacement, SignOptions};
 use tempfile::TempDir;
 
@@ -21,13 +21,15 @@ struct Office {
     now_s: u64,
     /// What `sign` is given with `--keep`.
     vouched: Vec<String>,
+    /// Whether the desks and alerters that a region lacks were revoked, or only left out.
+    revokes: bool,
 }
 
 impl Office {
     fn new(first: Region) -> Result<Self> {
         let both = tempfile::tempdir()?;
         let (newest, backup) = (both.path().join("newest"), both.path().join("backup"));
-        let mut office = Self { _both: both, newest, backup, now_s: 100, vouched: Vec::new() };
+        let mut office = Self { _both: both, newest, backup, now_s: 100, vouched: Vec::new(), revokes: true };
         office.sign(false, first, &[])?;
         anyhow::ensure!(
             Command::new("cp").arg("-a").args([&office.newest, &office.backup]).status()?.success()
@@ -45,6 +47,10 @@ impl Office {
         let mut deployment = Deployment::create(folder)?;
         deployment.make_keys(&region, renew)?;
         deployment.vouch_for(&region, &self.vouched)?;
+        let (before, next) = (deployment.latest().cloned(), Plan::unkeyed(region.clone()));
+        let gone = before.iter().flat_map(|before| before.trusted_beyond(&next));
+        deployment
+            .revoke(gone.filter(|it| self.revokes && it.role != Role::Node).map(|it| (it.role, *it.key)));
         deployment.sign(region, options)?;
         plan_in(folder)
     }
@@ -551,10 +557,37 @@ fn a_backup_lists_no_desk_again_that_an_earlier_release_dropped() -> Result<()> 
 }
 
 #[test]
-#[should_panic(expected = "the desk is listed again")]
-fn known_issue_a_desk_that_an_earlier_release_dropped_is_refused_where_no_plan_of_the_folder_has_it() {
-    let signed = office_of_old().unwrap().sign(false, ring(&[1, 2]).unwrap(), &[]);
-    assert!(signed.is_err(), "the desk is listed again");
+fn a_desk_that_an_earlier_release_dropped_is_named_as_new_unless_the_region_file_revokes_it() -> Result<()> {
+    let mut office = office_of_old()?;
+    let (before, mut deployment) = (plan_in(&office.newest)?, Deployment::open(&office.newest)?);
+    deployment.revoke([(Role::Desk, ring(&[2])?.desks[0].key)]);
+    assert!(
+        deployment
+            .sign(ring(&[1, 2])?, office.options())
+            .unwrap_err()
+            .to_string()
+            .contains("the desk \"d2\"")
+    );
+    let signed = office.sign(false, ring(&[1, 2])?, &[])?;
+    assert!(signed.trusted_beyond(&before).any(|holder| holder.name == "d2"));
+    Ok(())
+}
+
+#[test]
+fn one_who_was_only_left_out_can_come_back_but_not_by_a_folder_that_never_knew_of_it() -> Result<()> {
+    let mut office = Office { revokes: false, ..Office::new(ring(&[1, 2])?)? };
+    let mut plans = vec![plan_in(&office.newest)?];
+    for _ in 0..2 {
+        // An alerter has no key for calls, whose generation would give the backup away.
+        let without = office.sign(false, Region { alerters: Vec::new(), ..ring(&[1, 2])? }, &[])?;
+        assert_eq!(office.sign(true, ring(&[1, 2])?, &[])?.succeeds(&without), Err(PlanError::Behind));
+        plans.extend([without, office.sign(false, ring(&[1, 2])?, &[])?]);
+        office.catch_up()?;
+    }
+    for (index, later) in plans.iter().enumerate() {
+        plans[..index].iter().try_for_each(|earlier| later.succeeds(earlier))?;
+    }
+    Ok(())
 }
 
 #[test]

@@ -21,6 +21,9 @@ Hill;radio;53,94;-4,30;10
 Dale;gateway;53,98;-4,30;${200 * scale}
 `;
 
+/** Within margins of a centimetre. */
+const A4 = { width: 718, height: 1047 };
+
 const BUILT = `Name;Kind;Latitude;Longitude;Residents;Channels
 Quay <b>;gateway;53,90;-4,30;900;south
 Hill;radio;53,94;-4,30;10;"south;north"
@@ -43,8 +46,8 @@ test("the plan says what to add, where, and what a lost site does", async (conte
     return page.goto(link).then(() => said.toString());
   };
 
-  // Whether so small a region needs a link turns on the luck of its slowest emergency. It gets one just if it does.
-  const needsLink = !(await plan(1, 1)).includes("As it is: It carries the storm");
+  // It gets a link just if it needs one.
+  const needsLink = !(await plan(1, 1)).includes("As drafted: It carries the storm");
   assert.equal(/takes 1 new Wi-Fi link/.test(await page.locator("body").innerText()), needsLink);
   assert.match(harbor("region validate planned-1-1.toml").toString(), needsLink ? /links: 1/ : /links: 0/);
 
@@ -72,6 +75,16 @@ test("the plan says what to add, where, and what a lost site does", async (conte
     parseInt(await first.getByRole("cell").last().innerText()) >= 90,
     "the link takes nearly all mail off the air",
   );
+
+  await page.setViewportSize(A4);
+  await page.emulateMedia({ media: "print" });
+  const cutOff = await page.locator("table").evaluateAll((tables) =>
+    tables.filter((table) => {
+      const [own, room] = [table, table.closest("section") ?? table].map((it) => it.getBoundingClientRect());
+      return table.checkVisibility() && (own.right > room.right || own.bottom > room.bottom);
+    }),
+  );
+  assert.equal(cutOff.length, 0);
 
   for (const device of [LAPTOP, PHONE]) await (await Screen.open(browser, link, device)).inspect("plan");
 });

@@ -1,5 +1,8 @@
 //! What a plan remembers of those before it. The operator's folder can be restored from a backup, so each node and app
 //! checks a new plan against its own, and a key that was revoked or replaced never comes back.
+//!
+//! A desk or an alerter that is only left out may come back. Each such *absence* leaves a mark among the retired keys, so
+//! that a plan which knows nothing of it is still refused.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -37,7 +40,7 @@ pub struct Holder<'a> {
 }
 
 impl Role {
-    fn word(self) -> &'static str {
+    pub(crate) fn word(self) -> &'static str {
         match self {
             Self::Node => "node",
             Self::Desk => "desk",
@@ -46,8 +49,28 @@ impl Role {
     }
 
     fn print(self, key: &[u8; 32]) -> Print {
-        let hash = blake3::keyed_hash(key, self.word().as_bytes());
-        std::array::from_fn(|index| hash.as_bytes()[index])
+        print_of(key, self.word())
+    }
+
+    /// Says that the key was left out, after so many earlier times.
+    fn absence(self, key: &[u8; 32], count: u64) -> Print {
+        print_of(key, &format!("{} absent {count}", self.word()))
+    }
+}
+
+fn print_of(key: &[u8; 32], meaning: &str) -> Print {
+    let hash = blake3::keyed_hash(key, meaning.as_bytes());
+    std::array::from_fn(|index| hash.as_bytes()[index])
+}
+
+impl Past {
+    /// What a later plan must list if it drops this holder without revoking them. A node's key never comes back.
+    fn next_absence(&self, holder: &Holder) -> Print {
+        if holder.role == Role::Node {
+            return holder.print();
+        }
+        let mut marks = (0..).map(|count| holder.role.absence(holder.key, count));
+        marks.find(|mark| !self.retired.contains(mark)).expect("the numbers outlast any list")
     }
 }
 
@@ -64,16 +87,32 @@ impl fmt::Display for Holder<'_> {
 }
 
 impl Plan {
+    /// Voids a key in this role for good. Call it before [`Self::follow`].
+    pub fn retire(&mut self, role: Role, key: &[u8; 32]) {
+        self.past.retired.insert(role.print(key));
+    }
+
+    /// Whether this plan, and so each later one, refuses the holder's key.
+    pub fn voids(&self, holder: &Holder) -> bool {
+        self.past.retired.contains(&holder.print())
+    }
+
+    /// The keys that this plan trusts, and `other` doesn't.
+    pub fn trusted_beyond<'a>(&'a self, other: &Self) -> impl Iterator<Item = Holder<'a>> + use<'a> {
+        let theirs = other.trusted_prints();
+        self.trusted().filter(move |holder| !theirs.contains(&holder.print()))
+    }
+
     /// Call before signing, with each plan that this one may replace, or with none.
     pub fn follow<'a>(&mut self, earlier: impl IntoIterator<Item = &'a Self>) {
-        let kept = self.trusted_prints();
         self.past.since.get_or_insert(0);
         for earlier in earlier {
             self.follow_desks_of(earlier);
+            let absent = earlier.trusted_beyond(self).filter(|holder| !self.voids(holder));
+            let absences = Vec::from_iter(absent.map(|holder| earlier.past.next_absence(&holder)));
             let past = &mut self.past;
             past.since = past.since.max(earlier.past.since.or(Some(earlier.serial)));
-            past.retired
-                .extend(earlier.past.retired.iter().chain(earlier.trusted_prints().difference(&kept)));
+            past.retired.extend(earlier.past.retired.iter().chain(&absences));
             past.renumbered_at = past.renumbered_at.max(earlier.past.renumbered_at);
         }
     }
@@ -110,7 +149,9 @@ impl Plan {
 
     /// Whether an earlier plan listed this dispatcher, and a later one took them off.
     pub fn has_retired_desk(&self, key: &[u8; 32]) -> bool {
-        self.past.retired.contains(&Role::Desk.print(key))
+        [Role::Desk.print(key), Role::Desk.absence(key, 0)]
+            .iter()
+            .any(|print| self.past.retired.contains(print))
     }
 
     /// Fails if this plan trusts a key that `other`, which may be itself, has retired.
@@ -136,9 +177,12 @@ impl Plan {
             // It has missed a plan for which no list accounts: one of an earlier format, or one that overruled.
             (Some(since), Some(ours)) if since < ours => false,
             _ => {
-                let (kept, had) = (self.trusted_prints(), current.trusted_prints());
-                let mut owed = current.past.retired.iter().chain(had.difference(&kept));
-                owed.all(|print| self.past.retired.contains(print)) && !self.reuses_call_key_of(current)
+                let is_noted = |holder: Holder| {
+                    self.voids(&holder) || self.past.retired.contains(&current.past.next_absence(&holder))
+                };
+                self.past.retired.is_superset(&current.past.retired)
+                    && current.trusted_beyond(self).all(is_noted)
+                    && !self.reuses_call_key_of(current)
             }
         };
         is_complete.then_some(()).ok_or(PlanError::Behind)

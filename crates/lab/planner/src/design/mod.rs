@@ -27,7 +27,8 @@ use self::layout::Layout;
 use self::sites::Sites;
 use crate::Progress;
 use crate::model::Demand;
-use crate::trial::{Bench, Trial, Variant, Waits};
+use crate::trial::{Bench, Trial, Variant};
+use crate::waits::Waits;
 
 /// What a unit of waiting is worth on the lowest rung, as a share of a modem and a link. From there
 /// it doubles, until a hamlet's few seconds outweigh a long link.

@@ -21,7 +21,7 @@ pub fn card(findings: &Findings) -> Markup {
             "One in 200 is an emergency, and one in 100 a photo. Of a resident's contacts, 55% are in their own town and 30% in the next. "
             @if ground.survey.dispatch_sites().is_empty() { "With no desk, emergencies go to contacts. " }
             @else { "Two emergencies in five go to the nearest desk. " }
-            "This is the storm of seed " (ground.options.seed) ". Another seed shows how much is chance."
+            "This is the storm of seed " (ground.options.seed) ". Where it leaves the verdict to chance, the waits at the top are from further storms too."
         }
         br;
         p {
@@ -43,8 +43,9 @@ pub fn card(findings: &Findings) -> Markup {
                     (ORDINARY_HEIGHT_M) " m, by up to three times. A channel has one range, which is at least its longest hop, so low sites "
                     "on a hilltop's channel are played as hearing each other better than they will. "
                 }
-                @if spectrum.like().radio.band == Some(Band::Eu868) {
-                    "Europe's limits are on radiated power, so an antenna with gain needs less than is listed. "
+                @if spectrum.like().radio.band != Some(Band::Other) {
+                    "A new channel's power is lawful with an antenna of up to " (spectrum.antenna) ". "
+                    "For a stronger one, state antenna_dbi in the region file, and plan again. "
                 }
                 "The radio rules are from secondary sources, and are not legal advice."
             } @else {

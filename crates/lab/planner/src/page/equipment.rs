@@ -2,13 +2,13 @@
 
 use harbor_draw::parts::card;
 use harbor_draw::words::{self, counted};
-use harbor_region::{Link, ModemKind, Port};
+use harbor_region::{Link, ModemKind, Port, Survey};
 use maud::{Markup, html};
 
 use super::verdict::longest_hop;
 use super::{kilobits, money, row_heading, table};
+use crate::Findings;
 use crate::prices::{self, Prices};
-use crate::{Findings, Method};
 
 /// Up to each of these lengths in km, a Wi-Fi link takes this kind of antenna.
 const WIFI_KINDS: [(f64, &str); 3] = [
@@ -24,10 +24,7 @@ fn new_links(findings: &Findings) -> &[Link] {
 /// A design replaces the region's channels, so all of its modems count.
 fn new_modems(findings: &Findings) -> usize {
     let all = prices::modems(&findings.best().region);
-    match findings.planned.as_ref().map(|planned| &planned.method) {
-        Some(Method::Designed(_)) => all,
-        _ => all - prices::modems(findings.ground.region()),
-    }
+    if findings.is_designed() { all } else { all - prices::modems(findings.ground.region()) }
 }
 
 pub fn new_price(findings: &Findings) -> f64 {
@@ -123,7 +120,7 @@ pub fn installation(findings: &Findings) -> Markup {
 }
 
 pub fn parts(findings: &Findings) -> Markup {
-    let (region, prices) = (findings.region(), findings.ground.options.prices);
+    let (Survey { region, premises, .. }, prices) = (findings.survey(), findings.ground.options.prices);
     let (nodes, modems) = (findings.ground.live_sites().count(), prices::modems(&region));
     let mut parts = vec![(
         "Nodes: a small computer, with its case and power supply".to_owned(),
@@ -149,8 +146,16 @@ pub fn parts(findings: &Findings) -> Markup {
         Some(ModemKind::RNode) => "RNodes",
         _ => "Modems",
     };
+    let members = region.channels.iter().flat_map(|channel| &channel.members);
+    let mut antennas = Vec::from_iter(members.filter_map(|site| premises[site.index()].antenna));
+    antennas.dedup();
+    let antenna = match antennas[..] {
+        [] => "and its cable".into(),
+        [only] => format!("of {only}"),
+        _ => "and a cable as the region file states for its site".into(),
+    };
     parts.push((
-        format!("{kind}, each with an outdoor antenna and its cable{doubled}"),
+        format!("{kind}, each with an outdoor antenna {antenna}{doubled}"),
         modems,
         prices.modem * modems as f64,
     ));

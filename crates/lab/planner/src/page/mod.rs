@@ -78,7 +78,7 @@ pub fn page(findings: &Findings) -> String {
 /// The storm ends with the cut, so nothing is known of a longer wait.
 fn span(findings: &Findings, wait_s: f64) -> String {
     match wait_s {
-        f64::INFINITY => format!("over {}", words::span(findings.ground.options.played_cut().as_secs_f64())),
+        f64::INFINITY => format!("over {}", words::span(findings.ground.options.cut.as_secs_f64())),
         0.0 => "no wait".into(),
         _ => words::span(wait_s),
     }

@@ -1,13 +1,14 @@
 //! The card that says what the plan is, and what it was chosen from.
 
 use harbor_draw::{parts, words};
+use harbor_region::{Link, Region};
 use maud::{Markup, html};
 
-use super::equipment::new_equipment;
+use super::equipment::{new_equipment, new_price};
 use super::{caveat, money, row_heading, span, table};
 use crate::design::Ladder;
 use crate::growth::Growth;
-use crate::{Findings, Method, prices};
+use crate::{Addition, Findings, Method, Waits, prices};
 
 const DESIGNED: &str = "The region's links are kept, and its radio channels are laid out anew. These designs were \
     simulated. The plan is the cheapest that passes the test with room for chance, or else the nearest to passing.";
@@ -29,21 +30,43 @@ pub fn card(findings: &Findings) -> Markup {
     parts::card("The plan", note, body)
 }
 
+fn spare_links(findings: &Findings) -> &[Link] {
+    let links = &findings.best().region.links;
+    &links[links.len() - findings.planned.as_ref().map_or(0, |planned| planned.spares)..]
+}
+
+/// The row that is called the plan has the figures of the top of the page.
 fn designs(findings: &Findings, ladder: &Ladder) -> Markup {
-    let rows = ladder.designs.iter().enumerate().map(|(index, design)| {
-        let (waits, region) = (design.waits, &design.region);
-        let name = match index.cmp(&ladder.chosen) {
-            std::cmp::Ordering::Less => html! { "Cheaper" },
-            std::cmp::Ordering::Equal => html! { strong { "The plan" } },
-            std::cmp::Ordering::Greater => html! { "Dearer" },
-        };
+    let row = |name: Markup, price: f64, region: &Region, waits: Waits| {
         html! {
             th scope="row" { (name) }
-            td { (money(design.price)) }
+            td { (money(price)) }
             td { (prices::wifi(&region.links).count()) }
             td { (prices::modems(region)) }
             @for wait_s in [waits.emergency_p99_s, waits.text_median_s, waits.text_p99_s] { td { (span(findings, wait_s)) } }
         }
+    };
+    let (best, spares) = (findings.best(), spare_links(findings).len() as u64);
+    let difference = match spares {
+        0 => (findings.shortening > 1).then(|| "in the whole storm".to_owned()),
+        _ => Some(format!("with {}", words::counted(spares, "spare link"))),
+    };
+    let last = difference.as_ref().map(|difference| {
+        row(
+            html! { strong { "The plan" } ", " (difference) },
+            new_price(findings),
+            &best.region,
+            best.waits(),
+        )
+    });
+    let rows = ladder.designs.iter().enumerate().map(|(index, design)| {
+        let name = match index.cmp(&ladder.chosen) {
+            std::cmp::Ordering::Less => html! { "Cheaper" },
+            std::cmp::Ordering::Equal if difference.is_some() => html! { "Chosen" },
+            std::cmp::Ordering::Equal => html! { strong { "The plan" } },
+            std::cmp::Ordering::Greater => html! { "Dearer" },
+        };
+        row(name, design.price, &design.region, design.waits)
     });
     table(
         &[
@@ -55,7 +78,7 @@ fn designs(findings: &Findings, ladder: &Ladder) -> Markup {
             "Half of the texts",
             "99 in 100 texts",
         ],
-        rows,
+        rows.chain(last),
     )
 }
 
@@ -67,5 +90,13 @@ fn additions(findings: &Findings, growth: &Growth) -> Markup {
             td { (step.gain.map_or("connects".into(), |gain| words::percent(gain.max(0.0)))) }
         }
     });
-    html! { @if !growth.steps.is_empty() { (table(&["Addition", "Price", "Gain"], rows)) } }
+    let spares = spare_links(findings).iter().map(|link| Addition::Wifi([link.a, link.b])).map(|spare| {
+        html! {
+            (row_heading(&spare.describe(&findings.best().region)))
+            td { (money(spare.price(&findings.ground))) }
+            td { "spare" }
+        }
+    });
+    let rows = Vec::from_iter(rows.chain(spares));
+    html! { @if !rows.is_empty() { (table(&["Addition", "Price", "Gain"], rows)) } }
 }

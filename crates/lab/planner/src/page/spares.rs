@@ -31,7 +31,8 @@ pub fn card(findings: &Findings) -> Markup {
         (table(&["Spare", "Price", "Sites whose loss cuts others off", "Residents cut off by the worst"], rows))
         p.note { (how_to_add(findings)) }
     };
-    parts::card("Spare links", NOTE, body)
+    let has_some = findings.planned.as_ref().is_some_and(|planned| planned.spares > 0);
+    parts::card(if has_some { "Further spare links" } else { "Spare links" }, NOTE, body)
 }
 
 /// For a terminal.

@@ -4,7 +4,7 @@ use harbor_draw::{parts, words};
 use maud::{Markup, html};
 
 use super::equipment::new_price;
-use super::verdict::{gap, help, rough_today, standing, test, why_not};
+use super::verdict::{certainty, gap, help, notes_on_today, standing, test, today, why_not};
 use super::{money, row_heading, span, table};
 use crate::goal::{EMERGENCY_P99_S, TEXT_MEDIAN_S, TEXT_P99_S};
 use crate::{Assessment, Findings, Waits};
@@ -14,7 +14,7 @@ const MOST_NAMES: usize = 30;
 
 fn networks(findings: &Findings) -> Vec<(&'static str, &Assessment)> {
     let planned = findings.planned.as_ref().map(|planned| ("With the plan", &planned.network));
-    [("As it is", &findings.today)].into_iter().chain(planned).collect()
+    [(today(findings), &findings.today)].into_iter().chain(planned).collect()
 }
 
 pub fn heading(findings: &Findings) -> Markup {
@@ -114,7 +114,7 @@ pub fn card(findings: &Findings) -> Markup {
         @if networks.iter().any(|(_, network)| !network.stranded.is_empty()) {
             p.note { "The waits leave out mail that has no way at all, so they can grow as more sites are connected." }
         }
-        @if let Some(note) = rough_today(findings) { p.note { (note) } }
+        @for note in notes_on_today(findings).chain(certainty(findings)) { p.note { (note) } }
         br;
         @if desks.is_empty() {
             p.warning { "No site is marked for dispatch, so this counts those who are outside the largest group of sites." }

@@ -24,8 +24,8 @@ pub fn verdict(findings: &Findings) -> Vec<String> {
             help(findings)
         )
     };
-    let mut lines = vec![test(), line("As it is", &findings.today)];
-    lines.extend(rough_today(findings).map(|note| format!("  {note}")));
+    let mut lines = vec![test(), line(today(findings), &findings.today)];
+    lines.extend(notes_on_today(findings).map(|note| format!("  {note}")));
     if let Some(planned) = &findings.planned {
         lines.push(line("With the plan", &planned.network));
         lines.push(new_equipment(findings));
@@ -38,6 +38,7 @@ pub fn verdict(findings: &Findings) -> Vec<String> {
             lines.extend((1..).zip(steps).map(|(number, words)| format!("  {number}. {words}")));
         }
     }
+    lines.extend(certainty(findings));
     lines.extend(findings.gaps.iter().map(|bridge| gap(findings, bridge)));
     lines.extend(why_not(findings));
     lines.extend(super::spares::summary(findings));
@@ -52,11 +53,40 @@ pub fn test() -> String {
     )
 }
 
-pub fn rough_today(findings: &Findings) -> Option<String> {
-    let (times, method) = (findings.shortening, &findings.planned.as_ref()?.method);
-    (times > 1 && matches!(method, Method::Designed(_))).then(|| {
-        format!("The waits as it is are rough, as they are scaled up from a storm {times} times shorter.")
-    })
+/// What to call the region without the plan.
+pub fn today(findings: &Findings) -> &'static str {
+    if findings.is_of_draft() { "As drafted" } else { "As it is" }
+}
+
+pub fn notes_on_today(findings: &Findings) -> impl Iterator<Item = String> {
+    let (times, modems) = (findings.shortening, crate::prices::modems(findings.ground.region()) as u64);
+    let assumed = (modems > 0).then(|| {
+        format!(
+            "\"{}\" counts the region file's {} as built. An import only assumes them.",
+            today(findings),
+            counted(modems, "modem")
+        )
+    });
+    let rough = (times > 1 && findings.is_designed()).then(|| {
+        format!(
+            "The waits without the plan are rough, as they are scaled up from a storm {times} times shorter."
+        )
+    });
+    assumed.into_iter().chain(rough)
+}
+
+/// How far the verdict on the best network can be trusted, unless one storm has settled it.
+pub fn certainty(findings: &Findings) -> Option<String> {
+    let waits = findings.best().waits();
+    let storms = counted(waits.storms as u64, "storm");
+    match waits.is_conclusive {
+        true => (waits.storms > 1).then(|| {
+            format!("One storm was too few to judge this network by, so its waits are from {storms}.")
+        }),
+        false => Some(format!(
+            "After {storms}, chance could still turn this verdict: the waits are near the test's, or few emergencies go by radio."
+        )),
+    }
 }
 
 /// What a resident must reach to call for help.

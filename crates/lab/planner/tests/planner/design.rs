@@ -25,6 +25,7 @@ fn draft(band: Band, sites: &[Site]) -> Survey {
         band,
         modem: ModemKind::Sx1262,
         other: None,
+        antenna: harbor_region::Antenna::USUAL,
         range_km: 6.0,
         wifi_km: 0.0,
         encoding: None,
@@ -34,15 +35,15 @@ fn draft(band: Band, sites: &[Site]) -> Survey {
 
 fn findings(survey: Survey, listed_hz: &[u32], options: Options) -> Findings {
     let residents = survey.residents.iter().map(|count| count.unwrap_or(0)).collect();
-    let spectrum = Spectrum::of(&survey.region, listed_hz, false).expect("lawful frequencies");
+    let spectrum = Spectrum::of(&survey, listed_hz, false).expect("lawful frequencies");
     plan(Ground { survey, residents, spectrum, options }, &|_| {}).expect("a plan")
 }
 
 /// As it would be written and read back. The parser checks each tuning against its band.
 fn written(found: &Findings) -> Survey {
-    let survey = Survey::parse(&Survey { region: found.region(), ..found.ground.survey.clone() }.to_toml());
+    let survey = Survey::parse(&found.survey().to_toml());
     let survey = survey.expect("a sound region");
-    let report = audit(&survey.region);
+    let report = audit(&survey);
     let is_expected = |warning: &&String| warning.contains("no [[desk]]");
     assert_eq!(
         (Vec::from_iter(report.warnings.iter().filter(|it| !is_expected(it))), report.errors),
@@ -165,4 +166,27 @@ fn spare_links_keep_a_valley_connected_when_a_site_is_lost() {
     assert_eq!((worst(&ring), wifi_links(&ring.region()), ring.spares.len()), (0, 5, 0));
     assert!(page(&ring).contains("1 new Wi-Fi link (1 of them spare)"));
     assert_eq!(worst(&plan(3)), 0);
+}
+
+#[test]
+fn a_design_is_lawful_with_a_strong_antenna_and_its_page_has_one_price_with_spares() {
+    let mut survey = draft(
+        Band::Eu868,
+        &[(0.0, 0.0, 60, ""), (4.0, 0.0, 60, ""), (8.0, 0.0, 60, ""), (12.0, 0.0, 60, "")],
+    );
+    survey.premises[1].antenna = Some(harbor_region::Antenna { gain_dbi: 10.0, cable_loss_db: 0.5 });
+    let by_radio =
+        written(&findings(survey.clone(), &[], Options { afresh: true, wifi_km: 0.0, ..options() }));
+    let powers = std::collections::BTreeSet::from_iter(
+        by_radio.region.channels.iter().filter_map(|it| Some(it.lora()?.power_dbm)),
+    );
+    assert!(powers.contains(&19) && powers.is_subset(&[6, 19].into()), "{powers:?}");
+
+    let page = page(&findings(survey, &[], Options { spares: 2, ..options() }));
+    let after = |words: &str| {
+        page.split_once(words).and_then(|(_, rest)| rest.split(['<', '.']).next()).expect(words)
+    };
+    let row = format!("<strong>The plan</strong>{}</th><td>", after("<strong>The plan</strong>"));
+    assert!(row.contains("spare link") && page.contains("As drafted") && !page.contains("As it is"));
+    assert_eq!(after(&row), after("priced at "));
 }

@@ -134,15 +134,20 @@ fn a_shortened_storm_finds_the_same_addition_and_promises_the_same_waits() {
 }
 
 #[test]
-fn a_cut_that_ends_as_people_still_write_is_judged_like_a_longer_one() {
+fn a_cut_that_ends_as_people_still_write_is_judged_like_a_longer_one_but_for_what_the_fiber_then_brings() {
     let towns = region(&[0.0, 2.8, 5.6], &[(0.1, &[0, 1, 2])], "");
     let short = Options { cut: std::time::Duration::from_hours(1), steps: Some(0), ..options(0.0, 0.0) };
-    let waits = findings(towns.clone(), &[400; 3], short).today.waits();
+    let waits = findings(towns.clone(), &[400; 3], short.clone()).today.waits();
     assert_eq!(waits.unshown_texts, 0);
+    let long = findings(towns, &[400; 3], Options { steps: Some(0), ..options(0.0, 0.0) }).today.waits();
     assert_eq!(
-        waits,
-        findings(towns, &[400; 3], Options { steps: Some(0), ..options(0.0, 0.0) }).today.waits()
+        harbor_planner::Waits { unshown_photos: long.unshown_photos, score_s: long.score_s, ..waits },
+        long
     );
+
+    let fiber = wifi(0, 1).replace("wifi", "fiber");
+    let starved = findings(region(&[0.0, 2.8], &[(0.01, &[0, 1])], &fiber), &[600; 2], short).today.waits();
+    assert!(starved.unshown_texts > 100 && (3500.0..3720.0).contains(&starved.text_p99_s), "{starved:?}");
 }
 
 #[test]
@@ -155,10 +160,9 @@ fn a_built_region_keeps_its_addresses_and_a_new_link_dials_the_end_that_has_one(
     assert_eq!(Vec::from_iter(written.links.iter().map(|link| (link.a.0, link.b.0))), [(0, 1), (2, 1)]);
 }
 
-/// So few emergencies cross the hill that their p99 is the slowest one.
+/// So few emergencies cross the hill in one storm that most storms have no late one.
 #[test]
-#[should_panic(expected = "the verdict turns on the seed")]
-fn known_issue_a_small_region_gets_the_same_verdict_from_every_seed() {
+fn a_small_region_gets_the_same_verdict_from_every_seed() {
     const MESH: &str = r#"
 [[channel]]
 name = "mesh"
@@ -180,5 +184,14 @@ members = ["<n0>", "<n1>", "<n2>"]
         findings(region(&[0.0, 4.5, 9.0], &[], MESH), &[300, 10, 200], options).today.waits().passes()
     };
     let first = passes(1);
-    assert!((2..=40).all(|seed| passes(seed) == first), "the verdict turns on the seed");
+    std::thread::scope(|scope| {
+        for start in 2..10 {
+            scope.spawn(move || {
+                assert!(
+                    (start..=40).step_by(8).all(|seed| passes(seed) == first),
+                    "the verdict turns on the seed"
+                )
+            });
+        }
+    });
 }

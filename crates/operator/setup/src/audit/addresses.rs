@@ -46,12 +46,20 @@ impl<'a> Auditor<'a> {
         let nowhere = self.those(|node| dialled_at(self.site(node)).is_some_and(is_nowhere));
         self.refuse(&nowhere, "\"address\" is what other nodes dial, so it must be one machine's (0.0.0.0 belongs in \"listen\"), at");
 
+        let is_link_local =
+            |at| matches!(at, SocketAddr::V6(at) if at.ip().is_unicast_link_local() && at.scope_id() == 0);
+        let link_local = self.those(|node| {
+            dialled_at(self.site(node)).into_iter().chain(self.site(node).apps).any(is_link_local)
+        });
+        self.refuse(&link_local, "an address in fe80::/10 can't be dialled without naming an interface, so give one such as fd20::5 to");
+
         let mut by_address = BTreeMap::<_, Vec<_>>::new();
         for node in dialled {
-            self.site(node)
-                .address
-                .iter()
-                .for_each(|address| by_address.entry(address.to_lowercase()).or_default().push(node));
+            // One IPv6 address can be spelt in many ways.
+            let site = self.site(node);
+            let spelt =
+                dialled_at(site).map(|at| at.to_string()).or(site.address.as_deref().map(str::to_lowercase));
+            spelt.into_iter().for_each(|address| by_address.entry(address).or_default().push(node));
         }
         for nodes in by_address.values().filter(|nodes| nodes.len() > 1) {
             self.warn_of(nodes, "the same \"address\" is given for");

@@ -1,6 +1,7 @@
 //! Looks for what is well formed in a region file, but can't work, or is unwise or unfinished.
 
 mod addresses;
+mod antennas;
 mod ground;
 mod radios;
 mod reach;
@@ -8,7 +9,7 @@ mod reach;
 use std::collections::BTreeSet;
 
 use harbor_region::input::quoted;
-use harbor_region::{NodeId, Region};
+use harbor_region::{NodeId, Region, Survey};
 
 const MOST_NAMES_LISTED: usize = 5;
 /// Less than a few of the largest texts, with their receipts.
@@ -25,12 +26,20 @@ pub struct Audit {
     pub weak_spots: Vec<String>,
 }
 
-pub fn audit(region: &Region) -> Audit {
+/// Those of the audit's errors that say which sites pass a limit of the radio rules.
+pub fn unlawful(survey: &Survey) -> Vec<String> {
+    let mut auditor = Auditor { region: &survey.region, found: Audit::default() };
+    auditor.antennas(&survey.premises);
+    auditor.found.errors
+}
+
+pub fn audit(Survey { region, premises, .. }: &Survey) -> Audit {
     let mut auditor = Auditor { region, found: Audit::default() };
     auditor.ground();
     auditor.reach();
     auditor.links();
     auditor.radios();
+    auditor.antennas(premises);
     auditor.addresses();
     auditor.desks();
     let cramped = auditor.those(|node| region.node(node).storage_bytes < LEAST_STORAGE_BYTES);

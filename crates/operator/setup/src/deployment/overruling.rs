@@ -3,8 +3,6 @@
 //! That is the folder's own last plan. With none, it is the thief's without the keys that the spare key's file doesn't
 //! vouch for. No key that is left out is retired, so the operator can still say that it is theirs.
 
-use std::collections::BTreeSet;
-
 use anyhow::{bail, ensure};
 use harbor_region::input::quoted;
 use harbor_region::{Holder, Node, NodeId, Plan, PublicKey, Region, Role, Roll};
@@ -44,10 +42,10 @@ pub(super) fn overrule(
     keep.iter().try_for_each(|name| draft.adopt(doubted, name))?;
     let mut plan = base.amended(draft.region, draft.keys);
     plan.succession = doubted.succession.clone();
-    let only_in = |one: &Plan, other: &Plan| {
-        let others = BTreeSet::from_iter(other.trusted().map(|it| (it.role, it.key)));
-        one.trusted().filter(|it| !others.contains(&(it.role, it.key))).map(|it| it.to_string()).collect()
-    };
+    // Only `keep` takes a key of the folder's own away, and so vouches for its revocation.
+    let dropped = Vec::from_iter(own.iter().flat_map(|own| own.trusted_beyond(&plan)));
+    dropped.iter().filter(|it| doubted.voids(it)).for_each(|it| plan.retire(it.role, it.key));
+    let only_in = |one: &Plan, other: &Plan| one.trusted_beyond(other).map(|it| it.to_string()).collect();
     let (left_out, trusted_again) = (only_in(doubted, &plan), only_in(&plan, doubted));
     Ok((plan, Overruled { left_out, trusted_again }))
 }

@@ -113,9 +113,15 @@ impl Deployment {
         own_key.iter().for_each(|old| operator.inherit_calls(old, &mut plan));
         let signed_here = if options.overrule { own } else { signed_here(folder, &plan) };
         write_private(&folder.join(NEXT_OPERATOR_FILE), operator.to_toml())?;
-        let serial =
-            Self { folder: folder.to_owned(), operator, latest: None, signed_here, vouched: Vec::new() }
-                .sign_again(plan, *options)?;
+        let serial = Self {
+            folder: folder.to_owned(),
+            operator,
+            latest: None,
+            signed_here,
+            vouched: Vec::new(),
+            revoked: Vec::new(),
+        }
+        .sign_again(plan, *options)?;
         Ok(Replaced { serial, overruled, strangers, stranded_plan: Self::open(folder)?.stranded_plan() })
     }
 

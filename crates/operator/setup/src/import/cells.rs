@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use harbor_region::MOST_RESIDENTS;
 use harbor_region::input::quoted;
+use harbor_region::{Antenna, MOST_RESIDENTS};
 
 const YES: [&str; 14] =
     ["yes", "y", "true", "x", "1", "✓", "✔", "ja", "oui", "si", "sí", "sì", "primary", "backup"];
@@ -97,6 +97,31 @@ pub fn length(
     length().filter(|length| range.contains(length)).map(Some).ok_or_else(|| {
         format!(
             "must be a length from {} to {} {unit}, such as 12{point}5, not {}",
+            range.start(),
+            range.end(),
+            quoted(text)
+        )
+    })
+}
+
+/// A gain or a loss. One in dBd, by its own unit or else its heading's, is turned into dBi.
+pub fn decibels(text: &str, heading: &str, range: RangeInclusive<f64>) -> Result<Option<f64>, String> {
+    if items(text).is_empty() {
+        return Ok(None);
+    }
+    let number = text.trim_end_matches(|c: char| c.is_ascii_alphabetic());
+    let offset = match &*text[number.len()..].to_lowercase() {
+        "dbd" => Some(Antenna::DIPOLE.gain_dbi),
+        "" | "db" if heading.to_lowercase().contains("dbd") => Some(Antenna::DIPOLE.gain_dbi),
+        "" | "db" | "dbi" => Some(0.0),
+        _ => None,
+    };
+    let value =
+        || Some((1e3 * (number.trim().replace(',', ".").parse::<f64>().ok()? + offset?)).round() / 1e3);
+    value().filter(|value| range.contains(value)).map(Some).ok_or_else(|| {
+        format!(
+            "{} must be from {} to {} dB, not {}",
+            quoted(heading),
             range.start(),
             range.end(),
             quoted(text)

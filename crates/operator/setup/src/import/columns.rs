@@ -26,10 +26,12 @@ pub enum Column {
     /// Above the sea.
     Elevation,
     Range,
+    Gain,
+    CableLoss,
 }
 
 /// In lower case, without spaces or signs. Of two headings for one column, the one listed first wins.
-const HEADINGS: [(Column, &[&str]); 15] = [
+const HEADINGS: [(Column, &[&str]); 17] = [
     (Column::Name, &["name", "sitename", "site", "nodename", "node", "station", "place", "location"]),
     (Column::Angle(Axis::Latitude), &["latitude", "lat", "y", "pointy", "ycoord", "ycoordinate"]),
     (
@@ -48,6 +50,11 @@ const HEADINGS: [(Column, &[&str]); 15] = [
     (Column::Height, &["antennaheight", "mastheight", "towerheight", "height"]),
     (Column::Elevation, &["elevation", "altitude", "elev"]),
     (Column::Range, &["radiorange", "range"]),
+    (
+        Column::Gain,
+        &["antennadbi", "antennagain", "antennagaindbi", "antennagaindbd", "gain", "gaindbi", "gaindbd"],
+    ),
+    (Column::CableLoss, &["cablelossdb", "cableloss"]),
 ];
 /// Shorter headings are too like other words to call one a slip.
 const SHORTEST_MISSPELT: usize = 7;

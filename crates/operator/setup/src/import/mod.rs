@@ -13,7 +13,7 @@ mod workbook;
 use std::path::Path;
 
 pub use encoding_rs::Encoding;
-use harbor_region::{Band, FileError, Medium, ModemKind, Region, Survey};
+use harbor_region::{Antenna, Band, FileError, Medium, ModemKind, Region, Survey};
 
 use self::columns::Column;
 use self::sheet::Sheet;
@@ -26,6 +26,8 @@ pub struct ImportOptions {
     pub modem: ModemKind,
     /// The first frequency and the duty, for a band whose rules this program doesn't know.
     pub other: Option<(u32, f64)>,
+    /// At each site whose row states none.
+    pub antenna: Antenna,
     pub range_km: f64,
     /// If the list states no Wi-Fi links, gateways this near each other get them.
     pub wifi_km: f64,
@@ -49,7 +51,7 @@ pub fn import(path: &Path, options: &ImportOptions) -> Result<Imported, FileErro
 
 fn build(sheet: &Sheet, path: &Path, options: &ImportOptions) -> Result<Imported, FileError> {
     let mut notes = sheet.notes.clone();
-    let sites = sites::sites(sheet, &mut notes)?;
+    let sites = sites::sites(sheet, options.antenna, &mut notes)?;
     sites::check_hemisphere(&sheet.header, &sites[0], options.band)?;
     let name = path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
     let region = Region { name, nodes: sites.iter().map(wiring::node).collect(), ..Region::default() };

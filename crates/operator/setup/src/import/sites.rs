@@ -1,7 +1,7 @@
 //! Reads each row as a site.
 
 use harbor_region::input::{Names, closest, quoted, same_word};
-use harbor_region::{Axis, Band, FileError, NodeKind, Position, Premises};
+use harbor_region::{Antenna, Axis, Band, FileError, NodeKind, Position, Premises};
 
 use super::cells::{self, items};
 use super::columns::{Column, Header};
@@ -10,6 +10,7 @@ use super::sheet::{MOST_SITES, Origin, Sheet};
 
 /// What a site's antenna is taken to add to its ground.
 const USUAL_MAST_M: f64 = 10.0;
+const HIGH_GROUND_M: f64 = 500.0;
 
 pub struct Site<'a> {
     pub origin: Origin,
@@ -31,30 +32,38 @@ pub fn forget_other_kinds(sheet: &mut Sheet) {
     }
 }
 
-pub fn sites<'a>(sheet: &'a Sheet, notes: &mut Vec<String>) -> Result<Vec<Site<'a>>, FileError> {
+pub fn sites<'a>(
+    sheet: &'a Sheet,
+    antenna: Antenna,
+    notes: &mut Vec<String>,
+) -> Result<Vec<Site<'a>>, FileError> {
     let (header, mut names, mut sites) = (&sheet.header, Names::new("site", MOST_SITES), Vec::new());
     let rows = sheet.rows.iter().map(|(_, row)| &row[..]).filter(|row| !is_remark(header, row));
     notes.extend(header.check(rows).map_err(FileError::new)?);
     if !header.has(Column::Name) {
         return Err(FileError::new("there is no column \"name\""));
     }
+    let mut faults = Vec::new();
     for (origin, row) in &sheet.rows {
         if is_remark(header, row) {
             let text = row.iter().find(|cell| !cell.is_empty()).map_or("", String::as_str);
             notes.push(origin.error(format!("skipped {}, which is not a site", quoted(text))).to_string());
         } else if !filled(row).eq(filled(header.headings())) {
-            let site = site(header, *origin, row).map_err(|cause| origin.error(cause))?;
-            let unique = names
-                .get(&site.name)
-                .map_or(Ok(()), |_| Err(format!("there is already a site named {}", quoted(&site.name))));
-            unique.and_then(|()| names.add(&site.name)).map_err(|cause| origin.error(cause))?;
-            sites.push(site);
+            let named = site(header, *origin, row, antenna).and_then(|site| match names.get(&site.name) {
+                Some(_) => Err(format!("there is already a site named {}", quoted(&site.name))),
+                None => names.add(&site.name).map(|()| site),
+            });
+            match named {
+                Ok(site) => sites.push(site),
+                Err(cause) => faults.push((*origin, header.cell(row, Column::Name), cause)),
+            }
         }
     }
+    refuse_all(faults)?;
     let first = sites.first().ok_or_else(|| FileError::new("there are no sites below the header"))?;
-    for site in &sites {
-        site.position.check_near(first.position, &first.name).map_err(|cause| site.origin.error(cause))?;
-    }
+    refuse_all(sites.iter().filter_map(|site| {
+        Some((site.origin, &*site.name, site.position.check_near(first.position, &first.name).err()?))
+    }))?;
     let is_other = |site: &&Site| {
         let text = header.cell(site.row, Column::Kind);
         !text.is_empty() && named_kind(text).is_none()
@@ -67,11 +76,26 @@ pub fn sites<'a>(sheet: &'a Sheet, notes: &mut Vec<String>) -> Result<Vec<Site<'
     Ok(sites)
 }
 
-/// Only a site's rise over the others gives it range, so the middle one counts as level ground.
+/// Names every row that is at fault, so that one round of corrections will do.
+fn refuse_all<'a>(faults: impl IntoIterator<Item = (Origin, &'a str, String)>) -> Result<(), FileError> {
+    let errors = faults.into_iter().map(|(origin, name, cause)| match name {
+        "" => origin.error(cause),
+        name => origin.error(format!("{cause} (the site {})", quoted(name))),
+    });
+    let join = |all: FileError, next| FileError { cause: all.cause + &format!("\n{next}"), ..all };
+    errors.reduce(join).map_or(Ok(()), Err)
+}
+
+/// Only a site's rise over the others gives it range, so the middle one of those that are known counts as level ground.
 fn raise_high_ground(sites: &mut [Site]) -> Option<String> {
-    let mut elevations_m = Vec::from_iter(sites.iter().map(|site| site.elevation_m.unwrap_or(0.0)));
+    let mut elevations_m = Vec::from_iter(sites.iter().filter_map(|site| site.elevation_m));
+    // A receiver with no fix writes 0. On high ground, no real site is that far below all the others.
+    if elevations_m.iter().all(|&metres| metres == 0.0 || metres > HIGH_GROUND_M) {
+        elevations_m.retain(|&metres| metres != 0.0);
+    }
+    let unknown = sites.len() - elevations_m.len();
     elevations_m.sort_by(f64::total_cmp);
-    let level_m = elevations_m[(elevations_m.len() - 1) / 2];
+    let level_m = elevations_m[elevations_m.len().checked_sub(1)? / 2];
     let mut raised = 0;
     for site in sites {
         if let Some(rise_m) =
@@ -82,9 +106,13 @@ fn raise_high_ground(sites: &mut [Site]) -> Option<String> {
             raised += 1;
         }
     }
-    (raised > 0).then(|| {
+    let unknown = (unknown > 0).then(|| {
+        format!("{unknown} of the sites have no elevation, so they are taken to be level with the others' median of {level_m:.0} m")
+    });
+    let raised = (raised > 0).then(|| {
         format!("{raised} of the sites stand above the median elevation of {level_m:.0} m, and that is added to their heights")
-    })
+    });
+    raised.into_iter().chain(unknown).reduce(|raised, unknown| format!("{raised}; {unknown}"))
 }
 
 /// A whole county can lose its minus signs, and only the band then shows it.
@@ -119,7 +147,7 @@ fn is_remark(header: &Header, row: &[String]) -> bool {
         || is_nameless && (!has_digits || filled.iter().any(|cell| is_total(cell)))
 }
 
-fn site<'a>(header: &Header, origin: Origin, row: &'a [String]) -> Result<Site<'a>, String> {
+fn site<'a>(header: &Header, origin: Origin, row: &'a [String], usual: Antenna) -> Result<Site<'a>, String> {
     let cell = |column| header.cell(row, column);
     let position = position(header, row)?;
     let places = [Axis::Latitude, Axis::Longitude].map(|axis| header.angle(row, axis)).concat();
@@ -130,7 +158,12 @@ fn site<'a>(header: &Header, origin: Origin, row: &'a [String]) -> Result<Site<'
             .map_err(|cause| format!("{} {cause}", quoted(header.heading(column))))
     };
     let dispatch = cell(Column::Dispatch);
+    let decibels = |column, range| cells::decibels(cell(column), header.heading(column), range);
     let premises = Premises {
+        antenna: Some(Antenna {
+            gain_dbi: decibels(Column::Gain, Antenna::GAINS_DBI)?.unwrap_or(usual.gain_dbi),
+            cable_loss_db: decibels(Column::CableLoss, Antenna::LOSSES_DB)?.unwrap_or(usual.cable_loss_db),
+        }),
         is_dispatch: cells::yes_or_no(dispatch)
             .ok_or_else(|| format!("dispatch must be yes, no or empty, not {}", quoted(dispatch)))?,
         height_m: length(Column::Height, "m", Premises::HEIGHTS_M)?,
@@ -142,7 +175,8 @@ fn site<'a>(header: &Header, origin: Origin, row: &'a [String]) -> Result<Site<'
     }
     // A name may be wrapped within its cell.
     let name = Vec::from_iter(cell(Column::Name).split_whitespace()).join(" ");
-    let (host, channels) = (cell(Column::Address), items(cell(Column::Channels)));
+    let host = Some(cell(Column::Address)).filter(|host| !items(host).is_empty()).unwrap_or_default();
+    let channels = items(cell(Column::Channels));
     Ok(Site { origin, row, name, position, kind, residents, premises, elevation_m, host, channels })
 }
 

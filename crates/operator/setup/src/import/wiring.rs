@@ -1,18 +1,19 @@
 //! The equipment that a list of sites leaves unsaid: storage, addresses, links and channels.
 
 use std::collections::BTreeSet;
-use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use harbor_config::Listen;
 use harbor_region::input::{Names, quoted};
-use harbor_region::{Channel, Link, Medium, Node, NodeId, NodeKind, Radio, Region, Tuning};
+use harbor_region::{Antenna, Channel, Link, Medium, Node, NodeId, NodeKind, Radio, Region, Tuning};
 use petgraph::unionfind::UnionFind;
 
 use super::ImportOptions;
 use super::sites::Site;
 use super::ties::Tie;
 use crate::equip::add_modems;
+use crate::law::share_duty;
 use crate::spectrum::on_free_frequency;
 use crate::tunings::default_tuning;
 
@@ -23,12 +24,19 @@ const ASSUMED_LOSS: f64 = 0.05;
 const FRAME_BYTES: usize = 200;
 
 pub fn node(site: &Site) -> Node {
-    let (ports, any) = (Listen::default(), IpAddr::from(Ipv4Addr::UNSPECIFIED));
-    let address = Some(site.host).filter(|host| !host.is_empty()).map(|host| match host.parse() {
-        Ok(ip) => SocketAddr::new(ip, ports.links.port()).to_string(),
-        Err(_) if host.contains(':') => host.to_owned(),
-        Err(_) => format!("{host}:{}", ports.links.port()),
+    let ports = Listen::default();
+    let address = Some(site.host).filter(|host| !host.is_empty()).map(|host| {
+        match host.trim_matches(['[', ']']).parse() {
+            Ok(ip) => SocketAddr::new(ip, ports.links.port()).to_string(),
+            Err(_) if host.contains(':') => host.to_owned(),
+            Err(_) => format!("{host}:{}", ports.links.port()),
+        }
     });
+    // A name may stand for either kind of address, and `[::]` hears both.
+    let any = match address.as_ref().is_some_and(|address| address.parse::<SocketAddrV4>().is_ok()) {
+        true => IpAddr::from(Ipv4Addr::UNSPECIFIED),
+        false => Ipv6Addr::UNSPECIFIED.into(),
+    };
     let named = address.as_ref().filter(|address| address.parse::<SocketAddr>().is_err());
     let listen =
         named.and_then(|address| Some(SocketAddr::new(any, address.rsplit_once(':')?.1.parse().ok()?)));
@@ -92,10 +100,12 @@ pub fn add_channels(region: &mut Region, sites: &[Site], options: &ImportOptions
         // Whoever names a channel for just two sites has a path between them in mind.
         channel.range_km.take_if(|_| is_stated && channel.members.len() == 2);
         let name = quoted(&channel.name);
-        let channel = on_free_frequency(region, channel)
+        let antenna = Antenna::strongest(channel.members.iter().map(|id| sites[id.index()].premises.antenna));
+        let channel = on_free_frequency(region, channel, antenna)
             .ok_or_else(|| format!("the band has no frequency left for the channel {name}"))?;
         region.channels.push(channel);
     }
+    share_duty(region);
     add_modems(region);
     Ok(())
 }

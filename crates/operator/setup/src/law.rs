@@ -1,0 +1,102 @@
+//! The radio rules that turn on a whole site: the power into its antenna, and the duty of all of its modems together.
+
+use std::time::Duration;
+
+use harbor_region::input::quoted;
+use harbor_region::{Antenna, Band, Channel, ChannelId, Dialect, NodeId, Region, SubBand, Tuning};
+
+const HOUR: Duration = Duration::from_hours(1);
+
+/// One modem, in a band whose rules are known.
+pub(crate) struct Transmitter<'a> {
+    pub channel: &'a Channel,
+    pub tuning: Tuning,
+    pub sub_band: &'static SubBand,
+}
+
+pub struct Excess {
+    /// The sites' names follow it.
+    pub complaint: String,
+    /// False where the channel names no band, so that only its frequency suggests the rules.
+    pub is_certain: bool,
+}
+
+pub(crate) fn transmitters(region: &Region, site: NodeId) -> Vec<Transmitter<'_>> {
+    let joined =
+        (0..).map(ChannelId).zip(&region.channels).filter(|(_, channel)| channel.members.contains(&site));
+    let known = joined.filter_map(|(id, channel)| {
+        let own = region.node(site).site.modems.iter().find_map(|modem| match modem.dialect {
+            Dialect::RNode(tuning) if modem.channel == id => Some(tuning),
+            _ => None,
+        });
+        let tuning = own.or(channel.lora())?;
+        let band = channel.radio.band.or(Band::around(tuning.frequency_hz))?;
+        Some(Transmitter { channel, tuning, sub_band: band.part_for(&tuning)? })
+    });
+    known.collect()
+}
+
+/// The limits that a site passes.
+pub fn excesses(region: &Region, site: NodeId, antenna: Option<Antenna>) -> Vec<Excess> {
+    let modems = transmitters(region, site);
+    let mut found = Vec::from_iter(modems.iter().filter_map(|modem| modem.excess_power(antenna)));
+    let mut seen = Vec::new();
+    for &Transmitter { sub_band, .. } in &modems {
+        if !seen.contains(&sub_band) {
+            seen.push(sub_band);
+            found.extend(excess_duty(
+                sub_band,
+                &Vec::from_iter(modems.iter().filter(|it| it.sub_band == sub_band)),
+            ));
+        }
+    }
+    found
+}
+
+fn excess_duty(sub_band: &SubBand, modems: &[&Transmitter]) -> Option<Excess> {
+    // A window that the hour's end cuts short may be spent whole.
+    let hourly = |channel: &Channel| {
+        channel.allowance().div_duration_f64(HOUR) * HOUR.div_duration_f64(channel.duty_window).ceil()
+    };
+    let sum = (1e6 * modems.iter().map(|modem| hourly(modem.channel)).sum::<f64>()).round() / 1e6;
+    let most = sub_band.most_duty;
+    (modems.len() > 1 && most < 1.0 && sum > most).then(|| Excess {
+        complaint: format!(
+            "one site may have a \"duty\" of {most} in all of {sub_band}, but the channels {} add up to {sum} at",
+            Vec::from_iter(modems.iter().map(|modem| quoted(&modem.channel.name))).join(", ")
+        ),
+        is_certain: modems.iter().all(|modem| modem.channel.radio.band.is_some()),
+    })
+}
+
+impl Transmitter<'_> {
+    pub fn excess_power(&self, antenna: Option<Antenna>) -> Option<Excess> {
+        let rule = match self.sub_band.most_dbm_into(antenna.unwrap_or(Antenna::DIPOLE)) {
+            Some(most) if self.tuning.power_dbm <= most => return None,
+            Some(most) => format!("\"power_dbm\" must be at most {most}"),
+            None => "no power is lawful".into(),
+        };
+        let with = antenna.map(|antenna| format!(" with an antenna of {antenna}")).unwrap_or_default();
+        Some(Excess {
+            complaint: format!(
+                "on channel {}, {rule} in {}{with}, at",
+                quoted(&self.channel.name),
+                self.sub_band
+            ),
+            is_certain: self.channel.radio.band.is_some(),
+        })
+    }
+}
+
+/// Where a site has several channels in one sub-band, each gets an equal share of its duty.
+pub(crate) fn share_duty(region: &mut Region) {
+    let share = |channel: &Channel| {
+        let sub_band = channel.radio.band?.part_for(&channel.lora()?).filter(|it| it.most_duty < 1.0)?;
+        let count =
+            |&site: &NodeId| transmitters(region, site).iter().filter(|it| it.sub_band == sub_band).count();
+        let most = channel.members.iter().map(count).max().filter(|&most| most > 1)?;
+        Some((1e4 * sub_band.most_duty / most as f64).floor() / 1e4)
+    };
+    let duties = Vec::from_iter(region.channels.iter().map(|channel| share(channel).unwrap_or(channel.duty)));
+    region.channels.iter_mut().zip(duties).for_each(|(channel, duty)| channel.duty = duty);
+}

@@ -1,0 +1,55 @@
+//! The radio rules that turn on a site's antenna and on all of its modems.
+
+use harbor_region::Survey;
+use harbor_setup::{Audit, audit};
+
+/// Each channel has a frequency in kHz, a power and a duty. `top` and `hall` are keys of the file and of that node.
+fn audited(band: &str, top: &str, hall: &str, channels: &[(u32, u8, f64)]) -> Audit {
+    let mut text = format!(
+        "band = '{band}'\n{top}\n[[node]]\nname = 'quay'\nkind = 'gateway'\nstorage_mib = 9\n\
+         [[node]]\nname = 'hall'\nkind = 'gateway'\nstorage_mib = 9\n{hall}\n"
+    );
+    let width_hz = if band == "us915" { 500_000 } else { 62_500 };
+    for (khz, dbm, duty) in channels {
+        text += &format!(
+            "[[channel]]\nname = 'c{khz}'\nmodem = 'meshcore'\nfrequency_hz = {khz}000\nbandwidth_hz = {width_hz}\n\
+             spreading_factor = 8\ncoding_rate = 5\npower_dbm = {dbm}\nduty = {duty}\nmembers = ['quay', 'hall']\n"
+        );
+    }
+    let survey = Survey::parse(&text).expect("a well-formed region");
+    assert_eq!(Survey::parse(&survey.to_toml()).as_ref(), Ok(&survey));
+    audit(&survey)
+}
+
+#[test]
+fn the_most_power_follows_from_the_antenna_and_its_cable() {
+    for (band, top, hall, khz, most) in [
+        ("eu868", "antenna_dbi = 6\ncable_loss_db = 1", "", 868_300, 11),
+        ("eu868", "antenna_dbi = 0\ncable_loss_db = 1", "antenna_dbi = 12.15", 869_525, 18),
+        ("us915", "", "", 915_000, 25),
+        ("us915", "", "antenna_dbi = 6", 915_000, 25),
+        ("us915", "", "antenna_dbi = 12", 915_000, 19),
+    ] {
+        let errors = |dbm| audited(band, top, hall, &[(khz, dbm, 0.01)]).errors.concat();
+        assert_eq!(errors(most), "");
+        assert!(
+            errors(most + 1).contains(&format!("at most {most} ")) && errors(most + 1).contains("\"hall\"")
+        );
+    }
+}
+
+#[test]
+fn a_power_near_the_limit_asks_for_the_antenna() {
+    let asks = |top, dbm| {
+        audited("eu868", top, "", &[(868_300, dbm, 0.01)]).warnings.concat().contains("antenna_dbi")
+    };
+    assert!(asks("", 14) && !asks("", 11) && !asks("antenna_dbi = 2", 14));
+}
+
+#[test]
+fn a_sites_channels_in_one_sub_band_share_its_duty() {
+    let errors = |band, channels: &[_]| audited(band, "", "", channels).errors.concat();
+    assert!(errors("eu868", &[(865_300, 9, 0.01), (867_800, 9, 0.01)]).contains("add up to 0.02"));
+    assert_eq!(errors("eu868", &[(869_442, 9, 0.07), (869_608, 9, 0.03), (868_300, 9, 0.01)]), "");
+    assert_eq!(errors("us915", &[(903_000, 9, 1.0), (914_000, 9, 1.0)]), "");
+}
