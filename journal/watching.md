@@ -31,6 +31,7 @@ The first version took an expired message to wait until the run's end, and so co
 ## Naming a dead node
 
 Shorter patience would cost false alarms, and more reports would cost air. But neighbours already report a lost link within 5 s. The watch now walks the links from the gateway that it asked, believing only the near end of each, and whatever it can't reach is named at once: after 1.3 s in one trial, against 3 minutes.
+At first that called running nodes unreachable for about 4 s after a start, as links brought reports before their own nodes had said that they were up. In its first minute, a node's word now counts only against an earlier one from the far end.
 The same walk says which gateway hears the most. Counting recent reports did not, as a gateway that has just been cut off still has them all.
 
 Old news is no longer trouble. On the sample county's one-channel draft, simulated for 24 hours, a gateway took 174 minutes to hear its last node, and then had one node overdue for one minute. On the planned county it took 12 minutes, with none overdue. So a node that is not yet heard makes the page amber, and a far node's silence turns red only after 12 hours.

@@ -141,14 +141,19 @@ fn a_plan_whose_serial_ends_like_the_running_ones_is_not_taken_to_have_come() {
 #[test]
 fn a_dead_node_and_its_link_are_named_as_soon_as_its_neighbour_has_lost_it() {
     let plan = plan();
-    let hall = answer(&plan, 0, [(0, 0b11), (0, 0), (0, 0), (0, 0), (0, 0)]);
+    let mut hall = answer(&plan, 0, [(0, 0b11), (0, 0), (0, 0), (0, 0), (0, 0)]);
+    // In its first seconds, the hall may only have yet to say that the link is up.
+    assert_eq!(states(&Survey::of(&plan, &[], std::slice::from_ref(&hall))), ["up"; 5]);
+    let uptime = Duration::from_secs(60);
+    hall.heard[0].record =
+        Record { plan: plan.serial as u32, uptime, links_down: 0b11, ..Record::default() }.encode().into();
     let survey = Survey::of(&plan, &[], std::slice::from_ref(&hall));
     assert_eq!(states(&survey), ["up", "unreachable", "cut off", "up", "up"]);
     assert!(survey.headline().starts_with("1 node unreachable (mast), 1 node cut off"), "{survey}");
     assert!(crate::page::draw(&survey, false).contains("Links down: near."));
 
     // The farm has the mast's last report too, which is no sign of life.
-    let farm = answer(&plan, 2, [(0, 0), (0, 0), (0, 0b1), (0, 0), (0, 0)]);
+    let farm = answer(&plan, 2, [(0, 0), (1, 0), (0, 0b1), (0, 0), (0, 0)]);
     let survey = Survey::of(&plan, &[], &[hall, farm]);
     assert_eq!(states(&survey), ["up", "unreachable", "cut off", "up", "up"]);
     assert_eq!(survey.to_string().matches("it is running").count(), 1);

@@ -3,10 +3,16 @@
 //! A report has a bit for each link, in the order of the plan that its node runs, which may not be the newest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use harbor_region::{Link, LinkId, NodeId, Plan, Region};
 
 use super::{Sighting, State};
+
+/// Each hop rounds a report's age up by less than this.
+const AGE_ERROR: Duration = Duration::from_secs(5);
+/// By the time that one end's word of a new link is this old, the other end has told of it too.
+const CORRECTED_WITHIN: Duration = Duration::from_secs(30);
 
 pub struct Wiring<'a> {
     pub plan: &'a Plan,
@@ -34,7 +40,10 @@ impl<'a> Wiring<'a> {
         while let Some(node) = open.pop() {
             if !std::mem::replace(&mut is_reached[node.index()], true) {
                 // Only the near end's word counts, as a dead node's last report has all its links up.
-                let ways = self.words(&nodes[node.index()]).filter(|&(.., is_down)| is_down != Some(true));
+                let near = &nodes[node.index()];
+                let ways = self.words(near).filter(|&(link, peer, is_down)| {
+                    is_down != Some(true) || self.is_coming_up(link, near, &nodes[peer.index()])
+                });
                 open.extend(ways.map(|(_, peer, _)| peer));
             }
         }
@@ -44,6 +53,15 @@ impl<'a> Wiring<'a> {
         {
             it.state = State::Unreachable;
         }
+    }
+
+    /// A node that has just started calls its links down for a few seconds after they have begun to bring reports.
+    /// One of those is lost only if its far end said earlier that it was up.
+    fn is_coming_up(&self, link: LinkId, near: &Sighting, far: &Sighting) -> bool {
+        let is_far_earlier =
+            far.age > near.age.map(|age| age.saturating_add(AGE_ERROR).min(CORRECTED_WITHIN));
+        let was_up = is_far_earlier && self.words(far).any(|word| (word.0, word.2) == (link, Some(false)));
+        near.record.is_some_and(|record| record.uptime.is_zero()) && !was_up
     }
 
     /// Each link is as the better of its ends' reports has it. One to a revoked node is down for good.
