@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { ALERTER, Cove } from "./cove.js";
+import { Cove } from "./cove.js";
 import { PHONE, Screen, launch } from "./screen.js";
 import { stepper } from "./story.js";
 
@@ -20,7 +20,7 @@ const ANSWER = "A boat is coming";
 test("changes under an open page", { timeout: 900_000 }, async (context) => {
   const [cove, browser] = [new Cove(), await launch()];
   context.after(() => Promise.all([browser.close(), cove.close()]));
-  await cove.setUp();
+  await cove.setUp("County");
   const step = stepper(context, browser);
   cove.settle("Ana");
   const [desks, anas] = await Promise.all(["Maria", "Ana"].map((name) => cove.startApp(name)));
@@ -29,7 +29,7 @@ test("changes under an open page", { timeout: 900_000 }, async (context) => {
 
   await step("a long alert leaves the button, the answer and the queue in sight", async () => {
     await ana.isTold(/at quay/);
-    cove.script(ALERTER, "alert", "send", ALERT);
+    cove.script("County", "alert", "send", ALERT);
     await desk.isTold(/Flash flood/);
     await ana.isTold(/Flash flood/);
     await ana.hasInSight(ana.page.locator("#emergency"));

@@ -10,14 +10,14 @@ import { Programs, stop } from "./programs.js";
 export const QUAY = { latitude: 41.5, longitude: -71.3 };
 const SITES = { quay: QUAY, hill: { latitude: 41.52, longitude: -71.25 } };
 export const DISPATCHERS = ["Maria", "Dev"];
-export const ALERTER = "County";
 
 export class Cove extends Programs {
   plan = join(this.folder, "cove/region.plan");
   /** @type {import("node:child_process").ChildProcess[]} */
   #nodes = [];
 
-  async setUp() {
+  /** @param {string[]} alerters */
+  async setUp(...alerters) {
     const servers = Array.from({ length: 6 }, () => createServer().listen(0, "127.0.0.1"));
     await Promise.all(servers.map((server) => once(server, "listening")));
     const ports = servers.map((server) => /** @type {import("node:net").AddressInfo} */ (server.address()).port);
@@ -30,9 +30,9 @@ export class Cove extends Programs {
     this.run("region", "keys", "cove.toml", "cove");
     this.sign();
     for (const name of DISPATCHERS) this.run("region", "desk", "cove.toml", name, this.settle(name, "hill"));
-    this.run("region", "alerter", "cove.toml", ALERTER, this.settle(ALERTER, "hill"));
+    for (const name of alerters) this.run("region", "alerter", "cove.toml", name, this.settle(name, "hill"));
     this.sign();
-    for (const name of [...DISPATCHERS, ALERTER]) this.script(name, "--region", this.plan, "card");
+    for (const name of [...DISPATCHERS, ...alerters]) this.script(name, "--region", this.plan, "card");
     await Promise.all(servers.map((server) => once(server.close(), "close")));
     this.startNodes();
   }
