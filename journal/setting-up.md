@@ -31,3 +31,5 @@ The planner now pools storms until Wald's sequential test tells 0.3% of late eme
 
 The first version allowed 64 whole storms, and the planner's tests took 305 s on a busy machine. Networks that pass cost the most, as that takes 206 timely emergencies to show. Three limits followed, which were not measured apart: a few emergencies will do if all are far inside the test, a further storm ends once its texts are through, and the messages played are capped.
 The sample county with `--spares 5` took 212 s of CPU in a debug build, against 78 s for the release build of 0.4.0. It simulated six designs in place of two.
+
+The seven counties of the manual now take 66 to 168 s on a busy machine, where the manual had 26 to 90 s. Three of them reach the cap with the verdict still open, and say so.
