@@ -18,4 +18,4 @@ More emergencies in one storm would use up the duty that is being tested. Neithe
 
 **The page's test** plans that region again, and requires a new link just if the region fails as it is. That holds for any draw.
 
-**Still open.** `known_issue_a_small_region_gets_the_same_verdict_from_every_seed` shows the verdict's luck.
+**Since mended.** The planner now [pools storms](../setting-up.md) until its verdict is clear.

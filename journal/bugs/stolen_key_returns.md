@@ -21,4 +21,4 @@ A refused plan may still be held by the app that published it, or by nodes that 
 **Keys that an earlier release dropped** are on no list, so a backup's region file could list such a desk again. But the backup also has the plan that it signed, which those releases left in each node's folder. A desk or an alerter that this plan has, and a copied plan lacks,
 is now retired wherever the plans between them kept no list. `a_backup_lists_no_desk_again_that_an_earlier_release_dropped` shows it. A desk that only a refused plan had added then needs a new identity too.
 
-**Still open.** Where no plan in the folder has the key, no file anywhere says that it was ever listed, so it can't be told from a new desk's. `known_issue_a_desk_that_an_earlier_release_dropped_is_refused_where_no_plan_of_the_folder_has_it` shows it.
+**A limit.** Where no plan in the folder has the key, no file tells it from a new desk's. [limits.md](../../docs/limits.md#plans-and-modems) has the proof.
