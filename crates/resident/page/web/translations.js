@@ -1448,12 +1448,22 @@ export default {
     "yon lòt aparèy gen idantite sa a, epi li ka te voye alèt; sèvi ak aparèy sa a, epi louvri fichye a ankò",
     "另一台设备正在使用此身份，并且可能已发布警报；请改用此设备，然后重新打开该文件",
   ],
-  "by this machine’s clock it has expired, and would only end a warning; open it again with a gateway in reach, or cancel the alert yourself":
+  "it is about a colleague’s alert that has the same number as another, as both began in one second; that colleague must open it":
     [
-      "según el reloj de este equipo ya venció, y solo pondría fin a una alerta; ábralo de nuevo cuando haya conexión, o cancele la alerta usted mismo",
-      "dapre lè aparèy sa a li ekspire, epi li t ap sèlman mete fen nan yon alèt; louvri l ankò lè gen koneksyon, oswa anile alèt la ou menm",
-      "按本机时钟，它已过期，只会结束一条警报；请在连上网关后重新打开，或自行取消该警报",
+      "trata de una alerta de un colega que tiene el mismo número que otra, pues ambas empezaron en el mismo segundo; debe abrirlo ese colega",
+      "li konsène alèt yon kòlèg ki gen menm nimewo ak yon lòt, paske toulede kòmanse nan menm segond; se kòlèg sa a ki pou louvri l",
+      "它涉及同事的一条警报，该警报与另一条在同一秒发出，编号相同；须由那位同事打开",
     ],
+  "this alert has been cancelled; to warn again, issue a new one": [
+    "esta alerta fue cancelada; para avisar de nuevo, emita otra",
+    "yo anile alèt sa a; pou avèti ankò, voye yon lòt",
+    "此警报已取消；如需再次警告，请发布新警报",
+  ],
+  "what this file warns of depends on the time, of which this app is unsure; say what time it is": [
+    "el aviso de este archivo depende de la hora, y esta aplicación no está segura de ella; indique qué hora es",
+    "avètisman fichye sa a depann de lè a, e aplikasyon an pa sèten ki lè li ye; di ki lè li ye",
+    "此文件的警告内容取决于当前时间，而本应用无法确定；请告知现在的时间",
+  ],
   "an alert lasts at most {days} days; update it before then": [
     "una alerta dura como máximo {days} días; actualícela antes",
     "yon alèt dire {days} jou maksimòm; mete li ajou anvan sa",

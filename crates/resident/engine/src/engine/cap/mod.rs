@@ -79,8 +79,10 @@ impl Engine {
         if let Some(issued) = issued {
             return Ok(vec![issued]);
         }
-        if let Some(unsure_s) = unsure_s {
-            return Err(remarks::question_of_time(unsure_s));
+        if unsure_s.is_some() {
+            return Err(Problem::invalid(
+                "what this file warns of depends on the time, of which this app is unsure; say what time it is",
+            ));
         }
         // If its memo can't be kept, nothing is issued.
         memos::save(&self.store, &record)?;

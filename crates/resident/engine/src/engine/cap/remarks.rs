@@ -32,13 +32,6 @@ pub fn why_no_warning(now_s: i64, message: &Message, record: &Record) -> Problem
     }
 }
 
-pub fn question_of_time([early_s, late_s]: [i64; 2]) -> Problem {
-    let minutes = (late_s - early_s) / 60;
-    Problem::invalid(format_args!(
-        "what this file warns of depends on the time, which this app knows only to within {minutes} minutes; say what time it is"
-    ))
-}
-
 /// A cancellation may leave an alert in force only for want of a file, and the alerter can put that right.
 pub fn what_is_lacking(record: &Record, known: &[Record], steps: &Steps) -> Option<String> {
     let incident = Some(Incident::of(record, known)).filter(|_| record.is_cancellation)?;
