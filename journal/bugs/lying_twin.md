@@ -1,6 +1,6 @@
 # A twin whose app lied could end another's message
 
-**Found by** a model, as what [the fix for twins at an heir](twin_takes_mail_at_heir.md) had left. **One case is still open.**
+**Found by** a model, as what [the fix for twins at an heir](twin_takes_mail_at_heir.md) had left. **One case is [a limit](../../docs/limits.md#nodes-and-their-disks).**
 
 **How it showed.** A resident with another's hint said "taken" to that person's text, and the text's origin was then lost. The text was gone at a home that had been wiped, at an heir that was over a quarter full,
 and where the home came back only by radio.
@@ -14,8 +14,8 @@ One who is only named counts as a claimant only beside another, so nothing chang
 
 **Cost.** 8 bytes by IP for each resident and heir, a digest whenever the two meet, and on each heir about 100 bytes of memory and a record for each. Heirs learn of residents who never move. Nothing goes on the air.
 
-**What is still open.** An owner of whom no heir has heard, because no lasting IP path has led there since they came. It needs a lying twin, a lost home, a lost origin and a sender who never returns.
-`known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of` shows it. We tried one cure, and weighed three:
+**What is left.** An owner of whom no heir has heard, because no lasting IP path has led there since they came. It needs a lying twin, a lost home, a lost origin and a sender who never returns.
+We tried one cure, and weighed three:
 
 - Names across planned windows took bytes that were booked, even when sent only once. In a test of calls of 9 kB, receipts missed their call.
 - Names by radio would take 8 bytes a resident for each heir, and again after each wipe, from the scarcest carrier.

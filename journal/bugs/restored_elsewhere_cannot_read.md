@@ -22,4 +22,5 @@ within the resident's own share of the air. A node mails a roster only once, so 
 
 **Why the rest has no fix at the recipient.** Its envelope names the sender by a number that only the lost device and the roster could read, and its bundle names no origin. With no roster in reach, nothing that the app or its node has
 says whom to ask. Each way out is paid for by all mail: a name on every envelope, a roster mailed at every new contact, or a shorter timer at every sender. The mail is late and not lost.
-The tests are the two `known_issue_a_restored_app_reads_a_newer_contact_although_` in `rosters.rs`.
+
+**Later,** rosters were [mirrored](../mirror.md), and a keeper tells a shelter that only radio reaches of the restore. The timer now covers only a roster that no carrier reaches.

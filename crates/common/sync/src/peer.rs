@@ -119,7 +119,7 @@ impl<Name: Copy + Ord + Serialize> Peer<Name> {
         for item in items {
             match item {
                 Item::Row(name, value) => {
-                    if self.lacking.remove(&name) {
+                    if value.is_some() && self.lacking.remove(&name) {
                         self.changed.remove(&name);
                     }
                     heard.rows.push((name, value));

@@ -3,6 +3,8 @@
 //! From the moment that a node says `Saved`, some disk must hold the bundle as its custodian, however the power
 //! might fail, until its recipient's app has answered for it, its sender has released it or its lifetime is over.
 //! That is checked after every turn of every node, so at every acknowledgement, and also when the node that was acknowledged lets go.
+//!
+//! A lost disk excuses only what no mirror had. The mirror's copy then counts, until a custodian has the bundle again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -10,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use harbor_bundle::app::{Submit, ToApp, ToNode};
 use harbor_bundle::{BundleId, Call, Envelope, Mailbox};
-use harbor_node::bundles_in_custody;
+use harbor_node::{bundles_in_custody, mirrored_bundles};
 use harbor_region::{ChannelId, LinkId, NodeId};
 use harbor_scenario::MessageId;
 use harbor_sim::Tap;
@@ -21,12 +23,19 @@ use crate::trail::Trail;
 /// The start of a bundle's id, which is enough among the few thousand of a trial.
 pub(crate) type Name = [u8; 4];
 
+/// Words that a node sent in its last turn have arrived by then, and no mirror has yet acted on its silence.
+const LAST_WORDS: Duration = Duration::from_millis(2500);
+
 /// It stands in front of another tap, which may be a forger.
 pub struct Audit<'a> {
     inner: &'a mut dyn Tap,
     owed: BTreeSet<Name>,
-    /// Answered, released, expired, or once on a disk that was damaged.
+    /// Answered, released, expired, or once on a disk that was damaged and had no mirror.
     excused: BTreeSet<Name>,
+    /// Once on such a disk that had one.
+    left_to_mirrors: BTreeSet<Name>,
+    /// When a sound mirror last let go of a ward's bundle.
+    mirrored_until: BTreeMap<(NodeId, Name), Duration>,
     expiries: BTreeSet<(Duration, Name)>,
     trail: Trail,
     deliveries: BTreeMap<(NodeId, u64), Name>,
@@ -51,10 +60,19 @@ pub struct Lapse {
 /// What one disk holds. Each set is read again only when the counts beside it have changed.
 #[derive(Default)]
 struct Holdings {
-    written: ([u64; 3], BTreeSet<(Name, Key)>),
-    synced: (u64, BTreeSet<(Name, Key)>),
+    written: ([u64; 3], BTreeSet<(Name, Form)>),
+    synced: (u64, BTreeSet<(Name, Form)>),
     /// In both, and so there after any power loss.
     sure: BTreeSet<Name>,
+    /// The same for its inert copies, each with its ward.
+    copies: BTreeSet<(NodeId, Name)>,
+    last_turn: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Form {
+    Custody(Key),
+    CopyFor(NodeId),
 }
 
 impl<'a> Audit<'a> {
@@ -65,6 +83,8 @@ impl<'a> Audit<'a> {
             inner,
             owed,
             excused,
+            left_to_mirrors: BTreeSet::new(),
+            mirrored_until: BTreeMap::new(),
             expiries,
             trail,
             deliveries,
@@ -82,11 +102,26 @@ impl<'a> Audit<'a> {
 
     /// The `destroyed` nodes never started again.
     pub(crate) fn into_trail(mut self, destroyed: &[NodeId]) -> Trail {
-        for node in destroyed {
-            let held = self.disks.remove(node).unwrap_or_default();
-            held.written.1.union(&held.synced.1).for_each(|&(bundle, _)| self.harm(bundle));
+        let lost = Vec::from_iter(destroyed.iter().filter_map(|node| self.disks.remove_entry(node)));
+        for (node, held) in lost {
+            for &(bundle, form) in held.written.1.union(&held.synced.1) {
+                let until = self.mirrored_until.get(&(node, bundle)).copied().unwrap_or_default();
+                let is_lost = match form {
+                    Form::Custody(_) => {
+                        until < held.last_turn + LAST_WORDS && !self.is_mirrored(node, bundle)
+                    }
+                    Form::CopyFor(_) => self.left_to_mirrors.contains(&bundle),
+                };
+                if is_lost {
+                    self.harm(bundle);
+                }
+            }
         }
         self.trail
+    }
+
+    fn is_mirrored(&self, ward: NodeId, bundle: Name) -> bool {
+        self.disks.values().any(|disk| disk.copies.contains(&(ward, bundle)))
     }
 
     /// It, and all that it is a form of.
@@ -108,12 +143,12 @@ impl<'a> Audit<'a> {
 }
 
 impl Holdings {
-    /// True if they may have changed.
-    fn update(&mut self, disk: &MemoryDisk) -> bool {
+    /// If they may have changed, it returns the copies that it had.
+    fn update(&mut self, disk: &MemoryDisk) -> Option<BTreeSet<(NodeId, Name)>> {
         let written = [disk.written_bytes(), disk.size_bytes(), disk.power_losses()];
         let syncs = disk.syncs() + disk.power_losses();
         if (written, syncs) == (self.written.0, self.synced.0) {
-            return false;
+            return None;
         }
         if written != self.written.0 {
             self.written = (written, read(disk.as_written()));
@@ -122,17 +157,23 @@ impl Holdings {
             self.synced =
                 (syncs, if disk.is_synced() { self.written.1.clone() } else { read(disk.as_synced()) });
         }
-        self.sure = self.written.1.intersection(&self.synced.1).map(|&(name, _)| name).collect();
-        true
+        let before = std::mem::take(&mut self.copies);
+        self.sure.clear();
+        for &(name, form) in self.written.1.intersection(&self.synced.1) {
+            match form {
+                Form::Custody(_) => self.sure.insert(name),
+                Form::CopyFor(ward) => self.copies.insert((ward, name)),
+            };
+        }
+        Some(before)
     }
 }
 
-fn read(disk: MemoryDisk) -> BTreeSet<(Name, Key)> {
-    bundles_in_custody(disk)
-        .expect("a node's disk opens")
-        .into_iter()
-        .map(|(key, name)| (name, key))
-        .collect()
+fn read(disk: MemoryDisk) -> BTreeSet<(Name, Form)> {
+    let copies = mirrored_bundles(disk.as_written()).expect("a node's disk opens").into_iter();
+    let custody = bundles_in_custody(disk).expect("a node's disk opens").into_iter();
+    let copies = copies.map(|(ward, name)| (name, Form::CopyFor(ward)));
+    custody.map(|(key, name)| (name, Form::Custody(key))).chain(copies).collect()
 }
 
 fn name(BundleId([a, b, c, d, ..]): BundleId) -> Name {
@@ -209,9 +250,18 @@ impl Tap for Audit<'_> {
             self.owed.remove(&bundle);
             self.excused.insert(bundle);
         }
-        self.has_changed |= self.disks.entry(node).or_default().update(disk);
+        let held = self.disks.entry(node).or_default();
+        held.last_turn = at;
+        if let Some(copies) = held.update(disk) {
+            self.mirrored_until.extend(copies.difference(&held.copies).map(|&copy| (copy, at)));
+            self.has_changed = true;
+        }
         if std::mem::take(&mut self.has_changed) && self.lapse.is_none() {
-            let is_held = |bundle: &Name| self.disks.values().any(|disk| disk.sure.contains(bundle));
+            let is_held = |bundle: &Name| {
+                self.disks.values().any(|disk| disk.sure.contains(bundle))
+                    || self.left_to_mirrors.contains(bundle)
+                        && self.disks.values().flat_map(|disk| &disk.copies).any(|copy| copy.1 == *bundle)
+            };
             let is_lost = |bundle: &&Name| {
                 !is_held(bundle) && !self.forms.iter().any(|(form, sent)| sent == *bundle && is_held(form))
             };
@@ -221,9 +271,15 @@ impl Tap for Audit<'_> {
 
     fn damaging(&mut self, node: NodeId, disk: &MemoryDisk) {
         self.disks.remove(&node);
-        for (bundle, _) in read(disk.as_written()) {
-            self.harm(bundle);
-            self.excuse(bundle);
+        for (bundle, form) in read(disk.as_written()) {
+            match form {
+                Form::Custody(_) if self.is_mirrored(node, bundle) => _ = self.left_to_mirrors.insert(bundle),
+                Form::CopyFor(_) if !self.left_to_mirrors.contains(&bundle) => {}
+                _ => {
+                    self.harm(bundle);
+                    self.excuse(bundle);
+                }
+            }
         }
     }
 }

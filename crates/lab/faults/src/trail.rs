@@ -11,7 +11,7 @@ use crate::audit::Name;
 pub(crate) struct Trail {
     /// The bundles of each message or call that its sender was told are saved, each with when that first was.
     pub saved: HashMap<MessageId, BTreeMap<Name, Duration>>,
-    /// In the custody of a disk that was damaged or destroyed, or forged on the way to an app.
+    /// In the custody of a disk that was damaged or destroyed while no mirror had it, or forged on the way to an app.
     pub harmed: BTreeSet<Name>,
     /// Given up by their senders, and not saved again since.
     pub released: BTreeSet<Name>,

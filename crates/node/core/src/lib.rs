@@ -9,6 +9,7 @@
 //! | --- | --- |
 //! | `apps` | Attachment, admission and fair shares. At the far end, mailboxes |
 //! | `custody` | The bundle's record on disk, its entry in memory, the quota, and acknowledgements, which wait for the disk |
+//! | `mirror` | Its copy on a second disk, for as long as it would be on one. The two nodes write by `post` |
 //! | `whereabouts` | Where its recipient has gone |
 //! | `transit` | Its place in the router's queues, its handover to a carrier, and its arrival at the next node |
 //! | `upkeep` | Its expiry, and its repair if no receipt comes |
@@ -17,10 +18,8 @@
 mod apps;
 mod context;
 mod custody;
-#[allow(dead_code)]
 mod mirror;
 mod node;
-#[allow(dead_code)]
 mod post;
 mod status;
 mod stranded;
@@ -31,6 +30,7 @@ mod whereabouts;
 pub use custody::record::BULLETIN_V1 as BULLETIN_RECORD;
 pub use custody::{Orphans, bundles_in_custody};
 pub use harbor_routing::Hindrance;
+pub use mirror::{SecondFolder, mirrored_bundles};
 pub use node::{AppConnection, Node};
 pub use status::{Status, StoreStatus};
 pub use transit::Stuck;

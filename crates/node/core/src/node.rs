@@ -17,7 +17,8 @@ use rand_chacha::ChaCha20Rng;
 use crate::apps::{Apps, Deposits, Standbys};
 use crate::context::Context;
 use crate::custody::{Ack, Custody};
-use crate::mirror::ties::{self, Run, Ties};
+use crate::mirror::ties::{self, Ties};
+use crate::mirror::{Copies, Guardian, Mirroring};
 use crate::status::{Status, Tally};
 use crate::stranded;
 use crate::transit::{Stuck, Transit};
@@ -47,6 +48,8 @@ pub struct Node<D> {
     transit: Transit,
     sweep: Sweep,
     ties: Ties,
+    mirroring: Mirroring,
+    guardian: Guardian,
     tally: Tally,
     bulletin_records: Vec<(Key, Vec<u8>)>,
     /// The last reading of the plan's clock, and when it was made.
@@ -82,6 +85,8 @@ impl<D: Disk> Node<D> {
         let (mut directory, mut tally) = (Directory::new(id, quota_bytes), Tally::default());
         let (mut needless, mut bulletin_records) = (Vec::new(), Vec::new());
         let (mut deposits, mut standbys) = (Deposits::new(quota_bytes), Standbys::default());
+        let (mut copies, mut ties_rng) = (Copies::default(), rng.clone());
+        ties_rng.set_stream(1);
         let store_config = harbor_store::Config { quota_bytes, seed: rng.random() };
         let mut custody =
             Custody::open(id, disk, store_config, now, |key, bytes| match directory.replay(key, bytes) {
@@ -90,6 +95,7 @@ impl<D: Disk> Node<D> {
                     bulletin_records.push((key, bytes.to_vec()))
                 }
                 None if deposits.replay(key, bytes) || standbys.replay(now, key, bytes) => {}
+                None if copies.replay(key, bytes) => {}
                 // It may be a later version's, so it stays.
                 None => tally.drop("unknown_record"),
             })
@@ -103,7 +109,9 @@ impl<D: Disk> Node<D> {
             whereabouts: Whereabouts::new(now),
             apps: Apps::new(graph.plan(), rng.random(), deposits, standbys),
             router: Router::new(now, graph, id, rng.random()),
-            ties: Ties::new(Run(rng.clone().random())),
+            ties: Ties::new(ties_rng),
+            mirroring: Mirroring::default(),
+            guardian: Guardian::new(copies),
             rng,
             transit: Transit::default(),
             sweep: Sweep::new(now),
@@ -132,7 +140,7 @@ impl<D: Disk> Node<D> {
 
     /// Takes custody of one of the [`crate::Orphans`], unless there is no room. It is safe once the store's mark is durable.
     pub fn handle_orphan(&mut self, now: Instant, bundle: Bundle) -> bool {
-        let is_taken = self.custody.take_in_for_good(now, bundle.clone());
+        let is_taken = self.custody.take_in_for_good(now, bundle.clone()).is_some();
         if !is_taken {
             let cx = context!(self, now);
             self.apps.preview(cx, &bundle);
@@ -144,6 +152,15 @@ impl<D: Disk> Node<D> {
     pub fn handle_orphan_records(&mut self, now: Instant, records: &[Vec<u8>]) {
         records.iter().for_each(|record| self.whereabouts.take_in(context!(self, now), record));
         self.apps.take_in(context!(self, now), records);
+    }
+
+    /// A letter from the [`crate::SecondFolder`]. The first says that there is one.
+    pub fn handle_second_folder(&mut self, letter: Bytes) {
+        self.mirroring.folder.get_or_insert_default().incoming.push(letter);
+    }
+
+    pub fn poll_second_folder(&mut self) -> Option<Bytes> {
+        self.mirroring.folder.as_mut()?.outgoing.pop_front()
     }
 
     /// Counts input that the driver could not decode.
@@ -185,6 +202,7 @@ impl<D: Disk> Node<D> {
         self.sweep.drive(context!(self, now), &mut self.apps, &mut self.whereabouts);
         for _ in 0..MAX_ROUNDS {
             ties::drive(context!(self, now));
+            self.guardian.drive(context!(self, now), &mut self.apps.deposits);
             self.apps.answers.review(context!(self, now));
             self.transit.forward(context!(self, now), &mut self.apps, &mut self.whereabouts);
             while let Some(app) = self.whereabouts.poll_superseded() {
@@ -197,7 +215,7 @@ impl<D: Disk> Node<D> {
                     Ack::ToNode(carrier, arrival) => {
                         carriers[carrier.index()].settle(now, arrival, Verdict::Kept)
                     }
-                    Ack::ToApp(app, id) => self.apps.tell(app, ToApp::Saved(id)),
+                    Ack::ToApp(app, id) => self.mirroring.note_saved(now, app, id),
                     Ack::Superseded(ticket) => {
                         if let Some((key, entry)) = self.custody.redeem(ticket) {
                             self.custody.let_go(now, key, &entry);
@@ -215,6 +233,10 @@ impl<D: Disk> Node<D> {
                 }
             }
             self.custody.pass_acks(now, |carrier, arrival| carriers[carrier.index()].pass(arrival));
+            self.mirroring.drive(context!(self, now), &mut self.apps.deposits);
+            for (app, id) in self.mirroring.take_saved(context!(self, now)) {
+                self.apps.tell(app, ToApp::Saved(id));
+            }
             self.changes.letters.clear();
             self.transit.send(context!(self, now), carriers);
             self.unfinished =
@@ -244,7 +266,7 @@ impl<D: Disk> Node<D> {
 
     /// It is in the past while a long job is being done in slices.
     pub fn deadline(&self) -> Option<Instant> {
-        if self.unfinished || self.custody.has_unrouted() {
+        if self.unfinished || self.custody.has_unrouted() || self.custody.has_exposure_changes() {
             return Some(Instant::ZERO);
         }
         let deadlines = [
@@ -252,6 +274,8 @@ impl<D: Disk> Node<D> {
             self.sweep.deadline(&self.custody, &self.router, &self.changes),
             self.whereabouts.deadline(),
             self.ties.deadline(self.router.epoch()),
+            self.mirroring.deadline(),
+            self.guardian.deadline(),
             self.custody.commit_deadline(),
             self.apps.deadline(&self.custody),
         ];
@@ -259,7 +283,10 @@ impl<D: Disk> Node<D> {
     }
 
     pub fn status(&self) -> Status {
-        Status::gather(self.id, &self.custody, &self.router, &self.apps, &self.tally)
+        Status {
+            mirror: self.ties.mirror().map(|node| self.router.graph().plan().region.node(node).name.clone()),
+            ..Status::gather(self.id, &self.custody, &self.router, &self.apps, &self.tally)
+        }
     }
 
     pub fn stuck_emergency(&mut self, now: Instant) -> Option<Stuck> {

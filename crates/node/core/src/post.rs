@@ -54,9 +54,12 @@ impl Address {
 }
 
 pub fn send<D>(cx: &mut Context<D>, to: NodeId, topic: Topic, body: &impl Serialize) {
-    let body = postcard::to_allocvec(body).expect("a letter always encodes").into();
-    let letter = Letter { from: cx.me, stamp: cx.ties.stamp(cx.now), topic, body };
+    let letter = Letter { from: cx.me, stamp: cx.ties.stamp(cx.now), topic, body: encode(body) };
     Address::of(to).send(cx, |address| Message::Post(address, letter));
+}
+
+pub fn encode(body: &impl Serialize) -> Bytes {
+    postcard::to_allocvec(body).expect("a letter always encodes").into()
 }
 
 pub fn deliver<D>(cx: &mut Context<D>, letter: Letter) {
@@ -77,9 +80,5 @@ pub fn take<D, T: DeserializeOwned>(cx: &mut Context<D>, topic: Topic) -> Vec<(N
 
 /// Whether IP reaches another node by a way that has no window, whose bytes would be scarce.
 pub fn is_linked<D>(cx: &mut Context<D>, target: NodeId) -> bool {
-    let journey = Journey { target, lane: Lane::Text, sealed_bytes: 0 };
-    target != cx.me
-        && cx.routes.reaches(target)
-        && (!cx.routes.graph().has_windows()
-            || cx.routes.route(cx.now, journey).is_some_and(|step| !step.has_window))
+    target != cx.me && cx.routes.reaches_lastingly(target)
 }

@@ -26,6 +26,12 @@ pub struct Status {
     pub in_mailboxes: u64,
     /// Residents' bundles that have left, and are kept for repair until a receipt comes.
     pub kept_for_repair: u64,
+    /// The node that is first in line to keep copies of what waits here.
+    #[serde(default)]
+    pub mirror: Option<String>,
+    /// The copies that this node keeps for others. They give way to its own mail, so they are not among its live bytes.
+    #[serde(default)]
+    pub mirrored_bytes: u64,
     pub store: StoreStatus,
     /// The memory that the index of bundles and their queues have reserved, used or not.
     pub table_bytes: u64,
@@ -100,9 +106,11 @@ impl Status {
             queued: census.leaving,
             in_mailboxes: census.in_mailboxes,
             kept_for_repair: census.kept,
+            mirror: None,
+            mirrored_bytes: custody.copy_bytes(),
             store: StoreStatus {
                 bundles: custody.index.len() as u64,
-                live_bytes: store.live_bytes,
+                live_bytes: store.live_bytes.saturating_sub(custody.copy_bytes()),
                 disk_bytes: store.file_bytes,
                 peak_disk_bytes: store.peak_file_bytes,
                 written_bytes: store.written_bytes,

@@ -21,6 +21,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use crate::clock::{PlanClock, Uptime, is_open};
 use crate::config::Listen;
 use crate::data::remnants::RemnantsFile;
+use crate::data::second::Second;
 use crate::data::{DataFolder, orphans, spare};
 use crate::event::{Event, Events, QUEUED_EVENTS};
 use crate::imports::Imports;
@@ -66,6 +67,7 @@ pub struct Daemon {
     worked: Worked,
     remnants: RemnantsFile,
     radio_remnants: RemnantsFile,
+    second: Second,
     logbook: Logbook,
     problems: Problems,
     apps: FxHashMap<AppConnection, mpsc::UnboundedSender<Packet<ToApp>>>,
@@ -175,6 +177,7 @@ impl Daemon {
             adopting: problems.concern("plan", "newest").into(),
             gaps: setup.report_on(&problems, &copying),
             copying,
+            second: Second::spawn(&setup, events.0.clone())?,
             setup,
             listeners,
             folder_replaced,
@@ -326,6 +329,9 @@ impl Daemon {
         }
         if let Some(bytes) = self.node.poll_radio_remnants(now) {
             self.radio_remnants.replace(bytes);
+        }
+        while let Some(letter) = self.node.poll_second_folder() {
+            self.second.send(letter);
         }
         self.logbook.look(now, || self.node.status(now).links);
         if let Some(answer) = self.node.poll_file_answer() {

@@ -29,6 +29,8 @@ pub(crate) fn render(report: &Report) -> Result<String> {
             node.in_mailboxes,
         ),
         ("repair_bundles", "Bundles that have left and are kept until a receipt", node.kept_for_repair),
+        ("has_mirror", "1 if IP reaches a node that can keep copies", node.mirror.is_some().into()),
+        ("mirrored_bytes", "Bytes of the copies that are kept for other nodes", node.mirrored_bytes),
         ("store_bundles", "Bundles in the store", store.bundles),
         ("store_live_bytes", "Bytes of the store's live records", store.live_bytes),
         ("store_disk_bytes", "Bytes of the store's files", store.disk_bytes),

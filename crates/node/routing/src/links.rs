@@ -235,6 +235,25 @@ impl Links {
     /// By node: whether unmetered links that are up join it to this one. News of those is always fresh.
     /// Unless it `passes_foreign` links, it stops at their far ends.
     pub fn reach(&self, graph: &Graph, me: NodeId, passes_foreign: bool) -> Vec<bool> {
+        self.reach_by(graph, me, passes_foreign, |hop| self.is_live(hop))
+    }
+
+    /// The same without windows, even those that are open beyond their time, and without foreign links.
+    pub fn lasting_reach(&self, graph: &Graph, me: NodeId) -> Vec<bool> {
+        self.reach_by(graph, me, false, |hop| {
+            self.is_live(hop)
+                && graph.layout(hop.from).window().is_none()
+                && self.state(hop) != Some(State::Foreign)
+        })
+    }
+
+    fn reach_by(
+        &self,
+        graph: &Graph,
+        me: NodeId,
+        passes_foreign: bool,
+        leads: impl Fn(Hop) -> bool,
+    ) -> Vec<bool> {
         let (mut reach, mut open, mut ends) =
             (vec![false; graph.plan.region.nodes.len()], vec![me], Vec::new());
         while let Some(node) = open.pop() {
@@ -242,8 +261,7 @@ impl Links {
                 continue;
             }
             for &from in graph.ports_of(node).iter().filter(|&&port| !graph.is_metered(port)) {
-                for hop in graph.neighbours(from).map(|to| Hop { from, to }).filter(|&hop| self.is_live(hop))
-                {
+                for hop in graph.neighbours(from).map(|to| Hop { from, to }).filter(|&hop| leads(hop)) {
                     let is_end = !passes_foreign && self.state(hop) == Some(State::Foreign);
                     if is_end { &mut ends } else { &mut open }.push(graph.port(hop.to).node);
                 }

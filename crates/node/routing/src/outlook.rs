@@ -59,12 +59,14 @@ impl Router {
             .collect()
     }
 
-    /// Whether all the links that are up to a node pass through another make of bundle node, and so carry no letters.
-    pub fn is_foreign_end(&self, node: NodeId) -> bool {
-        let (graph, links) = (&self.topology.graph, &self.topology.links);
-        let ports = graph.ports_of(node).iter().filter(|&&port| !graph.is_metered(port));
-        let mut hops = ports.flat_map(|&to| graph.neighbours(to).map(move |from| Hop { from, to }));
-        hops.all(|hop| !links.is_live(hop) || links.state(hop) == Some(crate::links::State::Foreign))
+    /// Whether a path is up whose links have no window, and pass through no other make of bundle node.
+    pub fn reaches_lastingly(&self, node: NodeId) -> bool {
+        self.topology.lasting_reach().get(node.index()) == Some(&true)
+    }
+
+    /// Moves with each piece of news about a link that has no window, so also when a node on one has restarted.
+    pub fn link_changes(&self) -> u64 {
+        self.topology.link_changes
     }
 
     /// Whether a path of unmetered links is up, by node.

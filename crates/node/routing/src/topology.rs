@@ -55,6 +55,8 @@ pub(crate) struct Topology {
     /// As [`Links::reach`]. Worked out afresh once a link has changed.
     reach: OnceCell<Vec<bool>>,
     sight: OnceCell<Vec<bool>>,
+    lasting_reach: OnceCell<Vec<bool>>,
+    pub link_changes: u64,
     watch: Watch,
     /// From when the air is told that this node's disk is failing.
     ailing_on_air: Option<Instant>,
@@ -81,6 +83,8 @@ impl Topology {
             probes,
             reach,
             sight: OnceCell::new(),
+            lasting_reach: OnceCell::new(),
+            link_changes: 0,
             watch,
             ailing_on_air: None,
             reviews,
@@ -92,6 +96,10 @@ impl Topology {
     /// It stops at the far end of a foreign link, which news of residents doesn't cross.
     pub fn reach(&self) -> &[bool] {
         self.reach.get_or_init(|| self.links.reach(&self.graph, self.me, false))
+    }
+
+    pub fn lasting_reach(&self) -> &[bool] {
+        self.lasting_reach.get_or_init(|| self.links.lasting_reach(&self.graph, self.me))
     }
 
     /// The nodes whose link state is fresh. That does cross a foreign link.
@@ -200,7 +208,8 @@ impl Topology {
             self.reviews.extend(since.map(|since| self.links.calls.end_of_grace(&self.graph, hop, since)));
         }
         if !self.graph.is_metered(hop.from) {
-            (self.reach, self.sight) = Default::default();
+            (self.reach, self.sight, self.lasting_reach) = Default::default();
+            self.link_changes += u64::from(self.graph.layout(hop.from).window().is_none());
         }
         if fact.state == State::Down && self.graph.layout(hop.from).is_fragile() && self.is_near(now, hop) {
             self.fiber.hear_failing(now);

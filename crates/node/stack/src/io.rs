@@ -39,6 +39,8 @@ pub enum Input {
     Synced {
         ok: bool,
     },
+    /// A letter from the [`crate::SecondFolder`], if the driver keeps one. [`crate::Stack::poll_second_folder`] has those for it.
+    SecondFolder(Bytes),
     /// How much memory the driver holds of files that have yet to reach their apps. Give it whenever that changes.
     UnsentBytes(usize),
     /// The wall clock's reading as time since the plan's zero. Give it at the start and whenever the

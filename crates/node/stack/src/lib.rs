@@ -34,7 +34,7 @@ use rollout::Rollout;
 use stick::Stick;
 
 pub use harbor_health::HealthStatus;
-pub use harbor_node::{AppConnection, Orphans, StoreStatus};
+pub use harbor_node::{AppConnection, Orphans, SecondFolder, StoreStatus};
 pub use harbor_stream::WIRE_VERSION as LINK_VERSION;
 pub use health::Machine;
 pub use io::{Config, Input, Output};
@@ -132,6 +132,7 @@ impl<D: Disk> Stack<D> {
                 self.bulletins.handle_closed(connection);
                 self.node.handle_app_closed(connection);
             }
+            Input::SecondFolder(letter) => self.node.handle_second_folder(letter),
             Input::UnsentBytes(bytes) => self.node.handle_unsent_bytes(bytes),
             Input::Malformed(reason) => self.node.handle_malformed(reason),
             Input::Synced { ok } => self.node.handle_synced(now, ok),
@@ -202,6 +203,10 @@ impl<D: Disk> Stack<D> {
             .or_else(|| self.node.poll_sync().then_some(Output::Sync))
             .or_else(|| self.streams.poll_output().map(Output::Stream))
             .or_else(|| self.adoption.take().map(Output::Plan))
+    }
+
+    pub fn poll_second_folder(&mut self) -> Option<bytes::Bytes> {
+        self.node.poll_second_folder()
     }
 
     /// The channels as they last worked, whenever that changes. Keep them for [`Self::restore_channels`].

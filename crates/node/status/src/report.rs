@@ -120,6 +120,9 @@ impl Display for Report {
         }
         writeln!(out, "  {:>8} in mailboxes, for a recipient or a way to their home", node.in_mailboxes)?;
         writeln!(out, "  {:>8} kept for repair", node.kept_for_repair)?;
+        let (mirror, copies) =
+            (node.mirror.as_deref().unwrap_or("none in reach"), BinaryBytes(node.mirrored_bytes));
+        writeln!(out, "Mirror: {mirror}. This node keeps {copies} for others")?;
         write_counts(out, "Bundles since the start", &node.counts)?;
         write_counts(out, "Bytes on the air", &node.radio.air_bytes)?;
         write_counts(out, "Drops", &node.drops)

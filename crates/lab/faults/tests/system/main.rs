@@ -10,6 +10,7 @@ mod first_evacuee;
 mod forgery;
 mod full_modem;
 mod harsh;
+mod mirrors;
 mod plaintext;
 mod probes;
 mod radios;

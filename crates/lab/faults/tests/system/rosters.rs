@@ -53,8 +53,7 @@ fn reads_soon_at(mut story: Story, node: u16) {
 }
 
 #[test]
-#[should_panic(expected = "the restored app has not read her text")]
-fn known_issue_a_restored_app_reads_a_newer_contact_although_its_last_node_was_wiped() {
+fn a_restored_app_reads_a_newer_contact_although_its_last_node_was_wiped() {
     let mut story = lost_device(&[(0, 1, FIBER)], 0);
     story.at(450, Action::Kill(vec![NodeId(0)]));
     story.at(460, Action::Start { nodes: vec![NodeId(0)], disk: StartDisk::Empty });
@@ -62,9 +61,25 @@ fn known_issue_a_restored_app_reads_a_newer_contact_although_its_last_node_was_w
 }
 
 #[test]
-#[should_panic(expected = "the restored app has not read her text")]
-fn known_issue_a_restored_app_reads_a_newer_contact_although_its_last_node_is_out_of_reach() {
+fn a_restored_app_reads_a_newer_contact_although_its_last_node_is_out_of_reach() {
     let mut story = lost_device(&[(0, 1, FIBER)], 0);
     story.at(450, Action::Kill(vec![NodeId(0)]));
     reads_soon_at(story, 1);
+}
+
+#[test]
+fn a_restored_app_reads_a_newer_contact_although_only_radio_reaches_its_last_node() {
+    for node in [0, 1] {
+        reads_soon_at(lost_device(&[(0, 1, FIBER)], 2), node);
+    }
+}
+
+#[test]
+fn a_text_is_only_late_if_no_disk_with_the_roster_is_left() {
+    let mut story = lost_device(&[], 0);
+    story.at(450, Action::Kill(vec![NodeId(0)]));
+    story.at(700, Action::RestoreApp(BOB));
+    story.go(701, BOB, 1);
+    story.send(800, [CAI, BOB], 40);
+    story.play(24 * HOUR_S, &["unshown=0"]);
 }

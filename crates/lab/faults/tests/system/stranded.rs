@@ -52,8 +52,7 @@ fn known_issue_calls_that_nobody_takes_hold_no_receipt_up_until_it_expires() {
 }
 
 #[test]
-#[should_panic(expected = "no disk held bundle")]
-fn known_issue_a_bundle_keeps_a_custodian_after_its_senders_home_is_rolled_back() {
+fn a_bundle_keeps_a_custodian_after_its_senders_home_is_rolled_back() {
     play_open("57002587");
 }
 
@@ -78,8 +77,7 @@ fn known_issue_a_forger_brings_no_line_in_a_trial_with_a_restore() {
 
 /// The same, in an envelope that lives for five minutes. The line is missing when that expires.
 #[test]
-#[should_panic(expected = "marked missing within its lifetime")]
-fn known_issue_a_forger_brings_no_brief_line_after_a_desk_is_restored() {
+fn a_forger_brings_no_brief_line_after_a_desk_is_restored() {
     play_open("54012613");
 }
 

@@ -10,6 +10,7 @@ use harbor_bundle::app::{LARGEST_DEPOSIT_BYTES, MAILED_DEPOSIT, ToApp};
 use harbor_bundle::{Bundle, Deferral, Envelope, Kind, Lifetime, Route};
 use harbor_store::{Disk, Key, Store};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::{AppId, Apps};
 use crate::context::Context;
@@ -33,14 +34,31 @@ pub struct Deposits {
     bytes: usize,
     /// What more may go to the disk.
     disk_bytes_left: i64,
+    /// The pieces that have come or gone since the mirror last looked.
+    changes: Vec<DepositId>,
 }
 
+/// Names a piece by its resident and its hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DepositId([u8; 8], [u8; 8]);
+
 struct Piece {
+    id: DepositId,
     sealed: Bytes,
     record: Option<Key>,
 }
 
 impl Piece {
+    /// It takes a copy, as the bytes may be a slice of a large buffer.
+    fn new(resident: Sender, sealed: &[u8], record: Option<Key>) -> Self {
+        let id = DepositId(resident.0, harbor_sync::print(sealed).to_le_bytes());
+        Self { id, sealed: Bytes::copy_from_slice(sealed), record }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        [&[DEPOSIT_V1], &self.id.0[..], &self.sealed[..]].concat()
+    }
+
     fn cost(&self) -> usize {
         PIECE_BYTES + self.sealed.len()
     }
@@ -58,13 +76,31 @@ fn decode(record: &[u8]) -> Option<(Sender, &[u8])> {
 impl Deposits {
     pub fn new(quota_bytes: u64) -> Self {
         let disk_bytes_left = (quota_bytes / QUOTA_DIVISOR).cast_signed();
-        Self { held: FxHashMap::default(), by_serial: BTreeMap::new(), bytes: 0, disk_bytes_left }
+        Self {
+            held: FxHashMap::default(),
+            by_serial: BTreeMap::new(),
+            bytes: 0,
+            disk_bytes_left,
+            changes: Vec::new(),
+        }
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = DepositId> {
+        self.by_serial.values().flat_map(|resident| &self.held[resident].1).map(|piece| piece.id)
+    }
+
+    pub fn record(&self, id: DepositId) -> Option<Vec<u8>> {
+        self.held.get(&Sender(id.0))?.1.iter().find(|piece| piece.id == id).map(Piece::encode)
+    }
+
+    pub fn take_changes(&mut self) -> Vec<DepositId> {
+        std::mem::take(&mut self.changes)
     }
 
     /// Takes up a record at the start. False if it is no deposit.
     pub fn replay(&mut self, record: Key, bytes: &[u8]) -> bool {
         let Some((resident, sealed)) = decode(bytes) else { return false };
-        let piece = Piece { sealed: Bytes::copy_from_slice(sealed), record: Some(record) };
+        let piece = Piece::new(resident, sealed, Some(record));
         self.disk_bytes_left -= piece.cost() as i64;
         let mut pieces = self.take(resident);
         pieces.push_back(piece);
@@ -76,12 +112,12 @@ impl Deposits {
     /// are here, and takes the room of none.
     pub fn take_in<D: Disk>(&mut self, store: &mut Store<D>, record: &[u8]) {
         let Some((resident, sealed)) = decode(record) else { return };
-        let mut piece = Piece { sealed: Bytes::copy_from_slice(sealed), record: None };
+        let mut piece = Piece::new(resident, sealed, None);
         let is_wanted = |(_, pieces): &(_, VecDeque<Piece>)| {
             pieces.iter().all(|it| it.sealed != sealed) && cost(pieces) + piece.cost() <= MOST_BYTES_EACH
         };
         if self.bytes + piece.cost() <= MOST_BYTES && self.held.get(&resident).is_none_or(is_wanted) {
-            self.write(store, resident, &mut piece);
+            self.write(store, &mut piece);
             let mut pieces = self.take(resident);
             pieces.push_front(piece);
             self.put(resident, pieces);
@@ -96,15 +132,13 @@ impl Deposits {
         // Most attachments leave what was here, and so write nothing.
         let same =
             pieces.iter().position(|piece| piece.sealed == sealed).and_then(|place| pieces.remove(place));
-        // A copy, as the packet may be a slice of a large buffer.
-        let mut piece =
-            same.unwrap_or_else(|| Piece { sealed: Bytes::copy_from_slice(sealed), record: None });
+        let mut piece = same.unwrap_or_else(|| Piece::new(resident, sealed, None));
         while (replaces || cost(&pieces) + piece.cost() > MOST_BYTES_EACH)
             && let Some(oldest) = pieces.pop_front()
         {
             self.forget(store, oldest);
         }
-        self.write(store, resident, &mut piece);
+        self.write(store, &mut piece);
         pieces.push_back(piece);
         self.put(resident, pieces);
         while let Some(&oldest) = self.by_serial.values().next().filter(|_| self.bytes > MOST_BYTES) {
@@ -112,14 +146,16 @@ impl Deposits {
         }
     }
 
-    fn write<D: Disk>(&mut self, store: &mut Store<D>, resident: Sender, piece: &mut Piece) {
+    fn write<D: Disk>(&mut self, store: &mut Store<D>, piece: &mut Piece) {
+        self.changes.push(piece.id);
         if piece.record.is_none() && self.disk_bytes_left >= piece.cost() as i64 {
-            piece.record = store.put(&[&[DEPOSIT_V1], &resident.0[..], &piece.sealed[..]].concat()).ok();
+            piece.record = store.put(&piece.encode()).ok();
             self.disk_bytes_left -= piece.record.map_or(0, |_| piece.cost() as i64);
         }
     }
 
     fn forget<D: Disk>(&mut self, store: &mut Store<D>, piece: Piece) {
+        self.changes.push(piece.id);
         if let Some(record) = piece.record {
             store.remove(record);
             self.disk_bytes_left += piece.cost() as i64;

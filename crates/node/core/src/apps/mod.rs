@@ -44,7 +44,7 @@ use answers::Answers;
 use aside::Aside;
 use calls::Calls;
 use delivery::{Answer, Deliveries};
-pub use deposits::Deposits;
+pub use deposits::{DepositId, Deposits};
 use postponed::Postponed;
 use previews::Previews;
 use requests::Requests;
@@ -78,7 +78,7 @@ pub struct Apps {
     aside: Aside,
     calls: Calls,
     pub answers: Answers,
-    deposits: Deposits,
+    pub deposits: Deposits,
     standbys: Standbys,
     vigils: Vigils,
     outputs: VecDeque<(AppConnection, Packet<ToApp>)>,

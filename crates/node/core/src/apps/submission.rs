@@ -97,7 +97,9 @@ impl Apps {
         });
         if let Some(node) = left_at {
             cx.changes.first_origins.push(node);
-            return cx.custody.let_go(cx.now, key, &record.entry());
+            cx.custody.let_go(cx.now, key, &record.entry());
+            // That node may never have saved it.
+            return cx.custody.set_exposed(key, true);
         }
         // The claimant who is near may not be the owner, so only a receipt stops the bundle itself.
         for at in addressing::shortcuts(cx, to, course.target) {

@@ -112,7 +112,7 @@ impl Apps {
         let joined = sealed.and_then(|sealed| {
             let mut bundle = cx.custody.bundle(cx.now, *keys.last()?)?;
             bundle.envelope.sealed = sealed;
-            cx.custody.take_in(cx.now, bundle, || false)
+            cx.custody.take_in_alone(cx.now, bundle, false)
         });
         if joined.is_some() {
             cx.tally.count("trains");

@@ -8,7 +8,9 @@ use super::{Custody, Role};
 #[derive(Default)]
 pub struct Aside {
     sizes: FxHashMap<Key, u32>,
+    /// With the copies that are held for other nodes.
     pub bytes: u64,
+    copy_bytes: u64,
     /// The store had no room for a bundle that was promised theirs.
     pub is_in_the_way: bool,
 }
@@ -40,6 +42,20 @@ impl<D: Disk> Custody<D> {
             self.aside.bytes -= u64::from(bytes);
             self.aside.is_in_the_way &= self.aside.bytes > 0;
             self.destinations.add(&entry, bytes as usize);
+        }
+    }
+
+    pub fn copy_bytes(&self) -> u64 {
+        self.aside.copy_bytes
+    }
+
+    /// Says how much is held for other nodes.
+    pub fn set_copy_bytes(&mut self, bytes: u64) {
+        let before = std::mem::replace(&mut self.aside.copy_bytes, bytes);
+        self.aside.bytes = self.aside.bytes + bytes - before;
+        self.aside.is_in_the_way &= self.aside.bytes > 0;
+        if bytes > before {
+            self.timekeeper.note_bundle();
         }
     }
 

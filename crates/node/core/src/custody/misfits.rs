@@ -44,12 +44,23 @@ impl<D: Disk> Custody<D> {
 
     /// For a bundle whose bringer waits for the store's mark, and not for an acknowledgement. It can't be given up,
     /// so a file is taken only if the disk has room now.
-    pub fn take_in_for_good(&mut self, now: Instant, bundle: Bundle) -> bool {
-        let bytes = bundle.envelope.sealed.len() as u64;
+    pub fn take_in_for_good(&mut self, now: Instant, bundle: Bundle) -> Option<Key> {
+        self.for_good(bundle.envelope.sealed.len() as u64, |custody| custody.take_in_alone(now, bundle, true))
+    }
+
+    /// The same for a record that this node once had, whose sender's share has been paid.
+    pub fn take_back(&mut self, record: &super::Record) -> Option<Key> {
+        let (kind, bytes) = (record.bundle.envelope.kind, record.bundle.envelope.sealed.len() as u64);
+        let claim = Claim::of(kind, record.bundle.route.standing).max(Claim::Text);
+        (self.has_room(claim, bytes) && self.can_store(claim))
+            .then(|| self.for_good(bytes, |it| it.take(record)))?
+    }
+
+    fn for_good(&mut self, bytes: u64, take: impl FnOnce(&mut Self) -> Option<Key>) -> Option<Key> {
         let fits = !is_file(bytes) || self.has_free(bytes, 0);
-        let Some(key) = fits.then(|| self.take_in(now, bundle, || true)).flatten() else { return false };
+        let key = fits.then(|| take(self))??;
         self.misfits.unsaved.retain(|&(_, unsaved, _)| unsaved != key);
-        true
+        Some(key)
     }
 
     /// The same goes for a second copy of a file that is here.

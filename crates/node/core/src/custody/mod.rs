@@ -9,6 +9,7 @@ mod bulk_for_air;
 mod chains;
 mod clock;
 mod entry;
+mod exposure;
 mod index;
 mod misfits;
 mod moves;
@@ -33,6 +34,8 @@ pub use acks::Ack;
 use aside::Aside;
 pub use clock::{Clock, Second};
 pub use entry::{Course, Entry, Fingerprint, Marks, Place, Role, Serial, Stage};
+use exposure::Exposure;
+pub use exposure::Tag;
 pub use index::Index;
 use misfits::Misfits;
 use offers::Offers;
@@ -65,6 +68,7 @@ pub struct Custody<D> {
     /// The last bulk that was let in past its part of the store, to wait for the radio.
     bulk_for_air: Option<Fingerprint>,
     aside: Aside,
+    exposure: Exposure,
     misfits: Misfits,
     serial: u32,
     /// The earliest second at which some entry needs another look.
@@ -84,6 +88,7 @@ impl<D: Disk> Custody<D> {
         let mut held_bytes = FxHashMap::default();
         let mut destinations = Destinations::default();
         let mut watched = Watched::default();
+        let mut exposure = Exposure::default();
         let mut readings = Readings::default();
         let mut store = Store::open(disk, config, |key, bytes| {
             if readings.replay(key, bytes) {
@@ -91,6 +96,7 @@ impl<D: Disk> Custody<D> {
             }
             let Some((record, sealed)) = Record::decode_header(bytes) else { return other(key, bytes) };
             readings.note_bundle(record.written);
+            exposure.set(key, record.stands_alone);
             if let Some(sender) = record.sender {
                 *held_bytes.entry(sender).or_default() += bytes.len() as u64;
             }
@@ -124,6 +130,7 @@ impl<D: Disk> Custody<D> {
             destinations,
             bulk_for_air: None,
             aside: Aside::default(),
+            exposure,
             misfits: Misfits::default(),
             serial: 0,
             next_review: Second::default(),
@@ -131,6 +138,9 @@ impl<D: Disk> Custody<D> {
         for key in (0..custody.index.end() as u32).map(Key) {
             if custody.store.is_flagged(key) {
                 custody.stop_counting(key);
+                custody.exposure.set(key, false);
+            } else if custody.index.get(key).is_some_and(|entry| custody.is_origin_of(entry.fingerprint)) {
+                custody.exposure.set(key, true);
             }
         }
         Ok(custody)
@@ -153,6 +163,7 @@ impl<D: Disk> Custody<D> {
             *self.held_bytes.entry(sender).or_default() += bytes.len() as u64;
         }
         self.index.insert(key, entry);
+        self.set_exposed(key, self.is_origin_of(entry.fingerprint));
         self.destinations.add(&entry, bytes.len());
         self.review_at(entry.expires);
         Ok(key)
@@ -174,16 +185,28 @@ impl<D: Disk> Custody<D> {
         self.destinations.subtract(&entry, old_len);
         self.destinations.add(&entry, bytes.len());
         self.index.update(key, |entry| entry.marks = entry.marks.in_latest_version());
+        if self.is_origin_of(entry.fingerprint) {
+            self.set_exposed(key, true);
+        }
         Ok(())
     }
 
     /// The record for a bundle that another node, or this one, has made.
     pub fn record_of(&self, now: Instant, id: BundleId, bundle: Bundle) -> Record {
         let (fingerprint, written) = (Fingerprint::of(id), self.clock.uptime(now));
-        Record { bundle, fingerprint, written, sender: None, is_first_version: false }
+        Record {
+            bundle,
+            fingerprint,
+            written,
+            sender: None,
+            has_returned: self.is_origin_of(fingerprint),
+            stands_alone: false,
+            is_first_version: false,
+        }
     }
 
     pub fn discard(&mut self, key: Key) {
+        self.set_exposed(key, false);
         self.count_again(key);
         if self.index.get(key).is_some_and(|entry| entry.is_own())
             && let Some(Record { sender: Some(sender), .. }) = self.read(key).ok()
@@ -215,6 +238,11 @@ impl<D: Disk> Custody<D> {
     /// How often a record that may be a resident's own has been found corrupt or unreadable.
     pub fn damaged_records(&self) -> u64 {
         self.store.stats().corrupt_records + self.unreadable.own
+    }
+
+    /// How often an exposed record has been found so.
+    pub fn lost_records(&self) -> u64 {
+        self.store.stats().corrupt_records + self.unreadable.exposed
     }
 
     pub fn into_disk(self) -> D {
@@ -267,18 +295,29 @@ impl<D: Disk> Custody<D> {
 
     /// The bundle as it stands now. A corrupt one is dropped, and an unreadable one is tried later.
     pub fn bundle(&mut self, now: Instant, key: Key) -> Option<Bundle> {
+        self.record_now(now, key).map(|record| record.bundle)
+    }
+
+    /// The same in a record, as if it were written now.
+    pub fn record_now(&mut self, now: Instant, key: Key) -> Option<Record> {
         let entry = self.index.get(key)?;
         match self.read(key) {
-            Ok(Record { mut bundle, written, .. }) => {
-                bundle.age += self.clock.uptime(now).saturating_sub(written);
-                bundle.route = entry.course.onto(bundle.route);
+            Ok(mut record) => {
+                let (bundle, uptime) = (&mut record.bundle, self.clock.uptime(now));
+                bundle.age += uptime.saturating_sub(std::mem::replace(&mut record.written, uptime));
+                bundle.route = entry.course.onto(bundle.route.clone());
                 bundle.route.standing = entry.standing();
                 (bundle.route.overland, bundle.route.deferral) = (entry.marks.is_overland(), entry.deferral);
-                self.unreadable.forget(key);
-                return Some(bundle);
+                if self.unreadable.forget(key) && !self.store.is_flagged(key) {
+                    self.set_exposed(key, self.is_origin_of(entry.fingerprint));
+                }
+                return Some(record);
             }
             Err(Error::Corrupt) => self.discard(key),
             Err(_) => {
+                self.unreadable.exposed += u64::from(self.exposure.has(key));
+                // Its mirror hands it back, and that copy is the one to guard.
+                self.set_exposed(key, false);
                 let rest = self.unreadable.note(now, key, &entry, &self.index);
                 self.rest(now, key, rest);
             }
@@ -292,6 +331,7 @@ impl<D: Disk> Custody<D> {
             (entry.place, entry.marks) = (Place::Kept(since), entry.marks.with_overland(false))
         });
         self.store.flag(key);
+        self.set_exposed(key, false);
         self.stop_counting(key);
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbor_bundle::{Bundle, Instant, Kind, Route, Standing};
 use harbor_store::{Disk, Key};
 
-use super::{Ack, Claim, Course, Custody, Entry, Place, Record, Role, Stage};
+use super::{Ack, Claim, Course, Custody, Entry, Place, Record, Role, Stage, is_file};
 
 /// When the sweep first looks at a copy that is kept for repair.
 const FIRST_URGENT_REVIEW: Duration = Duration::from_secs(3);
@@ -15,6 +15,21 @@ impl<D: Disk> Custody<D> {
     /// Takes custody of a bundle that no app here has sent, unless there is no room. One that `can_leave`
     /// again at once may use the reserve.
     pub fn take_in(&mut self, now: Instant, bundle: Bundle, can_leave: impl FnOnce() -> bool) -> Option<Key> {
+        self.take_in_as(now, bundle, false, can_leave)
+    }
+
+    /// The same for one that no other node keeps for repair, so that it wants a mirror.
+    pub fn take_in_alone(&mut self, now: Instant, bundle: Bundle, can_leave: bool) -> Option<Key> {
+        self.take_in_as(now, bundle, true, || can_leave).inspect(|&key| self.set_exposed(key, true))
+    }
+
+    fn take_in_as(
+        &mut self,
+        now: Instant,
+        bundle: Bundle,
+        stands_alone: bool,
+        can_leave: impl FnOnce() -> bool,
+    ) -> Option<Key> {
         let (id, course) = (bundle.envelope.id(), Course::of(&bundle.route));
         // Copies that are bound for different nodes are both needed.
         if let Some((key, held)) = self.find(id, |held| held.course.target == course.target) {
@@ -25,7 +40,7 @@ impl<D: Disk> Custody<D> {
             self.make_room_for_refused(bundle.envelope.sealed.len() as u64);
             return None;
         }
-        let record = self.record_of(now, id, bundle);
+        let record = Record { stands_alone, ..self.record_of(now, id, bundle) };
         if self.passes_alone(record.bundle.envelope.sealed.len() as u64) {
             self.destinations.passing_file = Some(record.fingerprint);
         }
@@ -53,8 +68,11 @@ impl<D: Disk> Custody<D> {
         if is_repair && !holds_repair && !is_spare && matches!(entry.place, Place::Leaving(_)) {
             return Some(key);
         }
-        if is_spare || merged != held.bundle.route {
-            held.bundle.route = merged;
+        let is_first_return = !held.has_returned
+            && self.exposure.has(key)
+            && !is_file(held.bundle.envelope.sealed.len() as u64);
+        if is_spare || is_first_return || merged != held.bundle.route {
+            (held.bundle.route, held.has_returned) = (merged, true);
             let claim = Claim::of(held.bundle.envelope.kind, standing);
             self.can_store(claim).then(|| self.rewrite(key, &held).ok())??;
         }

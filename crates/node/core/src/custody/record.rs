@@ -20,6 +20,8 @@ pub const DEPOSIT_V1: u8 = 8;
 pub const STANDBY_V1: u8 = 9;
 /// What became of such a call.
 pub const SETTLED_V1: u8 = 10;
+/// An inert copy that is held for another node.
+pub const COPY_V1: u8 = 11;
 /// An alert or a step between plans, which the stack reads and writes.
 pub const BULLETIN_V1: u8 = 16;
 
@@ -33,6 +35,8 @@ const UPTIME_BYTES: usize = 6;
 
 const HAS_SENDER: u8 = 1;
 const OVERLAND: u8 = 2;
+const RETURNED: u8 = 4;
+const STANDS_ALONE: u8 = 8;
 
 /// The start of a sender's key: too long for anyone to make a key that matches it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -56,6 +60,10 @@ pub struct Record {
     pub written: Duration,
     /// Present if an app submitted it here.
     pub sender: Option<Sender>,
+    /// It is exposed, and another node has let go of a copy on its word. So a mirror's word that it has sent one ends nothing.
+    pub has_returned: bool,
+    /// It has no sender, and no other node keeps it for repair.
+    pub stands_alone: bool,
     pub is_first_version: bool,
 }
 
@@ -85,9 +93,15 @@ impl Record {
         let flag = |flag: u8, set: bool| if set { flag } else { 0 };
         let mut out = Vec::with_capacity(header_bytes(true) + envelope.sealed.len());
         out.put_u8(BUNDLE_V2);
-        out.put_u8(flag(HAS_SENDER, self.sender.is_some()) | flag(OVERLAND, route.overland));
+        out.put_u8(
+            flag(HAS_SENDER, self.sender.is_some())
+                | flag(OVERLAND, route.overland)
+                | flag(RETURNED, self.has_returned)
+                | flag(STANDS_ALONE, self.stands_alone),
+        );
         out.put_u32(self.fingerprint.0);
-        out.put_uint(self.written.as_millis() as u64, UPTIME_BYTES);
+        // Rounded up, so that nothing expires early.
+        out.put_uint(self.written.as_micros().div_ceil(1000) as u64, UPTIME_BYTES);
         out.put_u32(age.as_millis().try_into().unwrap_or(u32::MAX));
         out.put_u16(envelope.to.home.0);
         out.put_u16(envelope.to.hint);
@@ -133,7 +147,18 @@ impl Record {
             route: Route { redirects, standing, deferral, overland, ..Route::to(target) },
             age,
         };
-        Some((Self { bundle, fingerprint, written, sender, is_first_version }, sealed))
+        Some((
+            Self {
+                bundle,
+                fingerprint,
+                written,
+                sender,
+                has_returned: flags & RETURNED != 0,
+                stands_alone: flags & STANDS_ALONE != 0,
+                is_first_version,
+            },
+            sealed,
+        ))
     }
 
     pub fn entry(&self) -> Entry {

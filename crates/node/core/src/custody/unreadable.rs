@@ -16,6 +16,7 @@ pub struct Unreadable {
     since: FxHashMap<Key, Instant>,
     /// How many residents' own records have become so.
     pub own: u64,
+    pub exposed: u64,
 }
 
 impl Unreadable {
@@ -27,9 +28,8 @@ impl Unreadable {
         ((now - *self.since.entry(key).or_insert(now)) / 2).clamp(RESTS[0], RESTS[1])
     }
 
-    pub fn forget(&mut self, key: Key) {
-        if !self.since.is_empty() {
-            self.since.remove(&key);
-        }
+    /// True if it had failed to read.
+    pub fn forget(&mut self, key: Key) -> bool {
+        !self.since.is_empty() && self.since.remove(&key).is_some()
     }
 }

@@ -1,3 +1,27 @@
 //! A second disk for what would otherwise be on one.
+//!
+//! | module | job |
+//! | --- | --- |
+//! | `ties` | Which node is the mirror, and whether a ward is alive |
+//! | `rows` | What the two keep alike |
+//! | `mirroring` | The ward's side: which of its `holders` gets each message, what comes back (`returns`), and when to say "saved" |
+//! | `queued` | Mail that waits for the radio |
+//! | `copies` | The holder's side: inert records, and what it answers |
+//! | `guardian` | A node as a holder, which sends the copies on when their ward has gone |
+//! | `folder` | A second folder as a holder, for a node with no mirror |
 
+mod copies;
+mod folder;
+mod guardian;
+mod holders;
+mod mirroring;
+mod queued;
+mod returns;
+mod rows;
 pub mod ties;
+
+pub use copies::{Copies, mirrored_bundles};
+pub use folder::SecondFolder;
+pub use guardian::Guardian;
+pub use mirroring::Mirroring;
+pub use queued::before_queue;

@@ -11,6 +11,8 @@ use harbor_bundle::{Bundle, Envelope, Instant, Kind, Lane, Lifetime, Mailbox, Ro
 use harbor_region::NodeId;
 use harbor_routing::Journey;
 use harbor_store::Disk;
+use rand::RngExt;
+use rand_chacha::ChaCha20Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -36,7 +38,13 @@ pub struct Stamp {
 
 /// A stretch of a node's life in which its store has lost nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Run(pub [u8; 8]);
+pub struct Run([u8; 8]);
+
+impl Run {
+    pub fn print(self) -> u64 {
+        u64::from_le_bytes(self.0)
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Vouch {
@@ -48,6 +56,7 @@ struct Vouch {
 
 pub struct Ties {
     pub run: Run,
+    rng: ChaCha20Rng,
     /// The router's epoch when the ties were last reviewed.
     epoch: Option<u64>,
     /// The nodes that could be the mirror now, best first.
@@ -59,6 +68,7 @@ pub struct Ties {
 #[derive(Default)]
 struct Ward {
     is_watched: bool,
+    has_rosters_here: bool,
     /// While IP doesn't reach it. It is in the future while a note holds.
     silent_from: Option<Instant>,
     last_word: Option<Stamp>,
@@ -74,8 +84,25 @@ struct Trust {
 }
 
 impl Ties {
-    pub fn new(run: Run) -> Self {
-        Self { run, epoch: None, candidates: Vec::new(), wards: BTreeMap::new(), trusts: BTreeMap::new() }
+    pub fn new(mut rng: ChaCha20Rng) -> Self {
+        Self {
+            run: Run(rng.random()),
+            rng,
+            epoch: None,
+            candidates: Vec::new(),
+            wards: BTreeMap::new(),
+            trusts: BTreeMap::new(),
+        }
+    }
+
+    /// The store has lost a record.
+    pub fn begin_run(&mut self) {
+        self.run = Run(self.rng.random());
+    }
+
+    /// A run for a [`harbor_sync::Peer`].
+    pub fn draw(&mut self) -> u64 {
+        self.rng.random()
     }
 
     /// The first heir that lasting IP reaches, a neighbour before any other, or else any node that it does.
@@ -105,11 +132,13 @@ impl Ties {
         }
     }
 
+    #[allow(dead_code)]
     pub fn wards(&self) -> impl Iterator<Item = NodeId> {
         self.wards.iter().filter(|(_, ward)| ward.is_watched).map(|(&node, _)| node)
     }
 
     /// For how long no carrier has brought word of a ward. It is zero while IP reaches it, or it vouches for itself.
+    #[allow(dead_code)]
     pub fn silence(&self, now: Instant, ward: NodeId) -> Duration {
         self.silent_from(ward).map_or(Duration::ZERO, |from| now - from)
     }
@@ -117,6 +146,15 @@ impl Ties {
     /// When that silence began, or will unless more is heard.
     pub fn silent_from(&self, ward: NodeId) -> Option<Instant> {
         self.wards.get(&ward).filter(|ward| ward.discharged.is_none())?.silent_from
+    }
+
+    /// Whether this node has taken in the rosters of a ward that is still out of reach.
+    pub fn stands_in_for(&self, ward: NodeId) -> bool {
+        self.wards.get(&ward).is_some_and(|ward| ward.has_rosters_here && ward.silent_from.is_some())
+    }
+
+    pub fn stand_in_for(&mut self, ward: NodeId) {
+        self.wards.entry(ward).or_default().has_rosters_here = true;
     }
 
     /// The run in which a ward that is cut off has said that it needs nothing more of this node.
@@ -150,6 +188,7 @@ impl Ties {
 
     /// A new router counts its epochs afresh.
     pub fn forget_routes(&mut self) {
+        self.candidates.clear();
         self.epoch = None;
     }
 
@@ -202,7 +241,6 @@ fn candidates<D>(cx: &mut Context<D>) -> Vec<NodeId> {
             && !found.contains(&node)
             && post::is_linked(cx, node)
             && !cx.routes.is_ailing(node)
-            && !cx.routes.is_foreign_end(node)
         {
             found.push(node);
         }

@@ -15,6 +15,7 @@ use super::{Transit, journey};
 use crate::apps::{Apps, is_spare};
 use crate::context::Context;
 use crate::custody::{Course, Entry, Fingerprint, Place, Role, Stage};
+use crate::mirror;
 use crate::whereabouts::{Whereabouts, addressing, detours};
 
 /// Bundles routed in one call of `drive`: about a millisecond's work.
@@ -105,6 +106,7 @@ impl Transit {
             return Err((until - now).max(SHORTEST_REST));
         }
         let (step, budget) = way.filter(|(step, _)| !step.is_blocked).ok_or(NO_ROUTE_REST)?;
+        mirror::before_queue(cx, key, entry, step)?;
         let way_back = self.standoffs.way_back(cx, entry, journey, step.hop, self.refusals.age(now, entry));
         let (step, budget) = way_back.map_or((step, budget), |step| (step, Budget::FULL));
         self.passed.take_turn(cx, key, entry, step.hop)?;

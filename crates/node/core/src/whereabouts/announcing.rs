@@ -296,18 +296,23 @@ impl Whereabouts {
     }
 
     /// Tells a shelter of its visitors who have since gone elsewhere. If that is lost, it will ask again.
-    fn correct<D: Disk>(&mut self, cx: &mut Context<D>, home: NodeId, (shelter, notes): &Batch) {
+    pub(super) fn correct<D: Disk>(
+        cx: &mut Context<D>,
+        home: NodeId,
+        shelter: NodeId,
+        ids: impl IntoIterator<Item = Sender>,
+    ) {
         let mut gone = BTreeMap::<_, Vec<_>>::new();
-        for id in notes.iter().map(|&(id, _)| Sender(id)) {
+        for id in ids {
             if let Some(note) = cx.directory.get(id).and_then(|known| known.note.as_ref()) {
                 gone.entry(note.at).or_default().push(id);
             }
         }
-        gone.retain(|place, _| place != shelter && *shelter != cx.me);
+        gone.retain(|&place, _| place != shelter && shelter != cx.me);
         for (place, ids) in gone {
             for ids in ids.chunks(SURE_TO_FIT) {
                 if let Some(sealed) = encode(place, cx.directory, ids) {
-                    post(cx, bundle(Mailbox { home, hint: 1 }, *shelter, sealed));
+                    post(cx, bundle(Mailbox { home, hint: 1 }, shelter, sealed));
                 }
             }
         }
@@ -318,10 +323,10 @@ impl Whereabouts {
     pub fn open_note<D: Disk>(&mut self, cx: &mut Context<D>, envelope: &Envelope) -> bool {
         match envelope.sealed.split_first() {
             Some((&BATCH_V2, batch)) => {
-                if let Some(batch) =
+                if let Some((shelter, notes)) =
                     self.open_batch(cx, envelope.to.home, batch).filter(|_| envelope.to.hint == 0)
                 {
-                    self.correct(cx, envelope.to.home, &batch);
+                    Self::correct(cx, envelope.to.home, shelter, notes.iter().map(|&(id, _)| Sender(id)));
                 }
             }
             Some((&SIGNED_V1, note)) if let Ok(note) = postcard::from_bytes(note) => {

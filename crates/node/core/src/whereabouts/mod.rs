@@ -149,13 +149,22 @@ impl Whereabouts {
         let mailbox = id.mailbox(home);
         let (last_at, last_ms) =
             known.and_then(|known| known.note.as_ref()).map_or((home, 0), |last| (last.at, last.stamp_ms));
-        if Signed::era_of(note.stamp_ms) > Signed::era_of(last_ms)
+        let is_taken_over = Signed::era_of(note.stamp_ms) > Signed::era_of(last_ms);
+        if is_taken_over
             && note.at != cx.me
-            && [last_at, home].contains(&cx.me)
+            && [last_at, home].iter().any(|&node| node == cx.me || cx.ties.stands_in_for(node))
         {
             cx.changes.taken_over.push((id, mailbox, note.at));
         }
         cx.directory.update(cx.custody.store_mut(), id, home, |known| known.note = Some(note));
+        // A restored app doesn't know where it last was, and no gossip reaches that shelter, which has its roster.
+        if is_taken_over
+            && last_at != home
+            && !cx.routes.reaches(last_at)
+            && cx.routes.keeper(cx.now, home) == Some(cx.me)
+        {
+            Self::correct(cx, home, last_at, [id]);
+        }
         if cx.routes.graph().plan().heirs(home).contains(&cx.me) {
             cx.directory.keep_as_heir(cx.custody.store_mut(), id);
         }

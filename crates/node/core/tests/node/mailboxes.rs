@@ -354,13 +354,21 @@ fn nor_where_the_owner_came_during_a_cut_and_the_heir_has_restarted() {
     );
 }
 
+/// No node can tell this liar from an honest owner. But its word ends nothing at the origin, and only a receipt says "delivered".
 #[test]
-#[should_panic(expected = "its owner never got it")]
-fn known_issue_a_lying_twin_destroys_no_message_of_one_whom_no_heir_has_heard_of() {
-    lie_at_a_wiped_home(|rig| rig.cut(0), |_| {});
+fn a_lying_twin_of_one_whom_no_heir_has_heard_of_destroys_nothing_while_the_origin_stands() {
+    lie_at_a_wiped_home_and_then(|rig| rig.cut(0), |_| {}, |rig| rig.restart(0));
 }
 
 fn lie_at_a_wiped_home(before_they_come: fn(&mut Rig), before_the_wipe: fn(&mut Rig)) {
+    lie_at_a_wiped_home_and_then(before_they_come, before_the_wipe, |rig| drop(rig.kill(0)));
+}
+
+fn lie_at_a_wiped_home_and_then(
+    before_they_come: fn(&mut Rig),
+    before_the_wipe: fn(&mut Rig),
+    after_the_lie: fn(&mut Rig),
+) {
     let mut rig = Rig::line(&[64; 2]);
     let ann = rig.resident(0);
     before_they_come(&mut rig);
@@ -375,7 +383,7 @@ fn lie_at_a_wiped_home(before_they_come: fn(&mut Rig), before_the_wipe: fn(&mut 
     let text = rig.post(ann, bob, Kind::Normal);
     rig.run_s(60);
     assert!(rig.apps[ben].copies_of(&text) > 0);
-    rig.kill(0);
+    after_the_lie(&mut rig);
     rig.attach(bob, 1);
     rig.run_s(2 * 3600);
     assert!(rig.apps[bob].copies_of(&text) > 0, "its owner never got it");

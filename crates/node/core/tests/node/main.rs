@@ -10,6 +10,7 @@ mod full_targets;
 mod guards;
 mod large_files;
 mod mailboxes;
+mod mirrors;
 mod moves;
 mod old_store;
 mod paths;

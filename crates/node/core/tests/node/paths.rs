@@ -194,16 +194,16 @@ fn a_photo_goes_round_a_relay_for_as_long_as_that_is_full() {
     let mut rig = Rig::new(region(&[64, 64, 4, 64, 64, 64, 64], &links));
     let (ann, bob, gone) = (rig.resident(0), rig.resident(5), rig.resident(2));
     rig.detach(gone);
-    for _ in 0..4 {
+    let waiting = [0; 4].map(|_| {
         let neighbour = rig.resident(2);
-        rig.send(neighbour, gone, Class::Bulk, 500_000).unwrap();
-    }
+        (neighbour, rig.send(neighbour, gone, Class::Bulk, 500_000).unwrap().id())
+    });
     for is_full in [true, false] {
         let (before, photo) = (rig.tally(6, "received"), rig.send(ann, bob, Class::Bulk, 2 << 20).unwrap());
         rig.run_s(60);
         assert_eq!((rig.apps[bob].copies_of(&photo) > 0, rig.tally(6, "received") > before), (true, is_full));
         rig.release(ann, photo.id());
-        rig.wipe(2);
+        waiting.iter().for_each(|&(neighbour, id)| rig.release(neighbour, id));
         rig.run_s(120);
     }
 }

@@ -3,9 +3,9 @@
 //! A node runs without one that it can write, or even open. Its store is then failing, so it
 //! acknowledges nothing, and emergencies pass through memory.
 
-mod lifeline;
 mod memory;
 mod mount;
+mod old_links;
 pub(crate) mod orphans;
 mod outpost;
 mod read_faults;
@@ -14,6 +14,7 @@ pub(crate) mod remnants;
 mod renaming;
 pub(crate) mod roll;
 mod salvage;
+pub(crate) mod second;
 pub(crate) mod spare;
 mod writer;
 
@@ -31,7 +32,6 @@ use tokio::sync::Notify;
 
 use crate::Config;
 use crate::problems::{Concern, Problems};
-use lifeline::Lifeline;
 use mount::MountNote;
 use orphans::Footing;
 use outpost::Outpost;
@@ -78,7 +78,7 @@ struct Site {
     mount: MountNote,
     /// Raised while that note is needed, and can't be written.
     unguarded: Concern,
-    lifeline: Lifeline,
+    outpost: Outpost,
     roll: Roll,
 }
 
@@ -120,10 +120,10 @@ struct Watch {
 
 impl Site {
     fn of(config: &Config, problems: &Problems) -> Self {
-        let (path, outpost) = (&config.data, &Outpost::of(&config.key));
-        let (mount, lifeline) = (MountNote::of(path, outpost), Lifeline::of(path, outpost));
+        let (path, outpost) = (&config.data, Outpost::of(&config.key));
+        let mount = MountNote::of(path, &outpost);
         let unguarded = problems.concern("store_files", path.display().to_string());
-        Self { path: path.clone(), mount, unguarded, lifeline, roll: Roll::of(path) }
+        Self { path: path.clone(), mount, unguarded, outpost, roll: Roll::of(path) }
     }
 }
 
@@ -257,7 +257,6 @@ impl Opened {
             (self.writer.begin_sync(), self.site.clone(), std::mem::take(&mut self.unnoted));
         move || {
             let outcome = sync();
-            site.lifeline.add(&files);
             site.roll.add(&files);
             outcome
         }
@@ -374,7 +373,6 @@ impl Disk for DataFolder {
         let site = disk.site.clone();
         self.write(move |disk| {
             site.roll.remove(file);
-            site.lifeline.remove(file);
             disk.remove(file)
         })
     }
@@ -432,7 +430,10 @@ fn survey(site: &Site) -> io::Result<Survey> {
 }
 
 fn put_in_order(site: &Site, mut disk: FileDisk, new_name: renaming::Rule) -> io::Result<Survey> {
-    let Site { path, mount, lifeline, roll, .. } = site;
+    let Site { path, outpost, roll, .. } = site;
+    if let Err(error) = old_links::clear(path, outpost) {
+        tracing::warn!(%error, "cannot clear away an earlier release's links to the log");
+    }
     renaming::drop_twins(path, &mut disk)?;
     let found = Strays::among(disk.list()?, &roll.all()).map_err(io::Error::other)?;
     found.all().for_each(|stray| disk.ignore(stray));
@@ -443,7 +444,6 @@ fn put_in_order(site: &Site, mut disk: FileDisk, new_name: renaming::Rule) -> io
     let (old_names, are_renamed) = renaming::rename(path, &mut disk, new_name)?;
     let mut files = Vec::from_iter(disk.list()?.into_iter().map(|(file, _)| file));
     files.sort_unstable_by_key(|&file| harbor_store::log_order(file));
-    lifeline.resume(&files, |place| mount.shares_mount(place));
     roll.resume(&files, is_alone);
     old_names.into_iter().for_each(|file| roll.remove(file));
     Ok(Survey { disk, strays, is_in_order: is_alone && are_renamed })

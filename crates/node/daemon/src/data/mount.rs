@@ -46,11 +46,6 @@ impl MountNote {
         )))
     }
 
-    /// Whether something that was made at this path would be on the data folder's mount.
-    pub fn shares_mount(&self, path: &Path) -> bool {
-        mount_point(&self.data) == path.ancestors().skip(1).find_map(mount_point)
-    }
-
     /// Call it once the folder is in use. False if it is on another disk than the key, and that can't be noted.
     pub fn update(&self) -> bool {
         let Outpost { key, in_use, .. } = &self.outpost;

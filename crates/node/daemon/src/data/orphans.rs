@@ -18,7 +18,7 @@ use harbor_store::{FileDisk, FileId, Key, Mark, is_named};
 use tokio::sync::Notify;
 use tokio::task::spawn_blocking;
 
-use super::lifeline::Lifeline;
+use super::old_links;
 use super::outpost::Outpost;
 use crate::clock::Uptime;
 use crate::event::Event;
@@ -137,8 +137,7 @@ fn copy(old: &Path, data: &Path) -> io::Result<()> {
 
 /// Takes in the mail of each log that is there now, or comes.
 pub(crate) async fn take_in(node: Remote, config: Config) -> Option<()> {
-    let lifeline = Lifeline::of(&config.data, &Outpost::of(&config.key));
-    let (mut known, mut places) = (Vec::new(), lifeline.orphans());
+    let (mut known, mut places) = (Vec::new(), old_links::orphans(&config.data, &Outpost::of(&config.key)));
     places.push(config.data.join("orphans"));
     loop {
         let places = places.clone();

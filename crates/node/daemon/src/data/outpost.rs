@@ -29,12 +29,17 @@ impl Outpost {
         Self { key, in_use, in_home }
     }
 
-    /// Where hard links to this folder's files may be, best first. A mount that covers the folder may cover the last too.
+    /// Where copies of this folder's mail may be, best first. A mount that covers the folder may cover the last too.
     pub fn around(&self, data: &Path) -> Vec<PathBuf> {
         let mut beside_data = resolve(data).into_os_string();
         beside_data.push("-mail");
         let places = [Some(self.key.with_extension("")), self.in_home.clone(), Some(beside_data.into())];
         places.into_iter().flatten().collect()
+    }
+
+    /// Whether this is in the user's folder, though the node can write beside its key.
+    pub fn is_needless(&self, path: &Path) -> bool {
+        self.in_home.as_deref() == Some(path) && self.in_use != path
     }
 
     /// An earlier start may have used either.

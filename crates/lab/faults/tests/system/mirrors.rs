@@ -1,0 +1,46 @@
+//! A backlog for the radio outlives its gateway, and is not sent twice.
+
+use harbor_region::{LinkId, NodeId};
+use harbor_scenario::{Action, Paths};
+
+use crate::story::*;
+
+const TEXTS: u64 = 60;
+
+/// Ann leaves about 4 minutes of air at node 0, whose mirror is node 1, and her phone dies.
+fn backlog(channels: &[&[u16]]) -> Story {
+    let mut story = Story::new([0, 2], &[(0, 1, WIFI)], channels);
+    (0..TEXTS).for_each(|_| _ = story.send(20, [ANN, BOB], 1000));
+    story.at(22, Action::Move { resident: ANN, node: None });
+    story
+}
+
+/// How many the mirror sent, and how many Bob got twice.
+fn play(story: Story) -> [u64; 2] {
+    let summary = story.play(3 * HOUR_S, &["unshown=0"]).summary;
+    [summary.counts.get("sent_for_ward"), summary.drops.get("app_duplicate")]
+        .map(|it| it.copied().unwrap_or(0))
+}
+
+#[test]
+fn a_cut_link_doubles_nothing_and_a_death_during_it_loses_nothing() {
+    for channels in [&[&[0, 1, 2][..]][..], &[&[0, 2], &[1, 2]]] {
+        for dies in [false, true] {
+            let mut story = backlog(channels);
+            story.at(
+                25,
+                Action::Cut { paths: Paths { links: vec![LinkId(0)], channels: Vec::new() }, from: None },
+            );
+            dies.then(|| story.at(60, Action::Kill(vec![NodeId(0)])));
+            assert_eq!(play(story)[0] > 0, dies);
+        }
+    }
+}
+
+#[test]
+fn a_gateway_that_comes_back_does_not_send_what_its_mirror_has() {
+    let mut story = backlog(&[&[0, 1, 2]]);
+    story.outage(0, [25, 3 * HOUR_S - 200]);
+    let [sent, doubled] = play(story);
+    assert!(sent > TEXTS - 5 && doubled < 5, "{sent} {doubled}");
+}

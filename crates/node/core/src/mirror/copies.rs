@@ -1,0 +1,285 @@
+//! The holder's side: inert records of what its wards have, which no queue, mailbox or index knows.
+//!
+//! Within one run of a ward, what it lacks is finished. What it lacks in a later run may have been lost, so that is *owed*
+//! to it, and goes only once the ward has it on its disk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::{Instant, Kind};
+use harbor_region::NodeId;
+use harbor_store::{Disk, Error, Key, Mark, RECORD_OVERHEAD_BYTES, Store};
+use harbor_sync::{Peer, Table};
+use serde::{Deserialize, Serialize};
+
+use super::rows::{Item, MOST_ITEMS, Name, ToHolder, ToWard};
+use super::ties::Run;
+use crate::custody::Record;
+use crate::custody::record::COPY_V1;
+
+/// More than all wards have under way, unless the disk has hung. They send again what gets no answer.
+const MOST_ANSWERS: usize = 1024;
+
+/// A disk with less free than this has no room to spare.
+const SPARE_BYTES: u64 = 32 << 20;
+
+/// It follows the record's type, and the row follows it.
+#[derive(Serialize, Deserialize)]
+struct Header {
+    ward: NodeId,
+    run: Run,
+    name: Name,
+    /// On the holder's clock.
+    written: Duration,
+}
+
+fn decode(record: &[u8]) -> Option<(Header, &[u8])> {
+    postcard::take_from_bytes(record.strip_prefix(&[COPY_V1])?).ok()
+}
+
+#[derive(Clone, Copy)]
+pub struct Copy {
+    key: Key,
+    bytes: u32,
+    /// The last in which its ward is known to have had it.
+    pub run: Run,
+    is_owed: bool,
+    was_sent_back: bool,
+    pub is_emergency: bool,
+}
+
+#[derive(Default)]
+pub struct Copies {
+    held: BTreeMap<NodeId, BTreeMap<Name, Copy>>,
+    /// The run that each ward last wrote in.
+    runs: BTreeMap<NodeId, Run>,
+    count: usize,
+    bytes: u64,
+    /// Records that a crash has left beside later ones of the same name.
+    superseded: Vec<Key>,
+    /// Acknowledgements that wait for the disk.
+    answers: Vec<(Mark, NodeId, ToWard)>,
+}
+
+/// Where copies are kept, with its clock's reading.
+pub struct Shelf<'a, D> {
+    pub store: &'a mut Store<D>,
+    pub uptime: Duration,
+}
+
+impl<D: Disk> Shelf<'_, D> {
+    pub fn has_spare_room(&self) -> bool {
+        self.store
+            .disk()
+            .free_bytes()
+            .is_none_or(|free| free >= SPARE_BYTES + self.store.stats().unsynced_bytes)
+    }
+}
+
+impl Copies {
+    /// Takes up a record at the start. False if it is no copy.
+    pub fn replay(&mut self, key: Key, record: &[u8]) -> bool {
+        let Some((Header { ward, run, name, .. }, row)) = decode(record) else { return false };
+        let is_emergency = matches!(name, (Item::Message { .. }, 0))
+            && Record::decode_header(row).is_some_and(|(it, _)| it.bundle.envelope.kind == Kind::Emergency);
+        let bytes = (record.len() + RECORD_OVERHEAD_BYTES) as u32;
+        let earlier = self.forget(ward, name);
+        self.superseded.extend(earlier);
+        self.held
+            .entry(ward)
+            .or_default()
+            .insert(name, Copy { key, bytes, run, is_owed: false, was_sent_back: false, is_emergency });
+        (self.count, self.bytes) = (self.count + 1, self.bytes + u64::from(bytes));
+        true
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn wards(&self) -> impl Iterator<Item = NodeId> {
+        self.held.keys().copied()
+    }
+
+    /// Each item of which any piece is here, with the first of those.
+    pub fn items(&self, ward: NodeId) -> impl Iterator<Item = (Item, Copy)> {
+        let (all, mut last) = (self.held.get(&ward).into_iter().flatten(), None);
+        all.map(|(name, copy)| (name.0, *copy)).filter(move |&(item, _)| last.replace(item) != Some(item))
+    }
+
+    /// Those that the ward is known to have too.
+    pub fn spare_items(&self, ward: NodeId) -> impl Iterator<Item = Item> {
+        let run = self.runs.get(&ward).copied();
+        self.items(ward).filter(move |(_, copy)| Some(copy.run) == run).map(|(item, _)| item)
+    }
+
+    /// False if the store has no room.
+    pub fn put<D: Disk>(
+        &mut self,
+        shelf: &mut Shelf<D>,
+        ward: NodeId,
+        run: Run,
+        name: Name,
+        row: &[u8],
+    ) -> bool {
+        let header = Header { ward, run, name, written: shelf.uptime };
+        let mut record = postcard::to_extend(&header, vec![COPY_V1]).expect("a header always encodes");
+        record.extend(row);
+        let is_stored = shelf.store.put(&record).is_ok_and(|key| self.replay(key, &record));
+        self.superseded.drain(..).for_each(|key| shelf.store.remove(key));
+        is_stored
+    }
+
+    pub fn remove<D: Disk>(&mut self, store: &mut Store<D>, ward: NodeId, item: Item) {
+        item.names().filter_map(|name| self.forget(ward, name)).for_each(|key| store.remove(key));
+        self.superseded.drain(..).for_each(|key| store.remove(key));
+    }
+
+    fn forget(&mut self, ward: NodeId, name: Name) -> Option<Key> {
+        let copy = self.held.get_mut(&ward)?.remove(&name)?;
+        (self.count, self.bytes) = (self.count - 1, self.bytes - u64::from(copy.bytes));
+        Some(copy.key)
+    }
+
+    fn get_mut(&mut self, ward: NodeId, name: Name) -> Option<&mut Copy> {
+        self.held.get_mut(&ward)?.get_mut(&name)
+    }
+
+    /// A row as it stands now: a message has aged here.
+    pub fn read<D: Disk>(&self, shelf: &mut Shelf<D>, ward: NodeId, name: Name) -> Result<Bytes, Error> {
+        let copy = self.held.get(&ward).and_then(|held| held.get(&name)).ok_or(Error::NoSuchKey)?;
+        let record = shelf.store.get(copy.key)?;
+        let (header, row) = decode(&record).ok_or(Error::Corrupt)?;
+        let row = record.slice_ref(row);
+        let (Item::Message { .. }, 0) = name else { return Ok(row) };
+        let mut start = Record::decode(&row).ok_or(Error::Corrupt)?;
+        start.bundle.age += shelf.uptime.saturating_sub(header.written);
+        Ok(start.encode().into())
+    }
+
+    /// `room_bytes` is the most that all copies may take with one more text, and with one more piece of a file.
+    pub fn hear<D: Disk>(
+        &mut self,
+        now: Instant,
+        shelf: &mut Shelf<D>,
+        (ward, peer): (NodeId, &mut Peer<Name>),
+        ToHolder { run, message }: ToHolder,
+        room_bytes: [u64; 2],
+    ) {
+        let heard = peer.handle(now, message, &View { copies: self, shelf, ward });
+        // A ward that has restarted has forgotten the pieces that it had acknowledged.
+        if self.runs.insert(ward, run) != Some(run) {
+            let owed = self.items(ward).filter(|(_, copy)| copy.is_owed);
+            owed.flat_map(|(item, _)| item.names()).for_each(|name| peer.note_change(name));
+        }
+        for name @ (item, _) in heard.confirmed {
+            let is_done = |copy: &mut Copy| copy.was_sent_back || matches!(item, Item::Sent(_));
+            if self.get_mut(ward, name).is_some_and(is_done)
+                && item.names().all(|name| !peer.owes(name) && self.get_mut(ward, name).is_some_and(is_done))
+            {
+                self.remove(shelf.store, ward, item);
+            }
+        }
+        let mut refused = Vec::new();
+        for (name @ (item, piece), row) in heard.rows {
+            match (row, self.get_mut(ward, name)) {
+                _ if matches!(item, Item::Sent(_)) || piece >= item.pieces() => {}
+                // Its record keeps the earlier run, which after a restart here costs only its being sent again.
+                (Some(_), Some(copy)) => (copy.run, copy.is_owed, copy.was_sent_back) = (run, false, false),
+                (Some(row), None) => {
+                    let has_room = self.count < MOST_ITEMS
+                        && self.bytes + row.len() as u64 <= room_bytes[usize::from(item.is_file())]
+                        && (!item.is_file() || shelf.has_spare_room());
+                    if !(has_room && self.put(shelf, ward, run, name, &row)) {
+                        refused.push(item);
+                    }
+                }
+                (None, Some(&mut copy)) if !copy.is_owed => {
+                    if copy.run == run || item.names().any(|name| self.get_mut(ward, name).is_none()) {
+                        self.remove(shelf.store, ward, item);
+                        continue;
+                    }
+                    for name in item.names() {
+                        self.get_mut(ward, name).into_iter().for_each(|copy| copy.is_owed = true);
+                        peer.note_change(name);
+                    }
+                }
+                (None, _) => {}
+            }
+        }
+        if let Some(message) = heard.acknowledgement.filter(|_| self.answers.len() < MOST_ANSWERS) {
+            self.answers.push((shelf.store.mark(), ward, ToWard { message, refused }));
+        }
+    }
+
+    /// All that is due to a ward.
+    pub fn letters<D: Disk>(
+        &mut self,
+        now: Instant,
+        shelf: &mut Shelf<D>,
+        (ward, peer): (NodeId, &mut Peer<Name>),
+    ) -> Vec<ToWard> {
+        let durable = shelf.store.durable();
+        let answers = self.answers.extract_if(.., |(mark, to, _)| *to == ward && *mark <= durable);
+        let mut letters = Vec::from_iter(answers.map(|(.., letter)| letter));
+        while let Some(message) = peer.poll_message(now, &mut View { copies: self, shelf, ward }) {
+            letters.push(ToWard { message, refused: Vec::new() });
+        }
+        letters
+    }
+}
+
+/// A holder's table, as one ward is shown it.
+struct View<'a, 'b, D> {
+    copies: &'a mut Copies,
+    shelf: &'a mut Shelf<'b, D>,
+    ward: NodeId,
+}
+
+impl<D: Disk> Table<Name> for View<'_, '_, D> {
+    fn prints(&self) -> Vec<(Name, u64)> {
+        let held = self.copies.held.get(&self.ward).into_iter().flatten();
+        held.map(|(&name, copy)| (name, copy.run.print())).collect()
+    }
+
+    fn value(&mut self, name: Name) -> Option<Bytes> {
+        self.copies
+            .get_mut(self.ward, name)
+            .filter(|copy| copy.is_owed || matches!(name.0, Item::Sent(_)))?;
+        let row = self.copies.read(self.shelf, self.ward, name);
+        if let Err(Error::Corrupt) = row {
+            self.copies.remove(self.shelf.store, self.ward, name.0);
+        }
+        // One that the disk fails to read is found to be owed again at the next meeting.
+        let copy = self.copies.get_mut(self.ward, name)?;
+        (copy.is_owed, copy.was_sent_back) = (row.is_ok(), row.is_ok());
+        row.ok()
+    }
+}
+
+/// The whole messages of which a node that started on this disk would hold copies: each one's ward, and the start of its id.
+pub fn mirrored_bundles<D: Disk>(disk: D) -> Result<Vec<(NodeId, [u8; 4])>, Error> {
+    let (config, mut copies) = (harbor_store::Config { quota_bytes: u64::MAX, seed: 0 }, Copies::default());
+    Store::open(disk, config, |key, record| _ = copies.replay(key, record))?;
+    let items = copies.wards().flat_map(|ward| copies.items(ward).map(move |(item, _)| (ward, item)));
+    let whole = items.filter(|(ward, item)| item.names().all(|name| copies.held[ward].contains_key(&name)));
+    let message = |(ward, item)| match item {
+        Item::Message { tag, .. } => Some((ward, tag.fingerprint().0.to_be_bytes())),
+        _ => None,
+    };
+    Ok(whole.filter_map(message).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_of_version_1_is_read() {
+        const SAMPLE: &[u8] = b"\x0b\x07run-name\x01\x03\x09mark\x02\x05\x00the row";
+        let (Header { ward, name: (item, piece), written, .. }, row) = decode(SAMPLE).unwrap();
+        assert!(matches!(item, Item::Message { pieces: 3, tag } if tag.key() == Key(9)));
+        assert_eq!((ward, piece, written, row), (NodeId(7), 2, Duration::from_secs(5), &b"the row"[..]));
+    }
+}

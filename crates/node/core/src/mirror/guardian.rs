@@ -1,0 +1,263 @@
+//! A node as a mirror: it keeps its wards' copies while it has room, and sends them on when a ward falls silent.
+//!
+//! A copy has its message's age, standing and deferral, so it goes as a first copy, in its old place in every queue. A
+//! note of that stays for the ward, who then need not send its own backlog if it comes back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_region::NodeId;
+use harbor_store::{Disk, Error, Mark};
+use harbor_sync::{Pace, Peer};
+
+use super::copies::{Copies, Copy, Shelf};
+use super::rows::{self, Item, Name, ToHolder};
+use super::ties::Run;
+use crate::apps::Deposits;
+use crate::context::Context;
+use crate::custody::Claim;
+use crate::post::{self, Topic};
+
+/// The silence after which emergencies go on, and then all else. By the last, no ward needs word of that any more.
+/// A needless copy of an emergency costs little. A ward that lives has vouched for itself long before the second.
+const SILENCES: [Duration; 3] =
+    [Duration::from_secs(3), Duration::from_secs(60), Duration::from_secs(3 * 86_400)];
+/// A ward may restart so fast that no link is seen to drop.
+const MEET_EVERY: Duration = Duration::from_secs(300);
+/// For what has found no room, or could not be read.
+const TRY_AGAIN: Duration = Duration::from_secs(10);
+/// After the disk has failed. A file may have met a limit on its user, which shows only in that way.
+const FILES_PAUSE: Duration = Duration::from_secs(3600);
+/// Pieces sent on in one turn.
+const SLICE: usize = 1024;
+/// Copies give way once the store is this full. Texts are refused only later.
+const FULLEST_PERCENT: u64 = 70;
+
+pub struct Guardian {
+    copies: Copies,
+    wards: BTreeMap<NodeId, Ward>,
+    /// After a try at giving way that left too much.
+    next_clearing: Instant,
+    takes_files_from: Instant,
+}
+
+struct Ward {
+    peer: Peer<Name>,
+    is_reached: bool,
+    next_meeting: Instant,
+    /// While IP reaches it, and it takes nothing back.
+    unanswered_since: Option<Instant>,
+    /// The start of the silence that was last acted on, and how many of the [`SILENCES`] had passed.
+    acted_on: Option<(Instant, usize)>,
+    discharged_at: Option<Instant>,
+    next_action: Option<Instant>,
+    /// The messages that are in custody here now, each with the mark at which that is durable.
+    sent: BTreeMap<Item, (Mark, Run)>,
+}
+
+impl Guardian {
+    pub fn new(copies: Copies) -> Self {
+        Self { copies, wards: BTreeMap::new(), next_clearing: Instant::ZERO, takes_files_from: Instant::ZERO }
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let of = |ward: &Ward| [ward.next_action, ward.peer.deadline().filter(|_| ward.is_reached)];
+        self.wards.values().flat_map(of).flatten().min()
+    }
+
+    pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &mut Deposits) {
+        let (now, letters) = (cx.now, post::take::<D, ToHolder>(cx, Topic::ToMirror));
+        for node in self.copies.wards().chain(letters.iter().map(|letter| letter.0)) {
+            self.wards.entry(node).or_insert_with(|| Ward::new(cx, node));
+        }
+        self.wards.iter_mut().for_each(|(&node, ward)| ward.review(cx, node, &self.copies));
+        if cx.custody.store_stats().failing {
+            self.takes_files_from = now + FILES_PAUSE;
+        }
+        for (node, letter) in letters {
+            let Some(ward) = self.wards.get_mut(&node) else { continue };
+            let room_bytes = room_bytes(cx, &self.copies, self.takes_files_from <= now);
+            self.copies.hear(now, &mut shelf(cx), (node, &mut ward.peer), letter, room_bytes);
+        }
+        self.give_way(cx);
+        for (&node, ward) in &mut self.wards {
+            ward.act(cx, node, &mut self.copies, deposits);
+            if ward.is_reached {
+                for letter in self.copies.letters(now, &mut shelf(cx), (node, &mut ward.peer)) {
+                    post::send(cx, node, Topic::FromMirror, &letter);
+                }
+            }
+        }
+        cx.custody.set_copy_bytes(self.copies.bytes());
+    }
+
+    /// Files go first. Only what a ward in reach still has may go, and the ward then finds it another holder.
+    fn give_way<D: Disk>(&mut self, cx: &mut Context<D>) {
+        if self.copies.bytes() <= limit_bytes(cx, &self.copies) || cx.now < self.next_clearing {
+            return;
+        }
+        let wards = self.wards.iter().filter(|(_, ward)| ward.is_reached && ward.unanswered_since.is_none());
+        let items = wards.flat_map(|(&node, _)| self.copies.spare_items(node).map(move |item| (item, node)));
+        let mut items = Vec::from_iter(items);
+        items.sort_by_key(|(item, _)| item.pieces());
+        // A tenth more, so that a store which goes on filling doesn't do this for each bundle.
+        while let Some((item, node)) =
+            items.pop_if(|_| self.copies.bytes() > limit_bytes(cx, &self.copies) / 10 * 9)
+        {
+            cx.tally.drop("copy_gave_way");
+            self.copies.remove(cx.custody.store_mut(), node, item);
+            self.wards
+                .entry(node)
+                .and_modify(|ward| item.names().for_each(|name| ward.peer.note_change(name)));
+        }
+        if self.copies.bytes() > limit_bytes(cx, &self.copies) {
+            self.next_clearing = cx.now + TRY_AGAIN / 10;
+        }
+    }
+}
+
+impl Ward {
+    fn new<D>(cx: &mut Context<D>, node: NodeId) -> Self {
+        cx.ties.watch(node);
+        let (is_reached, next_meeting, unanswered_since, acted_on, discharged_at, next_action, sent) =
+            Default::default();
+        Self {
+            peer: Peer::new(0, Pace::LINK),
+            is_reached,
+            next_meeting,
+            unanswered_since,
+            acted_on,
+            discharged_at,
+            next_action,
+            sent,
+        }
+    }
+
+    fn review<D>(&mut self, cx: &mut Context<D>, node: NodeId, copies: &Copies) {
+        if !std::mem::replace(&mut self.is_reached, cx.routes.reaches(node)) && self.is_reached {
+            let compares = self.next_meeting == Instant::ZERO || copies.items(node).next().is_some();
+            (self.peer, self.next_meeting) = (rows::new_peer(cx, node, compares), cx.now + MEET_EVERY);
+        }
+        if self.is_reached && self.next_meeting <= cx.now {
+            self.next_meeting = cx.now + MEET_EVERY;
+            if copies.items(node).any(|(item, _)| matches!(item, Item::Message { .. })) {
+                self.peer.meet();
+            }
+        }
+        let is_unanswered = self.is_reached && self.peer.is_unanswered();
+        self.unanswered_since = is_unanswered.then(|| self.unanswered_since.unwrap_or(cx.now));
+    }
+
+    fn act<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        node: NodeId,
+        copies: &mut Copies,
+        deposits: &mut Deposits,
+    ) {
+        // A crash could keep a copy's removal and tear the record that stands for it, so the copy goes only now.
+        let durable = cx.custody.store_mut().durable();
+        for (item, (_, run)) in self.sent.extract_if(.., |_, (mark, _)| *mark <= durable) {
+            copies.remove(cx.custody.store_mut(), node, item);
+            if let Item::Message { pieces: 1, tag } = item {
+                copies.put(&mut shelf(cx), node, run, (Item::Sent(tag), 0), &[]);
+                self.peer.note_change((Item::Sent(tag), 0));
+            }
+        }
+        let discharged = cx.ties.discharged(node);
+        if discharged.is_some() && self.discharged_at.is_none() {
+            let is_needless = |(item, copy): &(Item, Copy)| {
+                matches!(item, Item::Message { .. }) && Some(copy.run) == discharged
+            };
+            for (item, _) in Vec::from_iter(copies.items(node).filter(is_needless)) {
+                copies.remove(cx.custody.store_mut(), node, item);
+            }
+        }
+        // It says no more after that, and knows nothing of what is left from its earlier runs.
+        self.discharged_at = discharged.map(|_| self.discharged_at.unwrap_or(cx.now));
+        let Some(since) = cx.ties.silent_from(node).or(self.discharged_at).or(self.unanswered_since) else {
+            return self.next_action = None;
+        };
+        let passed = SILENCES.iter().filter(|&&silence| since + silence <= cx.now).count();
+        let is_due = self.next_action.is_some_and(|due| due <= cx.now);
+        if self.acted_on.replace((since, passed)) == Some((since, passed)) && !is_due {
+            return;
+        }
+        let is_ripe = |(item, copy): &(Item, Copy)| {
+            let silence = if matches!(item, Item::Sent(_)) { 2 } else { usize::from(!copy.is_emergency) };
+            silence < passed && !self.sent.contains_key(item)
+        };
+        let (mut pieces, mut again) = (0, None);
+        for (item, copy) in Vec::from_iter(copies.items(node).filter(is_ripe)) {
+            if pieces >= SLICE {
+                again = Some(cx.now);
+                break;
+            }
+            match send_on(cx, node, item, copies, deposits) {
+                Outcome::InCustody => _ = self.sent.insert(item, (cx.custody.store_mut().mark(), copy.run)),
+                Outcome::Done => copies.remove(cx.custody.store_mut(), node, item),
+                Outcome::NotYet => {
+                    again = Some(cx.now + TRY_AGAIN);
+                    continue;
+                }
+            }
+            pieces += usize::from(item.pieces());
+        }
+        self.next_action =
+            SILENCES.get(passed).map(|&silence| since + silence).into_iter().chain(again).min();
+    }
+}
+
+enum Outcome {
+    InCustody,
+    /// Nothing more can be done with it.
+    Done,
+    NotYet,
+}
+
+fn send_on<D: Disk>(
+    cx: &mut Context<D>,
+    ward: NodeId,
+    item: Item,
+    copies: &Copies,
+    deposits: &mut Deposits,
+) -> Outcome {
+    let pieces: Result<Vec<_>, _> =
+        item.names().map(|name| copies.read(&mut shelf(cx), ward, name)).collect();
+    match (item, pieces) {
+        (_, Err(Error::Disk(_))) => return Outcome::NotYet,
+        (Item::Roster { .. }, Ok(pieces)) => {
+            cx.ties.stand_in_for(ward);
+            deposits.take_in(cx.custody.store_mut(), &pieces.concat());
+        }
+        (Item::Message { tag, .. }, Ok(pieces)) if let Some(record) = rows::assemble(tag, &pieces) => {
+            if cx.custody.take_in_for_good(cx.now, record.bundle).is_none() {
+                return Outcome::NotYet;
+            }
+            cx.tally.count("sent_for_ward");
+            return Outcome::InCustody;
+        }
+        _ => {}
+    }
+    Outcome::Done
+}
+
+fn shelf<'a, D: Disk>(cx: &'a mut Context<D>) -> Shelf<'a, D> {
+    Shelf { uptime: cx.custody.clock.uptime(cx.now), store: cx.custody.store_mut() }
+}
+
+/// What the store leaves to copies.
+fn limit_bytes<D: Disk>(cx: &Context<D>, copies: &Copies) -> u64 {
+    let others_bytes = cx.custody.store_stats().live_bytes.saturating_sub(copies.bytes());
+    let left_bytes = (cx.custody.quota_bytes() / 100 * FULLEST_PERCENT).saturating_sub(others_bytes);
+    if cx.custody.needs_room_of_aside() { 0 } else { left_bytes }
+}
+
+fn room_bytes<D: Disk>(cx: &Context<D>, copies: &Copies, takes_files: bool) -> [u64; 2] {
+    let takes_any = cx.custody.disk_allows(Claim::Bulk);
+    let limit_bytes = if takes_any { limit_bytes(cx, copies) / 10 * 9 } else { 0 };
+    let [texts, files] =
+        [false, true].map(|is_file| rows::share_bytes(cx.custody.quota_bytes(), is_file).min(limit_bytes));
+    [texts, if takes_files { files } else { 0 }]
+}

@@ -1,0 +1,207 @@
+//! Where a ward's copies are. A *holder* is another node, or under this node's own id its second folder.
+//!
+//! A copy stays where it is for as long as that holder is sound. So one that is full or slow only stops getting new ones.
+//! A copy leaves one that is not sound only once another has it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::Instant;
+use harbor_region::NodeId;
+use harbor_store::Disk;
+use harbor_sync::{Peer, Table};
+
+use super::rows::{self, Item, MOST_ITEMS, Name, PIECE_BYTES};
+use super::ties::Run;
+use crate::apps::{DepositId, Deposits};
+use crate::context::Context;
+use crate::custody::{Custody, Tag, record};
+
+/// A holder that was full or slow is passed over for this long.
+pub const SHUNNING: Duration = Duration::from_secs(60);
+/// Texts wait behind the pieces of files that are under way.
+const MOST_PIECES_UNDER_WAY: usize = 2;
+/// A file is not worth more of a link's time.
+const LONGEST_CROSSING: Duration = Duration::from_secs(30);
+
+/// What a ward wants a copy of.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Original {
+    Message(Tag),
+    Roster(DepositId),
+}
+
+impl Original {
+    pub fn of(item: Item) -> Option<Self> {
+        match item {
+            Item::Message { tag, .. } => Some(Self::Message(tag)),
+            Item::Roster { id, .. } => Some(Self::Roster(id)),
+            Item::Sent(_) => None,
+        }
+    }
+
+    fn item(self, bytes: u32) -> Item {
+        let pieces = bytes.div_ceil(PIECE_BYTES as u32) as u16;
+        match self {
+            Self::Message(tag) => Item::Message { pieces, tag },
+            Self::Roster(id) => Item::Roster { pieces, id },
+        }
+    }
+
+    /// `None` if it needs a copy no more.
+    pub fn bytes<D: Disk>(self, custody: &Custody<D>, deposits: &Deposits) -> Option<u32> {
+        match self {
+            Self::Message(tag) => custody.exposed(tag).map(|entry| {
+                record::header_bytes(entry.is_own()) as u32 + custody.sealed_bytes(tag.key(), &entry)
+            }),
+            Self::Roster(id) => deposits.record(id).map(|record| record.len() as u32),
+        }
+    }
+}
+
+pub struct Holder {
+    pub peer: Peer<Name>,
+    /// What it has, or is about to get, with its size.
+    pub given: BTreeMap<Original, u32>,
+    bytes: u64,
+    pub is_reached: bool,
+    /// It has been given some, or has yet to hear that the last is finished.
+    pub may_hold_messages: bool,
+    /// The pieces of files that wait, and those that the peer has been given.
+    waiting: VecDeque<Name>,
+    under_way: Vec<Name>,
+    /// For texts, and for files.
+    full_until: [Instant; 2],
+    pub slow_until: Instant,
+}
+
+impl Holder {
+    pub fn new(peer: Peer<Name>) -> Self {
+        let (given, bytes, waiting, under_way, full_until, slow_until) = Default::default();
+        Self {
+            peer,
+            given,
+            bytes,
+            is_reached: true,
+            may_hold_messages: false,
+            waiting,
+            under_way,
+            full_until,
+            slow_until,
+        }
+    }
+
+    pub fn has_room<D>(&self, cx: &mut Context<D>, node: NodeId, original: Original, bytes: u32) -> bool {
+        let (quota_bytes, is_file) =
+            (cx.routes.graph().plan().region.node(node).storage_bytes, original.item(bytes).is_file());
+        self.full_until[usize::from(is_file)] <= cx.now
+            && self.given.len() < MOST_ITEMS
+            && self.bytes + u64::from(bytes) <= rows::share_bytes(quota_bytes, is_file)
+            && (!is_file || rows::crossing(cx, node, bytes as usize) <= LONGEST_CROSSING)
+    }
+
+    pub fn give(&mut self, original: Original, bytes: u32) {
+        if self.given.insert(original, bytes).is_none() {
+            self.bytes += u64::from(bytes);
+        }
+        original.item(bytes).names().for_each(|name| self.send(name));
+    }
+
+    /// For a row that the holder says it lacks, as when it has had to make room.
+    pub fn give_again(&mut self, name: Name) {
+        if self.is_given(name.0) && !self.peer.owes(name) && !self.waiting.contains(&name) {
+            self.send(name);
+        }
+    }
+
+    fn send(&mut self, name: Name) {
+        if name.0.is_file() { self.waiting.push_back(name) } else { self.peer.note_change(name) }
+    }
+
+    pub fn take_back(&mut self, original: Original) {
+        let Some(bytes) = self.given.remove(&original) else { return };
+        let item = original.item(bytes);
+        self.bytes -= u64::from(bytes);
+        item.names().for_each(|name| self.peer.note_change(name));
+        if item.is_file() {
+            self.waiting.retain(|name| name.0 != item);
+        }
+    }
+
+    /// Takes back what it has refused, and whatever of that size it would refuse next.
+    pub fn note_refusal(&mut self, now: Instant, item: Item) {
+        let Some(original) = Original::of(item) else { return };
+        self.take_back(original);
+        let full_until = &mut self.full_until[usize::from(item.is_file())..];
+        if full_until[0] <= now {
+            full_until.fill(now + SHUNNING);
+            let is_next = |(&it, &bytes): (&Original, &u32)| {
+                (it.item(bytes).is_file() >= item.is_file() && self.owes(it)).then_some(it)
+            };
+            Vec::from_iter(self.given.iter().filter_map(is_next))
+                .into_iter()
+                .for_each(|it| self.take_back(it));
+        }
+    }
+
+    pub fn is_given(&self, item: Item) -> bool {
+        is_given(&self.given, item)
+    }
+
+    /// Whether it has been given this, and has yet to say that all of it is on its disk.
+    pub fn owes(&self, original: Original) -> bool {
+        let Some(item) = self.given.get(&original).map(|&bytes| original.item(bytes)) else { return false };
+        item.is_file() && self.waiting.iter().any(|name| name.0 == item)
+            || item.names().any(|name| self.peer.owes(name))
+    }
+
+    pub fn has_messages(&self) -> bool {
+        matches!(self.given.keys().next(), Some(Original::Message(_)))
+    }
+
+    pub fn feed_files(&mut self) {
+        self.under_way.retain(|&name| self.peer.owes(name));
+        while let Some(name) = self.waiting.pop_front_if(|_| self.under_way.len() < MOST_PIECES_UNDER_WAY) {
+            self.peer.note_change(name);
+            self.under_way.push(name);
+        }
+    }
+}
+
+fn is_given(given: &BTreeMap<Original, u32>, item: Item) -> bool {
+    Original::of(item).is_some_and(|it| given.get(&it).is_some_and(|&bytes| it.item(bytes) == item))
+}
+
+/// A ward's table, as one holder is shown it.
+pub struct View<'a, D> {
+    pub now: Instant,
+    pub run: Run,
+    pub given: &'a BTreeMap<Original, u32>,
+    pub custody: &'a mut Custody<D>,
+    pub deposits: &'a Deposits,
+    /// The file that was read last, so that each piece doesn't read all of it.
+    pub file: &'a mut Option<(Item, Bytes)>,
+}
+
+impl<D: Disk> Table<Name> for View<'_, D> {
+    fn prints(&self) -> Vec<(Name, u64)> {
+        let names = self.given.iter().flat_map(|(original, &bytes)| original.item(bytes).names());
+        names.map(|name| (name, self.run.print())).collect()
+    }
+
+    fn value(&mut self, (item, piece): Name) -> Option<Bytes> {
+        let record = match (Original::of(item).filter(|_| is_given(self.given, item))?, &self.file) {
+            (_, Some((last, record))) if *last == item && piece > 0 => record.clone(),
+            (Original::Roster(id), _) => self.deposits.record(id)?.into(),
+            (Original::Message(tag), _) => {
+                self.custody.exposed(tag)?;
+                self.custody.record_now(self.now, tag.key())?.encode().into()
+            }
+        };
+        if item.is_file() {
+            *self.file = Some((item, record.clone()));
+        }
+        record.chunks(PIECE_BYTES).nth(piece.into()).map(|piece| record.slice_ref(piece))
+    }
+}

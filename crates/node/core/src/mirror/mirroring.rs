@@ -1,0 +1,318 @@
+//! The ward's side: each exposed message and each roster is given to a holder, and "saved" waits a moment for that.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::{BundleId, Instant};
+use harbor_region::NodeId;
+use harbor_routing::Journey;
+use harbor_store::{Disk, Mark};
+use harbor_sync::Message;
+
+use super::holders::{Holder, Original, SHUNNING, View};
+use super::queued::{LINKS_WAIT, may_link};
+use super::returns::{self, Returns};
+use super::rows::{Item, MOST_ITEMS, Name, ToHolder, ToWard, new_peer};
+use crate::apps::{AppId, Deposits};
+use crate::context::Context;
+use crate::custody::{Entry, Fingerprint, Place, Tag, is_file};
+use crate::post::{self, Topic};
+use crate::transit::journey;
+
+/// The longest that "saved" waits for a second disk.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// A text and a file that are leaving by IP, or being delivered, get no copy if that is over by then.
+const RESPITES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
+
+#[derive(Default)]
+pub struct Mirroring {
+    holders: BTreeMap<NodeId, Holder>,
+    /// Those that are in reach and answer, best first.
+    sound: Vec<NodeId>,
+    /// Messages that may soon need no copy, and the ends of such respites.
+    respited: BTreeSet<Tag>,
+    leaving: BTreeSet<(Instant, Tag)>,
+    /// When all that has no sound holder is next looked for.
+    next_search: Option<Instant>,
+    link_changes: u64,
+    next_meeting: Option<Instant>,
+    /// What is on this disk, by when its app is told at the latest.
+    unsaid: VecDeque<(Instant, AppId, BundleId)>,
+    returns: Returns,
+    /// Acknowledgements of what has come back, which wait for the disk.
+    acknowledgements: Vec<(Mark, NodeId, Message<Name>)>,
+    file: Option<(Item, Bytes)>,
+    damaged_records: u64,
+    pub folder: Option<FolderPost>,
+}
+
+/// The letters that the driver carries to the second folder, and back.
+#[derive(Default)]
+pub struct FolderPost {
+    pub outgoing: VecDeque<Bytes>,
+    pub incoming: Vec<Bytes>,
+}
+
+impl Mirroring {
+    /// Call it after each turn of routing and delivery.
+    pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &mut Deposits) {
+        self.review_holders(cx);
+        if self.next_search.take_if(|due| *due <= cx.now).is_some() {
+            self.search(cx, deposits);
+        }
+        let mut letters = post::take(cx, Topic::FromMirror);
+        let from_folder = self.folder.iter_mut().flat_map(|folder| folder.incoming.drain(..));
+        letters.extend(from_folder.filter_map(|letter| Some((cx.me, postcard::from_bytes(&letter).ok()?))));
+        letters.into_iter().for_each(|(node, letter)| self.hear(cx, deposits, node, letter));
+        self.take_changes(cx, deposits);
+        self.write(cx, deposits);
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        let peers = self.holders.values().filter(|it| it.is_reached).filter_map(|it| it.peer.deadline());
+        let timers = [
+            self.leaving.first().map(|it| it.0),
+            self.next_search,
+            self.next_meeting,
+            self.unsaid.front().map(|it| it.0),
+        ];
+        peers.chain(timers.into_iter().flatten()).min()
+    }
+
+    /// A message is durable here.
+    pub fn note_saved(&mut self, now: Instant, app: AppId, id: BundleId) {
+        self.unsaid.push_back((now + PATIENCE, app, id));
+    }
+
+    /// The messages whose apps may now be told so.
+    pub fn take_saved<D: Disk>(&mut self, cx: &mut Context<D>) -> Vec<(AppId, BundleId)> {
+        let (mut unsaid, mut saved) = (std::mem::take(&mut self.unsaid), Vec::new());
+        unsaid.retain(|&(due, app, id)| {
+            let awaited = cx.custody.exposed_copies(Fingerprint::of(id)).find(|&tag| self.is_awaited(tag));
+            match awaited {
+                Some(_) if cx.now < due => return true,
+                Some(tag) => self.note_delay(cx, tag),
+                None => {}
+            }
+            saved.push((app, id));
+            false
+        });
+        unsaid.shrink_to(2 * unsaid.len().max(64));
+        self.unsaid = unsaid;
+        saved
+    }
+
+    fn is_awaited(&self, tag: Tag) -> bool {
+        let is_owed = |node| self.holders[node].owes(Original::Message(tag));
+        self.sound.iter().any(is_owed) || !self.sound.is_empty() && self.respited.contains(&tag)
+    }
+
+    fn note_delay<D: Disk>(&mut self, cx: &mut Context<D>, tag: Tag) {
+        cx.tally.count("saved_before_mirrored");
+        let original = Original::Message(tag);
+        for holder in self.holders.values_mut().filter(|holder| holder.owes(original)) {
+            if !is_file(holder.given[&original].into()) {
+                holder.slow_until = cx.now + SHUNNING;
+            }
+        }
+    }
+
+    fn holder<D>(&mut self, cx: &mut Context<D>, node: NodeId) -> &mut Holder {
+        self.holders.entry(node).or_insert_with(|| Holder::new(new_peer(cx, node, true)))
+    }
+
+    fn review_holders<D: Disk>(&mut self, cx: &mut Context<D>) {
+        for (&node, holder) in &mut self.holders {
+            if !std::mem::replace(&mut holder.is_reached, cx.routes.reaches(node)) && holder.is_reached {
+                holder.peer = new_peer(cx, node, !holder.given.is_empty());
+            }
+        }
+        // A holder may lose its disk and be back so fast that it is never seen out of reach.
+        if std::mem::replace(&mut self.link_changes, cx.routes.link_changes()) != self.link_changes {
+            self.next_meeting.get_or_insert(cx.now + LINKS_WAIT);
+        }
+        if self.next_meeting.take_if(|due| *due <= cx.now).is_some() {
+            let linked = self
+                .holders
+                .iter_mut()
+                .filter(|(node, it)| !it.given.is_empty() && post::is_linked(cx, **node));
+            linked.for_each(|(_, holder)| holder.peer.meet());
+        }
+        let mut sound = Vec::from(cx.ties.candidates());
+        sound.extend(self.folder.as_ref().map(|_| cx.me));
+        sound.retain(|&node| !self.holder(cx, node).peer.is_unanswered());
+        if sound != self.sound {
+            // A whole backlog is not copied to the second folder for the moment in which links come up.
+            self.search_by(
+                cx.now + if sound == [cx.me] && may_link(cx) { LINKS_WAIT } else { Duration::ZERO },
+            );
+            self.sound = sound;
+        }
+    }
+
+    fn search_by(&mut self, due: Instant) {
+        self.next_search = Some(self.next_search.map_or(due, |next| next.min(due)));
+    }
+
+    /// Finds a holder for all that has none as safe as the best: a node of this island, any other, or the second folder.
+    fn search<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &Deposits) {
+        let Some(&best) = self.sound.first() else { return };
+        let safest = Vec::from_iter(self.sound.iter().filter(|&&node| risk(cx, node) == risk(cx, best)));
+        let all = cx.custody.all_exposed().map(Original::Message).chain(deposits.ids().map(Original::Roster));
+        let wanting = all.filter(|it| safest.iter().all(|node| !self.holders[node].given.contains_key(it)));
+        for original in Vec::from_iter(wanting.take(MOST_ITEMS + 1)) {
+            self.place(cx, deposits, original);
+        }
+    }
+
+    fn take_changes<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &mut Deposits) {
+        for tag in cx.custody.take_exposure_changes() {
+            match cx.custody.exposed(tag).filter(|entry| is_leaving(cx, tag, entry)) {
+                Some(entry) => self.put_off(cx, tag, &entry),
+                None => self.place(cx, deposits, Original::Message(tag)),
+            }
+        }
+        while let Some(&(_, tag)) = self.leaving.first().filter(|(due, _)| *due <= cx.now) {
+            self.leaving.pop_first();
+            if self.respited.contains(&tag) {
+                self.place(cx, deposits, Original::Message(tag));
+            }
+        }
+        if self.respited.is_empty() {
+            self.leaving.clear();
+        }
+        deposits.take_changes().into_iter().for_each(|id| self.place(cx, deposits, Original::Roster(id)));
+    }
+
+    fn put_off<D: Disk>(&mut self, cx: &mut Context<D>, tag: Tag, entry: &Entry) {
+        let is_file = is_file(cx.custody.sealed_bytes(tag.key(), entry).into());
+        self.leaving.insert((cx.now + RESPITES[usize::from(is_file)], tag));
+        self.respited.insert(tag);
+    }
+
+    /// Gives it to the best holder with room, or takes it back from all if it needs a copy no more.
+    fn place<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &Deposits, original: Original) {
+        if let Original::Message(tag) = original {
+            self.respited.remove(&tag);
+        }
+        let Some(bytes) = original.bytes(cx.custody, deposits) else {
+            return self.holders.values_mut().for_each(|holder| holder.take_back(original));
+        };
+        let (now, me) = (cx.now, cx.me);
+        let choices = self.sound.iter().map(|&node| (node, &self.holders[&node]));
+        let choice = choices
+            .filter(|&(node, it)| it.given.contains_key(&original) || it.has_room(cx, node, original, bytes))
+            .min_by_key(|&(node, holder)| (node == me, now < holder.slow_until));
+        match (choice.map(|(node, holder)| (node, holder.given.contains_key(&original))), original) {
+            (Some((_, true)) | None, _) => {}
+            (Some((node, _)), Original::Message(tag))
+                if let Some(entry) = cx.custody.exposed(tag).filter(|_| is_file(bytes.into()))
+                    && is_crossing_to(cx, tag, &entry, node) =>
+            {
+                self.put_off(cx, tag, &entry)
+            }
+            (Some((node, _)), _) => self.holder(cx, node).give(original, bytes),
+        }
+        // A better holder may have room by then.
+        if self.sound.first().is_some_and(|best| !self.holders[best].given.contains_key(&original)) {
+            self.search_by(now + SHUNNING);
+        }
+    }
+
+    fn hear<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &mut Deposits, node: NodeId, letter: ToWard) {
+        let (now, run) = (cx.now, cx.ties.run);
+        let holder = self.holders.entry(node).or_insert_with(|| Holder::new(new_peer(cx, node, true)));
+        let view =
+            View { now, run, given: &holder.given, custody: cx.custody, deposits, file: &mut self.file };
+        let heard = holder.peer.handle(now, letter.message, &view);
+        letter.refused.iter().for_each(|&item| holder.note_refusal(now, item));
+
+        let (mut is_stored, mut mark) = (true, Mark::default());
+        for (name, row) in heard.rows {
+            match (name.0, row) {
+                (_, None) => holder.give_again(name),
+                (Item::Sent(tag), Some(_)) => returns::note_sent(cx, tag),
+                (_, Some(row)) => {
+                    is_stored &= self.returns.take(cx, deposits, name, row);
+                    is_stored &= !cx.custody.store_stats().failing;
+                    mark = cx.custody.store_mut().mark();
+                }
+            }
+        }
+        self.acknowledgements.extend(heard.acknowledgement.filter(|_| is_stored).map(|it| (mark, node, it)));
+
+        let confirmed = heard.confirmed.into_iter().filter(|&(item, _)| holder.is_given(item));
+        let safe = confirmed.filter_map(|(item, _)| Original::of(item)).filter(|&it| !holder.owes(it));
+        // A node that is cut off may outlive this machine, which the second folder would not.
+        for original in Vec::from_iter(safe.filter(|_| node != cx.me && self.sound.contains(&node))) {
+            let others = self.holders.iter_mut().filter(|(other, _)| **other != node);
+            others.for_each(|(_, other)| other.take_back(original));
+        }
+        if !letter.refused.is_empty() {
+            cx.tally.count("mirror_was_full");
+            self.search_by(now);
+        }
+    }
+
+    fn write<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &Deposits) {
+        let (now, run, durable) = (cx.now, cx.ties.run, cx.custody.store_mut().durable());
+        let mut letters = Vec::new();
+        for (&node, holder) in &mut self.holders {
+            if holder.is_reached {
+                holder.feed_files();
+                let (given, file) = (&holder.given, &mut self.file);
+                let mut view = View { now, run, given, custody: cx.custody, deposits, file };
+                letters
+                    .extend(std::iter::from_fn(|| Some((node, holder.peer.poll_message(now, &mut view)?))));
+            }
+            holder.may_hold_messages = holder.has_messages()
+                || holder.may_hold_messages && holder.is_reached && !holder.peer.is_idle();
+            cx.ties.entrust(Topic::ToMirror, node, holder.may_hold_messages);
+        }
+        let due = self.acknowledgements.extract_if(.., |(mark, ..)| *mark <= durable);
+        letters.extend(due.map(|(_, node, message)| (node, message)));
+        // These very letters may say that a record is gone which has only just failed to read.
+        if std::mem::replace(&mut self.damaged_records, cx.custody.lost_records()) != self.damaged_records {
+            cx.ties.begin_run();
+            self.holders.values_mut().for_each(|holder| holder.peer.meet());
+        }
+        if self.sound.iter().any(|node| self.holders[node].peer.is_unanswered()) {
+            self.search_by(now);
+        }
+        self.file.take_if(|_| self.holders.values().all(|it| !it.is_reached || it.peer.is_idle()));
+        for (node, message) in letters {
+            let letter = ToHolder { run: cx.ties.run, message };
+            match &mut self.folder {
+                Some(folder) if node == cx.me => folder.outgoing.push_back(post::encode(&letter)),
+                _ => post::send(cx, node, Topic::ToMirror, &letter),
+            }
+        }
+    }
+}
+
+/// Orders holders by how likely each is to be lost, or out of reach, together with this node.
+fn risk<D>(cx: &Context<D>, holder: NodeId) -> (bool, bool) {
+    let plan = cx.routes.graph().plan();
+    (holder == cx.me, plan.island_of(holder) != plan.island_of(cx.me))
+}
+
+/// Whether IP, or an app that is attached here, is about to take it.
+fn is_leaving<D: Disk>(cx: &mut Context<D>, tag: Tag, entry: &Entry) -> bool {
+    match entry.place {
+        Place::Leaving(_) => {
+            let journey = journey(cx, tag.key(), entry);
+            cx.routes.route(cx.now, journey).is_some_and(|step| step.metered_hops == 0 && !step.has_window)
+        }
+        Place::Mailbox | Place::Visiting(_) => cx.directory.claimants(entry.to).any(|it| it.app.is_some()),
+        Place::Queued | Place::Parked(_) | Place::Kept(_) => false,
+    }
+}
+
+/// Whether it is leaving by the very link that its copy would take.
+fn is_crossing_to<D: Disk>(cx: &mut Context<D>, tag: Tag, entry: &Entry, holder: NodeId) -> bool {
+    let own = journey(cx, tag.key(), entry);
+    let [own, copy] =
+        [own, Journey { target: holder, ..own }].map(|it| Some(cx.routes.route(cx.now, it)?.hop));
+    matches!(entry.place, Place::Leaving(_)) && own.is_some() && own == copy
+}

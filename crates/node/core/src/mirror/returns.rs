@@ -1,0 +1,102 @@
+//! What a ward gets back from a holder: messages that it may have lost, and word of those that were sent on for it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_store::Disk;
+
+use super::rows::{self, Item, Name, PIECE_BYTES};
+use crate::apps::Deposits;
+use crate::context::Context;
+use crate::custody::{Place, Record, Tag, is_file};
+
+/// Room for two of the largest files. They come one after another.
+const MOST_PIECES: usize = (24 << 20) / PIECE_BYTES;
+
+/// Repair takes this node's own absence for a sign of loss. Counting so many tries makes it wait an hour by radio, and not a minute.
+const TRIES_AFTER_MIRROR: u8 = 6;
+
+/// The pieces of files that have yet to come whole.
+#[derive(Default)]
+pub struct Returns(BTreeMap<Name, Bytes>);
+
+impl Returns {
+    /// False if the holder must not be told that this piece is stored. It lets go of a file once all have been.
+    pub fn take<D: Disk>(
+        &mut self,
+        cx: &mut Context<D>,
+        deposits: &mut Deposits,
+        (item, piece): Name,
+        row: Bytes,
+    ) -> bool {
+        if self.0.len() >= MOST_PIECES {
+            self.0.retain(|&(other, piece), _| other == item && usize::from(piece) < MOST_PIECES / 2);
+        }
+        self.0.insert((item, piece), row);
+        let names = (item, 0)..(item, item.pieces());
+        if self.0.range(names.clone()).count() < item.pieces().into() {
+            return piece < item.pieces() - 1;
+        }
+        let pieces = Vec::from_iter(self.0.range(names.clone()).map(|(_, row)| row.clone()));
+        let is_stored = match item {
+            Item::Message { tag, .. } => {
+                rows::assemble(tag, &pieces).is_none_or(|record| restore(cx, record))
+            }
+            _ => {
+                deposits.take_in(cx.custody.store_mut(), &pieces.concat());
+                true
+            }
+        };
+        if is_stored || !item.is_file() {
+            self.0.extract_if(names, |_, _| true).for_each(drop);
+        }
+        is_stored
+    }
+}
+
+/// False if there is no room.
+fn restore<D: Disk>(cx: &mut Context<D>, Record { bundle, sender, has_returned, .. }: Record) -> bool {
+    let id = bundle.envelope.id();
+    let key = match cx.custody.find(id, |held| held.is_own() == sender.is_some()) {
+        Some((key, _)) if cx.custody.store_mut().is_flagged(key) => match has_returned {
+            // This disk may be from before it came back.
+            true => cx.custody.take_in_for_good(cx.now, bundle),
+            false => return true,
+        },
+        Some((key, _)) => Some(key),
+        None => {
+            let record = Record {
+                sender,
+                has_returned,
+                stands_alone: sender.is_none(),
+                ..cx.custody.record_of(cx.now, id, bundle)
+            };
+            cx.custody.take_back(&record).inspect(|_| cx.tally.count("back_from_mirror"))
+        }
+    };
+    key.inspect(|&key| cx.custody.set_exposed(key, true)).is_some()
+}
+
+/// Another node has custody of it now, unless that very copy has come here since. A file's record doesn't say.
+pub fn note_sent<D: Disk>(cx: &mut Context<D>, tag: Tag) {
+    // Nothing is remembered of a bundle in transit that has left, so one that came since the start may be that copy.
+    let started = cx.custody.clock.uptime_at_boot + Duration::from_millis(1);
+    let may_have_passed_before =
+        |it: &Record| it.sender.is_none() && !it.stands_alone && it.written > started;
+    if let Some(entry) = cx.custody.exposed(tag)
+        && entry.course.target != cx.me
+        && matches!(entry.place, Place::Queued | Place::Leaving(_) | Place::Parked(_))
+        && !is_file(cx.custody.sealed_bytes(tag.key(), &entry).into())
+        && cx
+            .custody
+            .read(tag.key())
+            .is_ok_and(|record| !record.has_returned && !may_have_passed_before(&record))
+    {
+        cx.tally.count("sent_by_mirror");
+        cx.custody.let_go(cx.now, tag.key(), &entry);
+        if !entry.lane.is_urgent() {
+            cx.custody.index.update(tag.key(), |entry| entry.tries = entry.tries.max(TRIES_AFTER_MIRROR));
+        }
+    }
+}

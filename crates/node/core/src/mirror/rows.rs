@@ -1,0 +1,103 @@
+//! The table that a ward and a holder keep alike, and their letters.
+//!
+//! A row is a piece of a record as the ward's store has it. Its print is the ward's run, so each run sends every row again.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::Lane;
+use harbor_region::NodeId;
+use harbor_sync::{Message, Pace, Peer};
+use serde::{Deserialize, Serialize};
+
+use super::ties::Run;
+use crate::apps::DepositId;
+use crate::context::Context;
+use crate::custody::{Fingerprint, Record, Tag};
+
+/// Any text is one piece, and a piece of a file holds up the text behind it for 13 ms on usual Wi-Fi.
+pub const PIECE_BYTES: usize = 16 << 10;
+/// Of one ward at one holder, and of all wards there. About 20 MiB of memory.
+pub const MOST_ITEMS: usize = 1 << 18;
+
+/// The order of the variants and fields is the order of sending.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Item {
+    /// The holder's word that it has sent this message on.
+    Sent(Tag),
+    Message {
+        pieces: u16,
+        tag: Tag,
+    },
+    Roster {
+        pieces: u16,
+        id: DepositId,
+    },
+}
+
+/// An item, and which piece of it.
+pub type Name = (Item, u16);
+
+impl Item {
+    pub fn pieces(self) -> u16 {
+        if let Self::Message { pieces, .. } | Self::Roster { pieces, .. } = self { pieces } else { 1 }
+    }
+
+    pub fn is_file(self) -> bool {
+        self.pieces() > 1
+    }
+
+    pub fn names(self) -> impl Iterator<Item = Name> {
+        (0..self.pieces()).map(move |piece| (self, piece))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ToHolder {
+    pub run: Run,
+    pub message: Message<Name>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ToWard {
+    pub message: Message<Name>,
+    /// What the holder had no room for, of the batch that this acknowledges.
+    pub refused: Vec<Item>,
+}
+
+/// The most that copies may take of a store with this quota, with one more text or file.
+pub fn share_bytes(quota_bytes: u64, is_file: bool) -> u64 {
+    quota_bytes / if is_file { 16 } else { 8 }
+}
+
+/// The message that these pieces make. `None` if they are damaged, or it has expired.
+pub fn assemble(tag: Tag, pieces: &[Bytes]) -> Option<Record> {
+    let record = Record::decode(&pieces.concat().into())?;
+    let envelope = &record.bundle.envelope;
+    let is_sound = envelope.is_within_limits() && Fingerprint::of(envelope.id()) == tag.fingerprint();
+    (is_sound && record.bundle.age < envelope.lifetime.duration()).then_some(record)
+}
+
+/// How long so many bytes take to a node that IP reaches.
+pub fn crossing<D>(cx: &mut Context<D>, node: NodeId, bytes: usize) -> Duration {
+    cx.routes.estimate(cx.now, node, Lane::Bulk, bytes as u32).unwrap_or(Pace::LINK.longest_wait)
+}
+
+/// One side of a sync with a node that has just come within reach. Whichever side has any rows asks to compare.
+pub fn new_peer<D>(cx: &mut Context<D>, node: NodeId, compares: bool) -> Peer<Name> {
+    let mut peer = Peer::new(cx.ties.draw(), pace(cx, node));
+    if compares {
+        peer.meet();
+    }
+    peer
+}
+
+/// A slow link gets little at a time, and long to answer.
+fn pace<D>(cx: &mut Context<D>, node: NodeId) -> Pace {
+    let crossing = crossing(cx, node, PIECE_BYTES);
+    if crossing <= Pace::LINK.first_wait / 8 {
+        return Pace::LINK;
+    }
+    let first_wait = Pace::LINK.first_wait + 4 * crossing;
+    Pace { message_bytes: 1024, most_under_way: 2, first_wait, longest_wait: 8 * first_wait }
+}

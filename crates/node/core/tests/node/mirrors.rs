@@ -1,0 +1,137 @@
+//! A saved message outlives the loss of one disk.
+
+use harbor_bundle::app::{ToApp, ToNode};
+use harbor_bundle::{Envelope, Kind};
+use harbor_store::MemoryDisk;
+
+use crate::rig::*;
+
+/// Ann leaves an emergency, a text and a photo at node 0 for Bob, who lives at `home` and was last at node 0 too.
+fn waiting_mail(rig: &mut Rig, home: usize) -> (usize, [Envelope; 3]) {
+    let (ann, bob) = (rig.resident(0), rig.resident(home));
+    rig.attach(bob, 0);
+    rig.detach(bob);
+    let mail = [(Kind::Emergency, 100), (Kind::Normal, 8000), (Kind::Bulk, 900_000)].map(|(kind, bytes)| {
+        let envelope = rig.seal(ann, bob, kind, bytes);
+        rig.submit(ann, &envelope, None, false);
+        envelope
+    });
+    rig.run_s(5);
+    assert!(mail.iter().all(|envelope| rig.apps[ann].has_saved(envelope)));
+    rig.detach(ann);
+    (bob, mail)
+}
+
+fn collects(rig: &mut Rig, (bob, mail): &(usize, [Envelope; 3]), node: usize) {
+    rig.attach(*bob, node);
+    rig.run_s(5);
+    assert_eq!(mail.each_ref().map(|envelope| rig.apps[*bob].copies_of(envelope) > 0), [true; 3]);
+}
+
+fn triangle(storage_mib: [u32; 3]) -> Rig {
+    Rig::new(region(&storage_mib, &[(0, 1, WIFI), (0, 2, WIFI), (1, 2, WIFI)]))
+}
+
+#[test]
+fn a_gateway_gets_its_mail_back_each_time_that_it_is_wiped_or_rolled_back() {
+    for (home, is_wiped) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut rig = Rig::line(&[64; 2]);
+        rig.resident(0);
+        let old = if is_wiped { MemoryDisk::default() } else { rig.node(0).disk_mut().as_written() };
+        let mail = waiting_mail(&mut rig, home);
+        for _ in 0..2 {
+            rig.kill(0);
+            rig.restart(1);
+            rig.start(0, old.as_written());
+            rig.run_s(20);
+        }
+        collects(&mut rig, &mail, 0);
+        assert_eq!([0, 1].map(|node| rig.status(node).mirrored_bytes), [0; 2]);
+    }
+}
+
+#[test]
+fn mail_outlives_its_gateway_and_then_the_mirror_that_took_it_over() {
+    let mut rig = triangle([64; 3]);
+    let mail = waiting_mail(&mut rig, 0);
+    rig.kill(0);
+    rig.run_s(10);
+    assert_eq!(rig.tally(1, "sent_for_ward"), 1, "only the emergency goes at once");
+    rig.run_s(70);
+    assert_eq!(rig.tally(1, "sent_for_ward"), 3);
+    rig.kill(1);
+    rig.run_s(80);
+    collects(&mut rig, &mail, 2);
+    assert!(rig.apps[mail.0].deliveries().iter().all(|delivery| delivery.age.as_secs() >= 160));
+}
+
+#[test]
+fn a_mirror_that_is_wiped_gone_hung_or_full_is_made_up_for() {
+    let fill = |rig: &mut Rig| {
+        for _ in 0..12 {
+            let (from, to) = (rig.resident(1), rig.resident(1));
+            rig.detach(to);
+            for _ in 0..8 {
+                let text = rig.seal(from, to, Kind::Normal, 8000);
+                rig.submit(from, &text, None, false);
+            }
+        }
+    };
+    let faults: [fn(&mut Rig); 4] =
+        [|rig| rig.wipe(1), |rig| drop(rig.kill(1)), fill, |rig| rig.stall_disk(1)];
+    // A disk that hangs later still has its copies.
+    for (fault, comes_first) in faults.iter().flat_map(|fault| [(fault, true), (fault, false)]).take(7) {
+        let mut rig = triangle([64, 1, 64]);
+        comes_first.then(|| fault(&mut rig));
+        let mail = waiting_mail(&mut rig, 0);
+        (!comes_first).then(|| fault(&mut rig));
+        rig.run_s(20);
+        rig.wipe(0);
+        rig.run_s(20);
+        collects(&mut rig, &mail, 0);
+    }
+}
+
+#[test]
+fn saved_waits_for_the_second_disk_but_not_for_long() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, bob) = (rig.resident(0), rig.resident(0));
+    rig.detach(bob);
+    rig.stall_disk(1);
+    let text = rig.post(ann, bob, Kind::Normal);
+    rig.run_ms(200);
+    assert!(!rig.apps[ann].has_saved(&text));
+    rig.run_ms(60);
+    assert!(rig.apps[ann].has_saved(&text));
+}
+
+#[test]
+fn what_was_released_is_neither_handed_back_nor_sent_on() {
+    for restarts in [false, true] {
+        let mut rig = Rig::line(&[64; 2]);
+        let (_, mail) = waiting_mail(&mut rig, 0);
+        restarts.then(|| rig.restart(0));
+        rig.run_s(20);
+        rig.attach(0, 0);
+        mail.iter().for_each(|envelope| rig.release(0, envelope.id()));
+        rig.kill(0);
+        rig.run_s(100);
+        rig.start(0, MemoryDisk::default());
+        rig.run_s(60);
+        assert_eq!((rig.held(0), rig.held(1), rig.status(1).mirrored_bytes), (0, 0, 0));
+    }
+}
+
+#[test]
+fn a_roster_of_any_size_comes_back_to_a_wiped_gateway() {
+    for bytes in [100, 90_000] {
+        let mut rig = Rig::line(&[64; 2]);
+        let (ann, sealed) = (rig.resident(0), bytes::Bytes::from(vec![7; bytes]));
+        rig.say(ann, ToNode::Deposit { sealed: sealed.clone(), replaces: true });
+        rig.run_s(1);
+        rig.wipe(0);
+        rig.run_s(20);
+        rig.attach(ann, 0);
+        assert!(rig.apps[ann].heard.contains(&ToApp::Deposit(sealed)));
+    }
+}

@@ -1,0 +1,131 @@
+//! The second folder, which stands in for a mirror while IP reaches none.
+//!
+//! It has a thread of its own, and the node only exchanges letters with it. So a disk that fails or hangs there is like a
+//! mirror that doesn't answer.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use harbor_bundle::Instant;
+use harbor_stack::{Input, SecondFolder};
+use harbor_store::{Disk, FileDisk, Strays};
+use rustix::fs::Access;
+
+use super::outpost::{Outpost, resolve};
+use crate::event::{Event, Events};
+use crate::setup::Setup;
+
+/// Between tries of a folder that has failed. It doubles, and begins short as the node's last life may still hold the lock.
+const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(60)];
+/// Many times what the node has under way at once.
+const QUEUED_LETTERS: usize = 256;
+
+/// Dropping it ends the thread.
+pub(crate) struct Second(SyncSender<Bytes>);
+
+struct Keeper {
+    data: PathBuf,
+    key: PathBuf,
+    /// It comes from the node's public key, so a new node in an old one's place takes none of its mail.
+    name: String,
+    quota_bytes: u64,
+    letters: Receiver<Bytes>,
+    events: Events,
+}
+
+impl Second {
+    pub fn spawn(setup: &Setup, events: Events) -> std::io::Result<Self> {
+        let (sender, letters) = sync_channel(QUEUED_LETTERS);
+        let keeper = Keeper {
+            data: setup.config.data.clone(),
+            key: setup.config.key.clone(),
+            name: blake3::hash(&setup.keys.public().0).to_hex()[..16].into(),
+            quota_bytes: setup.plan.region.node(setup.id).storage_bytes,
+            letters,
+            events,
+        };
+        std::thread::Builder::new().name("second folder".into()).spawn(move || keeper.run())?;
+        Ok(Self(sender))
+    }
+
+    pub fn send(&self, letter: Bytes) {
+        let _ = self.0.try_send(letter);
+    }
+}
+
+impl Keeper {
+    fn run(self) {
+        let mut pause = PAUSES[0];
+        while let Err(error) = self.serve() {
+            if pause < PAUSES[1] && 2 * pause >= PAUSES[1] {
+                tracing::warn!(error = format!("{error:#}"), "cannot keep a second folder");
+            }
+            if self.letters.recv_timeout(pause) == Err(RecvTimeoutError::Disconnected) {
+                return;
+            }
+            pause = (2 * pause).min(PAUSES[1]);
+        }
+    }
+
+    /// Ends well only when the node has.
+    fn serve(&self) -> anyhow::Result<()> {
+        let mut folder = SecondFolder::open(self.open()?, self.quota_bytes, getrandom::u64()?)?;
+        let opened = std::time::Instant::now();
+        let (now, now_ms) = (|| Instant::ZERO + opened.elapsed(), || opened.elapsed().as_millis() as u64);
+        loop {
+            let store = folder.store_mut();
+            if store.drive(now_ms()) {
+                store.disk_mut().begin_sync().run()?;
+                store.handle_sync(now_ms(), true);
+            }
+            ensure!(!store.stats().failing, "a write has failed");
+            for letter in folder.poll_letters(now()) {
+                let _ = self.events.blocking_send(Event::Input(Input::SecondFolder(letter)));
+            }
+            let first = self.letters.recv_timeout(folder.deadline().map_or(Duration::MAX, |due| due - now()));
+            if first == Err(RecvTimeoutError::Disconnected) {
+                return Ok(());
+            }
+            for letter in first.into_iter().chain(self.letters.try_iter()) {
+                folder.handle_letter(now(), &letter);
+            }
+        }
+    }
+
+    fn open(&self) -> anyhow::Result<FileDisk> {
+        let place = choose(&self.data, &Outpost::of(&self.key))
+            .context("no place outside the data folder takes writes")?;
+        if fs::create_dir(&place).is_ok() {
+            harbor_lasting::sync_name(&place)?;
+        }
+        let mut disk = FileDisk::open(place.join(&self.name))?;
+        ensure!(!super::memory::is_forgetful(&place), "{} is in memory", place.display());
+        // An earlier key's, and what a backup has brought of another log. The node sends again whatever it needs.
+        for other in fs::read_dir(&place)?.flatten().filter(|entry| entry.file_name() != *self.name) {
+            super::files_in(&other.path())
+                .iter()
+                .for_each(|file| _ = fs::remove_file(other.path().join(file.to_string())));
+            let _ = fs::remove_dir(other.path());
+        }
+        Strays::among(disk.list()?, &[])?.all().try_for_each(|stray| disk.remove(stray))?;
+        disk.settle_after(None);
+        Ok(disk)
+    }
+}
+
+/// Of the places that take writes: the one that is in use already, or else one on another disk than the data.
+fn choose(data: &Path, outpost: &Outpost) -> Option<PathBuf> {
+    let device = |path: &Path| path.ancestors().find_map(|it| fs::metadata(it).ok()).map(|it| it.dev());
+    let (stems, data) = (outpost.around(data), resolve(data));
+    let places = stems.iter().map(|stem| (stem.with_added_extension("second"), outpost.is_needless(stem)));
+    let is_fit = |(place, is_needless): &(PathBuf, bool)| {
+        let folder = if place.exists() { Some(&**place) } else { place.parent().filter(|_| !is_needless) };
+        !place.starts_with(&data) && folder.is_some_and(|it| rustix::fs::access(it, Access::WRITE_OK).is_ok())
+    };
+    places.filter(is_fit).map(|(place, _)| place).min_by_key(|it| (!it.exists(), device(it) == device(&data)))
+}
