@@ -1552,11 +1552,12 @@ export default {
     "yon fichye ki pi resan ranplase l, oswa sa li di sou rejyon sa a ekspire",
     "较新的文件已取代它，或其中关于本地区的内容已过期",
   ],
-  "the file cancels nothing that this app has in force, and a drill cancels only drills": [
-    "el archivo no cancela nada que esta aplicación tenga vigente, y un simulacro solo cancela simulacros",
-    "fichye a pa anile anyen aplikasyon sa a gen an vigè, epi yon egzèsis anile sèlman egzèsis",
-    "该文件未取消本应用任何生效中的警报，且演习只能取消演习",
-  ],
+  "the file cancels nothing that this app knows to be in force, and a drill cancels only drills; if its alert comes later, this app ends it then":
+    [
+      "el archivo no cancela nada que esta aplicación sepa vigente, y un simulacro solo cancela simulacros; si su alerta llega después, la aplicación la cancelará entonces",
+      "fichye a pa anile anyen aplikasyon an konnen ki an vigè, e yon egzèsis anile egzèsis sèlman; si alèt li a rive pita, aplikasyon an ap anile l lè sa a",
+      "此文件未取消本应用已知的任何生效警报，且演习只能取消演习；若其警报稍后到达，本应用届时会将其取消",
+    ],
   "that alert is a drill, so its update must be marked as one; a real warning is a new alert": [
     "esa alerta es un simulacro, así que su actualización debe marcarse como tal; un aviso real es una alerta nueva",
     "alèt sa a se yon egzèsis, kidonk fòk mizajou li make konsa tou; yon vrè avètisman se yon nouvo alèt",
