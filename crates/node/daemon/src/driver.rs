@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Context;
 use harbor_bundle::Instant;
 use harbor_bundle::app::{Packet, ToApp};
-use harbor_modem::ModemEvent;
+use harbor_modem::{ModemEvent, Spec};
 use harbor_region::ChannelId;
 use harbor_stack::{Adoption, AppConnection, Input, LinkStatus, Output, Stack};
 use harbor_status::overview::Overview;
@@ -468,6 +468,7 @@ impl Daemon {
         let modem = |id: &ChannelId| ModemReport {
             channel: region.channels[id.index()].name.clone(),
             attached: self.attached.contains(id),
+            duty_estimated: !Spec::of(&region.channels[id.index()]).reports_end(),
         };
         Report {
             version: env!("CARGO_PKG_VERSION").into(),

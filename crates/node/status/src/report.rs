@@ -37,6 +37,9 @@ pub struct Report {
 pub struct ModemReport {
     pub channel: String,
     pub attached: bool,
+    /// It never says when a frame has left, so the node can only estimate what it has spent.
+    #[serde(default)]
+    pub duty_estimated: bool,
 }
 
 /// Something that is wrong now, while the node carries on with the rest.
@@ -103,9 +106,10 @@ impl Display for Report {
         for modem in &self.modems {
             let state = if modem.attached { "attached" } else { "missing" };
             let percent = 100.0 * node.radio.duty_used.get(&modem.channel).unwrap_or(&0.0);
+            let doubt = if modem.duty_estimated { ", by estimate" } else { "" };
             writeln!(
                 out,
-                "  {state:<8} {}, {percent:.1}% of its duty allowance used",
+                "  {state:<8} {}, {percent:.1}% of its duty allowance used{doubt}",
                 printable(&modem.channel)
             )?;
         }

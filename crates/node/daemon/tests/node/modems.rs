@@ -105,3 +105,13 @@ async fn a_reload_takes_a_new_dialect_and_refuses_one_that_cannot_work() -> anyh
     node.reload().await?;
     wait_until(&node, is_attached).await
 }
+
+#[tokio::test]
+async fn the_duty_of_a_modem_that_reports_no_frame_is_called_an_estimate() -> anyhow::Result<()> {
+    for (dialect, is_estimate) in [("'kiss'", true), ("'kiss-ackmode'", false)] {
+        let site = Site::new()?;
+        let node = site.start("east", &modem(&site.folder.path().join("ttyUSB0"), dialect))?;
+        assert_eq!(node.report().await?.to_string().contains("by estimate"), is_estimate, "{dialect}");
+    }
+    Ok(())
+}
