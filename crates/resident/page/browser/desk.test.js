@@ -266,6 +266,7 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     await rosaIsTold(/Maria has closed your call/);
     mark("new", "The fire is back");
     await rosaIsTold(/No person has taken it yet/);
+    await rosa.page.locator('.row .mark[title="Shown at a desk"]').waitFor({ state: "attached" });
   });
 
   await step("a question that has stood open takes over no later mark", async () => {
@@ -333,8 +334,26 @@ test("a desk with two dispatchers", { timeout: 900_000 }, async (context) => {
     );
   });
 
-  await step("a call that was waiting in a backup says that it may not have been sent", async () => {
+  await step("a caller's new name changes none of her earlier rows in the log", async () => {
+    await rosa.page.evaluate(
+      async (module) => (await import(module)).ask("rename", { name: "Rosa Vega" }),
+      "./backend.js",
+    );
+    await rosa.say("We are at the gate");
+    await maria.row("Rosa Vega", "We are at the gate").waitFor();
+    await maria.show("Closed");
+    const log = readFileSync(await maria.screen.save("Export all as CSV"), "utf8");
+    assert.match(log, /"Rosa Díaz","quay","Smoke from the mill".*"Rosa Vega","quay","We are at the gate"/s);
+  });
+
+  await step("later words that have reached no desk leave it said who has the call", async () => {
     await cove.stopNodes();
+    await rosa.say("We can see your lights");
+    await rosaIsTold(/Your latest words: Not sent yet/);
+    await rosaIsTold(/Maria has taken your call/);
+  });
+
+  await step("a call that was waiting in a backup says that it may not have been sent", async () => {
     cove.script("Cy", "call", "--until", "waiting", "The cellar is full");
     for (const words of [
       ["Cy", "backup"],
