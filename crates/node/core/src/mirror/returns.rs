@@ -59,11 +59,16 @@ impl Returns {
 fn restore<D: Disk>(cx: &mut Context<D>, Record { bundle, sender, has_returned, .. }: Record) -> bool {
     let id = bundle.envelope.id();
     let key = match cx.custody.find(id, |held| held.is_own() == sender.is_some()) {
-        Some((key, _)) if cx.custody.store_mut().is_flagged(key) => match has_returned {
-            // This disk may be from before it came back.
-            true => cx.custody.take_in_for_good(cx.now, bundle),
-            false => return true,
-        },
+        Some((key, kept)) if cx.custody.store_mut().is_flagged(key) => {
+            // This disk may be from before the message came back, or its sender may have brought the kept copy since.
+            let has_left = !has_returned
+                && !cx.custody.is_exposed(key)
+                && kept.bundle.route.standing == bundle.route.standing;
+            if has_left {
+                return true;
+            }
+            cx.custody.take_in_for_good(cx.now, bundle)
+        }
         Some((key, _)) => Some(key),
         None => {
             let record = Record {

@@ -135,3 +135,22 @@ fn a_roster_of_any_size_comes_back_to_a_wiped_gateway() {
         assert!(rig.apps[ann].heard.contains(&ToApp::Deposit(sealed)));
     }
 }
+
+#[test]
+fn a_first_copy_comes_back_although_its_sender_has_left_one_for_repair_since() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, bob) = (rig.resident(0), rig.resident(0));
+    rig.detach(bob);
+    let text = rig.post(ann, bob, Kind::Normal);
+    rig.run_s(1);
+    rig.attach(ann, 1);
+    rig.cut(0);
+    rig.wipe(0);
+    rig.attach(ann, 0);
+    rig.submit(ann, &text, None, true);
+    rig.run_ms(50);
+    assert_eq!(rig.status(0).kept_for_repair, 1);
+    rig.restore(0);
+    rig.run_s(8);
+    assert_eq!((rig.status(0).in_mailboxes, rig.tally(0, "repairs_by_ip")), (1, 0));
+}
