@@ -14,6 +14,11 @@ Before `wasm-opt`, the largest parts of the code were SQLite (782 kB), the clien
 | None | 1,425 kB |
 | `wasm-opt -Oz`, not kept | 1,424 |
 | `opt-level = "z"` for our own crates but the text model | 1,330 |
+| Then `--reorder-functions-by-name`, so that copies of a generic function lie within gzip's 32 kB window | 1,272 |
+| Then `-Oz`, with no inlining of large functions that have one caller | 1,266 |
+| `--low-memory-unused` and a second `-Oz`, in place of that limit on inlining, not kept | 1,266 |
+
+`gzip -9` would gain 4 kB more. The next large step is to load the QR decoder only when it is used: 64 kB of the data don't compress at all, and look like its table of products.
 
 "z" costs some speed. These are medians of three runs of the engine in Node, in ms of CPU, on a busy machine:
 

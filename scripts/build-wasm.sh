@@ -26,9 +26,11 @@ SQLITE_WASM_RS_FLAGS="-USQLITE_ENABLE_FTS5 -USQLITE_ENABLE_PREUPDATE_HOOK -USQLI
     --target wasm32-unknown-unknown --target-dir target/wasm
 
 built=crates/resident/page/web/phone/built
-wasm-bindgen --target web --remove-name-section --remove-producers-section --out-name engine --out-dir "$built" \
+wasm-bindgen --target web --remove-producers-section --out-name engine --out-dir "$built" \
     target/wasm/wasm32-unknown-unknown/phone/harbor_wasm.wasm
-wasm-opt -Os "$built/engine_bg.wasm" -o "$built/engine_bg.wasm"
+# Copies of a generic function then lie within gzip's window of each other. The names themselves are dropped.
+wasm-opt -Oz --one-caller-inline-max-function-size 50 --reorder-functions-by-name \
+    "$built/engine_bg.wasm" -o "$built/engine_bg.wasm"
 rm "$built/engine_bg.wasm.d.ts"
 
 cd crates/resident/page
