@@ -27,7 +27,7 @@ pub use noise::{Gateway, Stranger};
 ///
 /// In every version, a node answers a first record of another version with this byte alone. That is how an outdated
 /// app knows to call through the gateway's own page.
-pub const VERSION: u8 = 4;
+pub const VERSION: u8 = 5;
 /// What every browser's data channel takes as one message.
 pub const LARGEST_RECORD_BYTES: usize = 16 << 10;
 

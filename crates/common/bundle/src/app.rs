@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use ed25519_dalek::SigningKey;
+use harbor_calls::{FromDesk, Name, ToDesk};
 use harbor_region::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -76,73 +77,24 @@ pub enum ToNode {
     AskBacklog,
     /// Stands for submitting this envelope again, if the node has it. The answer is `Saved` or `Lacks`.
     AskSaved(BundleId),
-    Standby(Standby),
+    Calls(FromDesk),
+    /// These replace all that the app has listed before.
+    Untaken(Vec<Untaken>),
     /// The file of this request will not be submitted after all.
     Forgo(u64),
 }
 
-/// The same at every dispatcher.
-pub type CallName = [u8; 8];
-
-/// What a dispatcher's app tells its node of the calls that it shows, which the node keeps in case that app goes.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standby {
-    Open(OpenCall),
-    Settled(Settled),
-    /// For another gateway, which has had the call.
-    For(NodeId, Errand),
-    /// On this attachment it has told of every open call that it knows.
-    NoMore,
-    /// Whether this app shows calls to anybody. It does until it says otherwise.
-    Shows(bool),
-    /// From a caller: all of her calls that a desk has shown, and nobody has taken.
-    Untaken(Vec<Untaken>),
-}
-
-/// A node keeps this many for a caller.
+/// A node watches this many for a caller.
 pub const MOST_UNTAKEN: usize = 4;
 
+/// A caller's own call that a desk has shown, and nobody has taken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Untaken {
+    pub name: Name,
     /// The dispatcher who answered last.
-    pub to: Mailbox,
-    pub sealed: Bytes,
-    pub age: Duration,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OpenCall {
-    pub name: CallName,
-    /// As its caller sealed it.
-    pub sealed: Bytes,
-    pub age: Duration,
-    /// Present if this dispatcher has taken it: a text that tells them so again.
-    pub letter: Option<Bytes>,
-    /// That of the latest mark which they know of. Each is higher than all that its dispatcher had seen.
-    pub version: u32,
-    /// If it has any marks, a text that tells this dispatcher of them again.
-    pub marks: Option<Bytes>,
-}
-
-/// The call is closed, or else another dispatcher has taken it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settled {
-    pub name: CallName,
-    pub is_closed: bool,
-    pub version: u32,
-    /// A text that tells this dispatcher so again.
-    pub letter: Option<Bytes>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Errand {
-    Settle(Settled),
-    /// This dispatcher has the call as open, and may have forgotten what became of it.
-    Ask {
-        name: CallName,
-        version: u32,
-        marks: Option<Bytes>,
-    },
+    pub desk: Mailbox,
+    /// Those that need a person, as she sealed them.
+    pub words: Vec<(Name, Bytes)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -253,6 +205,7 @@ pub enum ToApp {
     },
     /// It has to be submitted.
     Lacks(BundleId),
+    Calls(ToDesk),
 }
 
 /// Why a node can't save a message.

@@ -43,6 +43,11 @@ impl Call {
         Self::split(kind, sealed).is_some()
     }
 
+    /// A call's bytes as its caller sealed them, without the desks that it has been sent to.
+    pub fn as_sealed(kind: Kind, bytes: &[u8]) -> Option<&[u8]> {
+        Self::split(kind, bytes).map(|(_, sealed)| sealed)
+    }
+
     /// Whether it tells a caller that a desk shows their call.
     pub fn is_answer(kind: Kind, sealed: &[u8]) -> bool {
         kind == Kind::UrgentReceipt && sealed.starts_with(&Self::TO_CALLER)

@@ -44,7 +44,7 @@ pub enum Kind {
     UrgentReceipt,
     /// Any other word from one app to another that no resident wrote.
     Receipt,
-    /// A signed note of whereabouts, which is for nodes and is not sealed.
+    /// A word between nodes, such as news of a move or a whole call that one gateway hands another. It is not sealed.
     Note,
 }
 
@@ -53,7 +53,7 @@ impl Kind {
     pub const ALL: [Self; 6] =
         [Self::Emergency, Self::Normal, Self::Bulk, Self::UrgentReceipt, Self::Receipt, Self::Note];
 
-    /// The most that sealing adds to a body, and the size limit of a receipt or a note.
+    /// The most that sealing adds to a body, and the size limit of a receipt.
     pub const SEALING_BYTES: usize = 200;
 
     pub const fn largest_sealed_bytes(self) -> usize {
@@ -62,7 +62,8 @@ impl Kind {
                 Self::Emergency => Class::Emergency.largest_body_bytes(),
                 Self::Normal => Class::Normal.largest_body_bytes(),
                 Self::Bulk => Class::Bulk.largest_body_bytes(),
-                Self::UrgentReceipt | Self::Receipt | Self::Note => 0,
+                Self::UrgentReceipt | Self::Receipt => 0,
+                Self::Note => 64 << 10,
             }
     }
 }

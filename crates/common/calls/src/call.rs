@@ -59,6 +59,13 @@ pub struct Stop {
     pub gateway: NodeId,
 }
 
+impl Digest {
+    fn of(value: &impl Serialize) -> Self {
+        let hash = blake3::hash(&postcard::to_allocvec(value).expect("a call always encodes"));
+        Self(std::array::from_fn(|place| hash.as_bytes()[place]))
+    }
+}
+
 impl Stop {
     pub fn home(desk: NodeId) -> Self {
         Self { desk, gateway: desk }
@@ -192,8 +199,16 @@ impl Call {
     }
 
     pub fn digest(&self) -> Digest {
-        let hash = blake3::hash(&postcard::to_allocvec(self).expect("a call always encodes"));
-        Digest(std::array::from_fn(|place| hash.as_bytes()[place]))
+        Digest::of(self)
+    }
+
+    pub(crate) fn content_digest(&self) -> Digest {
+        Digest::of(&(&self.words, &self.replies))
+    }
+
+    /// Whether it has any word, mark or reply.
+    pub fn has_content(&self) -> bool {
+        !self.words.is_empty() || !self.replies.is_empty()
     }
 
     fn marks_of_words(&self, plan: &Plan) -> impl Iterator<Item = Mark> {
@@ -203,6 +218,10 @@ impl Call {
     /// Whether it has a word that nobody has taken or closed.
     pub fn needs_person(&self, plan: &Plan) -> bool {
         self.marks_of_words(plan).any(|mark| mark == Mark::New)
+    }
+
+    pub fn is_unmarked(&self) -> bool {
+        self.words.values().all(|word| word.statements.is_empty())
     }
 
     pub fn is_open(&self, plan: &Plan) -> bool {

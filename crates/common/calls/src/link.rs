@@ -18,8 +18,6 @@ pub enum FromDesk {
     Attended,
     /// Whether this app shows calls to anybody. It does until it says otherwise.
     Shows(bool),
-    /// The answer is `Flushed`.
-    Flush,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +28,4 @@ pub enum ToDesk {
     Wants(Vec<Name>),
     /// The gateway has a new plan, and may now believe what it did not. The app says `Has` again.
     Compare,
-    /// All that the app said before its `Flush` is on the gateway's disk, unless that is failing.
-    Flushed,
 }

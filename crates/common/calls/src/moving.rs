@@ -4,9 +4,9 @@
 
 use std::time::Duration;
 
-use harbor_region::Plan;
+use harbor_region::{Desk, Plan};
 
-use crate::{Call, Stop};
+use crate::{Call, Stop, initials};
 
 /// A desk has this long with a call after each sign of a person, even if its app runs only for moments.
 pub const DESKS_TIME: Duration = Duration::from_secs(60);
@@ -27,17 +27,18 @@ pub enum Staffing {
 }
 
 impl Call {
-    /// When the keeper must move it, if it has needed a person there `since` then.
-    pub fn due(&self, plan: &Plan, since: Duration, staffing: Staffing) -> Duration {
-        let is_shown = self.keeper().is_some_and(|keeper| self.shown_at.contains(&keeper.desk));
-        let is_put_back = || plan.region.desks.iter().any(|desk| self.is_put_back_at_keeper(plan, desk));
+    /// When it must go on from a stop at which it has needed a person `since` then.
+    pub fn due(&self, plan: &Plan, stop: Stop, since: Duration, staffing: Staffing) -> Duration {
+        let is_shown = self.shown_at.contains(&stop.desk);
+        let has_put_back =
+            |desk: &Desk| desk.home == stop.desk && self.is_declined_by(plan, initials(&desk.key));
         match staffing {
             Staffing::Running { .. } | Staffing::Deserted if !is_shown => since + APPS_TIME,
             Staffing::Running { attended } => since.max(attended) + DESKS_TIME,
             Staffing::Deserted => since,
-            Staffing::Dark { .. } if is_put_back() => since,
+            Staffing::Dark { .. } if plan.region.desks.iter().any(has_put_back) => since,
             Staffing::Dark { since: left } => {
-                let stay = match (is_shown, self.words.values().all(|word| word.statements.is_empty())) {
+                let stay = match (is_shown, self.is_unmarked()) {
                     (false, _) => Duration::ZERO,
                     (true, true) => DESKS_TIME,
                     (true, false) => NOTE_TIME,
@@ -45,11 +46,6 @@ impl Call {
                 (since + stay).max(left + APPS_TIME)
             }
         }
-    }
-
-    fn is_put_back_at_keeper(&self, plan: &Plan, desk: &harbor_region::Desk) -> bool {
-        self.keeper().is_some_and(|keeper| keeper.desk == desk.home)
-            && self.is_declined_by(plan, crate::initials(&desk.key))
     }
 
     /// Whether it is for a dispatcher who works at this stop. One that has passed a dark desk is not new there later.

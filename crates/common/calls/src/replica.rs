@@ -1,7 +1,8 @@
 //! One gateway's copy of a call, and what it owes the others.
 //!
-//! Whoever changes a call tells each of its gateways of just that change, with a digest of the whole. One that then has
-//! another digest answers with all that it has, and gets the rest. That ends the exchange, even if the two still differ.
+//! Whoever changes a call tells each of its gateways of just that change, with the stops that it knows and a digest of the
+//! words, marks and replies. One that then has another digest answers with all that it has, and gets the rest. That ends
+//! the exchange, even if the two still differ. One that knows of further stops tells those.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,12 +20,17 @@ pub struct Replica {
     debts: BTreeMap<NodeId, Debt>,
     /// Those whose debts have grown since the owner last asked.
     creditors: BTreeSet<NodeId>,
+    /// Those from which news has come. One that is lost may not have told the others.
+    informants: BTreeSet<NodeId>,
+    /// A mark has come that could not be believed, perhaps for want of a newer plan.
+    has_doubts: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Debt {
     part: Call,
     kind: Owed,
+    is_needed: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -44,7 +50,7 @@ pub struct Row {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Extent {
-    /// With the digest of the sender's whole call.
+    /// With the digest of all the sender's words, marks and replies.
     Change(Digest),
     Whole,
     /// What the other's `Whole` lacked.
@@ -53,8 +59,8 @@ pub enum Extent {
 
 impl Replica {
     pub fn new(me: NodeId) -> Self {
-        let (call, mirrors, debts, creditors) = Default::default();
-        Self { me, call, mirrors, debts, creditors }
+        let (call, mirrors, debts, creditors, informants, has_doubts) = Default::default();
+        Self { me, call, mirrors, debts, creditors, informants, has_doubts }
     }
 
     pub fn call(&self) -> &Call {
@@ -77,10 +83,10 @@ impl Replica {
         gateways.chain(self.mirrors.iter().copied()).filter(|&node| node != self.me).collect()
     }
 
-    /// Joins a copy that the other gateways should have already, such as one from the disk. True if it adds anything.
-    pub fn adopt(&mut self, call: &Call, mirrors: &BTreeSet<NodeId>) -> bool {
+    /// Joins a copy that the other gateways should have already, such as one from the disk. It returns what was new.
+    pub fn adopt(&mut self, call: &Call, mirrors: &BTreeSet<NodeId>) -> Call {
         self.mirrors.extend(mirrors);
-        !self.call.join(call).is_empty()
+        self.call.join(call)
     }
 
     /// Joins a change that was made here, and returns what was new.
@@ -96,7 +102,13 @@ impl Replica {
     /// Gives a stop the next turn. Its gateway gets the whole call, as any new stop's does.
     pub fn move_to(&mut self, stop: Stop) -> Call {
         let last = self.call.stops.values().max().copied().unwrap_or(0);
-        self.change(&Call::of_stop(stop, last.saturating_add(1)))
+        let (relieved, news) =
+            (self.call.keeper(), self.change(&Call::of_stop(stop, last.saturating_add(1))));
+        relieved
+            .and_then(|keeper| self.debts.get_mut(&keeper.gateway))
+            .into_iter()
+            .for_each(|debt| debt.is_needed = true);
+        news
     }
 
     pub fn add_mirror(&mut self, mirror: NodeId) -> bool {
@@ -111,47 +123,99 @@ impl Replica {
         self.peers().into_iter().for_each(|peer| self.owe(peer, Owed::Change, &Call::default()));
     }
 
+    /// Joins what is `credible` of the copy of an app at this stop, and returns what was new. The stop becomes the keeper
+    /// if its app is the last to show the call, or has made it need a person again.
+    pub fn hear_app(&mut self, stop: Stop, credible: &Call, plan: &Plan) -> Call {
+        let before = self.call.clone();
+        // The gateways that an app brings a call from have most of it.
+        if before.stops.is_empty() && credible.stops.values().any(|&turn| turn > 0) {
+            self.call.join(credible);
+            self.compare();
+        }
+        self.change(credible);
+        let is_last = !before.stops.contains_key(&stop) || credible.shown_at.contains(&stop.desk);
+        let is_needy_anew = self.call.needs_person(plan) && !before.needs_person(plan);
+        let is_keeper = self.call.keeper() == Some(stop) && self.call.has_been_to(stop);
+        if !is_keeper && (is_needy_anew || is_last && self.call.is_open(plan)) {
+            self.move_to(stop);
+        }
+        self.change(&Call::of_stop(stop, 0));
+        self.call.beyond(&before)
+    }
+
     /// Joins what may be believed of another gateway's row, and returns what was new.
     pub fn hear(&mut self, from: NodeId, Row { part, extent }: Row, plan: &Plan) -> Call {
         let credible = self.call.screen(part.clone(), plan, Source::OtherGateway);
-        self.hear_screened(from, &Row { part: part.written_out(plan), extent }, &credible)
+        let row = Row { part: part.written_out(plan), extent };
+        self.has_doubts |= row.part.beyond(&self.call) != credible;
+        self.hear_screened(from, &row, &credible)
+    }
+
+    /// Call it when there is no longer a way to this gateway.
+    pub fn note_loss(&mut self, peer: NodeId) {
+        if self.informants.remove(&peer) && self.own_stop().is_some() {
+            // Of a call that is only its first word, they can have missed only where it has been.
+            let is_bare =
+                self.call.words.len() == 1 && self.call.is_unmarked() && self.call.replies.is_empty();
+            let stops = self.call.stops.keys().filter(|_| is_bare).map(|&stop| (stop, 0)).collect();
+            let part = Call { stops, ..Call::default() };
+            self.peers().into_iter().for_each(|peer| self.owe(peer, Owed::Change, &part));
+        }
+    }
+
+    /// Call it with each new plan.
+    pub fn reconsider(&mut self) {
+        if std::mem::take(&mut self.has_doubts) {
+            self.compare();
+        }
     }
 
     /// The same, once the `credible` part of the row is known.
     pub fn hear_screened(&mut self, from: NodeId, row: &Row, credible: &Call) -> Call {
-        let news = self.call.join(credible);
+        let (known, news) = (self.peers(), self.call.join(credible));
+        let (was_peer, mut untold) = (known.contains(&from), self.peers());
+        // Rows will now name these stops, so nobody else would tell them of what is still owed.
+        let unheard = Call { words: [].into(), replies: [].into(), ..self.call.beyond(&row.part) };
+        let owed = self.debts.values().filter(|debt| debt.kind != Owed::Rest).map(|debt| debt.part.clone());
+        let owed = Vec::from_iter(owed.chain((!unheard.is_empty()).then_some(unheard)));
+        for &peer in untold.difference(&known) {
+            owed.iter().for_each(|part| self.owe(peer, Owed::Change, &part.beyond(&row.part)));
+        }
+        self.informants.extend((!news.is_empty()).then_some(from));
+        if let Extent::Change(_) = row.extent {
+            untold.retain(|&peer| row.part.stops.keys().all(|stop| stop.gateway != peer));
+        }
         match row.extent {
-            // The sender knows of every stop, and tells them itself.
-            Extent::Change(digest) if digest == self.call.digest() => {
-                self.pass_on(self.mirrors.clone(), from, &news);
-                return news;
-            }
+            Extent::Change(digest) if digest == self.call.content_digest() => {}
             Extent::Change(_) => self.owe(from, Owed::Whole, &Call::default()),
             Extent::Whole => {
                 let rest = self.call.beyond(&row.part);
-                if !rest.is_empty() {
-                    self.debts.remove(&from);
+                // A `Whole` that is owed already has the rest, and two of those must not answer each other for ever.
+                if !rest.is_empty() && self.debts.get(&from).is_none_or(|debt| debt.kind != Owed::Whole) {
                     self.owe(from, Owed::Rest, &rest);
                 }
             }
+            // It has been told of nothing that has changed here since the `Whole`.
+            Extent::Rest if !was_peer && !news.is_empty() => self.owe(from, Owed::Change, &Call::default()),
             Extent::Rest => {}
         }
-        if self.own_stop().is_some() {
-            self.pass_on(self.peers(), from, &news);
-        }
+        untold.retain(|&peer| peer != from && !news.is_empty() && self.own_stop().is_some());
+        untold.into_iter().for_each(|peer| self.owe(peer, Owed::Change, &news));
         news
     }
 
-    fn pass_on(&mut self, peers: BTreeSet<NodeId>, from: NodeId, news: &Call) {
-        for peer in peers.into_iter().filter(|&peer| peer != from && !news.is_empty()) {
-            self.owe(peer, Owed::Change, news);
-        }
-    }
-
     fn owe(&mut self, peer: NodeId, kind: Owed, part: &Call) {
+        let is_new_keeper =
+            self.call.keeper().is_some_and(|keeper| keeper.gateway == peer && part.has_been_to(keeper));
+        let is_unshown = |stop: &Stop| stop.gateway == peer && !self.call.shown_at.contains(&stop.desk);
+        let is_needed = part.is_empty()
+            || part.has_content()
+            || is_new_keeper
+            || part.is_for_anyone && self.call.stops.keys().any(is_unshown);
         let debt = self.debts.entry(peer).or_default();
         debt.part.join(part);
         debt.kind = debt.kind.max(kind);
+        debt.is_needed |= is_needed;
         self.creditors.insert(peer);
     }
 
@@ -165,6 +229,11 @@ impl Replica {
         self.debts.get(&peer).map(|debt| if debt.kind == Owed::Whole { &self.call } else { &debt.part })
     }
 
+    /// Whether it is worth airtime. Mere news of where the call has been can wait for IP, or for other news.
+    pub fn is_needed_by(&self, peer: NodeId) -> bool {
+        self.debts.get(&peer).is_some_and(|debt| debt.is_needed)
+    }
+
     pub fn owes_anyone(&self) -> bool {
         !self.debts.is_empty()
     }
@@ -173,10 +242,19 @@ impl Replica {
     pub fn row_for(&self, peer: NodeId) -> Row {
         let extent = match self.debts.get(&peer).map_or(Owed::Whole, |debt| debt.kind) {
             Owed::Rest => Extent::Rest,
-            Owed::Change => Extent::Change(self.call.digest()),
+            Owed::Change => Extent::Change(self.call.content_digest()),
             Owed::Whole => Extent::Whole,
         };
-        Row { part: self.owed_to(peer).unwrap_or(&self.call).clone(), extent }
+        let (part, stops) = (self.owed_to(peer).unwrap_or(&self.call).clone(), self.call.stops.clone());
+        Row {
+            part: Call {
+                stops,
+                shown_at: self.call.shown_at.clone(),
+                is_for_anyone: self.call.is_for_anyone,
+                ..part
+            },
+            extent,
+        }
     }
 
     /// This gateway has stored its latest row.

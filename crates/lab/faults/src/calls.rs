@@ -18,6 +18,7 @@ pub(crate) struct Dispatch {
     pub desks: Vec<ResidentId>,
     pub newcomers: Vec<ResidentId>,
     pub unattended: Vec<ResidentId>,
+    pub onlookers: Vec<ResidentId>,
 }
 
 /// One desk stays, though others may leave for good. These callers neither leave nor forget, as those of `harsh` do.
@@ -46,7 +47,7 @@ pub(crate) fn draw(
         Step { at: dice.time(storm), action: Action::Call(Notice { id, from, text }) }
     };
     let unattended = desks.iter().copied().filter(|desk| desk.0 % 2 == 1).collect();
-    (Dispatch { desks, newcomers, unattended }, (0..MOST_CALLS).map(call).collect())
+    (Dispatch { onlookers: desks.clone(), desks, newcomers, unattended }, (0..MOST_CALLS).map(call).collect())
 }
 
 /// The calls whose callers have left for good, or gone back to a backup from before them. A restore may also withhold

@@ -22,6 +22,8 @@ pub enum Harsh {
     LostCallers,
     /// A sync takes as long as all the faults.
     HungDisks,
+    /// The dispatchers who are at their desks take calls, so marks travel too. Otherwise every call stays untaken.
+    Takers,
 }
 
 impl std::str::FromStr for Harsh {
@@ -33,7 +35,8 @@ impl std::str::FromStr for Harsh {
             "restores" => Ok(Self::UntoldRestores),
             "callers" => Ok(Self::LostCallers),
             "disks" => Ok(Self::HungDisks),
-            _ => Err("expected clocks, restores, callers or disks"),
+            "takers" => Ok(Self::Takers),
+            _ => Err("expected clocks, restores, callers, disks or takers"),
         }
     }
 }

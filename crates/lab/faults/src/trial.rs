@@ -102,6 +102,7 @@ impl Trial {
                     self.episodes
                         .extend((0..count).map(|_| harsh::hung_disk(dice, self.region.nodes.len(), storm)))
                 }
+                Harsh::Takers => self.dispatch.onlookers.clear(),
                 Harsh::UntoldRestores | Harsh::LostCallers => {}
             }
         }
@@ -123,8 +124,12 @@ impl Trial {
         steps.sort_by_key(|step| step.at);
         let mut scenario =
             Scenario::new(self.region.clone(), self.residents.clone(), self.contacts.clone(), steps);
-        Dispatch { desks: scenario.desks, newcomers: scenario.newcomers, unattended: scenario.unattended } =
-            self.dispatch.clone();
+        Dispatch {
+            desks: scenario.desks,
+            newcomers: scenario.newcomers,
+            unattended: scenario.unattended,
+            onlookers: scenario.onlookers,
+        } = self.dispatch.clone();
         Script { scenario, settings: self.settings.clone() }
     }
 

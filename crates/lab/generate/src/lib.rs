@@ -70,6 +70,8 @@ pub enum Story {
     Hotline,
     /// A half-hour storm with the emergency button, newcomers, and two desks that fail
     Calls,
+    /// The same, with dispatchers who are at their desks and take no call
+    CallsUntaken,
     /// A two-hour storm with three alerts to everyone, and a revocation
     Alerts,
     /// One gateway in each district hears the radio but can't transmit
@@ -128,9 +130,8 @@ impl Story {
             OneHop | OneHopTexts | OneHopBulk => None,
             StormThird | Pests | Siege | Hotline | MuteGateways => Some(250),
             Coast => Some(300),
-            Storm | StormCrashes | StormLong | Calls | Alerts | Evacuation | Ferry | Quiet | ThreeDays => {
-                Some(county::NODES)
-            }
+            Storm | StormCrashes | StormLong | Calls | CallsUntaken | Alerts | Evacuation | Ferry | Quiet
+            | ThreeDays => Some(county::NODES),
             Thousand => Some(1000),
         }
     }
@@ -156,6 +157,7 @@ impl Story {
             Self::Hotline => strains::hotline(county()),
             Self::Alerts => alerts::alerts(county()),
             Self::Calls => calls::calls(county()),
+            Self::CallsUntaken => calls::untaken(county()),
             Self::MuteGateways => strains::mute_gateways(county()),
             Self::Evacuation => county::evacuation(county()),
             Self::Ferry => county::ferry(county()),

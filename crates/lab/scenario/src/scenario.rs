@@ -21,6 +21,7 @@ const CONTACTS_FILE: &str = "contacts.csv";
 const DESKS_FILE: &str = "desks.csv";
 const NEWCOMERS_FILE: &str = "newcomers.csv";
 const UNATTENDED_FILE: &str = "unattended.csv";
+const ONLOOKERS_FILE: &str = "onlookers.csv";
 const TIMELINE_FILE: &str = "timeline.jsonl";
 
 #[derive(Clone, Debug)]
@@ -33,8 +34,10 @@ pub struct Scenario {
     pub desks: Vec<ResidentId>,
     /// Their apps are made at their first move, and have only the plan.
     pub newcomers: Vec<ResidentId>,
-    /// The dispatchers whose apps run with nobody there. The others look at each call as it is shown.
+    /// The dispatchers whose apps run with nobody there.
     pub unattended: Vec<ResidentId>,
+    /// Those who are at their desks, and take no call. The rest take each one that their apps show.
+    pub onlookers: Vec<ResidentId>,
     steps: Steps,
 }
 
@@ -75,6 +78,7 @@ impl Scenario {
             desks: Vec::new(),
             newcomers: Vec::new(),
             unattended: Vec::new(),
+            onlookers: Vec::new(),
             steps: Steps::Memory(steps.into()),
         }
     }
@@ -92,6 +96,7 @@ impl Scenario {
         let desks = people::read_names(&folder.join(DESKS_FILE), &names)?;
         let newcomers = people::read_names(&folder.join(NEWCOMERS_FILE), &names)?;
         let unattended = people::read_names(&folder.join(UNATTENDED_FILE), &names)?;
+        let onlookers = people::read_names(&folder.join(ONLOOKERS_FILE), &names)?;
         Ok(Self {
             region,
             residents,
@@ -99,6 +104,7 @@ impl Scenario {
             desks,
             newcomers,
             unattended,
+            onlookers,
             steps: Steps::File(folder.join(TIMELINE_FILE)),
         })
     }
@@ -217,6 +223,7 @@ impl Scenario {
             (DESKS_FILE, &self.desks),
             (NEWCOMERS_FILE, &self.newcomers),
             (UNATTENDED_FILE, &self.unattended),
+            (ONLOOKERS_FILE, &self.onlookers),
         ] {
             let (path, names) =
                 (folder.join(file), listed.iter().map(|who| [&*self.residents[who.index()].name]));

@@ -10,6 +10,7 @@ mod bulletins;
 mod calls;
 mod charter;
 mod devices;
+mod dispatcher;
 mod ending;
 mod founding;
 mod memo;

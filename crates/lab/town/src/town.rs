@@ -18,6 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::bulletins::Bulletins;
 use crate::calls::{self, CallIds};
 use crate::devices::Clocks;
+use crate::dispatcher::Dispatcher;
 use crate::note::Sight;
 use crate::script::Task;
 use crate::{Devices, Note, UserAction, founding};
@@ -52,8 +53,8 @@ struct App {
     slot: Option<u32>,
     timer: Option<Instant>,
     awaits_drive: bool,
-    /// A person sees each call that it shows.
-    is_attended: bool,
+    /// They are off shift while the app is at no node.
+    dispatcher: Option<Box<Dispatcher>>,
 }
 
 #[derive(Clone)]
@@ -159,7 +160,6 @@ impl Town {
                 town.links[home.index()].apps.insert(app);
                 town.unattached.insert(app);
             }
-            let is_attended = !scenario.unattended.contains(&resident);
             town.apps.push(App {
                 resident,
                 client,
@@ -167,7 +167,7 @@ impl Town {
                 slot: None,
                 timer: None,
                 awaits_drive: false,
-                is_attended,
+                dispatcher: Dispatcher::of(scenario, resident),
             });
         }
         Ok(towns)
@@ -412,8 +412,8 @@ impl Town {
     fn drive_app(&mut self, now: Instant, index: usize) -> Result<(), Error> {
         let own = self.own_time(index);
         let app = &mut self.apps[index];
-        if app.is_attended {
-            app.client.attend(own);
+        if let (Some(dispatcher), Some(_)) = (&mut app.dispatcher, app.at) {
+            dispatcher.work(now, own, &mut app.client)?;
         }
         app.client.drive(own)?;
         while let Some(body) = app.client.poll_packet() {
@@ -421,22 +421,29 @@ impl Town {
                 self.packets.push_back((node, Packet { slot, body }));
             }
         }
-        let timer = app.client.deadline().map(|due| if own == now { due } else { now + (due - own) });
-        // A real app looks at its clocks every few seconds.
-        let step = self.clocks.as_ref().and_then(|clocks| clocks.next_step(now, app.resident));
-        let timer = timer.into_iter().chain(step).min();
-        if timer != app.timer {
-            if let Some(due) = std::mem::replace(&mut app.timer, timer) {
-                self.timers.remove(&(due, index));
-            }
-            self.timers.extend(timer.map(|due| (due, index)));
-        }
         while let Some(event) = self.apps[index].client.poll_event() {
             if matches!(event, Event::Attached { .. }) {
                 self.unattached.remove(&index);
                 self.offer_plan(index);
             }
+            if let (Event::Call(CallEvent::Shown(shown)), Some(dispatcher)) =
+                (&event, &mut self.apps[index].dispatcher)
+            {
+                dispatcher.see(now, shown.call);
+            }
             self.note(now, self.apps[index].resident, event);
+        }
+        let app = &mut self.apps[index];
+        let timer = app.client.deadline().map(|due| if own == now { due } else { now + (due - own) });
+        // A real app looks at its clocks every few seconds.
+        let step = self.clocks.as_ref().and_then(|clocks| clocks.next_step(now, app.resident));
+        let work = app.at.and(app.dispatcher.as_ref()).and_then(|dispatcher| dispatcher.deadline());
+        let timer = timer.into_iter().chain(step).chain(work).min();
+        if timer != app.timer {
+            if let Some(due) = std::mem::replace(&mut app.timer, timer) {
+                self.timers.remove(&(due, index));
+            }
+            self.timers.extend(timer.map(|due| (due, index)));
         }
         Ok(())
     }

@@ -14,7 +14,7 @@ use harbor_store::{Disk, Key, Store};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use crate::apps::{Apps, Deposits, Standbys};
+use crate::apps::{Apps, Deposits, Desks};
 use crate::context::Context;
 use crate::custody::{Ack, Custody};
 use crate::mirror::ties::{self, Ties};
@@ -84,7 +84,7 @@ impl<D: Disk> Node<D> {
         let quota_bytes = graph.plan().region.node(id).storage_bytes;
         let (mut directory, mut tally) = (Directory::new(id, quota_bytes), Tally::default());
         let (mut needless, mut bulletin_records) = (Vec::new(), Vec::new());
-        let (mut deposits, mut standbys) = (Deposits::new(quota_bytes), Standbys::default());
+        let (mut deposits, mut desks) = (Deposits::new(quota_bytes), Desks::new(now));
         let (mut copies, mut ties_rng) = (Copies::default(), rng.clone());
         ties_rng.set_stream(1);
         let store_config = harbor_store::Config { quota_bytes, seed: rng.random() };
@@ -94,7 +94,7 @@ impl<D: Disk> Node<D> {
                 None if bytes.first() == Some(&crate::BULLETIN_RECORD) => {
                     bulletin_records.push((key, bytes.to_vec()))
                 }
-                None if deposits.replay(key, bytes) || standbys.replay(now, key, bytes) => {}
+                None if deposits.replay(key, bytes) || desks.replay(key, bytes) => {}
                 None if copies.replay(key, bytes) => {}
                 // It may be a later version's, so it stays.
                 None => tally.drop("unknown_record"),
@@ -107,7 +107,7 @@ impl<D: Disk> Node<D> {
             directory,
             changes: Changes::default(),
             whereabouts: Whereabouts::new(now),
-            apps: Apps::new(graph.plan(), rng.random(), deposits, standbys),
+            apps: Apps::new(graph.plan(), rng.random(), deposits, desks),
             router: Router::new(now, graph, id, rng.random()),
             ties: Ties::new(ties_rng),
             mirroring: Mirroring::default(),

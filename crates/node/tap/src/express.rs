@@ -38,7 +38,7 @@ struct Letter {
 
 impl Express {
     /// Each travels as a note, which no app can submit.
-    pub const LARGEST_BYTES: usize = Kind::Note.largest_sealed_bytes();
+    pub const LARGEST_BYTES: usize = Kind::SEALING_BYTES;
 
     pub fn post(
         &mut self,

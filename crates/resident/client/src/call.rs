@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use harbor_bundle::{Call, Envelope, Instant, ResidentKey};
+pub use harbor_calls::{MOST_WORDS, Mark};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +19,7 @@ pub fn is_about_calls(envelope: &Envelope) -> bool {
         || CallHeader::take_letter(&mut &envelope.sealed[..]).is_some()
 }
 
-/// Names a call alike on every device: 56 bits of a hash of its caller's mailbox, its nonce and its words.
+/// Names one word of a call alike on every device: 56 bits of a hash of its caller's mailbox, its nonce and its words.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CallId(pub u64);
 
@@ -54,14 +55,6 @@ pub enum CallState {
     Closed,
     /// No desk answered within its lifetime.
     Expired,
-}
-
-/// What a dispatcher says of a call. Of marks that were made unawares of each other, the greatest stands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Mark {
-    New,
-    Closed,
-    Taken,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -138,8 +131,8 @@ pub enum CallEvent {
 
     /// This and the rest are for dispatchers. No event about a call comes before this one.
     Shown(Box<ShownCall>),
-    /// Nobody attended the desk, so it has gone on to another.
-    PassedOn {
+    /// It has gone on to another desk, or a copy may wait at one.
+    MayBeElsewhere {
         call: CallId,
     },
     Named {
@@ -176,7 +169,7 @@ pub enum CallEvent {
     /// Only our own reply has a `label`.
     Replied {
         call: CallId,
-        by: ResidentKey,
+        by: Option<ResidentKey>,
         words: Body,
         label: Option<MessageId>,
     },

@@ -124,6 +124,37 @@ fn it_moves_on_from_a_desk_where_nobody_looks_and_later_calls_do_not_wait() {
 }
 
 #[test]
+fn a_dispatcher_who_leaves_keeps_a_call_only_if_she_has_taken_it() {
+    for (takers, desks) in [(vec![BOB], 1), (vec![], 2)] {
+        let mut story = chain();
+        story.takers = takers;
+        call(&mut story, 60);
+        leave(&mut story, 600, BOB);
+        story.go(HOUR_S, ANN, 0);
+        let shown = shown(&story.play(2 * HOUR_S, &[]));
+        assert!(
+            shown.len() == desks && shown[1..].iter().all(|it| matches!(it, (CAI, 615..630))),
+            "{shown:?}"
+        );
+    }
+}
+
+/// Bob's gateway has a mirror, or else only Ann's gateway knows of her call.
+#[test]
+fn a_shown_call_goes_on_by_radio_when_its_desks_gateway_is_destroyed() {
+    for (links, due_s) in [(&[(1, 2, WIFI)][..], 250), (&[], 2400)] {
+        let mut story = Story::new([0, 1], links, &[&[0, 1], &[1, 2], &[2, 3], &[0, 2]]);
+        story.desks = vec![CAI, BOB];
+        call(&mut story, 60);
+        leave(&mut story, 90, ANN);
+        story.at(100, Action::Kill(vec![NodeId(1)]));
+        story.go(2500, ANN, 0);
+        let shown = shown(&story.play(2600, &[]));
+        assert!(matches!(shown[..], [(BOB, ..65), (CAI, at_s)] if at_s < due_s), "{due_s} {shown:?}");
+    }
+}
+
+#[test]
 fn a_caller_hears_within_a_minute_although_emergencies_leave_no_lull() {
     let mut story = Story::new([0, 1], &[], &[&[0, 1, 2, 3, 4, 5, 6]]);
     story.desks = vec![BOB];

@@ -28,6 +28,7 @@ pub struct Story {
     pub crowd: Vec<u16>,
     pub desks: Vec<ResidentId>,
     pub unattended: Vec<ResidentId>,
+    pub takers: Vec<ResidentId>,
     pub steps: Vec<Step>,
 }
 
@@ -58,6 +59,7 @@ impl Story {
             crowd: Vec::new(),
             desks: Vec::new(),
             unattended: Vec::new(),
+            takers: Vec::new(),
             steps: Vec::new(),
         }
     }
@@ -121,6 +123,7 @@ impl Story {
             .map(resident)
             .collect();
         let mut scenario = Scenario::new(self.region, residents, vec![(ANN, BOB)], self.steps);
+        scenario.onlookers = self.desks.iter().copied().filter(|desk| !self.takers.contains(desk)).collect();
         (scenario.desks, scenario.unattended) = (self.desks, self.unattended);
         play_within(&scenario, 1, tap, true, limits).0
     }

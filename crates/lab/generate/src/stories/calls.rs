@@ -51,3 +51,10 @@ pub fn calls(mut script: Script) -> Scenario {
     (scenario.desks, scenario.newcomers) = (desks, newcomers);
     scenario
 }
+
+/// The dark desk's calls must then all move on.
+pub fn untaken(script: Script) -> Scenario {
+    let mut scenario = calls(script);
+    scenario.onlookers = scenario.desks.clone();
+    scenario
+}

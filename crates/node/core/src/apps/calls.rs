@@ -1,4 +1,4 @@
-//! Calls: the desk that one sets out for, and sending it on to the next when nobody takes it.
+//! Calls that no desk has shown yet: the desk that one sets out for, and sending it on to the next if that doesn't show it.
 //!
 //! Whichever node holds a call does that, so it needs neither the caller's app nor any other node. The held copy
 //! stays, as its desk may be the first to come back. None of this is on disk: after a restart a call that is still
@@ -38,6 +38,8 @@ pub struct Calls {
 
 struct Held {
     fingerprint: Fingerprint,
+    /// Of the bytes that its caller sealed, by which the desks' table knows it.
+    print: u64,
     since: Instant,
     next_look: Instant,
     /// The dispatcher that it was sent on to, and the soonest time for a repeat.
@@ -59,12 +61,13 @@ impl Calls {
         self.looks.first().map(|&(at, _)| at)
     }
 
-    fn note(&mut self, now: Instant, key: Key, fingerprint: Fingerprint) {
+    fn note(&mut self, now: Instant, key: Key, fingerprint: Fingerprint, print: u64) {
         let old = self.held.remove(&key).inspect(|old| _ = self.looks.remove(&(old.next_look, key)));
         let held = match old.filter(|old| old.fingerprint == fingerprint) {
             Some(old) => Held { next_look: now, has_come_again: true, ..old },
             None => Held {
                 fingerprint,
+                print,
                 since: now,
                 next_look: now,
                 sent_on: None,
@@ -97,28 +100,20 @@ impl Apps {
     }
 
     /// One who is attached here comes first. Of those that IP reaches, the closest knows the ground best.
-    pub(super) fn nearest_desk<D: Disk>(
-        &self,
-        cx: &mut Context<D>,
-        is_open: impl Fn(usize) -> bool,
-    ) -> Option<Mailbox> {
+    fn nearest_desk<D: Disk>(&self, cx: &mut Context<D>, is_open: impl Fn(usize) -> bool) -> Option<Mailbox> {
         let graph = cx.routes.graph().clone();
         let desks = graph.plan().region.desks.iter().enumerate().take(MOST_DISPATCHERS);
         let ranked = desks.filter(|&(index, _)| is_open(index)).filter_map(|(index, desk)| {
             let (to, is_away) = (Mailbox::of(desk), !is_here(cx, desk));
             let keeper = if is_away { cx.routes.keeper(cx.now, desk.home)? } else { cx.me };
-            let wait = match cx.routes.reaches(keeper) {
-                true => Duration::ZERO,
-                false => cx.routes.estimate(cx.now, keeper, Lane::Emergency, TYPICAL_CALL_BYTES)?,
-            };
-            Some((is_away, wait, distance_m(&graph, cx.me, desk.home), index, to))
+            Some((is_away, wait_for(cx, keeper)?, distance_m(&graph, cx.me, desk.home), index, to))
         });
         ranked.min().map(|(.., to)| to)
     }
 
     pub(super) fn review_calls<D: Disk>(&mut self, cx: &mut Context<D>) {
-        for key in std::mem::take(&mut cx.custody.watched.calls) {
-            cx.custody.index.get(key).inspect(|entry| self.calls.note(cx.now, key, entry.fingerprint));
+        for (key, print) in std::mem::take(&mut cx.custody.watched.calls) {
+            cx.custody.index.get(key).inspect(|entry| self.calls.note(cx.now, key, entry.fingerprint, print));
         }
         while let Some(&(_, key)) = self.calls.looks.first().filter(|(at, _)| *at <= cx.now) {
             self.calls.looks.pop_first();
@@ -132,7 +127,7 @@ impl Apps {
             let is_unanswered = held.has_come_again || entry.role == Role::OwnMessage;
             let visitors = visitors(cx, &entry, &held);
             let is_due = held.is_due(cx.now, is_unanswered);
-            if (is_due || !visitors.is_empty()) && self.is_stranded(cx, &entry, stay) {
+            if (is_due || !visitors.is_empty()) && self.is_stranded(cx, key, &entry, stay) {
                 if is_due {
                     self.try_next_desk(cx, key, &mut held);
                 }
@@ -163,14 +158,24 @@ impl Apps {
         !is_call || owners.peek().is_none() || owners.any(|desk| dispatcher(desk) == resident)
     }
 
+    /// A dispatcher here has these words. The desks that copies have gone on to must hear what becomes of them.
+    pub(super) fn note_copies_sent_on<D>(&mut self, cx: &Context<D>, call: &harbor_calls::Call) {
+        let sealings = call.words.values().flat_map(|word| &word.sealed);
+        let prints = BTreeSet::from_iter(sealings.map(|sealed| harbor_sync::print(sealed)));
+        for held in self.calls.held.values().filter(|held| prints.contains(&held.print)) {
+            held.sent_on.inspect(|(to, _)| self.desks.note_tried(cx, held.print, to.home));
+        }
+    }
+
     fn try_next_desk<D: Disk>(&mut self, cx: &mut Context<D>, key: Key, held: &mut Held) {
         if let Some(to) = self.send_call_on(cx, key, held.sent_on.map(|(to, _)| to)) {
+            self.desks.note_tried(cx, held.print, to.home);
             let repeat_at = cx.now + (cx.now - held.since).max(FIRST_REPEAT);
             (held.sent_on, held.has_come_again) = (Some((to, repeat_at)), false);
         }
     }
 
-    fn is_stranded<D: Disk>(&self, cx: &mut Context<D>, entry: &Entry, stay: Duration) -> bool {
+    fn is_stranded<D: Disk>(&self, cx: &mut Context<D>, key: Key, entry: &Entry, stay: Duration) -> bool {
         match entry.place {
             Place::Mailbox | Place::Visiting(_) => !is_staffed(cx, entry.to) || stay >= Call::UNANSWERED,
             Place::Queued | Place::Kept(_) => false,
@@ -178,7 +183,7 @@ impl Apps {
                 entry.lane == Lane::Emergency && entry.standing() == Standing::Fresh && stay >= STUCK
                     || !cx.routes.has_route(cx.now, entry.course.target)
                     || has_left_island(cx, entry.course.target)
-                    || stay >= STUCK && is_slow_way(cx, entry.course.target)
+                    || stay >= STUCK && is_slow_way(cx, key, entry.course.target)
             }
         }
     }
@@ -274,11 +279,14 @@ fn is_staffed<D>(cx: &Context<D>, mailbox: Mailbox) -> bool {
 }
 
 /// A call that was handed in again, or demoted, may wait long on busy radios, and a second copy would only add to the
-/// jam. But it must not wait for a window, nor while a dispatcher is right here.
-fn is_slow_way<D>(cx: &mut Context<D>, target: NodeId) -> bool {
-    cx.routes.graph().plan().region.desks.iter().any(|desk| is_here(cx, desk))
-        || !cx.routes.reaches(target)
-            && cx.routes.estimate(cx.now, target, Lane::Emergency, TYPICAL_CALL_BYTES) >= Some(TOO_SLOW)
+/// jam. But it must not wait for a window, nor beside a dispatcher whom it has not been sent to.
+fn is_slow_way<D: Disk>(cx: &mut Context<D>, key: Key, target: NodeId) -> bool {
+    let Some(call) = cx.custody.bundle(cx.now, key).and_then(|bundle| Call::of(&bundle.envelope)) else {
+        return false;
+    };
+    let mut desks = cx.routes.graph().plan().region.desks.iter().enumerate();
+    desks.any(|(index, desk)| is_here(cx, desk) && !call.has_tried(index))
+        || wait_for(cx, target) >= Some(TOO_SLOW)
 }
 
 /// A node of our own island that IP doesn't reach has most likely died. The radios take far longer to find that out.
@@ -287,7 +295,15 @@ pub(super) fn has_left_island<D>(cx: &Context<D>, node: NodeId) -> bool {
     plan.islands()[plan.island_of(cx.me).index()].contains(&node) && !cx.routes.reaches(node)
 }
 
-fn distance_m(graph: &harbor_routing::Graph, from: NodeId, to: NodeId) -> u64 {
+/// How long a call would take to this node.
+pub(super) fn wait_for<D>(cx: &mut Context<D>, node: NodeId) -> Option<Duration> {
+    match cx.routes.reaches(node) {
+        true => Some(Duration::ZERO),
+        false => cx.routes.estimate(cx.now, node, Lane::Emergency, TYPICAL_CALL_BYTES),
+    }
+}
+
+pub(super) fn distance_m(graph: &harbor_routing::Graph, from: NodeId, to: NodeId) -> u64 {
     let [from, to] = [from, to].map(|node| graph.plan().region.node(node));
     (1e3 * (from.x_km - to.x_km).hypot(from.y_km - to.y_km)) as u64
 }

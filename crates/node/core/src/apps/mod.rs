@@ -4,8 +4,7 @@
 //! (`submission`, within its `shares`), which is `postponed` if there is no room. Texts for a busy radio wait in `trains`. At the far end, `mailbox` works out whose a bundle may be,
 //! `search` seeks an emergency's recipient, and `delivery` hands it to their apps, also as `previews` of what has no room.
 //! `calls` finds a desk for a call, and another if that fails.
-//! `answers` hastens the word back to the caller, and `standby` keeps a desk's open calls in case its device goes.
-//! `settled` keeps what became of those, and `vigil` a caller's in case that gateway goes too.
+//! `answers` hastens the word back to the caller, and `desks` sees to the call from then on.
 
 mod admission;
 mod answers;
@@ -13,18 +12,16 @@ mod aside;
 mod calls;
 mod delivery;
 mod deposits;
+mod desks;
 mod mailbox;
 mod postponed;
 mod previews;
 mod requests;
 mod search;
 mod sessions;
-mod settled;
 mod shares;
-mod standby;
 mod submission;
 mod trains;
-mod vigil;
 
 use std::collections::VecDeque;
 
@@ -45,6 +42,7 @@ use aside::Aside;
 use calls::Calls;
 use delivery::{Answer, Deliveries};
 pub use deposits::{DepositId, Deposits};
+pub use desks::Desks;
 use postponed::Postponed;
 use previews::Previews;
 use requests::Requests;
@@ -52,9 +50,7 @@ use search::Searches;
 pub use search::is_spare;
 use sessions::Sessions;
 use shares::Shares;
-pub use standby::Standbys;
 use trains::Trains;
-use vigil::Vigils;
 
 /// One slot of one connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -79,13 +75,12 @@ pub struct Apps {
     calls: Calls,
     pub answers: Answers,
     pub deposits: Deposits,
-    standbys: Standbys,
-    vigils: Vigils,
+    desks: Desks,
     outputs: VecDeque<(AppConnection, Packet<ToApp>)>,
 }
 
 impl Apps {
-    pub fn new(plan: &Plan, seed: [u8; 32], deposits: Deposits, standbys: Standbys) -> Self {
+    pub fn new(plan: &Plan, seed: [u8; 32], deposits: Deposits, desks: Desks) -> Self {
         let mut apps = Self {
             rng: ChaCha20Rng::from_seed(seed),
             driven_at: Instant::ZERO,
@@ -102,8 +97,7 @@ impl Apps {
             calls: Calls::default(),
             answers: Answers::default(),
             deposits,
-            standbys,
-            vigils: Vigils::default(),
+            desks,
             outputs: VecDeque::new(),
         };
         apps.set_plan(plan);
@@ -112,6 +106,7 @@ impl Apps {
 
     pub fn set_plan(&mut self, plan: &Plan) {
         self.shares.set_desks(&plan.region.desks);
+        self.desks.note_plan();
     }
 
     pub fn handle<D: Disk>(
@@ -157,7 +152,8 @@ impl Apps {
                 cx.custody.offers_mut().reopen(resident);
                 cx.changes.mailboxes.extend(self.sessions.get_mut(app).map(|session| session.mailbox));
             }
-            (ToNode::Standby(word), Some(sender)) => self.stand_by(cx, app, sender, word),
+            (ToNode::Calls(word), Some(sender)) => self.hear_desk(cx, app, sender, word),
+            (ToNode::Untaken(calls), Some(sender)) => self.hear_caller(cx, sender, calls),
             (ToNode::AskBacklog, Some(_)) => self.tell_backlog(app),
             (ToNode::AskDesk, Some(_)) => self.name_desk(cx, app),
             (ToNode::AskWay(to), Some(_)) => {
@@ -176,7 +172,7 @@ impl Apps {
 
     /// Takes in what apps had left in another log.
     pub fn take_in<D: Disk>(&mut self, cx: &mut Context<D>, records: &[Vec<u8>]) {
-        self.standbys.take_in(cx, records);
+        self.desks.take_in(cx, records);
         records.iter().rev().for_each(|record| self.deposits.take_in(cx.custody.store_mut(), record));
     }
 
@@ -190,10 +186,8 @@ impl Apps {
         self.recall_after_corruption(cx);
         self.trim_aside(cx);
         self.deliver(cx);
-        self.read_desk_notes(cx);
-        self.review_standbys(cx);
-        self.review_vigils(cx);
         self.review_calls(cx);
+        self.review_desks(cx);
     }
 
     pub fn deadline<D: Disk>(&self, custody: &Custody<D>) -> Option<Instant> {
@@ -204,8 +198,7 @@ impl Apps {
             self.recall_deadline(custody),
             self.deliveries.deadline(),
             self.calls.deadline(),
-            self.standbys.deadline(),
-            self.vigils.deadline(),
+            self.desks.deadline(),
             self.answers.deadline(),
         ];
         deadlines.into_iter().flatten().min()

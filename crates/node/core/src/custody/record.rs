@@ -16,12 +16,14 @@ const BUNDLE_V2: u8 = 3;
 const READING_V1: u8 = 4;
 /// The start of a resident's key, and sealed bytes that their app has left here.
 pub const DEPOSIT_V1: u8 = 8;
-/// An open call that a dispatcher's app has left here.
+/// An open call that a dispatcher's app had left here. This and the next are only read.
 pub const STANDBY_V1: u8 = 9;
 /// What became of such a call.
 pub const SETTLED_V1: u8 = 10;
 /// An inert copy that is held for another node.
 pub const COPY_V1: u8 = 11;
+/// A call that a desk has shown.
+pub const CALL_V1: u8 = 14;
 /// An alert or a step between plans, which the stack reads and writes.
 pub const BULLETIN_V1: u8 = 16;
 

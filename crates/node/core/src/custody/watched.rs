@@ -3,22 +3,23 @@
 use harbor_bundle::{Call, Kind};
 use harbor_store::Key;
 
+use crate::whereabouts::DESK_NOTE_V1;
+
 #[derive(Default)]
 pub struct Watched {
-    pub calls: Vec<Key>,
+    /// Each with the print of what its caller sealed.
+    pub calls: Vec<(Key, u64)>,
     /// With the notes, which may be hastened alike.
     pub answers: Vec<Key>,
     /// Desks' marks and replies.
     pub words: Vec<Key>,
-    /// The same as `answers`, for another reader.
-    pub showings: Vec<Key>,
 }
 
 impl Watched {
     pub(super) fn note(&mut self, key: Key, kind: Kind, sealed: &[u8]) {
-        self.calls.extend(Call::is_call(kind, sealed).then_some(key));
+        self.calls.extend(Call::as_sealed(kind, sealed).map(|sealed| (key, harbor_sync::print(sealed))));
         self.words.extend(Call::is_word_to_caller(kind, sealed).then_some(key));
-        self.showings.extend(Call::is_answer(kind, sealed).then_some(key));
-        self.answers.extend((kind == Kind::Note || Call::is_answer(kind, sealed)).then_some(key));
+        let is_short_note = kind == Kind::Note && sealed.first() != Some(&DESK_NOTE_V1);
+        self.answers.extend((is_short_note || Call::is_answer(kind, sealed)).then_some(key));
     }
 }

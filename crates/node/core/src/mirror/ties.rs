@@ -132,18 +132,11 @@ impl Ties {
         }
     }
 
-    #[allow(dead_code)]
     pub fn wards(&self) -> impl Iterator<Item = NodeId> {
         self.wards.iter().filter(|(_, ward)| ward.is_watched).map(|(&node, _)| node)
     }
 
-    /// For how long no carrier has brought word of a ward. It is zero while IP reaches it, or it vouches for itself.
-    #[allow(dead_code)]
-    pub fn silence(&self, now: Instant, ward: NodeId) -> Duration {
-        self.silent_from(ward).map_or(Duration::ZERO, |from| now - from)
-    }
-
-    /// When that silence began, or will unless more is heard.
+    /// Since when no carrier has brought word of a ward, or will have unless more is heard. `None` while IP reaches it.
     pub fn silent_from(&self, ward: NodeId) -> Option<Instant> {
         self.wards.get(&ward).filter(|ward| ward.discharged.is_none())?.silent_from
     }

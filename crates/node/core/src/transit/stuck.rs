@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Lane, Mailbox, Standing};
+use harbor_bundle::{Call, Lane, Mailbox, Standing};
 use harbor_region::NodeId;
 use harbor_routing::{Hindrance, Hop, Journey};
 use harbor_store::{Disk, Key};
@@ -51,10 +51,12 @@ impl Transit {
             entry.is_first_emergency() && entry.role != Role::Note && entry.age(second) >= LATE
         };
         let keys = (0..cx.custody.index.end() as u32).map(Key);
-        let (late, mut count) =
-            (Vec::from_iter(keys.filter_map(|key| cx.custody.index.get(key)).filter(is_late)), 0);
-        let stuck = late.into_iter().filter_map(|entry| {
-            let target = awaited_node(cx, &entry)?;
+        let (late, mut count) = (
+            Vec::from_iter(keys.filter_map(|key| Some((key, cx.custody.index.get(key).filter(is_late)?)))),
+            0,
+        );
+        let stuck = late.into_iter().filter_map(|(key, entry)| {
+            let target = awaited_node(cx, key, &entry)?;
             // Outside the emergencies' lane it yields to others, so a wait on an open way is no fault.
             let is_stuck =
                 entry.lane == Lane::Emergency || self.hindrance(cx, &entry, target).0 != Hindrance::Silence;
@@ -89,7 +91,7 @@ impl Transit {
 }
 
 /// The node that a bundle waits to leave for. `None` if it waits only for a phone or a receipt.
-fn awaited_node<D>(cx: &mut Context<D>, entry: &Entry) -> Option<NodeId> {
+fn awaited_node<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option<NodeId> {
     match entry.place {
         Place::Parked(_) | Place::Leaving(_) => Some(entry.course.target),
         // A node that is cut off becomes the heir of every home beyond the cut, and keeps their mail as its own.
@@ -97,8 +99,8 @@ fn awaited_node<D>(cx: &mut Context<D>, entry: &Entry) -> Option<NodeId> {
             let is_repair = entry.standing() == Standing::Repair && (entry.tries > 0 || !entry.is_own());
             (entry.course.stage == Stage::Open && !is_repair).then_some(entry.to.home)
         }
-        // Calls go on to another desk, and what stays for a dispatcher is word of them.
-        Place::Mailbox if is_for_desk(cx, entry.to) => None,
+        // A copy has gone on to another desk.
+        Place::Mailbox if is_call(cx, key, entry.to) => None,
         // A home holds it for one who has moved, while there is no way to them.
         Place::Mailbox => {
             let places = Vec::from_iter(cx.directory.claimants(entry.to).map(|claimant| claimant.at));
@@ -109,6 +111,7 @@ fn awaited_node<D>(cx: &mut Context<D>, entry: &Entry) -> Option<NodeId> {
     }
 }
 
-fn is_for_desk<D>(cx: &Context<D>, to: Mailbox) -> bool {
+fn is_call<D: Disk>(cx: &mut Context<D>, key: Key, to: Mailbox) -> bool {
     cx.routes.graph().plan().region.desks.iter().any(|desk| Mailbox::of(desk) == to)
+        && cx.custody.bundle(cx.now, key).is_some_and(|bundle| Call::of(&bundle.envelope).is_some())
 }

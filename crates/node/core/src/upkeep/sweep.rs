@@ -42,8 +42,8 @@ pub struct Changes {
     pub first_origins: Vec<NodeId>,
     /// Residents who were last here, or live here, and whose identity another device has taken over at that node.
     pub taken_over: Vec<(Sender, Mailbox, NodeId)>,
-    /// What dispatchers at other gateways say of the calls that they had left here.
-    pub desk_notes: Vec<bytes::Bytes>,
+    /// What other gateways say of calls, each with the node that it was for.
+    pub desk_notes: Vec<(NodeId, bytes::Bytes)>,
 }
 
 impl Changes {

@@ -21,7 +21,7 @@ use crate::mirror::ties::VOUCH_V1;
 const SIGNED_V1: u8 = 1;
 const BATCH_V2: u8 = 2;
 /// This one is about a call, and only for the node that is its home.
-pub const DESK_NOTE_V1: u8 = 3;
+pub const DESK_NOTE_V1: u8 = 4;
 
 /// A fifth of what a usual modem may send. While notes wait for it, their batches grow.
 const BYTES_PER_S: f64 = 6.0;
@@ -333,7 +333,7 @@ impl Whereabouts {
                 _ = self.learn_signed(cx, note, None)
             }
             Some((&DESK_NOTE_V1, _)) => {
-                cx.changes.desk_notes.extend((envelope.to.home == cx.me).then(|| envelope.sealed.slice(1..)))
+                cx.changes.desk_notes.push((envelope.to.home, envelope.sealed.slice(1..)))
             }
             Some((&VOUCH_V1, note)) if envelope.to.home != cx.me || cx.ties.hear_vouch(cx.now, note) => {}
             _ => cx.tally.drop("malformed_note"),

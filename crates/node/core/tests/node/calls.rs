@@ -1,6 +1,10 @@
-//! Only a dispatcher's own key stands for their desk.
+//! Only a dispatcher's own key stands for their desk, and calls outlast an upgrade.
 
-use harbor_bundle::{Call, Envelope, Instant, Kind, Lifetime};
+use std::collections::BTreeSet;
+
+use harbor_bundle::app::{ToApp, ToNode};
+use harbor_bundle::{Call, Envelope, Kind, Lifetime};
+use harbor_calls::{FromDesk, ToDesk};
 use harbor_region::{Desk, NodeId};
 use harbor_store::{Config, MemoryDisk, Store};
 
@@ -36,6 +40,43 @@ fn a_resident_with_a_desks_hint_takes_none_of_its_calls() {
     assert_eq!(rig.apps[near].copies_of(&call), 1);
 }
 
+/// The bytes are those of 0.4.0, which kept a record for each open word, with a letter if it was taken.
+#[test]
+fn the_open_calls_of_an_earlier_release_stay_open_and_only_the_untaken_one_moves() {
+    let settle = |rig: &mut Rig| [0, 1].map(|home| rig.resident(home));
+    let (mut first, mut region) = (Rig::line(&[64; 2]), region(&[64; 2], &[(0, 1, WIFI)]));
+    let desks = settle(&mut first).into_iter().zip((0..).map(NodeId));
+    region.desks =
+        desks.map(|(who, home)| Desk { name: who.to_string(), key: first.apps[who].key().0, home }).collect();
+    let mut rig = Rig::new(region);
+    let [maria, pat] = settle(&mut rig);
+    let her = &rig.apps[maria].key().0[..8];
+    let mut store =
+        Store::open(MemoryDisk::default(), Config { quota_bytes: 1 << 20, seed: 1 }, |_, _| {}).unwrap();
+    store.put(&[b"\x09is taken", her, b"\x05taken\x01\x06letter\x05\x00\x3c\x00\x07"].concat()).unwrap();
+    store.put(&[b"\x09untaken!", her, b"\x03new\x00\x05\x00\x3c\x00\x00"].concat()).unwrap();
+    let _ = store.drive(0);
+    rig.kill(0);
+    rig.start(0, store.into_disk());
+    rig.run_s(10);
+    rig.restart(0);
+    rig.run_s(90);
+    let mut contents = |who, node| {
+        rig.attach(who, node);
+        rig.say(who, ToNode::Calls(FromDesk::Has(Vec::new())));
+        rig.run_s(1);
+        let calls = rig.apps[who].heard.drain(..).filter_map(|word| match word {
+            ToApp::Calls(ToDesk::Join(_, call)) => Some(call),
+            _ => None,
+        });
+        let parts =
+            calls.flat_map(|call| call.words.into_values().flat_map(|word| word.sealed).chain(call.replies));
+        Vec::from_iter(BTreeSet::from_iter(parts))
+    };
+    assert_eq!(contents(pat, 1), ["new"]);
+    assert_eq!(contents(maria, 0), ["letter", "new", "taken"]);
+}
+
 #[test]
 fn another_logs_open_call_is_taken_in_unless_it_is_here_or_has_later_marks() {
     const OPEN: &[u8] = b"\x09its namedispatch\x04call\x01\x06letter\x05\x00\x3c\x00\x07";
@@ -48,10 +89,14 @@ fn another_logs_open_call_is_taken_in_unless_it_is_here_or_has_later_marks() {
         let mut rig = Rig::line(&[64]);
         rig.kill(0);
         rig.start(0, store.into_disk());
-        let before = rig.status(0).store.live_bytes;
-        rig.node(0)
-            .take_orphan_records(Instant::ZERO, &Vec::from_iter(there.into_iter().chain([OPEN.into()])));
-        rig.status(0).store.live_bytes > before
+        rig.run_s(1);
+        let now = rig.now;
+        rig.node(0).take_orphan_records(now, &Vec::from_iter(there.into_iter().chain([OPEN.into()])));
+        rig.resident(0);
+        let mut is_there = false;
+        let find = |_, record: &[u8]| is_there |= record.windows(5).any(|bytes| bytes == b"\x04call");
+        Store::open(rig.kill(0), Config { quota_bytes: 1 << 20, seed: 1 }, find).unwrap();
+        is_there
     };
     let clock_at = |days: u64| [&[4], &(days * 86_400_000).to_be_bytes()[2..]].concat();
     assert!(
@@ -59,6 +104,7 @@ fn another_logs_open_call_is_taken_in_unless_it_is_here_or_has_later_marks() {
             .into_iter()
             .all(|here| is_taken_in(here, None))
     );
-    assert!(![OPEN.into(), marks(8)].into_iter().any(|here| is_taken_in(Some(here), None)));
+    let resealed = [&OPEN[..18], b"CALL", &OPEN[22..]].concat();
+    assert!(![resealed, marks(8)].into_iter().any(|here| is_taken_in(Some(here), None)));
     assert!(is_taken_in(None, Some(marks(7))) && !is_taken_in(None, Some(marks(8))));
 }

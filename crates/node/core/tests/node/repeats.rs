@@ -42,7 +42,6 @@ fn a_repeat_that_waits_beside_no_dispatcher_goes_to_no_further_desk() {
 }
 
 #[test]
-#[should_panic(expected = "it was sent on to a further desk")]
-fn known_issue_a_repeat_that_waits_beside_a_dispatcher_who_has_had_it_goes_to_no_further_desk() {
+fn a_repeat_that_waits_beside_a_dispatcher_who_has_had_it_goes_to_no_further_desk() {
     assert_eq!(copies_sent_on(true), 0, "it was sent on to a further desk");
 }

@@ -89,8 +89,9 @@ async fn a_backup_that_has_gone_further_leaves_the_folder_its_open_calls_and_dep
         wait_until(&node, |_| is_taken_in(&data)).await?;
         let files = log_files(&data)?.into_iter().flat_map(|file| fs::read(data.join(file.to_string())));
         let log = Vec::from_iter(files.flatten());
-        // A record that is taken in may be dated anew.
-        Ok([&STANDBY[..22], DEPOSIT].map(|start| log.windows(start.len()).any(|bytes| bytes == start)))
+        // A record that is taken in is written in today's form.
+        Ok([&b"its name\x01\x04call"[..], DEPOSIT]
+            .map(|start| log.windows(start.len()).any(|bytes| bytes == start)))
     };
     let kept = play().await.unwrap();
     assert!(kept == [true; 2], "the folder's own records are gone: {kept:?}");

@@ -124,11 +124,8 @@ impl<S: Storage> Client<S> {
             (Phase::Attached(_), ToApp::Resubmit) => self.resubmit_unsaved(now)?,
             (Phase::Attached(_), ToApp::Deliver(delivery)) => {
                 self.handle_delivery(now, &delivery)?;
-                self.ask_if_collected(now);
             }
-            (Phase::Attached(_), ToApp::Backlog { unanswered: 0, waiting: 0 }) => {
-                self.calls.collects_until = None
-            }
+            (Phase::Attached(_), ToApp::Calls(word)) => self.handle_to_desk(now, word)?,
             (Phase::Attached(_), ToApp::Failing) => self.events.push(Event::GatewayFailing),
             (Phase::Attached(_), ToApp::Outlook { to_home, outlook }) => {
                 if (to_home, outlook) == (self.card().home, Outlook::Fast) {

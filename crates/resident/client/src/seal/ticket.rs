@@ -77,6 +77,10 @@ impl Role {
         super::Key::derive(&self.secret, b"retold")
     }
 
+    pub fn remark_key(&self) -> super::Key {
+        super::Key::derive(&self.secret, b"remark")
+    }
+
     pub fn mailbox_of(&self, ticket: Ticket) -> Mailbox {
         let plain = self.cipher.decrypt(&[], &BinaryNumeralString::from_bytes_le(&ticket.0));
         let [high, low, word @ ..] = six_bytes(plain.ok());

@@ -2,25 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
-use harbor_bundle::{BundleId, Envelope, Instant, Mailbox, ResidentKey};
-use harbor_region::{NodeId, Position};
+use harbor_bundle::{BundleId, Envelope, Instant, ResidentKey};
+use harbor_calls::Marks;
+use harbor_region::Position;
 use serde::{Deserialize, Serialize};
 
-use super::{Marks, Records, Table};
+use super::{Records, Syncing, Table};
 use crate::seal::{Grant, Print, Role, Secret, Ticket};
-use crate::wire::Fix;
+use crate::wire::Reply;
 use crate::{CallDraft, CallId, CallState, Error, MessageId, Storage};
 
 /// The rows of [`Table::Dispatch`].
 pub const REGISTRATION_ROW: u64 = 0;
 pub const ROLES_ROW: u64 = 1;
 pub const HEARD_ROW: u64 = 2;
-pub const OUTSET_ROW: u64 = 3;
+/// The keys that the plan last listed.
+pub const DISPATCHERS_ROW: u64 = 3;
 pub const FORMER_ROW: u64 = 4;
 pub const ERASED_ROW: u64 = 5;
-/// When the app was last restored, as a mark's version.
-pub const RESTORED_ROW: u64 = 6;
 /// The ids and labels of the calls that restores have kept back.
 pub const WITHHELD_ROW: u64 = 7;
 
@@ -36,40 +35,20 @@ pub struct Calls {
     pub unsaved_letters: BTreeMap<BundleId, u64>,
     /// When the first gap among the desks' replies turns missing.
     pub gap_expiry: Option<Instant>,
-    /// All of [`Table::Chore`], and the same by time.
-    pub chores: BTreeMap<CallId, (Instant, Chore)>,
-    pub chore_times: BTreeSet<(Instant, CallId)>,
-    /// No chore is done before this, as the mail that waited at the node may settle it.
-    pub collects_until: Option<Instant>,
-    /// All of [`Table::Standby`], and those of them that have changed since the gateway was told.
-    pub standbys: BTreeSet<CallId>,
-    pub untold: BTreeSet<CallId>,
-    /// This attachment has yet to be told of them all.
-    pub must_tell_all: bool,
-    /// The same for this resident's own calls that nobody has taken.
+    /// The rows of [`Table::LiveCall`].
+    pub live: BTreeSet<u64>,
+    /// All of [`Table::Reply`].
+    pub replies: BTreeMap<u64, Reply>,
+    pub sync: Syncing,
+    pub has_earlier_records: bool,
+    /// This attachment has yet to be told of the resident's own calls that nobody has taken.
     pub must_leave_untaken: bool,
     /// This run has asked the desks what became of its calls of days ago.
     pub has_asked_after_old: bool,
-    /// It was closed for so long that letters to it may have expired, and has yet to ask what it missed.
-    pub was_long_away: bool,
-    /// The app is running for a script that prints no calls, and whether this attachment has been told so.
-    pub are_hidden: bool,
-    pub are_said_hidden: bool,
-    /// A call's minute has passed since the last sign of a person at this dispatcher's desk.
-    pub is_unattended: bool,
     /// Only a dispatcher has any. The latest comes first.
     pub roles: Vec<Role>,
-    /// Rows of [`Table::DeskCall`] and [`Table::Callers`] together.
+    /// Rows of [`Table::Word`] and [`Table::Callers`] together.
     pub desk_rows: usize,
-}
-
-/// What a dispatcher's app must do about a call at a given time.
-#[derive(Clone, Serialize, Deserialize)]
-pub enum Chore {
-    /// Nobody here has seen it. It came by way of the dispatchers at these places in the plan.
-    PassOn { tried: Vec<u8> },
-    /// Tell all desks of its marks, unless the caller has acknowledged the letter in this row.
-    Announce { letter: u64 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,38 +95,6 @@ pub enum Heard {
     Missing(u64),
 }
 
-/// One of a dispatcher's replies to one caller, with the rows of its letters to them and to colleagues.
-#[derive(Serialize, Deserialize)]
-pub struct SentReply {
-    pub label: MessageId,
-    pub nonce: [u8; 4],
-    pub letter: u64,
-    pub copies: Vec<u64>,
-}
-
-/// A shown call as it was sealed, for passing on and sharing. Those that earlier releases showed have none.
-#[derive(Serialize, Deserialize)]
-pub struct CallCopy {
-    pub sealed: Bytes,
-    /// When its age began.
-    pub sent: Instant,
-    pub caller: u64,
-    pub may_be_elsewhere: bool,
-    /// Where it was made, while the plan lacks that gateway.
-    pub unplaced: Option<(NodeId, Option<Fix>)>,
-    /// When it last went on for want of a person, unless it has been marked since.
-    pub passed: Option<Instant>,
-}
-
-/// What a dispatcher's queue was last put right for.
-#[derive(Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Outset {
-    pub dispatchers: Vec<[u8; 32]>,
-    pub nodes: usize,
-    /// It was restored, and has yet to ask the others what it missed.
-    pub is_behind: bool,
-}
-
 #[derive(Serialize, Deserialize)]
 pub struct SealedCall {
     pub call: CallId,
@@ -182,18 +129,6 @@ pub struct Letter {
     pub is_saved: bool,
 }
 
-/// A dispatcher's record of a call, by its id. Other dispatchers' word may come before the call does.
-#[derive(Default, Serialize, Deserialize)]
-pub struct DeskCall {
-    /// Present once it is shown.
-    pub caller: Option<(Mailbox, Secret)>,
-    /// It has been to more than one desk, so its marks go to all.
-    pub is_spread: bool,
-    pub elsewhere: Option<ResidentKey>,
-    pub marks: Marks,
-    pub replies: Vec<Print>,
-}
-
 /// A dispatcher's record of one of a mailbox's tickets.
 #[derive(Serialize, Deserialize)]
 pub struct Caller {
@@ -216,15 +151,14 @@ impl Calls {
             let letter: Letter = records.get(Table::Letter, row)?;
             calls.letters.insert((letter.expiry(), row));
         }
-        for row in Table::Chore.rows(keys) {
-            let (due, chore) = records.get(Table::Chore, row)?;
-            calls.chores.insert(CallId(row), (due, chore));
-            calls.chore_times.insert((due, CallId(row)));
+        for row in Table::Reply.rows(keys) {
+            calls.replies.insert(row, records.get(Table::Reply, row)?);
         }
-        calls.standbys = Table::Standby.rows(keys).map(CallId).collect();
+        calls.live = Table::LiveCall.rows(keys).collect();
+        calls.has_earlier_records = Table::DeskCall.rows(keys).next().is_some();
         let heard: Vec<Heard> = records.get_or_default(Table::Dispatch, HEARD_ROW)?;
         calls.gap_expiry = heard.iter().filter_map(Heard::until).min();
-        calls.desk_rows = Table::DeskCall.rows(keys).chain(Table::Callers.rows(keys)).count();
+        calls.desk_rows = Table::Word.rows(keys).chain(Table::Callers.rows(keys)).count();
         Ok(calls)
     }
 }

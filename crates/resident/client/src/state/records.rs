@@ -40,18 +40,20 @@ pub enum Table {
     Dispatch,
     /// By the handle that it had, a conversation that a restore has undone.
     Forgotten,
-    /// A dispatcher's. These two go by a call's id, the next by a caller's number, and the last by a mailbox.
+    /// A dispatcher's table of calls. These three go by a name, and the last only says which calls her gateway is told of.
+    Call = 20,
+    Word,
+    LiveCall,
+    /// By the row of its letter, a reply that the caller has yet to confirm.
+    Reply,
     CallCopy = 24,
     Chore,
     SentReplies,
+    /// By a mailbox, its latest words.
     CallsOf,
-    /// By a caller's number, the times and nonces of colleagues' latest replies.
     HeardReplies,
-    /// By id, the calls that a dispatcher's gateway must be told of, each with the node that has it as open.
     Standby,
-    /// By a call's id that this dispatcher doesn't use, the one that they do. The reverse too, if others use the first.
     OtherId,
-    /// By id, the gateways that a dispatcher has left a call with and moved on from, or has told what became of it.
     LeftWith,
     /// By its id. The number leaves room for the tables above to grow.
     Alert = 32,
@@ -79,6 +81,18 @@ pub enum Table {
 }
 
 impl Table {
+    /// Only 0.4.0 and earlier wrote these. They are emptied into the table of calls.
+    pub const OF_EARLIER_DESKS: [Self; 8] = [
+        Self::DeskCall,
+        Self::CallCopy,
+        Self::Chore,
+        Self::SentReplies,
+        Self::HeardReplies,
+        Self::Standby,
+        Self::OtherId,
+        Self::LeftWith,
+    ];
+
     pub fn key(self, row: u64) -> RecordKey {
         (self as u64) << ROW_BITS | row
     }

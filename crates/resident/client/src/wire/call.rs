@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use harbor_bundle::{Call, Class, Mailbox};
+use harbor_calls::{Initials, Marks};
 use harbor_region::{Node, NodeId, Position};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{Written, put, take};
 use crate::seal::{Grant, Secret, Ticket};
-use crate::state::Marks;
 use crate::{Body, CallId, Discard, LONGEST_CALLER_NAME_BYTES, Mark, Spot};
 
 /// Comes before each form but a call.
@@ -47,13 +47,15 @@ pub enum CallHeader {
     ToDispatcher(u16),
     Enrolment([u8; 32]),
     Enrolled,
-    /// Then come a tag, a [`Sharing`], and a call as it was sealed.
+    /// How 0.4.0 gave a call to colleagues.
     Shared,
 }
 
 /// A call's plaintext. In a keyed one, a [`super::ReturnAddress`] comes first.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CallText {
+    /// Only the call's tag says it, at no cost in bytes.
+    pub form: u64,
     /// Random, so that no two presses make the same call.
     pub nonce: u32,
     pub is_walk_up: bool,
@@ -128,18 +130,42 @@ pub enum ToCaller {
         /// Its [`CallText`], if a dispatcher has sealed it in her place, so that she can't open it.
         retold: Option<Bytes>,
     },
+    /// Anyone's reply, for an app that may have forgotten it. `after` has the nonces of those before it.
+    SaidBefore {
+        home: NodeId,
+        reply: Reply,
+        after: Vec<[u8; 4]>,
+    },
 }
 
-/// What a dispatcher says with a call that they share. The first two are their mailbox.
-#[derive(Serialize, Deserialize)]
-pub struct Sharing {
-    pub home: [u8; 2],
-    pub hint: [u8; 2],
-    pub age_s: [u8; 4],
-    pub is_spread: bool,
-    pub may_be_elsewhere: bool,
+/// What dispatchers keep with a call besides its marks.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Remark {
+    Said(Reply),
+    /// The reply with this nonce was cancelled, and may or may not have arrived.
+    Unsaid([u8; 4]),
+    /// The app of the dispatcher who has the call showed this later word then.
+    Holds {
+        word: CallId,
+        unix_s: u32,
+    },
+    /// It came so late that a node may have sent a copy to another desk.
+    Late,
 }
 
+/// Replies sort in the order in which they were written.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reply {
+    /// Above that of every reply to this caller that its dispatcher knew of.
+    pub rank: u32,
+    pub unix_s: u32,
+    pub nonce: [u8; 4],
+    pub word: CallId,
+    pub by: Initials,
+    pub words: Bytes,
+}
+
+/// Only 0.4.0 and earlier sealed any but the last.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDispatcher {
     /// How earlier releases shared a call with colleagues.
@@ -209,8 +235,6 @@ pub struct Enrolment {
 pub enum Errand {
     /// It may have forgotten some of its calls.
     Forgot,
-    /// It has later marks than this dispatcher has just sent.
-    Remind(CallId, Marks),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -235,6 +259,7 @@ impl ToCaller {
             Self::Marks { call, .. }
             | Self::Said { call, .. }
             | Self::Unsaid { call, .. }
+            | Self::SaidBefore { reply: Reply { word: call, .. }, .. }
             | Self::Yours { call, .. } => Some(*call),
             _ => None,
         }
@@ -245,10 +270,6 @@ impl Retold {
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
         take(bytes)
     }
-}
-
-impl Sharing {
-    pub const BYTES: usize = 10;
 }
 
 impl CallHeader {
@@ -289,12 +310,8 @@ impl CallHeader {
 }
 
 impl CallText {
-    /// What a call's tag says of its position, at no cost in bytes: it is on the Earth, or on the grid.
+    /// This release's, and that of 0.4.0, whose positions are on the grid and whose nonces say nothing of the time.
     pub const FORMS: [u64; 2] = [1, 0];
-
-    pub fn form(&self) -> u64 {
-        (!matches!(self.position, Some(Fix::Near(_) | Fix::Far(_)))).into()
-    }
 
     pub fn encode(&self) -> Vec<u8> {
         let flags = [
@@ -329,6 +346,7 @@ impl CallText {
         let has = |bit: u8| flags >> bit & 1 == 1;
         let repeat = u32::from(flags) >> REPEAT_SHIFT;
         let text = Self {
+            form,
             nonce: if repeat == LONG_REPEAT { take(bytes)? } else { repeat },
             is_walk_up: has(0),
             written: Written::take(bytes)?,

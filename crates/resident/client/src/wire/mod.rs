@@ -16,8 +16,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use call::{
-    CallHeader, CallText, Enrolled, Enrolment, Errand, Fix, Retold, Sharing, ToCaller, ToDispatcher, decode,
-    encode, words_of,
+    CallHeader, CallText, Enrolled, Enrolment, Errand, Fix, Remark, Reply, Retold, ToCaller, ToDispatcher,
+    decode, encode, words_of,
 };
 pub use extras::{Extras, Place, Run, Salt};
 pub use gap_expiry::{GapExpiry, Horizon};
@@ -69,6 +69,7 @@ pub fn check_parsers(bytes: &[u8]) {
     }
     check(bytes, take::<ToCaller>, encode);
     check(bytes, take::<ToDispatcher>, encode);
+    check(bytes, take::<Remark>, encode);
     check(bytes, take::<Enrolment>, encode);
     check(bytes, take::<Enrolled>, encode);
 }

@@ -7,6 +7,7 @@ mod aliases;
 mod blocks;
 mod calls;
 mod clocks;
+mod desks;
 mod devices;
 mod forgery;
 mod gap_times;

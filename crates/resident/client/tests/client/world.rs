@@ -88,6 +88,7 @@ pub struct World {
     pub deposits: BTreeMap<usize, Vec<Bytes>>,
     /// Apps get it whenever they start. The node names its first desk as the nearest.
     pub plan: Option<Arc<Plan>>,
+    pub desks: crate::desks::Desks,
     last_answer: Option<bool>,
     last_id: u64,
     boots: u64,
@@ -149,6 +150,7 @@ impl World {
             saves: true,
             deposits: BTreeMap::new(),
             plan: None,
+            desks: Default::default(),
             last_answer: None,
             last_id: 0,
             boots: 0,
@@ -284,7 +286,8 @@ impl World {
                 let to = desk.map(|desk| ResidentKey(desk.key).mailbox(desk.home));
                 return Some(ToApp::Desk { to, outlook: self.outlook });
             }
-            ToNode::Bulletin(_) | ToNode::Standby(_) => {}
+            ToNode::Bulletin(_) | ToNode::Untaken(_) => {}
+            ToNode::Calls(word) => return self.hear_desk(who, word),
             ToNode::Forgo(request) => self.forgone.push(request),
             ToNode::Reconsider => self.reconsidering.push(who),
             ToNode::Release(id) => drop(self.kept.remove(&id)),
@@ -364,6 +367,7 @@ impl World {
     /// Delivers everything in order, and whatever that brings about.
     pub fn flush(&mut self) {
         for round in 0.. {
+            self.sync_desks();
             if self.air.is_empty() {
                 return;
             }

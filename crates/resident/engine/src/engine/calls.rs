@@ -9,8 +9,7 @@ use harbor_region::NodeId;
 use super::Engine;
 use super::sending::pack;
 use crate::api::{
-    Call, Cause, Content, Conversation, Degrees, Label, Mark, Message, Party, Plot, Problem, Section, Stage,
-    State,
+    Call, Cause, Content, Conversation, Degrees, Label, Mark, Message, Plot, Problem, Section, Stage, State,
 };
 use crate::store::Known;
 use crate::{party, places};
@@ -126,7 +125,7 @@ impl Engine {
     fn open_call(&self) -> Result<Option<(Label, Call)>, Problem> {
         let calls = self.store.own_calls()?;
         let Some(first) = calls.first() else { return Ok(None) };
-        if !self.store.has_open_call()? {
+        if calls.len() >= harbor_client::MOST_WORDS || !self.store.has_open_call()? {
             return Ok(None);
         }
         Ok(self.store.label_of(first.id)?.zip(first.call.clone()))
@@ -159,18 +158,6 @@ impl Engine {
         let (now, (client, _)) = (self.now, self.resident()?);
         client.reply(now, call, label.into(), words)?;
         self.attend()
-    }
-
-    pub(super) fn cancel_reply(&mut self, id: i64, label: Label) -> Result<(), Problem> {
-        let Some(reply) = self.store.message(id)? else { return Ok(()) };
-        let caller = self.find(&reply.contact)?.key;
-        if party::of(&caller) == Party::Caller
-            && let Some(call) = self.store.latest_call_from(&caller)?
-        {
-            let (now, (client, _)) = (self.now, self.resident()?);
-            client.cancel_reply(now, call, label.into())?;
-        }
-        Ok(())
     }
 
     pub(super) fn attend(&mut self) -> Result<(), Problem> {

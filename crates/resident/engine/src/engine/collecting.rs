@@ -2,6 +2,7 @@
 //! a photo may take minutes, or wait its turn behind other residents'.
 
 use harbor_bundle::app::ToNode;
+use harbor_client::Client;
 
 use super::{Engine, Order};
 
@@ -21,12 +22,13 @@ impl Engine {
             self.held.collection = Collection::Asked;
             self.orders.push_back(Order::Send(ToNode::AskBacklog));
         }
-        self.held.collection == Collection::Done
+        let has_all_calls =
+            self.left_file_at.is_some() || self.client.as_ref().is_none_or(Client::has_all_calls);
+        self.held.collection == Collection::Done && has_all_calls
     }
 
     /// What the app leaves unanswered on purpose stays with the gateway, and so may what is behind it.
     pub(super) fn hear_backlog(&mut self, unanswered: u32, waiting: u32) {
-        // The client asks too.
         if self.held.collection != Collection::Asked {
             return;
         }

@@ -47,6 +47,7 @@ impl Engine {
 
     pub(super) fn show_calls(&mut self) -> Result<(), Problem> {
         self.shows_calls = true;
+        self.client.iter_mut().for_each(|client| client.set_shows_calls(true));
         self.release_held()
     }
 
@@ -79,7 +80,7 @@ impl Engine {
     fn must_hold(&self, packet: &ToApp) -> bool {
         let awaits_plan = self.held.awaits_plan_until.is_some();
         match packet {
-            ToApp::Desk { .. } => awaits_plan,
+            ToApp::Desk { .. } | ToApp::Calls(_) => awaits_plan,
             ToApp::Deliver(delivery) => {
                 let envelope = &delivery.envelope;
                 awaits_plan && harbor_client::is_about_calls(envelope)

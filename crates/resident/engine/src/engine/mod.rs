@@ -261,6 +261,9 @@ impl Engine {
             Traffic::Packet(ToApp::Deliver(delivery)) if !self.store.admit(delivery.envelope.kind) => {
                 self.left_file_at.get_or_insert(self.now);
             }
+            Traffic::Packet(ToApp::Calls(_)) if !self.store.admits_emergencies() => {
+                self.left_file_at.get_or_insert(self.now);
+            }
             Traffic::Packet(ToApp::Bulletin(Bulletin::PlanSerial(serial))) => self.hear_of_plan(serial),
             Traffic::Packet(ToApp::Bulletin(Bulletin::Plan { delta, newest })) => {
                 self.take_plan(&delta, newest)?
@@ -298,7 +301,7 @@ impl Engine {
     fn drive(&mut self) -> Result<(), Problem> {
         self.release_held()?;
         if let Some(client) = &mut self.client {
-            client.set_shows_calls(self.shows_calls);
+            client.set_shows_calls(self.shows_calls && self.store.admits_emergencies());
             client.drive(self.now)?;
             self.answer_offers()?;
         }

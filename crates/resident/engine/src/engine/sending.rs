@@ -111,8 +111,8 @@ impl Engine {
         let (label, now, (client, _)) = (self.store.label_of(id)?, self.now, self.resident()?);
         let label = label.ok_or_else(|| Problem::new(Cause::NotFound, "you have sent no such message"))?;
         client.cancel(now, label.into())?;
-        self.cancel_reply(id, label)?;
-        self.resident()?.0.drive(now)?;
+        client.cancel_reply(now, label.into())?;
+        client.drive(now)?;
         Ok(self.store.message(id)?)
     }
 

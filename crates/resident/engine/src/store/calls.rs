@@ -30,7 +30,7 @@ impl Store {
                 let id = self.put_own_call(&CallDraft { name, ..draft.clone() }, revisions)?;
                 let sql =
                     "UPDATE message SET at_ms = at_ms - ?2, written_at_ms = written_at_ms - ?2 WHERE id = ?1";
-                self.run(sql, (id, 1000 * i64::from(u32::try_from(age.as_secs()).unwrap_or(u32::MAX))))
+                self.run(sql, (id, ms_of(*age)))
             }
             CallEvent::Sealed { .. } => Ok(()),
             &CallEvent::Progress { id, state, desk } => self.advance_call(id, state, desk, revisions),
@@ -62,7 +62,7 @@ impl Store {
                 self.run(sql, (one_line(name), hex::encode(party::caller(*caller).0)))?;
                 self.name_caller(&party::caller(*caller), name)
             }
-            CallEvent::PassedOn { call } => {
+            CallEvent::MayBeElsewhere { call } => {
                 let Some((id, _)) = self.line_of(*call)? else { return Ok(()) };
                 revisions.take();
                 self.edit_call(id, |call| call.may_be_elsewhere = true)
@@ -108,7 +108,7 @@ impl Store {
                 let (line, state) =
                     label.map_or((Line::Notice, State::Colleagues), |id| (Line::Ours(id), State::Waiting));
                 let id = self.put(&caller, line, state, revisions.take())?;
-                self.fill_reply(id, words, None, label.is_none().then_some(*by))
+                self.fill_reply(id, words, None, by.filter(|_| label.is_none()))
             }
             CallEvent::ReplySaved { label } => self.advance(*label, State::Saved, None, revisions),
             CallEvent::ReplyExpired { label } => self.advance(*label, State::Expired, None, revisions),
@@ -187,8 +187,7 @@ impl Store {
         let id = self.put(&caller, Line::Notice, State::Received, revisions.take())?;
         self.fill(id, &shown.words, Some(shown.age))?;
         let sql = "UPDATE message SET call_id = ?, written_at_ms = at_ms - ? WHERE id = ?";
-        let age_ms = i64::try_from(shown.age.as_millis()).unwrap_or(i64::MAX).min(1000 * i64::from(u32::MAX));
-        self.run(sql, (shown.call.0.cast_signed(), age_ms, id))?;
+        self.run(sql, (shown.call.0.cast_signed(), ms_of(shown.age), id))?;
         let (gateway, gateway_position) = self.gateway(shown.gateway).unzip();
         let call = Call {
             stage: Stage::Shown,
@@ -326,4 +325,8 @@ impl From<Mark> for Stage {
 /// A caller chose it, and it stands in a row and a title.
 fn one_line(name: &str) -> String {
     name.replace(char::is_control, " ").trim().to_owned()
+}
+
+fn ms_of(age: Duration) -> i64 {
+    i64::try_from(age.as_millis()).unwrap_or(i64::MAX).min(1000 * i64::from(u32::MAX))
 }

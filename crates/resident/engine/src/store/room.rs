@@ -75,7 +75,7 @@ impl Need {
                 CallEvent::Progress { .. }
                 | CallEvent::ShownElsewhere { .. }
                 | CallEvent::Demoted { .. }
-                | CallEvent::PassedOn { .. }
+                | CallEvent::MayBeElsewhere { .. }
                 | CallEvent::ReplySaved { .. }
                 | CallEvent::ReplyDelivered { .. }
                 | CallEvent::ReplyExpired { .. }

@@ -23,7 +23,7 @@ fn a_close_follows_the_copy_that_a_colleague_saw_while_the_closers_gateway_was_d
     county.start_node(HILL);
     county.go(dev, HILL);
     county.run_s(6);
-    assert!(county.stage(dev, "help").is_some());
+    assert!(county.shown(dev, "help").is_some());
     county.stop(dev);
     county.start_node(HALL);
     county.run_s(10);
@@ -259,10 +259,30 @@ fn is_new_after_a_gateways_restore(is_copied_first: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the closed call is new")]
-fn known_issue_a_gateways_backup_makes_no_closed_call_new() {
+fn a_gateways_backup_makes_no_closed_call_new() {
     assert!(!is_new_after_a_gateways_restore(false));
     assert!(!is_new_after_a_gateways_restore(true), "the closed call is new");
+}
+
+#[test]
+fn one_that_a_backup_brings_back_while_the_mirror_is_down_is_closed_once_that_returns() {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    county.kill_node(HILL);
+    county.run_s(60);
+    county.call(ana, "help");
+    county.run_s(10);
+    let backup = county.copy_disk(HALL);
+    county.mark(maria, "help", Mark::Closed);
+    [maria, ana].into_iter().for_each(|who| county.stop(who));
+    county.kill_node(QUAY);
+    county.restore_node(HALL, backup);
+    county.start_node(HILL);
+    county.start(pat);
+    county.run_s(600);
+    assert_eq!(county.queue(pat, Section::New), [["help"]]);
+    county.start_node(QUAY);
+    county.run_s(60);
+    assert_eq!(county.standing(pat, "help"), by(Stage::Closed, "Maria"));
 }
 
 /// One call, among moves, outages, restores and new plans. Returns the listed dispatchers, and who closed it.
@@ -310,11 +330,7 @@ fn play(seed: u64) -> (County, Vec<usize>, Option<usize>) {
 
 #[test]
 fn a_seeded_call_ends_closed_at_every_desk_that_has_it_or_else_with_a_person() {
-    let number = |name, usual| std::env::var(name).map_or(usual, |text: String| text.parse().unwrap());
-    let first = number("HARBOR_FIRST_SEED", 0);
-    let once_failed = [171, 177, 227, 1168].into_iter().filter(|_| first == 0);
-    for seed in (first..first + number("HARBOR_SEEDS", 16)).chain(once_failed) {
-        println!("seed {seed}");
+    for seed in seeds(&[171, 177, 227, 1168]) {
         let (mut county, listed, closer) = play(seed);
         county.run_s(60);
         listed.iter().for_each(|&who| county.start(who));

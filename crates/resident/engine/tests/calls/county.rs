@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use harbor_applink::Gateway;
-use harbor_bundle::Instant;
 use harbor_bundle::app::{GatewayClock, Packet, ToApp};
+use harbor_bundle::{Instant, Mailbox};
+use harbor_calls::Marks;
 use harbor_engine::api::{
     Base64, Call, Command, Content, Conversation, Found, Label, Mark, Message, Problem, Section, Stage, State,
 };
@@ -176,6 +177,7 @@ impl County {
     /// Nodes get it at once, and apps from their nodes.
     pub fn publish(&mut self) {
         self.plan.serial += 1;
+        self.plan.follow([&*self.signed.0]);
         self.plan.follow_desks_of(&self.signed.0);
         let signed = self.operator.sign(&self.plan);
         self.signed = (Arc::new(Plan::open(&signed, &OperatorKey::new([7; 32]).id()).unwrap()), signed);
@@ -227,6 +229,16 @@ impl County {
     /// Restarts it with nothing on its disk.
     pub fn wipe_node(&mut self, node: usize) {
         self.restore_node(node, MemoryDisk::default());
+    }
+
+    /// All at once, so that no mirror gives anything back. The running apps attach again, but for the hall's.
+    pub fn wipe_nodes(&mut self) {
+        (0..self.nodes.len()).for_each(|node| self.wipe_node(node));
+        self.run_s(6);
+        let running = Vec::from_iter(
+            (0..self.apps.len()).filter(|&who| self.is_running(who) && self.apps[who].home != HALL),
+        );
+        running.into_iter().for_each(|who| self.start(who));
     }
 
     pub fn copy_disk(&mut self, node: usize) -> MemoryDisk {
@@ -297,21 +309,37 @@ impl County {
         self.apps[who].database.1.query_row(sql, [bytes], |row| row.get(0)).unwrap()
     }
 
-    /// Restarts the app without those records of a desk that 0.3.0 did not write, such as its calls' copies.
+    /// Restarts a desk's app with the records that 0.3.0 would have, which lack its calls' sealed copies.
     pub fn forget_what_is_new(&mut self, who: usize) {
-        self.stop(who);
-        let sql = "DELETE FROM record WHERE key >> 56 BETWEEN 24 AND 31 OR key = (12 << 56) + 3";
-        self.apps[who].database.1.execute(sql, []).unwrap();
-        self.open(who);
+        self.downgrade(who, 0);
     }
 
     /// Gives each of a desk's calls an id that its caller's nonce doesn't lead to, as 0.3.0 did.
     pub fn forget_what_is_new_and_the_ids(&mut self, who: usize) {
+        self.downgrade(who, 1);
+    }
+
+    fn downgrade(&mut self, who: usize, shift: i64) {
+        type Word = ([u8; 8], Option<(u64, (Mailbox, Vec<u8>), Marks)>);
         self.stop(who);
-        let sql =
-            "UPDATE record SET key = key + 1 WHERE key >> 56 = 10; UPDATE message SET call_id = call_id + 1";
-        self.apps[who].database.1.execute_batch(sql).unwrap();
-        self.forget_what_is_new(who);
+        let database = &self.apps[who].database.1;
+        let mut query = database.prepare("SELECT value FROM record WHERE key >> 56 = 21").unwrap();
+        for word in Vec::from_iter(query.query_map([], |row| row.get::<_, Vec<u8>>(0)).unwrap()) {
+            let (_, Some((id, caller, marks))): Word = postcard::from_bytes(&word.unwrap()).unwrap() else {
+                continue;
+            };
+            let record =
+                postcard::to_allocvec(&(Some(caller), false, None::<()>, marks, Vec::<()>::new())).unwrap();
+            database
+                .execute("INSERT INTO record VALUES ((10 << 56) + ?, ?)", (id.cast_signed() + shift, record))
+                .unwrap();
+        }
+        drop(query);
+        database
+            .execute("DELETE FROM record WHERE key >> 56 BETWEEN 20 AND 31 OR key = (12 << 56) + 3", [])
+            .unwrap();
+        database.execute("UPDATE message SET call_id = call_id + ?", [shift]).unwrap();
+        self.open(who);
     }
 
     /// As if its folder had been put back unnoticed, from before any call.
@@ -513,6 +541,11 @@ impl County {
         self.run_s(1);
     }
 
+    /// Stays at the desk for this long, and takes nothing.
+    pub fn sit(&mut self, who: usize, seconds: u64) {
+        (0..seconds).for_each(|_| self.touch(who));
+    }
+
     /// The conversation that has these words is in sight.
     pub fn read(&mut self, who: usize, words: &str) {
         let (contact, revision) =
@@ -542,6 +575,13 @@ impl County {
         Some(self.standing(who, words)?.0)
     }
 
+    /// All the texts of the conversation at a desk that has these words.
+    pub fn thread(&mut self, who: usize, words: &str) -> Vec<String> {
+        let contact = self.shown(who, words).unwrap().contact;
+        let lines: Vec<Message> = self.ask(who, Command::Messages { contact, before: None }).unwrap();
+        lines.into_iter().filter_map(|line| line.text).collect()
+    }
+
     pub fn own_lines(&mut self, who: usize) -> Vec<Message> {
         self.ask(who, Command::Messages { contact: DISPATCH.into(), before: None }).unwrap_or_default()
     }
@@ -566,4 +606,12 @@ impl County {
 
 pub fn by(stage: Stage, names: &str) -> Option<(Stage, String)> {
     Some((stage, names.into()))
+}
+
+/// The usual few, or those that `HARBOR_FIRST_SEED` and `HARBOR_SEEDS` ask for. Each is printed as it begins.
+pub fn seeds(once_failed: &[u64]) -> impl Iterator<Item = u64> {
+    let number = |name, usual| std::env::var(name).map_or(usual, |text: String| text.parse().unwrap());
+    let first = number("HARBOR_FIRST_SEED", 0);
+    let again = once_failed.iter().copied().filter(move |_| first == 0);
+    (first..first + number("HARBOR_SEEDS", 16)).chain(again).inspect(|seed| println!("seed {seed}"))
 }

@@ -12,4 +12,5 @@ mod shifts;
 mod standby;
 mod storms;
 mod upgrades;
+mod whole;
 mod words;

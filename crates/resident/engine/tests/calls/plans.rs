@@ -61,12 +61,17 @@ fn a_newcomer_opens_a_call_from_under_a_lost_operators_key_once_any_earlier_disp
 }
 
 #[test]
-#[should_panic(expected = "no desk can open the call")]
-fn known_issue_a_call_opens_although_the_operators_key_and_every_dispatcher_are_gone() {
+fn one_from_before_a_lost_key_and_all_new_dispatchers_opens_only_once_its_caller_has_sealed_it_anew() {
     let (mut county, [maria, dev, pat, tom]) = saved_under_a_lost_key();
+    let ana = county.apps.iter().position(|app| app.name == "Ana").unwrap();
     [maria, dev, pat].into_iter().for_each(|who| county.revoke(who));
     county.run_s(3600);
-    assert_eq!(county.stage(tom, "help"), Some(Stage::Shown), "no desk can open the call");
+    county.open(ana);
+    assert_eq!(county.stage(tom, "help"), None);
+    assert!(matches!(county.stage(ana, "help"), Some(Stage::Saved | Stage::NobodyYet)));
+    county.start(ana);
+    county.run_s(10);
+    assert_eq!([tom, ana].map(|who| county.stage(who, "help")), [Some(Stage::Shown); 2]);
 }
 
 #[test]
@@ -122,13 +127,13 @@ fn words_join_their_call_after_a_revocation() {
 #[test]
 fn a_returning_dispatcher_hears_the_mark_of_one_who_was_listed_meanwhile() {
     let (mut county, [maria, dev, pat, ana]) = County::staffed();
+    county.call(ana, "help");
     [maria, dev, pat].into_iter().for_each(|who| county.stop(who));
     let tom = county.settle("Tom", HILL);
     county.list(tom);
     county.publish();
     county.start(tom);
-    county.call(ana, "help");
-    county.run_s(5);
+    county.run_s(65);
     county.mark(tom, "help", Mark::Taken);
     county.run_s(215);
     county.start(maria);

@@ -144,9 +144,7 @@ impl Shift {
 
 #[test]
 fn no_call_is_left_with_nobody_and_all_come_to_see_the_same() {
-    let seeds = std::env::var("HARBOR_SEEDS").map_or(12, |count| count.parse().unwrap());
-    for seed in 0..seeds {
-        println!("seed {seed}");
+    for seed in seeds(&[]) {
         let mut shift = Shift::new(seed);
         (0..STEPS).for_each(|number| shift.step(number));
         shift.check_that_no_call_is_with_nobody();

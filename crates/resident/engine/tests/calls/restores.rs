@@ -258,6 +258,25 @@ fn a_restored_caller_awaits_no_reply_that_her_lost_device_had() {
     county.reply(maria, "help", "second");
     county.reply(dev, "help", "third");
     county.run_s(4 * 86_400);
-    assert_eq!(county.replies(ana), ["second", "third"]);
-    assert!(county.own_lines(ana).iter().any(|line| line.state == State::Elsewhere));
+    assert_eq!(county.replies(ana), ["first", "second", "third"]);
+    assert!(county.own_lines(ana).iter().all(|line| line.text.is_some()));
+}
+
+#[test]
+fn a_restored_dispatcher_and_her_caller_get_back_every_reply_in_order() {
+    let (mut county, [maria, dev, _, ana]) = County::staffed();
+    let backups = [maria, ana].map(|who| (who, county.back_up(who)));
+    county.call(ana, "help");
+    for (who, words) in [(maria, "stay"), (dev, "leave"), (maria, "run")] {
+        county.reply(who, "help", words);
+    }
+    county.stop(dev);
+    for (who, backup) in backups {
+        county.restore(who, backup);
+        county.start(who);
+        county.run_s(5);
+    }
+    assert_eq!(county.thread(maria, "help"), ["help", "stay", "leave", "run"]);
+    assert_eq!(county.replies(ana), ["stay", "leave", "run"]);
+    assert_eq!(county.own_lines(ana)[2].author.as_deref(), Some("Dev"));
 }

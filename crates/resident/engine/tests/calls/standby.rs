@@ -20,7 +20,7 @@ fn it_goes_on_when_its_desk_has_died_and_its_callers_app_is_closed() {
     for apart_s in [0, 1, 10, 100] {
         let (mut county, [maria, dev, pat]) = seen();
         county.stop(maria);
-        county.run_s(apart_s);
+        county.sit(dev, apart_s);
         assert!(county.log(pat).is_empty(), "a colleague still has it");
         county.stop(dev);
         county.run_s(62);
@@ -110,14 +110,32 @@ fn its_callers_gateway_sends_on_none_that_a_person_has_had_whether_or_not_she_ha
 }
 
 #[test]
-#[should_panic(expected = "no other desk has the call")]
-fn known_issue_a_call_goes_on_while_its_callers_and_its_desks_gateway_and_apps_are_all_down() {
+fn a_call_goes_on_while_its_callers_and_its_desks_gateway_and_apps_are_all_down() {
     let (mut county, [maria, pat, ana]) = two_desks();
     county.call(ana, "help");
     county.kill_node(HALL);
     [maria, ana].into_iter().for_each(|who| county.stop(who));
     county.run_s(3600);
     assert_eq!(county.queue(pat, Section::New), [["help"]], "no other desk has the call");
+}
+
+#[test]
+fn it_waits_while_every_copy_is_down_and_goes_on_from_whichever_is_back_first() {
+    for back in [HALL, QUAY] {
+        let (mut county, [maria, pat, ana]) = two_desks();
+        county.kill_node(HILL);
+        county.run_s(60);
+        county.call(ana, "help");
+        [HALL, QUAY].into_iter().for_each(|node| county.kill_node(node));
+        [maria, ana].into_iter().for_each(|who| county.stop(who));
+        county.start_node(HILL);
+        county.start(pat);
+        county.run_s(600);
+        assert!(county.log(pat).is_empty());
+        county.start_node(back);
+        county.run_s(300);
+        assert_eq!(county.queue(pat, Section::New), [["help"]], "{back}");
+    }
 }
 
 #[test]
@@ -136,16 +154,16 @@ fn it_goes_on_from_the_gateway_that_its_dispatcher_had_moved_to() {
 fn a_restart_of_a_desks_app_or_gateway_sends_nothing_on() {
     let (mut county, [maria, dev, pat]) = seen();
     county.stop(dev);
-    county.run_s(100);
+    county.sit(maria, 100);
     county.stop(maria);
     county.run_s(10);
     county.start(maria);
-    county.run_s(100);
+    county.sit(maria, 100);
     county.kill_node(HALL);
     county.start_node(HALL);
     county.run_s(40);
     county.start(maria);
-    county.run_s(600);
+    county.sit(maria, 600);
     assert!(county.log(pat).is_empty());
 }
 

@@ -213,11 +213,7 @@ impl Day {
 
 #[test]
 fn no_call_rests_on_one_device_and_nobody_is_told_what_is_false() {
-    let number = |name, usual| std::env::var(name).map_or(usual, |text: String| text.parse().unwrap());
-    let first = number("HARBOR_FIRST_SEED", 0);
-    let once_failed = [60, 254, 613].into_iter().filter(|_| first == 0);
-    for seed in (first..first + number("HARBOR_SEEDS", 16)).chain(once_failed) {
-        println!("seed {seed}");
+    for seed in seeds(&[60, 254, 613]) {
         let mut day = Day::new(seed);
         for number in 0..STEPS {
             day.step(number);

@@ -16,7 +16,7 @@ fn a_desk_that_was_passing_one_on_keeps_working() {
     county.run_s(65);
     county.stop(ana);
     county.forget_what_is_new(maria);
-    county.wipe_node(HALL);
+    county.wipe_nodes();
     [maria, pat].into_iter().for_each(|who| county.start(who));
     county.run_s(20);
     assert_eq!(county.engine(maria).status().failure, None);
@@ -34,7 +34,7 @@ fn one_goes_on_when_its_desk_stops_or_its_holder_is_revoked() {
         is_taken.then(|| county.mark(maria, "help", Mark::Taken));
         county.stop(ana);
         county.forget_what_is_new(maria);
-        county.wipe_node(HALL);
+        county.wipe_nodes();
         county.start(maria);
         county.run_s(10);
         let here = county.shown(maria, "help").unwrap();
@@ -60,7 +60,7 @@ fn a_restored_dispatcher_and_a_new_one_get_it_from_a_colleague() {
     county.stop(ana);
     county.restore(maria, backup);
     county.forget_what_is_new(dev);
-    county.wipe_node(HALL);
+    county.wipe_nodes();
     let tom = county.settle("Tom", HALL);
     county.list(tom);
     county.publish();
@@ -72,8 +72,8 @@ fn a_restored_dispatcher_and_a_new_one_get_it_from_a_colleague() {
     );
 }
 
-/// Ana's node still repeats the call, as her app was closed before the answer came.
-fn is_new_at_the_next_desk_after_its_close(has_desk_run: bool) -> bool {
+/// Ana hands the call in again, as her app was closed before the answer came.
+fn closed_unheard(has_desk_run: bool) -> (County, [usize; 2]) {
     let (mut county, [maria, pat, ana]) = two_desks();
     county.run_s(30);
     county.leave(ana);
@@ -83,26 +83,29 @@ fn is_new_at_the_next_desk_after_its_close(has_desk_run: bool) -> bool {
     county.run_s(1);
     county.mark(maria, "help", Mark::Closed);
     county.forget_what_is_new(maria);
-    // So that no repeat comes while she is there.
-    county.kill_node(QUAY);
-    county.wipe_node(HALL);
+    county.wipe_nodes();
     has_desk_run.then(|| county.start(maria));
     county.run_s(10);
     county.stop(maria);
-    county.start_node(QUAY);
+    county.go(ana, QUAY);
+    county.stop(ana);
     county.run_s(3600);
-    !county.queue(pat, Section::New).is_empty()
+    (county, [maria, pat])
 }
 
 #[test]
 fn one_that_was_closed_unheard_is_new_nowhere_once_its_desk_has_run() {
-    assert!(!is_new_at_the_next_desk_after_its_close(true));
+    let (mut county, [_, pat]) = closed_unheard(true);
+    assert!(county.queue(pat, Section::New).is_empty());
 }
 
 #[test]
-#[should_panic(expected = "the closed call is new")]
-fn known_issue_a_call_that_was_closed_before_the_upgrade_is_new_nowhere_while_its_desk_stays_off() {
-    assert!(!is_new_at_the_next_desk_after_its_close(false), "the closed call is new");
+fn one_whose_close_is_only_on_a_device_that_is_off_is_new_until_that_runs() {
+    let (mut county, [maria, pat]) = closed_unheard(false);
+    assert_eq!(county.queue(pat, Section::New), [["help"]]);
+    county.start(maria);
+    county.run_s(5);
+    assert_eq!(county.standing(pat, "help"), by(Stage::Closed, "Maria"));
 }
 
 /// Maria has marked Ana's call under 0.3.0. Ana has restored a backup from before it, and her app is closed.
@@ -114,7 +117,7 @@ fn with_a_restored_caller(mark: Option<Mark>) -> (County, [usize; 3]) {
     mark.into_iter().for_each(|mark| county.mark(maria, "help", mark));
     county.stop(ana);
     county.forget_what_is_new(maria);
-    county.wipe_node(HALL);
+    county.wipe_nodes();
     county.start(maria);
     county.run_s(10);
     county.restore(ana, backup);
@@ -162,7 +165,7 @@ fn a_call_that_waited_in_a_backup_from_before_the_upgrade_comes_back_as_its_own_
         county.mark(maria, "help", Mark::Taken);
         county.stop(ana);
         county.forget_what_is_new_and_the_ids(maria);
-        county.wipe_node(HALL);
+        county.wipe_nodes();
         county.start(maria);
         county.run_s(10);
         county.restore(ana, backup);

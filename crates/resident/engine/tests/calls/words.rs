@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_engine::api::{Cause, Command, Conversation, Mark, Message, Section, Stage, State};
+use harbor_engine::api::{Cause, Command, Conversation, Label, Mark, Message, Section, Stage, State};
 
 use crate::county::*;
 
@@ -252,4 +252,19 @@ fn later_words_stay_unread_and_first_in_their_holders_list_until_she_opens_them(
     assert_eq!(county.stage(ana, "He has stopped breathing"), Some(Stage::Shown));
     county.read(maria, "He fell");
     assert_eq!(county.standing(ana, "He has stopped breathing"), by(Stage::Taken, "Maria"));
+}
+
+#[test]
+fn words_of_one_second_keep_their_order_for_a_colleague_who_gets_them_together() {
+    let (mut county, [_, dev, _, ana]) = County::staffed();
+    county.stop(dev);
+    let all = Vec::from_iter((0..8).map(|number| number.to_string()));
+    for words in all.clone() {
+        let call = Command::Call { label: Label::random(), words, with_name: true, position: None };
+        county.ask::<Message>(ana, call).unwrap();
+        county.run(Duration::from_millis(20));
+    }
+    county.run_s(5);
+    county.start(dev);
+    assert_eq!((county.thread(dev, "0"), county.queue(dev, Section::New).concat()), (all.clone(), all));
 }

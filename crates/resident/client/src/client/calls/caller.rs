@@ -54,7 +54,11 @@ impl<S: Storage> Client<S> {
             desk: None,
             mark_stamp: 0,
             replies: Vec::new(),
-            pursuit: Pursuit { nonce: Some(self.draw_nonce()), origin: self.origin(), ..Pursuit::default() },
+            pursuit: Pursuit {
+                nonce: Some(self.draw_nonce(now)),
+                origin: self.origin(),
+                ..Pursuit::default()
+            },
         };
         self.add_call(call);
         self.tell(CallEvent::Queued { draft, at: now });
@@ -128,7 +132,6 @@ impl<S: Storage> Client<S> {
             },
         );
         self.spare_letters(missed);
-        self.calls.was_long_away |= missed >= Draft::DEFAULT_LIFETIME;
     }
 
     /// One that was waiting in a backup may have been sent, and even closed, since. So may one that was shown.
@@ -206,10 +209,13 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn advance(&mut self, now: Instant, call: &mut OwnCall, state: CallState) {
-        let was_on_its_way = call.on_its_way().is_some();
+        // It may have expired only by wall clocks, so nodes keep it until they have counted its lifetime.
+        let is_unanswered =
+            |call: &OwnCall| call.on_its_way().is_some() || call.state == Some(CallState::Expired);
+        let was_unanswered = is_unanswered(call);
         (call.state, call.since) = (Some(state), now);
         Self::plan_reminder(now, call);
-        if was_on_its_way && call.on_its_way().is_none() {
+        if was_unanswered && !is_unanswered(call) {
             self.release_call(call);
         }
         self.tell(CallEvent::Progress { id: call.draft.id, state, desk: call.desk });

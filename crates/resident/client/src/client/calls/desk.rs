@@ -1,19 +1,19 @@
-//! A call's way in at a desk: open it with nothing but the dispatchers' secret, show it once, and answer.
+//! A call's way in at a desk: open it with nothing but the dispatchers' secret, join it to the table, and answer.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use harbor_bundle::app::Delivery;
 use harbor_bundle::{Call, Envelope, Instant, Kind, Lifetime, Mailbox};
+use harbor_calls::{Marks, Name, Word};
 
-use super::dispatchers::Audience;
 use super::sealing::{NONCES, unseal};
-use super::unseen::tried_by;
-use super::{Arrived, CALL, Client, Stop, TO_CALLER};
+use super::table::{Cause, Shown, name_of};
+use super::{CALL, Client, Stop, TO_CALLER, earlier_by};
 use crate::seal::{Key, Secret, Ticket};
-use crate::state::{CallCopy, Caller, DeskCall, Table};
-use crate::wire::{self, CallHeader, CallText, ReturnAddress, ToCaller, ToDispatcher};
-use crate::{CallEvent, CallId, Discard, Error, Mark, Purpose, ShownCall, Storage};
+use crate::state::{Caller, Doubted, Table};
+use crate::wire::{self, CallHeader, CallText, Remark, ReturnAddress, ToCaller, Written};
+use crate::{CallId, Discard, Error, Mark, MessageId, Purpose, Storage};
 
 /// Of calls and of callers' mailboxes together: ten times what the largest region could bring.
 const MOST_ROWS: usize = 1 << 21;
@@ -29,12 +29,12 @@ const AGE_ERROR: Duration = Duration::from_secs(5);
 /// Where calls are late the air is full, so even their answers wait this long to share frames.
 const COMPANY_TIME: Duration = Duration::from_secs(12);
 
-/// An authentic call.
+/// Time for a gateway to hear over IP that another desk has dealt with a word, which then sounds no alarm here.
+const DOUBT_TIME: Duration = Duration::from_millis(500);
+
+/// An authentic word.
 pub(super) struct Opened {
     pub id: CallId,
-    /// Its id under the other release. It may be the same.
-    pub other: CallId,
-    pub whole: Bytes,
     pub role: usize,
     pub secret: Secret,
     pub mailbox: Mailbox,
@@ -44,14 +44,6 @@ pub(super) struct Opened {
     /// Its caller's number, if a dispatcher has sealed it in their place. Its ticket then means nothing.
     pub retold_caller: Option<u64>,
     pub text: CallText,
-}
-
-/// How a call came to this dispatcher.
-#[derive(Clone, Copy)]
-pub(super) struct Way {
-    pub age: Duration,
-    pub is_spread: bool,
-    pub may_be_elsewhere: bool,
 }
 
 fn row_of(Mailbox { home, hint }: Mailbox) -> u64 {
@@ -65,62 +57,99 @@ impl<S: Storage> Client<S> {
         delivery: &Delivery,
         call: &Call,
     ) -> Result<(), Stop> {
-        let opened = self.open_call(now, delivery, &call.sealed)?;
-        let (id, tried) = (opened.id, tried_by(call));
-        let has_others = self.desks().iter().any(|desk| !self.is_colleague(desk));
-        // Our plan may be older than that of the node which sent it on.
-        let is_far =
-            |&place: &u8| self.desks().get(usize::from(place)).is_none_or(|desk| !self.is_colleague(desk));
-        let is_spread = tried.iter().any(is_far);
-        // A node sends on a call that has waited long anywhere, or at all for a dispatcher who was away.
-        let is_late = delivery.age + AGE_ERROR >= Call::UNANSWERED.min(self.link.attached_for(now));
-        let way = Way { age: delivery.age, is_spread, may_be_elsewhere: is_spread || has_others && is_late };
-        let (answer, is_new) = self.show_call(now, &opened, way)?;
-        self.answer_call(delivery, &opened, &answer);
-        // Nodes keep a copy for each dispatcher whom they have tried, and try others while this one is away.
-        let has_waited = delivery.age > self.link.attached_for(now);
-        if !is_spread && has_others && (has_waited || !tried.is_empty()) {
-            self.announce_marks(now, id)?;
+        if !delivery.envelope.is_within_limits() {
+            return Err(Discard::Malformed.into());
         }
-        let record = self.shown_call(id)?;
-        if is_new {
-            let copy = self.records.get(Table::CallCopy, id.0)?;
-            self.share_call(now, (Audience::Colleagues, Kind::Emergency), &record, &copy);
-            self.tell_if_holder(now, id, opened.text.follows)?;
-        } else {
-            self.send_marks_to_caller(now, id, &record);
-            if self.mark_of(&record.marks) == Mark::New && !self.calls.chores.contains_key(&id) {
-                self.tell_dispatchers(now, Audience::Colleagues, Kind::Emergency, &ToDispatcher::Unseen(id));
-            }
+        let opened = self.open_call(&call.sealed)?;
+        super::await_model(opened.text.words.packed())?;
+        let (word, sent) = (name_of(opened.id), earlier_by(now, delivery.age));
+        let (name, shown) = (self.call_for(word, opened.text.follows)?, self.shown_word(word)?);
+        if shown.is_none() && self.calls.desk_rows >= MOST_ROWS {
+            return Err(Discard::OverLimit.into());
         }
-        let keeps = ToDispatcher::Keeps { call: id, other: opened.other, tried: tried.clone() };
-        self.tell_dispatchers(now, Audience::Among(&tried), Kind::Emergency, &keeps);
-        if is_spread {
-            self.spread(now, id, is_new, &keeps)?;
-        }
-        let is_own = self.calls.own.values().filter_map(|own| own.sealed.as_ref()).any(|own| own.call == id);
-        Ok(match is_own && is_new && self.mark_of(&record.marks) == Mark::New {
-            true => self.hand_over(now, id, &tried),
-            false => self.await_person(now, id, tried),
-        }?)
-    }
-
-    pub(super) fn answer_call(&mut self, delivery: &Delivery, opened: &Opened, answer: &ToCaller) {
+        let is_dated = matches!(opened.text.written, Written::Whole(_));
+        let age = (shown.is_none() && !is_dated).then_some(delivery.age);
+        let mut part = self.part_with(now, opened.id, call.sealed.clone(), age);
+        let tried = self.desks().iter().enumerate().filter(|&(place, _)| call.has_tried(place));
+        tried.for_each(|(_, desk)| part.note_tried(desk.home));
         let kind = if delivery.urgent { Kind::UrgentReceipt } else { Kind::Receipt };
-        let envelope = self.seal_to_caller(opened.id, (opened.mailbox, &opened.secret), kind, answer);
-        // The caller has been waiting since the call, so the answer is overdue by that time.
-        self.post_aged(envelope, opened.text.gateway, delivery.age.min(Call::ANSWER_OVERDUE - COMPANY_TIME));
+        if shown.is_none() {
+            self.note_arrival(now, &opened, (delivery.age, kind), &mut part);
+        }
+        self.join(now, name, &part, Cause::Delivery(word, sent, kind))?;
+        // Any other is answered as it is shown.
+        if let Some(shown) = shown {
+            let (_, answer) = self.identify_caller(&opened)?;
+            self.answer_call(&opened, &answer, kind, delivery.age);
+            self.send_marks_to_caller(now, &shown);
+        }
+        Ok(())
     }
 
-    pub(super) fn open_call(
+    /// The part of a call that is one sealing of this word, with its age if that is worth saying.
+    pub(super) fn part_with(
         &self,
         now: Instant,
-        delivery: &Delivery,
-        whole: &[u8],
-    ) -> Result<Opened, Discard> {
+        id: CallId,
+        sealed: Bytes,
+        age: Option<Duration>,
+    ) -> harbor_calls::Call {
+        let age_s = age.map(|age| age.as_secs().try_into().unwrap_or(u32::MAX));
+        let unix_s = age_s.map(|age_s| self.reckoned_s(now).saturating_sub(age_s));
+        harbor_calls::Call::of_word(name_of(id), Word { sealed: [sealed].into(), unix_s, ..Word::default() })
+    }
+
+    /// Adds what follows from a word's first coming here.
+    fn note_arrival(
+        &mut self,
+        now: Instant,
+        opened: &Opened,
+        (age, answer): (Duration, Kind),
+        part: &mut harbor_calls::Call,
+    ) {
+        let (word, here) = (name_of(opened.id), self.own_desk());
+        let has_been_elsewhere = part.stops.keys().any(|stop| stop.desk != here);
+        // A node sends on a call that has waited long anywhere, or at all for a dispatcher who was away.
+        let is_late = age + AGE_ERROR >= Call::UNANSWERED.min(self.link.attached_for(now));
+        if is_late && !has_been_elsewhere && self.desks().iter().any(|desk| desk.home != here) {
+            part.replies.extend(self.seal_remark(&Remark::Late));
+        }
+        let is_from_afar = has_been_elsewhere && (age >= Call::UNANSWERED || opened.text.follows.is_some());
+        if is_from_afar || !self.calls.sync.is_even {
+            let doubted =
+                Doubted { sent: earlier_by(now, age), answer, until: now + DOUBT_TIME, is_from_afar };
+            self.calls.sync.doubted.entry(word).or_insert(doubted);
+        }
+        if self.is_own_call(opened.id) {
+            // A dispatcher who calls needs somebody else, just as if she had put it back.
+            let mut marks = Marks::default();
+            marks.set(self.initials(), Mark::New, 0);
+            part.join(&self.signed(word, marks));
+        } else {
+            part.shown_at.insert(here);
+        }
+    }
+
+    pub(super) fn is_own_call(&self, id: CallId) -> bool {
+        self.calls.own.values().any(|own| own.is_known_as(id))
+    }
+
+    pub(super) fn answer_call(&mut self, opened: &Opened, answer: &ToCaller, kind: Kind, age: Duration) {
+        let envelope = self.seal_to_caller(opened.id, (opened.mailbox, &opened.secret), kind, answer);
+        // The caller has been waiting since the call, so the answer is overdue by that time.
+        self.post_aged(envelope, opened.text.gateway, age.min(Call::ANSWER_OVERDUE - COMPANY_TIME));
+    }
+
+    /// A word of the table, if any of its sealings is truly that word and can be read here.
+    pub(super) fn open_word(&self, name: Name, word: &Word) -> Option<Opened> {
+        let mut opened = word.sealed.iter().filter_map(|sealed| self.open_call(sealed).ok());
+        opened.find(|it| name_of(it.id) == name && super::await_model(it.text.words.packed()).is_ok())
+    }
+
+    pub(super) fn open_call(&self, whole: &[u8]) -> Result<Opened, Discard> {
         let mut sealed = whole;
         let header = CallHeader::take_call(&mut sealed)?;
-        let arrived = Arrived::new(now, delivery, whole, sealed)?;
+        let clear = &whole[..whole.len() - sealed.len()];
         for (index, role) in self.calls.roles.iter().enumerate() {
             if let Some(opened) = self.open_retold((index, role), whole)? {
                 return Ok(opened);
@@ -130,7 +159,7 @@ impl<S: Storage> Client<S> {
                 CallHeader::Keyed(public) => role.hear(public).ok_or(Discard::Unopened)?,
                 _ => return Err(Discard::Malformed),
             };
-            let Some((plain, form)) = unseal(&Key::derive(&secret, CALL), arrived.header, sealed) else {
+            let Some((plain, form)) = unseal(&Key::derive(&secret, CALL), clear, sealed) else {
                 continue;
             };
             let mut rest = &plain[..];
@@ -142,41 +171,18 @@ impl<S: Storage> Client<S> {
                 (mailbox, ticket, Some(may_grant))
             };
             let text = CallText::decode(rest, form)?;
-            let (id, whole) = (CallId::of(mailbox, &text, sealed), Bytes::copy_from_slice(whole));
-            // An earlier release may have shown it here, by its tag.
+            // 0.3.0 may have shown it here, by its tag.
             let by_tag = CallId::starting(sealed);
-            let (id, other) =
-                if !self.is_shown(id) && self.is_shown(by_tag) { (by_tag, id) } else { (id, by_tag) };
-            return Ok(Opened {
-                id,
-                other,
-                whole,
-                role: index,
-                secret,
-                mailbox,
-                ticket,
-                keyed,
-                retold_caller: None,
-                text,
-            });
+            let is_by_tag = matches!(self.shown_word(name_of(by_tag)), Ok(Some(_)));
+            let id = if is_by_tag { by_tag } else { CallId::of(mailbox, &text, sealed) };
+            return Ok(Opened { id, role: index, secret, mailbox, ticket, keyed, retold_caller: None, text });
         }
         Err(Discard::Unopened)
     }
 
-    pub(super) fn is_shown(&self, id: CallId) -> bool {
-        matches!(self.stored_desk_call(id), Ok(Some(it)) if it.caller.is_some())
-    }
-
-    /// Returns the answer that it is owed, and whether it is new here.
-    pub(super) fn show_call(
-        &mut self,
-        now: Instant,
-        opened: &Opened,
-        way: Way,
-    ) -> Result<(ToCaller, bool), Stop> {
-        let &Opened { id, role, ref secret, mailbox, ticket, keyed, ref text, .. } = opened;
-        super::await_model(text.words.packed())?;
-        let mut record = self.desk_call(id)?;
+    /// Her name, unless that has yet to come, and the answer that she is owed.
+    pub(super) fn identify_caller(&mut self, opened: &Opened) -> Result<(Option<String>, ToCaller), Error> {
+        let &Opened { role, ref secret, mailbox, ticket, keyed, ref text, .. } = opened;
         // A call with a key has all that there is to know of its caller.
         let mut name = text.name.clone().or(keyed.map(|_| String::new()));
         let is_theirs = opened.retold_caller.is_none()
@@ -192,70 +198,14 @@ impl<S: Storage> Client<S> {
             _ if name.is_none() => ToCaller::ShownUnnamed,
             _ => ToCaller::Shown,
         };
-        self.note_for_gateway(id);
-        self.note_other_id(id, opened.other, &mut record)?;
-        let was_shown = record.caller.replace((mailbox, secret.clone())).is_some();
-        if was_shown && self.records.find::<CallCopy>(Table::CallCopy, id.0)?.is_some() {
-            return Ok((answer, false));
-        }
-        let gateway = text.gateway.unwrap_or(mailbox.home);
-        let caller = opened
-            .retold_caller
-            .map_or_else(|| self.number_caller(opened, name.as_deref() == Some("")), Ok)?;
-        let copy = CallCopy {
-            sealed: opened.whole.clone(),
-            sent: Instant::ZERO + (now - Instant::ZERO).saturating_sub(way.age),
-            caller,
-            may_be_elsewhere: way.may_be_elsewhere,
-            unplaced: self.node(gateway).is_none().then_some((gateway, text.position)),
-            passed: None,
-        };
-        self.records.put(Table::CallCopy, id.0, &copy);
-        self.note_call_of(mailbox, id)?;
-        // An earlier release showed it, and kept no copy.
-        if was_shown {
-            return Ok((answer, false));
-        }
-        self.tell(CallEvent::Shown(Box::new(ShownCall {
-            call: id,
-            follows: text.follows,
-            caller,
-            name: name.filter(|name| !name.is_empty()),
-            position: text.position.and_then(|fix| fix.spot(self.origin(), self.node(gateway))),
-            gateway,
-            words: text.words.clone(),
-            // A date that is yet to come is from a clock that was fast.
-            age: Some(text.written.age(self.true_time(now), way.age))
-                .filter(|age| !age.is_zero())
-                .unwrap_or(way.age),
-            is_walk_up: text.is_walk_up,
-            may_be_elsewhere: way.may_be_elsewhere || record.is_spread,
-        })));
-        if let Some(desk) = record.elsewhere {
-            self.tell(CallEvent::Elsewhere { call: id, desk });
-        }
-        if !record.marks.is_empty() {
-            self.tell_marks(id, &record);
-        }
-        record.is_spread |= way.is_spread;
-        self.records.put(Table::DeskCall, id.0, &record);
-        Ok((answer, true))
+        Ok((name, answer))
     }
 
-    /// Words that follow a call belong with it, under whichever key they come. Any other call without a name stands
-    /// apart from those that have one.
-    fn number_caller(&self, opened: &Opened, is_nameless: bool) -> Result<u64, Error> {
-        if let Some(first) = opened.text.follows
-            && let Some(DeskCall { caller: Some((mailbox, _)), .. }) = self.stored_desk_call(first)?
-            && mailbox == opened.mailbox
-        {
-            let copy: Option<CallCopy> = self.records.find(Table::CallCopy, first.0)?;
-            return Ok(copy.map_or(opened.ticket.number(), |copy| copy.caller));
-        }
-        Ok(if is_nameless {
-            self.nameless_number(opened.role, opened.ticket)
-        } else {
-            opened.ticket.number()
+    /// A call without a name stands apart from those that have one.
+    pub(super) fn number_caller(&self, opened: &Opened, is_nameless: bool) -> u64 {
+        opened.retold_caller.unwrap_or_else(|| match is_nameless {
+            true => self.nameless_number(opened.role, opened.ticket),
+            false => opened.ticket.number(),
         })
     }
 
@@ -263,19 +213,25 @@ impl<S: Storage> Client<S> {
         NAMELESS | Ticket(self.calls.roles[role].grant(ticket).secret().tag(b"nameless", &[])).number()
     }
 
-    /// Whether these are one caller's two numbers, with her name and without.
-    pub(super) fn are_one_caller(&self, one: u64, other: u64) -> bool {
-        let [_, _, named @ ..] = one.min(other).to_be_bytes();
-        (0..self.calls.roles.len()).any(|role| self.nameless_number(role, Ticket(named)) == one.max(other))
+    /// She has two numbers, with her name and without.
+    pub(super) fn are_one_caller(&self, one: &Shown, other: &Shown) -> bool {
+        let (low, high) = (one.caller.min(other.caller), one.caller.max(other.caller));
+        let [_, _, named @ ..] = low.to_be_bytes();
+        let is_nameless = |role| self.nameless_number(role, Ticket(named)) == high;
+        one.mailbox == other.mailbox && (low == high || (0..self.calls.roles.len()).any(is_nameless))
     }
 
     /// The latest from this mailbox, oldest first.
-    pub(super) fn calls_of(&self, mailbox: Mailbox) -> Result<Vec<CallId>, Error> {
-        self.records.get_or_default(Table::CallsOf, row_of(mailbox))
+    pub(super) fn words_from(&self, mailbox: Mailbox) -> Result<Vec<Shown>, Error> {
+        let ids: Vec<CallId> = self.records.get_or_default(Table::CallsOf, row_of(mailbox))?;
+        let words = ids.into_iter().filter_map(|id| self.shown_word(name_of(id)).transpose());
+        let mut words: Vec<Shown> = words.collect::<Result<_, _>>()?;
+        words.sort_by_key(|word| word.sent);
+        Ok(words)
     }
 
     pub(super) fn note_call_of(&mut self, mailbox: Mailbox, id: CallId) -> Result<(), Error> {
-        let mut calls = self.calls_of(mailbox)?;
+        let mut calls: Vec<CallId> = self.records.get_or_default(Table::CallsOf, row_of(mailbox))?;
         calls.push(id);
         self.records.put(
             Table::CallsOf,
@@ -283,19 +239,6 @@ impl<S: Storage> Client<S> {
             &&calls[calls.len().saturating_sub(MOST_RECALLED)..],
         );
         Ok(())
-    }
-
-    /// A call that is not known yet takes a row, once it is stored.
-    pub(super) fn desk_call(&mut self, id: CallId) -> Result<DeskCall, Stop> {
-        match self.stored_desk_call(id)? {
-            Some(record) => Ok(record),
-            None if id.0 >> 56 == 0 && self.take_desk_row() => Ok(DeskCall::default()),
-            None => Err(Discard::OverLimit.into()),
-        }
-    }
-
-    pub(super) fn stored_desk_call(&self, id: CallId) -> Result<Option<DeskCall>, Error> {
-        if id.0 >> 56 == 0 { self.records.find(Table::DeskCall, id.0) } else { Ok(None) }
     }
 
     fn take_desk_row(&mut self) -> bool {
@@ -336,7 +279,23 @@ impl<S: Storage> Client<S> {
         Ok(true)
     }
 
-    pub(super) fn seal_to_caller(
+    /// Sends a letter about this word, as a text if it is too long for its kind. Returns its row.
+    pub(super) fn write_to_caller(
+        &mut self,
+        now: Instant,
+        about: &Shown,
+        kind: Kind,
+        word: &ToCaller,
+        label: Option<MessageId>,
+    ) -> u64 {
+        let mut envelope = self.seal_to_caller(about.id, (about.mailbox, &about.secret), kind, word);
+        if !envelope.is_within_limits() {
+            envelope.kind = Kind::Normal;
+        }
+        self.send_letter(now, envelope, &about.secret, label)
+    }
+
+    fn seal_to_caller(
         &mut self,
         call: CallId,
         (to, secret): (Mailbox, &Secret),

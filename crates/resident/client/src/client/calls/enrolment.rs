@@ -194,10 +194,7 @@ impl<S: Storage> Client<S> {
         let enrolment: Enrolment = wire::decode(rest)?;
         let errand = rest.get(wire::encode(&enrolment).len()..).and_then(|it| wire::decode(it).ok());
         let enrolled = self.note_enrolment(role, &secret, to, enrolment)?;
-        match errand {
-            Some(Errand::Remind(call, marks)) => self.hear_reminder(arrived.now, to, call, &marks)?,
-            _ => self.repeat_marks(arrived.now, to, errand.is_some())?,
-        }
+        self.repeat_marks(arrived.now, to, errand == Some(Errand::Forgot))?;
         let sealed = Key::derive(&secret, TO_CALLER).seal_loose(
             &CallHeader::Enrolled.encode(),
             0,

@@ -17,7 +17,7 @@ fn proof_of(secret: &Secret, envelope: &Envelope) -> [u8; 16] {
     secret.tag(b"acknowledgement", &envelope.sealed)
 }
 
-pub(super) fn row_of([a, b, c, d, e, f, g, ..]: [u8; 16]) -> u64 {
+fn row_of([a, b, c, d, e, f, g, ..]: [u8; 16]) -> u64 {
     u64::from_be_bytes([0, a, b, c, d, e, f, g])
 }
 
@@ -35,11 +35,7 @@ impl<S: Storage> Client<S> {
         row_of(proof)
     }
 
-    pub(super) fn has_letter(&self, row: u64) -> Result<bool, Error> {
-        Ok(self.records.find::<Letter>(Table::Letter, row)?.is_some())
-    }
-
-    pub(super) fn keep_letter(&mut self, now: Instant, letter: Letter) {
+    fn keep_letter(&mut self, now: Instant, letter: Letter) {
         let row = row_of(letter.proof);
         if matches!(self.records.find::<Letter>(Table::Letter, row), Ok(None)) {
             self.records.put(Table::Letter, row, &letter);
@@ -60,12 +56,9 @@ impl<S: Storage> Client<S> {
         }));
     }
 
-    pub(super) fn letter_rows(&self, is_it: impl Fn(&Letter) -> bool) -> Result<Vec<u64>, Error> {
-        let mut rows = Vec::new();
-        for &(_, row) in &self.calls.letters {
-            rows.extend(self.records.find(Table::Letter, row)?.filter(&is_it).map(|_| row));
-        }
-        Ok(rows)
+    /// With their rows.
+    pub(super) fn letters(&self) -> Result<Vec<(u64, Letter)>, Error> {
+        self.calls.letters.iter().map(|&(_, row)| Ok((row, self.records.get(Table::Letter, row)?))).collect()
     }
 
     pub(super) fn resubmit_letters(&mut self, now: Instant, rows: Vec<u64>) -> Result<(), Error> {
@@ -77,12 +70,13 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    pub(super) fn save_letter(&mut self, bundle: BundleId) -> Result<(), Error> {
+    pub(super) fn save_letter(&mut self, now: Instant, bundle: BundleId) -> Result<(), Error> {
         if let Some(row) = self.calls.unsaved_letters.remove(&bundle)
             && let Some(letter @ Letter { is_saved: false, .. }) = self.records.find(Table::Letter, row)?
         {
             letter.label.into_iter().for_each(|label| self.tell(CallEvent::ReplySaved { label }));
             self.records.put(Table::Letter, row, &Letter { is_saved: true, ..letter });
+            self.share_reply(now, row)?;
         }
         Ok(())
     }
@@ -104,7 +98,7 @@ impl<S: Storage> Client<S> {
             self.calls.letters.pop_first();
             let letter: Letter = self.records.get(Table::Letter, row)?;
             letter.label.into_iter().for_each(|label| self.tell(CallEvent::ReplyExpired { label }));
-            self.records.remove(Table::Letter, row);
+            self.forget_letter(row);
         }
         if self.calls.letters.is_empty() {
             self.calls.unsaved_letters.clear();
@@ -124,7 +118,7 @@ impl<S: Storage> Client<S> {
         self.post(Envelope { to, kind, lifetime: delivery.envelope.lifetime, sealed: sealed.into() }, None);
     }
 
-    pub(super) fn receive_acknowledgement(&mut self, proof: [u8; 16]) -> Result<(), Stop> {
+    pub(super) fn receive_acknowledgement(&mut self, now: Instant, proof: [u8; 16]) -> Result<(), Stop> {
         let row = row_of(proof);
         let letter: Letter = self.records.find(Table::Letter, row)?.ok_or(Discard::Stale)?;
         // Hashes compare in constant time.
@@ -134,12 +128,22 @@ impl<S: Storage> Client<S> {
         if let Some(label) = letter.label {
             self.tell(CallEvent::ReplyDelivered { label });
         }
+        if !letter.is_saved {
+            self.share_reply(now, row)?;
+        }
         Ok(self.drop_letter(row)?)
+    }
+
+    fn forget_letter(&mut self, row: u64) {
+        self.records.remove(Table::Letter, row);
+        if self.calls.replies.remove(&row).is_some() {
+            self.records.remove(Table::Reply, row);
+        }
     }
 
     pub(super) fn drop_letter(&mut self, row: u64) -> Result<(), Error> {
         let letter: Letter = self.records.get(Table::Letter, row)?;
-        self.records.remove(Table::Letter, row);
+        self.forget_letter(row);
         self.calls.letters.remove(&(letter.expiry(), row));
         self.calls.unsaved_letters.remove(&letter.envelope.id());
         self.tell_node(ToNode::Release(letter.envelope.id()));

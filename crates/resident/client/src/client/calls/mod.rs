@@ -1,31 +1,30 @@
 //! Calls: emergencies that any dispatcher can open, with no conversation and no state about the caller.
 //!
-//! A resident's side is in `caller`, `sealing` and `pursuit`, and what goes ahead of a call in `enrolment`. A dispatcher
-//! opens a call in `desk` with one of her `secrets`, gives it to colleagues in `sharing`, and works it in `dispatchers`, `hearing` and `replies`. `unseen`
-//! passes it on if nobody is there, and `standby` has the gateway do so if this app has gone. `letters` carries whatever must arrive.
-//! `recalling` gives a restored caller her calls back, and in `reminding` she tells a desk of marks that it lacks.
+//! A resident's side is in `caller`, `sealing`, `progress` and `replies`, and what goes ahead of a call in `enrolment`.
+//! A dispatcher opens each *word* of a call in `desk`, with one of her `secrets`, and joins it to her `table`. That is kept the
+//! same as her gateway's in `syncing`, and `showing` turns it into events. She works a call in `marking` and `replying`, and
+//! `letters` carry that to the caller. `recalling` gives a restored caller her calls back.
 
 mod caller;
 mod desk;
-mod dispatchers;
-#[cfg(test)]
-mod earlier_desk;
 mod enrolment;
-mod hearing;
 mod letters;
-mod pursuit;
+mod marking;
+mod progress;
 mod recalling;
-mod reminding;
+mod remarks;
 mod replies;
+mod replying;
 mod retelling;
 mod sealing;
 mod secrets;
-mod sharing;
-mod standby;
-mod two_ids;
-mod unseen;
+mod showing;
+mod syncing;
+mod table;
+mod upgrading;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use harbor_bundle::app::{Delivery, Outlook, ToNode};
 use harbor_bundle::{BundleId, Call, Instant, Mailbox};
@@ -34,7 +33,6 @@ use harbor_region::{Desk, Node, NodeId, Plan};
 use super::Client;
 use super::receive::Stop;
 use crate::seal::TAG_BYTES;
-use crate::state::Letter;
 use crate::wire::CallHeader;
 use crate::{CallEvent, Discard, Error, Event, Storage};
 pub use enrolment::enrol;
@@ -65,8 +63,8 @@ impl<'a> Arrived<'a> {
     }
 }
 
-fn is_onward(letter: &Letter) -> bool {
-    Call::is_call(letter.envelope.kind, &letter.envelope.sealed)
+fn earlier_by(time: Instant, span: Duration) -> Instant {
+    Instant::ZERO + (time - Instant::ZERO).saturating_sub(span)
 }
 
 /// A walk-up phone may have yet to fetch the text model.
@@ -89,7 +87,9 @@ impl<S: Storage> Client<S> {
         self.review_enrolment(now)?;
         self.review_pursuits(now);
         self.ask_desk_for_calls();
-        self.review_queue(now)
+        self.welcome_dispatchers(now)?;
+        self.upgrade_desk(now)?;
+        self.review_table(now)
     }
 
     /// Keeps back the calls and replies that were waiting when a backup was made.
@@ -100,9 +100,7 @@ impl<S: Storage> Client<S> {
 
     /// Makes up for whatever another copy of this app may have said or heard of calls.
     pub(super) fn start_calls_afresh(&mut self, now: Instant) -> Result<(), Error> {
-        self.doubt_enrolment(now)?;
-        self.doubt_queue(now)?;
-        self.review_queue(now)
+        self.doubt_enrolment(now)
     }
 
     /// False if the plan lists no desk, or was signed before there were calls.
@@ -143,11 +141,9 @@ impl<S: Storage> Client<S> {
         let header = CallHeader::take_letter(&mut rest)?;
         let arrived = Arrived::new(now, delivery, whole, rest).map_err(Stop::from);
         Some(match header {
-            CallHeader::Acknowledgement(proof) => self.receive_acknowledgement(proof),
+            CallHeader::Acknowledgement(proof) => self.receive_acknowledgement(now, proof),
             CallHeader::ToCaller => arrived.and_then(|arrived| self.receive_from_desk(arrived)),
-            CallHeader::ToDispatcher(hint) => {
-                arrived.and_then(|arrived| self.receive_from_dispatcher(arrived, hint))
-            }
+            CallHeader::ToDispatcher(_) => arrived.and_then(|arrived| self.receive_from_dispatcher(arrived)),
             CallHeader::Enrolment(public) => {
                 arrived.and_then(|arrived| self.receive_enrolment(arrived, public))
             }
@@ -171,22 +167,12 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn resume_calls(&mut self, now: Instant) -> Result<(), Error> {
-        self.calls.collects_until = Some(now + unseen::COLLECTING_TIME);
-        (self.calls.must_tell_all, self.calls.are_said_hidden) = (true, false);
         self.calls.must_leave_untaken = !self.calls.own.is_empty();
-        self.ask_if_collected(now);
+        self.resume_syncing(now)?;
         self.resubmit_calls(now);
-        self.resubmit_letters(now, self.letter_rows(|letter| !is_onward(letter))?)?;
+        self.resubmit_letters(now, self.calls.letters.iter().map(|&(_, row)| row).collect())?;
         self.ask_after_old_calls(now)?;
-        if std::mem::take(&mut self.calls.was_long_away) && self.is_dispatcher() {
-            self.catch_up(now)?;
-        }
         self.review_enrolment(now)
-    }
-
-    /// The calls that this dispatcher is passing on wait for the marks, which may have settled them meanwhile.
-    fn resubmit_onward(&mut self, now: Instant) -> Result<(), Error> {
-        self.resubmit_letters(now, self.letter_rows(is_onward)?)
     }
 
     pub(super) fn resubmit_unsaved_calls(&mut self, now: Instant) -> Result<(), Error> {
@@ -196,7 +182,7 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn note_saved_call(&mut self, now: Instant, bundle: BundleId) -> Result<(), Error> {
         self.save_call(now, bundle);
-        self.save_letter(bundle)
+        self.save_letter(now, bundle)
     }
 
     pub(super) fn drive_calls(&mut self, now: Instant) -> Result<(), Error> {
@@ -204,18 +190,16 @@ impl<S: Storage> Client<S> {
         self.wake_enrolment(now);
         if self.plan.is_some() {
             self.pursue_calls(now);
-            self.leave_untaken(now);
+            self.leave_untaken();
         }
         self.expire_reply_gaps(now)?;
-        self.tell_gateway(now)?;
-        self.do_chores(now)?;
+        self.drive_syncing(now)?;
         self.expire_letters(now)
     }
 
     pub(super) fn calls_deadline(&self) -> Option<Instant> {
         let letter = self.calls.letters.first().map(|&(expiry, _)| expiry);
-        let chore = self.next_chore().map(|(due, _)| due);
-        let others = [letter, chore, self.standbys_deadline(), self.calls.enrol_at, self.calls.gap_expiry]
+        let others = [letter, self.calls.sync.deadline(), self.calls.enrol_at, self.calls.gap_expiry]
             .into_iter()
             .flatten();
         let askings =

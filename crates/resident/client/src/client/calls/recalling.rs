@@ -1,7 +1,7 @@
 //! Giving a caller back the calls that her app has forgotten, as after a restore.
 //!
 //! Her app asks when it enrols anew, or hears of a call that it doesn't know. Desks then return each as she sealed it,
-//! or as they have retold it.
+//! or as they have retold it, and the replies that it has had.
 
 use std::time::Duration;
 
@@ -9,11 +9,13 @@ use bytes::Bytes;
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox};
 
 use super::caller::MEMORY;
+use super::replying::MOST_LISTED;
 use super::retelling::{RETOLD_FORM, RETOLD_NONCE};
 use super::sealing::unseal;
-use super::{CALL, Client, Stop};
+use super::table::{Shown, name_of};
+use super::{CALL, Client, Stop, earlier_by};
 use crate::seal::{Key, Secret};
-use crate::state::{CallCopy, ERASED_ROW, OwnCall, Pursuit, SealedCall, Table, WITHHELD_ROW};
+use crate::state::{ERASED_ROW, OwnCall, Pursuit, SealedCall, Table, WITHHELD_ROW};
 use crate::wire::{CallHeader, CallText, ReturnAddress, ToCaller};
 use crate::{CallDraft, CallEvent, CallId, Discard, Error, Mark, MessageId, Storage};
 
@@ -28,25 +30,46 @@ impl<S: Storage> Client<S> {
         to: Mailbox,
         has_forgotten: bool,
     ) -> Result<(), Error> {
-        for call in self.calls_of(to)? {
-            let (CallCopy { sent, sealed, .. }, record) =
-                (self.records.get(Table::CallCopy, call.0)?, self.shown_call(call)?);
-            let Some((_, secret)) = record.caller.as_ref().filter(|_| now - sent < MEMORY) else { continue };
-            if !has_forgotten {
-                self.send_marks_to_caller(now, call, &record);
-                continue;
-            }
+        let words = Vec::from_iter(self.words_from(to)?.into_iter().filter(|word| now - word.sent < MEMORY));
+        if !has_forgotten {
+            words.iter().for_each(|word| self.send_marks_to_caller(now, word));
+            return Ok(());
+        }
+        let is_open = words.iter().any(|word| word.told.mark != Mark::Closed);
+        let (home, kind) = (self.card().home, if is_open { Kind::Emergency } else { Kind::Normal });
+        for word in &words {
+            let Some(sealed) = self.sealing_of(word)? else { continue };
             // It is in whole minutes, so that an app which asks again soon gets no second letter.
-            let (home, age_min) = (self.card().home, ((now - sent).as_secs() / 60) as u32);
-            let retold = self.retold_text(&sealed);
-            let word = ToCaller::Yours { home, call, marks: record.marks.clone(), sealed, age_min, retold };
-            let mut envelope = self.seal_to_caller(call, (to, secret), Kind::Emergency, &word);
-            if self.mark_of(&record.marks) == Mark::Closed || !envelope.is_within_limits() {
-                envelope.kind = Kind::Normal;
-            }
-            self.send_letter(now, envelope, secret, None);
+            let (age_min, retold) = (((now - word.sent).as_secs() / 60) as u32, self.retold_text(&sealed));
+            let yours = ToCaller::Yours {
+                home,
+                call: word.id,
+                marks: word.told.marks.clone(),
+                sealed,
+                age_min,
+                retold,
+            };
+            self.write_to_caller(now, word, kind, &yours, None);
+        }
+        let (mut replies, mut after) = (self.replies_beside(words.iter().map(|word| word.id))?, Vec::new());
+        for reply in replies.split_off(replies.len().saturating_sub(MOST_LISTED)) {
+            let Some(word) = words.iter().find(|word| word.id == reply.word) else { continue };
+            // Two apps may share a mailbox.
+            let hers = after.iter().filter(|&&(other, _)| self.are_one_caller(other, word));
+            let (nonce, listed) = (reply.nonce, hers.map(|&(_, nonce)| nonce).collect());
+            self.write_to_caller(now, word, kind, &ToCaller::SaidBefore { home, reply, after: listed }, None);
+            after.push((word, nonce));
         }
         Ok(())
+    }
+
+    /// The one that is under the secret with which it was shown.
+    fn sealing_of(&self, shown: &Shown) -> Result<Option<Bytes>, Error> {
+        let (name, print) = (name_of(shown.id), |secret: &Secret| -> [u8; 16] { secret.tag(b"print", &[]) });
+        let word = self.kept(self.call_for(name, None)?)?.call.words.remove(&name).unwrap_or_default();
+        let is_it =
+            |sealed: &Bytes| self.open_call(sealed).is_ok_and(|it| print(&it.secret) == print(&shown.secret));
+        Ok(word.sealed.into_iter().find(is_it))
     }
 
     /// A call that is waiting in a backup may have gone since, and then comes back as the line that it has.
@@ -78,7 +101,7 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn has_forgotten(&self, id: CallId) -> Result<bool, Error> {
         let erased = || self.records.get_or_default::<Vec<CallId>>(Table::Dispatch, ERASED_ROW);
-        Ok(!self.calls.own.values().any(|call| call.is_known_as(id)) && !erased()?.contains(&id))
+        Ok(!self.is_own_call(id) && !erased()?.contains(&id))
     }
 
     /// Makes it one of this app's own again, which awaits its first answer.
@@ -100,7 +123,7 @@ impl<S: Storage> Client<S> {
         is_keyed.then(|| ReturnAddress::take(&mut rest)).transpose()?;
         let text = CallText::decode(rest, form)?;
         super::await_model(text.words.packed())?;
-        let at = Instant::ZERO + (now - Instant::ZERO).saturating_sub(counted);
+        let at = earlier_by(now, counted);
         let envelope =
             Envelope { to: desk, kind: Kind::Emergency, lifetime: Lifetime::DEFAULT, sealed: whole.clone() };
         let call_key = self.call_key().unwrap_or_default();
@@ -123,6 +146,7 @@ impl<S: Storage> Client<S> {
         let sought = retold.map_or(id, |_| CallId::hashed(self.card().mailbox(), RETOLD_NONCE, &text.words));
         let is_free = |label| self.calls.own.values().all(|call| call.draft.id != label);
         let line = withheld.iter().find(|it| it.0 == sought && (retold.is_none() || is_free(it.1)));
+        let age = text.age(self.true_time(now), counted);
         let draft = CallDraft {
             id: line.map_or(MessageId(id.0), |it| it.1),
             words: text.words,
@@ -143,11 +167,7 @@ impl<S: Storage> Client<S> {
             // With no nonce it is never sealed anew, which would need the name that went ahead.
             pursuit: Pursuit::default(),
         });
-        self.tell(CallEvent::Recalled {
-            draft,
-            is_named,
-            age: text.written.age(self.true_time(now), counted),
-        });
+        self.tell(CallEvent::Recalled { draft, is_named, age });
         Ok(())
     }
 }

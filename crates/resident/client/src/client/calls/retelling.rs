@@ -1,16 +1,16 @@
-//! Calls that an earlier release showed. It kept no sealed copy, so this dispatcher seals one from what she was shown.
+//! Calls that 0.3.0 showed. It kept no sealed copy, so this dispatcher seals one from what she was shown.
 //!
 //! For nodes that is a call like any other. It has the id and the secret of the first, which only a dispatcher may choose.
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
 
-use super::Client;
 use super::desk::Opened;
+use super::table::{Cause, Shown, name_of};
+use super::{Client, earlier_by};
 use crate::seal::{Role, Ticket};
-use crate::state::{CallCopy, Table};
 use crate::wire::{self, CallHeader, CallText, Fix, Retold, Written};
-use crate::{CallId, Discard, Error, Mark, ShownCall, Storage};
+use crate::{CallId, Discard, Error, ShownCall, Storage};
 
 /// It stands in the header, and says nothing.
 const TICKET: Ticket = Ticket([0; 6]);
@@ -28,19 +28,19 @@ fn unseal(role: &Role, whole: &[u8]) -> Option<Vec<u8>> {
 impl<S: Storage> Client<S> {
     /// This dispatcher has shown the call, and has nothing that nodes or colleagues could take on.
     pub fn must_retell(&self, call: CallId) -> Result<bool, Error> {
-        Ok(self.is_dispatcher()
-            && self.stored_desk_call(call)?.is_some_and(|record| record.caller.is_some())
-            && self.records.find::<CallCopy>(Table::CallCopy, call.0)?.is_none())
+        let Some(word) = self.kept_word(name_of(call))?.filter(|it| it.shown.is_some()) else {
+            return Ok(false);
+        };
+        let words = self.kept(word.call)?.call.words;
+        Ok(self.is_dispatcher() && words.get(&name_of(call)).is_none_or(|word| word.sealed.is_empty()))
     }
 
     pub fn retell(&mut self, now: Instant, shown: ShownCall) -> Result<(), Error> {
-        let ShownCall {
-            call, caller, name, position, gateway, words, age, is_walk_up, may_be_elsewhere, ..
-        } = shown;
-        let record = self.shown_call(call)?;
-        let (mailbox, secret) = record.caller.ok_or(Error::UnknownCall)?;
-        let earlier = |time: Instant| Instant::ZERO + (time - Instant::ZERO).saturating_sub(age);
+        let ShownCall { call, caller, name, position, gateway, words, age, is_walk_up, .. } = shown;
+        let (whole, word) = self.word_at_desk(call)?;
+        let (mailbox, secret, earlier) = (word.mailbox, word.secret.clone(), |time| earlier_by(time, age));
         let text = CallText {
+            form: RETOLD_FORM,
             nonce: RETOLD_NONCE,
             is_walk_up,
             written: self.true_time(now).map_or(Written::Unknown, |unix| Written::whole(earlier(unix))),
@@ -53,13 +53,8 @@ impl<S: Storage> Client<S> {
         let plain = [wire::encode(&Retold { call, mailbox, secret, caller }), text.encode()].concat();
         let sealed =
             self.calls.roles[0].retelling_key().seal_loose(&CallHeader::Ticketed(TICKET).encode(), 0, &plain);
-        let copy =
-            CallCopy { sealed, sent: earlier(now), caller, may_be_elsewhere, unplaced: None, passed: None };
-        self.records.put(Table::CallCopy, call.0, &copy);
-        // No gateway has had a closed one. It is sealed only for an app that is restored.
-        if self.mark_of(&record.marks) != Mark::Closed {
-            self.note_for_gateway(call);
-        }
+        self.put_word(name_of(call), whole, Some(Shown { caller, sent: earlier(now), ..word }));
+        self.join(now, whole, &self.part_with(now, call, sealed, Some(age)), Cause::Deed)?;
         self.note_call_of(mailbox, call)
     }
 
@@ -80,12 +75,8 @@ impl<S: Storage> Client<S> {
         let Some(plain) = unseal(role, whole) else { return Ok(None) };
         let mut rest = &plain[..];
         let Retold { call, mailbox, secret, caller } = Retold::take(&mut rest)?;
-        // This desk may have had the call from its caller, under its other id.
-        let id = self.other_id(call).ok().flatten().filter(|&id| !self.is_shown(call) && self.is_shown(id));
         Ok(Some(Opened {
-            id: id.unwrap_or(call),
-            other: call,
-            whole: Bytes::copy_from_slice(whole),
+            id: call,
             role: index,
             secret,
             mailbox,

@@ -16,6 +16,7 @@ use crate::{Body, CallEvent, CallId, CallState, Draft, Error, Purpose, Storage};
 
 /// Each takes four bytes. Calls of earlier releases have lower numbers, which count repeats.
 pub(super) const NONCES: Range<u32> = 1 << 21..1 << 28;
+const TICKS_A_SECOND: u32 = NONCES.end / NONCES.start - 1;
 /// More new keys than a call lives to see.
 const MOST_EARLIER: usize = 8;
 
@@ -38,8 +39,10 @@ pub(super) fn unseal(key: &Key, header: &[u8], sealed: &[u8]) -> Option<(Vec<u8>
 }
 
 impl<S: Storage> Client<S> {
-    pub(super) fn draw_nonce(&mut self) -> u32 {
-        nonce_from(self.random.draw().tag(b"nonce", &[]))
+    /// A date is to the second, so the nonce's top bits say how far into that second it is. That is as good as random.
+    pub(super) fn draw_nonce(&mut self, now: Instant) -> u32 {
+        let ticks = (self.wall(now) - Instant::ZERO).subsec_micros() * TICKS_A_SECOND / 1_000_000;
+        (1 + ticks) * NONCES.start + u32::from_be_bytes(self.random.draw().tag(b"nonce", &[])) % NONCES.start
     }
 
     /// A dispatcher who was listed after the key changed may never be able to open what it sealed.
@@ -58,15 +61,17 @@ impl<S: Storage> Client<S> {
             |call| waiting.contains(&call.draft.id),
             |client, call| {
                 let holder = client.holder_before(now, call).filter(|&holder| holder != client.card().key);
-                let desk = client.desks().iter().find(|desk| Some(ResidentKey(desk.key)) == holder);
-                let to = desk.map_or(nearest, Mailbox::of);
+                let to = holder
+                    .and_then(|holder| client.listed(&holder))
+                    .or(client.desk_before(call))
+                    .unwrap_or(nearest);
                 // An earlier release gave it none, and each copy of that app's folder must make the same call of it.
                 let of_draft = || nonce_from(client.tag_of(b"nonce", call.draft.id));
                 let nonce = *call.pursuit.nonce.get_or_insert_with(of_draft);
                 let text = client.text_of(now, call, nonce, &opening);
                 let plain = [&opening.address[..], &text.encode()].concat();
                 let sealed =
-                    Key::derive(&opening.secret, CALL).seal_loose(&opening.header, text.form(), &plain);
+                    Key::derive(&opening.secret, CALL).seal_loose(&opening.header, text.form, &plain);
                 let id = CallId::of(client.card().mailbox(), &text, &sealed[opening.header.len()..]);
                 let words_bytes = call.draft.words.packed().len();
                 client.stats.spend(Purpose::Text, words_bytes);
@@ -95,6 +100,13 @@ impl<S: Storage> Client<S> {
         latest.desk.filter(|_| now - latest.since < Draft::DEFAULT_LIFETIME)
     }
 
+    /// The desk that this word or its call first set out for. Nodes note each desk that they try, so whichever shows a copy
+    /// finds the rest of the call by way of that one.
+    fn desk_before(&self, call: &OwnCall) -> Option<Mailbox> {
+        let to = call.sealed.as_ref().or_else(|| self.followed_by(call)?.sealed.as_ref())?.envelope.to;
+        (to != self.card().mailbox() && self.desks().iter().any(|desk| Mailbox::of(desk) == to)).then_some(to)
+    }
+
     /// A ticket from before a dispatcher's removal is not used, as they could read the call.
     fn opening(&self, call_key: [u8; 32]) -> Result<Option<Opening>, Error> {
         let registration = self.registration()?;
@@ -118,13 +130,14 @@ impl<S: Storage> Client<S> {
         })
     }
 
-    fn followed_by(&self, call: &OwnCall) -> Option<&OwnCall> {
+    pub(super) fn followed_by(&self, call: &OwnCall) -> Option<&OwnCall> {
         self.calls.own.values().find(|earlier| Some(earlier.draft.id) == call.draft.follows)
     }
 
     fn text_of(&self, now: Instant, call: &OwnCall, nonce: u32, opening: &Opening) -> CallText {
         let (draft, gateway) = (&call.draft, self.away_at());
         CallText {
+            form: CallText::FORMS[0],
             nonce,
             is_walk_up: self.identity.is_walk_up,
             written: self.date_call(now, call),
@@ -145,6 +158,19 @@ impl<S: Storage> Client<S> {
         let Some(unix) = self.true_time(now) else { return Written::Unknown };
         let waited = call.written.map_or(Duration::ZERO, |written| unix - written).max(now - call.pressed);
         Written::whole(Instant::ZERO + (unix - Instant::ZERO).saturating_sub(waited))
+    }
+}
+
+impl CallText {
+    /// How long ago it was written, finely enough to order a caller's words. It is zero for a date that is yet to come.
+    pub(super) fn age(&self, unix: Option<Instant>, counted: Duration) -> Duration {
+        match (self.written, unix) {
+            (Written::Whole(second), Some(unix)) if self.form == Self::FORMS[0] => {
+                let within = Duration::from_secs(1) * (self.nonce / NONCES.start) / TICKS_A_SECOND;
+                (unix - Instant::ZERO).saturating_sub(Duration::from_secs(second).saturating_add(within))
+            }
+            _ => self.written.age(unix, counted),
+        }
     }
 }
 

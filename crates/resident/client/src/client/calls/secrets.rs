@@ -1,18 +1,23 @@
-//! The secrets with which a dispatcher opens calls: those that the plan gives, and those of a lost operator's key.
+//! The secrets with which a dispatcher opens calls: those that the plan gives, and those of a lost operator's key. A
+//! newcomer gets the latter in a letter from each other dispatcher.
 
 use harbor_bundle::app::ToNode;
-use harbor_bundle::{Instant, Kind};
-use harbor_region::Plan;
+use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
+use harbor_region::{Desk, Plan};
 
-use super::Client;
-use super::dispatchers::Audience;
-use crate::seal::Role;
-use crate::state::{ROLES_ROW, Table};
-use crate::wire::ToDispatcher;
-use crate::{Error, Storage};
+use super::{Arrived, Client, Stop};
+use crate::seal::{Key, Role, Secret, pair_secret};
+use crate::state::{DISPATCHERS_ROW, ROLES_ROW, Table};
+use crate::wire::{self, CallHeader, ToDispatcher};
+use crate::{Discard, Error, Purpose, Storage};
 
 /// The generations of the dispatchers' secret that still open a call. Each costs a forgery one key agreement.
 const MOST_ROLES: usize = 32;
+
+/// Each direction has its own, apart from those of the two dispatchers' conversation.
+fn key_between(pair: &Secret, from: &[u8; 32]) -> Key {
+    Key::derive(pair, &[&b"to dispatcher"[..], from].concat())
+}
 
 impl<S: Storage> Client<S> {
     /// True if they have changed. `heard` come last, so no other dispatcher's word can displace one.
@@ -35,23 +40,69 @@ impl<S: Storage> Client<S> {
         Ok(has_changed)
     }
 
-    /// Tells a dispatcher those that the plan doesn't.
-    pub(super) fn pass_secrets_on(&mut self, now: Instant, to: Audience<'_>) -> Result<(), Error> {
-        let Some(plan) = &self.plan else { return Ok(()) };
+    /// Tells each dispatcher whom this plan adds the secrets that it doesn't give.
+    pub(super) fn welcome_dispatchers(&mut self, now: Instant) -> Result<(), Error> {
+        let Some(plan) = self.plan.clone().filter(|_| self.is_dispatcher()) else { return Ok(()) };
+        let listed = Vec::from_iter(plan.region.desks.iter().map(|desk| desk.key));
+        let known: Vec<[u8; 32]> = self.records.get_or_default(Table::Dispatch, DISPATCHERS_ROW)?;
+        if listed == known {
+            return Ok(());
+        }
+        self.records.put(Table::Dispatch, DISPATCHERS_ROW, &listed);
         let given = Vec::from_iter(plan.call_secrets(&self.identity.signing).take(MOST_ROLES));
         let mut secrets: Vec<[u8; 32]> = self.records.get_or_default(Table::Dispatch, ROLES_ROW)?;
         secrets.retain(|secret| !given.contains(secret));
-        if !secrets.is_empty() {
-            self.tell_dispatchers(now, to, Kind::Normal, &ToDispatcher::Secrets(secrets));
+        let me = self.card();
+        let is_owed =
+            |desk: &&Desk| !secrets.is_empty() && !known.contains(&desk.key) && desk.key != me.key.0;
+        for desk in plan.region.desks.iter().filter(is_owed) {
+            let Some(pair) = pair_secret(&self.identity, &ResidentKey(desk.key)) else { continue };
+            let header = CallHeader::ToDispatcher(me.mailbox().hint).encode();
+            let plain = wire::encode(&ToDispatcher::Secrets(secrets.clone()));
+            let sealed = key_between(&pair, &me.key.0).seal_loose(&header, 0, &plain);
+            self.stats.spend(Purpose::Dispatch, sealed.len());
+            let envelope =
+                Envelope { to: Mailbox::of(desk), kind: Kind::Normal, lifetime: Lifetime::DEFAULT, sealed };
+            self.send_letter(now, envelope, &pair, None);
         }
         Ok(())
     }
 
-    pub(super) fn hear_secrets(&mut self, heard: Vec<[u8; 32]>) -> Result<(), Error> {
+    /// With the secret that the two share. Only a dispatcher whom the present plan lists is heard.
+    pub(super) fn open_from_dispatcher(&self, whole: &[u8]) -> Option<(Desk, Secret, ToDispatcher)> {
+        let mut sealed = whole;
+        let header @ CallHeader::ToDispatcher(hint) = CallHeader::take_letter(&mut sealed)? else {
+            return None;
+        };
+        self.desks().iter().filter(|desk| self.is_dispatcher() && Mailbox::of(desk).hint == hint).find_map(
+            |desk| {
+                let pair = pair_secret(&self.identity, &ResidentKey(desk.key))?;
+                let plain = key_between(&pair, &desk.key).open_loose(&header.encode(), 0, sealed)?;
+                Some((desk.clone(), pair, wire::decode(&plain).ok()?))
+            },
+        )
+    }
+
+    pub(super) fn receive_from_dispatcher(&mut self, arrived: Arrived<'_>) -> Result<(), Stop> {
+        let (desk, pair, word) =
+            self.open_from_dispatcher(&arrived.delivery.envelope.sealed).ok_or(Discard::Unopened)?;
+        match word {
+            ToDispatcher::Secrets(heard) => self.hear_secrets(arrived.now, heard)?,
+            earlier => self.receive_earlier_letter(arrived, &desk, earlier)?,
+        }
+        // A gateway of 0.4.0 sent what a dispatcher had left for herself.
+        if desk.key != self.card().key.0 {
+            self.acknowledge(arrived, Mailbox::of(&desk), &pair);
+        }
+        Ok(())
+    }
+
+    fn hear_secrets(&mut self, now: Instant, heard: Vec<[u8; 32]>) -> Result<(), Error> {
         if let Some(plan) = self.plan.clone()
             && self.take_up_secrets(&plan, heard)?
         {
             self.tell_node(ToNode::Reconsider);
+            self.review_table(now)?;
         }
         Ok(())
     }

@@ -1,23 +1,24 @@
-//! What a caller hears from the desks, and how their app pursues a call that no person has.
+//! What a caller hears from the desks, and what her app does while no person has her call.
 //!
-//! It sends the call again from time to time. A desk that still has it only answers, and gives it another minute to be
-//! seen. Past one that has gone dark, nodes send it on as they would a new one. The app leaves the call with its node, which
-//! does so in its place if the app is closed and the desk's gateway has gone.
+//! Once a desk has shown it, gateways move it. Her app leaves it with her own, which acts if the desk's has gone. The app
+//! itself sends it again only where every copy may be lost or unreadable: when its desk is revoked, or after a long time.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use harbor_bundle::app::{MOST_UNTAKEN, Standby, Submit, ToNode, Untaken};
+use harbor_bundle::app::{MOST_UNTAKEN, Submit, ToNode, Untaken};
 use harbor_bundle::{Envelope, Instant, Kind, Lifetime, Mailbox, ResidentKey};
 
 use super::replies::Said;
+use super::table::name_of;
 use super::{Arrived, Client, Stop, TO_CALLER};
 use crate::seal::{Key, Print, Secret};
 use crate::state::OwnCall;
-use crate::wire::{self, Errand, ToCaller};
+use crate::wire::{self, Errand, Reply, ToCaller, Written};
 use crate::{CallEvent, CallId, CallState, Discard, Draft, Error, Mark, Storage};
 
-/// A call goes again after as long as it has had its stage. This is the least, and leaves a desk its minute.
-const FIRST_ASKING: Duration = Duration::from_secs(120);
+/// A call goes again after as long as it has had its stage. This is the least, by when gateways have tried every desk.
+const FIRST_ASKING: Duration = Duration::from_secs(30 * 60);
 /// A call that nobody has answered goes again at doubling times from its stage, within these limits. The answer may have
 /// been lost, and by radio its node would wait up to ten minutes. After the last, that node's repeats are as frequent.
 const REMINDERS: [Duration; 2] = [Duration::from_secs(30), Duration::from_secs(300)];
@@ -56,18 +57,41 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    pub(super) fn leave_untaken(&mut self, now: Instant) {
+    pub(super) fn leave_untaken(&mut self) {
         if !self.link.is_attached() || !std::mem::take(&mut self.calls.must_leave_untaken) {
             return;
         }
-        let untaken = |call: &OwnCall| {
-            let is_pursued = call.state == Some(CallState::Shown) && call.pursuit.ask_at.is_some();
-            let sealed = call.sealed.as_ref().filter(|_| is_pursued)?;
-            let to = self.showing(call).pop().or(call.desk.and_then(|desk| self.listed(&desk)))?;
-            Some(Untaken { to, sealed: sealed.envelope.sealed.clone(), age: now - sealed.at })
+        let mut calls = Vec::<Untaken>::new();
+        for call in self.calls.own.values().rev() {
+            let is_untaken = call.state == Some(CallState::Shown) && call.pursuit.ask_at.is_some();
+            let desk = self.showing(call).pop().or(call.desk.and_then(|desk| self.listed(&desk)));
+            let Some((sealed, desk)) = call.sealed.as_ref().zip(desk).filter(|_| is_untaken) else {
+                continue;
+            };
+            let name =
+                name_of(self.followed_by(call).and_then(|it| it.sealed.as_ref()).unwrap_or(sealed).call);
+            let word = (name_of(sealed.call), sealed.envelope.sealed.clone());
+            match calls.iter_mut().find(|it| it.name == name) {
+                Some(untaken) => untaken.words.push(word),
+                None => calls.push(Untaken { name, desk, words: vec![word] }),
+            }
+        }
+        calls.truncate(MOST_UNTAKEN);
+        self.tell_node(ToNode::Untaken(calls));
+    }
+
+    /// A close may have expired while this app was away. A desk that hears from it repeats its marks.
+    pub(super) fn ask_after_old_calls(&mut self, now: Instant) -> Result<(), Error> {
+        let is_old = |call: &&OwnCall| {
+            matches!(call.state, Some(CallState::Shown | CallState::Taken))
+                && now - call.since >= Draft::DEFAULT_LIFETIME
         };
-        let calls = self.calls.own.values().rev().filter_map(untaken).take(MOST_UNTAKEN).collect();
-        self.tell_node(ToNode::Standby(Standby::Untaken(calls)));
+        let desks = self.calls.own.values().filter(is_old).filter_map(|call| self.listed(&call.desk?));
+        let desks = BTreeSet::from_iter(desks);
+        if desks.is_empty() || std::mem::replace(&mut self.calls.has_asked_after_old, true) {
+            return Ok(());
+        }
+        self.enrol_with(desks, Kind::Receipt, None)
     }
 
     /// Decides whether the call goes again, and when.
@@ -207,14 +231,25 @@ impl<S: Storage> Client<S> {
         let (now, hint) = (arrived.now, u16::from_be_bytes(hint));
         let listed = self.desks().iter().find(|desk| Mailbox::of(desk).hint == hint);
         let (desk, listed) = (listed.map(|desk| ResidentKey(desk.key)), listed.map(Mailbox::of));
+        let date = |mut bytes: &[u8]| Written::take(&mut bytes).unwrap_or(Written::Unknown);
         let said = match &word {
-            ToCaller::Said { nonce, after, written, words, .. } => {
+            ToCaller::SaidBefore { reply: Reply { by, nonce, unix_s, words, .. }, after, .. } => {
+                let (desk, written) = (self.dispatcher(*by), Written::Whole((*unix_s).into()));
                 Some(Said { desk, nonce: u32::from_be_bytes(*nonce), after, written, words })
+            }
+            ToCaller::Said { nonce, after, written, words, .. } => {
+                Some(Said { desk, nonce: u32::from_be_bytes(*nonce), after, written: date(written), words })
             }
             ToCaller::Reply { nonce, written, words, .. } => {
                 let was_shown =
                     self.calls.own.values().any(|it| it.replies.contains(&Print::of(arrived.tag)));
-                (!was_shown).then_some(Said { desk, nonce: *nonce, after: &[], written, words })
+                (!was_shown).then_some(Said {
+                    desk,
+                    nonce: *nonce,
+                    after: &[],
+                    written: date(written),
+                    words,
+                })
             }
             _ => None,
         };
@@ -244,6 +279,7 @@ impl<S: Storage> Client<S> {
             | ToCaller::Reply { home, .. }
             | ToCaller::Marks { home, .. }
             | ToCaller::Yours { home, .. }
+            | ToCaller::SaidBefore { home, .. }
             | ToCaller::Said { home, .. } => self.acknowledge(arrived, Mailbox { home, hint }, &secret),
             ToCaller::Unsaid { home, nonce, .. } => {
                 self.acknowledge(arrived, Mailbox { home, hint }, &secret);
@@ -256,9 +292,6 @@ impl<S: Storage> Client<S> {
             client.note_marks(now, call, desk, &word);
             client.review_pursuit(now, call);
         });
-        if let (ToCaller::Marks { marks, .. }, Some(desk)) = (&word, desk) {
-            self.remind_desk(id, desk, marks)?;
-        }
         Ok(said.iter().try_for_each(|said| self.show_reply(arrived, said))?)
     }
 

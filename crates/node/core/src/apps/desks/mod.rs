@@ -1,0 +1,150 @@
+//! Calls that a desk has shown. From then on only gateways move one, and always whole.
+//!
+//! The `table` has this node's copies, and takes in what `earlier` releases stored. `staff` keeps dispatchers' apps in step
+//! with it, and `peers` the other gateways and the mirror. `moving` finds a person for each call that needs one, and
+//! `callers` has a call shown again if all its copies are lost.
+
+mod callers;
+mod earlier;
+mod moving;
+mod peers;
+mod staff;
+mod table;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use harbor_bundle::app::ToApp;
+use harbor_calls::{Call, Name, Stop};
+use harbor_region::{Desk, NodeId};
+use harbor_store::{Disk, Key, Mark};
+
+use super::Apps;
+use super::calls::dispatcher;
+use crate::context::Context;
+use callers::Callers;
+use peers::Peers;
+use staff::Staff;
+use table::Table;
+
+const LOOK_GAP: Duration = Duration::from_secs(1);
+
+pub struct Desks {
+    table: Table,
+    staff: Staff,
+    peers: Peers,
+    callers: Callers,
+    /// Where the plan's dispatchers were known to work at the last look.
+    places: BTreeSet<Stop>,
+    has_new_plan: bool,
+    last_look: Instant,
+    next_look: Option<Instant>,
+}
+
+impl Desks {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            table: Table::default(),
+            staff: Staff::new(now),
+            peers: Peers::default(),
+            callers: Callers::default(),
+            places: BTreeSet::new(),
+            has_new_plan: false,
+            last_look: now,
+            next_look: None,
+        }
+    }
+
+    /// Takes up a record at the start. False if it is none of these.
+    pub fn replay(&mut self, key: Key, bytes: &[u8]) -> bool {
+        self.table.replay(Some(key), bytes)
+    }
+
+    /// Takes in the calls of another log.
+    pub(super) fn take_in<D: Disk>(&mut self, cx: &mut Context<D>, records: &[Vec<u8>]) {
+        self.table.load(cx);
+        records.iter().for_each(|record| _ = self.table.replay(None, record));
+        self.table.load(cx);
+        self.table.save(cx);
+    }
+
+    pub(super) fn note_plan(&mut self) {
+        self.has_new_plan = true;
+    }
+
+    /// A first copy of the word with this print has been sent on to this desk.
+    pub(super) fn note_tried<D>(&mut self, cx: &Context<D>, print: u64, desk: NodeId) {
+        if let Some(name) = self.table.with_print(print) {
+            self.table.edit(cx, name, |replica| replica.change(&Call::of_stop(Stop::home(desk), 0)));
+        }
+    }
+
+    pub(super) fn deadline(&self) -> Option<Instant> {
+        [self.next_look, self.peers.deadline(), self.callers.deadline()].into_iter().flatten().min()
+    }
+
+    fn drive<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.table.load(cx);
+        if std::mem::take(&mut self.has_new_plan) {
+            self.table.take_up_plan(cx);
+            self.staff.take_up_plan(cx);
+            self.peers.take_up_plan();
+        }
+        self.staff.review(cx);
+        self.listen(cx);
+        // Whatever has woken the node may have ended an attachment, or brought word of a move or a route.
+        let soonest = self.last_look + LOOK_GAP;
+        self.next_look = (!self.table.is_empty()).then_some(soonest);
+        if self.next_look.is_some_and(|at| at <= cx.now) {
+            self.last_look = cx.now;
+            let places =
+                cx.routes.graph().plan().region.desks.iter().map(|desk| place_of(cx, desk)).collect();
+            if std::mem::replace(&mut self.places, places) != self.places {
+                self.table.touch_all();
+            }
+            self.table.forget_old(cx);
+            self.next_look = self.find_people(cx);
+            self.peers.entrust(cx, &self.table);
+        }
+        while let Some(name) = self.table.poll_touched() {
+            self.follow_dispatchers(cx, name);
+            self.staff.offer(cx, &mut self.table, name);
+            self.peers.spread(cx, &mut self.table, name);
+        }
+        self.table.save(cx);
+        self.peers.send(cx, &self.table);
+    }
+
+    /// A desk's calls are at its home, and wherever its dispatchers work.
+    fn follow_dispatchers<D>(&mut self, cx: &Context<D>, name: Name) {
+        let Some(entry) = self.table.get(name).filter(|it| it.is_member() && it.is_current(cx)) else {
+            return;
+        };
+        let shown_at = &entry.call().shown_at;
+        let places = self.places.iter().copied().filter(|stop| shown_at.contains(&stop.desk));
+        let stops =
+            places.chain(shown_at.iter().map(|&desk| Stop::home(desk))).map(|stop| (stop, 0)).collect();
+        self.table.edit(cx, name, |replica| replica.change(&Call { stops, ..Call::default() }));
+    }
+}
+
+/// Whether all that was written up to this mark is safe, or can't be made so.
+fn is_settled<D: Disk>(cx: &mut Context<D>, mark: Mark) -> bool {
+    mark <= cx.custody.store_mut().durable() || cx.custody.store_stats().failing
+}
+
+fn place_of<D>(cx: &Context<D>, desk: &Desk) -> Stop {
+    let known = cx.directory.get(dispatcher(desk)).filter(|known| known.home == desk.home);
+    Stop { desk: desk.home, gateway: known.map_or(desk.home, |known| known.place(cx.me)) }
+}
+
+impl Apps {
+    pub(super) fn review_desks<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.review_callers(cx);
+        self.desks.drive(cx);
+        while let Some((app, word)) = self.desks.staff.poll() {
+            self.tell(app, ToApp::Calls(word));
+        }
+    }
+}

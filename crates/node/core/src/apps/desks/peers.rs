@@ -1,0 +1,428 @@
+//! Keeping a call's other gateways, and this node's mirror, in step with the table.
+//!
+//! Two that IP joins compare the calls that they share whenever they meet. Otherwise changes travel as notes, with one
+//! under way for what a person waits for and one for the rest.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use harbor_bundle::app::Untaken;
+use harbor_bundle::{
+    Bundle, BundleId, Deferral, Envelope, Instant, Kind, Lane, Lifetime, Mailbox, Route, Standing,
+};
+use harbor_calls::{Call, Name, Row, Stop};
+use harbor_region::NodeId;
+use harbor_routing::Journey;
+use harbor_store::{Disk, Mark};
+use harbor_sync::{Message, Pace, Peer};
+use serde::{Deserialize, Serialize};
+
+use super::Desks;
+use super::table::{Entry, Table};
+use crate::context::Context;
+use crate::post::{self, Topic};
+use crate::whereabouts::DESK_NOTE_V1;
+
+/// An urgent note lets the answers to callers that come within this time go first.
+const DEFERRAL: Duration = Duration::from_secs(30);
+/// Any other goes before the texts that wait, which in a storm would hold it up for an hour.
+const HEAD_START: Duration = Duration::from_secs(2 * 3600);
+/// An heir's word that a gateway has gone holds for this long, unless that is heard from.
+const GONE_TIME: Duration = Duration::from_secs(600);
+/// About twenty whole calls.
+const NOTE_BYTES: usize = 2000;
+const NOTE_LIFE: Duration = Duration::from_secs(86_400);
+/// A repeat waits for the square of a full note's toll over this, as both its cost and the queues ahead grow with that.
+const TOLL_SCALE: Duration = Duration::from_secs(10);
+/// A longer row goes without its replies. It then fits a letter, and a note.
+const LARGEST_ROW_BYTES: usize = 48 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Way {
+    Link,
+    /// Among emergencies' receipts.
+    Urgent,
+    /// Among texts.
+    Calm,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Note {
+    Sync {
+        way: Way,
+        is_to_mirror: bool,
+        message: Message<Name>,
+    },
+    AskAfter(Untaken),
+    /// From an heir, to which a note for this gateway has come. Radios tell a far node of no such loss.
+    Gone(NodeId),
+}
+
+#[derive(Default)]
+pub struct Peers {
+    gateways: BTreeMap<NodeId, Gateway>,
+    /// Each with its heir, and until when.
+    gone: BTreeMap<NodeId, (NodeId, Instant)>,
+    mirror: Option<NodeId>,
+    /// The mirrors that have calls which need a person here.
+    entrusted: BTreeSet<NodeId>,
+    /// The router's, when the ways were last reviewed.
+    epoch: Option<u64>,
+    /// Each goes once the store's mark has passed this one.
+    acknowledgements: VecDeque<(Mark, NodeId, Way, Message<Name>)>,
+}
+
+#[derive(Default)]
+struct Gateway {
+    reach: Reach,
+    syncs: BTreeMap<Way, Peer<Name>>,
+    /// While it has no route, or leaves something urgent unanswered.
+    silent_since: Option<Instant>,
+    /// The latest note on each way. A repeat takes its place if it has yet to leave.
+    notes: BTreeMap<Way, BundleId>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Reach {
+    #[default]
+    None,
+    Notes,
+    Link,
+}
+
+/// The calls that are shared with one gateway.
+struct Shared<'a, 'b, D> {
+    cx: &'a Context<'b, D>,
+    table: &'a Table,
+    peer: NodeId,
+    way: Way,
+}
+
+impl Way {
+    /// Custody seldom loses a note, so one is repeated only as often as the scarcest radio on its way can well afford.
+    pub fn pace<D>(self, cx: &mut Context<D>, target: NodeId) -> Pace {
+        let least_wait = match self {
+            Self::Link => return Pace::LINK,
+            Self::Urgent => Duration::from_secs(300),
+            Self::Calm => Duration::from_secs(3600),
+        };
+        let journey = Journey { target, lane: Lane::UrgentReceipt, sealed_bytes: NOTE_BYTES as u32 };
+        let toll = cx.routes.toll(cx.now, journey).min(NOTE_LIFE);
+        let first_wait = toll.mul_f64(toll.div_duration_f64(TOLL_SCALE)).clamp(least_wait, NOTE_LIFE / 2);
+        Pace {
+            message_bytes: NOTE_BYTES,
+            most_under_way: 1,
+            first_wait,
+            longest_wait: NOTE_LIFE.min(first_wait * 16),
+        }
+    }
+}
+
+impl<D> harbor_sync::Table<Name> for Shared<'_, '_, D> {
+    fn prints(&self) -> Vec<(Name, u64)> {
+        let shared = self
+            .table
+            .iter()
+            .filter(|(_, entry)| self.way == Way::Link && entry.replica.peers().contains(&self.peer));
+        shared.map(|(name, entry)| (name, u32::from_le_bytes(entry.digest.0).into())).collect()
+    }
+
+    fn value(&mut self, name: Name) -> Option<Bytes> {
+        let replica = &self.table.exactly(name)?.replica;
+        if self.way != Way::Link {
+            replica.owed_to(self.peer)?;
+        }
+        let Row { part, extent } = replica.row_for(self.peer);
+        let mut row = Row { part: part.abbreviated(self.cx.routes.graph().plan()), extent };
+        let encode = |row: &Row| postcard::to_allocvec(row).ok().filter(|it| it.len() <= LARGEST_ROW_BYTES);
+        let whole = encode(&row);
+        row.part.replies.clear();
+        whole.or_else(|| encode(&row)).map(Bytes::from)
+    }
+}
+
+/// An heir if it can be, as that is where other gateways turn when this one has gone.
+fn choose_mirror<D>(cx: &mut Context<D>) -> Option<NodeId> {
+    let graph = cx.routes.graph().clone();
+    let any = cx.ties.mirror().filter(|_| !graph.plan().region.desks.is_empty())?;
+    let mut heirs = graph.plan().heirs(cx.me).iter().copied();
+    heirs.find(|&heir| post::is_linked(cx, heir) && !cx.routes.is_ailing(heir)).or(Some(any))
+}
+
+/// Whether a person may be waiting for what this gateway is owed.
+fn is_urgent(name: Name, entry: &Entry, peer: NodeId, owed: &Call) -> bool {
+    let call = entry.call();
+    let keeper = call.keeper().filter(|keeper| keeper.gateway == peer);
+    let is_shown = call.stops.keys().any(|stop| stop.gateway == peer && call.shown_at.contains(&stop.desk));
+    let lacks_first_word = call.words.get(&name).is_none_or(|word| word.sealed.is_empty());
+    keeper.is_some_and(|keeper| entry.need.is_some() && owed.has_been_to(keeper))
+        || owed.has_content() && (is_shown || keeper.is_some() || lacks_first_word)
+}
+
+impl Peers {
+    pub fn deadline(&self) -> Option<Instant> {
+        let reached = self.gateways.values().filter(|gateway| gateway.reach != Reach::None);
+        let syncs = reached.flat_map(|gateway| gateway.syncs.values()).filter_map(Peer::deadline);
+        syncs.chain(self.gone.values().map(|&(_, until)| until)).min()
+    }
+
+    /// The gateway itself, unless it has gone, and then its heir.
+    pub fn stand_in<D>(&self, cx: &mut Context<D>, gateway: NodeId) -> Option<NodeId> {
+        let keeper =
+            (gateway.index() < cx.routes.reach().len()).then(|| cx.routes.keeper(cx.now, gateway))??;
+        Some(self.gone.get(&keeper).filter(|_| !cx.routes.reaches(keeper)).map_or(keeper, |&(heir, _)| heir))
+    }
+
+    /// A new router counts its epochs afresh.
+    pub fn take_up_plan(&mut self) {
+        self.epoch = None;
+    }
+
+    /// For how long a gateway has seemed lost, if it does, and whether this node is its mirror.
+    pub fn silence<D>(&self, cx: &Context<D>, node: NodeId) -> (Option<Duration>, bool) {
+        let since = self.gateways.get(&node).and_then(|gateway| gateway.silent_since);
+        let as_ward = cx.ties.silent_from(node).filter(|_| cx.ties.wards().any(|ward| ward == node));
+        (as_ward.or(since).map(|since| cx.now - since), as_ward.is_some())
+    }
+
+    fn sync<D>(&mut self, cx: &mut Context<D>, node: NodeId, way: Way) -> &mut Peer<Name> {
+        let syncs = &mut self.gateways.entry(node).or_default().syncs;
+        syncs.entry(way).or_insert_with(|| Peer::new(cx.ties.draw(), way.pace(cx, node)))
+    }
+
+    fn review<D>(&mut self, cx: &mut Context<D>, table: &mut Table) {
+        let is_any_back = self.gone.extract_if(.., |_, (_, until)| *until <= cx.now).count() > 0;
+        if self.epoch.replace(cx.routes.epoch()) == Some(cx.routes.epoch()) && !is_any_back {
+            return;
+        }
+        if std::mem::replace(&mut self.mirror, choose_mirror(cx)) != self.mirror {
+            table.touch_all();
+        }
+        // The mirror may have calls that this node has lost.
+        for node in Vec::from_iter(self.gateways.keys().copied().chain(self.mirror)) {
+            self.review_way(cx, table, node);
+        }
+    }
+
+    /// A link starts afresh, with all that is owed. Notes outlast a lost route, so they are not sent again any sooner.
+    fn review_way<D>(&mut self, cx: &mut Context<D>, table: &mut Table, node: NodeId) {
+        let reach = match cx.routes.graph().plan().key(node).is_some() {
+            true if post::is_linked(cx, node) => Reach::Link,
+            true if self.stand_in(cx, node) == Some(node) => Reach::Notes,
+            _ => Reach::None,
+        };
+        let before = self.gateways.get(&node).map(|gateway| gateway.reach);
+        if before == Some(reach) {
+            return;
+        }
+        let gateway = self.gateways.entry(node).or_default();
+        (gateway.reach, gateway.silent_since) = (reach, (reach == Reach::None).then_some(cx.now));
+        gateway.syncs.retain(|&way, _| way != Way::Link && reach != Reach::Link);
+        if reach == Reach::Link {
+            self.sync(cx, node, Way::Link).meet();
+        }
+        let shared = table.iter().filter(|(_, entry)| entry.replica.peers().contains(&node));
+        for name in Vec::from_iter(shared.map(|(name, _)| name)) {
+            let Some(entry) = table.get_mut(name) else { continue };
+            if reach == Reach::None && entry.is_open {
+                entry.replica.note_loss(node);
+            }
+            if before == Some(Reach::None) {
+                entry.rests_until = entry.rests_until.max(cx.now + super::moving::CHECK_TIME);
+            }
+            if ![Way::Urgent, Way::Calm].iter().any(|&way| self.gateways[&node].owes(way, name)) {
+                self.note_debt(cx, name, entry, node);
+            }
+            table.touch(name);
+        }
+    }
+
+    fn note_debt<D>(&mut self, cx: &mut Context<D>, name: Name, entry: &Entry, node: NodeId) {
+        let Some((gateway, owed)) = self.gateways.get(&node).zip(entry.replica.owed_to(node)) else { return };
+        let way = match gateway.reach {
+            Reach::None => return,
+            Reach::Link => Way::Link,
+            Reach::Notes if !entry.replica.is_needed_by(node) => return,
+            Reach::Notes if gateway.owes(Way::Urgent, name) || is_urgent(name, entry, node, owed) => {
+                Way::Urgent
+            }
+            Reach::Notes => Way::Calm,
+        };
+        self.sync(cx, node, way).note_change(name);
+    }
+
+    /// Has what is newly owed of a call sent.
+    pub fn spread<D>(&mut self, cx: &mut Context<D>, table: &mut Table, name: Name) {
+        if let Some((entry, mirror)) = table.get_mut(name).filter(|entry| entry.is_member()).zip(self.mirror)
+            && entry.replica.add_mirror(mirror)
+        {
+            table.rewrite(name);
+        }
+        let peers = table.exactly(name).map(|entry| entry.replica.peers()).unwrap_or_default();
+        for node in peers {
+            if !self.gateways.contains_key(&node) {
+                self.review_way(cx, table, node);
+            }
+            if self.gateways[&node].reach == Reach::None
+                && let Some(heir) = self.stand_in(cx, node)
+            {
+                tell_heir(cx, table, name, node, heir);
+            }
+        }
+        if let Some(entry) = table.get_mut(name) {
+            entry.replica.take_creditors().into_iter().for_each(|node| self.note_debt(cx, name, entry, node));
+        }
+    }
+
+    /// Has this node vouch for itself to the mirrors that would otherwise take its calls over.
+    pub fn entrust<D>(&mut self, cx: &mut Context<D>, table: &Table) {
+        let needy = table.needy().into_iter().filter_map(|name| table.exactly(name));
+        let kept = needy.filter(|entry| entry.need.is_some_and(|(keeper, _)| keeper.gateway == cx.me));
+        let mirrors = BTreeSet::from_iter(kept.flat_map(|entry| entry.replica.mirrors()).copied());
+        for &mirror in mirrors.symmetric_difference(&self.entrusted) {
+            cx.ties.entrust(Topic::Calls, mirror, mirrors.contains(&mirror));
+        }
+        self.entrusted = mirrors;
+    }
+
+    pub fn send<D: Disk>(&mut self, cx: &mut Context<D>, table: &Table) {
+        let mirror = self.mirror;
+        let note = |node, way, message| Note::Sync { way, is_to_mirror: mirror == Some(node), message };
+        while let Some((_, node, way, message)) =
+            self.acknowledgements.pop_front_if(|(mark, ..)| super::is_settled(cx, *mark))
+        {
+            send(cx, node, way, &note(node, way, message));
+        }
+        for (&peer, gateway) in self.gateways.iter_mut().filter(|(_, gateway)| gateway.reach != Reach::None) {
+            for (&way, sync) in &mut gateway.syncs {
+                while let Some(message) = sync.poll_message(cx.now, &mut Shared { cx, table, peer, way }) {
+                    if let Some((key, _)) =
+                        gateway.notes.remove(&way).and_then(|id| cx.custody.find(id, |_| true))
+                    {
+                        cx.custody.discard(key);
+                    }
+                    gateway.notes.extend(send(cx, peer, way, &note(peer, way, message)).map(|id| (way, id)));
+                }
+            }
+            let is_silent = gateway.syncs.iter().any(|(&way, sync)| way != Way::Calm && sync.is_unanswered());
+            gateway.silent_since = is_silent.then(|| gateway.silent_since.unwrap_or(cx.now));
+        }
+    }
+}
+
+impl Gateway {
+    fn owes(&self, way: Way, name: Name) -> bool {
+        self.syncs.get(&way).is_some_and(|sync| sync.owes(name))
+    }
+}
+
+/// The heir of a gateway that has gone is most likely its mirror, which would take over a call that has been marked or moved since.
+fn tell_heir<D>(cx: &mut Context<D>, table: &mut Table, name: Name, gone: NodeId, heir: NodeId) {
+    let Some(entry) = table.exactly(name).filter(|entry| entry.is_member()) else { return };
+    let is_linked = post::is_linked(cx, heir);
+    if entry.replica.owed_to(gone).is_some()
+        && (entry.need.is_none_or(|(keeper, _)| keeper.gateway != gone))
+        && let Some(&stop) = entry
+            .call()
+            .stops
+            .keys()
+            .find(|it| it.gateway == gone && (is_linked || entry.call().has_been_to(**it)))
+    {
+        table.edit(cx, name, |replica| replica.change(&Call::of_stop(Stop { gateway: heir, ..stop }, 0)));
+    }
+}
+
+/// Returns the bundle, if it goes as one and there is room.
+pub fn send<D: Disk>(cx: &mut Context<D>, node: NodeId, way: Way, note: &Note) -> Option<BundleId> {
+    let (route, age) = match way {
+        Way::Link => {
+            post::send(cx, node, Topic::Calls, note);
+            return None;
+        }
+        Way::Urgent => (
+            Route { standing: Standing::Repair, deferral: Deferral::of(DEFERRAL), ..Route::to(node) },
+            Duration::ZERO,
+        ),
+        Way::Calm => (Route::to(node), HEAD_START),
+    };
+    let sealed = postcard::to_extend(&(cx.me, note), vec![DESK_NOTE_V1]).expect("a note always encodes");
+    // No heir keeps a note with this hint.
+    let (to, lifetime) = (Mailbox { home: node, hint: 1 }, Lifetime::at_least(NOTE_LIFE));
+    let envelope = Envelope { to, kind: Kind::Note, lifetime, sealed: sealed.into() };
+    let id = envelope.id();
+    cx.custody.take_in(cx.now, Bundle { envelope, route, age }, || true)?;
+    cx.tally.count("desk_notes");
+    Some(id)
+}
+
+impl Desks {
+    pub(super) fn listen<D: Disk>(&mut self, cx: &mut Context<D>) {
+        self.peers.review(cx, &mut self.table);
+        let mut notes: Vec<(NodeId, Note)> = post::take(cx, Topic::Calls);
+        for (to, note) in std::mem::take(&mut cx.changes.desk_notes) {
+            match postcard::from_bytes(&note) {
+                Ok(note @ (_, Note::AskAfter(_))) => notes.push(note),
+                Ok(note) if to == cx.me => notes.push(note),
+                Ok((from, Note::Sync { .. }))
+                    if from != cx.me && cx.routes.graph().plan().key(from).is_some() =>
+                {
+                    send(cx, from, Way::Urgent, &Note::Gone(to));
+                }
+                Ok(_) => {}
+                Err(_) => cx.tally.drop("malformed_note"),
+            }
+        }
+        notes.retain(|&(from, _)| from != cx.me && cx.routes.graph().plan().key(from).is_some());
+        for (from, note) in notes {
+            match note {
+                Note::Sync { way, is_to_mirror, message } => {
+                    is_to_mirror.then(|| cx.ties.watch(from));
+                    self.peers.gone.remove(&from);
+                    self.hear(cx, from, way, message);
+                }
+                Note::Gone(node) if self.peers.gateways.contains_key(&node) => {
+                    self.peers.gone.insert(node, (from, cx.now + GONE_TIME));
+                    self.peers.review_way(cx, &mut self.table, node);
+                }
+                Note::Gone(_) => {}
+                Note::AskAfter(call) => self.answer_for(cx, call),
+            }
+        }
+    }
+
+    fn hear<D: Disk>(&mut self, cx: &mut Context<D>, peer: NodeId, way: Way, message: Message<Name>) {
+        let (peers, table) = (&mut self.peers, &mut self.table);
+        peers.review_way(cx, table, peer);
+        let heard = peers.sync(cx, peer, way).handle(cx.now, message, &Shared { cx, table, peer, way });
+        for name in heard.confirmed {
+            // A quicker way may have a later change.
+            let is_latest =
+                ![Way::Link, Way::Urgent].iter().any(|&it| it < way && peers.gateways[&peer].owes(it, name));
+            if let Some(entry) = table.get_mut(name).filter(|entry| is_latest && entry.replica.owes_anyone())
+            {
+                entry.replica.confirm(peer);
+                if !entry.is_open && !entry.replica.owes_anyone() {
+                    table.rewrite(name);
+                }
+            }
+        }
+        for (name, row) in heard.rows.into_iter().filter_map(|(name, row)| Some((name, row?))) {
+            match postcard::from_bytes::<Row>(&row) {
+                Ok(_) if table.get(name).is_none() && !table.has_room(false) => {
+                    // With no acknowledgement, its sender goes on seeing to it.
+                    return cx.tally.drop("too_many_open_calls");
+                }
+                Ok(row) => {
+                    let name = table.open(cx, name, &row.part);
+                    table.edit(cx, name, |replica| replica.hear(peer, row, cx.routes.graph().plan()));
+                    table.touch(name);
+                }
+                Err(_) => cx.tally.drop("malformed_note"),
+            }
+        }
+        table.save(cx);
+        let mark = cx.custody.store_mut().mark();
+        peers.acknowledgements.extend(heard.acknowledgement.map(|message| (mark, peer, way, message)));
+    }
+}

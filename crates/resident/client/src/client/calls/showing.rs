@@ -1,0 +1,187 @@
+//! What a dispatcher is shown: a function of a call and the plan, told as events wherever it differs from the last time.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use harbor_bundle::{Instant, Kind, ResidentKey};
+use harbor_calls::{Call, Marks, Name, Word};
+use harbor_region::NodeId;
+
+use super::desk::Opened;
+use super::table::{Cause, Kept, Shown, Told, name_of};
+use super::{Client, earlier_by};
+use crate::wire::{Remark, ToCaller};
+use crate::{CallEvent, Error, Mark, ShownCall, Storage};
+
+/// Later words may overtake the first. If it has not come by then, another desk must have it.
+const OVERTAKING_TIME: Duration = Duration::from_secs(30);
+
+impl<S: Storage> Client<S> {
+    pub(super) fn show(&mut self, now: Instant, kept: &mut Kept, cause: Cause) -> Result<(), Error> {
+        self.read_earlier_letters(kept);
+        let (mut shown, mut unshown) = (Vec::new(), Vec::new());
+        for (&name, word) in &kept.call.words {
+            if let Some(word) = self.shown_word(name)? {
+                shown.push((name, word));
+            } else if !self.calls.sync.is_hidden
+                && !self.calls.sync.doubted.contains_key(&name)
+                && let Some(opened) = self.open_word(name, word)
+            {
+                unshown.push((self.age_of_word(now, name, word, &opened, cause), name, opened));
+            }
+        }
+        // Words from a clock that is a little fast have no age yet.
+        let later = Some(self.reckoned(now) + super::caller::MEMORY);
+        unshown
+            .sort_by_key(|(age, name, it)| (*name != kept.name, Reverse((*age, it.text.age(later, *age)))));
+        let known = shown.len();
+        for (age, name, opened) in unshown {
+            // All of a call's words are one caller's, under whichever key each came.
+            let caller = shown.iter().find(|(_, it)| it.mailbox == opened.mailbox).map(|(_, it)| it.caller);
+            shown.push((name, self.show_word(now, &kept.call, &opened, (age, cause), caller)?));
+        }
+        let me = self.card().key;
+        let is_mine = kept
+            .call
+            .words
+            .values()
+            .map(Word::marks)
+            .any(|marks| self.mark_of(&marks) == Mark::Taken && self.holders(&marks).contains(&me));
+        for (place, (name, mut word)) in shown.into_iter().enumerate() {
+            let (before, is_new) = (word.told.clone(), place >= known);
+            self.tell_changes(&kept.call, name, &mut word, cause != Cause::Deed);
+            // Her own call has reached no desk by reaching her.
+            if !self.is_own_call(word.id) || word.told.mark != Mark::New {
+                kept.call.shown_at.insert(self.own_desk());
+            }
+            if is_new && is_mine && word.told.mark == Mark::New {
+                self.add_remark(kept, &Remark::Holds { word: word.id, unix_s: self.reckoned_s(now) });
+            }
+            if is_new || word.told != before {
+                self.put_word(name, kept.name, Some(word));
+            }
+        }
+        let has_words = |word: &Word| !word.sealed.is_empty();
+        if kept.call.words.values().any(has_words) && !kept.call.words.get(&kept.name).is_some_and(has_words)
+        {
+            self.calls.sync.headless.entry(kept.name).or_insert(now + OVERTAKING_TIME);
+        } else {
+            self.calls.sync.headless.remove(&kept.name);
+        }
+        self.read_remarks(now, kept)
+    }
+
+    fn show_word(
+        &mut self,
+        now: Instant,
+        call: &Call,
+        opened: &Opened,
+        (age, cause): (Duration, Cause),
+        caller: Option<u64>,
+    ) -> Result<Shown, Error> {
+        let (Opened { id, mailbox, secret, text, .. }, (name, answer)) =
+            (opened, self.identify_caller(opened)?);
+        let is_unanswered = call.shown_at.is_empty() && !self.is_own_call(*id);
+        match cause {
+            Cause::Delivery(word, sent, kind) if word == name_of(*id) => {
+                self.answer_call(opened, &answer, kind, now - sent)
+            }
+            _ if is_unanswered || answer == ToCaller::ShownUnnamed => {
+                self.answer_call(opened, &answer, Kind::UrgentReceipt, age)
+            }
+            // She has had her answer from the desk that showed it first.
+            _ => {}
+        }
+        let caller = caller.unwrap_or_else(|| self.number_caller(opened, name.as_deref() == Some("")));
+        let (gateway, may_be_elsewhere) = (text.gateway.unwrap_or(mailbox.home), self.may_be_elsewhere(call));
+        self.note_call_of(*mailbox, *id)?;
+        self.tell(CallEvent::Shown(Box::new(ShownCall {
+            call: *id,
+            follows: text.follows,
+            caller,
+            name: name.filter(|name| !name.is_empty()),
+            position: text.position.and_then(|fix| fix.spot(self.origin(), self.node(gateway))),
+            gateway,
+            words: text.words.clone(),
+            age,
+            is_walk_up: text.is_walk_up,
+            may_be_elsewhere,
+        })));
+        let unplaced = self.node(gateway).is_none().then_some((gateway, text.position));
+        let told = Told {
+            marks: Marks::default(),
+            mark: Mark::New,
+            may_be_elsewhere,
+            is_elsewhere: false,
+            unplaced,
+        };
+        Ok(Shown {
+            id: *id,
+            mailbox: *mailbox,
+            secret: secret.clone(),
+            told,
+            caller,
+            sent: earlier_by(now, age),
+        })
+    }
+
+    fn tell_changes(&mut self, whole: &Call, name: Name, word: &mut Shown, is_by_others: bool) {
+        let (call, told, marks) = (word.id, &mut word.told, whole.words[&name].marks());
+        if let Some((gateway, fix)) = told.unplaced.take_if(|(gateway, _)| self.node(*gateway).is_some()) {
+            let position = fix.and_then(|fix| fix.spot(self.origin(), self.node(gateway)));
+            self.tell(CallEvent::Placed { call, gateway, position });
+        }
+        if !told.may_be_elsewhere && self.may_be_elsewhere(whole) {
+            told.may_be_elsewhere = true;
+            self.tell(CallEvent::MayBeElsewhere { call });
+        }
+        let (here, mut desks) = (self.own_desk(), self.desks().iter().filter(|_| !told.is_elsewhere));
+        if let Some(other) = desks.find(|desk| desk.home != here && whole.shown_at.contains(&desk.home)) {
+            told.is_elsewhere = true;
+            self.tell(CallEvent::Elsewhere { call, desk: ResidentKey(other.key) });
+        }
+        let mark = self.mark_of(&marks);
+        if (mark, &marks) != (told.mark, &told.marks) {
+            self.tell(CallEvent::Marked { call, mark, by: self.holders(&marks), unix_s: marks.unix_s() });
+            if is_by_others && mark == Mark::New && told.mark != Mark::New {
+                self.tell(CallEvent::PutBack { call });
+            }
+            (told.mark, told.marks) = (mark, marks);
+        }
+    }
+
+    fn may_be_elsewhere(&self, call: &Call) -> bool {
+        let mut desks = call.stops.keys().map(|stop| stop.desk).chain(call.shown_at.iter().copied());
+        desks.any(|desk| desk != self.own_desk()) || self.has_remark(call, &Remark::Late)
+    }
+
+    /// A desk goes by the home that the plan gives its dispatchers.
+    pub(super) fn own_desk(&self) -> NodeId {
+        let me = self.card();
+        self.listed(&me.key).map_or(me.home, |mailbox| mailbox.home)
+    }
+
+    /// Unix time as colleagues can agree on it, though one's own clock be wrong.
+    fn reckoned(&self, now: Instant) -> Instant {
+        self.true_time(now).unwrap_or_else(|| self.gateways_wall(now))
+    }
+
+    pub(super) fn reckoned_s(&self, now: Instant) -> u32 {
+        (self.reckoned(now) - Instant::ZERO).as_secs().try_into().unwrap_or(u32::MAX)
+    }
+
+    fn age_of_word(&self, now: Instant, name: Name, word: &Word, opened: &Opened, cause: Cause) -> Duration {
+        let (counted, clocks) = match cause {
+            Cause::Delivery(delivered, sent, _) if delivered == name => {
+                (now - sent, [self.true_time(now), None])
+            }
+            _ => {
+                let counted_s = word.unix_s.map_or(0, |unix_s| self.reckoned_s(now).saturating_sub(unix_s));
+                (Duration::from_secs(counted_s.into()), [self.reckoned(now), self.wall(now)].map(Some))
+            }
+        };
+        // A date that is yet to come is from a clock that was fast, or is read by one that is slow.
+        let mut ages = clocks.into_iter().map(|unix| opened.text.age(unix, counted));
+        ages.find(|age| !age.is_zero()).unwrap_or(counted)
+    }
+}

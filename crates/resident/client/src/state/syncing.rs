@@ -1,0 +1,35 @@
+//! How a dispatcher's app stands with its gateway.
+
+use std::collections::BTreeMap;
+
+use harbor_bundle::{Instant, Kind};
+use harbor_calls::Name;
+
+/// None of this outlasts a restart, after which the whole table is looked at again.
+#[derive(Default)]
+pub struct Syncing {
+    /// The gateway has answered the latest list of our calls.
+    pub is_even: bool,
+    /// The app is running for a script that prints no calls, and whether this attachment has been told so.
+    pub is_hidden: bool,
+    pub is_said_hidden: bool,
+    pub attended: Option<Instant>,
+    /// By name, words that are not shown for a moment, as a mark on them may be about to come.
+    pub doubted: BTreeMap<Name, Doubted>,
+    /// Calls that lack their first word, each with the time at which all desks are asked for it.
+    pub headless: BTreeMap<Name, Instant>,
+}
+
+pub struct Doubted {
+    pub sent: Instant,
+    pub answer: Kind,
+    pub until: Instant,
+    /// Otherwise the doubt ends once this app is even with its gateway.
+    pub is_from_afar: bool,
+}
+
+impl Syncing {
+    pub fn deadline(&self) -> Option<Instant> {
+        self.doubted.values().map(|it| it.until).chain(self.headless.values().copied()).min()
+    }
+}
