@@ -87,7 +87,7 @@ fn live(args: &Args, reports: Option<&Spool>) -> anyhow::Result<End> {
     let mut closing = None;
     let outcome = runtime.block_on(async {
         let signals = Signals::catch()?;
-        let mut daemon = Daemon::open(&args.config)?;
+        let mut daemon = watchdog::feed_during(|| Daemon::open(&args.config))?;
         daemon.slow_syncs_to(Duration::from_millis(args.least_sync_ms.into()));
         closing = Some(daemon.closing());
         let (remote, replaced) = (daemon.remote(), daemon.folder_replaced());

@@ -1,6 +1,7 @@
 //! Feeds systemd's watchdog, which restarts a node that hangs.
 
 use std::convert::Infallible;
+use std::sync::mpsc::{self, RecvTimeoutError};
 
 use harbor_daemon::Remote;
 use sd_notify::NotifyState;
@@ -18,4 +19,18 @@ pub async fn feed(remote: &Remote) -> Infallible {
         }
         tokio::time::sleep(period / FEEDS_A_PERIOD).await;
     }
+}
+
+/// Reading a large store from a slow card takes longer than any watchdog's period, and a restart would only begin it again.
+/// A read that hangs is given up by the store itself.
+pub fn feed_during<T>(start: impl FnOnce() -> T) -> T {
+    let (_starting, started) = mpsc::channel::<Infallible>();
+    if let Some(period) = sd_notify::watchdog_enabled() {
+        std::thread::spawn(move || {
+            while started.recv_timeout(period / FEEDS_A_PERIOD) == Err(RecvTimeoutError::Timeout) {
+                let _ = sd_notify::notify(&[NotifyState::Watchdog]);
+            }
+        });
+    }
+    start()
 }
