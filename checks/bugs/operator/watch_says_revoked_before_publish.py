@@ -26,6 +26,7 @@ time.sleep(1.1)
 harbor("region", "revoke", "cove.toml", "isle"), harbor("region", "sign", "cove.toml", "cove")
 if os.environ.get("CONTROL"):
     app("ana", "--region", "cove/region.plan", "publish")
+    assert "not yet published" not in harbor("watch", "cove", "--once", must=False).stdout
 time.sleep(5)
 
 

@@ -285,9 +285,14 @@ impl Daemon {
             }
             Event::Overview(reply) => {
                 let (Setup { plan, keepsake, .. }, heard) = (&self.setup, self.node.heard(self.uptime.now()));
-                let plan_serial = plan.serial;
-                let _ =
-                    reply.send(Overview { plan_serial, signed_plan: Some(keepsake.signed.clone()), heard });
+                let (plan_serial, held_serial) =
+                    (plan.serial, self.node.status(self.uptime.now()).bulletins.newest_plan);
+                let _ = reply.send(Overview {
+                    plan_serial,
+                    held_serial,
+                    signed_plan: Some(keepsake.signed.clone()),
+                    heard,
+                });
             }
             Event::Setup(reply) => drop(reply.send(self.setup.clone())),
             Event::HeldPlans(reply) => drop(reply.send(self.node.held_plans())),

@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 /// No HTTP request starts with its first byte. Its last is the version.
-const GREETING: &[u8; 8] = b"\0HARBOR3";
+const GREETING: &[u8; 8] = b"\0HARBOR4";
 const PATTERN: &str = "Noise_IXpsk0_25519_ChaChaPoly_BLAKE2s";
 const TAG_BYTES: usize = 16;
 /// Room for the most handovers that a region may have.
@@ -36,6 +36,8 @@ const PIECE_BYTES: usize = 4096;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Overview {
     pub plan_serial: u64,
+    /// Of the newest plan that it holds, which it may not have taken up yet.
+    pub held_serial: Option<u64>,
     /// It is sent only if it is newer than the asker's, who must check its signature.
     pub signed_plan: Option<Bytes>,
     pub heard: Vec<Heard>,
@@ -180,8 +182,12 @@ mod tests {
     async fn a_node_proves_its_key_and_gives_a_large_plan_only_to_one_who_lacks_it() -> anyhow::Result<()> {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
         let (address, node) = (listener.local_addr()?.to_string(), NodeKeys::new([1; 32], [9; 32]));
-        let whole =
-            Overview { plan_serial: 5, signed_plan: Some(vec![7; 200_000].into()), heard: Vec::new() };
+        let whole = Overview {
+            plan_serial: 5,
+            held_serial: Some(6),
+            signed_plan: Some(vec![7; 200_000].into()),
+            heard: Vec::new(),
+        };
         let plan = Arc::new(Plan::unkeyed(Region::default()));
         for (gossip, serial, expected) in [
             (9, 4, Some(whole.clone())),
@@ -219,7 +225,8 @@ mod tests {
         let (age, overdue_after, record) = Default::default();
         let heard =
             vec![Heard { node: NodeId(0), age, overdue_after, by_radio: false, is_far: false, record }];
-        let whole = Overview { plan_serial: 5, signed_plan: Some(vec![7].into()), heard };
+        let whole =
+            Overview { plan_serial: 5, held_serial: Some(6), signed_plan: Some(vec![7].into()), heard };
         for (asker, line, is_trusted) in [
             (node.clone(), &plan.succession, true),
             (present.watching_keys(), &plan.succession, true),

@@ -50,7 +50,8 @@ impl<'a> Survey<'a> {
                 corroborate(sighting, seen, (witness, &region.node(witness).name));
             }
         }
-        let rollout = Rollout::of(plan, earlier, &nodes);
+        let is_held = answers.iter().any(|answer| answer.held_serial == Some(plan.serial));
+        let rollout = Rollout::of(plan, earlier, &nodes, is_held);
         let counts =
             |it: &Sighting| !region.node(it.node).revoked || rollout.still_trusted.contains(&it.node);
         let is_live = Vec::from_iter(nodes.iter().map(|it| it.is_current() && counts(it)));

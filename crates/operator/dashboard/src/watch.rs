@@ -47,6 +47,7 @@ pub(crate) struct Answer {
     pub address: String,
     pub key: PublicKey,
     pub heard: Vec<Heard>,
+    pub held_serial: Option<u64>,
     pub at: Instant,
 }
 
@@ -148,7 +149,13 @@ impl Watch {
                     );
                     let (plan_serial, heard) = (overview.plan_serial, overview.heard);
                     if trusts_asker {
-                        answers.push(Answer { address, key, heard, at: Instant::now() });
+                        answers.push(Answer {
+                            address,
+                            key,
+                            heard,
+                            held_serial: overview.held_serial,
+                            at: Instant::now(),
+                        });
                     } else {
                         refusal = Some(anyhow!(
                             "the node at {address} runs plan {plan_serial}, which doesn't trust this key: it has been \

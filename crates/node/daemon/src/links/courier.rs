@@ -139,7 +139,12 @@ impl Courier {
         let plan = async {
             let Setup { plan, keepsake, .. } = self.remote.ask(Event::Setup).await?;
             Ok((
-                Overview { plan_serial: plan.serial, signed_plan: Some(keepsake.signed), heard: Vec::new() },
+                Overview {
+                    plan_serial: plan.serial,
+                    held_serial: None,
+                    signed_plan: Some(keepsake.signed),
+                    heard: Vec::new(),
+                },
                 plan,
             ))
         };

@@ -21,7 +21,8 @@ pub struct Rollout {
 }
 
 impl Rollout {
-    pub fn of(plan: &Plan, earlier: &[Plan], nodes: &[Sighting]) -> Self {
+    /// `is_held` if a gateway has the plan, as each does for a while before it runs it.
+    pub fn of(plan: &Plan, earlier: &[Plan], nodes: &[Sighting], is_held: bool) -> Self {
         let (region, serial) = (&plan.region, plan.serial);
         // A silent node may have taken up a newer plan since.
         let mut names = BTreeMap::<_, Vec<&str>>::new();
@@ -30,7 +31,8 @@ impl Rollout {
                 names.entry((record.plan, it.is_current())).or_default().push(&region.node(it.node).name);
             }
         }
-        let is_unpublished = !names.is_empty() && names.keys().all(|&(running, _)| running != serial as u32);
+        let is_unpublished =
+            !is_held && !names.is_empty() && names.keys().all(|&(running, _)| running != serial as u32);
         let revoked = region.node_ids().filter(|&node| region.node(node).revoked).collect();
         let mut rollout = Self { is_unpublished, revoked, ..Self::default() };
         if is_unpublished {

@@ -41,7 +41,7 @@ fn answer(plan: &Plan, from: u16, reports: [(u64, u64); 5]) -> Answer {
         record: Record { plan: plan.serial as u32, links_down, ..Record::default() }.encode().into(),
     });
     let key = *plan.key(NodeId(from)).expect("every node has a key");
-    Answer { address: String::new(), key, heard: heard.collect(), at: Instant::now() }
+    Answer { address: String::new(), key, heard: heard.collect(), held_serial: None, at: Instant::now() }
 }
 
 /// In the plan's order.
@@ -209,6 +209,9 @@ fn a_key_is_not_called_revoked_while_a_node_trusts_it() {
 
     let page = crate::page::draw(&Survey::of(&new, std::slice::from_ref(&old), &[hall.clone()]), false);
     assert!(page.contains(">farm</a>") && page.contains("<title>farm") && !page.contains("Revoked"));
+
+    let published = said(&Answer { held_serial: Some(new.serial), ..hall.clone() });
+    assert!(!published.contains("published") && published.contains("still trust farm"), "{published}");
 
     for node in [0, 3, 4] {
         hall.heard[node] = taken.heard[node].clone();
