@@ -57,8 +57,12 @@ fn fill_the_channel(from_s: u64) -> Steps {
     (from_s..from_s + 60).map(|at_s| send(at_s, Class::Normal, ANA, CY)).collect()
 }
 
-/// Ben is the desk.
 fn play(steps: &[Steps]) -> (String, Summary) {
+    play_and_edit(steps, |_| {})
+}
+
+/// Ben is the desk.
+fn play_and_edit(steps: &[Steps], edit: impl Fn(&mut Summary)) -> (String, Summary) {
     let mut steps =
         [steps.concat(), vec![(1900, Action::RestartApp(ResidentId(CY))), (2000, Action::End)]].concat();
     steps.sort_by_key(|step| step.0);
@@ -69,7 +73,8 @@ fn play(steps: &[Steps]) -> (String, Summary) {
     let region = Region::parse(REGION).expect("a sound region");
     let mut scenario = Scenario::new(region, residents.collect(), Vec::new(), steps.collect());
     scenario.desks = vec![ResidentId(BEN)];
-    let played = harbor_sim::play(&scenario, &Default::default(), &mut ()).expect("a sound scenario");
+    let mut played = harbor_sim::play(&scenario, &Default::default(), &mut ()).expect("a sound scenario");
+    edit(&mut played.summary);
     let check = harbor_check::check(&scenario, &played.history, &played.summary, Default::default());
     let page = check.and_then(|check| harbor_report::page(&scenario, &played.summary, &check));
     (page.expect("a sound timeline"), played.summary)
@@ -175,4 +180,17 @@ fn nothing_is_blamed_that_came_after_a_message_had_expired() {
     let text = (at_s, Action::Send(Message { lifetime: Duration::from_secs(60), ..text }));
     let (page, _) = play(&[down(PUMP, 100, 210), vec![text], down(NodeId(0), 500, 1500)]);
     assert_eq!(reasons(&page, "saltby", "text from"), ["pump was down from 1:40 to 3:30"]);
+}
+
+#[test]
+fn a_channel_is_not_blamed_for_the_quiet_between_its_bursts() {
+    for (every, reason) in [(2, "channel bay was over half full at times"), (30, "for some, no fault")] {
+        let (page, _) = play_and_edit(&[fill_the_channel(100)], |summary| {
+            let percents = (0..20_000).map(|step| if step % every == 0 { 100 } else { 0 });
+            (summary.air.step_s, summary.air.modems) = (0.1, Vec::new());
+            summary.air.channels.insert("bay".into(), percents.collect());
+        });
+        let reasons = reasons(&page, "isle", "texts to it");
+        assert!(reasons.len() == 1 && reasons[0].starts_with(reason), "{reasons:?}");
+    }
 }

@@ -17,6 +17,8 @@ const NOTABLE_SHARE: f64 = 0.1;
 const QUEUED_SHARE: f64 = 0.3;
 /// Contention leaves gaps, and nodes keep duty back, so both hold mail up well short of all.
 const FULL_PERCENT: u8 = 50;
+/// What was full for less than this share of a span was so only at times.
+const UNBROKEN_SHARE: f64 = 0.8;
 
 pub struct Cause {
     names: BTreeSet<String>,
@@ -134,9 +136,9 @@ impl Inquiry<'_> {
         let closures = real.hops.iter().chain(&with_all.hops).map(|hop| self.closure(hop));
         causes.extend(closures.flatten().filter(|cause| is_notable(&cause.span_s)));
         if was_queued {
-            let jams = real.hops.iter().flat_map(|hop| self.jams(hop, hop.wait_s.end..wait_s.end));
-            let worst = jams.filter(|jam| is_notable(&jam.1.span_s)).max_by_key(|jam| jam.0);
-            causes.extend(worst.map(|jam| jam.1));
+            let least_s = NOTABLE_SHARE * length_s;
+            let jams = real.hops.iter().flat_map(|hop| self.jams(hop, hop.wait_s.end..wait_s.end, least_s));
+            causes.extend(jams.max_by_key(|jam| jam.0).map(|jam| jam.1));
         }
         Some(causes)
     }
@@ -154,8 +156,8 @@ impl Inquiry<'_> {
         Some(Cause::new(name, fate, hop.wait_s.start..hop.opens_s))
     }
 
-    /// When a hop's channel, or a modem that could send on it from there, was full within this time, and how badly.
-    fn jams(&self, hop: &Hop, within_s: Range<f64>) -> Vec<(u32, Cause)> {
+    /// When a hop's channel, or a modem that could send on it from there, was full for `least_s` of this time, and how badly.
+    fn jams(&self, hop: &Hop, within_s: Range<f64>, least_s: f64) -> Vec<(u32, Cause)> {
         let (Means::Path(Part::Channel(channel)), region) = (hop.means, &self.past.scenario.region) else {
             return Vec::new();
         };
@@ -165,9 +167,12 @@ impl Inquiry<'_> {
             let mut full =
                 steps.skip((within_s.start / step_s) as usize).filter(|step| *step.1 >= FULL_PERCENT);
             let weight = full.clone().map(|step| u32::from(*step.1)).sum();
+            let during_s = |step: f64| overlap_s(&(step * step_s..(step + 1.0) * step_s), &within_s);
+            let full_s: f64 = full.clone().map(|step| during_s(step.0 as f64)).sum();
             let (first, last) = (full.clone().next()?.0 as f64, full.next_back()?.0 as f64);
             let span_s = (first * step_s).max(within_s.start)..((last + 1.0) * step_s).min(within_s.end);
-            Some((weight, Cause::new(name, fate, span_s)))
+            let has_breaks = full_s < UNBROKEN_SHARE * (span_s.end - span_s.start);
+            (full_s >= least_s).then(|| (weight, Cause { has_breaks, ..Cause::new(name, fate, span_s) }))
         };
         let is_near = |name: &String| {
             let mut members = channel.members.iter().filter(|&&node| region.node(node).name == *name);
