@@ -85,6 +85,11 @@ test("the plan says what to add, where, and what a lost site does", async (conte
     }),
   );
   assert.equal(cutOff.length, 0);
+  const crushed = await page.locator("th").evaluateAll((labels) => {
+    const isCrushed = (/** @type {Element} */ label) => label.clientHeight > 2 * label.clientWidth;
+    return labels.filter((label) => label.textContent && isCrushed(label)).map((label) => label.textContent);
+  });
+  assert.deepEqual(crushed, []);
 
   for (const device of [LAPTOP, PHONE]) await (await Screen.open(browser, link, device)).inspect("plan");
 });
