@@ -52,9 +52,10 @@ impl Addition {
             }
             Self::Trunk(_) => {
                 ends.iter().all(has_room).then_some(())?;
+                let stronger = Antenna::strongest(ends.map(antenna));
                 grown.channels.push(match &ground.spectrum {
-                    Some(spectrum) => spectrum.trunk(region, ends, ground.stretch(ends))?,
-                    None => trunk_like_its_neighbour(region, ends, Antenna::strongest(ends.map(antenna)))?,
+                    Some(spectrum) => spectrum.trunk(region, ends, ground.stretch(ends), stronger)?,
+                    None => trunk_like_its_neighbour(region, ends, stronger)?,
                 });
             }
             Self::Modem { node, channel, .. } => {

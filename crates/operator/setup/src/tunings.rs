@@ -46,6 +46,8 @@ pub struct Spectrum {
 pub struct Frequency {
     /// The fastest first, each reaching farther than the one before. There is at least one.
     pub settings: Vec<Setting>,
+    /// The same for two sites alone. What a stronger antenna at one of them costs in power, it gains on their one hop.
+    for_pair: Vec<Setting>,
     /// Frequencies with the same number share a limit on duty.
     pub sub_band: Option<usize>,
 }
@@ -124,7 +126,7 @@ impl Spectrum {
         let all_hz =
             usual.unwrap_or_else(|| if listed_hz.is_empty() { in_use() } else { listed_hz.to_vec() });
         for (index, &hz) in all_hz.iter().enumerate().filter(|&(index, hz)| !all_hz[..index].contains(hz)) {
-            let settings = spectrum.settings(band, hz, fills_band);
+            let settings = spectrum.settings(band, hz, fills_band, antenna);
             let Some(duty) = settings.first().map(|setting| setting.duty) else {
                 // A strong antenna rules out the usual frequencies that allow little power.
                 if listed_hz.is_empty() && index > 0 {
@@ -142,12 +144,13 @@ impl Spectrum {
                 band.most_duty(&span).is_some()
             };
             let sub_band = all_hz[..=index].iter().position(is_beside).filter(|_| duty < 1.0);
-            spectrum.frequencies.push(Frequency { settings, sub_band });
+            let for_pair = spectrum.settings(band, hz, fills_band, Antenna::USUAL);
+            spectrum.frequencies.push(Frequency { settings, for_pair, sub_band });
         }
         Ok(Some(spectrum))
     }
 
-    fn settings(&self, band: Band, frequency_hz: u32, fills_band: bool) -> Vec<Setting> {
+    fn settings(&self, band: Band, frequency_hz: u32, fills_band: bool, antenna: Antenna) -> Vec<Setting> {
         let widths_hz = match band {
             Band::Eu868 => vec![125_000, 250_000],
             Band::Us915 | Band::Other => vec![self.default.bandwidth_hz],
@@ -170,7 +173,7 @@ impl Spectrum {
             tuning.symbol().as_millis() < LONGEST_SYMBOL_MS || tuning.symbol() <= self.default.symbol()
         };
         let setting = |tuning| {
-            let (tuning, duty) = lawful(&self.like, tuning, self.antenna)?;
+            let (tuning, duty) = lawful(&self.like, tuning, antenna)?;
             let preamble = self.modem().preamble_symbols(&tuning);
             let frame_s = tuning.airtime(preamble, self.like.frame_bytes).as_secs_f64();
             Some(Setting { tuning, duty, reach: range_scale(&tuning, &self.default), frame_s })
@@ -209,15 +212,18 @@ impl Spectrum {
         channel
     }
 
-    /// A new channel for two sites, on the best frequency that is free there and has this reach.
-    pub fn trunk(&self, region: &Region, ends: [NodeId; 2], reach: f64) -> Option<Channel> {
+    /// A new channel for two sites, on the best frequency that is free there and has this reach. `antenna` is the
+    /// stronger of theirs.
+    pub fn trunk(&self, region: &Region, ends: [NodeId; 2], reach: f64, antenna: Antenna) -> Option<Channel> {
         let others = (0..).map(ChannelId).zip(&region.channels);
         let others = Vec::from_iter(others.filter_map(|(id, other)| Some((other, tuning_of(region, id)?))));
         let sub_band = |tuning: &Tuning| {
             self.frequencies.iter().find(|one| one.settings[0].overlaps(tuning)).and_then(|one| one.sub_band)
         };
         self.frequencies.iter().find_map(|frequency| {
-            let (setting, km) = (frequency.fastest(reach)?, region.distance_km(ends[0], ends[1]));
+            let usual = frequency.for_pair.iter().find(|setting| setting.reach >= reach)?;
+            let setting = &Setting { tuning: lawful(&self.like, usual.tuning, antenna)?.0, ..*usual };
+            let km = region.distance_km(ends[0], ends[1]);
             let trunk = self.channel(region.unused_name(ends), ends.into(), setting, km);
             let clashes = |(other, tuning): &(&Channel, Tuning)| {
                 let shares_duty = frequency.sub_band.is_some() && frequency.sub_band == sub_band(tuning);

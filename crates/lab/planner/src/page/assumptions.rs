@@ -44,7 +44,7 @@ pub fn card(findings: &Findings) -> Markup {
                     "on a hilltop's channel are played as hearing each other better than they will. "
                 }
                 @if spectrum.like().radio.band != Some(Band::Other) {
-                    "A new channel's power is lawful with an antenna of up to " (spectrum.antenna) ". "
+                    "A new channel's power is lawful with the antennas of its sites. The region's strongest has " (spectrum.antenna) ". "
                     "For a stronger one, state antenna_dbi in the region file, and plan again. "
                 }
                 "The radio rules are from secondary sources, and are not legal advice."

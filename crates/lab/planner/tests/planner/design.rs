@@ -190,3 +190,19 @@ fn a_design_is_lawful_with_a_strong_antenna_and_its_page_has_one_price_with_spar
     assert!(row.contains("spare link") && page.contains("As drafted") && !page.contains("As it is"));
     assert_eq!(after(&row), after("priced at "));
 }
+
+#[test]
+fn a_strong_antenna_keeps_no_two_built_sites_from_being_joined_lawfully() {
+    for (strong, dbm) in [(0, 14), (2, 5)] {
+        let mut survey = draft(Band::Eu868, &[0.0, 3.0, 8.2, 11.2].map(|x_km| (x_km, 0.0, 20, "")));
+        survey.premises[strong].antenna = Some(harbor_region::Antenna { gain_dbi: 12.0, cable_loss_db: 1.0 });
+        let west = &mut survey.region.channels[0];
+        west.radio.tuning.iter_mut().for_each(|tuning| tuning.power_dbm = 18);
+        (west.range_km, west.members) = (None, vec![NodeId(0), NodeId(1)]);
+        survey.region.nodes[2..].iter_mut().for_each(|node| node.site.modems.clear());
+        survey.region.links.push(Link::usual("east".into(), [NodeId(2), NodeId(3)], Medium::Wifi));
+        let planned = findings(survey, &[], Options { wifi_km: 0.0, steps: Some(1), ..options() }).survey();
+        assert_eq!(planned.region.channels.get(1).and_then(|it| it.lora()).map(|it| it.power_dbm), Some(dbm));
+        assert_eq!((audit(&planned).unreachable, harbor_setup::unlawful(&planned)), (None, Vec::new()));
+    }
+}
