@@ -52,7 +52,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let kit = Kit::for_node(&args.node)?;
+    let mut kit = Kit::for_node(&args.node)?;
     let wifi = args.country.map(|country| Wifi { country, channel: args.channel });
     let interface = args.access_point.or(wifi.is_some().then_some(args.interface));
     let lan = interface.map(|interface| Lan { interface, ssid: args.ssid, wifi });

@@ -124,6 +124,9 @@ fn a_kit_sets_the_country_the_address_and_the_vlan() -> Result<()> {
         "[ipv6]\nmethod=manual\naddress1=fd20::5/64\n",
     )?;
     holds("etc/systemd/journald.conf.d/harbor.conf", "Storage=persistent")?;
+    holds("etc/systemd/system/harbor-wifi.service", "/etc/harbor/isolate.sh wlan0")?;
+    holds("etc/harbor/isolate.sh", "ap_isolate")?;
+    holds("etc/systemd/system/harbor-node.service", "\nProtectSystem=full")?;
 
     make("deploy/nodes/hall kit --access-point br-phones")?;
     holds("etc/systemd/system/harbor-lan.service", r"BindsTo=sys-subsystem-net-devices-br\x2dphones.device")?;
@@ -143,5 +146,23 @@ fn a_kit_made_without_the_key_keeps_the_machines_own_and_names_whose_that_must_b
     ensure!(succeeded && said.contains("has no key"), "{said}");
     ensure!(!kit.join("node/node.key").exists() && kit.join("node/region.plan").exists());
     ensure!(key.contains(&fs::read_to_string(kit.join("needs-key"))?));
+    Ok(())
+}
+
+#[test]
+fn a_new_kit_destroys_no_last_copy_of_a_key() -> Result<()> {
+    let folder = deployed()?;
+    let (here, in_kit) = (folder.path(), || fs::read(folder.path().join("kit/node/node.key")));
+    let make = |node: &str| harbor(here, &["pi", &format!("deploy/nodes/{node}"), "kit", "--no-wifi"]);
+    ensure!(make("hall")?.0);
+    let key = in_kit()?;
+    fs::remove_file(here.join("deploy/nodes/hall/node.key"))?;
+    ensure!(make("hall")?.1.contains("holds the node's key") && in_kit()? == key);
+    ensure!(make("mast")?.1.contains("only copy") && in_kit()? == key);
+
+    // One that has been replaced is of no more use.
+    ensure!(harbor(here, &["region", "keys", "region.toml", "deploy", "--renew", "hall"])?.0);
+    ensure!(harbor(here, &["region", "sign", "region.toml", "deploy"])?.0);
+    ensure!(make("hall")?.0 && in_kit()? != key);
     Ok(())
 }

@@ -27,6 +27,9 @@ pub struct Kit {
     pub node: String,
     pub config: Config,
     source: PathBuf,
+    plan: Plan,
+    /// The node's key file, if the operator still has one.
+    key: Option<PathBuf>,
 }
 
 pub struct Choices {
@@ -50,21 +53,28 @@ impl Kit {
         }
         let config = Config::load(&source.join(NODE_FILES[0]))?;
         if !config.key.exists() {
-            return Ok(Self { node: node_of_folder(source, &config)?, config, source: source.into() });
+            let plan = Plan::load(&config.region, &OperatorId::claimed_by(&fs::read(&config.region)?)?)?;
+            return Ok(Self {
+                node: node_of_folder(source, &plan)?,
+                config,
+                source: source.into(),
+                plan,
+                key: None,
+            });
         }
         let key = KeyFile::load(&config.key)?;
-        let is_member = Plan::load(&config.region, &key.operator)?.node_with(&key.keys).is_some();
+        let plan = Plan::load(&config.region, &key.operator)?;
         ensure!(
-            is_member,
+            plan.node_with(&key.keys).is_some(),
             "the plan in {} has revoked this key, or doesn't know it; sign again",
             source.display()
         );
-        Ok(Self { node: key.node, config, source: source.into() })
+        Ok(Self { node: key.node, key: Some(config.key.clone()), config, source: source.into(), plan })
     }
 
     /// Without one, the kit only updates the machine that has it.
     pub fn has_key(&self) -> bool {
-        self.config.key.exists()
+        self.key.is_some()
     }
 
     /// The address that the machine must have, as the node listens there for its links.
@@ -73,15 +83,15 @@ impl Kit {
     }
 
     /// Writes the kit into a new folder, or over an earlier kit. Only its owner can read it.
-    pub fn write(&self, folder: &Path, choices: &Choices) -> anyhow::Result<()> {
+    pub fn write(&mut self, folder: &Path, choices: &Choices) -> anyhow::Result<()> {
+        let key_file = folder.join("node").join(KEY_FILE);
+        self.spare_key(&key_file)?;
         let files = self.files(choices)?;
         let is_empty = fs::read_dir(folder).map_or(true, |mut entries| entries.next().is_none());
         let is_kit = folder.join(SCRIPT).is_file() && folder.join("node/node.toml").is_file();
         ensure!(is_empty || is_kit, "{} holds other files; name a new folder", folder.display());
         let _ = (fs::remove_dir_all(folder.join("etc")), fs::remove_file(folder.join("poster.html")));
-        for name in [&format!("node/{KEY_FILE}"), KEY_LINE_FILE] {
-            harbor_lasting::remove(&folder.join(name))?;
-        }
+        harbor_lasting::remove(&if self.has_key() { folder.join(KEY_LINE_FILE) } else { key_file })?;
         for (name, bytes) in files {
             let (path, mode) =
                 (folder.join(&name), if [SCRIPT, "harbor"].contains(&&*name) { 0o700 } else { 0o600 });
@@ -94,6 +104,25 @@ impl Kit {
         Ok(())
     }
 
+    /// An earlier kit may hold the last copy of a key. This node's goes into the new kit, and another's is not written over.
+    fn spare_key(&mut self, path: &Path) -> anyhow::Result<()> {
+        let Ok(held) = KeyFile::load(path) else { return Ok(()) };
+        if held.node == self.node && self.plan.node_with(&held.keys).is_some() {
+            self.key.get_or_insert(path.into());
+            return Ok(());
+        }
+        let (public, own) =
+            (held.keys.public(), self.source.join("..").join(harbor_config::folder_name(&held.node)));
+        let is_copy = KeyFile::load(&own.join(KEY_FILE)).is_ok_and(|own| own.keys.public() == public);
+        ensure!(
+            is_copy || self.plan.has_retired(&public),
+            "{} may be the only copy of the key of {:?}; name a new folder, or delete that file if the node has it",
+            path.display(),
+            held.node
+        );
+        Ok(())
+    }
+
     fn files(&self, choices: &Choices) -> anyhow::Result<Vec<(String, Vec<u8>)>> {
         let lan = choices.lan.as_ref();
         let read = |path: &Path| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
@@ -102,9 +131,9 @@ impl Kit {
         for name in NODE_FILES {
             files.push((format!("node/{name}"), read(&self.source.join(name))?));
         }
-        files.push(match self.has_key() {
-            true => (format!("node/{KEY_FILE}"), read(&self.config.key)?),
-            false => (KEY_LINE_FILE.into(), KeyFile::name_line(&self.node).into()),
+        files.push(match &self.key {
+            Some(key) => (format!("node/{KEY_FILE}"), read(key)?),
+            None => (KEY_LINE_FILE.into(), KeyFile::name_line(&self.node).into()),
         });
         if let Some(path) = &choices.program {
             let bytes = read(path)?;
@@ -170,12 +199,10 @@ impl Kit {
 }
 
 /// With no key file, only the folder's name says whose it is.
-fn node_of_folder(source: &Path, config: &Config) -> anyhow::Result<String> {
-    let plan = Plan::load(&config.region, &OperatorId::claimed_by(&fs::read(&config.region)?)?)?;
+fn node_of_folder(source: &Path, plan: &Plan) -> anyhow::Result<String> {
     let (folder, shown) = (source.canonicalize()?, source.display());
-    let node =
-        plan.region.nodes.into_iter().find(|node| folder.ends_with(harbor_config::folder_name(&node.name)));
-    let node = node.filter(|node| !node.revoked).map(|node| node.name);
+    let node = plan.region.nodes.iter().find(|node| folder.ends_with(harbor_config::folder_name(&node.name)));
+    let node = node.filter(|node| !node.revoked).map(|node| node.name.clone());
     node.with_context(|| {
         format!("{shown} has no {KEY_FILE}, and is not named for a live node; copy that file from the node")
     })
