@@ -16,7 +16,7 @@ Signing an older region file voided a dispatcher's key for good, as nodes take a
 An absence is a hash of the key, its role and the count of its earlier absences. It goes into the plan's list of retired keys, so the format is unchanged, and it matches no key. A plan from a folder that never knew of it lacks it, and is refused. Without the count, a backup from between two absences would pass.
 The cost is that deleting a table no longer shuts a key out for ever, so `sign` warns of it.
 
-A node's `revoked = true` names that node, so it still voids its key, even in an old file from before the node was reinstated. `sign` now says so.
+A node's `revoked = true` names that node, so it still voided its key, even in an old file from before the node was reinstated. [The check that followed](checks/operator.md) mended that.
 
 ## Antennas
 

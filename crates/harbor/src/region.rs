@@ -170,15 +170,19 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Command::Sign { paths, allow_unreachable, renumber, keep } => {
             let survey = Survey::load(&paths.region)?;
-            let (audit, Survey { region, revoked, .. }) = (audit(&survey), survey);
+            let (mut audit, deployment) = (audit(&survey), Deployment::open(&paths.folder));
+            if let Some(running) = deployment.as_ref().ok().and_then(Deployment::latest) {
+                audit.allow_for(&running.region, &survey);
+            }
             if !audit.weak_spots.is_empty() {
                 warn("there are single points of failure, which `harbor region validate` lists");
             }
             look_over(&audit, allow_unreachable)?;
-            let mut deployment = Deployment::open(&paths.folder)?;
+            let (mut deployment, Survey { region, revoked, premises, .. }) = (deployment?, survey);
             RegionFile::open(&paths.region)?.check_cards(&deployment.founder())?;
             deployment.vouch_for(&region, &keep)?;
             deployment.revoke(revoked);
+            deployment.number_revocations(premises.iter().map(|site| site.revocation));
             let before = deployment.latest().cloned();
             let serial = deployment.sign(region, SignOptions { least_serial, renumber, overrule: false })?;
             say!("Signed plan {serial}. Each node's folder is in {}.", paths.folder.join("nodes").display())?;
@@ -232,15 +236,21 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
         Command::Revoke { region, name, desk, alerter } => {
             let mut file = RegionFile::open(&region)?;
-            if desk {
+            let twins = if desk {
                 file.remove_desk(&name)?
             } else if alerter {
                 file.remove_alerter(&name)?
             } else {
-                file.revoke(&name)?
-            }
+                file.revoke(&name).map(|()| Vec::new())?
+            };
             file.save()?;
             say!("Revoked {}. {SIGN_AGAIN}", quoted(&name))?;
+            if !twins.is_empty() {
+                let twins = twins.join(", ");
+                warn(format_args!(
+                    "the same key is still trusted as {twins}. If it is stolen, revoke that too"
+                ));
+            }
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -250,17 +260,20 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 fn tell_of_keys(old: &Plan, new: &Plan) {
     let names =
         |holders: Vec<Holder>| holders.iter().map(Holder::to_string).reduce(|all, next| all + ", " + &next);
-    let (void, absent) = old.trusted_beyond(new).partition(|holder| new.voids(holder));
+    let (void, absent): (_, Vec<_>) = old.trusted_beyond(new).partition(|holder| new.voids(holder));
     if let Some(names) = names(new.trusted_beyond(old).filter(|it| it.role != Role::Node).collect()) {
         complain(format_args!("Unlike the plan before, it trusts the key that is now listed for {names}."));
     }
     if let Some(names) = names(void) {
         complain(format_args!("It voids for good the key that the plan before had for {names}."));
     }
-    if let Some(names) = names(absent) {
+    // `revoke` goes by the names in the file, where this one is gone or has another key.
+    for holder in absent {
+        let list = if holder.role == Role::Desk { "revoked_desks" } else { "revoked_alerters" };
         warn(format_args!(
-            "it leaves out the key that the plan before had for {names}. If that is a slip, sign a file that has it. \
-             Only `harbor region revoke` voids a key for good"
+            "it leaves out the key that the plan before had for {holder}. If that is a slip, sign a file that has it. \
+             To void it for good, add \"{}\" to {list} at the top of the region file",
+            hex::encode(holder.key)
         ));
     }
 }

@@ -104,3 +104,77 @@ fn signing_keeps_a_nodes_data_folder() -> Result<()> {
     ensure!(office.read(config)?.contains("data = \"/mnt/ssd/mail\""));
     Ok(())
 }
+
+#[test]
+fn an_old_file_does_not_revoke_a_node_that_was_reinstated_since() -> Result<()> {
+    let whole = format!("{REGION}[[node]]\nname = 'mast'\nkind = 'relay'\nstorage_mib = 64\n");
+    for is_by_hand in [false, true] {
+        let office = Office::signed()?;
+        let sign = |text: &str| {
+            office.write("region.toml", text)?;
+            office.run("region keys region.toml deploy")?;
+            office.run("region sign region.toml deploy --allow-unreachable")
+        };
+        let revoke = || office.run("region revoke region.toml mast").and_then(|_| office.read("region.toml"));
+        sign(&whole)?;
+        let mut files = vec![if is_by_hand { whole.clone() + "revoked = true\n" } else { revoke()? }];
+        for round in 0..2 {
+            ensure!(sign(&files[round])?.contains("voids for good"));
+            sign(&files[round])?;
+            sign(&files[round].replace("revoked = true\n", ""))?;
+            let key = office.read("deploy/nodes/mast/node.key")?;
+            ensure!(
+                files
+                    .iter()
+                    .all(|old| sign(old).is_err_and(|it| it.to_string().contains("reinstated since")))
+            );
+            ensure!(office.read("deploy/nodes/mast/node.key")? == key);
+            files.push(revoke()?);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_operator_is_told_how_to_shut_a_stolen_key_out_altogether() -> Result<()> {
+    let office = Office::signed()?;
+    let (stolen, new) = (office.card("olga")?, office.card("new")?);
+    let list = |role: &str, card: &str| {
+        office.run(&format!("region {role} region.toml Olga {card}")).and_then(|_| office.sign())
+    };
+    list("desk", &stolen).and_then(|_| list("alerter", &stolen))?;
+    ensure!(
+        office
+            .run("region revoke region.toml Olga --alerter")?
+            .contains("still trusted as the desk \"Olga\"")
+    );
+
+    // Her name now stands for the new key.
+    let said = list("desk", &new)?;
+    let key = said.split('"').find(|word| word.len() == 64 && !word.contains(' ')).unwrap_or_default();
+    ensure!(said.contains("revoked_desks") && !said.contains("region revoke"), said);
+    office.write("region.toml", &format!("revoked_desks = ['{key}']\n{}", office.read("region.toml")?))?;
+    office.sign()?;
+    ensure!(list("desk", &stolen).is_err_and(|error| error.to_string().contains("never trusted again")));
+    Ok(())
+}
+
+#[test]
+fn a_node_is_revoked_at_once_though_the_running_radios_turn_out_to_be_unlawful() -> Result<()> {
+    let office = Office::signed()?;
+    let built = format!(
+        "{REGION}[[node]]\nname = 'mast'\nkind = 'relay'\nstorage_mib = 64\n[[channel]]\nname = 'mesh'\nband = 'eu868'\n\
+         modem = 'meshcore'\nfrequency_hz = 868300000\nbandwidth_hz = 125000\nspreading_factor = 8\ncoding_rate = 5\n\
+         power_dbm = 13\nduty = 0.01\nmembers = ['hall', 'mast']\n"
+    );
+    office.write("region.toml", &built)?;
+    office.run("region keys region.toml deploy").and_then(|_| office.sign())?;
+    office.write("region.toml", &format!("antenna_dbi = 8\n{built}"))?;
+    office.run("region revoke region.toml mast")?;
+    let said = office.sign()?;
+    ensure!(said.contains("at most 8") && said.contains("voids for good"), said);
+    ensure!(office.refuses("region validate region.toml", "at most 8"));
+    office.write("region.toml", &office.read("region.toml")?.replace("power_dbm = 13", "power_dbm = 14"))?;
+    ensure!(office.refuses("region sign region.toml deploy", "at most 8"));
+    Ok(())
+}

@@ -120,6 +120,7 @@ fn node(
         "range_km",
         "storage_mib",
         "revoked",
+        "revocation",
         "address",
         "listen",
         "apps",

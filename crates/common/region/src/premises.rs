@@ -15,6 +15,8 @@ pub struct Premises {
     pub range_km: Option<f64>,
     /// Of several, the one with the most gain.
     pub antenna: Option<Antenna>,
+    /// Tells one revocation of its node from another, so that an old copy of the file repeats none.
+    pub revocation: Option<u32>,
 }
 
 impl Premises {
@@ -30,6 +32,8 @@ impl Premises {
         Ok(Self {
             is_dispatch,
             antenna: Antenna::read(fields, file)?,
+            revocation: fields
+                .optional("revocation", |value| Ok(value.whole(0..=u32::MAX.into())? as u32))?,
             height_m: fields.optional("height_m", |value| value.number(Self::HEIGHTS_M))?,
             range_km: fields.optional("range_km", |value| value.number(Self::RANGES_KM))?,
         })

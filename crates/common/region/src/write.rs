@@ -120,6 +120,7 @@ impl<'a> Writer<'a> {
         if node.revoked {
             self.put("revoked", true);
         }
+        premises.revocation.into_iter().for_each(|number| self.put("revocation", number));
         let site = &node.site;
         if let Some(address) = &site.address {
             self.put("address", &**address);

@@ -3,6 +3,7 @@
 mod node_keys;
 mod overruling;
 mod replacement;
+mod revocations;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -43,6 +44,8 @@ pub struct Deployment {
     vouched: Vec<String>,
     /// The keys of desks and alerters that the next plan voids.
     revoked: Vec<(Role, [u8; 32])>,
+    /// For each node.
+    revocations: Vec<Option<u32>>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -89,6 +92,7 @@ impl Deployment {
             signed_here,
             vouched: Vec::new(),
             revoked: Vec::new(),
+            revocations: Vec::new(),
         })
     }
 
@@ -124,8 +128,11 @@ impl Deployment {
     pub fn sign(&mut self, region: Region, options: SignOptions) -> anyhow::Result<u64> {
         if !options.overrule {
             self.check_copied_keys(&region)?;
+            self.check_revocations(&region)?;
         }
+        let revocations = self.revocations_with(&region);
         let serial = self.sign_region(region, options)?;
+        self.note_revocations(revocations)?;
         harbor_lasting::remove(&self.folder.join(OWN_FILE))?;
         harbor_lasting::remove(&self.folder.join(ROLL_FILE))?;
         Ok(serial)

@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 use harbor_client::PrintedCard;
 use harbor_region::input::{self, Names, quoted, same_word};
-use harbor_region::{Alerter, Desk, LARGEST_REGION_MIB, OperatorId, Region};
+use harbor_region::{Alerter, Desk, LARGEST_REGION_MIB, OperatorId, Plan, Region};
 use toml_edit::{ArrayOfTables, DocumentMut, Item, Table, Value};
 
 pub struct RegionFile<'a> {
@@ -47,13 +47,14 @@ impl<'a> RegionFile<'a> {
         Ok(old.is_none())
     }
 
-    pub fn remove_desk(&mut self, name: &str) -> anyhow::Result<()> {
+    /// Returns the others who are still listed with its key.
+    pub fn remove_desk(&mut self, name: &str) -> anyhow::Result<Vec<String>> {
         let index = self.desk_names().find(name).map_err(anyhow::Error::msg)?;
         self.tables("desk").remove(index);
         let gone = self.region.desks.remove(index);
         let is_unused = self.region.desks.iter().all(|other| other.key != gone.key);
         self.set_revoked("revoked_desks", &gone.key_text(), is_unused);
-        Ok(())
+        Ok(self.holders_of(&gone.key))
     }
 
     /// An alerter of this name gets the card's key. Returns whether the alerter is new.
@@ -67,19 +68,22 @@ impl<'a> RegionFile<'a> {
         Ok(old.is_none())
     }
 
-    pub fn remove_alerter(&mut self, name: &str) -> anyhow::Result<()> {
+    /// Returns the others who are still listed with its key.
+    pub fn remove_alerter(&mut self, name: &str) -> anyhow::Result<Vec<String>> {
         let index = self.alerter_names().find(name).map_err(anyhow::Error::msg)?;
         self.tables("alerter").remove(index);
         let gone = self.region.alerters.remove(index);
         let is_unused = self.region.alerters.iter().all(|other| other.key != gone.key);
         self.set_revoked("revoked_alerters", &gone.key_text(), is_unused);
-        Ok(())
+        Ok(self.holders_of(&gone.key))
     }
 
     pub fn revoke(&mut self, name: &str) -> anyhow::Result<()> {
         let names = Names::of("node", self.region.nodes.iter().map(|node| &*node.name));
         let index = names.find(name).map_err(anyhow::Error::msg)?;
-        put(self.tables("node").get_mut(index).context("the node has no table")?, "revoked", true);
+        let table = self.tables("node").get_mut(index).context("the node has no table")?;
+        put(table, "revoked", true);
+        put(table, "revocation", i64::from(getrandom::u32().map_err(anyhow::Error::msg)?));
         Ok(())
     }
 
@@ -145,6 +149,11 @@ impl<'a> RegionFile<'a> {
             true => drop(self.document.remove(&list)),
             false => put(&mut self.document, &list, keys),
         }
+    }
+
+    fn holders_of(&self, key: &[u8; 32]) -> Vec<String> {
+        let plan = Plan::unkeyed(self.region.clone());
+        plan.trusted().filter(|holder| holder.key == key).map(|holder| holder.to_string()).collect()
     }
 
     fn desk_names(&self) -> Names {

@@ -247,3 +247,13 @@ fn a_draft_is_lawful_with_each_sites_antenna_and_all_of_its_channels() {
         [(21, 0.1), (8, 0.01), (8, 0.0033), (8, 0.01), (8, 0.0033), (8, 0.0033)]
     );
 }
+
+#[test]
+fn every_row_with_a_bad_host_or_an_unknown_neighbour_is_named() {
+    for (column, cell) in [("host", "fd20::4/64"), ("fiber", "Hal")] {
+        let list =
+            format!("name,lat,lon,{column}\nHall,53.9,-4.3,\nFarm,53.8,-4.3,{cell}\nBarn,53.7,-4.3,{cell}");
+        let error = imported("csv", list, &OPTIONS).err().unwrap();
+        assert!(error.line == Some(3) && error.cause.contains("\"Barn\""), "{error}");
+    }
+}

@@ -139,7 +139,11 @@ fn an_edit_keeps_comments_and_line_ends_in_a_file_saved_as_utf_16() {
         change(&mut open).and_then(|()| open.save()).map(|()| fs::read_to_string(&file).unwrap())
     };
     let revoked = edit(&|open| open.revoke("HILL")).unwrap();
-    assert_eq!(revoked, typed.replace("false # for now", "true # for now"));
+    let number = revoked.lines().find(|line| line.starts_with("revocation = ")).unwrap();
+    assert_eq!(
+        revoked.replace(&format!("{number}\r\n"), ""),
+        typed.replace("false # for now", "true # for now")
+    );
     assert!(
         edit(&|open| open.set_desk("County \"911\"", printed(4)).map(drop)).unwrap().starts_with(&revoked)
     );
@@ -151,7 +155,7 @@ fn an_edit_keeps_comments_and_line_ends_in_a_file_saved_as_utf_16() {
 
     assert!(edit(&|open| open.revoke("hil")).unwrap_err().to_string().contains("did you mean"));
     assert!(edit(&|open| open.set_desk("\u{1b}", printed(6)).map(drop)).is_err());
-    edit(&|open| open.remove_desk("Dispatch")).unwrap();
+    edit(&|open| open.remove_desk("Dispatch").map(drop)).unwrap();
     assert_eq!(desks().len(), 1);
 }
 

@@ -615,3 +615,27 @@ fn naming_a_spare_is_finished_by_a_second_run_and_takes_no_other_file() -> Resul
     }
     Ok(())
 }
+
+#[test]
+fn one_who_is_left_out_opens_no_new_call_and_a_backup_from_before_an_overruling_voids_nobody() -> Result<()> {
+    let mut office = Office { revokes: false, ..Office::new(ring(&[1, 2])?)? };
+    let olga = SigningKey::from_bytes(&[2; 32]);
+    let mut plans = vec![plan_in(&office.newest)?, office.sign(false, ring(&[1])?, &[])?];
+    let options = SignOptions { overrule: true, ..office.options() };
+    Deployment::replace_key(&office.newest, &Replacement { options, ..Replacement::default() })?;
+    plans.push(plan_in(&office.newest)?);
+    office.catch_up()?;
+    fs::copy(office.newest.join("operator.key"), office.backup.join("operator.key"))?;
+    for desks in [&[1][..], &[1, 2], &[1]] {
+        plans.push(office.sign(true, ring(desks)?, &[])?);
+    }
+    let mut hers = Vec::new();
+    for (index, plan) in plans.iter().enumerate() {
+        plans[..index].iter().try_for_each(|earlier| plan.succeeds(earlier))?;
+        hers.extend(
+            plan.call_secrets(&olga).map(|it| Some(SigningKey::from_bytes(&it).verifying_key().to_bytes())),
+        );
+        assert_eq!(hers.contains(&plan.call_key()), plan.region.desks.len() == 2, "plan {index}");
+    }
+    Ok(())
+}

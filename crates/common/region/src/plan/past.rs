@@ -118,12 +118,14 @@ impl Plan {
     }
 
     /// `copied` has come from the network into the folder that signed `own`. Plans between the two may have kept no
-    /// list, so a desk or an alerter that only `own` has is taken to have been dropped by one of those.
+    /// list, so a desk or an alerter that only `own` has is taken to have been dropped by one of those, unless its absence is noted.
     pub fn follow_gap(&mut self, own: &Self, copied: &Self) {
         let accounted_from = |plan: &Self| plan.past.since.unwrap_or(plan.serial);
         if accounted_from(own) < accounted_from(copied) {
             let kept = copied.trusted_prints();
-            let staff = own.trusted().filter(|holder| holder.role != Role::Node).map(|holder| holder.print());
+            let is_noted = |holder: &Holder| copied.past.retired.contains(&own.past.next_absence(holder));
+            let staff =
+                own.trusted().filter(|it| it.role != Role::Node && !is_noted(it)).map(|it| it.print());
             self.past.retired.extend(staff.filter(|print| !kept.contains(print)));
         }
     }

@@ -26,6 +26,27 @@ pub struct Audit {
     pub weak_spots: Vec<String>,
 }
 
+impl Audit {
+    /// Makes a warning of each error that the running region has too, as one that was signed under an earlier release's
+    /// rules may. Refusing would mend nothing on the air, and would hold up a revocation. A change to the radios must pass.
+    pub fn allow_for(&mut self, running: &Region, survey: &Survey) {
+        let nodes = || running.nodes.iter().zip(&survey.region.nodes);
+        if running.channels != survey.region.channels || nodes().any(|(a, b)| a.site.modems != b.site.modems)
+        {
+            return;
+        }
+        let mut running = Survey::from(running.clone());
+        running.premises.iter_mut().zip(&survey.premises).for_each(|(old, new)| *old = *new);
+        let nodes = running.region.nodes.iter_mut().zip(&survey.region.nodes);
+        nodes.for_each(|(old, new)| old.revoked |= new.revoked);
+        let standing = audit(&running).errors;
+        let allowed = self.errors.extract_if(.., |error| standing.contains(error));
+        self.warnings.extend(
+            allowed.map(|error| format!("{error}. The running plan has that fault too, so correct it soon")),
+        );
+    }
+}
+
 /// Those of the audit's errors that say which sites pass a limit of the radio rules.
 pub fn unlawful(survey: &Survey) -> Vec<String> {
     let mut auditor = Auditor { region: &survey.region, found: Audit::default() };

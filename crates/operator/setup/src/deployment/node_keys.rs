@@ -104,7 +104,7 @@ impl Deployment {
     }
 
     /// `None` for a node that the latest plan lacks, and `Some(None)` for one that it revokes.
-    fn planned_key(&self, id: NodeId, node: &Node) -> Option<Option<PublicKey>> {
+    pub(super) fn planned_key(&self, id: NodeId, node: &Node) -> Option<Option<PublicKey>> {
         let key_in = |plan: &Plan| {
             plan.region.nodes.get(id.index()).filter(|it| it.name == node.name).map(|_| plan.key(id).copied())
         };

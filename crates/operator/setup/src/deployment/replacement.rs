@@ -120,6 +120,7 @@ impl Deployment {
             signed_here,
             vouched: Vec::new(),
             revoked: Vec::new(),
+            revocations: Vec::new(),
         }
         .sign_again(plan, *options)?;
         Ok(Replaced { serial, overruled, strangers, stranded_plan: Self::open(folder)?.stranded_plan() })

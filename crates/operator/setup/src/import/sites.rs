@@ -1,7 +1,7 @@
 //! Reads each row as a site.
 
 use harbor_region::input::{Names, closest, quoted, same_word};
-use harbor_region::{Antenna, Axis, Band, FileError, NodeKind, Position, Premises};
+use harbor_region::{Antenna, Axis, Band, FileError, NodeKind, Position, Premises, Region};
 
 use super::cells::{self, items};
 use super::columns::{Column, Header};
@@ -77,7 +77,7 @@ pub fn sites<'a>(
 }
 
 /// Names every row that is at fault, so that one round of corrections will do.
-fn refuse_all<'a>(faults: impl IntoIterator<Item = (Origin, &'a str, String)>) -> Result<(), FileError> {
+pub fn refuse_all<'a>(faults: impl IntoIterator<Item = (Origin, &'a str, String)>) -> Result<(), FileError> {
     let errors = faults.into_iter().map(|(origin, name, cause)| match name {
         "" => origin.error(cause),
         name => origin.error(format!("{cause} (the site {})", quoted(name))),
@@ -168,6 +168,7 @@ fn site<'a>(header: &Header, origin: Origin, row: &'a [String], usual: Antenna) 
             .ok_or_else(|| format!("dispatch must be yes, no or empty, not {}", quoted(dispatch)))?,
         height_m: length(Column::Height, "m", Premises::HEIGHTS_M)?,
         range_km: length(Column::Range, "km", Premises::RANGES_KM)?,
+        revocation: None,
     };
     let elevation_m = length(Column::Elevation, "m", -500.0..=*Premises::HEIGHTS_M.end())?;
     if kind == NodeKind::Relay && (premises.is_dispatch || residents.is_some_and(|count| count > 0)) {
@@ -177,7 +178,13 @@ fn site<'a>(header: &Header, origin: Origin, row: &'a [String], usual: Antenna) 
     let name = Vec::from_iter(cell(Column::Name).split_whitespace()).join(" ");
     let host = Some(cell(Column::Address)).filter(|host| !items(host).is_empty()).unwrap_or_default();
     let channels = items(cell(Column::Channels));
-    Ok(Site { origin, row, name, position, kind, residents, premises, elevation_m, host, channels })
+    let site = Site { origin, row, name, position, kind, residents, premises, elevation_m, host, channels };
+    if !host.is_empty() {
+        let alone =
+            Region { name: "site".into(), nodes: vec![super::wiring::node(&site)], ..Region::default() };
+        Region::parse(&alone.to_toml()).map_err(|error| error.cause)?;
+    }
+    Ok(site)
 }
 
 fn position(header: &Header, row: &[String]) -> Result<Position, String> {

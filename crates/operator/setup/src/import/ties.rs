@@ -8,10 +8,12 @@ use harbor_region::{FileError, Medium, NodeId, Position};
 use super::cells::{items, yes_or_no};
 use super::columns::Column;
 use super::sheet::{Origin, Sheet};
-use super::sites::Site;
+use super::sites::{Site, refuse_all};
 
 /// How near a drawn line's end must be to its site.
 const SNAP_KM: f64 = 0.2;
+/// Each costs a search for the likeliest name, and so many mean that the column holds something else.
+const MOST_UNKNOWN_NAMES: usize = 100;
 const LINK_COLUMNS: [(Column, Medium); 3] =
     [(Column::Fiber, Medium::Fiber), (Column::Wifi, Medium::Wifi), (Column::Satellite, Medium::Satellite)];
 
@@ -28,7 +30,7 @@ pub fn ties(sheet: &Sheet, sites: &[Site], notes: &mut Vec<String>) -> Result<Ve
         if ends[0] == ends[1] { Err(origin.error("a site can't have a link to itself")) } else { Ok(()) }
     };
     let heading = |column| quoted(sheet.header.heading(column));
-    let mut connected = LINK_COLUMNS.map(|_| Vec::new());
+    let (mut connected, mut faults) = (LINK_COLUMNS.map(|_| Vec::new()), Vec::new());
     for (here, site) in sites.iter().enumerate() {
         for ((column, medium), connected) in LINK_COLUMNS.into_iter().zip(&mut connected) {
             let cell = sheet.header.cell(site.row, column);
@@ -41,16 +43,20 @@ pub fn ties(sheet: &Sheet, sites: &[Site], notes: &mut Vec<String>) -> Result<Ve
                 (None, None) => items(cell),
             };
             let complain = |cause| {
-                site.origin.error(format!(
-                    "{} lists the sites that this one is linked to, and {cause}",
-                    heading(column)
-                ))
+                format!("{} lists the sites that this one is linked to, and {cause}", heading(column))
             };
             for other in others {
-                tie(site.origin, [here, names.find(other).map_err(complain)?], medium, None)?;
+                match names.find(other) {
+                    Ok(there) => tie(site.origin, [here, there], medium, None)?,
+                    Err(cause) => faults.push((site.origin, &*site.name, complain(cause))),
+                }
+                if faults.len() == MOST_UNKNOWN_NAMES {
+                    refuse_all(faults.drain(..))?;
+                }
             }
         }
     }
+    refuse_all(faults)?;
     // A yes means a line to the provider, over which any two such sites reach each other.
     for ((column, medium), connected) in LINK_COLUMNS.into_iter().zip(connected) {
         let dispatch = connected.iter().find(|&&site| sites[site].premises.is_dispatch);
