@@ -18,8 +18,8 @@ export const WALK_UP = `http://${GATEWAY_HOST}:4557/`;
 export const PHONE_HOST = "10.73.0.50";
 export const DESK = "County Dispatch";
 const GATEWAYS = /** @type {const} */ (["quay", "hill"]);
-/** The last is the one gateway of the next county, which has a network of its own. */
-const PLACES = /** @type {const} */ ([...GATEWAYS, "ford"]);
+/** Each of the last two is the one gateway of another county, which has a network of its own. */
+const PLACES = /** @type {const} */ ([...GATEWAYS, "ford", "pass"]);
 const KISS_PORT = 8001;
 const FEND = 0xc0;
 export const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 180_000);
@@ -108,17 +108,21 @@ export class County {
     this.walkTo("quay");
   }
 
-  /** Its desk and alerter has the folder `host`. */
-  async startNextCounty() {
-    const [file, keys, plan] = ["marsh.toml", "marsh", "marsh/region.plan"].map((name) => this.path(name));
+  /**
+   * @param {string} name
+   * @param {Gateway} place
+   * @param {string} desk The folder of its desk and alerter
+   */
+  async startNextCounty(name = "Marsh", place = "ford", desk = "host") {
+    const [file, keys, plan] = [".toml", "", "/region.plan"].map((end) => this.path(name.toLowerCase() + end));
     const region = (/** @type {string[]} */ ...words) => execFileSync(HARBOR, ["region", ...words], { stdio: "pipe" });
-    writeFileSync(file, `name = "Marsh"${gateway("ford", GATEWAYS.length).replace(/modem.*/, "")}`);
+    writeFileSync(file, `name = "${name}"${gateway(place, PLACES.indexOf(place)).replace(/modem.*/, "")}`);
     for (const step of ["keys", "sign"]) region(step, file, keys);
-    const card = await this.script("host", "--region", plan, "init", "Marsh Dispatch", "ford");
-    for (const role of ["desk", "alerter"]) region(role, file, "Marsh Dispatch", card);
+    const card = await this.script(desk, "--region", plan, "init", `${name} Dispatch`, place);
+    for (const role of ["desk", "alerter"]) region(role, file, `${name} Dispatch`, card);
     region("sign", file, keys);
-    this.#start("ford", "node", this.path("marsh/nodes/ford/node.toml"));
-    await once(this.#start("ford", "app", "--folder", this.path("host"), "--region", plan).stdout, "data");
+    this.#start(place, "node", `${keys}/nodes/${place}/node.toml`);
+    await once(this.#start(place, "app", "--folder", this.path(desk), "--region", plan).stdout, "data");
   }
 
   /**

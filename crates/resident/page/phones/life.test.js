@@ -13,7 +13,6 @@ const make = process.env.BROWSER === "firefox" ? "firefox" : "chromium";
 const isWalkUp = process.env.WAY !== "prepared";
 const link = isWalkUp ? WALK_UP : PREPARED;
 const PASSPHRASE = "correct horse battery";
-const QUOTA_BYTES = 60 << 20;
 
 const county = new County();
 const phone = new Phone(make, county.path("profile"));
@@ -274,13 +273,7 @@ test("the phone keeps its identity on a walk from one gateway to another", async
 });
 
 test("a full phone acknowledges nothing that it can't keep, and still calls for help", async () => {
-  await phone.close();
-  const browser = await phone.start({ quotaBytes: QUOTA_BYTES });
-  if (make === "chromium") {
-    const session = await browser.newCDPSession(browser.pages()[0]);
-    await session.send("Storage.overrideQuotaForOrigin", { origin: new URL(link).origin, quotaSize: QUOTA_BYTES });
-  }
-  await (await phone.open(`${link}logo.svg`)).page.evaluate(fillQuota);
+  await phone.fillUp(link);
   await reopen();
   writeFileSync(county.path("film.bin"), randomBytes(7 << 20));
   for (let count = 0; count < 3; count++) await benSends("--file", county.path("film.bin"));
@@ -297,25 +290,6 @@ test("a full phone acknowledges nothing that it can't keep, and still calls for 
   await phone.close();
   await reopen();
 });
-
-/** Runs in the page. */
-async function fillQuota() {
-  const ended = (/** @type {IDBRequest} */ request) =>
-    new Promise((resolve) => (request.onsuccess = request.onerror = resolve));
-  for (let pieces = 64; pieces >= 1;) {
-    const request = indexedDB.open("junk");
-    request.onupgradeneeded = () => request.result.createObjectStore("junk", { autoIncrement: true });
-    await ended(request);
-    if (request.error) return;
-    const transaction = request.result.transaction("junk", "readwrite");
-    transaction
-      .objectStore("junk")
-      .add(Array.from({ length: pieces }, () => crypto.getRandomValues(new Uint8Array(32 << 10))));
-    await new Promise((resolve) => (transaction.oncomplete = transaction.onabort = resolve));
-    if (transaction.error) pieces /= 2;
-    request.result.close();
-  }
-}
 
 test("an update keeps the history, and half of one changes nothing", async () => {
   county.amend((region) => region.replace(DESK, "Storm Desk"));

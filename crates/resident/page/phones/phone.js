@@ -13,6 +13,26 @@ import { PREPARED, WEB_HOST } from "./website.js";
 
 /** Both browsers' number for blocking all cookies and site data. */
 const BLOCK = 2;
+const QUOTA_BYTES = 60 << 20;
+
+/** Runs in the page. */
+async function fillQuota() {
+  const ended = (/** @type {IDBRequest} */ request) =>
+    new Promise((resolve) => (request.onsuccess = request.onerror = resolve));
+  for (let pieces = 64; pieces >= 1;) {
+    const request = indexedDB.open("junk");
+    request.onupgradeneeded = () => request.result.createObjectStore("junk", { autoIncrement: true });
+    await ended(request);
+    if (request.error) return;
+    const transaction = request.result.transaction("junk", "readwrite");
+    transaction
+      .objectStore("junk")
+      .add(Array.from({ length: pieces }, () => crypto.getRandomValues(new Uint8Array(32 << 10))));
+    await new Promise((resolve) => (transaction.oncomplete = transaction.onabort = resolve));
+    if (transaction.error) pieces /= 2;
+    request.result.close();
+  }
+}
 
 export class Phone {
   /** @type {import("playwright-core").BrowserContext | undefined} */
@@ -68,6 +88,17 @@ export class Phone {
           },
         }));
     return this.#browser;
+  }
+
+  /** @param {string} link The browser starts again, with no room left for this site. */
+  async fillUp(link) {
+    await this.close();
+    const browser = await this.start({ quotaBytes: QUOTA_BYTES });
+    if (this.#make === "chromium") {
+      const session = await browser.newCDPSession(browser.pages()[0]);
+      await session.send("Storage.overrideQuotaForOrigin", { origin: new URL(link).origin, quotaSize: QUOTA_BYTES });
+    }
+    await (await this.open(`${link}logo.svg`)).page.evaluate(fillQuota);
   }
 
   /** @param {string} link It opens in a new tab. */

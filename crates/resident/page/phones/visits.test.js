@@ -1,10 +1,11 @@
 // Calling for help at a gateway that is of another county, or of another version. BROWSER chooses the phone.
 
 import assert from "node:assert/strict";
-import { readFileSync, readdirSync } from "node:fs";
+import { readFileSync, readdirSync, writeFileSync } from "node:fs";
 import { after, afterEach, before, test } from "node:test";
 
-import { County, WALK_UP, until } from "./county.js";
+import { HARBOR } from "../browser/programs.js";
+import { County, WALK_UP, run, until } from "./county.js";
 import { Phone } from "./phone.js";
 import { PREPARED, Website } from "./website.js";
 
@@ -22,6 +23,7 @@ let count = 0;
 before(async () => {
   await county.start();
   await county.startNextCounty();
+  await county.startNextCounty("Ridge", "pass", "far-host");
   await county.script("host", "alert", "send", ALERT);
   website = new Website(county);
 });
@@ -61,7 +63,7 @@ async function resident(device) {
 }
 
 /**
- * @param {"desk" | "host"} desk
+ * @param {"desk" | "host" | "far-host"} desk
  * @param {string} words
  */
 async function callAt(desk, words) {
@@ -143,18 +145,103 @@ test("a call that was written out of reach goes to the next county with one pres
   await ana.call("Our bus is in a ditch");
   await ana.sees("Our bus is in a ditch");
   county.walkTo("ford");
-  for (let presses = 0; presses < 2; presses++) {
-    await ana.press("Call the desk of “Marsh”");
-    await ana.isTold(/You are visiting/);
-    await ana.sees("Our bus is in a ditch");
-    // The call that waits for her own desk is handed over again at each start.
-    await ana.page.waitForFunction(() => history.state.depth === 1);
-    await ana.page.reload();
-    await ana.sees("Our bus is in a ditch");
-    assert.equal(await ana.thread.getByText("Our bus is in a ditch").count(), 1);
-    await callAt("host", "Our bus is in a ditch");
-    await ana.press("Back to Sound");
+  await ana.press("Call the desk of “Marsh”");
+  await ana.isTold(/You are visiting/);
+  await ana.sees("Our bus is in a ditch");
+  // The call that waits for her own desk is handed over again at each start.
+  await ana.page.waitForFunction(() => history.state.depth === 1);
+  await ana.page.reload();
+  await ana.sees("Our bus is in a ditch");
+  assert.equal(await ana.thread.getByText("Our bus is in a ditch").count(), 1);
+  await callAt("host", "Our bus is in a ditch");
+  await ana.press("Back to Sound");
+  await ana.page.getByRole("button", { name: "Visit “Marsh”" }).waitFor();
+  assert.equal(await ana.page.getByRole("button", { name: "Call the desk" }).count(), 0);
+  await callAt("host", "Our bus is in a ditch");
+});
+
+for (const [place, desk, name] of /** @type {const} */ ([
+  ["quay", "desk", "Sound"],
+  ["pass", "far-host", "Ridge"],
+])) {
+  test(`a call that waits for a county that she has left can go to the desk of ${name} after a restart`, async () => {
+    let { ana, reopen } = await resident("prepared phone");
+    county.walkTo("ford");
+    await ana.press("Visit “Marsh”");
+    await ana.isTold(/at ford/);
+    county.walkTo("nowhere");
+    await ana.isTold(/offline/);
+    await ana.call(`We have crashed on the road to ${name}`);
+    await ana.sees("We have crashed");
+    await phone.kill();
+    county.walkTo(place);
+    ana = await reopen();
+    await ana.press(`Call the desk of “${name}”`);
+    await callAt(desk, `We have crashed on the road to ${name}`);
+    await ana.page.getByRole("button", { name: "Call the desk" }).waitFor({ state: "hidden" });
+  });
+}
+
+test("a visitor who first looks at the host's alerts can still send it her waiting call", async () => {
+  const { ana } = await resident("prepared phone");
+  county.walkTo("nowhere");
+  await ana.isTold(/offline/);
+  await ana.call("My son has a fever");
+  county.walkTo("ford");
+  await ana.press("Visit “Marsh”");
+  await ana.isTold(/at ford/);
+  await ana.press("Call the desk of “Marsh”");
+  await callAt("host", "My son has a fever");
+});
+
+test("a walk-up phone calls in two other counties, and its browser is killed after each call", async () => {
+  const { ana, reopen } = await resident("walk-up phone");
+  await ana.isTold(/at quay/);
+  await ana.page.close();
+  for (const [place, desk, name] of /** @type {const} */ ([
+    ["ford", "host", "Marsh"],
+    ["pass", "far-host", "Ridge"],
+    ["ford", "host", "Marsh"],
+  ])) {
+    const words = `We need insulin, for ${++count} days`;
+    county.walkTo(place);
+    const visitor = await reopen();
+    await visitor.isTold(new RegExp(`calls itself “${name}”`));
+    await visitor.call(words);
+    await visitor.sees(words);
+    await phone.kill();
+    const later = await reopen();
+    await (await callAt(desk, words)).reply(`Go to room ${count}`);
+    await later.isTold(new RegExp(`Go to room ${count}`));
+    await later.page.close();
   }
+});
+
+test("a full walk-up phone calls as a visitor, and gets the answer", async () => {
+  const { ana, reopen } = await resident("walk-up phone");
+  await ana.isTold(/at quay/);
+  await phone.fillUp(WALK_UP);
+  county.walkTo("ford");
+  const visitor = await reopen();
+  await visitor.isTold(/Another network is in reach/);
+  await visitor.call("The cot has collapsed");
+  await (await callAt("host", "The cot has collapsed")).reply("Which room?");
+  await visitor.isTold(/Which room/);
+});
+
+test("a visitor follows the host's new plan", async () => {
+  const { ana } = await resident("prepared phone");
+  county.walkTo("pass");
+  await ana.press("Visit “Ridge”");
+  await ana.isTold(/at pass/);
+  const [file, keys] = ["ridge.toml", "ridge"].map((name) => county.path(name));
+  writeFileSync(file, readFileSync(file, "utf8").replaceAll("Ridge Dispatch", "Storm Desk"));
+  run(`${HARBOR} region sign ${file} ${keys}`);
+  await county.script("far-host", "--region", `${keys}/region.plan`, "publish");
+  await county.script("far-host", "alert", "send", "The pass is shut");
+  await ana.isTold(/Storm Desk/);
+  await ana.call("We are snowed in");
+  await callAt("far-host", "We are snowed in");
 });
 
 /** Runs in the page. The prepared app seems to be of the link's version before, and the gateway to it of the next. */
@@ -187,6 +274,43 @@ test("a phone that is older than the gateway calls through the gateway's page, w
   await call.reply("A boat is coming");
   await ana.sees("A boat is coming");
   assert.equal(await ana.page.evaluate(() => location.href), WALK_UP);
+});
+
+test("a phone that is both outdated and from another county calls twice, with one press each time", async () => {
+  const { ana } = await resident("prepared phone");
+  county.walkTo("ford");
+  await ana.page.addInitScript(outdate);
+  for (const words of ["The bus has no fuel", "The driver is ill"]) {
+    await ana.page.goto(PREPARED);
+    await ana.isTold(/of different versions/);
+    await ana.call(words);
+    await callAt("host", words);
+    await ana.sees(words);
+  }
+});
+
+test("a stranger's link adds nothing to a resident's call until she sends it", async () => {
+  const { ana } = await resident("walk-up phone");
+  await ana.isTold(/at quay/);
+  await ana.call("My mother can't breathe");
+  await callAt("desk", "My mother can't breathe");
+  const lured = await phone.open(`${WALK_UP}#call=False+alarm&label=5`);
+  await lured.dialog.getByText("False alarm").waitFor();
+  assert.doesNotMatch(await county.script("desk", "calls"), /False alarm/);
+  await lured.press("Send emergency text");
+  await callAt("desk", "False alarm");
+});
+
+test("a stranger's link sends no name that the resident has withheld", async () => {
+  county.walkTo("quay");
+  phone = new Phone(make, county.path(`profile-${++count}`));
+  const ana = await phone.open(WALK_UP);
+  await ana.page.getByLabel("Your name").fill("Philippa");
+  await ana.page.getByLabel("Give my name").uncheck();
+  await ana.press("Create my identity");
+  await ana.isTold(/at quay/);
+  await phone.open(`${WALK_UP}#call=Who+am+I&label=6&name=x`);
+  assert.doesNotMatch((await callAt("desk", "Who am I")).line, /Philippa/);
 });
 
 // Phones that were put away have this form built in, so this link must never change.

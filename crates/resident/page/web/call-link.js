@@ -1,12 +1,20 @@
 // Hands calls to a gateway's own page, whatever the versions of the two:
 //
-//     http://HOST:PORT/#call=WORDS&label=NUMBER[&call=WORDS&label=NUMBER]...[&name=NAME][&latitude=N&longitude=E]
+//     http://HOST:PORT/#call=WORDS&label=NUMBER[&call=WORDS&label=NUMBER]...[&name=NAME][&latitude=N&longitude=E][&from=SECRET]
 //
 // Phones that were put away years ago write this, so every release must read it. It may only gain optional fields.
 
-import { status } from "./backend.js";
+import { newLabel, status } from "./backend.js";
+import { fromDevice, keepOnDevice } from "./tab.js";
 
 /** @typedef {import("./types.js").Commands["call"][0]} Call */
+
+const WRITER = "link writer";
+
+/** A secret by which a gateway's page knows two links to be from one app. It is empty until this one has written any. */
+export function ownWriter() {
+  return fromDevice(WRITER, { secret: "" }).secret;
+}
 
 /**
  * @param {string} address
@@ -21,6 +29,9 @@ export function openCallLink(address, calls) {
   if (calls.some((it) => it.with_name)) fields.set("name", status().me?.name ?? "");
   for (const [axis, degrees] of Object.entries(calls.findLast((it) => it.position)?.position ?? {}))
     fields.set(axis, String(degrees));
+  const secret = ownWriter() || String(newLabel());
+  keepOnDevice(WRITER, { secret });
+  fields.set("from", secret);
   const link = new URL(`http://${address}/#${fields}`);
   if (link.origin !== location.origin) return location.assign(link);
   // The gateway has changed under its own page.
@@ -30,7 +41,7 @@ export function openCallLink(address, calls) {
 
 /**
  * @param {string} hash
- * @returns {{name: string, calls: Call[]}}
+ * @returns {{name: string, writer: string, calls: Call[]}}
  */
 export function readCallLink(hash) {
   const fields = new URLSearchParams(hash.slice(1));
@@ -40,5 +51,6 @@ export function readCallLink(hash) {
   const calls = fields
     .getAll("call")
     .map((words, at) => ({ words, label: labels[at], with_name: Boolean(name), position }));
-  return { name, calls: calls.filter(({ words, label }) => words && Number.isSafeInteger(label)) };
+  const writer = fields.get("from") || String(labels[0]);
+  return { name, writer, calls: calls.filter(({ words, label }) => words && Number.isSafeInteger(label)) };
 }

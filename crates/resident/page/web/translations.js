@@ -26,6 +26,8 @@ export default {
     "Gen yon lòt rezo toupre, ki di li rele “{name}”. Rezo pa w la pa garanti l.",
     "附近有另一个网络，自称“{name}”。你自己的网络不为它担保。",
   ],
+  "Still waiting to be sent: “{text}”": ["Aún sin enviar: «{text}»", "Poko voye: “{text}”", "仍未发出：“{text}”"],
+  "Add this to your call?": ["¿Añadir esto a su llamada?", "Ajoute sa nan apèl ou a?", "要把这段话加入你的呼叫吗？"],
   "Your own network is in reach.": ["Su propia red está al alcance.", "Rezo pa w la toupre.", "你自己的网络就在附近。"],
   "You are visiting “{name}”, which is not your own network.": [
     "Está de visita en «{name}», que no es su red.",

@@ -13,6 +13,9 @@ import { handOver } from "./unstored.js";
 
 /** Someone on the move may be far from a position that is older. */
 const OLDEST_POSITION_MS = 600_000;
+/** The same words, sent longer than this before a call, were another call. */
+const SAME_CALL_MS = 600_000;
+const QUOTED_LETTERS = 40;
 
 const banner = el("section", { id: "visit", hidden: true, role: "status" });
 let [shown, toldNews] = ["", 0];
@@ -76,31 +79,43 @@ export async function callBy(way, calls) {
   return made[0].contact;
 }
 
-/** The latest call in the network on screen, each message with a label that is the same at every press. */
-async function ownCalls() {
-  const all = await ask("conversations", { search: "", skip: null });
-  const calls = all.find(({ party }) => party === "dispatch")?.calls ?? [];
+/** @param {string} network */
+async function dispatchIn(network) {
+  const all = await ask("conversations", { search: "", skip: null }, network);
+  return all.find(({ party }) => party === "dispatch");
+}
+
+/**
+ * Each of its messages has a label that is the same at every press.
+ * @param {string} network
+ */
+export async function latestCall(network) {
+  const calls = (await dispatchIn(network))?.calls ?? [];
   return calls.map((it) => ({ ...it, label: 1000 * it.at_ms + (it.id % 1000) }));
 }
 
-/** @returns {Promise<Call[]>} They have no name, as that was given only for the desks that they were written to */
-async function waitingCalls() {
-  const waiting = (await ownCalls()).filter(({ state }) => state === "waiting");
+/**
+ * Those that wait for any network, whichever is on screen, and have not been sent this way.
+ * @param {Detour} way
+ * @returns {Promise<Call[]>} They have no name, as that was given only for the desks that they were written to
+ */
+async function waitingCalls(way) {
+  const to = networks().find((it) => way.by === "visit" && it.network === way.network);
+  const unreached = networks().filter((it) => it.network !== to?.network && !it.status.gateway);
+  const all = (await Promise.all(unreached.map((it) => latestCall(it.network)))).flat();
+  const stranded = all.filter(({ state }) => state === "waiting");
+  const contact = to && stranded.length > 0 && (await dispatchIn(to.network))?.key;
+  const sent = contact ? await ask("messages", { contact, before: null }, to.network) : [];
+  // A call that has been copied may wait in two networks.
+  const waiting = stranded
+    .filter((call) => stranded.find(({ text }) => text === call.text) === call)
+    .filter((call) => !sent.some((it) => it.text === call.text && it.at_ms > call.at_ms - SAME_CALL_MS));
   return waiting.map(({ label, written_at_ms, text, call }) => ({
     label,
     words: text ?? "",
     with_name: false,
     position: (Date.now() - written_at_ms < OLDEST_POSITION_MS && call?.position?.degrees) || null,
   }));
-}
-
-/**
- * A gateway's page that has loaded a later version of itself is handed calls that it has already.
- * @param {Call[]} calls
- */
-export async function unmade(calls) {
-  const own = await ownCalls();
-  return calls.filter((call) => own.every(({ label }) => label !== call.label));
 }
 
 /** @param {Status} of */
@@ -112,16 +127,18 @@ export const refreshVisits = coalesced(async () => {
   const [way, others] = [otherWay(), networks().filter((it) => it.network !== viewed)];
   const attached = others.find((it) => it.status.gateway);
   isSettled ||= Boolean(status().gateway || status().me?.is_desk);
-  const calls = way ? await waitingCalls() : [];
+  const here = networks().find((it) => it.network === viewed);
+  /** @type {Detour | undefined} */
+  const callWay = here?.status.gateway ? { by: "visit", network: viewed, name: here.name } : way;
+  const calls = callWay ? await waitingCalls(callWay) : [];
   if (attached && !isSettled && !calls.length && !openKey() && !topDialog()) return enter(attached.network);
 
   const news = others.reduce((sum, it) => sum + newsIn(it.status), 0);
   if (news > toldNews) chime();
   toldNews = news;
-  const here = networks().find((it) => it.network === viewed);
   const doors = others.map((it) => ({ network: it.network, name: it.name, count: newsIn(it.status) }));
   if (way?.by === "visit" && doors.every((it) => it.network !== way.network)) doors.push({ ...way, count: 0 });
-  const look = JSON.stringify([language, viewed, here?.is_temporary, way, doors, calls]);
+  const look = JSON.stringify([language, viewed, here?.is_temporary, way, callWay, doors, calls]);
   if (look === shown) return;
   shown = look;
 
@@ -129,16 +146,17 @@ export const refreshVisits = coalesced(async () => {
     viewed && t("You are visiting “{name}”, which is not your own network.", { name: here?.name ?? "" }),
     here?.is_temporary && t("This device can’t store the visit, so keep the app open."),
     way && describe(way).reason,
+    calls.length > 0 && t("Still waiting to be sent: “{text}”", { text: calls[0].words.slice(0, QUOTED_LETTERS) }),
   ].filter(Boolean);
   const door = (/** @type {(typeof doors)[number]} */ { network, name, count }) => {
     const text = network ? t("Visit “{name}”", { name }) : t("Back to {name}", { name });
     return button(count ? `${text} (${count})` : text, () => enter(network));
   };
-  const call = () => callBy(way, calls).then((key) => key && openChat(key));
+  const call = () => callBy(callWay, calls).then((key) => key && openChat(key));
   fill(
     banner,
     lines.length > 0 && el("p", {}, lines.join(" ")),
-    way && calls.length > 0 && button(describe(way).action, call, "danger"),
+    callWay && calls.length > 0 && button(describe(callWay).action, call, "danger"),
     ...doors.map(door),
   );
   banner.hidden = !banner.hasChildNodes();

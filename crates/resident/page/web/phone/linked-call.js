@@ -1,18 +1,26 @@
-// A gateway's page makes the calls that an app of another version has opened it with, and asks nothing first.
+// A gateway's page makes the calls that an app of another version has opened it with.
+//
+// Anybody can write such a link. So it does by itself only what its writer could do with an identity of their own: it
+// adds nothing to a call that another has made, and sends no name that was withheld.
 
-import { ask, status } from "../backend.js";
-import { readCallLink } from "../call-link.js";
+import { ask, status, viewed } from "../backend.js";
+import { ownWriter, readCallLink } from "../call-link.js";
+import { showConfirm } from "../dialogs/dialog.js";
 import { keepEmergency } from "../dialogs/emergency.js";
 import { coalesced } from "../dom.js";
 import { t } from "../language.js";
 import { openChat } from "../route.js";
-import { fromTab, keepInTab } from "../tab.js";
-import { callBy, otherWay, unmade } from "../visits.js";
+import { fromDevice, fromTab, keepInTab, keepOnDevice } from "../tab.js";
+import { callBy, latestCall, otherWay } from "../visits.js";
 import { isWalkUp } from "./way.js";
 
 const KEY = "linked call";
 /** The identity that this browser has here may be of another network. By now the gateway has said so. */
 const SEARCH_MS = 5000;
+/** Who wrote the last link that was followed, and the last message of the call then. */
+const FOLLOWED = "followed link";
+/** A call that is older has outlived every copy of itself. */
+const RECENT_MS = 72 * 3_600_000;
 
 if (isWalkUp && readCallLink(location.hash).calls.length > 0) {
   keepInTab(KEY, location.hash);
@@ -26,7 +34,7 @@ let hasSearched = false;
 
 /** Call at each status. */
 export const followCallLink = coalesced(async () => {
-  const { name, calls } = linked;
+  const { name, writer, calls } = linked;
   if (calls.length === 0) return;
   if (!status().me) await ask("create_identity", { name: name || t("Unknown"), home: await home() });
   search ??= setTimeout(() => ((hasSearched = true), followCallLink()), SEARCH_MS);
@@ -34,14 +42,42 @@ export const followCallLink = coalesced(async () => {
   linked = readCallLink("");
   try {
     if (name && status().me?.name === t("Unknown")) await ask("rename", { name }).catch(() => {});
-    const [way, fresh] = [otherWay(), await unmade(calls)];
-    const key = fresh.length > 0 && (await callBy(way?.by === "visit" ? way : undefined, fresh));
-    if (key) openChat(key);
+    const { me } = status();
+    const with_name = Boolean(name) && (name === me?.name || me?.shares_name === true);
+    await follow(
+      writer,
+      calls.map((call) => ({ ...call, with_name })),
+    );
   } catch (error) {
     keepEmergency(calls.map(({ words }) => words).join("\n"), error);
   }
   keepInTab(KEY, null);
 });
+
+/**
+ * @param {string} writer
+ * @param {import("../call-link.js").Call[]} calls
+ */
+async function follow(writer, calls) {
+  const way = otherWay();
+  const visit = way?.by === "visit" ? way : undefined;
+  const network = visit?.network ?? viewed;
+  if (network) await ask("visit", { network });
+  const earlier = await latestCall(network);
+  // A gateway's page that has loaded a later version of itself is handed calls that it has already.
+  const fresh = calls.filter((call) => earlier.every(({ label }) => label !== call.label));
+  if (fresh.length === 0) return;
+  const call = async () => {
+    const key = await callBy(visit, fresh);
+    keepOnDevice(FOLLOWED, { writer, label: (await latestCall(network)).at(-1)?.label });
+    if (key) openChat(key);
+  };
+  const [last, followed] = [earlier.at(-1), fromDevice(FOLLOWED, { writer: "", label: 0 })];
+  const isTheirs = writer === ownWriter() || (writer === followed.writer && last?.label === followed.label);
+  if (isTheirs || !last || last.call?.stage === "closed" || Date.now() - last.at_ms > RECENT_MS) return call();
+  const words = fresh.map((it) => it.words).join("\n");
+  showConfirm(t("Add this to your call?"), words, t("Send emergency text"), call);
+}
 
 async function home() {
   const homes = await ask("homes", {});
