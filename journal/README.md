@@ -16,6 +16,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [alerts-of-colleagues](alerts-of-colleagues.md): Revising another alerter's alert, and asking for the time
 - [text-compression](text-compression.md): Compressing one short text with a fixed model
 - [calls](calls.md): Tickets, the dispatchers' key, and moving on from a dark desk
+- [calls-at-gateways](calls-at-gateways.md): A call as one value that only gateways move
 
 ## The app and phones
 

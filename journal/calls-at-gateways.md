@@ -1,0 +1,63 @@
+# A call is one value, and only gateways move it
+
+## The problem
+
+In 0.4.0 seven agents could send a shown call again, each copy earned an answer and letters, and each message of a call travelled by itself. Testers, who were models, split one call between two desks.
+In the `calls` storm a caller waited about four minutes at p99 to hear that a desk had her call.
+
+## The design, and what was ruled out
+
+The starting point was a sketch: a call is a value with a join, and the gateway of the last desk to show it moves it. A patch that only imitated its traffic had brought that wait to 29–51 s.
+None of the options in this table was built, so their costs are estimates.
+
+| question | chosen | ruled out |
+| --- | --- | --- |
+| How is a call moved? | By a join. The value lists its stops with a turn each, and the highest turn keeps it. Ordinary sync then carries it, whole | A bundle of its own that says "already shown". It needs a second acknowledgement and a second repair, and words that cross it need a third rule |
+| Who has a copy? | Its stops and their mirrors | Every desk that IP reaches, which is 100 times the work with 200 desks |
+| How are marks authenticated? | Always by signature, at 64 B by radio for the fifth of calls that are at two desks | A short tag under the call's secret. A gateway can't check that, so a forged close would stop it from moving the call |
+| Marks for the call, or for each word? | For each word, so a word that crosses a close stays open, and 0.4.0's records need no guess | For the call, with the set of words that the mark had seen |
+| What does the caller's gateway hold? | Only her sealed words, which it sends to the desk's gateway or heir as a question | A replica. Any resident could then put what she likes into desks' tables |
+
+## The storm
+
+These are `calls` on `grid` with `sx1262`, from the reference generator, with a tenth of the texts. Each cell has the p99 for later calls in seconds, the p99 until the caller knows, and the desks that show each call.
+The p99 for the burst stayed between 1.9 and 2.7 s. Each row adds to the one above, and changes within a row were not measured apart.
+
+| | seed 201, calls are taken | 201, none is taken | 202, none is taken |
+| --- | --- | --- | --- |
+| 0.4.0 | | 120, 287, 1.52 | |
+| The first build | 17, 30, 1.21 | 24, 30, 1.29 | 29, 39, 1.37 |
+| The mirror is an heir, hears of moves, and an heir says when a gateway has gone | 28, 28, 1.16 | 19, 27, 1.18 | 20, 27, 1.19 |
+| Both steps for scarce radios, below | 25, 27, 1.15 | 8, 20, 1.18 | 12, 24, 1.19 |
+
+In the first build the dead gateway's mirror took over 103 calls that their dispatcher had already brought to the next gateway. And the dark desk's calls were moved to the dead gateway, where they lay until a timeout, as radios find a loss only by sending.
+
+I also dropped a first copy that waited at a dark desk once another desk had shown it. That caught only 4 to 27 copies in a run, and a dispatcher who came back no longer saw who had taken the call that had waited for her. It was taken out again.
+
+## Scarce radios
+
+The first build passed the storm, and was far worse than 0.4.0 in the fault trials whose radios have 1% duty. In trial 31000321, eight calls cost 240 KB of notes on the air in 11 hours, where 0.4.0 spent 50 KB on all emergencies.
+A late acknowledgement looked like a dead keeper, the takeover was a change, and each change went to every stop and made acknowledgements later.
+
+| step | notes made in 31000321, KB | it settles after | 55100241 | 56000977 |
+| --- | --- | --- | --- | --- |
+| Before these steps | | A message is never shown | A receipt never comes | A receipt never comes |
+| News of stops waits for IP, and a gateway that acts for a lost keeper moves the call on without first taking a turn itself | 227 | 33 h | 13 h | 13 h |
+| Notes are 2 KB, and the wait before a repeat follows the way's duty | 28 | 11 h | 11 h | 14 h |
+
+I had guessed that the full mesh was the cost. It was the repeats, as custody hardly ever loses a note. A wait that was proportional to the duty's toll then left a call for hours on a radio with 10% duty, so it now goes by the square.
+Trial 51007570 settled after 15 to 18 hours over the last few builds, with no clear cause. Its test allows 16, and most of its air goes to news of routes and plans.
+
+## What the model checker found
+
+Three faults in the exchange between gateways, of which the seeded tests with whole apps had found none:
+
+1. A gateway that learnt of a stop only from the last row of an exchange never told it of a word that had come meanwhile. This needs no fault at all.
+2. A gateway died after telling one of two others. Those now compare their copies when they lose a gateway that had brought them news.
+3. A late repeat of an old row replaced what was owed to a gateway that had since been wiped.
+
+Every order of events with two faults did not finish in minutes. So the test plays every order with no fault, one fault with one event out of turn, and two faults in the usual order.
+
+## Left open
+
+A gateway that has no IP link has no mirror for its calls, as the second folder holds only mail.
