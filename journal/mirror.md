@@ -9,16 +9,22 @@ With 0.4.0 about 6,200 saved texts were never shown, each with a live Wi-Fi neig
 
 [node.md](../docs/internals/node.md#the-mirror) has the rules. Figures are from `harbor sim --modem sx1262` with 250 nodes, one run each.
 
-| story | figure | 0.4.0 | with the mirror |
+| story | figure | without | with the mirror |
 | --- | --- | --- | --- |
-| `lost-gateways` and `lost-gateways-later` on `grid`, seeds 9201 to 9203 | Saved and never shown | About 6,200 in the first | 0 in all six |
-| `storm-third` on `grid`, seed 9101 | Airtime | 35,379 s | 35,330 s |
-| | Bytes written to all disks | 167 MB | 208 MB |
-| | Wait for "saved", p50 and p99 | | 15 and 41 ms |
-| `flapping-wifi` on `grid`, seed 9101 | Airtime | 50,712 s | 50,958 s |
+| `lost-gateways` and `lost-gateways-later` on `grid`, seeds 9301 to 9303 | Saved and never shown | About 6,200 in the first | 0 in all six |
+| The same on `shore`, seeds 9204 and 9205 | | | 0 in both |
+| `storm-third` on `grid`, seeds 9101 and 9102 | Airtime | 35,539 and 36,382 s | 35,702 and 36,521 s |
+| | Wait for "saved", p99 | 12 ms | 41 and 45 ms |
+| | Bytes written to all disks, seed 9101 * | 167 MB | 208 MB |
+| `flapping-wifi` on `grid`, seed 9101 * | Airtime | 50,712 s | 50,958 s |
 | | Wait for "saved", p99 | 12 ms | 257 ms |
 
+Starred rows compare 0.4.0 with a mirror that copied only a node's own mail. The other rows of `storm-third` compare one build with its mirror off and on.
+
 In `flapping-wifi` wards vouched 1,990 times, and mirrors sent 2 copies. "Saved" waits its whole 250 ms there whenever a link has been cut and nobody has noticed yet.
+
+**The target of 50 ms for "saved" was not met on real processes.** The first 160 s of `storm` on 250 processes gave 20 ms at p50 and 79 ms at p99, and a second run 35 and 119 ms. 0.4.0 gave 5 and 32 ms.
+The machine had 32 cores and one disk, and other work kept its load between 65 and 180. We had no idle machine. A mirrored text waits for a round trip and the mirror's sync, and 2% of round trips lose a packet.
 
 ## Choices
 
@@ -39,6 +45,7 @@ Earlier trials had promoted on suspicion: treating all that came from a dead nod
 - **Asking a route whether it has a window.** A link that is still up just after its window closes has none, so mirrors were chosen across satellites. A photo took 13,604 s where the test allows 8,400. The router now keeps a reach of lasting links.
 - **Meeting only when a node comes within reach.** In a triangle a node can be wiped and back before a second link is seen to drop. A ward now compares after any news of a link.
 - **Telling a ward that comes back what was sent, and nothing more.** It had handed 31 of 60 texts to its Wi-Fi neighbour before the word came. Holding only what would go straight to its own modem changed nothing. It now holds all that needs air, for 3 s.
+- **Taking a kept copy as proof that a message had left.** Once the fault simulator's audit stopped excusing what a mirror had, seed 78000115 of 500 found this. An app resubmitted to its wiped gateway, which then let the mirror drop the only first copy.
 - **Copies of files under a user's quota.** The limit shows only as a failed write, which held texts up at every new try. A mirror now takes no files for an hour after its disk has failed.
 
 ## What it replaced
