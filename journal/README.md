@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [receipts](receipts.md): Sending fewer receipts by radio
 - [trains](trains.md): One tag for several texts to the same person
 - [dedup](dedup.md): Why apps, and not nodes, remove duplicates
+- [conversation-log](conversation-log.md): Naming a message apart from its envelope, so that a restore renumbers nothing
 - [restores](restores.md): What a restore from a backup may excuse
 - [app-clock](app-clock.md): Keeping time when a device's clock is wrong
 - [clocks-only-label](clocks-only-label.md): Overdue messages, and texts from a block

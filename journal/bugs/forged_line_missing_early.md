@@ -23,3 +23,5 @@ With the usual lifetime such a line is still pending when a trial ends, and the 
 | Later locked mail extends the line | The line is for the first envelope, which truly is lost at its expiry. A line that waits longer can be closed by a later text, and that loss would be silent |
 
 **Tests.** The two trials are saved in the fault simulator's `tests/late`, as `known_issue_a_forger_brings_no_brief_line_after_*`. The direct test is `known_issue_a_forgery_brings_no_line_just_after_a_restore`.
+
+**Since closed,** by a fix or a proof. See [conversation-log](../conversation-log.md).

@@ -9,3 +9,5 @@ Found by the tester `siren`, a model. [The fix for a slow phone](slow_phone_text
 **Fix.** None, and **it is open**. With two clocks that differ by under a minute, nothing shows which is right. To date by the device alone was tried: it is the earlier bug, in which new texts stand above old ones with no outage of that length. We kept the rarer.
 
 **Test.** The script, which is expected to fail.
+
+**Since closed,** by a fix or a proof. See [conversation-log](../conversation-log.md).

@@ -9,3 +9,5 @@ Found by the tester `closing`, a model. 85cb530 loses the text too.
 **Fix.** None has been tried, and **it is open**. A release could say that it is only for a replacement, and then not be passed back. That changes the app's link.
 
 **Test.** The script, which is expected to fail.
+
+**Since closed,** by a fix or a proof. See [conversation-log](../conversation-log.md).

@@ -33,3 +33,5 @@ with a node, sealed to the identity, is the same thing. The text opens once she 
 | Four bytes of the tag under the lasting key | It costs no air, but cuts SIV's tag, which is also its IV, into a construction of our own |
 | A roster that says whether the backup lacks a ratchet | A roster at another node can be out of date, and a true loss would then be silent again |
 | To undo the fix | A saved text would be lost in silence, which is worse than a line that needs both a restore and a forger |
+
+**Since closed,** by a fix or a proof. See [conversation-log](../conversation-log.md).

@@ -12,3 +12,5 @@ and the mail after a fourth restore, with right clocks: a stamp that outbids inh
 **Left to try.** The same, with a stamp that carries the later of the two times. It would not help an app that is restarted before the late note comes.
 
 **Tests.** The script of this name, which is expected to fail, and `fourth_restore_gives_way`, which passes.
+
+**Since closed,** by a fix or a proof. See [conversation-log](../conversation-log.md).

@@ -1,5 +1,5 @@
-"""Ana's text is saved, and she leaves. Ben is restored from a backup of before they met, and can't open it. He must be told that it
-waits, and have it in that line's place once she is back. (CONTROL: she stays.)"""
+"""Ana's text is saved, and she leaves. Ben is restored from a backup of before they met, and can't open it. He must be told that
+some mail did not open, with no line that says who wrote, and have it once she is back. (CONTROL: she stays.)"""
 
 import os
 import time
@@ -27,12 +27,14 @@ def shown():
     return [line["text"] or line["state"] for line in found if line["state"] != "restored"]
 
 
-is_told = bool(os.environ.get("CONTROL")) or until(lambda: shown() == ["pending"], 60)
+is_told = bool(os.environ.get("CONTROL")) or (
+    until(lambda: lines("new", "status")[0]["has_unopened_mail"], 60) and not shown()
+)
 early = shown()
 if not os.environ.get("CONTROL"):
     page("ana", 3)
 finish(
     is_told and until(lambda: shown() == ["the road is open"], 120),
-    "Ben has a pending line, and then only the text",
+    "Ben is told, has no line, and then has only the text",
     f"he has {early}, and then {shown()}",
 )

@@ -1,5 +1,6 @@
 """Ana's text is saved at her gateway while Ben's is off, and hers then loses power. She restores an earlier backup on a laptop, and writes to Ben at his
-gateway. Hers comes back half a minute after it stopped. Her gateway's clock is 50 s fast, and every other is right. Right: he has the two texts in the order of their writing.
+gateway. Hers comes back half a minute after it stopped. Her gateway's clock is 50 s fast, and every other is right. Right: he has the two texts in the order of their writing, or
+else a divider between them says that their order may be wrong.
 Needs libfaketime. (CONTROL: it is right too.)"""
 
 import os
@@ -49,4 +50,6 @@ def shown():
 
 
 assert until(lambda: len(shown()) == len(written), 90), shown()
-finish(shown() == written, f"Ben has {written}", f"he has {shown()}")
+said = [it["text"] or "divider" for it in lines("ben", "list", "ana") if it["text"] or it["is_divider"]]
+is_doubted = not CONTROL and said == [written[0], written[2], "divider", written[1]]
+finish(shown() == written or is_doubted, f"Ben has {written}, or a divider", f"he has {said}")

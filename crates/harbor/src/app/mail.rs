@@ -61,6 +61,14 @@ pub(super) fn follow(session: &mut Session, args: FollowArgs) -> anyhow::Result<
 pub(super) fn list(session: &mut Session, contact: Option<String>) -> anyhow::Result<Exit> {
     let exit = fetch(session)?;
     tell_if_displaced(session);
+    if session.status().has_unopened_mail {
+        complain(
+            "Some mail could not be opened since the restore. Its senders' apps send it again when they are next open.",
+        );
+        let said = Command::SetMemo { key: harbor_engine::api::UNOPENED_MEMO.into(), text: String::new() };
+        // A device that can't store this says it again.
+        _ = session.call::<()>(&said);
+    }
     match contact {
         Some(contact) => list_messages(session, &contact)?,
         None => list_conversations(session)?,

@@ -101,6 +101,8 @@ impl<'a> Checker<'a> {
             }
             What::Withheld { ref id } => self.answer(at, id, Answer::Withheld),
             What::Vacant(place) => self.mark(at, place, Sight::Vacant),
+            What::Forked(place) => self.mark(at, place, Sight::Forked),
+            What::Above(place, below) => self.mark(at, place, Sight::Above(below)),
             What::Restored { from, to } => self.mark(at, Place { from, to, pos: 0 }, Sight::Notice),
             What::BackupApp(who) => self.backups.make(who, at, &self.ledger.entries, &self.marks),
             What::RestoreApp(who) if self.ledger.restored.contains_key(&who) => {
@@ -115,7 +117,12 @@ impl<'a> Checker<'a> {
     fn mark(&mut self, at: Micros, place: Place, sight: Sight) {
         let is_restored =
             |who| self.ledger.restored.get(who).is_some_and(|&(first, _)| !clearly_before(at, first));
-        if matches!(sight, Sight::Notice | Sight::Vacant) && ![place.from, place.to].iter().any(is_restored) {
+        let is_true = match sight {
+            Sight::Notice | Sight::Above(_) => [place.from, place.to].iter().any(is_restored),
+            Sight::Forked | Sight::Vacant => [place.from].iter().any(is_restored),
+            _ => true,
+        };
+        if !is_true {
             return self.findings.add(Fault::FalseRestore, || describe_place(self.scenario, place));
         }
         self.marks.push(Mark { place, at, sight });

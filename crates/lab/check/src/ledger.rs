@@ -50,6 +50,8 @@ pub(crate) struct Entry {
     /// When its sender went back to a backup from before it was sent.
     pub forgotten: Micros,
     pub withheld: Micros,
+    /// It was refused as a draft that an untold restore had brought back.
+    pub may_have_gone: bool,
     pub memory: Memory,
 }
 
@@ -86,6 +88,7 @@ impl Entry {
             shown: NEVER,
             forgotten: NEVER,
             withheld: NEVER,
+            may_have_gone: false,
             memory: Memory::default(),
             id: message.id,
         }

@@ -20,6 +20,9 @@ pub(crate) enum Sight {
     Overdue,
     Missing,
     Vacant,
+    Forked,
+    /// It stands directly above this position.
+    Above(u64),
     /// The app says that it or the sender's was restored. This and the next have no position.
     Notice,
     /// A restore has taken this many of the latest marks off the screen.

@@ -66,7 +66,8 @@ impl Conversation<'_> {
 
     fn judge_life(&mut self, screen: &[Mark], bodies: &Bodies, life: std::ops::Range<Micros>) {
         let (mut slots, mut counts) = (Vec::<Slot>::new(), FxHashMap::<Digest, usize>::default());
-        let mut last_notice = None;
+        // The slots from the top of the screen.
+        let (mut order, mut last_notice) = (Vec::new(), None);
         for &Mark { place, at, sight } in screen {
             match sight {
                 Sight::Notice => {
@@ -81,8 +82,17 @@ impl Conversation<'_> {
                         _ => self.fault(Fault::ShownTwice, place.pos),
                     }
                 }
-                Sight::Vacant if last_notice.is_none() || counts.is_empty() => {
-                    self.fault(Fault::FalseRestore, place.pos)
+                Sight::Forked => last_notice = Some(at),
+                Sight::Vacant if counts.is_empty() => self.fault(Fault::FalseRestore, place.pos),
+                Sight::Above(below) => {
+                    let is_new = slots
+                        .get((place.pos as usize).wrapping_sub(1))
+                        .is_some_and(|it| it.first_marked == at);
+                    match [below, place.pos].map(|pos| order.iter().position(|&it| it == pos)) {
+                        [Some(to), Some(from)] if is_new && to < from => order[to..=from].rotate_right(1),
+                        _ => self.fault(Fault::OutOfOrder, place.pos),
+                    }
+                    continue;
                 }
                 _ => {}
             }
@@ -92,7 +102,10 @@ impl Conversation<'_> {
             };
             let is_next = index == slots.len();
             match (slots.get_mut(index), sight) {
-                (None, _) if is_next => slots.push(Slot { first_marked: at, sight }),
+                (None, _) if is_next => {
+                    slots.push(Slot { first_marked: at, sight });
+                    order.push(place.pos);
+                }
                 (None, _) => self.fault(Fault::GapUnmarked, place.pos),
                 (Some(Slot { sight: Sight::Shown(_), .. }), Sight::Shown(_)) => {
                     self.fault(Fault::ShownTwice, place.pos)
@@ -109,17 +122,29 @@ impl Conversation<'_> {
                 self.fault(Fault::MissingEarly, place.pos);
             }
         }
-        self.judge_order(&slots, bodies, last_notice);
+        self.judge_order(order.iter().map(|&pos| (pos, &slots[pos as usize - 1])), bodies, last_notice);
         self.judge_open_gaps(&slots, life);
     }
 
-    /// A message may stand below a later one only if a restore has been announced since it was sent.
-    fn judge_order(&mut self, slots: &[Slot], bodies: &Bodies, last_notice: Option<Micros>) {
-        let mut latest = 0;
-        for (pos, slot) in (1..).zip(slots) {
+    /// A message may stand below a later one only if a restore or a fork has been announced since it was sent, or if
+    /// the later one has taken a place in a gap whose rest never came, and so could not show the fork.
+    fn judge_order<'a>(
+        &mut self,
+        slots: impl Iterator<Item = (u64, &'a Slot)>,
+        bodies: &Bodies,
+        last_notice: Option<Micros>,
+    ) {
+        let (mut latest, mut latest_above_gap) = (0, 0);
+        for (pos, slot) in slots {
+            if matches!(slot.sight, Sight::Pending | Sight::Overdue | Sight::Missing) {
+                latest_above_gap = latest_above_gap.max(std::mem::take(&mut latest));
+            }
             let Sight::Shown(digest) = slot.sight else { continue };
             let Some(&[index]) = bodies.get(&digest).map(Vec::as_slice) else { continue };
-            if index < latest && last_notice.is_none_or(|at| clearly_before(at, self.sends[index].sent)) {
+            let is_of_its_life =
+                clearly_before(self.sends[latest_above_gap].sent, self.sends[index].forgotten);
+            let is_overtaken = index < latest || index < latest_above_gap && is_of_its_life;
+            if is_overtaken && last_notice.is_none_or(|at| clearly_before(at, self.sends[index].sent)) {
                 self.fault(Fault::OutOfOrder, pos);
             }
             latest = latest.max(index);

@@ -33,6 +33,8 @@ impl SenderRules {
             Answer::Refused(_) | Answer::Delivered | Answer::Overdue(_) | Answer::Withheld => None,
         };
         let memory = entry.memory;
+        // Its app can't know that the life which it has forgotten sent this draft.
+        entry.may_have_gone |= matches!(answer, Answer::Refused(_)) && self.is_untold && memory.may_withhold;
         let known_pos = if self.is_untold { memory.pos } else { entry.pos };
         let has_moved = known_pos.zip(pos).is_some_and(|(old, new)| old != new);
         let breaches = [
@@ -88,7 +90,7 @@ impl SenderRules {
         // Only a refusal that a restore has undone can be followed by an expiry, which `record` sees to.
         let is_carried = entry.accepted.min(entry.shown) != NEVER || outcome <= entry.refused;
         let breaches = [
-            (Fault::RefusedYetCarried, entry.is_refused() && is_carried),
+            (Fault::RefusedYetCarried, entry.is_refused() && is_carried && !entry.may_have_gone),
             (Fault::BeforeItsSend, clearly_before(entry.shown, entry.sent)),
             (Fault::DeliveredUnshown, clearly_before(entry.delivered, entry.shown)),
             (Fault::ExpiredEarly, clearly_before(entry.expired, entry.expiry)),

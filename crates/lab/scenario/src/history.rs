@@ -76,6 +76,10 @@ pub enum What {
     },
     /// The gap proved to be a copy of a message that is shown elsewhere.
     Vacant(Place),
+    /// A divider between what two copies of the sender's app wrote.
+    Forked(Place),
+    /// A new line stands directly above the one at this position.
+    Above(Place, u64),
     /// The app of `to` says that it, or that of `from`, went back to a backup.
     Restored {
         from: ResidentId,
@@ -155,6 +159,11 @@ impl<W: Write> HistoryWriter<W> {
             }
             What::Withheld { id } => self.about("withheld", id, None)?,
             What::Vacant(place) => self.at("vacant", place)?,
+            What::Forked(place) => self.at("forked", place)?,
+            What::Above(place, below) => {
+                self.at("above", place)?;
+                write!(self.out, ",\"below\":{below}")?;
+            }
             What::Restored { from, to } => self.between("restored", *from, *to)?,
             What::BackupApp(resident) => self.on_app("backup_app", *resident)?,
             What::RestoreApp(resident) => self.on_app("restore_app", *resident)?,
@@ -224,7 +233,7 @@ impl Iterator for History {
 
 type Read = fn(Line) -> Result<What, FileError>;
 
-const EVENTS: [(&str, Read); 18] = [
+const EVENTS: [(&str, Read); 20] = [
     ("accepted", |line| Ok(What::Accepted { id: line.id()?, pos: line.pos()? })),
     ("shown", |line| Ok(What::Shown { place: line.place()?, digest: line.digest()? })),
     ("delivered", |line| Ok(What::Delivered { id: line.id()? })),
@@ -242,6 +251,8 @@ const EVENTS: [(&str, Read); 18] = [
     }),
     ("withheld", |line| Ok(What::Withheld { id: line.id()? })),
     ("vacant", |line| line.place().map(What::Vacant)),
+    ("forked", |line| line.place().map(What::Forked)),
+    ("above", |line| Ok(What::Above(line.place()?, line.position("below")?))),
     ("restored", |line| Ok(What::Restored { from: line.resident("from")?, to: line.resident("to")? })),
     ("backup_app", |line| line.resident("resident").map(What::BackupApp)),
     ("restore_app", |line| line.resident("resident").map(What::RestoreApp)),
@@ -273,7 +284,11 @@ impl Line<'_, '_> {
     }
 
     fn pos(&self) -> Result<u64, FileError> {
-        self.fields.require("pos")?.whole(0..=u32::MAX.into())
+        self.position("pos")
+    }
+
+    fn position(&self, key: &'static str) -> Result<u64, FileError> {
+        self.fields.require(key)?.whole(0..=u32::MAX.into())
     }
 
     fn resident(&self, key: &'static str) -> Result<ResidentId, FileError> {

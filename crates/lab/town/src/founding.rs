@@ -1,4 +1,4 @@
-//! Makes every resident's app, and plays what it has exchanged with its contacts and the desks before the run.
+//! Makes every resident's app, and plays what it has exchanged with its contacts and the desks before the run, and a restart.
 
 use std::sync::{Arc, Mutex, PoisonError};
 
@@ -28,6 +28,7 @@ pub(crate) fn clients(
 ) -> Result<Vec<Client>, Error> {
     let secrets = secrets(scenario, rng);
     let rounds = rounds(scenario, rng);
+    let second_seeds: Vec<_> = secrets.iter().map(|[_, first]| first.map(|byte| !byte)).collect();
     WORKERS.install(|| {
         let opened = scenario.residents.par_iter().zip(secrets).map(|(resident, [secret, seed])| {
             Client::open(Identity::new(secret, resident.home), MemoryStorage::default(), seed, now)
@@ -54,11 +55,18 @@ pub(crate) fn clients(
             scenario.desks.iter().try_for_each(|&who| enrol(&mut lock(who), desks(who), now))?;
             scenario.desks.iter().try_for_each(|&who| lock(who).drive(now))?;
         }
-        Ok(clients
-            .into_iter()
-            .map(|client| client.into_inner().unwrap_or_else(PoisonError::into_inner))
-            .collect())
+        let stopped =
+            clients.into_par_iter().map(|it| it.into_inner().unwrap_or_else(PoisonError::into_inner));
+        stopped.zip(second_seeds).map(|(client, seed)| restarted(client, plan, seed, now)).collect()
     })
+}
+
+/// People's apps are not in their first run, in which an app knows that it is no copy and so sends less.
+fn restarted(client: Client, plan: &Arc<Plan>, seed: [u8; 32], now: Instant) -> Result<Client, Error> {
+    let (identity, storage) = client.into_parts();
+    let mut client = Client::open(identity, storage, seed, now)?;
+    client.set_plan(now, Arc::clone(plan))?;
+    Ok(client)
 }
 
 /// Nobody is in two pairs of one round, so each app meets its contacts in the same order on any

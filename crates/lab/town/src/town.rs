@@ -496,7 +496,15 @@ impl Town {
             }
             Event::Alert(signed) => self.directory.bulletins.line(to, &signed)?,
             Event::Withheld { id } => What::Withheld { id: self.id(id) },
-            Event::Vacant { from, pos } => What::Vacant(place(from, pos)?),
+            Event::Vacant { from, mut positions } => {
+                return positions
+                    .try_for_each(|pos| place(from, pos).map(|it| add(Sight::Other(What::Vacant(it)))));
+            }
+            Event::Above { from, mut positions, pos } => {
+                return positions
+                    .try_for_each(|new| place(from, new).map(|it| add(Sight::Other(What::Above(it, pos)))));
+            }
+            Event::Forked { from, pos } => What::Forked(place(from, pos)?),
             Event::Restored { contact } => What::Restored { from: self.directory.owner(&contact)?, to },
             Event::Call(CallEvent::Recalled { draft, .. }) => {
                 self.recalled.insert(draft.id);

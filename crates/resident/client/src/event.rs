@@ -78,6 +78,11 @@ pub enum Event {
         id: MessageId,
         refusal: Refusal,
     },
+    /// Follows `Refused` for a draft that was waiting when the app started. Any start may be from a copy, whose other
+    /// life has sent it.
+    MayHaveGone {
+        id: MessageId,
+    },
     /// The recipient's app has stored it. Always follows `Accepted`, and may follow `Expired`.
     Delivered {
         id: MessageId,
@@ -121,12 +126,6 @@ pub enum Event {
         from: ResidentKey,
         positions: Range<u64>,
     },
-    /// These gaps are still pending, but their sender has begun afresh after a restore. Each message may yet come
-    /// here, or be sent again further down.
-    Superseded {
-        from: ResidentKey,
-        positions: Range<u64>,
-    },
     /// Their lifetime has passed. If that is only presumed, `GapOverdue` follows at once.
     Missing {
         from: ResidentKey,
@@ -149,23 +148,24 @@ pub enum Event {
         positions: Range<u64>,
     },
 
-    /// After a restore, this gap proved to be a copy of a message that is already shown. Remove it.
+    /// After a restore, this gap proved to be for messages that stand elsewhere. Remove it.
     Vacant {
+        from: ResidentKey,
+        positions: Range<u64>,
+    },
+    /// A divider. What stands above it and below it was written on two copies of their app, so the order may be wrong.
+    Forked {
         from: ResidentKey,
         pos: u64,
     },
-
-    /// What comes next of theirs was written since a restore. Leave room above it for [`Self::Earlier`].
-    Seam {
-        from: ResidentKey,
-    },
-    /// These are the latest positions, but of messages that were overtaken around a restore. They stand above the seam at `before`.
-    /// It comes after the word of a gap among them, and before that of their message.
-    Earlier {
+    /// The new lines of the event before this one stand directly above `pos`, and not at the end. It takes a restore.
+    Above {
         from: ResidentKey,
         positions: Range<u64>,
-        before: u64,
+        pos: u64,
     },
+    /// Some mail has come since a restore that did not open. It is said once for each restore, and may be of a forgery.
+    Unopened,
 
     /// A conversation has begun, or its name or trust has changed. Comes before its first message.
     Contact(Contact),
@@ -187,7 +187,7 @@ pub enum Event {
         new: ResidentKey,
     },
     /// This contact's app or ours went back to an earlier state. Messages from before this point may
-    /// be absent on one side, or out of order. Gaps before it may be filled further down.
+    /// be absent on one side, or out of order.
     Restored {
         contact: ResidentKey,
     },

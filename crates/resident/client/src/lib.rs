@@ -7,6 +7,7 @@
 //! | `client` | What the app does. Follow a message through `send`, `receive` and `receipts` |
 //! | `clock` | Its own time, which no step of a wall clock moves |
 //! | `expiry` | When a message is overdue, and when its lifetime has ended |
+//! | `log` | What has come from one contact, and in what order it stands |
 //! | `state` | What it remembers, and the records that hold it |
 //! | `wire` | The bytes of a sealed envelope |
 //! | `seal` | The cryptography |
@@ -20,6 +21,7 @@ mod error;
 mod event;
 mod expiry;
 mod identity;
+mod log;
 mod seal;
 mod state;
 mod stats;

@@ -226,6 +226,11 @@ test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
     await omar.press("Back up");
     for (const box of await omar.dialog.getByLabel("Passphrase").all()) await box.fill(PASSPHRASE);
     const backup = await omar.save("Save the backup");
+    await omar.page.keyboard.press("Escape");
+    await omar.openChat(MARKED_NAME);
+    await omar.say("From the old phone");
+    await omar.sees("From the old phone", "Delivered");
+    await omar.press("Back to conversations");
     const moved = await Screen.open(browser, (await village.startApp("moved")).link, PHONE);
     await moved.press("Restore from a backup");
     await moved.dialog.getByLabel("Backup").setInputFiles(backup);
@@ -241,6 +246,7 @@ test("two residents weather a storm", { timeout: 900_000 }, async (context) => {
     await moved.sees(MARKED_TEXT);
     await moved.say("Back again");
     await moved.sees("Back again", "Delivered");
+    await ines.sees("written on two copies of their app");
     assert.deepEqual(
       [ines, omar, desk, moved].flatMap(({ faults }) => faults),
       [],

@@ -791,11 +791,6 @@ export default {
     "{count} mesaj pa nan kopi sekou ou a. Yo ka sou ansyen aparèy ou a.",
     "有 {count} 条消息不在备份中，可能在您的旧设备上。",
   ],
-  "Something may be missing here. It may have been sent again below, as a backup was restored.": [
-    "Puede faltar algo aquí. Quizá se reenvió más abajo, porque se restauró una copia de seguridad.",
-    "Yon bagay ka manke la a. Yo ka voye l ankò pi ba, paske yo te retabli yon kopi sekou.",
-    "这里可能缺少消息。由于恢复了备份，它可能已在下方重新发送。",
-  ],
   "A message arrived that can’t be read": [
     "Llegó un mensaje que no se puede leer",
     "Yon mesaj rive men li pa ka li",
@@ -806,10 +801,26 @@ export default {
     "Non sa a se pou yon lòt kle kounye a. Konpare nimewo sekirite yo anvan ou fè nouvo a konfyans.",
     "这个名字现在属于另一个密钥。请先核对安全码，再信任新密钥。",
   ],
-  "An app was restored from a backup. Earlier messages may be absent, out of order or repeated.": [
-    "Una aplicación se restauró desde una copia de seguridad. Los mensajes anteriores pueden faltar, estar desordenados o repetirse.",
-    "Yon aplikasyon retabli apati yon kopi sekou. Ansyen mesaj yo ka manke, pa nan lòd oswa repete.",
-    "有一方从备份恢复了应用。较早的消息可能缺失、顺序错乱或重复。",
+  "An app was restored from a backup. It may lack what it sent or got after that, and can’t say whether that arrived.":
+    [
+      "Una aplicación se restauró desde una copia de seguridad. Puede faltarle lo que envió o recibió después, y no puede decir si llegó.",
+      "Yon aplikasyon retabli apati yon kopi sekou. Li ka pa gen sa l te voye oswa resevwa apre sa, e li pa ka di si yo te rive.",
+      "有一方从备份恢复了应用。它可能缺少备份之后收发的消息，也无法得知这些消息是否送达。",
+    ],
+  "These messages were written on two copies of their app, so their order may be wrong.": [
+    "Estos mensajes se escribieron en dos copias de su aplicación, así que el orden puede ser incorrecto.",
+    "Mesaj sa yo te ekri sou de kopi aplikasyon moun nan, kidonk yo ka pa nan bon lòd.",
+    "这些消息写于对方应用的两个副本，顺序可能有误。",
+  ],
+  "Some mail could not be opened since the restore. Its senders’ apps send it again when they are next open.": [
+    "Algunos mensajes no se pudieron abrir desde la restauración. Las aplicaciones de sus remitentes los reenviarán cuando se abran.",
+    "Gen kèk mesaj ki pa t ka ouvri depi retablisman an. Aplikasyon moun ki te voye yo ap voye yo ankò lè yo ouvri.",
+    "恢复之后有些消息无法打开。发送者下次打开应用时会重新发送。",
+  ],
+  "If this app was put back from a copy, it may have been sent before.": [
+    "Si esta aplicación se recuperó de una copia, puede que ya se haya enviado.",
+    "Si yo te remete aplikasyon sa a apati yon kopi, li ka te deja ale.",
+    "如果本应用是从副本还原的，它之前可能已经发出。",
   ],
 
   // Photos and files
@@ -1198,15 +1209,15 @@ export default {
   "Try the alarm": ["Probar la alarma", "Eseye alam nan", "试听警报"],
 
   // Another device, and gateways that are of no use
-  "This identity is in use on another device: no messages come here": [
-    "Esta identidad se usa en otro dispositivo: aquí no llegan mensajes",
-    "Idantite sa a ap sèvi sou yon lòt aparèy: mesaj pa vini isit la",
-    "此身份正在另一台设备上使用：消息不会送到这里",
+  "This identity is or was in use on another device or copy: no messages come here": [
+    "Esta identidad se usa o se usó en otro dispositivo o copia: aquí no llegan mensajes",
+    "Idantite sa a ap sèvi oswa te sèvi sou yon lòt aparèy oswa kopi: mesaj pa vini isit la",
+    "此身份正在或曾在另一台设备或副本上使用：消息不会送到这里",
   ],
-  "Your messages go to another device now.": [
-    "Sus mensajes van ahora a otro dispositivo.",
-    "Mesaj ou yo ale sou yon lòt aparèy kounye a.",
-    "您的消息现在会送到另一台设备。",
+  "Your messages go to another device now, or wait until you use this one.": [
+    "Sus mensajes van ahora a otro dispositivo, o esperan hasta que use este.",
+    "Mesaj ou yo ale sou yon lòt aparèy kounye a, oswa y ap tann ou sèvi ak sa a.",
+    "您的消息现在会送到另一台设备，或等到您改用本设备。",
   ],
   "Use this device": ["Usar este dispositivo", "Sèvi ak aparèy sa a", "改用本设备"],
   "what answered is not a gateway of this region, or has been revoked": [

@@ -305,11 +305,11 @@ shares_name: boolean | null, };
 /**
  * A line of a conversation: a message, a gap where one belongs, or a notice.
  */
-export type Message = {
+export type Message = { id: number,
 /**
- * A conversation is in the order of its ids.
+ * A conversation is in the order of these, as texts. That is the order of its ids, unless an app was restored.
  */
-id: number,
+place: string,
 /**
  * When it last changed.
  */
@@ -330,6 +330,10 @@ may_be_from_block: boolean,
  * What a line of [`State::Folded`] holds, in place of `text` and `file`.
  */
 folded: Folded | null,
+/**
+ * On a `restored` line: what is above it and below it was written on two copies of their app, so the order may be wrong.
+ */
+is_divider: boolean,
 /**
  * How many messages the line stands for. Only a long gap has more than one.
  */
@@ -445,7 +449,11 @@ reason: string, retry_at_ms: number | null,
 /**
  * If it was too large: the size of a file that would have fitted, under any name.
  */
-largest_bytes: number | null, };
+largest_bytes: number | null,
+/**
+ * It was waiting when the app started. If that was from a copy, the app that was copied may have sent it.
+ */
+may_have_gone: boolean, };
 
 /**
  * What the device has room for.
@@ -464,7 +472,7 @@ export type Shape = { "near": { node: string, km: number, } } | { "circle": { ce
 
 export type Stage = "waiting" | "saved" | "nobody_yet" | "expired" | "shown" | "taken" | "closed";
 
-export type State = "waiting" | "saved" | "delivered" | "expired" | "refused" | "cancelled" | "withheld" | "colleagues" | "received" | "folded" | "unreadable" | "pending" | "missing" | "elsewhere" | "superseded" | "discarded" | "vacant" | "key_changed" | "restored";
+export type State = "waiting" | "saved" | "delivered" | "expired" | "refused" | "cancelled" | "withheld" | "colleagues" | "received" | "folded" | "unreadable" | "pending" | "missing" | "elsewhere" | "discarded" | "vacant" | "key_changed" | "restored";
 
 export type Status = { revision: number, region: string | null, me: Me | null,
 /**
@@ -510,7 +518,11 @@ leaves_emergencies: boolean,
 /**
  * [`super::Command::MoveOut`] has made a backup, and nothing has come here since.
  */
-is_moved_out: boolean, attention: Attention,
+is_moved_out: boolean,
+/**
+ * Some mail has come since a restore that did not open. It holds until the memo `unopened mail` is emptied.
+ */
+has_unopened_mail: boolean, attention: Attention,
 /**
  * The newest first. Those that have ended stay for a day.
  */

@@ -56,7 +56,6 @@ const NOTICES = {
     count > 1
       ? t("{count} messages never arrived on this device", { count })
       : t("A message never arrived on this device"),
-  superseded: () => t("Something may be missing here. It may have been sent again below, as a backup was restored."),
   elsewhere: (count) =>
     count > 1
       ? t("{count} messages are not in your backup. They may be on your old device.", { count })
@@ -66,7 +65,10 @@ const NOTICES = {
   unreadable: () => t("A message arrived that can’t be read"),
   vacant: () => "",
   key_changed: () => t("This name now belongs to another key. Compare safety numbers before you trust the new one."),
-  restored: () => t("An app was restored from a backup. Earlier messages may be absent, out of order or repeated."),
+  restored: () =>
+    t(
+      "An app was restored from a backup. It may lack what it sent or got after that, and can’t say whether that arrived.",
+    ),
 };
 
 /** @type {Record<Overdue, () => string>} */
@@ -100,11 +102,12 @@ export function isUnderWay({ state, overdue }) {
 }
 
 /** @param {Message} message */
-export function notice({ state, is_agreement, overdue, count: own }, count = own) {
+export function notice({ state, is_agreement, is_divider, overdue, count: own }, count = own) {
   if (overdue && state in NOTICES) {
     const what = count > 1 ? t("{count} messages are overdue.", { count }) : t("A message is overdue.");
     return `${what} ${OVERDUE[overdue]()}`;
   }
+  if (is_divider) return t("These messages were written on two copies of their app, so their order may be wrong.");
   if (is_agreement) return state === "received" ? t("They have agreed to write.") : t("You have agreed to write.");
   return state in NOTICES ? NOTICES[/** @type {NoticeState} */ (state)](count) : undefined;
 }

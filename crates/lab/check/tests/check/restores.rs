@@ -2,7 +2,7 @@
 
 use harbor_bundle::Class;
 use harbor_check::{Fault, Options};
-use harbor_scenario::{Action, MessageId, ResidentId, What};
+use harbor_scenario::{Action, MessageId, Reason, ResidentId, What};
 
 use crate::play::*;
 
@@ -102,7 +102,35 @@ fn order_and_gaps_are_still_judged() {
     play().moving(What::Missing(place(2)), 90.0).breaks(Fault::MissingEarly);
     play().without(What::Missing(place(2))).breaks(Fault::MissingLate);
     play().with(210.0, What::Vacant(place(2))).breaks(Fault::FalseRestore);
-    play().with(200.0, NOTICE).with(210.0, What::Vacant(place(2))).holds();
+    restored(ANA, 150.0).with(210.0, What::Vacant(place(2))).holds();
+}
+
+#[test]
+fn a_line_that_is_put_above_another_is_judged_where_it_stands() {
+    let play = || {
+        let play = restored(ANA, 150.0).after(201.0, send(5, Class::Normal, 100));
+        play.with(201.0, accepted(5, 4)).with(202.0, shown(5, 4)).with(203.0, delivered(5))
+    };
+    let lifted = || play().with(202.0, What::Above(place(4), 1));
+    play().holds();
+    lifted().breaks(Fault::OutOfOrder);
+    lifted().with(202.0, What::Forked(place(5))).holds();
+    play()
+        .with(202.0, What::Forked(place(5)))
+        .with(210.0, What::Above(place(4), 1))
+        .breaks(Fault::OutOfOrder);
+    restored(BEN, 150.0).with(210.0, What::Forked(place(4))).breaks(Fault::FalseRestore);
+}
+
+#[test]
+fn a_draft_that_has_gone_is_refused_only_by_an_app_that_has_forgotten_that_unawares() {
+    let refused = What::Refused { id: MessageId::Number(5), reason: Reason::Overload, retry_after: None };
+    let play = || {
+        let sent = restored(ANA, 150.0).after(140.0, send(5, Class::Bulk, 100)).with(160.0, accepted(5, 4));
+        sent.with(161.0, shown(5, 4)).with(201.0, refused.clone())
+    };
+    play().breaks(Fault::RefusedYetCarried);
+    Play { options: Options { untold: vec![ANA], ..Options::default() }, ..play() }.holds();
 }
 
 #[test]
@@ -131,8 +159,32 @@ fn a_notice_excuses_no_gap_that_is_missing_early() {
 
 #[test]
 fn no_app_speaks_of_a_restore_where_there_was_none() {
-    for what in [NOTICE, What::Vacant(place(2)), What::RestoreApp(BEN)] {
+    for what in [
+        NOTICE,
+        What::Vacant(place(2)),
+        What::Forked(place(4)),
+        What::Above(place(2), 1),
+        What::RestoreApp(BEN),
+    ] {
         honest().with(50.0, what).breaks(Fault::FalseRestore);
     }
     restored(BEN, 150.0).with(190.0, NOTICE).breaks(Fault::FalseRestore);
+}
+
+#[test]
+fn a_gap_excuses_the_order_only_of_two_lives() {
+    // Message 3 reveals a gap of two, and message 4 takes its first place.
+    let play = |backup_s| {
+        let mut play = restored(ANA, backup_s);
+        play.steps.retain(|step| step.0 >= 150.0);
+        play.events.retain(|event| event.0 >= 150.0);
+        for (id, at_s, pos) in [(1, 160.0, 1), (2, 161.0, 2), (3, 162.0, 3), (4, 210.0, 1)] {
+            play = play.after(at_s, send(id, Class::Normal, 100_000)).with(at_s, accepted(id, pos));
+        }
+        let play = play.with(170.0, What::Pending(place(1))).with(170.0, What::Pending(place(2)));
+        play.with(170.0, shown(3, 3)).with(211.0, shown(4, 1))
+    };
+    play(150.0).holds();
+    play(150.0).with(212.0, shown(2, 2)).breaks(Fault::OutOfOrder);
+    play(165.0).breaks(Fault::OutOfOrder);
 }

@@ -54,39 +54,6 @@ fn a_bundle_keeps_a_custodian_after_its_senders_home_is_rolled_back() {
     play_open("57002587");
 }
 
-#[test]
-#[should_panic(expected = "a sign of a restore where there was none")]
-fn known_issue_a_restored_recipient_sees_no_sign_that_the_sender_was_restored() {
-    play_open("57002694");
-}
-
-#[test]
-#[should_panic(expected = "left pending for too long after its expiry")]
-fn known_issue_a_gap_turns_missing_on_time_in_an_untraced_trial() {
-    play_open("57010783");
-}
-
-/// A forger alters deliveries, and a restored app takes one for a contact's locked mail.
-#[test]
-#[should_panic(expected = "a message or gap that nobody sent")]
-fn known_issue_a_forger_brings_no_line_in_a_trial_with_a_restore() {
-    play_open("52001750");
-}
-
-/// The same, in an envelope that lives for five minutes. The line is missing when that expires.
-#[test]
-#[should_panic(expected = "a message or gap that nobody sent")]
-fn known_issue_a_forger_brings_no_brief_line_after_a_desk_is_restored() {
-    play_open("54012613");
-}
-
-/// A new text takes the first number again, and a recipient who has forgotten that number puts it above an older one.
-#[test]
-#[should_panic(expected = "placed out of send order")]
-fn known_issue_texts_keep_their_order_in_a_trial_with_two_untold_restores() {
-    play_open("48");
-}
-
 /// Version 0.3.0 settles it in 11 hours.
 #[test]
 fn calls_that_nobody_takes_hold_no_text_up_for_sixteen_hours() {

@@ -28,7 +28,7 @@ fn an_old_message_is_not_shown_again_after_thousands_of_newer_ones() {
     valley.at(100, Action::Kill(vec![TOWN]));
     valley.at(101, Action::Start { nodes: vec![TOWN], disk: StartDisk::Snapshot });
     let summary = valley.play(1, &mut ()).summary;
-    assert!(summary.drops["app_stale"] >= 1);
+    assert!(summary.drops["app_duplicate"] >= 1);
     assert!(summary.nodes.values().all(|node| node.peak_dedup_bytes < 1000));
 }
 

@@ -11,11 +11,13 @@ use super::open::Expected;
 use super::receive::{Incoming, Stop};
 use crate::seal::{Alias, Key, Secret, TAG_BYTES, pair_secret};
 use crate::state::{AliasUse, Conversation};
-use crate::wire::{Form, Handshake, Header, ReturnAddress, Sender};
+use crate::wire::{Form, Handshake, Header, ReturnAddress, Sender, Stamp};
 use crate::{Card, Discard, Error, Event, Storage, Trust};
 
 /// The first message has no key of the sender's to go by.
-const LABEL: &[u8] = b"alias";
+const LABEL: &[u8] = b"stamped alias";
+/// Under version 4 and earlier.
+const FORMER_LABEL: &[u8] = b"alias";
 
 /// A message that opened under the alias that it begins with.
 pub struct Aliased<'a> {
@@ -50,15 +52,19 @@ impl<S: Storage> Client<S> {
             return None;
         }
         let alias = Alias::heard(&self.identity, *public)?;
-        let header = Header { extras: 0, branch: None, form: Form::Known { handle: 0, number: 1 } };
+        let header = Header::new(0, Form::Known { handle: 0, number: 1 });
         let mut incoming = Incoming { now, delivery, header, header_bytes: public, sealed, plain: None };
         let expected = Expected { is_dated: true, ..Expected::default() };
-        let plain = self.try_key(&Key::derive(&alias.secret, LABEL), &incoming, expected)?;
+        let open =
+            |label| Some((label, self.try_key(&Key::derive(&alias.secret, label), &incoming, expected)?));
+        let (label, plain) = [LABEL, FORMER_LABEL].into_iter().find_map(open)?;
         let mut rest = &plain[..];
         let address = ReturnAddress::take(&mut rest).ok()?;
+        let stamp = (label == LABEL).then(|| Stamp::take(&mut rest)).transpose().ok()?;
         let ReturnAddress { handle, series, number, extras, .. } = address;
         let form = Form::Introduction { from: Sender::Aliased, handle, series, number, replaces: None };
-        (incoming.header, incoming.plain) = (Header { extras, branch: None, form }, Some(rest.to_vec()));
+        (incoming.header, incoming.plain) =
+            (Header { stamp, ..Header::new(extras, form) }, Some(rest.to_vec()));
         Some(Aliased { alias, address, incoming })
     }
 

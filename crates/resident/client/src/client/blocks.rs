@@ -9,8 +9,10 @@ use harbor_bundle::{Instant, Lifetime};
 
 use super::Client;
 use super::receive::{Incoming, Stop};
+use super::show::Message;
+use crate::log::Entry;
 use crate::state::{Block, Blocked, Conversation, Table};
-use crate::wire::{Place, Written};
+use crate::wire::Written;
 use crate::{Discard, Error, Event, Now, Storage, Trust};
 
 /// Of one contact. Past this the oldest is forgotten, and is kept if it comes again after the block.
@@ -33,26 +35,32 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
-    /// Stops an authentic message that comes during a block, or that has done so, here or at an `earlier` place.
+    /// Stops an authentic message that comes during a block, or that has done so.
     pub(super) fn check_blocks(
         &mut self,
         conversation: &Conversation,
-        place: Place,
-        earlier: &[Place],
+        message: &Message,
     ) -> Result<(), Stop> {
-        let mut all = self.blocked(conversation.handle)?;
-        let is_known = |place: &Place| all.iter().any(|blocked| blocked.has(place));
-        if is_known(&place) {
-            return Err(Discard::Blocked.into());
-        }
-        if conversation.contact.trust != Trust::Blocked && !earlier.iter().any(is_known) {
+        let (Message { entry, fingerprints, left }, mut all) = (message, self.blocked(conversation.handle)?);
+        let is_it = |blocked: &&Blocked| match blocked.fingerprint {
+            Some(fingerprint) => fingerprints.contains(&fingerprint),
+            None => left.iter().chain([entry]).any(|it| it.come.is_former && blocked.is_at(it)),
+        };
+        if conversation.contact.trust != Trust::Blocked && !all.iter().any(|it| is_it(&it)) {
             return Ok(());
         }
-        let Place { series, number, print } = place;
-        all.push(Blocked { series, numbers: number..=number, print: Some(print) });
-        let latest = &all[all.len().saturating_sub(MOST_REMEMBERED)..];
-        self.records.put(Table::Blocked, conversation.handle.into(), &latest);
-        self.tell_of_discarded(conversation, series, number..number.saturating_add(1));
+        if !entry.is_copy && !all.iter().filter(is_it).any(|it| it.is_at(entry)) {
+            let (numbers, from) = (entry.number..=entry.number, conversation.contact.card.key);
+            let gaps = conversation.inbox.log.gaps_among(numbers.clone(), entry.mark);
+            self.events.staged.extend(gaps.map(|positions| Event::Discarded { from, positions }));
+            all.push(Blocked {
+                numbers,
+                offset: entry.mark.minus(entry.number),
+                fingerprint: Some(fingerprints[0]),
+            });
+            let latest = &all[all.len().saturating_sub(MOST_REMEMBERED)..];
+            self.records.put(Table::Blocked, conversation.handle.into(), &latest);
+        }
         Err(Discard::Blocked.into())
     }
 
@@ -61,7 +69,7 @@ impl<S: Storage> Client<S> {
         &self,
         &Incoming { now, delivery, .. }: &Incoming<'_>,
         handle: u32,
-        place: Place,
+        &Entry { number, mark, .. }: &Entry,
         date: Written,
     ) -> Result<bool, Error> {
         let blocks = self.blocks(handle)?;
@@ -77,35 +85,27 @@ impl<S: Storage> Client<S> {
         };
         // It needs no clock to see that it was written between two that came in the block.
         let blocked = self.blocked(handle)?;
-        let others = || blocked.iter().filter(|it| it.series == place.series).map(|it| *it.numbers.start());
-        let is_between = others().any(|it| it < place.number) && others().any(|it| it > place.number);
+        let others =
+            || blocked.iter().filter(|it| it.offset == mark.minus(number)).map(|it| *it.numbers.start());
+        let is_between = others().any(|it| it < number) && others().any(|it| it > number);
         Ok(is_between || blocks.iter().any(is_dated_in))
     }
 
-    /// These numbers have just become a gap, and some may have been discarded before.
+    /// These positions have just become a gap, and some of their messages may have been discarded before.
     pub(super) fn tell_of_discarded_among(
         &mut self,
         conversation: &Conversation,
-        series: u64,
-        gap: Range<u32>,
+        gap: Range<u64>,
     ) -> Result<(), Error> {
-        let mut all = self.blocked(conversation.handle)?;
-        all.retain(|blocked| blocked.series == series);
-        all.sort_by_key(|blocked| *blocked.numbers.start());
-        let end_of = |blocked: &Blocked| blocked.numbers.end().saturating_add(1);
-        for run in all.chunk_by(|a, b| end_of(a) == *b.numbers.start()) {
-            let (first, end) = (*run[0].numbers.start(), end_of(&run[run.len() - 1]));
-            self.tell_of_discarded(conversation, series, first.max(gap.start)..end.min(gap.end));
+        let (from, mut all) = (conversation.contact.card.key, self.blocked(conversation.handle)?);
+        all.sort_by_key(|blocked| (blocked.offset, *blocked.numbers.start()));
+        for run in all.chunk_by(|a, b| (a.offset, a.numbers.end() + 1) == (b.offset, *b.numbers.start())) {
+            let (first, last) = (*run[0].numbers.start(), *run[run.len() - 1].numbers.end());
+            let gaps = conversation.inbox.log.gaps_among(first..=last, run[0].offset.plus(last));
+            let new = gaps.map(|it| it.start.max(gap.start)..it.end.min(gap.end)).filter(|it| !it.is_empty());
+            self.events.staged.extend(new.map(|positions| Event::Discarded { from, positions }));
         }
         Ok(())
-    }
-
-    fn tell_of_discarded(&mut self, conversation: &Conversation, series: u64, numbers: Range<u32>) {
-        let (from, inbox) = (conversation.contact.card.key, &conversation.inbox);
-        if let Some(index) = inbox.index_of(series) {
-            let gaps = inbox.series[index].gaps_among(numbers);
-            self.events.staged.extend(gaps.map(|positions| Event::Discarded { from, positions }));
-        }
     }
 
     /// Oldest first, as are the next.

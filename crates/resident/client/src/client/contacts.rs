@@ -82,7 +82,9 @@ impl<S: Storage> Client<S> {
         let handle = self.book.next_handle().ok_or(Error::TooManyConversations)?;
         let mut conversation =
             Conversation::new(Contact { card, name: String::new(), trust, is_walk_up: false }, pair, handle);
-        conversation.sending.series = self.first_series;
+        conversation.inbox.is_of_this_life = true;
+        // It may be one that we have forgotten.
+        conversation.sending.restored_at = self.was_restored().then_some(1);
         Ok(conversation)
     }
 }

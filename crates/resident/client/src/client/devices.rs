@@ -117,13 +117,17 @@ impl<S: Storage> Client<S> {
         let (own_era, their_era) = (Whereabouts::era_of(own_ms), Whereabouts::era_of(their_ms));
         // A test adds exactly one era, by which the other device knows it.
         let test_ms = their_ms.saturating_add(ERA_MS);
-        let above_ms = their_ms.max(own_ms).saturating_add(ERA_MS + 1);
+        // It has the later of the two times, so that a third device doesn't take it for an old one.
+        let later_ms = ((their_ms % ERA_MS).max(own_ms % ERA_MS) | TAKES_OVER) + 1;
+        let above_ms = (their_era.max(own_era) + 1).saturating_mul(ERA_MS).saturating_add(later_ms);
         // Another restore of our backup, at a time when we already had the identity.
         let is_after_us = their_era == own_era
             && their_ms & TAKES_OVER != 0
             && self
                 .true_time(now)
                 .is_some_and(|unix| their_ms % ERA_MS <= (unix + TOLERANCE).as_micros() / 1000);
+        // Otherwise it has outbid some other note than ours, and may be of a life before this one.
+        let may_follow_us = their_ms & TAKES_OVER != 0 || their_ms > own_ms.saturating_add(ERA_MS);
         let rivalry = &mut self.link.rivalry;
         let (outbid_ms, has_missed) = if !is_attached {
             // The node knew it before we came, so we are the later device.
@@ -137,7 +141,7 @@ impl<S: Storage> Client<S> {
             (above_ms, true)
         } else if std::mem::take(&mut rivalry.has_claim) && !is_after_us {
             (above_ms, false)
-        } else if rivalry.has_tested || (is_signed && their_era > own_era) {
+        } else if (rivalry.has_tested || is_signed && may_follow_us) && their_era > own_era {
             self.step_back();
             return Ok(());
         } else {
@@ -150,7 +154,6 @@ impl<S: Storage> Client<S> {
         if has_missed {
             self.events.push(Event::Returned);
             self.start_afresh(now)?;
-            self.doubt_unanswered_handles()?;
             self.profile.note_is_doubtful = false;
             self.records.put_profile(&self.profile);
         }

@@ -1,8 +1,8 @@
 //! Fresh keys, and recovery when either app has gone back in time.
 //!
 //! No message waits for a handshake. The sender offers a fresh key, and the recipient answers with its
-//! own and with what it has received. If that agrees with what was sent, both have a new ratchet. If
-//! not, the sender begins a new series, and seals anew whatever has no receipt.
+//! own and with what it has received. Both then have a new ratchet. If the recipient lacks a key, or remembers
+//! another past, the sender seals again whatever has no receipt.
 
 use std::time::Duration;
 
@@ -13,59 +13,14 @@ use super::open::Expected;
 use super::receive::{Incoming, Stop};
 use super::{Client, next_stamp_ms};
 use crate::seal::{Binding, Key, Print, Ratchet, Rehearsal, Secret, fresh_public, fresh_root};
-use crate::state::{Conversation, PendingOffer, Sending};
-use crate::wire::{Answer, Form, Handshake, Header, MOST_RUNS, Offer, Written};
-use crate::{Discard, Error, Event, Purpose, Storage, Trust};
+use crate::state::{Conversation, PendingOffer, Sealed, Sealing};
+use crate::wire::{Answer, Form, Handshake, Header, MOST_RUNS, Offer, Oldest};
+use crate::{Discard, Error, Purpose, Storage, Trust};
+
+/// A clock may read any year, and must leave room for the stamps after it.
+const LATEST_STAMP_MS: u64 = 1 << 47;
 
 impl<S: Storage> Client<S> {
-    pub(super) fn restart_series(
-        &mut self,
-        now: Instant,
-        conversation: &mut Conversation,
-    ) -> Result<(), Error> {
-        self.events.push(Event::Restored { contact: conversation.contact.card.key });
-        self.renumber(now, conversation)
-    }
-
-    /// A restore seals anew before any gateway has said how old the backup is. What then proves to have expired has
-    /// not left, and its new number would be a gap for a message that the recipient may well have.
-    pub(super) fn close_ranks(&mut self, now: Instant, handle: u32) -> Result<(), Error> {
-        self.with(handle, |client, conversation| {
-            let Sending { restored_ms, offer, is_confirmed, review_at, .. } = &conversation.sending;
-            if restored_ms.is_some() && offer.is_none() && !is_confirmed && !client.link.is_attached() {
-                let review_at = *review_at;
-                client.renumber(now, conversation)?;
-                conversation.sending.review_at = review_at;
-            }
-            Ok(())
-        })
-    }
-
-    /// Begins a series, and seals in it all that is unsettled and has not expired.
-    fn renumber(&mut self, now: Instant, conversation: &mut Conversation) -> Result<(), Error> {
-        let old = std::mem::take(&mut conversation.sending);
-        conversation.sending = Sending {
-            series: self.fresh_series(now, old.series),
-            last_pos: old.last_pos,
-            offered_ms: old.offered_ms,
-            restored_ms: old.restored_ms,
-            review_at: old.restored_ms.map(|_| now),
-            ..Sending::default()
-        };
-        (conversation.they_know_our_handle, conversation.told_at) = (false, None);
-        let unsettled: Vec<_> = self.outbox.all_of(conversation.handle).collect();
-        unsettled.iter().for_each(|&(serial, ..)| self.outbox.withdraw(serial));
-        for (serial, message, sealed) in unsettled {
-            if message.is_expired {
-                self.outbox.remove(&mut self.records, serial);
-            } else {
-                self.leave_place(serial, old.series, &sealed)?;
-                self.seal(now, conversation, serial, message)?;
-            }
-        }
-        Ok(())
-    }
-
     /// If they may have forgotten us, the offer says who we are.
     pub(super) fn offer(&mut self, now: Instant, conversation: &mut Conversation, may_be_forgotten: bool) {
         self.offer_as(Kind::Receipt, now, conversation, may_be_forgotten);
@@ -84,20 +39,31 @@ impl<S: Storage> Client<S> {
         }
         (sending.offered_ms, sending.offered_at_count) =
             (next_stamp_ms(now, sending.offered_ms), sending.count);
+        // The clock ranks it above the offers of a forgotten life, if it is right.
+        sending.offer_stamp =
+            self.fresh_stamp_ms(now, 0).min(LATEST_STAMP_MS).max(sending.offer_stamp.saturating_add(1));
         let secret = self.random.draw();
         let oldest = self.outbox.all_of(conversation.handle).find(|(_, message, _)| !message.is_expired);
         let offer = Offer {
-            stamp_ms: sending.offered_ms,
+            stamp: sending.offer_stamp,
             public: self.fresh_public(&secret),
-            series: sending.series,
             next: sending.count + 1,
             ratchet: sending.ratchet.as_ref().map(|ratchet| ratchet.id),
-            oldest: oldest.map(|(_, _, sealed)| (sealed.number, sealed.ratchet)),
-            restored_ms: sending.restored_ms,
+            oldest: oldest.map(|(_, message, Sealed { number, ratchet, sealing, .. })| {
+                let stamp = self.naming_of(&message).stamp(number, None, false);
+                Oldest {
+                    number,
+                    mark: stamp.mark,
+                    key: ratchet.map(|id| (id, stamp.branch())),
+                    is_aliased: sealing == Sealing::Aliased,
+                }
+            }),
+            restore: sending.restore,
         };
         let to = conversation.their_handle.filter(|_| !may_be_forgotten && !conversation.wears_alias());
         let bundle = self.post_handshake(kind, conversation, to, &Handshake::Offer(offer));
-        conversation.sending.offer = Some(PendingOffer { secret, bundle });
+        conversation.sending.offer =
+            Some(PendingOffer { secret, bundle, oldest: oldest.map(|(.., it)| it.number) });
     }
 
     pub(super) fn post_handshake(
@@ -109,16 +75,6 @@ impl<S: Storage> Client<S> {
     ) -> BundleId {
         let purpose =
             if *handshake == Handshake::Identity { Purpose::FirstContact } else { Purpose::Handshake };
-        self.post_encoded((kind, purpose), conversation, to, &handshake.encode())
-    }
-
-    fn post_encoded(
-        &mut self,
-        (kind, purpose): (Kind, Purpose),
-        conversation: &Conversation,
-        to: Option<u32>,
-        plain: &[u8],
-    ) -> BundleId {
         let handle = conversation.handle;
         let form = match to {
             Some(to) => Form::KnownHandshake { to, handle },
@@ -128,12 +84,13 @@ impl<S: Storage> Client<S> {
             to: conversation.contact.card.mailbox(),
             kind,
             lifetime: Lifetime::DEFAULT,
-            header: &Header { extras: 0, branch: None, form }.encode(),
+            header: &Header::new(0, form).encode(),
             series: 0,
             digest: Print::default(),
             is_dated: false,
         };
-        let envelope = Key::lasting(&conversation.pair, &self.card().key).envelope(&binding, plain);
+        let envelope =
+            Key::lasting(&conversation.pair, &self.card().key).envelope(&binding, &handshake.encode());
         self.stats.spend(purpose, envelope.sealed.len());
         // By way of their home, as a stale hint may be the very reason for the silence.
         self.post(envelope, None)
@@ -146,39 +103,36 @@ impl<S: Storage> Client<S> {
         their_handle: u32,
     ) -> Result<(), Stop> {
         let plain = self.try_key(&conversation.their_lasting_key(), incoming, Expected::default());
-        let (handshake, answered) = Handshake::decode(&plain.ok_or(Discard::Unopened)?)?;
+        let (now, handshake) = (incoming.now, Handshake::decode(&plain.ok_or(Discard::Unopened)?)?);
         conversation.shed_alias();
-        let must_restart = match handshake {
-            // It has no stamp, so a replay of it must change nothing.
-            Handshake::Identity => return Ok(()),
+        match handshake {
             Handshake::Offer(offer) => {
-                self.answer(incoming.now, conversation, their_handle, &offer)?;
-                // Once for each restore, or two restored apps would restart each other for ever.
-                offer.restored_ms.is_some_and(|at| conversation.inbox.restored_ms.replace(at) != Some(at))
-            }
-            Handshake::Answer(answer) => {
-                let agrees = self.take_up(incoming.now, conversation, &answer, answered)?;
-                self.supersede_locked(conversation);
-                !agrees
-            }
-            Handshake::Overtaken { stamp_ms, series } => {
-                let sending = &mut conversation.sending;
-                if sending.offer.is_none() || stamp_ms != sending.offered_ms || series < sending.series {
-                    return Err(Discard::Duplicate.into());
+                self.answer(incoming, conversation, their_handle, &offer)?;
+                // Once for each restore, or two restored apps would void each other's offers for ever.
+                let is_restored =
+                    offer.restore.is_some_and(|it| conversation.inbox.restore.replace(it) != Some(it));
+                if Self::learn_handle(conversation, their_handle) || is_restored {
+                    self.make_up_for_their_restore(now, conversation)?;
                 }
-                sending.series = series;
-                true
             }
-        };
-        if Self::learn_handle(conversation, their_handle) || must_restart {
-            self.restart_series(incoming.now, conversation)?;
+            Handshake::Answer(answer) => self.take_up(now, conversation, their_handle, &answer)?,
+            Handshake::Overtaken { offer, stamp } => {
+                self.awaited_offer(conversation, offer)?;
+                conversation.sending.offer_stamp = stamp;
+                self.offer_as(incoming.delivery.envelope.kind, now, conversation, true);
+            }
+            // These have no stamp that counts, so a replay of one must change nothing.
+            Handshake::Identity
+            | Handshake::FormerOffer
+            | Handshake::FormerAnswer
+            | Handshake::FormerOvertaken => {}
         }
         Ok(())
     }
 
     fn answer(
         &mut self,
-        now: Instant,
+        incoming: &Incoming<'_>,
         conversation: &mut Conversation,
         their_handle: u32,
         offer: &Offer,
@@ -186,41 +140,43 @@ impl<S: Storage> Client<S> {
         if conversation.contact.trust == Trust::Blocked {
             return Err(Discard::Blocked.into());
         }
-        let (last_ms, series) = (conversation.inbox.offered_ms(offer.series), conversation.inbox.latest_id());
-        if last_ms == Some(offer.stamp_ms) {
+        let ((stamp, last_print), print) = (conversation.inbox.offer, Print::of(&offer.public));
+        // To answer it would delete the ratchets of later offers, and one of those may be in use.
+        if offer.stamp <= stamp {
+            if print != last_print {
+                let (kind, overtaken) =
+                    (incoming.delivery.envelope.kind, Handshake::Overtaken { offer: print, stamp });
+                self.post_handshake(kind, conversation, Some(their_handle), &overtaken);
+            }
             return Err(Discard::Duplicate.into());
         }
-        // To answer it would delete the ratchets of later offers, and one of those may be in use.
-        if last_ms > Some(offer.stamp_ms) || offer.series < series {
-            let overtaken = Handshake::Overtaken { stamp_ms: offer.stamp_ms, series };
-            self.post_handshake(Kind::Receipt, conversation, Some(their_handle), &overtaken);
-            return Err(Discard::Duplicate.into());
+        conversation.inbox.offer = (offer.stamp, print);
+        if !self.has_room_for_ratchet(incoming.now, conversation)? {
+            return Ok(());
         }
         let secret = self.random.draw();
         let root = self.fresh_root(&conversation.pair, &secret, offer.public).ok_or(Discard::Malformed)?;
-        let index = self.find_or_begin_series(now, conversation, offer.series)?;
-        if index.is_some() {
-            conversation.inbox.note_offer(offer.series, offer.stamp_ms);
-        }
-        let mut answer = Answer {
-            stamp_ms: offer.stamp_ms,
-            public: self.fresh_public(&secret),
-            can_open: false,
-            runs: Vec::new(),
+        let (log, Oldest { number: oldest, mark, key, is_aliased }) =
+            (&conversation.inbox.log, offer.oldest.unwrap_or_default());
+        let has_oldest = log.has(oldest, mark);
+        let has_key = match key {
+            Some((id, branch)) => {
+                self.leaf_of(conversation, id, oldest)?.and_then(|it| it.key(Some(branch))).is_some()
+            }
+            None => !is_aliased || conversation.alias.is_some() || self.was_restored(),
         };
-        if let Some(series) = index.map(|index| &mut conversation.inbox.series[index]) {
-            let left = series.add_ratchet(Ratchet::new(answer.ratchet_id(), offer.next, root), offer.ratchet);
-            self.retire(conversation.handle, series.id, left)?;
-            let (oldest, ratchet) = offer.oldest.unwrap_or((offer.next, None));
-            let has_key =
-                |id| series.ratchets.iter().any(|known| known.id == id && known.step(oldest).is_some());
-            answer.can_open =
-                series.has(oldest) || (series.has_room_for(oldest) && ratchet.is_none_or(has_key));
-            answer.runs = series.runs_from(oldest).take(MOST_RUNS).collect();
-        }
-        let (clock, answered) = (Written::Unknown.encode(), Print::of(&offer.public));
-        let plain = [&Handshake::Answer(answer).encode()[..], &clock, &answered.0].concat();
-        self.post_encoded((Kind::Receipt, Purpose::Handshake), conversation, Some(their_handle), &plain);
+        let answer = Answer {
+            offer: print,
+            public: self.fresh_public(&secret),
+            can_open: (has_oldest || has_key)
+                && offer.ratchet.map_or(Ok(true), |id| self.knows_ratchet(conversation, id))?,
+            has_oldest,
+            runs: log.runs_among(oldest..offer.next, mark).take(MOST_RUNS).collect(),
+        };
+        let ratchet = Ratchet::new(answer.ratchet_id(offer.stamp), offer.next, root);
+        let left = conversation.inbox.add_ratchet(ratchet, offer.ratchet);
+        self.retire(incoming.now, conversation.handle, left)?;
+        self.post_handshake(Kind::Receipt, conversation, Some(their_handle), &Handshake::Answer(answer));
         Ok(())
     }
 
@@ -233,37 +189,48 @@ impl<S: Storage> Client<S> {
         rehearsed.or_else(|| fresh_root(pair, mine, theirs))
     }
 
-    /// False if they remember another past than we do.
+    /// Our latest offer, if it is unanswered and its key has this print.
+    fn awaited_offer<'a>(
+        &mut self,
+        conversation: &'a Conversation,
+        print: Print,
+    ) -> Result<&'a PendingOffer, Discard> {
+        let offer = conversation.sending.offer.as_ref();
+        offer.filter(|it| Print::of(&self.fresh_public(&it.secret)) == print).ok_or(Discard::Duplicate)
+    }
+
     fn take_up(
         &mut self,
         now: Instant,
         conversation: &mut Conversation,
+        their_handle: u32,
         answer: &Answer,
-        answered: Option<Print>,
-    ) -> Result<bool, Discard> {
+    ) -> Result<(), Stop> {
+        let (handle, &PendingOffer { ref secret, oldest, .. }) =
+            (conversation.handle, self.awaited_offer(conversation, answer.offer)?);
+        let root = self.fresh_root(&conversation.pair, secret, answer.public).ok_or(Discard::Malformed)?;
+        (conversation.sending.offer, conversation.sending.restore) = (None, None);
+        answer.runs.iter().try_for_each(|&run| self.settle(now, conversation, run))?;
+        let is_unsettled = oldest.is_some_and(|it| self.outbox.among(handle, it..=it).next().is_some());
+        if Self::learn_handle(conversation, their_handle) || !answer.can_open {
+            let count = conversation.sending.offered_at_count;
+            self.make_up_for_their_restore(now, conversation)?;
+            conversation.sending.offered_at_count = count;
+        }
+        if answer.has_oldest && is_unsettled {
+            self.seal_again(now, conversation, Sealing::Again)?;
+        }
+        // They keep only a few ratchets at hand, so unexpired messages never span more than two.
         let sending = &mut conversation.sending;
-        let offer = sending
-            .offer
-            .as_ref()
-            .filter(|_| answer.stamp_ms == sending.offered_ms)
-            .ok_or(Discard::Duplicate)?;
-        // A life that we have forgotten may have made an offer with the same stamp.
-        let public = self.fresh_public(&offer.secret);
-        if answered.is_some_and(|print| print != Print::of(&public)) {
-            return Err(Discard::Duplicate);
-        }
-        let root =
-            self.fresh_root(&conversation.pair, &offer.secret, answer.public).ok_or(Discard::Malformed)?;
-        // They keep only a few ratchets, so unexpired messages must never span more than two.
         let in_use = sending.ratchet.as_ref().map(|ratchet| ratchet.id);
-        let unexpired = self.outbox.all_of(conversation.handle).filter(|(_, message, _)| !message.is_expired);
+        let unexpired = self.outbox.all_of(handle).filter(|(_, message, _)| !message.is_expired);
         if unexpired.filter_map(|(_, _, sealed)| sealed.ratchet).all(|id| Some(id) == in_use) {
-            sending.ratchet = Some(Ratchet::new(answer.ratchet_id(), sending.offered_at_count + 1, root));
+            let id = answer.ratchet_id(sending.offer_stamp);
+            sending.ratchet = Some(Ratchet::new(id, sending.offered_at_count + 1, root));
         }
-        (sending.offer, sending.restored_ms, sending.is_confirmed) = (None, None, true);
-        conversation.they_know_our_handle = true;
-        let disputed = answer.runs.iter().filter(|&&run| !self.settle(now, conversation, run)).count();
-        Ok(answer.can_open && disputed == 0)
+        (sending.is_confirmed, sending.doubts_handle, conversation.they_know_our_handle) =
+            (true, false, true);
+        Ok(())
     }
 }
 

@@ -80,6 +80,8 @@ impl<S: Storage> Client<S> {
     pub fn handle_link_closed(&mut self) {
         if self.link.is_attached() {
             self.events.push(Event::Detached);
+            // An app that goes on from a snapshot of its memory has lost its link too.
+            self.starts = Default::default();
         }
         (self.link.phase, self.link.outlook) = (Phase::Closed, None);
         for bundle in std::mem::take(&mut self.link.postponed).into_keys() {
@@ -244,7 +246,6 @@ impl<S: Storage> Client<S> {
         self.link.repeated.remove(&bundle);
         self.link.repeats.handle_answer(bundle);
         self.link.postponed.remove(&bundle);
-        self.release_replaced(bundle);
         if let Some(serial) = self.outbox.unaccepted(&bundle) {
             self.accept(now, serial);
         } else {

@@ -6,12 +6,12 @@ mod blocks;
 mod calls;
 mod contacts;
 mod devices;
+mod former;
 mod handshake;
 mod link;
-mod locked;
 mod open;
 mod overdue;
-mod places;
+mod prints;
 mod receipts;
 mod receive;
 mod releases;
@@ -19,9 +19,9 @@ mod repeats;
 mod restore;
 mod review;
 mod roster;
-mod salt;
+mod seal;
 mod send;
-mod series;
+mod show;
 mod spare_keys;
 mod time;
 mod trains;
@@ -43,7 +43,7 @@ use link::Link;
 
 use crate::clock::Clock;
 use crate::seal::Secret;
-use crate::state::{Book, Calls, Conversation, Outbox, Profile, Records, Table};
+use crate::state::{Book, Calls, Conversation, Outbox, Profile, Records, Starts, Table};
 use crate::{Card, Error, Event, Identity, MemoryStorage, Stats, Storage};
 
 /// One resident's app. Give it any number of inputs, then call [`Self::drive`], then poll until `None`.
@@ -55,15 +55,14 @@ pub struct Client<S = MemoryStorage> {
     clock: Option<Box<Clock>>,
     records: Records<S>,
     profile: Profile,
-    /// The series in which a new conversation begins. After a restore it is a fresh one, as the
-    /// conversation may be a forgotten one, in which the same words would make the same envelope.
-    first_series: u64,
-    /// Absent in the first run, which can be no copy.
-    doubt: Option<salt::Doubt>,
+    /// Names the latest restore that the app knows of, or is zero.
+    restore: u64,
+    starts: Starts,
+    /// Drafts with lower serials were waiting when the app started.
+    first_serial: u64,
     book: Book,
     outbox: Outbox,
     releases: releases::Releases,
-    locked: locked::Locked,
     looks: overdue::Looks,
     plan: Option<Arc<Plan>>,
     calls: Calls,
@@ -125,15 +124,15 @@ impl<S: Storage> Client<S> {
         let mut client = Self {
             random: Secret::seeded(&seed, identity.signing.as_bytes()),
             profile: records.profile(identity.card().key)?,
-            first_series: records.first_series()?,
+            restore: records.restore()?,
             identity,
             clock: None,
             records,
-            doubt: None,
+            starts: Starts::default(),
+            first_serial: 0,
             book: Book::default(),
             outbox: Outbox::default(),
             releases: Default::default(),
-            locked: Default::default(),
             looks: Default::default(),
             plan: None,
             calls: Calls::default(),
@@ -148,12 +147,11 @@ impl<S: Storage> Client<S> {
         let keys = client.records.storage.keys()?;
         client.alerts = Alerts::load(&client.records, &keys)?;
         client.releases = releases::Releases::load(&client.records, &keys)?;
-        client.locked = locked::Locked::load(&client.records, &keys)?;
         client.calls = Calls::load(&client.records, &keys)?;
         for row in Table::Conversation.rows(&keys) {
             let conversation: Conversation = client.records.get(Table::Conversation, row)?;
             client.book.index(&conversation);
-            if conversation.inbox.has_open_gaps() {
+            if conversation.inbox.log.has_open_gaps() {
                 client.looks.at_gaps(conversation.handle);
             }
             if conversation.awaits_outlook {
@@ -163,7 +161,9 @@ impl<S: Storage> Client<S> {
         for serial in Table::Outgoing.rows(&keys) {
             client.outbox.index(serial, client.records.get(Table::Outgoing, serial)?);
         }
-        client.doubt = (!keys.is_empty()).then(|| salt::Doubt::new(&client.outbox));
+        client.starts.are_first = keys.is_empty();
+        client.first_serial = Table::Outgoing.rows(&keys).last().map_or(0, |serial| serial + 1);
+        client.withdraw_locked_lines(&keys)?;
         Ok(client)
     }
 
@@ -182,8 +182,7 @@ impl<S: Storage> Client<S> {
         if self.alerts.retry_at.is_some_and(|at| at <= now) {
             self.offer_alerts(now);
         }
-        self.expire_due(now)?;
-        self.give_up_locked(now)?;
+        self.expire_due(now);
         self.label_overdue(now)?;
         for handle in std::mem::take(&mut self.prompt_receipts) {
             self.with(handle, |client, conversation| {
@@ -227,7 +226,6 @@ impl<S: Storage> Client<S> {
             .into_iter()
             .chain(self.book.deadline().map(|(at, _)| at))
             .chain(self.link.deadline())
-            .chain(self.locked.deadline())
             .chain(self.looks.deadline())
             .chain(self.alerts.deadline())
             .chain(self.calls_deadline())

@@ -1,17 +1,19 @@
 //! Finding the key that opens a delivery, or that it has come before.
 
+use bytes::Bytes;
 use harbor_bundle::Envelope;
 
 use super::Client;
 use super::receive::{Incoming, Stop};
 use crate::seal::{Binding, Key, Leaf, Print};
-use crate::state::{Conversation, Series};
-use crate::wire::{Form, Sender};
-use crate::{Discard, Storage, Trust};
+use crate::state::Conversation;
+use crate::wire::{Form, Header, Mark, Place, Sender, Stamp};
+use crate::{Discard, Error, Storage, Trust};
 
 /// What a tag covers that the envelope doesn't say.
 #[derive(Clone, Copy, Default)]
 pub struct Expected {
+    /// Zero, since version 5.
     pub series: u64,
     pub digest: Print,
     pub is_dated: bool,
@@ -19,18 +21,28 @@ pub struct Expected {
 
 /// An authentic message, and the key that it opened with.
 pub struct Opened {
-    pub plain: Vec<u8>,
+    pub header: Header,
+    /// Of its tag.
+    pub print: Print,
+    pub plain: Bytes,
     pub expected: Expected,
     pub key: OpenedWith,
 }
 
 pub enum OpenedWith {
-    /// The ratchet of its series that has this id.
+    /// The ratchet that has this id.
     Ratchet(u64),
     /// A key that serves every number: the lasting one of the two identities, or of an alias.
     Lasting(Key),
     /// The alias that the envelope begins with.
     Header,
+}
+
+/// One way in which a message may have been sealed. No byte says whether a stamp follows the header.
+struct Reading<'a> {
+    incoming: Incoming<'a>,
+    expected: Expected,
+    mark: Mark,
 }
 
 impl OpenedWith {
@@ -39,10 +51,65 @@ impl OpenedWith {
     }
 }
 
-impl Incoming<'_> {
+impl<'a> Incoming<'a> {
     pub fn binding(&self, Expected { series, digest, is_dated }: Expected) -> Binding<'_> {
         let Envelope { to, kind, lifetime, .. } = self.delivery.envelope;
         Binding { to, kind, lifetime, header: self.header_bytes, series, digest, is_dated }
+    }
+
+    /// Whether a message may have come that has this one's number and mark.
+    pub fn may_have_come(&self, conversation: &Conversation, number: u32) -> bool {
+        self.readings(conversation, number).iter().any(|it| conversation.inbox.log.has(number, it.mark))
+    }
+
+    fn stamped(&self) -> Option<Self> {
+        if self.plain.is_some() || self.header.is_former() {
+            return self.header.stamp.map(|_| self.clone());
+        }
+        let (whole, mut sealed) = (&self.delivery.envelope.sealed[..], self.sealed);
+        let header = Header { stamp: Some(Stamp::take(&mut sealed).ok()?), ..self.header };
+        Some(Self {
+            header,
+            header_bytes: &whole[..whole.len() - sealed.len()],
+            sealed,
+            plain: None,
+            ..*self
+        })
+    }
+
+    /// Today's comes first.
+    fn readings(&self, conversation: &Conversation, number: u32) -> Vec<Reading<'a>> {
+        let expected = Expected { is_dated: true, ..Expected::default() };
+        let today =
+            |incoming: Self| Some(Reading { mark: incoming.header.last_stamp()?.mark, incoming, expected });
+        let mut readings = Vec::from_iter(self.stamped().and_then(today));
+        // Version 1 had no time of writing.
+        let (all_series, datings) = match &self.header.form {
+            _ if self.header.stamp.is_some() => return readings,
+            Form::Introduction { series, from: Sender::Clear(_), .. } => {
+                (std::slice::from_ref(series), &[false][..])
+            }
+            Form::Introduction { series, .. } => (std::slice::from_ref(series), &[true][..]),
+            _ if conversation.may_get_version_1 => {
+                (&conversation.inbox.former_series[..], &[true, false][..])
+            }
+            _ => (&conversation.inbox.former_series[..], &[true][..]),
+        };
+        for &series in all_series.iter().rev() {
+            readings.extend(datings.iter().map(|&is_dated| Reading {
+                incoming: self.clone(),
+                expected: Expected { series, is_dated, ..expected },
+                mark: Place::naming(series, number).0,
+            }));
+        }
+        readings
+    }
+}
+
+impl Reading<'_> {
+    fn opened(&self, plain: Vec<u8>, key: OpenedWith) -> Opened {
+        let (header, print) = (self.incoming.header, Print::of(self.incoming.sealed));
+        Opened { header, print, plain: plain.into(), expected: self.expected, key }
     }
 }
 
@@ -63,111 +130,66 @@ impl<S: Storage> Client<S> {
         conversation: &mut Conversation,
         incoming: &Incoming<'_>,
         expected: Expected,
-    ) -> Option<Vec<u8>> {
-        let Some(plain) = self.try_key(&conversation.their_lasting_key(), incoming, expected) else {
-            let keys = conversation.their_aliased_keys(&self.card().key, self.first_series != 0);
-            return keys.iter().find_map(|key| self.try_key(key, incoming, expected));
+    ) -> Option<(Vec<u8>, Key)> {
+        let (me, was_restored) = (self.card().key, self.was_restored());
+        let mut try_key = |key| Some((self.try_key(&key, incoming, expected)?, key));
+        let Some(opened) = try_key(conversation.their_lasting_key()) else {
+            return conversation.their_aliased_keys(&me, was_restored).into_iter().find_map(try_key);
         };
         conversation.shed_alias();
-        Some(plain)
+        Some(opened)
     }
 
-    /// The first key that is tried fits, except just after a handshake or a restore.
+    /// The first key that is tried fits, except just after a handshake, a restore or an upgrade.
     pub(super) fn open_message(
         &mut self,
         conversation: &mut Conversation,
         incoming: &Incoming<'_>,
         number: u32,
     ) -> Result<Opened, Stop> {
-        let (inbox, print) = (&conversation.inbox, Print::of(incoming.sealed));
-        // The ways in which the message may have been sealed: with a time of writing, or by version 1.
-        let (named, datings) = match incoming.header.form {
-            Form::Introduction { series, from: Sender::Clear(_), .. } => (Some(series), &[false][..]),
-            Form::Introduction { series, .. } => (Some(series), &[true][..]),
-            _ if conversation.may_get_version_1 => (None, &[true, false][..]),
-            _ => (None, &[true][..]),
+        let (readings, inbox) = (incoming.readings(conversation, number), &conversation.inbox);
+        let marks =
+            Vec::from_iter(readings.iter().map(|it| it.mark).filter(|&mark| inbox.log.has(number, mark)));
+        if !marks.is_empty() && inbox.seals.has(conversation.seal_of(incoming.delivery.envelope.id())) {
+            if conversation.contact.trust != Trust::Blocked {
+                let owed = self.hold_receipt(conversation, incoming, incoming.delivery.age);
+                conversation.inbox.log.owe(number, marks[0], owed);
+            }
+            return Err(Discard::Duplicate.into());
+        }
+        for reading in &readings {
+            if let Some(opened) = self.try_reading(conversation, reading, number)? {
+                return Ok(opened);
+            }
+        }
+        // If it is a duplicate after all, a later receipt or the answer to their next offer settles it.
+        let has_all_seals = conversation.inbox.seals.is_complete() && !conversation.may_get_version_1;
+        Err(if marks.is_empty() || has_all_seals { Discard::Unopened } else { Discard::Stale }.into())
+    }
+
+    fn try_reading(
+        &mut self,
+        conversation: &mut Conversation,
+        reading: &Reading<'_>,
+        number: u32,
+    ) -> Result<Option<Opened>, Error> {
+        let (incoming, expected) = (&reading.incoming, reading.expected);
+        if let Some(plain) = incoming.plain.clone() {
+            conversation.shed_alias();
+            return Ok(Some(reading.opened(plain, OpenedWith::Header)));
+        }
+        let try_leaf = |client: &mut Self, (ratchet, leaf): (u64, Leaf)| {
+            let plain = client.try_key(&leaf.key(incoming.header.branch())?, incoming, expected)?;
+            Some(reading.opened(plain, OpenedWith::Ratchet(ratchet)))
         };
-        let (me, was_restored) = (self.card().key, self.first_series != 0);
-        let try_key = |client: &mut Self, key: &Key, series| {
-            datings.iter().find_map(|&is_dated| {
-                let expected = Expected { series, digest: Print::default(), is_dated };
-                Some((client.try_key(key, incoming, expected)?, expected))
-            })
-        };
-        let try_leaf = |client: &mut Self, (ratchet, leaf): (u64, Leaf), series| {
-            let (plain, expected) = try_key(client, &leaf.key(incoming.header.branch)?, series)?;
-            Some(Opened { plain, expected, key: OpenedWith::Ratchet(ratchet) })
-        };
-        let unknown =
-            named.filter(|&id| inbox.index_of(id).is_none() && inbox.can_begin(id)).map(Series::new);
-        let known = inbox.series.iter().rev().filter(|series| named.is_none_or(|id| id == series.id));
-        let (mut duplicate_in, seal) = (None, conversation.seal_of(incoming.delivery.envelope.id()));
-        let mut may_be_new_in = Vec::new();
-        for series in known.chain(&unknown) {
-            // The key of a message that has arrived is gone, so a duplicate is known by its print.
-            let mut may_be_old =
-                series.has(number) && (inbox.prints.has(print) || !inbox.prints.is_complete());
-            if may_be_old {
-                duplicate_in = duplicate_in.or(inbox.index_of(series.id));
-                // Unless only its replacement has come.
-                let is_replaced =
-                    series.id < inbox.latest_id() && inbox.prints.has(print) && !inbox.seals.has(seal);
-                if !is_replaced && self.has_come(conversation, print)? {
-                    continue;
-                }
-                may_be_old = !is_replaced && self.has_lost_prints(conversation)?;
-            }
-            may_be_new_in.push(series.id);
-            if let Some(plain) = incoming.plain.clone() {
-                if may_be_old {
-                    continue;
-                }
-                let expected = Expected { series: series.id, digest: Print::default(), is_dated: true };
-                conversation.shed_alias();
-                return Ok(Opened { plain, expected, key: OpenedWith::Header });
-            }
-            let ratchets = series.ratchets.iter().rev();
-            let mut leaves = ratchets.filter_map(|ratchet| Some((ratchet.id, ratchet.step(number)?.leaf())));
-            if let Some(opened) = leaves.find_map(|leaf| try_leaf(self, leaf, series.id)) {
-                return Ok(opened);
-            }
-            // A ratchet's key opens only once, but a lasting one would open a message whose print is forgotten.
-            if may_be_old {
-                continue;
-            }
-            let mut try_lasting = |key: Key| {
-                let (plain, expected) = try_key(self, &key, series.id)?;
-                Some(Opened { plain, expected, key: OpenedWith::Lasting(key) })
-            };
-            if let Some(opened) = try_lasting(conversation.their_lasting_key()) {
-                conversation.shed_alias();
-                return Ok(opened);
-            }
-            if let Some(opened) =
-                conversation.their_aliased_keys(&me, was_restored).into_iter().find_map(try_lasting)
-            {
-                return Ok(opened);
-            }
+        let ratchets = conversation.inbox.ratchets.iter().rev();
+        let mut leaves = ratchets.filter_map(|ratchet| Some((ratchet.id, ratchet.step(number)?.leaf())));
+        if let Some(opened) = leaves.find_map(|leaf| try_leaf(self, leaf)) {
+            return Ok(Some(opened));
         }
-        for series in may_be_new_in {
-            let leaves = self.spare_leaves(conversation.handle, series, number)?;
-            if let Some(opened) = leaves.into_iter().find_map(|leaf| try_leaf(self, leaf, series)) {
-                return Ok(opened);
-            }
+        if let Some((plain, key)) = self.try_lasting_keys(conversation, incoming, expected) {
+            return Ok(Some(reading.opened(plain, OpenedWith::Lasting(key))));
         }
-        let index = duplicate_in.ok_or(Discard::Unopened)?;
-        let is_true = incoming.plain.is_some()
-            || inbox.seals.has(seal)
-            || (conversation.may_get_version_1
-                && try_key(self, &conversation.their_lasting_key(), inbox.series[index].id).is_some());
-        if !is_true {
-            // If it is true after all, a later receipt or the answer to their next offer settles it.
-            let is_known_false = inbox.seals.is_complete() && !conversation.may_get_version_1;
-            return Err(if is_known_false { Discard::Unopened } else { Discard::Stale }.into());
-        }
-        if conversation.contact.trust != Trust::Blocked {
-            self.owe_receipt(conversation, incoming, index, number, incoming.delivery.age);
-        }
-        Err(Discard::Duplicate.into())
+        Ok(self.spare_leaves(conversation.handle, number)?.into_iter().find_map(|leaf| try_leaf(self, leaf)))
     }
 }

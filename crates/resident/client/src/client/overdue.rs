@@ -123,9 +123,9 @@ impl<S: Storage> Client<S> {
 
     fn label_gaps(&mut self, now: &Readings, handle: u32) -> Result<Option<Instant>, Error> {
         let mut loan = self.book.lend(&self.records, handle)?;
-        let (from, all) = (loan.conversation.contact.card.key, &mut loan.conversation.inbox.series);
-        let changes = Vec::from_iter(all.iter_mut().flat_map(|series| series.relabel(|it| it.lateness(now))));
-        let next = all.iter().flat_map(|series| series.expiries()).filter_map(|it| it.next_change(now)).min();
+        let (from, log) = (loan.conversation.contact.card.key, &mut loan.conversation.inbox.log);
+        let changes = log.relabel(|it| it.lateness(now));
+        let next = log.expiries().filter_map(|it| it.next_change(now)).min();
         self.book.take_back(loan, !changes.is_empty());
         self.tell_of_gaps(from, changes);
         Ok(next)

@@ -1,7 +1,7 @@
 //! Receipts: when to send them, and whether to believe them.
 //!
 //! A receipt names a whole run of messages, and its tag covers that run's digest. So it is good only
-//! for the very bytes that were sent, and a later receipt makes up for a lost one.
+//! for the very messages that were sent, and a later receipt makes up for a lost one.
 
 use std::time::Duration;
 
@@ -11,10 +11,11 @@ use harbor_bundle::{BundleId, Instant, Kind};
 use super::Client;
 use super::open::Expected;
 use super::receive::{Incoming, Stop};
-use crate::seal::{Binding, Print, TAG_BYTES};
-use crate::state::{Conversation, Hold, Owed};
+use crate::log::Owed;
+use crate::seal::{Binding, TAG_BYTES};
+use crate::state::{Conversation, Hold};
 use crate::wire::{Extras, Form, Header, Run};
-use crate::{Discard, Event, Purpose, Storage};
+use crate::{Discard, Error, Event, Purpose, Storage};
 
 /// A message that came this fast met no queue, so its receipt needn't ask about the way back.
 const FAST_AGE: Duration = Duration::from_secs(2);
@@ -40,17 +41,14 @@ pub enum Path {
 }
 
 impl<S: Storage> Client<S> {
-    pub(super) fn owe_receipt(
+    /// Returns the receipt that the message is owed.
+    pub(super) fn hold_receipt(
         &mut self,
         conversation: &mut Conversation,
         incoming: &Incoming<'_>,
-        series: usize,
-        number: u32,
         age: Duration,
-    ) {
+    ) -> Owed {
         let (now, delivery) = (incoming.now, incoming.delivery);
-        conversation.inbox.series[series]
-            .owe(number, if delivery.urgent { Owed::Urgent } else { Owed::Ordinary });
         let lifetime = delivery.envelope.lifetime;
         let expiry = Hold::expiry(now, lifetime, age);
         let hold = conversation.hold.get_or_insert(Hold { since: now, review_at: now, expiry, lifetime });
@@ -63,6 +61,7 @@ impl<S: Storage> Client<S> {
         if delivery.urgent || delivery.age < FAST_AGE {
             self.prompt_receipts.push(conversation.handle);
         }
+        if delivery.urgent { Owed::Urgent } else { Owed::Ordinary }
     }
 
     /// Holds receipts back while the radios are busy, so that one covers more or rides on a reply.
@@ -101,9 +100,9 @@ impl<S: Storage> Client<S> {
     ) -> Option<Run> {
         // A reply with less time left than the receipt has could take it along when it expires.
         conversation.hold.filter(|hold| expiry - now >= (hold.expiry - now) / 2)?;
-        let series = conversation.inbox.series.last_mut().filter(|series| series.owed() == Owed::Ordinary)?;
-        let (run, _) = series.take_owed().next()?;
-        if conversation.inbox.series.iter().all(|series| series.owed() == Owed::Nothing) {
+        let inbox = Some(&mut conversation.inbox).filter(|inbox| inbox.owed() == Owed::Ordinary)?;
+        let (run, _) = inbox.take_owed().next()?;
+        if inbox.owed() == Owed::Nothing {
             conversation.hold = None;
         }
         Some(run)
@@ -114,26 +113,28 @@ impl<S: Storage> Client<S> {
         let (Some(hold), Some(handle)) = (conversation.hold.take(), conversation.their_handle) else {
             return;
         };
-        let mut due = Vec::new();
-        for series in &mut conversation.inbox.series {
-            let id = series.id;
-            due.extend(series.take_owed().map(|(run, owed)| (id, run, owed)));
-        }
-        for (series, run, owed) in due {
+        for (run, owed) in Vec::from_iter(conversation.inbox.take_owed()) {
             let kind = if owed == Owed::Urgent { Kind::UrgentReceipt } else { Kind::Receipt };
             let form = match run {
                 Run { first: 1, last, .. } => Form::Known { handle, number: last },
                 Run { first, last, .. } => Form::Range { handle, first, last },
             };
             let extras = self.news_for(conversation);
-            let header = Header { extras: extras.flags(), branch: None, form }.encode();
+            let header = Header::new(extras.flags(), form).encode();
             let plain = extras.encode(&mut self.stats);
             let (to, lifetime) = (conversation.contact.card.mailbox(), hold.lifetime);
-            let binding =
-                Binding { to, kind, lifetime, header: &header, series, digest: run.digest, is_dated: false };
+            let binding = Binding {
+                to,
+                kind,
+                lifetime,
+                header: &header,
+                series: 0,
+                digest: run.digest,
+                is_dated: false,
+            };
             // It holds nothing that a resident wrote, and must open whatever either app has forgotten.
             let envelope = conversation.our_lasting_key(&self.card().key).envelope(&binding, &plain);
-            let is_same = |(earlier, ..): &mut (BundleId, _, _)| *earlier == envelope.id();
+            let is_same = |(earlier, ..): &mut (BundleId, _)| *earlier == envelope.id();
             if path == Path::Queued
                 && extras == Extras::default()
                 && conversation.slow_receipt.take_if(is_same).is_some()
@@ -142,15 +143,14 @@ impl<S: Storage> Client<S> {
             }
             self.stats.spend(Purpose::Receipt, header.len() + TAG_BYTES);
             let bundle = self.post(envelope, conversation.seen_at);
-            let is_covered =
-                |&mut (_, id, first): &mut _| id == series && (run.first..=run.last).contains(&first);
+            let is_covered = |&mut (_, first): &mut _| (run.first..=run.last).contains(&first);
             if let Some((earlier, ..)) = conversation.slow_receipt.take_if(is_covered)
                 && earlier != bundle
             {
                 self.recall(earlier);
             }
             if path != Path::Fast && kind == Kind::Receipt {
-                conversation.slow_receipt = Some((bundle, series, run.first));
+                conversation.slow_receipt = Some((bundle, run.first));
             }
         }
     }
@@ -164,14 +164,22 @@ impl<S: Storage> Client<S> {
     ) -> Result<(), Stop> {
         let is_settled = self.is_settled(conversation, first, last);
         let unknown = if is_settled { Discard::Stale } else { Discard::Unopened };
-        let digest = self.digest_of(conversation, first, last).ok_or(unknown)?;
-        let expected = Expected { series: conversation.sending.series, digest, is_dated: false };
-        let plain = self.try_lasting_keys(conversation, incoming, expected);
-        let extras = Extras::take(incoming.header.extras, &mut &plain.ok_or(Discard::Unopened)?[..])?;
+        let run = self.run_sent(conversation, first, last)?.ok_or(unknown)?;
+        let former = Some((conversation.sending.former_series, run)).filter(|&(series, _)| series != 0);
+        let open = |(series, run @ Run { digest, .. })| {
+            Some((
+                run,
+                self.try_lasting_keys(conversation, incoming, Expected { series, digest, is_dated: false })?
+                    .0,
+            ))
+        };
+        let mut readings = [(0, run), (0, run.confirming_no_name())].into_iter().chain(former);
+        let (run, plain) = readings.find_map(open).ok_or(Discard::Unopened)?;
+        let extras = Extras::take(incoming.header.extras, &mut &plain[..])?;
         if is_settled {
             return Err(Discard::Duplicate.into());
         }
-        self.settle(incoming.now, conversation, Run { first, last, digest });
+        self.settle(incoming.now, conversation, run)?;
         Ok(self.take_news(conversation, incoming, &extras)?)
     }
 
@@ -180,23 +188,40 @@ impl<S: Storage> Client<S> {
             && self.outbox.among(conversation.handle, first..=last).next().is_none()
     }
 
-    /// The digest of what we sent with these numbers.
-    fn digest_of(&self, conversation: &Conversation, first: u32, last: u32) -> Option<Print> {
-        let up_to = |number| match number {
-            0 => Some(Print::default()),
-            _ if number == conversation.sending.count => Some(conversation.sending.digest),
-            _ => self.outbox.digest_up_to(conversation.handle, number),
-        };
-        Some(up_to(first.checked_sub(1).filter(|&before| before < last)?)? ^ up_to(last)?)
+    /// What we sent with these numbers.
+    fn run_sent(
+        &self,
+        Conversation { handle, sending, .. }: &Conversation,
+        first: u32,
+        last: u32,
+    ) -> Result<Option<Run>, Error> {
+        if first == 0 || !(first..=sending.count).contains(&last) {
+            return Ok(None);
+        }
+        let digests =
+            self.records.digest_up_to(*handle, first - 1)?.zip(self.records.digest_up_to(*handle, last)?);
+        Ok(digests.map(|(before, after)| Run { first, last, digest: before ^ after }))
     }
 
-    /// Reports the messages of an authentic run as delivered. False if it is not what we sent.
-    pub(super) fn settle(&mut self, now: Instant, conversation: &mut Conversation, run: Run) -> bool {
-        if self.is_settled(conversation, run.first, run.last) {
-            return true;
+    /// Reports the messages of an authentic run as delivered, if it is what we sent.
+    pub(super) fn settle(
+        &mut self,
+        now: Instant,
+        conversation: &mut Conversation,
+        run: Run,
+    ) -> Result<(), Error> {
+        let is_it = |sent: &Run| [*sent, sent.confirming_no_name()].contains(&run);
+        let sent = self.run_sent(conversation, run.first, run.last)?.filter(is_it);
+        if sent.is_none() || self.is_settled(conversation, run.first, run.last) {
+            return Ok(());
         }
-        if self.digest_of(conversation, run.first, run.last) != Some(run.digest) {
-            return false;
+        let last =
+            self.outbox.among(conversation.handle, run.last..=run.last).find_map(|(_, it, _)| it.naming);
+        if sent != Some(run) {
+            self.starts.by_handle.remove(&conversation.handle);
+            self.starts.are_first = false;
+        } else if let Some((start, naming)) = self.starts.by_handle.get_mut(&conversation.handle).zip(last) {
+            start.confirm(naming, run.last);
         }
         let delivered: Vec<_> = self.outbox.among(conversation.handle, run.first..=run.last).collect();
         for (serial, message, sealed) in delivered {
@@ -205,8 +230,8 @@ impl<S: Storage> Client<S> {
             self.events.push(Event::Delivered { id: message.id });
             self.release(sealed.bundle);
         }
-        conversation.sending.is_confirmed = true;
+        conversation.sending.note_confirmed(run.last);
         self.note_progress(now, conversation);
-        true
+        Ok(())
     }
 }

@@ -1,14 +1,13 @@
-//! A delivery's way in: find its conversation, open it, and show it once, in its place.
+//! A delivery's way in: find its conversation, and hand it to whatever deals with its kind.
 
 use harbor_bundle::app::{Delivery, MAILED_DEPOSIT, ToNode};
 use harbor_bundle::{Class, Instant, Kind};
 
 use super::Client;
-use super::salt::prints_of_draft;
-use crate::seal::{Print, TAG_BYTES, pair_secret};
-use crate::state::{Arrival, Conversation, Series};
-use crate::wire::{Extras, Form, Header, Place, Sender, Written};
-use crate::{Body, Card, Discard, Error, Event, Storage, Trust};
+use crate::seal::{TAG_BYTES, pair_secret};
+use crate::state::Conversation;
+use crate::wire::{Extras, Form, Header, Sender};
+use crate::{Card, Discard, Error, Event, Storage, Trust};
 
 /// Why the handling of a delivery stopped.
 #[derive(Debug, thiserror::Error)]
@@ -24,6 +23,7 @@ pub enum Stop {
 }
 
 /// A delivery with its header parsed. Nothing in it is known to be authentic.
+#[derive(Clone)]
 pub struct Incoming<'a> {
     pub now: Instant,
     pub delivery: &'a Delivery,
@@ -126,15 +126,23 @@ impl<S: Storage> Client<S> {
                 }
             }
         };
-        let result = match (incoming.class(), incoming.header.form) {
-            (Some(Class::Normal), Form::Range { .. }) => self.receive_train(handle, &incoming),
-            _ => self.receive_from(handle, introduced, &incoming),
-        };
-        match result {
+        match self.receive_at(handle, introduced, &incoming) {
             Err(Stop::Discard(Discard::Unopened)) if introduced.is_none() => {
                 self.receive_unopened(handle, &incoming)
             }
             result => result,
+        }
+    }
+
+    pub(super) fn receive_at(
+        &mut self,
+        handle: u32,
+        introduced: Option<Introduced>,
+        incoming: &Incoming<'_>,
+    ) -> Result<(), Stop> {
+        match (incoming.class(), incoming.header.form) {
+            (Some(Class::Normal), Form::Range { .. }) => self.receive_train(handle, incoming),
+            _ => self.receive_from(handle, introduced, incoming),
         }
     }
 
@@ -197,151 +205,6 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    fn receive_message(
-        &mut self,
-        conversation: &mut Conversation,
-        incoming: &Incoming<'_>,
-        class: Class,
-        number: u32,
-    ) -> Result<(), Stop> {
-        let opened = self.open_message(conversation, incoming, number)?;
-        let mut packed = &opened.plain[..];
-        let written = opened.expected.is_dated.then(|| Written::take(&mut packed)).transpose()?;
-        let extras = Extras::take(incoming.header.extras, &mut packed)?;
-        let date = written.unwrap_or(Written::Unknown);
-        let age = date.age(self.true_time(incoming.now), incoming.delivery.age);
-        let replaces = match incoming.header.form {
-            Form::Introduction { replaces, .. } => replaces,
-            _ => None,
-        };
-        let places = replaces.and(extras.salt).map_or(Ok(Vec::new()), |_| Place::take_all(&mut packed))?;
-        let extras_bytes = opened.plain.len() - packed.len();
-        let body = Body { class, packed: Some(bytes::Bytes::from(opened.plain).slice(extras_bytes..)) };
-        let place = Place { series: opened.expected.series, number, print: Print::of(incoming.sealed) };
-        self.check_blocks(conversation, place, &places)?;
-        if harbor_text::awaits_model(body.packed()) {
-            return Err(Stop::NoModel);
-        }
-        let index = match conversation.inbox.index_of(opened.expected.series) {
-            None if Series::default().has_room_for(number) => {
-                self.find_or_begin_series(incoming.now, conversation, opened.expected.series)?
-            }
-            index => index,
-        };
-        let index = index.ok_or(Discard::OverLimit)?;
-
-        let (seal, print) = (conversation.seal_of(incoming.delivery.envelope.id()), place.print);
-        let from = conversation.contact.card.key;
-        // Only a restore makes two envelopes of one message, and either of them may come first.
-        let is_superseded = index + 1 < conversation.inbox.series.len();
-        let mut is_copy = match replaces.or(is_superseded.then_some(print)) {
-            Some(original) => self.has_come(conversation, original)?,
-            None => false,
-        };
-        let draft = extras.salt.and_then(|salt| prints_of_draft(salt, body.packed()));
-        if let Some([first, second]) = draft {
-            is_copy |= self.has_come(conversation, first)? && self.has_come(conversation, second)?;
-        }
-        // Two lives that send a fresh draft give it the same number, though only one knows that it has waited.
-        let branch = incoming.header.branch;
-        let fresh_draft = branch.map(|branch| (branch.of_draft(), body.packed().len() as u32));
-        let stands = places.iter().map(|place| (place.series, place.number));
-        let stands = Vec::from_iter(stands.chain([(opened.expected.series, number)]));
-        for (&stand, draft) in stands.iter().zip(fresh_draft.into_iter().cycle()) {
-            is_copy |= self.has_draft_come(conversation.handle, stand, draft)?;
-        }
-        let inbox = &mut conversation.inbox;
-        if is_copy && is_superseded && number > inbox.series[index].next() {
-            // What came before it was sealed again too. A gap for that would stay, and be called missing.
-            // One may still open, for a message of a forgotten life, and this one must not stand in it.
-            self.fill_places(conversation, &[Place { series: opened.expected.series, number, print }])?;
-            return Err(Discard::Duplicate.into());
-        }
-        if is_superseded && inbox.series[index].has(number) && inbox.prints.has(print) {
-            // Its replacement has taken its place.
-            inbox.remember_seal(seal);
-            self.spend_key(conversation, (index, number), opened.key.ratchet(), branch)?;
-            return Err(Discard::Duplicate.into());
-        }
-        let expiry = self.expiry_of_gap(incoming, extras.gap_expiry, written);
-        let (begins_series, old_end) = (inbox.series[index].is_empty(), inbox.end_pos());
-        let is_reused = inbox.series[index].has(number);
-        let arrival = if is_reused {
-            // A sender that went back in time unawares has used this number twice.
-            inbox.prints.remember(print);
-            self.events.push(Event::Restored { contact: from });
-            Arrival { gap: 0..0, pos: (!is_copy).then(|| inbox.next_pos()) }
-        } else if inbox.series[index].has_room_for(number) {
-            // A restored app begins every conversation in a fresh series, which is no news to a new contact.
-            if begins_series && (!inbox.is_blank() || replaces.is_some()) {
-                self.events.push(Event::Restored { contact: from });
-            }
-            let has_place = is_copy || places.iter().any(|place| inbox.awaits(place));
-            inbox.insert(index, number, print, Some(expiry), has_place)
-        } else {
-            return Err(Discard::OverLimit.into());
-        };
-        replaces
-            .into_iter()
-            .chain(draft.into_iter().flatten())
-            .for_each(|alike| inbox.prints.remember(alike));
-        inbox.remember_seal(seal);
-        self.file_prints(conversation)?;
-        self.spend_key(conversation, (index, number), opened.key.ratchet(), branch)?;
-        for (&stand, draft) in stands.iter().zip(fresh_draft.into_iter().cycle()) {
-            self.note_draft(conversation, stand, draft)?;
-        }
-
-        let new_positions = old_end..conversation.inbox.end_pos();
-        let seam = self.seam_at(incoming, date, (opened.expected.series, number), old_end);
-        let may_be_late = (is_superseded || is_reused) && !new_positions.is_empty();
-        let seam_below = if may_be_late { self.seam_below(conversation, &seam)? } else { None };
-        if replaces.is_none() && !new_positions.is_empty() && seam_below.is_none() {
-            self.note_seam(conversation, seam, is_reused)?;
-        }
-        let opens_old_gap = is_superseded && !arrival.gap.is_empty();
-        let may_supersede = begins_series || opens_old_gap;
-        if !arrival.gap.is_empty() {
-            let first = number - (arrival.gap.end - arrival.gap.start) as u32;
-            self.events.push(Event::Pending { from, positions: arrival.gap.clone() });
-            // Who introduces themselves has had no receipt, and nor has one whom we first met after the restore.
-            let is_new = matches!(incoming.header.form, Form::Introduction { .. })
-                || conversation.sending.series == self.first_series;
-            if self.first_series != 0 && is_new {
-                self.events.push(Event::Awaited { from, positions: arrival.gap });
-            }
-            self.tell_of_discarded_among(conversation, opened.expected.series, first..number)?;
-        }
-        self.events.staged.extend(seam_below.map(|before| Event::Earlier {
-            from,
-            positions: new_positions,
-            before,
-        }));
-        let earlier = self.fill_places(conversation, &places)?;
-        let mut positions = earlier.into_iter().chain(arrival.pos);
-        let shown = (!is_copy).then(|| positions.next()).flatten();
-        let closed =
-            positions.chain(if opens_old_gap { self.fill_places_ahead(conversation)? } else { Vec::new() });
-        if may_supersede {
-            self.tell_of_superseded_gaps(conversation);
-        }
-        if let Some(pos) = shown {
-            self.events.push(Event::Shown { from, pos, body, age });
-            if self.may_be_from_block(incoming, conversation.handle, place, date)? {
-                self.events.push(Event::MayBeFromBlock { from, pos });
-            }
-        }
-        if conversation.inbox.has_open_gaps() {
-            self.looks.at_gaps(conversation.handle);
-        }
-        self.events.staged.extend(closed.map(|pos| Event::Vacant { from, pos }));
-        if replaces.is_some() || begins_series && opened.expected.series != 0 {
-            self.forget_locked(conversation);
-        }
-        self.owe_receipt(conversation, incoming, index, number, age);
-        Ok(self.take_news(conversation, incoming, &extras)?)
-    }
-
     /// Acts on all that a new, authentic message or receipt says besides its main business.
     pub(super) fn take_news(
         &mut self,
@@ -358,16 +221,19 @@ impl<S: Storage> Client<S> {
             conversation.seen_at = Some(at).filter(|&at| at != conversation.contact.card.home);
         }
         if let Some(run) = extras.receipt {
-            self.settle(incoming.now, conversation, run);
+            self.settle(incoming.now, conversation, run)?;
         }
         if introduced.or(extras.handle).is_some_and(|handle| Self::learn_handle(conversation, handle)) {
-            self.restart_series(incoming.now, conversation)?;
+            self.make_up_for_their_restore(incoming.now, conversation)?;
         }
         Ok(())
     }
 
     /// True if it has changed, which means that they lost the conversation.
     pub(super) fn learn_handle(conversation: &mut Conversation, handle: u32) -> bool {
-        conversation.their_handle.replace(handle).is_some_and(|old| old != handle)
+        let has_changed = conversation.their_handle.replace(handle).is_some_and(|old| old != handle);
+        // The word of it may be a late one, from a life that they have forgotten.
+        conversation.sending.doubts_handle |= has_changed;
+        has_changed
     }
 }

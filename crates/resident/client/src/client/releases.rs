@@ -1,7 +1,7 @@
 //! Telling the node that it may let go of a message.
 //!
-//! A node keeps its copy until it is told, so a word that may not have been heard is said once more. An envelope that
-//! has been sealed anew is released only at a node that has saved its replacement, as until then it may be the only copy.
+//! A node keeps its copy until it is told, so a word that may not have been heard is said once more. A message's envelopes
+//! are released together, when it is settled, as until then any of them may be the only one that its recipient can reach.
 //!
 //! Nodes pass a release back to those that the app has left, but only once. So it is also said to each on our return.
 
@@ -32,7 +32,7 @@ struct Release {
 
 #[derive(Serialize, Deserialize)]
 enum Stage {
-    /// Until this replacement is saved or released.
+    /// Until this replacement is released.
     Waiting(BundleId),
     Unsaid,
     Said,
@@ -123,21 +123,13 @@ impl<S: Storage> Client<S> {
         });
     }
 
-    pub(super) fn release_once_saved(&mut self, bundle: BundleId, replacement: BundleId) {
+    pub(super) fn release_with(&mut self, bundle: BundleId, replacement: BundleId) {
+        // What is sealed for a stand-in may be sealed again more than once, and come out the same.
+        if self.releases.waiting.contains_key(&replacement) {
+            return;
+        }
         let row = self.put_release(bundle, Stage::Waiting(replacement));
         self.releases.waiting.insert(replacement, (row, bundle));
-    }
-
-    /// Only the node that has saved the replacement is told. At another, the old envelope may be the only copy that its
-    /// recipient can reach, so it goes on waiting until the message is settled.
-    pub(super) fn release_replaced(&mut self, saved: BundleId) {
-        let waiting = &self.releases.waiting;
-        let earlier = |bundle: &BundleId| waiting.get(bundle).map(|&(_, earlier)| earlier);
-        let replaced = Vec::from_iter(std::iter::successors(earlier(&saved), earlier).take(waiting.len()));
-        for bundle in replaced {
-            self.link.postponed.remove(&bundle);
-            self.tell_node(ToNode::Release(bundle));
-        }
     }
 
     fn take_replaced(&mut self, replacement: BundleId) -> Option<BundleId> {

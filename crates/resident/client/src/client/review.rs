@@ -66,7 +66,7 @@ impl<S: Storage> Client<S> {
         let sending = &mut conversation.sending;
         sending.waiting =
             sending.waiting.filter(|_| is_waiting).map(|waiting| Waiting { since: now, ..waiting });
-        let is_due = wants_renewal(now, sending) || sending.restored_ms.is_some() || is_nameless;
+        let is_due = wants_renewal(now, sending) || sending.restore.is_some() || is_nameless;
         sending.review_at = if is_due { Some(now) } else { is_waiting.then_some(now + FAST_PATIENCE) };
     }
 
@@ -117,8 +117,8 @@ impl<S: Storage> Client<S> {
         }
         // They have answered our alias, and shown no sign of the identity that followed it. An offer says it again.
         let names_us = is_nameless && reminds(now, sending, outlook);
-        if is_stuck || renews || names_us || (sending.restored_ms.is_some() && sending.offer.is_none()) {
-            let may_be_forgotten = is_stuck || sending.restored_ms.is_some() || sending.offer.is_some();
+        if is_stuck || renews || names_us || (sending.restore.is_some() && sending.offer.is_none()) {
+            let may_be_forgotten = is_stuck || sending.restore.is_some() || sending.offer.is_some();
             self.offer(now, conversation, may_be_forgotten);
         }
     }

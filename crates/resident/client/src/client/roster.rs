@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::Client;
 use super::receive::{Incoming, Stop};
 use crate::seal::{Key, Secret, pair_secret};
-use crate::state::{Conversation, Sending, Table};
+use crate::state::{Conversation, Table};
 use crate::{Card, Discard, Error, Event, Storage, Trust, wire};
 
 /// The latest conversations, which are the likeliest to be missing from a backup.
@@ -126,23 +126,22 @@ impl<S: Storage> Client<S> {
     /// Tells whoever had this handle that we were restored, so that they seal their messages again.
     pub(super) fn receive_unopened(&mut self, handle: u32, incoming: &Incoming<'_>) -> Result<(), Stop> {
         let mut suspects = Vec::from_iter(self.book.handles().contains(&handle).then_some(handle));
-        let kept = self.records.kept_handles()?;
-        let mut sender = (handle < kept).then_some(handle);
         let forgotten: Option<Entry> = self.records.find(Table::Forgotten, handle.into())?;
         if let Some(entry) = forgotten.filter(|entry| !entry.is_blocked) {
-            let recalled = self.recall_contact(incoming.now, &entry)?;
-            if self.book.handle_of(&entry.card.key).is_some() && entry.alias.is_some() {
-                return self.receive_from(recalled, None, incoming);
+            let known = self.handle_of_entry(&entry)?;
+            let recalled = known.map_or_else(|| self.recall_contact(incoming.now, &entry), Ok)?;
+            // What they sealed with no ratchet needs nothing but who they are.
+            match self.receive_at(recalled, None, incoming) {
+                Err(Stop::Discard(Discard::Unopened))
+                    if entry.alias.is_none() || self.book.handle_of(&entry.card.key).is_none() => {}
+                result => return result,
             }
+            self.recall_contact(incoming.now, &entry)?;
             self.records.remove(Table::Forgotten, handle.into());
-            // The backup's own handles from here on were given after an earlier restore, and so perhaps twice.
-            self.records.put_kept_handles(kept.min(handle));
             suspects.push(recalled);
-            sender = Some(recalled);
             if let Some(rival) = self.records.find::<Entry>(Table::Forgotten, rival_row(handle))? {
                 // Either may have written, so both are told.
                 self.records.remove(Table::Forgotten, rival_row(handle));
-                sender = None;
                 if !rival.is_blocked {
                     suspects.push(self.recall_contact(incoming.now, &rival)?);
                 }
@@ -152,31 +151,28 @@ impl<S: Storage> Client<S> {
             let (now, mut loan) = (incoming.now, self.book.lend(&self.records, suspect)?);
             let Conversation { contact, sending, inbox, .. } = &mut *loan.conversation;
             // We began it after a restore, and have read nothing in it. They may be going on with a forgotten one.
-            let is_revived = self.first_series != 0
-                && inbox.is_blank()
-                && sending.restored_ms.is_none()
+            let is_revived = self.was_restored()
+                && inbox.log.is_blank()
+                && sending.restore.is_none()
                 && incoming.class().is_some();
             if is_revived {
-                (sending.restored_ms, sending.review_at, sending.offer) =
-                    (Some(self.first_series), Some(now), None);
+                (sending.restore, sending.review_at, sending.offer) = (Some(self.restore), Some(now), None);
             }
             // An offer that is not urgent may wait for hours behind the texts.
             let is_due = incoming.delivery.urgent
-                && sending.restored_ms.is_some()
+                && sending.restore.is_some()
                 && (sending.offer.is_none() || sending.since_offer(now) >= URGENT_GAP)
                 && contact.trust != Trust::Blocked
                 && !contact.card.key.is_stand_in();
-            let is_locked = Some(suspect) == sender
-                && incoming.class().is_some()
-                && sending.restored_ms.is_some()
-                && !is_revived
-                && contact.trust != Trust::Blocked
-                && !contact.card.key.is_stand_in();
-            let is_told = is_locked && self.tell_of_locked(&mut loan.conversation, incoming);
+            let may_be_locked =
+                incoming.class().is_some() && sending.restore.is_some() && contact.trust != Trust::Blocked;
             if is_due {
                 self.offer_as(Kind::UrgentReceipt, now, &mut loan.conversation, true);
             }
-            self.book.take_back(loan, is_due || is_revived || is_told);
+            self.book.take_back(loan, is_due || is_revived);
+            if may_be_locked && self.records.note_unopened(self.restore)? {
+                self.events.push(Event::Unopened);
+            }
         }
         Err(Discard::Unopened.into())
     }
@@ -186,7 +182,7 @@ impl<S: Storage> Client<S> {
         if let Some(handle) = self.handle_of_entry(entry)?.or(self.recognize(entry.card)?) {
             // They have not heard our new handle, and nothing else may be about to tell them.
             self.with(handle, |client, Conversation { sending, .. }| {
-                sending.restored_ms.get_or_insert_with(|| client.fresh_series(now, 0));
+                sending.restore.get_or_insert_with(|| client.name_a_restore());
                 sending.review_at = Some(now);
                 Ok(())
             })?;
@@ -198,9 +194,10 @@ impl<S: Storage> Client<S> {
         let mut conversation =
             self.meet(entry.card, Trust::Stranger, pair).map_err(|_| Discard::OverLimit)?;
         (conversation.contact.is_walk_up, conversation.their_handle) = (entry.is_walk_up, their_handle);
-        let series = self.fresh_series(now, self.first_series);
-        conversation.sending =
-            Sending { series, restored_ms: Some(series), review_at: Some(now), ..Sending::default() };
+        conversation.inbox.is_of_this_life = false;
+        let sending = &mut conversation.sending;
+        (sending.restore, sending.restored_at, sending.review_at) =
+            (Some(self.name_a_restore()), Some(1), Some(now));
         self.events.push(Event::Contact(conversation.contact.clone()));
         let handle = conversation.handle;
         self.book.add(conversation);

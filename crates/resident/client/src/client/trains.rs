@@ -10,14 +10,16 @@ use harbor_bundle::{BundleId, Envelope, Kind, Lifetime, Mailbox, ResidentKey};
 use super::Client;
 use super::open::OpenedWith;
 use super::receive::{Incoming, Stop};
-use crate::seal::{Binding, Branch, Key};
+use crate::seal::{Binding, Key};
 use crate::state::Conversation;
-use crate::wire::{Car, Form, Header, MOST_CARS};
+use crate::wire::{Car, Form, Header, MOST_CARS, Stamp};
 use crate::{Discard, Storage};
 
 /// The texts to one mailbox that the node has not yet said have left.
 pub struct Waiting {
     coupling: Coupling,
+    /// The first one's.
+    stamp: Stamp,
     ids: Vec<BundleId>,
     cars: Vec<Car>,
 }
@@ -28,45 +30,43 @@ pub struct Coupling {
     /// It changes when a stand-in is identified, and the lasting key with it.
     pub contact: ResidentKey,
     pub ratchet: Option<u64>,
-    pub series: u64,
     pub lifetime: Lifetime,
     pub their_handle: u32,
     pub number: u32,
+    pub stamp: Stamp,
 }
 
 impl<S: Storage> Client<S> {
     /// What the node may send in place of a new text and those that wait there. `key` and `binding` are the text's.
-    /// In one run of the app all texts have a branch or none has. On a train, each one's follows its plaintext.
     pub(super) fn offer_train(
         &mut self,
         (key, binding): (&Key, &Binding<'_>),
         coupling: Coupling,
         id: BundleId,
-        mut car: Car,
-        branch: Option<Branch>,
+        car: Car,
     ) -> Option<Train> {
         let is_slow =
             matches!(self.link.outlook, Some((home, Outlook::Slow { .. })) if home == binding.to.home);
         if binding.kind != Kind::Normal || !is_slow {
             return None;
         }
-        car.plain.extend(branch.iter().flat_map(|branch| branch.0));
         let has_room = |waiting: &Waiting| {
             let bytes: usize = waiting.cars.iter().chain([&car]).map(|car| car.plain.len()).sum();
             waiting.cars.len() < MOST_CARS && bytes <= Train::LARGEST_BYTES / 2
         };
         let mut waiting = (self.link.waiting.remove(&binding.to))
             .filter(|waiting| waiting.coupling == coupling && has_room(waiting))
-            .unwrap_or(Waiting { coupling, ids: Vec::new(), cars: Vec::new() });
+            .unwrap_or(Waiting { coupling, stamp: coupling.stamp, ids: Vec::new(), cars: Vec::new() });
         let earlier = waiting.ids.clone();
         waiting.cars.push(car);
         let Coupling { their_handle: handle, number: last, .. } = coupling;
         let form = Form::Range { handle, first: last - earlier.len() as u32, last };
-        let header = Header { extras: waiting.cars[0].extras, branch, form }.encode();
+        let header =
+            Header { stamp: Some(waiting.stamp), ..Header::new(waiting.cars[0].extras, form) }.encode();
         let seal = || key.seal(&Binding { header: &header, ..*binding }, &Car::join(&waiting.cars));
         let sealed = if earlier.is_empty() { Default::default() } else { seal() };
         waiting.ids.push(id);
-        waiting.coupling.number += 1;
+        waiting.coupling = Coupling { number: last + 1, stamp: coupling.stamp.after(1), ..coupling };
         self.link.waiting.insert(binding.to, waiting);
         Some(Train { earlier, sealed })
     }
@@ -76,6 +76,7 @@ impl<S: Storage> Client<S> {
         let count = waiting.ids.iter().position(|&id| id == last).map_or(0, |place| place + 1);
         waiting.ids.drain(..count);
         waiting.cars.drain(..count);
+        waiting.stamp = waiting.stamp.after(count as u32);
         if waiting.ids.is_empty() {
             self.link.waiting.remove(&to);
         }
@@ -111,30 +112,32 @@ impl<S: Storage> Client<S> {
         };
         let opened = match self.open_message(conversation, incoming, last) {
             // Its last text has come before it, as a repair or in a copy of the train. So will any others.
-            Err(Stop::Discard(Discard::Unopened))
-                if conversation.inbox.series.iter().any(|series| series.has(last)) =>
-            {
+            Err(Stop::Discard(Discard::Unopened)) if incoming.may_have_come(conversation, last) => {
                 return Err(Discard::Stale.into());
             }
             opened => opened?,
         };
         let cars = Car::split((last - first) as usize + 1, incoming.header.extras, &opened.plain)?;
-        let series = conversation.inbox.index_of(opened.expected.series).ok_or(Discard::Unopened)?;
-        let (series, mut envelopes) = (&conversation.inbox.series[series], Vec::new());
+        let mut envelopes = Vec::new();
         for (number, car) in (first..).zip(cars) {
-            let (plain, branch) = match incoming.header.branch.map(|_| car.plain.split_last_chunk()) {
-                Some(Some((plain, &branch))) => (plain, Some(Branch(branch))),
-                Some(None) => return Err(Discard::Malformed.into()),
-                None => (&car.plain[..], None),
-            };
+            // Under version 4, each text's branch followed its plaintext.
+            let (plain, former_branch) =
+                match opened.header.former_branch.map(|_| car.plain.split_last_chunk()) {
+                    Some(Some((plain, &branch))) => (plain, Some(branch)),
+                    Some(None) => return Err(Discard::Malformed.into()),
+                    None => (&car.plain[..], None),
+                };
+            let stamp = opened.header.stamp.map(|stamp| stamp.after(number - first));
+            let header =
+                Header { extras: car.extras, form: Form::Known { handle, number }, stamp, former_branch };
             let key = match &opened.key {
                 OpenedWith::Ratchet(id) => {
-                    self.leaf_of(conversation.handle, series, *id, number)?.and_then(|leaf| leaf.key(branch))
+                    self.leaf_of(conversation, *id, number)?.and_then(|leaf| leaf.key(header.branch()))
                 }
                 OpenedWith::Lasting(key) => Some(key.clone()),
                 OpenedWith::Header => None,
             };
-            let header = Header { extras: car.extras, branch, form: Form::Known { handle, number } }.encode();
+            let header = header.encode();
             let binding = Binding { header: &header, ..incoming.binding(opened.expected) };
             envelopes.extend(key.map(|key| key.envelope(&binding, plain)));
         }

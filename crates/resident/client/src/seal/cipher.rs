@@ -14,9 +14,8 @@ use super::Secret;
 
 pub const TAG_BYTES: usize = 16;
 
-/// The start of a message's tag, which stands for all of its sealed bytes. Only the two residents
-/// can make a message that opens, so a print has to tell apart honest messages only.
-/// The XOR of the prints of a run of messages is that run's digest.
+/// The start of a hash or a tag. Only the two residents can make a message that opens, so a print has to tell apart
+/// honest messages only. The XOR of the prints of a run of messages is that run's digest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Print(pub [u8; 4]);
 
@@ -24,6 +23,10 @@ impl Print {
     /// `sealed` is what follows the header.
     pub fn of(sealed: &[u8]) -> Self {
         Self(sealed.first_chunk().copied().unwrap_or_default())
+    }
+
+    pub fn pair(hash: blake3::Hash) -> [Self; 2] {
+        [0, size_of::<Self>()].map(|start| Self::of(&hash.as_bytes()[start..]))
     }
 }
 

@@ -1,6 +1,6 @@
 //! The keys of one number. An app that has gone back in time uses a number twice, so it has more than one.
 //!
-//! A message with a *branch* in its header has that branch's key, and any other has the plain one. To forget one of
+//! A message's stamp chooses a *branch*, and some that version 4 sealed have the plain key. To forget one of
 //! them leaves the others, which open nothing that has been read.
 
 use serde::{Deserialize, Serialize};
@@ -10,26 +10,9 @@ use super::{Key, Ratchet, Secret};
 /// Each bit costs the recipient a secret for each message, and halves the chance that two drafts share a key.
 const BRANCH_BITS: u8 = 16;
 
-/// Follows from a draft's id, and from whether the draft has waited.
+/// Follows from a message's stamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Branch(pub [u8; 3]);
-
-impl Branch {
-    const HAS_WAITED: u8 = 0x80;
-
-    pub fn new([first, second, third]: [u8; 3], has_waited: bool) -> Self {
-        Self([first & !Self::HAS_WAITED | if has_waited { Self::HAS_WAITED } else { 0 }, second, third])
-    }
-
-    /// What is the same however one draft is sealed.
-    pub fn of_draft(self) -> Self {
-        Self::new(self.0, false)
-    }
-
-    fn index(self) -> u32 {
-        u16::from_be_bytes([self.0[0], self.0[1]]).into()
-    }
-}
+pub struct Branch(pub u16);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Leaf {
@@ -49,13 +32,13 @@ impl Leaf {
 
     pub fn key(&self, branch: Option<Branch>) -> Option<Key> {
         match branch {
-            Some(branch) => self.branches.step(branch.index()).map(|step| Self::plain_key(step.secret())),
+            Some(branch) => self.branches.step(branch.0.into()).map(|step| Self::plain_key(step.secret())),
             None => self.plain.clone(),
         }
     }
 
     pub fn forget(&mut self, branch: Option<Branch>) {
-        match branch.map(|branch| self.branches.step(branch.index())) {
+        match branch.map(|branch| self.branches.step(branch.0.into())) {
             Some(Some(step)) => drop(self.branches.advance(step)),
             Some(None) => {}
             None => self.plain = None,
@@ -69,7 +52,7 @@ mod tests {
 
     #[test]
     fn what_is_left_of_a_leaf_has_every_key_but_those_that_were_used() {
-        let branches = [[0, 0, 0], [0, 1, 0], [0x80, 0, 0], [0xFF; 3]].map(|bytes| Some(Branch(bytes)));
+        let branches = [0, 1, 0x8000, 0xFFFF].map(|index| Some(Branch(index)));
         let all = Vec::from_iter(branches.into_iter().chain([None]));
         let mut leaf = Leaf::new(&Secret([7; 32]));
         let bytes = |leaf: &Leaf, branch| leaf.key(branch).map(|key| crate::wire::encode(&key));

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Now;
 use crate::clock::LEAST_LEAP;
-use crate::seal::Print;
-use crate::wire::Place;
+use crate::log::Entry;
+use crate::wire::{Fingerprint, Mark};
 
 #[derive(Serialize, Deserialize)]
 pub struct Block {
@@ -33,17 +33,15 @@ impl Block {
 /// A message that was discarded.
 #[derive(Serialize, Deserialize)]
 pub struct Blocked {
-    pub series: u64,
-    /// Version 4 kept runs of numbers, with no prints.
+    /// Version 4 kept runs of numbers, with no fingerprints.
     pub numbers: RangeInclusive<u32>,
-    /// A sender who has gone back in time gives the same number to another message.
-    pub print: Option<Print>,
+    /// Their marks less their numbers.
+    pub offset: Mark,
+    pub fingerprint: Option<Fingerprint>,
 }
 
 impl Blocked {
-    pub fn has(&self, place: &Place) -> bool {
-        self.series == place.series
-            && self.numbers.contains(&place.number)
-            && self.print.is_none_or(|print| print == place.print)
+    pub fn is_at(&self, entry: &Entry) -> bool {
+        self.numbers.contains(&entry.number) && self.offset == entry.mark.minus(entry.number)
     }
 }

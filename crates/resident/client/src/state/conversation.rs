@@ -8,8 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Inbox;
 use crate::seal::{Alias, Key, Print, Ratchet, Secret};
-use crate::wire::Horizon;
+use crate::wire::{Cancelled, Horizon};
 use crate::{Card, Contact};
+
+/// The gap of any further one stays pending until its expiry.
+const MOST_CANCELLED: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 pub struct Conversation {
@@ -26,8 +29,8 @@ pub struct Conversation {
     pub inbox: Inbox,
     /// Present while receipts are owed.
     pub hold: Option<Hold>,
-    /// The latest receipt that may be stuck in a queue, with its series and its run's first number.
-    pub slow_receipt: Option<(BundleId, u64, u32)>,
+    /// The latest receipt that may be stuck in a queue, with its run's first number.
+    pub slow_receipt: Option<(BundleId, u32)>,
     /// A review is due, and awaits the node's outlook.
     pub awaits_outlook: bool,
     /// It began before version 2, so their messages may lack a time of writing.
@@ -46,36 +49,46 @@ pub enum AliasUse {
     Theirs,
 }
 
-/// Our direction. Its messages are numbered in a *series*, which lasts until either app is restored.
+/// Our direction.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Sending {
-    /// Zero until a restore, and then an id that no other series has had.
-    pub series: u64,
-    /// They have receipted something in this series.
+    /// They have answered something since either app was last restored.
     pub is_confirmed: bool,
-    /// The latest number, and the digest of all messages up to it.
+    /// The latest number.
     pub count: u32,
-    pub digest: Print,
-    /// Positions go on from one series to the next.
+    /// The same, but that no position is given out again.
     pub last_pos: u64,
-    /// Covers every message of the series. A cancellation leaves only those that are unsettled.
+    /// Covers every message.
     pub horizon: Horizon,
+    /// Until they have confirmed a message that says so. With each, the number of the first that does.
+    pub cancelled: Vec<(Cancelled, Option<u32>)>,
     pub ratchet: Option<Ratchet>,
     pub offer: Option<PendingOffer>,
-    /// The stamp of our latest offer, and the count at that time.
+    /// The stamp of our latest offer, when it was made, and the count at that time.
+    pub offer_stamp: u64,
     pub offered_ms: u64,
     pub offered_at_count: u32,
     /// Names our restore from a backup, until they have answered an offer that says so.
-    pub restored_ms: Option<u64>,
+    pub restore: Option<u64>,
+    /// The first number since then, until they have confirmed one.
+    pub restored_at: Option<u32>,
+    /// Each message introduces us until they answer.
+    pub doubts_handle: bool,
+    /// They have gone back in time, and have confirmed nothing since.
+    pub they_forgot: bool,
     pub waiting: Option<Waiting>,
     /// When to think again about making an offer.
     pub review_at: Option<Instant>,
+    /// Receipts of version 4 are bound to this.
+    pub former_series: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct PendingOffer {
     pub secret: Secret,
     pub bundle: BundleId,
+    /// The number of the oldest message that it named.
+    pub oldest: Option<u32>,
 }
 
 /// Messages have been without any receipt since this time.
@@ -177,6 +190,34 @@ impl Conversation {
 }
 
 impl Sending {
+    pub fn note_cancelled(&mut self, new: Cancelled) {
+        let has_room = self.cancelled.len() < MOST_CANCELLED;
+        match self.cancelled.last_mut() {
+            Some((last, None)) if last.last + 1 == new.first => {
+                *last = Cancelled { first: last.first, ..new }
+            }
+            Some((last, None)) if new.last + 1 == last.first => last.first = new.first,
+            _ => self.cancelled.extend(has_room.then_some((new, None))),
+        }
+    }
+
+    /// What the message with this number says of those before it.
+    pub fn tell_of_cancelled(&mut self, number: u32) -> Vec<Cancelled> {
+        let is_new = number > self.count;
+        let tell = |(cancelled, told_in): &mut (Cancelled, Option<u32>)| {
+            *told_in = told_in.or(is_new.then_some(number));
+            (cancelled.first < number).then_some(*cancelled)
+        };
+        self.cancelled.iter_mut().take(Cancelled::MOST).filter_map(tell).collect()
+    }
+
+    /// They have confirmed the message with this number, and so all that it said.
+    pub fn note_confirmed(&mut self, number: u32) {
+        (self.is_confirmed, self.doubts_handle, self.they_forgot) = (true, false, false);
+        self.restored_at.take_if(|first| *first <= number);
+        self.cancelled.retain(|&(_, told_in)| told_in.is_none_or(|first| number < first));
+    }
+
     pub fn since_offer(&self, now: Instant) -> Duration {
         now - (Instant::ZERO + Duration::from_millis(self.offered_ms))
     }

@@ -1,170 +1,128 @@
-//! Their direction of a conversation: exactly-once, and each message's position.
-//!
-//! A number arrives once in its series. Positions are given out here as numbers become known, so they
-//! equal the numbers until a restore begins another series, and go on rising after it.
-
-use std::ops::Range;
+//! Their direction of a conversation: its log, the keys that are left, and what tells a duplicate.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::series::{Place, Series};
-use crate::expiry::Expiry;
-use crate::seal::Print;
-use crate::wire;
+use crate::log::{Entry, Log, Owed};
+use crate::seal::{Leaf, Print, Ratchet};
+use crate::wire::{Fingerprint, Mark, Run};
 
 /// A duplicate is known to be true if it was among this many latest arrivals.
 const LATEST: usize = 1024;
 /// Older prints leave the record this many at a time.
 const FILED_AT_ONCE: usize = 256;
+/// An old ratchet stays here only while it has the key of a gap.
+const MOST_RATCHETS: usize = 4;
+/// Any more get their receipts when they are repeated.
+const MOST_RESEALED: usize = 4096;
+/// As many as version 4 kept.
+const MOST_FORMER_SERIES: usize = 256;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Inbox {
-    /// In rising order of id, and never empty.
-    pub series: Vec<Series>,
-    pub(super) last_pos: u64,
+    pub log: Log,
+    /// The oldest comes first.
+    pub ratchets: Vec<Ratchet>,
+    /// Two make a fingerprint.
     pub prints: Prints,
-    /// Anyone can copy a print, so a duplicate is known to be true only by its seal.
+    /// The key of an envelope that has come is gone, so a duplicate is known to be true by its seal.
     pub seals: Prints,
-    /// Each series in which they have made an offer, with the latest one's stamp.
-    pub(super) offers: Vec<(u64, u64)>,
-    /// Release 0.2 kept a series here, and its place in the record stays.
-    pub(super) unused: Option<u64>,
-    /// The latest restore that they told us of.
-    pub restored_ms: Option<u64>,
+    pub(super) resealed: Vec<Resealed>,
+    /// The stamp of their latest offer, and the print of its key.
+    pub offer: (u64, Print),
+    /// Names the latest restore that they told us of.
+    pub restore: Option<u64>,
+    /// We have not been restored since it began, nor found that it is one which we had forgotten.
+    pub is_of_this_life: bool,
+    /// The series in which envelopes of version 4 and earlier may still come, in rising order.
+    pub former_series: Vec<u64>,
+}
+
+/// A message that was sealed again is owed a receipt for nothing but itself and its like, which its sender can check
+/// whatever either app has forgotten.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) struct Resealed {
+    number: u32,
+    mark: Mark,
+    parent: Option<Mark>,
+    print: Print,
+    owed: Owed,
 }
 
 /// Of arrivals, oldest first.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Prints(Bytes);
 
-/// What an authentic message changes on the screen.
-pub struct Arrival {
-    /// The positions that it shows to be pending.
-    pub gap: Range<u64>,
-    /// One that has a place elsewhere has one only if it was pending.
-    pub pos: Option<u64>,
-}
-
-impl Default for Inbox {
-    fn default() -> Self {
-        Self {
-            series: vec![Series::new(0)],
-            last_pos: 0,
-            prints: Prints::default(),
-            seals: Prints::default(),
-            offers: Vec::new(),
-            unused: None,
-            restored_ms: None,
-        }
-    }
-}
-
 impl Inbox {
-    pub fn index_of(&self, id: u64) -> Option<usize> {
-        self.series.iter().position(|series| series.id == id)
-    }
-
-    /// False for a series that may have been forgotten, as its messages would be shown again.
-    pub fn can_begin(&self, id: u64) -> bool {
-        self.series[0].id < id
-    }
-
-    /// Adds a series that can begin. Returns the oldest others, which make room so that there are no more than `most`.
-    pub fn begin(&mut self, id: u64, most: usize) -> Vec<Series> {
-        let dropped = self.series.drain(..(self.series.len() + 1).saturating_sub(most)).collect();
-        let index = self.series.partition_point(|series| series.id < id);
-        self.series.insert(index, Series::new(id));
-        dropped
-    }
-
-    pub fn latest_id(&self) -> u64 {
-        self.series.last().map_or(0, |series| series.id)
-    }
-
     pub fn remember_seal(&mut self, seal: Print) {
         self.seals.remember(seal);
         self.seals.keep_latest(LATEST);
+    }
+
+    pub fn note_former_series(&mut self, id: u64) {
+        if let Err(index) = self.former_series.binary_search(&id)
+            && self.former_series.len() < MOST_FORMER_SERIES
+        {
+            self.former_series.insert(index, id);
+        }
     }
 
     pub fn take_older_prints(&mut self) -> Option<Prints> {
         (self.prints.len() >= LATEST + FILED_AT_ONCE).then(|| self.prints.keep_latest(LATEST))
     }
 
-    /// The index of the latest series in which a message has come.
-    pub fn latest_in_use(&self) -> usize {
-        self.series.iter().rposition(|series| !series.is_empty()).unwrap_or(0)
-    }
-
-    pub fn is_blank(&self) -> bool {
-        self.last_pos == 0
-    }
-
-    pub fn insert(
-        &mut self,
-        series: usize,
-        number: u32,
-        print: Print,
-        expiry: Option<Expiry>,
-        has_place: bool,
-    ) -> Arrival {
-        self.prints.remember(print);
-        match self.series[series].insert(number, print, expiry, self.last_pos + 1) {
-            Place::InGap { pos } => Arrival { gap: 0..0, pos: Some(pos) },
-            Place::AtEnd { gap } => {
-                self.last_pos = gap.end - 1;
-                Arrival { gap, pos: (!has_place).then(|| self.next_pos()) }
-            }
+    pub fn owe(&mut self, &Entry { number, mark, come, .. }: &Entry, owed: Owed) {
+        let resealed = Resealed { number, mark, parent: come.parent, print: come.digest, owed };
+        if !come.is_resealed {
+            self.log.owe(number, mark, owed);
+        } else if self.resealed.len() < MOST_RESEALED && !self.resealed.contains(&resealed) {
+            self.resealed.insert(self.resealed.partition_point(|it| it.number <= number), resealed);
         }
     }
 
-    /// It stands in a gap.
-    pub fn awaits(&self, &wire::Place { series, number, .. }: &wire::Place) -> bool {
-        let series = self.index_of(series).map(|index| &self.series[index]);
-        series.is_some_and(|series| {
-            number < series.next() && !series.has(number) && series.has_room_for(number)
-        })
+    /// The most pressing receipt that any run is owed.
+    pub fn owed(&self) -> Owed {
+        self.resealed.iter().map(|it| it.owed).fold(self.log.owed(), Ord::max)
     }
 
-    /// A gap may yet open for it.
-    pub fn is_ahead(&self, &wire::Place { series, number, .. }: &wire::Place) -> bool {
-        self.index_of(series).map_or(self.can_begin(series), |index| number >= self.series[index].next())
+    /// Each run that is taken from this is no longer owed.
+    pub fn take_owed(&mut self) -> impl Iterator<Item = (Run, Owed)> {
+        let resealed = &mut self.resealed;
+        self.log.take_owed().chain(std::iter::from_fn(|| {
+            let Resealed { number, mut parent, print, mut owed, .. } = resealed.pop()?;
+            let mut run = Run { first: number, last: number, digest: print };
+            while let Some(it) = resealed.pop_if(|it| it.number + 1 == run.first && Some(it.mark) == parent) {
+                (run.first, run.digest) = (it.number, run.digest ^ it.print);
+                (parent, owed) = (it.parent, owed.max(it.owed));
+            }
+            Some((run.confirming_no_name(), owed))
+        }))
     }
 
-    /// The position of the gap that it stood in, if any.
-    pub fn fill(&mut self, place: &wire::Place) -> Option<u64> {
-        let index = self.index_of(place.series).filter(|_| self.awaits(place))?;
-        self.insert(index, place.number, place.print, None, true).pos
+    /// `in_use` is the sender's present ratchet. Returns those that the sender has left or never took up.
+    pub fn add_ratchet(&mut self, ratchet: Ratchet, in_use: Option<u64>) -> Vec<Ratchet> {
+        let mut left = Vec::from_iter(self.ratchets.extract_if(.., |old| Some(old.id) > in_use));
+        self.ratchets.push(ratchet);
+        if self.ratchets.len() > MOST_RATCHETS {
+            left.insert(0, self.ratchets.remove(0));
+        }
+        left
     }
 
-    /// The first position that is not in use.
-    pub fn end_pos(&self) -> u64 {
-        self.last_pos + 1
-    }
-
-    pub fn next_pos(&mut self) -> u64 {
-        self.last_pos += 1;
-        self.last_pos
-    }
-
-    pub fn offered_ms(&self, series: u64) -> Option<u64> {
-        self.offers.iter().find(|(id, _)| *id == series).map(|&(_, stamp_ms)| stamp_ms)
-    }
-
-    pub fn note_offer(&mut self, series: u64, stamp_ms: u64) {
-        self.offers.retain(|&(id, _)| id != series && id >= self.series[0].id);
-        self.offers.push((series, stamp_ms));
-    }
-
-    /// Some gap's lifetime has yet to end.
-    pub fn has_open_gaps(&self) -> bool {
-        self.series.iter().flat_map(Series::expiries).next().is_some()
-    }
-}
-
-impl From<Bytes> for Prints {
-    fn from(prints: Bytes) -> Self {
-        Self(prints)
+    /// `number` has opened with the ratchet of this id, or with none. Gives up its leaf, if that is here, and the parts of
+    /// ratchets that no message needs unless its sender has gone back in time.
+    pub fn take_leaf(&mut self, number: u32, ratchet: Option<u64>) -> (Option<Leaf>, Vec<Ratchet>) {
+        let Self { ratchets, log, .. } = self;
+        let used = ratchets.iter().position(|it| Some(it.id) == ratchet);
+        let leaf = used.and_then(|used| ratchets[used].take(number));
+        let earlier = ratchets[..used.unwrap_or(0)].iter_mut();
+        let mut left = Vec::from_iter(earlier.map(|earlier| earlier.end_at(number)));
+        if used.is_none() || ratchets.len() > 1 {
+            left.extend(ratchets.iter_mut().map(|it| it.split_off(|numbers| log.has_all(numbers))));
+        }
+        ratchets.retain(|ratchet| !ratchet.is_spent());
+        left.retain(|part| !part.is_spent());
+        (leaf, left)
     }
 }
 
@@ -184,6 +142,10 @@ impl Prints {
 
     pub fn has(&self, print: Print) -> bool {
         self.0.as_chunks().0.contains(&print.0)
+    }
+
+    pub fn has_fingerprint(&self, fingerprint: &Fingerprint) -> bool {
+        self.0.as_chunks().0.windows(2).any(|pair| pair == fingerprint.map(|print| print.0))
     }
 
     /// None has left an inbox's record.

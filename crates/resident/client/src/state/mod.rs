@@ -7,12 +7,14 @@ mod conversation;
 mod inbox;
 mod outbox;
 mod records;
-mod series;
+mod sent;
+mod starts;
 mod syncing;
 mod version_1;
 mod version_2;
 mod version_3;
 mod version_4;
+mod version_4_series;
 
 pub use blocks::{Block, Blocked};
 pub use book::Book;
@@ -21,8 +23,8 @@ pub use calls::{
     REGISTRATION_ROW, ROLES_ROW, Registration, SealedCall, WITHHELD_ROW,
 };
 pub use conversation::{AliasUse, Conversation, Hold, PendingOffer, Sending, Waiting};
-pub use inbox::{Arrival, Inbox, Prints};
-pub use outbox::{Outbox, Outgoing, Sealed};
+pub use inbox::{Inbox, Prints};
+pub use outbox::{Outbox, Outgoing, Sealed, Sealing};
 pub use records::{Profile, Records, Table};
-pub use series::{Owed, Series};
+pub use starts::{Naming, Start, Starts};
 pub use syncing::{Doubted, Syncing};

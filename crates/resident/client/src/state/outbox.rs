@@ -1,7 +1,6 @@
 //! The messages that have no receipt yet. Their bodies and envelopes stay in storage.
 //!
-//! An expired message stays too, without them. Its receipt may come late, and if it never arrived, the
-//! run after it can be checked only with its digest.
+//! An expired message stays too, without them. Its receipt may come late.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -10,7 +9,7 @@ use harbor_bundle::{BundleId, Class, Instant, Lifetime};
 use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::{Records, Table};
+use super::{Naming, Records, Table};
 use crate::expiry::Expiry;
 use crate::seal::Print;
 use crate::{MessageId, Storage};
@@ -31,6 +30,8 @@ pub struct Outgoing {
     pub sent: Instant,
     pub expiry: Instant,
     pub lifetime: Lifetime,
+    /// Absent if version 4 or an earlier one took the draft.
+    pub naming: Option<Naming>,
     /// Present once a node has admitted it.
     pub sealed: Option<Sealed>,
     pub is_accepted: bool,
@@ -45,16 +46,22 @@ pub struct Sealed {
     pub number: u32,
     pub bundle: BundleId,
     pub ratchet: Option<u64>,
-    /// The digests of the series up to the message before, and up to this one.
-    pub digests: [Print; 2],
-    /// Its print when it was first sealed.
-    pub original: Print,
+    pub sealing: Sealing,
+    /// Of its first and last envelopes of version 4 or earlier.
+    pub former_prints: Option<[Print; 2]>,
 }
 
-impl Sealed {
-    pub fn is_replacement(&self) -> bool {
-        self.digests[0] ^ self.digests[1] != self.original
-    }
+/// What a message's latest envelope needs of its recipient, from the most to the least.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Sealing {
+    /// That they remember an alias.
+    Aliased,
+    /// That they remember their handle for us, or a ratchet.
+    Known,
+    /// Nothing to open, but its receipt rests on all that came before it.
+    Introduced,
+    /// Nothing, so no message is sealed again twice.
+    Again,
 }
 
 /// Serials rise in the order of sending.
@@ -113,18 +120,9 @@ impl Outbox {
         self.index(serial, message);
     }
 
-    /// Frees the message's number, so that it can be sealed anew.
-    pub fn withdraw(&mut self, serial: u64) {
-        self.unindex(serial);
-    }
-
     pub fn remove<S: Storage>(&mut self, records: &mut Records<S>, serial: u64) {
         for table in [Table::Outgoing, Table::Body, Table::Envelope, Table::Recipe] {
             records.remove(table, serial);
-        }
-        if self.get(serial).is_none_or(|message| message.sealed.is_some_and(|sealed| sealed.is_replacement()))
-        {
-            records.remove(Table::PlacesLeft, serial);
         }
         self.unindex(serial);
         if self.messages.is_empty() {
@@ -171,12 +169,6 @@ impl Outbox {
 
     pub fn all_of(&self, handle: u32) -> impl DoubleEndedIterator<Item = (u64, Outgoing, Sealed)> {
         self.among(handle, 0..=u32::MAX)
-    }
-
-    /// The digest of the series up to this number. A run borders on gaps, which are still here.
-    pub fn digest_up_to(&self, handle: u32, number: u32) -> Option<Print> {
-        let (_, _, sealed) = self.among(handle, number..=number.saturating_add(1)).next()?;
-        Some(sealed.digests[usize::from(sealed.number == number)])
     }
 
     pub fn unaccepted(&self, bundle: &BundleId) -> Option<u64> {

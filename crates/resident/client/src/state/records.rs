@@ -13,11 +13,11 @@ const VERSION: u8 = 5;
 /// A key is a table's number above a row's.
 const ROW_BITS: u32 = 56;
 /// A row of the profile's table that only an app which has been restored has.
-const FIRST_SERIES_ROW: u64 = 1;
+const RESTORE_ROW: u64 = 1;
 /// And one that only an app on a real device has.
 const CLOCK_ROW: u64 = 2;
-/// How many conversations the latest restore brought back. A later handle may have been somebody else's.
-const KEPT_HANDLES_ROW: u64 = 3;
+/// The latest restore after which some mail did not open.
+const UNOPENED_ROW: u64 = 8;
 
 #[derive(Clone, Copy)]
 pub enum Table {
@@ -57,25 +57,24 @@ pub enum Table {
     LeftWith,
     /// By its id. The number leaves room for the tables above to grow.
     Alert = 32,
-    /// These two go by handle: the prints that have left a conversation's record, and when its latest series began.
+    /// By handle, the prints that have left a conversation's record.
     EarlierPrints = 40,
+    /// Only version 4 had these four, `Seams` and `PlacesLeft`.
     SeriesBegun,
-    /// And these two: the earlier places of messages that have come, and the line for mail that a restore has locked.
     PlacesAhead,
     Locked,
-    /// Only version 4 had this.
     Disputes,
     /// What is left of the keys of a contact's latest numbers, and by handle the ratchets that they have left.
     Used,
     Retired,
-    /// By handle, the messages since a restore that have room above them for earlier ones.
     Seams,
     /// By serial, in place of a large message's envelope.
     Recipe = 48,
-    /// By serial, where a message stood before it was sealed anew.
     PlacesLeft,
     /// By handle, a mark that some prints have been forgotten.
     LostPrints,
+    /// By handle and number, the marks and digests of our messages.
+    Sent,
     /// In order of writing, the envelopes whose release a node has yet to hear.
     Release = 56,
 }
@@ -154,16 +153,17 @@ impl<S: Storage> Records<S> {
         self.put(Table::Profile, 0, &(VERSION, profile));
     }
 
-    pub fn first_series(&self) -> Result<u64, Error> {
-        Ok(self.get_optional(FIRST_SERIES_ROW)?.unwrap_or(0))
+    pub fn restore(&self) -> Result<u64, Error> {
+        Ok(self.get_optional(RESTORE_ROW)?.unwrap_or(0))
     }
 
-    pub fn kept_handles(&self) -> Result<u32, Error> {
-        self.get_or_default(Table::Profile, KEPT_HANDLES_ROW)
-    }
-
-    pub fn put_kept_handles(&mut self, count: u32) {
-        self.put(Table::Profile, KEPT_HANDLES_ROW, &count);
+    /// True the first time for each restore.
+    pub fn note_unopened(&mut self, restore: u64) -> Result<bool, Error> {
+        let is_news = self.get_optional(UNOPENED_ROW)? != Some(restore);
+        if is_news {
+            self.put(Table::Profile, UNOPENED_ROW, &restore);
+        }
+        Ok(is_news)
     }
 
     pub fn clock(&self) -> Result<Option<Clock>, Error> {
@@ -174,8 +174,8 @@ impl<S: Storage> Records<S> {
         self.find(Table::Profile, row)
     }
 
-    pub fn put_first_series(&mut self, series: u64) {
-        self.put(Table::Profile, FIRST_SERIES_ROW, &series);
+    pub fn put_restore(&mut self, restore: u64) {
+        self.put(Table::Profile, RESTORE_ROW, &restore);
     }
 
     pub fn get<T: DeserializeOwned>(&self, table: Table, row: u64) -> Result<T, Error> {

@@ -7,7 +7,8 @@ use harbor_bundle::Instant;
 use harbor_bundle::app::GatewayClock;
 
 use super::version_4::{CLOCK_ROW, OldBlock, OldInquiry, Utmost};
-use super::{Conversation, Profile, Pursuit, Records, Table};
+use super::version_4_series::OldConversation;
+use super::{Profile, Pursuit, Records, Table};
 use crate::clock::{Faith, Now};
 use crate::{Error, Storage, wire};
 
@@ -17,7 +18,8 @@ pub fn upgrade<S: Storage>(records: &mut Records<S>) -> Result<(), Error> {
     records.put_profile(&profile);
     upgrade_times(records)?;
     for row in Table::Conversation.rows(&records.storage.keys()?) {
-        if !records.get::<Conversation>(Table::Conversation, row)?.inbox.prints.is_complete() {
+        let (_, _, _, inbox, ..): OldConversation = records.get(Table::Conversation, row)?;
+        if !inbox.prints.is_complete() {
             records.put(Table::LostPrints, row, &true);
         }
     }

@@ -39,6 +39,7 @@ pub fn upgrade<S: Storage>(records: &mut Records<S>) -> Result<(), Error> {
     for row in records.rows(Table::Disputes)? {
         records.remove(Table::Disputes, row);
     }
+    super::version_4_series::upgrade(records)?;
     upgrade_outbox(records, old.map_or(Instant::ZERO, |(.., guessed_until, _)| guessed_until))?;
     upgrade_blocks(records, old)
 }
@@ -83,39 +84,12 @@ fn upgrade_blocks<S: Storage>(records: &mut Records<S>, clock: Option<OldClock>)
     }
     for row in records.rows(Table::Blocked)? {
         let runs: Vec<(Instant, u64, RangeInclusive<u32>)> = records.get(Table::Blocked, row)?;
-        let blocked = runs.into_iter().map(|(_, series, numbers)| Blocked { series, numbers, print: None });
+        let blocked = runs.into_iter().map(|(_, series, numbers)| Blocked {
+            numbers,
+            offset: wire::Place::naming(series, 0).0,
+            fingerprint: None,
+        });
         records.put(Table::Blocked, row, &Vec::from_iter(blocked));
     }
     Ok(())
-}
-
-/// A gap's expiry has a tag that version 4 did not use, so conversations need no rewriting.
-pub(super) mod gap_expiry {
-    use serde::{Deserializer, Serializer};
-
-    use super::*;
-    use crate::clock::Readings;
-
-    #[derive(Serialize, Deserialize)]
-    enum Stored {
-        Ended,
-        Steady(Instant),
-        Open(Expiry),
-    }
-
-    pub fn serialize<S: Serializer>(expiry: &Option<Expiry>, to: S) -> Result<S::Ok, S::Error> {
-        expiry.map_or(Stored::Ended, Stored::Open).serialize(to)
-    }
-
-    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Option<Expiry>, D::Error> {
-        Ok(match Stored::deserialize(from)? {
-            Stored::Ended => None,
-            Stored::Steady(at) => {
-                let unknown = Instant::from_micros(u64::MAX / 2);
-                let then = Readings { device: unknown, gateway: unknown, ..Readings::true_at(at) };
-                Some(Expiry::new(&then, TimeLeft::exactly(Duration::ZERO)))
-            }
-            Stored::Open(expiry) => Some(expiry),
-        })
-    }
 }

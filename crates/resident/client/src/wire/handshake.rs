@@ -3,51 +3,66 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Run, Written, put, take};
+use super::{Mark, Run, put, take};
 use crate::Discard;
-use crate::seal::Print;
+use crate::seal::{Branch, Print};
 
 /// As many as always fit the size limit of a receipt.
 pub const MOST_RUNS: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Handshake {
-    Offer(Offer),
-    Answer(Answer),
+    /// This and the others that are named so are of version 4, and are void.
+    FormerOffer,
+    FormerAnswer,
     /// Follows an emergency that went under an alias. Its veil is all that it has to say.
     Identity,
-    /// In place of an answer to the offer with this stamp, as a later offer or series has come before it. Whoever
-    /// still awaits that answer has gone back in time, and must begin a series above this one.
+    FormerOvertaken,
+    Offer(Offer),
+    Answer(Answer),
+    /// In place of an answer to the offer whose key has this print, as one with this stamp has come before it. Whoever
+    /// still awaits that answer has gone back in time, and must offer again with a higher stamp.
     Overtaken {
-        stamp_ms: u64,
-        series: u64,
+        offer: Print,
+        stamp: u64,
     },
 }
 
 /// From the side that will send with the new ratchet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Offer {
-    /// Milliseconds, which rise within a series. Only the answer to the latest offer is taken up.
-    pub stamp_ms: u64,
+    /// It rises with each offer. Only the answer to the latest is taken up.
+    pub stamp: u64,
     pub public: [u8; 32],
-    pub series: u64,
     /// The first number for which the new ratchet has a key.
     pub next: u32,
     /// The ratchet in use. Any that was offered after it was never taken up.
     pub ratchet: Option<u64>,
-    /// The number and the ratchet of the oldest message that still awaits a receipt.
-    pub oldest: Option<(u32, Option<u64>)>,
+    pub oldest: Option<Oldest>,
     /// Names a restore from a backup, in which the offerer may have lost the keys of the other direction.
-    pub restored_ms: Option<u64>,
+    pub restore: Option<u64>,
+}
+
+/// The oldest message that still awaits a receipt.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Oldest {
+    pub number: u32,
+    pub mark: Mark,
+    /// Its ratchet and its branch, unless it has a lasting key.
+    pub key: Option<(u64, Branch)>,
+    /// That lasting key is an alias's.
+    pub is_aliased: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {
-    /// The offer's.
-    pub stamp_ms: u64,
+    /// The print of the offer's key.
+    pub offer: Print,
     pub public: [u8; 32],
-    /// The oldest message has arrived, or will open when it does.
+    /// The ratchet in use is known, and the oldest message has arrived or will open when it does.
     pub can_open: bool,
+    /// Some message has arrived with its number and mark, and is in the first run.
+    pub has_oldest: bool,
     /// What has arrived, from the oldest message on.
     pub runs: Vec<Run>,
 }
@@ -55,8 +70,8 @@ pub struct Answer {
 impl Answer {
     /// Rises with the offers' stamps. A restored app may answer one offer twice, and the two ratchets
     /// must not pass for each other, so some of the answer's key goes into it.
-    pub fn ratchet_id(&self) -> u64 {
-        self.stamp_ms << 16 | u64::from(u16::from_le_bytes([self.public[0], self.public[1]]))
+    pub fn ratchet_id(&self, stamp: u64) -> u64 {
+        stamp << 16 | u64::from(u16::from_le_bytes([self.public[0], self.public[1]]))
     }
 }
 
@@ -67,8 +82,7 @@ impl Handshake {
         bytes
     }
 
-    /// Since version 4, a date that nothing reads follows an answer, and then the start of the offer's key.
-    pub fn decode(mut bytes: &[u8]) -> Result<(Self, Option<Print>), Discard> {
-        Ok((take(&mut bytes)?, Written::take(&mut bytes).and_then(|_| take(&mut bytes)).ok()))
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, Discard> {
+        take(&mut bytes)
     }
 }

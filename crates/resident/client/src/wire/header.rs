@@ -1,9 +1,9 @@
 //! The clear header, which tells the recipient what key to try. The common ones take one byte.
 //!
 //! A *handle* is the number that an app gives a conversation. Once the other side has learnt it, it
-//! stands in for the sender's key. A *number* is a message's place in its sender's series, from 1.
+//! stands in for the sender's key. A *number* is a message's place among its sender's, from 1.
 
-use super::{Extras, put, take};
+use super::{Extras, Stamp, put, take};
 use crate::seal::{Branch, Print, Veil};
 use crate::{Card, Discard};
 
@@ -15,9 +15,9 @@ const EXTRAS: u8 = 0xE0;
 const VERSION_2: u8 = 0xE0;
 /// After `VERSION_2`, comes before the forms that have the recipient's handle in place of a veil.
 const UNVEILED: u8 = 0x00;
-/// After `VERSION_2`, stands for `EXTRAS` where a salt is among them.
-const SALTED: u8 = 0x20;
-/// After `VERSION_2`, stands for either where a branch follows. Its five low bits say which extras there are.
+/// After `VERSION_2`, stands for `EXTRAS` where an aside is among them.
+const ASIDE: u8 = 0x20;
+/// After `VERSION_2`, stands for either where a branch of version 4 follows. Its five low bits say which extras there are.
 const BRANCHED: u8 = 0x60;
 const LONG: u8 = 0xF0;
 const RANGE: u8 = 0xF1;
@@ -31,9 +31,10 @@ const FIRST: u8 = 0xF5;
 pub struct Header {
     /// See [`Extras::flags`].
     pub extras: u8,
-    /// Only on a message or a train.
-    pub branch: Option<Branch>,
     pub form: Form,
+    /// Of a message, or a train's first. Nothing says whether one follows, so [`Self::take`] leaves it.
+    pub stamp: Option<Stamp>,
+    pub former_branch: Option<[u8; 3]>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,6 +51,7 @@ pub enum Form {
         last: u32,
     },
     /// A message that needs nothing before it. The handle is the sender's, for use in answers.
+    /// Since version 5, the series is zero and nothing is replaced.
     Introduction {
         from: Sender,
         handle: u32,
@@ -80,12 +82,35 @@ pub enum Sender {
 }
 
 impl Header {
+    pub fn new(extras: u8, form: Form) -> Self {
+        Self { extras, form, stamp: None, former_branch: None }
+    }
+
+    /// Only version 4 or an earlier one can have made it.
+    pub fn is_former(&self) -> bool {
+        let Form::Introduction { from, series, replaces, .. } = self.form else {
+            return self.former_branch.is_some();
+        };
+        self.former_branch.is_some() || series != 0 || replaces.is_some() || matches!(from, Sender::Clear(_))
+    }
+
+    /// That of a train's last text, whose key it has.
+    pub fn last_stamp(&self) -> Option<Stamp> {
+        let later = if let Form::Range { first, last, .. } = self.form { last - first } else { 0 };
+        self.stamp.map(|stamp| stamp.after(later))
+    }
+
+    pub fn branch(&self) -> Option<Branch> {
+        let former = self.former_branch.map(|[high, low, _]| Branch(u16::from_be_bytes([high, low])));
+        self.last_stamp().map(Stamp::branch).or(former)
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
-        if let Some(branch) = self.branch {
+        if let Some(branch) = self.former_branch {
             put(&mut bytes, &(VERSION_2, BRANCHED | self.extras, branch));
-        } else if self.extras & Extras::SALTED != 0 {
-            bytes.extend([VERSION_2, SALTED | (self.extras % Extras::SALTED)]);
+        } else if self.extras & Extras::ASIDE != 0 {
+            bytes.extend([VERSION_2, ASIDE | (self.extras % Extras::ASIDE)]);
         } else if self.extras != 0 {
             bytes.push(EXTRAS | self.extras);
         }
@@ -112,11 +137,12 @@ impl Header {
             }
             Form::KnownHandshake { to, handle } => put(&mut bytes, &(VERSION_2, LONG, to, handle)),
         }
+        bytes.extend(self.stamp.iter().flat_map(Stamp::encode));
         bytes
     }
 
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
-        let is_salted = bytes.get(1).is_some_and(|next| next & 0xF0 == SALTED);
+        let has_aside = bytes.get(1).is_some_and(|next| next & 0xF0 == ASIDE);
         let is_branched = bytes.get(1).is_some_and(|next| next & 0xE0 == BRANCHED);
         let mut branch = None;
         let (extras, form) = match take(bytes)? {
@@ -125,7 +151,7 @@ impl Header {
                 branch = Some(take(bytes)?);
                 (extras, take(bytes)?)
             }
-            VERSION_2 if is_salted => (Extras::SALTED | (take::<u8>(bytes)? - SALTED), take(bytes)?),
+            VERSION_2 if has_aside => (Extras::ASIDE | (take::<u8>(bytes)? - ASIDE), take(bytes)?),
             byte if byte > EXTRAS && byte < LONG => (byte - EXTRAS, take(bytes)?),
             byte => (0, byte),
         };
@@ -160,7 +186,7 @@ impl Header {
             }
             form => take_address(form, bytes).map(|(handle, number)| Form::Known { handle, number })?,
         };
-        Ok(Self { extras, branch, form })
+        Ok(Self { former_branch: branch, ..Self::new(extras, form) })
     }
 }
 

@@ -1,12 +1,15 @@
-//! The bytes of a sealed envelope: a header in the clear, the tag, and then the ciphertext of the time
+//! The bytes of a sealed envelope: a header and a stamp in the clear, the tag, and then the ciphertext of the time
 //! of writing, some extras and a body. docs/internals/formats.md has the tables.
 
+mod aside;
 mod call;
 mod extras;
 mod gap_expiry;
 mod handshake;
 mod header;
+mod place;
 mod return_address;
+mod stamp;
 mod train;
 mod written;
 
@@ -15,15 +18,18 @@ use std::fmt::Debug;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use aside::{Aside, Cancelled, Former};
 pub use call::{
     CallHeader, CallText, Enrolled, Enrolment, Errand, Fix, Remark, Reply, Retold, ToCaller, ToDispatcher,
     decode, encode, words_of,
 };
-pub use extras::{Extras, Place, Run, Salt};
+pub use extras::{Extras, Run};
 pub use gap_expiry::{GapExpiry, Horizon};
-pub use handshake::{Answer, Handshake, MOST_RUNS, Offer};
+pub use handshake::{Answer, Handshake, MOST_RUNS, Offer, Oldest};
 pub use header::{Form, Header, Sender};
+pub use place::{Place, long_salt, take_salt};
 pub use return_address::ReturnAddress;
+pub use stamp::{Fingerprint, Mark, Name, Parent, Stamp};
 pub use train::{Car, MOST_CARS};
 pub use written::Written;
 
@@ -53,6 +59,7 @@ pub fn check_parsers(bytes: &[u8]) {
         }
     }
     check(bytes, Header::take, Header::encode);
+    check(bytes, Stamp::take, Stamp::encode);
     check(bytes, Place::take_all, encode);
     check(bytes, ReturnAddress::take, ReturnAddress::encode);
     for flags in 0..Extras::FLAGS_END {

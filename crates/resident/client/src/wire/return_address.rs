@@ -13,7 +13,7 @@ const HOME_BITS: u32 = 10;
 const SHORT_HANDLES: u32 = 16;
 /// In a long address, above the flags of the other extras.
 const LONG_WALK_UP: u8 = 1 << 4;
-const LONG_SALTED: u8 = 1 << 5;
+const LONG_ASIDE: u8 = 1 << 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReturnAddress {
@@ -36,8 +36,8 @@ impl ReturnAddress {
             let word = if is_walk_up { WALK_UP } else { 0 } | (handle as u16) << HOME_BITS | home.0;
             bytes.extend(word.to_be_bytes());
         } else {
-            let salted = if extras & Extras::SALTED != 0 { LONG_SALTED } else { 0 };
-            let flags = if is_walk_up { LONG_WALK_UP } else { 0 } | salted | (extras % Extras::SALTED);
+            let aside = if extras & Extras::ASIDE != 0 { LONG_ASIDE } else { 0 };
+            let flags = if is_walk_up { LONG_WALK_UP } else { 0 } | aside | (extras % Extras::ASIDE);
             put(&mut bytes, &((LONG | home.0).to_be_bytes(), flags, handle, series, number));
         }
         bytes
@@ -65,7 +65,7 @@ impl ReturnAddress {
             handle,
             series,
             number: super::header::take_number(bytes)?,
-            extras: (flags % LONG_WALK_UP) | if flags & LONG_SALTED != 0 { Extras::SALTED } else { 0 },
+            extras: (flags % LONG_WALK_UP) | if flags & LONG_ASIDE != 0 { Extras::ASIDE } else { 0 },
         })
     }
 }

@@ -12,10 +12,14 @@ fn set_trust(world: &mut World, trust: Trust) {
     world.pump(B);
 }
 
-/// What is labelled stands in brackets.
 fn shown(world: &World) -> Vec<String> {
-    let (from, screen) = (world.card(A).key, world.screen(B, A));
-    let label = |(pos, line)| match world.history(B).contains(&Event::MayBeFromBlock { from, pos }) {
+    shown_to(world, B, A)
+}
+
+/// What is labelled stands in brackets.
+fn shown_to(world: &World, who: usize, sender: usize) -> Vec<String> {
+    let (from, screen) = (world.card(sender).key, world.screen(who, sender));
+    let label = |(pos, line)| match world.history(who).contains(&Event::MayBeFromBlock { from, pos }) {
         true => format!("({line})"),
         false => line,
     };
@@ -129,11 +133,11 @@ fn a_gap_is_called_discarded_only_where_a_message_was() {
 fn a_block_that_version_3_recorded_still_holds() {
     for (attached_s, is_written_last) in [(0, false), (0, true), (3600, true)] {
         let mut world = World::on_devices(0);
-        let mut phone = world.backup(B);
+        let mut phone = world.backup(A);
         world.wait(secs(attached_s));
         let start = world.now;
         world.wait(secs(10));
-        world.send(A, B, "during");
+        world.send(B, A, "during");
         world.wait(secs(10));
         // It had only each block's two ends, and its clock's record ended after the witness.
         let [mut profile, clock] = [0, 2].map(|key| phone.get(key).unwrap().unwrap());
@@ -145,12 +149,13 @@ fn a_block_that_version_3_recorded_still_holds() {
         let clock = postcard::to_allocvec(&clock).unwrap();
         let blocks = postcard::to_allocvec(&vec![(start, world.now)]).unwrap();
         profile[0] = 3;
+        phone = crate::version_4_series::friend_of_version_4();
         phone.commit([(0, Some(profile)), (2, Some(clock)), (5 << 56, Some(blocks))].into(), &[]).unwrap();
         world.wait(secs(10));
-        world.restore(B, phone, false);
-        world.send(A, B, "after");
+        world.restore(A, phone, false);
+        world.send(B, A, "after");
         world.flush();
-        assert_eq!(shown(&world), ["(during)", "after"], "{attached_s} {is_written_last}");
+        assert_eq!(shown_to(&world, A, B), ["(during)", "after"], "{attached_s} {is_written_last}");
     }
 }
 

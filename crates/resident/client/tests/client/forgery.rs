@@ -85,7 +85,7 @@ fn replaying_everything_to_everyone_shows_and_settles_nothing() {
 }
 
 #[test]
-fn an_invented_envelope_costs_two_decryptions_or_three_as_an_alias_and_leaves_nothing() {
+fn an_invented_envelope_costs_two_decryptions_or_four_as_an_alias_and_leaves_nothing() {
     let mut world = World::friends();
     let id = world.send(A, B, "true");
     let mut parcel = world.take_one();
@@ -105,11 +105,11 @@ fn an_invented_envelope_costs_two_decryptions_or_three_as_an_alias_and_leaves_no
         (parcel.envelope.sealed, parcel.envelope.kind) = (bytes.into(), Kind::ALL[rng.random_range(0..6)]);
         let decryptions = world.apps[who].stats().decryptions;
         assert!(!world.hand(who, &parcel));
-        // An alias has no header, so a long emergency that begins as one might is tried as one too.
+        // An alias has no header, so a long emergency that begins as one might is tried as one too, of either version.
         let sealed = &parcel.envelope.sealed;
         let may_be_aliased =
             parcel.envelope.kind == Kind::Emergency && sealed.len() >= 53 && sealed[0] < 0xE0;
-        assert!(world.apps[who].stats().decryptions - decryptions <= 2 + u64::from(may_be_aliased));
+        assert!(world.apps[who].stats().decryptions - decryptions <= 2 + 2 * u64::from(may_be_aliased));
     }
     assert!(world.air.is_empty() && !world.is_delivered(A, id));
     assert_eq!([A, B].map(|who| records(&world, who)), before);
@@ -198,7 +198,7 @@ fn no_envelope_names_its_sender() {
     for round in 0..3 {
         world.send(A, B, "hello");
         if round == 1 {
-            world.restore(A, world.backup(A), true);
+            world.restore(B, world.backup(B), true);
         }
         while let Some(parcel) = world.air.pop() {
             let is_of_a_key = |bytes: &[u8]| keys.iter().any(|key| key.windows(4).any(|part| part == bytes));
@@ -207,5 +207,5 @@ fn no_envelope_names_its_sender() {
             count += 1;
         }
     }
-    assert!(count >= 10, "introductions, a replacement, handshakes and receipts");
+    assert!(count >= 10, "introductions, a second envelope, handshakes and receipts");
 }

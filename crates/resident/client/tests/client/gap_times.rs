@@ -134,10 +134,8 @@ fn a_text_that_a_restored_recipient_had_confirmed_is_not_missing_as_soon_as_a_br
     }
 }
 
-/// A gap has one time, and the next text says not to wait for a cancelled one.
 #[test]
-#[should_panic(expected = "it is missing early")]
-fn known_issue_a_text_that_a_restored_recipient_had_confirmed_is_not_missing_with_a_cancelled_one() {
+fn a_text_that_a_restored_recipient_had_confirmed_is_not_missing_with_a_cancelled_one() {
     let mut world = after_a_forgotten_text();
     let cancelled = world.send(A, B, "cancelled");
     world.take_air();

@@ -85,7 +85,14 @@ fn thousands_open_in_any_order_with_the_first_one_lost() {
             batch.iter().for_each(|parcel| world.tell(B, world.delivery(parcel)));
             world.pump(B);
         }
-        assert_eq!(world.apps[B].stats().decryptions, 2999);
+        // Each opens at the first try, and a duplicate is tried only once about 1,000 others have come since.
+        let (mut firsts, mut tries) = (std::collections::BTreeMap::new(), 0);
+        for parcel in &parcels {
+            let count = firsts.len();
+            let first = *firsts.entry(parcel.envelope.id()).or_insert(count);
+            tries += u64::from(first == count || count - first > 900);
+        }
+        assert!((2999..=tries).contains(&world.apps[B].stats().decryptions));
         world.flush();
         texts[0] = "?".into();
         assert_eq!(world.screen(B, A), texts);
@@ -101,7 +108,7 @@ fn both_sides_may_make_first_contact_at_once() {
     world.flush();
     world.send(A, B, "a2");
     world.send(B, A, "b2");
-    assert!(world.air.iter().all(|parcel| parcel.envelope.sealed.len() <= 23));
+    assert!(world.air.iter().all(|parcel| parcel.envelope.sealed.len() <= 25));
     world.flush();
     assert_eq!([world.screen(B, A), world.screen(A, B)], [["a1", "a2"], ["b1", "b2"]]);
     assert!(world.is_delivered(A, ids[0]) && world.is_delivered(B, ids[1]) && !world.was_warned(A));

@@ -167,9 +167,9 @@ fn each_move_is_signed_once_with_a_later_stamp() {
 #[test]
 fn a_contact_is_told_of_each_move_once() {
     let mut world = World::friends();
-    for (node, hint) in [(NodeId(700), Some(NodeId(700))), (HOME, None)] {
+    for (node, hint, first) in [(NodeId(700), Some(NodeId(700)), 28), (HOME, None, 30)] {
         world.move_to(A, Some(node));
-        for overhead in [23, 20] {
+        for overhead in [first, 22] {
             world.send(A, B, "here");
             let text = world.take_one();
             assert_eq!(text.overhead("here"), overhead);
@@ -199,7 +199,7 @@ fn a_desk_opens_each_of_thousands_of_conversations_at_the_first_try() {
         for caller in 1..=CALLERS {
             let id = world.send_as(caller, A, Class::Emergency, text, Draft::DEFAULT_LIFETIME);
             let call = world.take_air().pop().unwrap();
-            assert!(call.overhead(text) <= if text == "help" { 55 } else { 23 });
+            assert!(call.overhead(text) <= if text == "help" { 57 } else { 25 });
             world.hand(A, &call);
             let receipt = world.take_one();
             world.hand(caller, &receipt);
@@ -208,5 +208,6 @@ fn a_desk_opens_each_of_thousands_of_conversations_at_the_first_try() {
         assert_eq!(world.apps[A].stats().decryptions, CALLERS as u64);
         world.restart(A);
     }
-    assert!(world.apps[A].storage().records.bytes() < 220 * CALLERS);
+    let bytes = world.apps[A].storage().records.bytes() / CALLERS;
+    assert!(bytes < 260, "{bytes}");
 }

@@ -7,30 +7,19 @@ use harbor_region::NodeId;
 use crate::world::*;
 
 #[test]
-fn a_saved_envelope_is_released_only_once_its_replacement_is_saved() {
-    for is_settled_first in [false, true] {
-        let mut world = World::friends();
-        let backup = world.backup(B);
-        world.send(A, B, "the roof");
-        let first = world.take_one().envelope.id();
-        world.saves = false;
-        world.restore(B, backup, true);
-        for offer in world.take_air() {
-            world.hand(A, &offer);
-        }
-        assert_eq!(world.kept.len(), 2, "it has been sealed anew");
-        world.restart(A);
-        assert!(world.kept.contains_key(&first));
-
-        if is_settled_first {
-            world.flush();
-            assert!(world.kept.is_empty());
-        } else {
-            world.saves = true;
-            world.restart(A);
-            assert!(world.kept.len() == 1 && !world.kept.contains_key(&first));
-        }
+fn the_envelopes_of_a_message_are_released_together_when_it_is_settled() {
+    let mut world = World::friends();
+    let backup = world.backup(B);
+    world.send(A, B, "the roof");
+    world.take_one();
+    world.restore(B, backup, true);
+    for offer in world.take_air() {
+        world.hand(A, &offer);
     }
+    world.restart(A);
+    assert_eq!(world.kept.len(), 2, "it has been sealed again");
+    world.flush();
+    assert!(world.kept.is_empty());
 }
 
 #[test]

@@ -27,8 +27,7 @@ fn a_restored_senders_new_messages_are_not_swallowed() {
         world.calm(5);
         assert_eq!(world.screen(B, A), ["one", "two", "three"]);
         assert!(world.is_delivered(A, id) && world.was_warned(B));
-        // An app that knows of its restore has no need to find out from a contact that it has forgotten.
-        assert_eq!(world.was_warned(A), is_in_backup || !is_told);
+        assert_eq!((world.dividers(B), world.was_warned(A)), (1, is_in_backup && is_told));
     });
 }
 
@@ -62,13 +61,22 @@ fn the_outbox_of_a_backup_is_not_shown_twice() {
 }
 
 #[test]
-fn a_message_that_is_sealed_anew_is_submitted_as_a_first_copy() {
+fn only_its_recipients_restore_gives_a_message_a_second_envelope_and_none_gives_it_a_third() {
     let mut world = World::friends();
     world.send(A, B, "accepted");
-    world.take_air();
-    world.restore(A, world.backup(A), true);
-    let messages = world.air.iter().filter(|parcel| parcel.is_message());
-    assert_eq!(Vec::from_iter(messages.map(|parcel| parcel.again)), [false]);
+    let first = world.take_one().envelope;
+    for (who, expected) in [(A, &[(true, true)][..]), (B, &[(false, false)]), (B, &[])] {
+        world.restore(who, world.backup(who), true);
+        let mut submitted = Vec::new();
+        while let Some(parcel) = world.air.pop() {
+            if parcel.is_message() {
+                submitted.push((parcel.envelope == first, parcel.again));
+            } else {
+                world.hand(world.recipient(&parcel), &parcel);
+            }
+        }
+        assert_eq!(submitted, expected);
+    }
 }
 
 #[test]
@@ -211,7 +219,7 @@ fn texts_do_not_inherit_the_haste_of_an_emergency_that_has_arrived() {
 }
 
 #[test]
-fn after_a_restore_an_old_gap_is_superseded_and_is_not_called_missing() {
+fn after_a_restore_an_old_gap_is_not_called_missing() {
     let mut world = World::friends();
     world.send(A, B, "slow");
     let slow = world.take_one();
@@ -225,7 +233,7 @@ fn after_a_restore_an_old_gap_is_superseded_and_is_not_called_missing() {
     world.restore(B, backup, true);
     assert_eq!(world.screen(B, A), ["?", "prompt"]);
     world.flush();
-    assert_eq!(world.screen(B, A), ["~", "prompt", "~", "in flight"]);
+    assert_eq!(world.screen(B, A), ["?", "prompt", "?", "in flight"]);
 
     world.send(A, B, "late");
     world.take_one();
@@ -242,7 +250,7 @@ fn a_gap_between_messages_written_since_a_restore_is_awaited() {
     world.flush();
     world.restore(B, backup, true);
     world.wait(std::time::Duration::from_secs(5));
-    // The sender hasn't heard of the restore, and goes on in its old series.
+    // The sender hasn't heard of the restore.
     for (text, arrives) in [("first", true), ("slow", false), ("last", true)] {
         world.take_air();
         world.send(A, B, text);
@@ -327,7 +335,7 @@ fn so_is_one_that_has_another_number_in_each_life() {
             world.air.reverse();
         }
         world.calm(5);
-        assert_eq!(world.screen(B, A), ["two cans", "four cans"]);
+        assert_eq!(world.screen(B, A), ["four cans", "two cans"]);
         assert!(ids.iter().all(|&id| world.is_delivered(A, id)));
     });
 }

@@ -104,29 +104,39 @@ fn one_who_was_met_anew_is_not_also_recalled_under_their_alias() {
 }
 
 #[test]
-fn a_restored_app_says_that_mail_waits_which_only_its_sender_can_unlock() {
-    for sender_returns in [true, false] {
-        let mut world = forgotten(Outlook::Fast, true);
-        world.send(A, B, "the road is open");
-        world.send(A, B, "come now");
-        world.move_to(A, None);
-        world.take_air().iter().for_each(|parcel| assert!(!world.hand(B, parcel)));
+fn a_restored_app_says_once_that_some_mail_did_not_open_and_makes_no_line_of_it() {
+    let mut world = World::friends();
+    world.restore(B, Phone::default(), true);
+    world.send(A, B, "the road is open");
+    world.send(A, B, "come now");
+    world.move_to(A, None);
+    for parcel in world.take_air() {
+        assert!(!world.hand(B, &parcel));
         world.restart(B);
-        assert!(shown(&world).is_empty());
-        assert_eq!(world.screen(B, A), ["?"]);
-        if sender_returns {
-            world.move_to(A, Some(HOME));
-            world.calm(1);
-            assert_eq!(world.screen(B, A), ["the road is open", "come now"]);
-        } else {
-            world.wait(Draft::DEFAULT_LIFETIME + secs(3600));
-            assert_eq!(world.screen(B, A), ["-"]);
-        }
     }
+    assert!(world.screen(B, A).is_empty());
+    assert_eq!(world.history(B).iter().filter(|event| **event == Event::Unopened).count(), 1);
+    world.move_to(A, Some(HOME));
+    world.calm(1);
+    assert_eq!(world.screen(B, A), ["the road is open", "come now"]);
 }
 
 #[test]
-fn locked_mail_is_not_put_down_to_someone_who_has_since_been_given_its_handle() {
+fn what_they_sealed_with_no_ratchet_opens_although_they_have_left() {
+    let mut world = World::strangers(2);
+    world.outlook = BUSY;
+    let backup = world.backup(B);
+    world.send(A, B, "before");
+    world.flush();
+    world.restore(B, backup, true);
+    ["the road is open", "come now"].into_iter().for_each(|text| _ = world.send(A, B, text));
+    world.move_to(A, None);
+    world.take_air().iter().for_each(|parcel| assert!(world.hand(B, parcel)));
+    assert_eq!(world.screen(B, A), ["?", "the road is open", "come now"]);
+}
+
+#[test]
+fn mail_that_does_not_open_is_put_down_to_nobody() {
     for has_roster in [false, true] {
         let mut world = World::strangers(4);
         let backup = world.backup(B);
@@ -138,24 +148,8 @@ fn locked_mail_is_not_put_down_to_someone_who_has_since_been_given_its_handle() 
         world.take_air();
         (0..3).for_each(|_| _ = world.send(A, B, "after"));
         world.take_air().iter().for_each(|parcel| assert!(!world.hand(B, parcel)));
-        assert!(world.screen(B, C).is_empty());
-        assert_eq!(world.screen(B, A).len(), usize::from(has_roster));
+        assert!(world.screen(B, C).is_empty() && world.screen(B, A).is_empty());
     }
-}
-
-#[test]
-fn locked_mail_is_not_put_down_to_someone_who_was_given_its_handle_between_two_restores() {
-    let mut world = World::strangers(4);
-    let backup = world.backup(B);
-    world.send(A, B, "before");
-    world.flush();
-    world.restore(B, backup, true);
-    world.send(B, C, "are you there?");
-    world.restore(B, world.backup(B), true);
-    world.take_air();
-    (0..3).for_each(|_| _ = world.send(A, B, "after"));
-    world.take_air().iter().for_each(|parcel| assert!(!world.hand(B, parcel)));
-    assert_eq!([A, C].map(|from| world.screen(B, from).len()), [1, 0]);
 }
 
 #[test]
@@ -178,13 +172,24 @@ fn both_are_told_whom_two_forgotten_lives_gave_one_handle() {
 }
 
 #[test]
-#[should_panic(expected = "it has brought a line")]
-fn known_issue_a_forgery_brings_no_line_just_after_a_restore() {
+fn a_forgery_brings_no_line_just_after_a_restore() {
     let mut world = World::friends();
     world.send(A, B, "true");
     let mut forged = world.take_one();
     forged.envelope.sealed = [&forged.envelope.sealed[..], &[0]].concat().into();
     world.restore(B, world.backup(B), true);
     world.hand(B, &forged);
-    assert!(world.screen(B, A).is_empty(), "it has brought a line");
+    assert!(world.screen(B, A).is_empty());
+}
+
+#[test]
+fn a_text_under_an_alias_that_its_reader_has_forgotten_unawares_is_sealed_again() {
+    let mut world = forgotten(BUSY, false);
+    world.deposits.clear();
+    world.restore(B, World::strangers(2).backup(B), false);
+    let id = world.send(A, B, "after");
+    world.send(B, A, "takes the same handle");
+    world.outlook = Outlook::Fast;
+    world.calm(5);
+    assert!(world.is_delivered(A, id) && shown(&world) == [b"after"]);
 }

@@ -3,13 +3,14 @@
 use harbor_bundle::Class;
 use harbor_client::{Client, Draft, Error, Event, Purpose, Stats, Storage, Writes};
 
+use crate::version_4_series::friend_of_version_4;
 use crate::world::*;
 
 #[test]
-fn a_first_contact_needs_only_a_card_and_87_bytes() {
+fn a_first_contact_needs_only_a_card_and_89_bytes() {
     let mut world = World::strangers(2);
     let id = world.send_as(A, B, Class::Emergency, "water at the door", Draft::DEFAULT_LIFETIME);
-    assert_eq!(world.air[0].overhead("water at the door"), 87);
+    assert_eq!(world.air[0].overhead("water at the door"), 89);
     world.flush();
     assert_eq!(world.screen(B, A), ["water at the door"]);
     assert_eq!(world.fate(A, id), ["accepted 1", "delivered"]);
@@ -17,14 +18,14 @@ fn a_first_contact_needs_only_a_card_and_87_bytes() {
 }
 
 #[test]
-fn an_established_text_costs_18_bytes_on_the_radios_even_behind_others() {
+fn an_established_text_costs_20_bytes_on_the_radios_even_behind_others() {
     let mut world = World::friends();
     world.outlook = BUSY;
     for _ in 0..16 {
         world.send(A, B, "on my way");
         world.wait(secs(3));
     }
-    assert!(world.air.iter().all(|parcel| parcel.overhead("on my way") == 18));
+    assert!(world.air.iter().all(|parcel| parcel.overhead("on my way") == 20));
 }
 
 #[test]
@@ -197,30 +198,20 @@ fn hash_of(phone: &Phone) -> String {
 
 /// The records hold the pair secret and the ratchets' roots, so this pins their derivation too.
 #[test]
-fn the_records_of_version_3_do_not_change_but_for_their_version_and_open() {
-    let mut world = World::friends();
-    let mut phone = world.backup(A);
-    let mut profile = phone.get(0).unwrap().unwrap();
-    assert_eq!(std::mem::replace(&mut profile[0], 3), 5);
-    phone.commit([(0, Some(profile))].into(), &[]).unwrap();
-    assert_eq!(hash_of(&phone), "0e4709d454d5efeb");
-    world.restore(A, phone, false);
-    assert_eq!(hash_of(&world.backup(A)), hash_of(&World::friends().backup(A)));
-}
-
-#[test]
-fn the_records_of_version_2_open() {
-    let mut world = World::friends();
-    let mut phone = world.backup(A);
-    let [mut profile, mut conversation] = [0, 1 << 56].map(|key| phone.get(key).unwrap().unwrap());
-    (profile[0], _) = (2, conversation.pop());
-    phone.commit([(0, Some(profile)), (1 << 56, Some(conversation))].into(), &[]).unwrap();
-    // As the release that wrote them pinned it.
-    assert_eq!(hash_of(&phone), "a4f2f01ccd6886a4");
-    world.restore(A, phone, false);
-    let id = world.send(A, B, "hello");
-    world.flush();
-    assert!(world.is_delivered(A, id));
+fn the_records_of_versions_2_and_3_open() {
+    // As the releases that wrote them pinned them.
+    for (version, hash) in [(2, "a4f2f01ccd6886a4"), (3, "0e4709d454d5efeb")] {
+        let (mut world, mut phone) = (World::friends(), friend_of_version_4());
+        let [mut profile, mut conversation] = [0, 1 << 56].map(|key| phone.get(key).unwrap().unwrap());
+        profile[0] = version;
+        conversation.pop_if(|_| version == 2);
+        phone.commit([(0, Some(profile)), (1 << 56, Some(conversation))].into(), &[]).unwrap();
+        assert_eq!(hash_of(&phone), hash);
+        world.restore(A, phone, false);
+        let id = world.send(A, B, "hello");
+        world.flush();
+        assert!(world.is_delivered(A, id));
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use harbor_region::NodeId;
 
 use crate::world::*;
 
-type Sample = (Instant, Vec<Vec<(RecordKey, Vec<u8>)>>, Vec<(Envelope, Instant)>);
+pub type Sample = (Instant, Vec<Vec<(RecordKey, Vec<u8>)>>, Vec<(Envelope, Instant)>);
 
 fn upgraded(wrong_s: i64) -> World {
     load(World::on_devices(wrong_s), include_bytes!("version_1.bin"))

@@ -407,7 +407,7 @@ impl World {
         &self.apps[who].storage().history
     }
 
-    /// What is on an app's screen, by position, with `?` for a pending gap, `~` for a superseded one and `-` for a missing one.
+    /// What is on an app's screen, but for dividers, with `?` for a pending gap and `-` for a missing one.
     pub fn screen(&self, who: usize, sender: usize) -> Vec<String> {
         let (key, mut screen) = (self.card(sender).key, Vec::<Option<String>>::new());
         let stand_in = self.history(who).iter().find_map(|event| match event {
@@ -415,11 +415,16 @@ impl World {
             _ => None,
         });
         let is_theirs = |from: &_| *from == key || Some(*from) == stand_in;
-        let mut seams = BTreeMap::new();
+        // The indexes of its lines, from the top.
+        let mut order = Vec::new();
         for event in self.history(who) {
             let (positions, text) = match event {
-                Event::Earlier { from, positions, before } if is_theirs(from) => {
-                    seams.extend(positions.clone().map(|pos| (pos, *before)));
+                Event::Above { from, positions, pos } if is_theirs(from) => {
+                    let row = order
+                        .iter()
+                        .position(|&index| index + 1 == *pos as usize)
+                        .expect("that line is there");
+                    order[row..].rotate_right(positions.clone().count());
                     continue;
                 }
                 Event::Shown { from, pos, body, .. } if is_theirs(from) => (
@@ -428,9 +433,6 @@ impl World {
                 ),
                 Event::Pending { from, positions } if is_theirs(from) => {
                     (positions.clone(), Some("?".into()))
-                }
-                Event::Superseded { from, positions } if is_theirs(from) => {
-                    (positions.clone(), Some("~".into()))
                 }
                 Event::Missing { from, positions } if is_theirs(from) => {
                     (positions.clone(), Some("-".into()))
@@ -443,24 +445,24 @@ impl World {
                     }
                     continue;
                 }
-                Event::Vacant { from, pos } if is_theirs(from) => (*pos..pos + 1, None),
+                Event::Vacant { from, positions } if is_theirs(from) => (positions.clone(), None),
+                Event::Forked { from, pos } if is_theirs(from) => (*pos..pos + 1, None),
                 _ => continue,
             };
             for index in positions.map(|pos| pos as usize - 1) {
                 if index == screen.len() {
                     screen.push(text.clone());
+                    order.push(index);
                 } else {
                     assert!(
-                        matches!(screen[index].as_deref(), Some("?" | "~" | "-")),
+                        matches!(screen[index].as_deref(), Some("?" | "-")),
                         "{event:?} is over a shown message"
                     );
                     screen[index].clone_from(&text);
                 }
             }
         }
-        let mut lines = Vec::from_iter((1..).zip(screen));
-        lines.sort_by_key(|(pos, _)| seams.get(pos).map_or((*pos, u64::MAX), |&before| (before, *pos)));
-        lines.into_iter().filter_map(|(_, line)| line).collect()
+        order.into_iter().filter_map(|index| screen[index].take()).collect()
     }
 
     /// What the sender was told of a message, in order.
@@ -492,8 +494,12 @@ impl World {
         self.history(who).contains(&Event::Delivered { id })
     }
 
+    pub fn dividers(&self, who: usize) -> usize {
+        self.history(who).iter().filter(|event| matches!(event, Event::Forked { .. })).count()
+    }
+
     pub fn was_warned(&self, who: usize) -> bool {
-        self.history(who).iter().any(|event| matches!(event, Event::Restored { .. }))
+        self.history(who).iter().any(|event| matches!(event, Event::Restored { .. } | Event::Forked { .. }))
     }
 }
 

@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Alert, Base64, Call, Detour, Party, Reach, Visit};
 
+/// See [`Status::has_unopened_mail`].
+pub const UNOPENED_MEMO: &str = "unopened mail";
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Status {
@@ -38,6 +41,8 @@ pub struct Status {
     pub leaves_emergencies: bool,
     /// [`super::Command::MoveOut`] has made a backup, and nothing has come here since.
     pub is_moved_out: bool,
+    /// Some mail has come since a restore that did not open. It holds until the memo `unopened mail` is emptied.
+    pub has_unopened_mail: bool,
     pub attention: Attention,
     /// The newest first. Those that have ended stay for a day.
     pub alerts: Vec<Alert>,
@@ -203,8 +208,9 @@ pub enum Trust {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[cfg_attr(test, derive(ts_rs::TS))]
 pub struct Message {
-    /// A conversation is in the order of its ids.
     pub id: i64,
+    /// A conversation is in the order of these, as texts. That is the order of its ids, unless an app was restored.
+    pub place: String,
     /// When it last changed.
     pub revision: i64,
     pub contact: String,
@@ -217,6 +223,8 @@ pub struct Message {
     pub may_be_from_block: bool,
     /// What a line of [`State::Folded`] holds, in place of `text` and `file`.
     pub folded: Option<Folded>,
+    /// On a `restored` line: what is above it and below it was written on two copies of their app, so the order may be wrong.
+    pub is_divider: bool,
     /// How many messages the line stands for. Only a long gap has more than one.
     pub count: u32,
     /// Unix time at which it was written here, or came here.
@@ -296,8 +304,6 @@ pub enum State {
     Missing,
     /// A gap from before a restore. Its message may have gone to the device that the backup came from.
     Elsewhere,
-    /// A gap from before the sender began afresh. Its message may be sent again further down.
-    Superseded,
     /// A gap whose message came while they were blocked.
     Discarded,
     /// This gap proved to be none, or this line was erased. Only [`super::Command::Changes`] tells of it.
@@ -341,4 +347,7 @@ pub struct Refusal {
     pub retry_at_ms: Option<i64>,
     /// If it was too large: the size of a file that would have fitted, under any name.
     pub largest_bytes: Option<u32>,
+    /// It was waiting when the app started. If that was from a copy, the app that was copied may have sent it.
+    #[serde(default)]
+    pub may_have_gone: bool,
 }

@@ -338,6 +338,10 @@ impl Engine {
     fn publish(&mut self) -> Result<(), Problem> {
         let mut status = Status {
             room: self.store.room(),
+            has_unopened_mail: self
+                .store
+                .memos_from(crate::api::UNOPENED_MEMO)
+                .is_ok_and(|it| !it.is_empty()),
             leaves_emergencies: !self.store.admits_emergencies(),
             is_moved_out: self.is_moved_out,
             handover: self.handover,

@@ -218,7 +218,7 @@ impl Network {
 }
 
 pub fn displaced() -> Reach {
-    plain(Pace::Displaced, "This identity is in use on another device: no messages come here")
+    plain(Pace::Displaced, "This identity is or was in use on another device or copy: no messages come here")
 }
 
 const CUT_OFF: &str = "This gateway is cut off: messages reach only people who use it, and the rest wait";

@@ -6,6 +6,7 @@ use harbor_region::NodeId;
 use rusqlite::types::FromSqlError;
 use rusqlite::{Params, Row};
 
+use super::order::PLACE;
 use super::{Spelt, Store};
 use crate::api::Trust;
 use crate::words::looks_like;
@@ -103,7 +104,7 @@ impl Store {
                 (SELECT count(*) FROM message INDEXED BY message_failed
                     WHERE contact = key AND state IN ('refused', 'expired', 'withheld') AND NOT is_resent
                         AND NOT is_agreement)
-            FROM (SELECT ?1 AS key), (SELECT count(*) AS count, min(id) AS first
+            FROM (SELECT ?1 AS key), (SELECT count(*) AS count, id AS first, min({PLACE})
                 FROM message INDEXED BY message_unread WHERE contact = ?1 AND is_unread) AS unread"
         );
         self.db.prepare_cached(&sql)?.query_row([hex::encode(key.0)], |row| {

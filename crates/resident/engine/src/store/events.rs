@@ -7,7 +7,7 @@ use harbor_client::{Body, Contact, Event, MessageId};
 
 use super::{Revisions, Spelt, Store};
 use crate::agreement::Agreement;
-use crate::api::{Refusal, State, Trust};
+use crate::api::{Refusal, State, Trust, UNOPENED_MEMO};
 use crate::attachment;
 
 /// Signs of a restore that come within this time, with nothing of ours between them, have one notice.
@@ -50,6 +50,10 @@ impl Store {
             Event::Refused { id, refusal } => {
                 self.advance(*id, State::Refused, Some(explain(*refusal, self.now_ms.get())), revisions)
             }
+            Event::MayHaveGone { id } => {
+                let sql = "UPDATE message SET refusal = json_set(refusal, '$.may_have_gone', json('true')) WHERE label = ?";
+                self.run(sql, [id.0.cast_signed()])
+            }
 
             Event::Shown { from, pos, body, age } => {
                 let id = self.put_theirs(from, *pos, State::Received, revisions)?;
@@ -64,13 +68,10 @@ impl Store {
             Event::Pending { from, positions } => {
                 self.open_gap(from, positions.clone(), self.kind_of_gap(from)?, revisions)
             }
-            Event::Superseded { from, positions } => {
-                self.close_gap(from, positions.clone(), State::Superseded, revisions)
-            }
             Event::Missing { from, positions } => {
                 // Who has written since our restore has sent again all that the other device did not confirm.
                 let unexplained = Some(self.kind_of_gap(from)?).filter(|&kind| kind == State::Elsewhere);
-                [State::Pending, State::Superseded].into_iter().chain(unexplained).try_for_each(|old| {
+                [State::Pending].into_iter().chain(unexplained).try_for_each(|old| {
                     self.change_gap(from, positions.clone(), (old, State::Missing), revisions)
                 })
             }
@@ -80,12 +81,18 @@ impl Store {
             Event::Awaited { from, positions } => {
                 self.change_gap(from, positions.clone(), (State::Elsewhere, State::Pending), revisions)
             }
-            Event::Discarded { from, positions } => self.discard_gap(from, positions.clone(), revisions),
-            Event::Seam { .. } => self.leave_room(),
-            Event::Earlier { from, positions, before } => {
-                self.lift(from, positions.clone(), *before, revisions)
+            Event::Discarded { from, positions } => {
+                self.explain_gap(from, positions.clone(), State::Discarded, revisions)
             }
-            Event::Vacant { from, pos } => self.put_theirs(from, *pos, State::Vacant, revisions).map(drop),
+            Event::Vacant { from, positions } => {
+                self.explain_gap(from, positions.clone(), State::Vacant, revisions)
+            }
+            Event::Forked { from, pos } => put(from, Place::Theirs { pos: *pos }, State::Restored).map(drop),
+            Event::Above { from, positions, pos } => self.lift(from, positions.clone(), *pos, revisions),
+            Event::Unopened => {
+                revisions.take();
+                self.run("REPLACE INTO memo VALUES (?, 'yes')", [UNOPENED_MEMO])
+            }
 
             Event::KeyChanged { name, old, new } => {
                 self.run("UPDATE contact SET former_name = ? WHERE key = ?", (name, hex::encode(old.0)))?;
@@ -109,9 +116,10 @@ impl Store {
         }
     }
 
-    /// One restore shows in many ways, and in each message that uses a number again.
+    /// One restore shows in many ways.
     fn has_just_told_of_restore(&self, contact: &ResidentKey) -> rusqlite::Result<bool> {
-        let sql = "SELECT state, at_ms, label IS NOT NULL FROM message WHERE contact = ? ORDER BY id DESC LIMIT 256";
+        let sql = "SELECT state, at_ms, label IS NOT NULL FROM message WHERE contact = ? AND NOT (state = 'restored' AND pos IS NOT NULL)
+            ORDER BY id DESC LIMIT 256";
         let read = |row: &rusqlite::Row<'_>| <(Spelt<State>, i64, bool)>::try_from(row);
         let lines = self.rows(sql, [hex::encode(contact.0)], read)?;
         let mut theirs = lines.into_iter().take_while(|&(.., is_ours)| !is_ours);
@@ -225,7 +233,7 @@ fn explain_wait(cause: app::Obstacle) -> Refusal {
         app::Obstacle::Room => "the gateway had no room to save it, and the app keeps trying",
         app::Obstacle::Disk => "the gateway's storage was failing, and the app keeps trying",
     };
-    Refusal { reason: reason.into(), retry_at_ms: None, largest_bytes: None }
+    Refusal { reason: reason.into(), retry_at_ms: None, largest_bytes: None, may_have_gone: false }
 }
 
 fn explain(refusal: app::Refusal, now_ms: i64) -> Refusal {
@@ -243,7 +251,12 @@ fn explain(refusal: app::Refusal, now_ms: i64) -> Refusal {
         }
         _ => None,
     };
-    Refusal { reason: reason.into(), retry_at_ms: retry_after.map(after_ms), largest_bytes }
+    Refusal {
+        reason: reason.into(),
+        retry_at_ms: retry_after.map(after_ms),
+        largest_bytes,
+        may_have_gone: false,
+    }
 }
 
 #[cfg(test)]
@@ -312,6 +325,25 @@ mod tests {
     }
 
     #[test]
+    fn a_refusal_of_a_draft_from_an_earlier_run_says_that_it_may_have_gone() -> Result<(), StorageError> {
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
+        let (to, id) = (Card { key: ResidentKey([1; 32]), home: NodeId(0) }, MessageId(1));
+        let draft = Draft { id, to, body: Body::pack(Class::Bulk, b"photo"), lifetime: Duration::MAX };
+        let refused = Event::Refused { id, refusal: app::Refusal::Invalid };
+        for (events, may_have_gone) in [
+            (vec![Event::Queued { draft, at: Instant::ZERO }, refused], false),
+            (vec![Event::MayHaveGone { id }], true),
+        ] {
+            store.commit(Writes::new(), &events)?;
+            assert_eq!(
+                store.messages(&to.key, None, 1)?.remove(0).refusal.map(|it| it.may_have_gone),
+                Some(may_have_gone)
+            );
+        }
+        Ok(())
+    }
+
+    #[test]
     fn the_signs_of_one_restore_have_one_notice() -> Result<(), StorageError> {
         let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
         let (from, body) = (ResidentKey([1; 32]), Body::pack(Class::Normal, b"text"));
@@ -354,7 +386,7 @@ mod tests {
         assert_eq!(states, [Pending, Pending, Received, Waiting]);
         let states = after(&[Event::Missing { from, positions: 1..2 }, Event::Expired { id, pos: None }])?;
         assert_eq!(states, [Missing, Pending, Received, Expired]);
-        let states = after(&[shown(1), Event::Vacant { from, pos: 2 }, Event::Delivered { id }])?;
+        let states = after(&[shown(1), Event::Vacant { from, positions: 2..3 }, Event::Delivered { id }])?;
         assert_eq!(states, [Received, Received, Delivered]);
         Ok(())
     }

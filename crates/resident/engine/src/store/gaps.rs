@@ -2,55 +2,39 @@
 //!
 //! One message can reveal a gap of 65,536, so a long gap is one line, at the last of its positions. It keeps
 //! an id free for each of the others, and is cut up as they arrive.
-//! Ids are also kept free where a contact was restored, for messages that they have forgotten.
 
 use std::ops::Range;
 
 use harbor_bundle::ResidentKey;
 
-use super::events::Place;
 use super::{Revisions, Spelt, Store};
 use crate::api::State;
 
 /// Up to this length, a gap has a line for each message.
 const SHORT_GAP: u64 = 16;
-/// The ids that are kept free above a seam. Further lines stay at the end.
-const SEAM_ROOM: i64 = 1024;
 
 impl Store {
-    pub(super) fn leave_room(&self) -> rusqlite::Result<()> {
-        let sql = "INSERT INTO sqlite_sequence SELECT 'message', 0
-            WHERE NOT EXISTS (SELECT 1 FROM sqlite_sequence WHERE name = 'message')";
-        self.run(sql, [])?;
-        self.run("UPDATE sqlite_sequence SET seq = seq + ? WHERE name = 'message'", [SEAM_ROOM])
-    }
-
-    /// Moves lines that nobody has seen yet into the room above the position `before`.
+    /// Puts the lines that were just added at these positions directly above the one at `pos`.
     pub(super) fn lift(
         &self,
         from: &ResidentKey,
         positions: Range<u64>,
-        before: u64,
+        pos: u64,
         revisions: &mut Revisions,
     ) -> rusqlite::Result<()> {
-        let (contact, last) = (hex::encode(from.0), positions.end - 1);
-        let sql =
-            "SELECT id - pos + ?2 FROM (SELECT id, pos, count FROM message WHERE contact = ?1 AND pos >= ?2
-            ORDER BY pos LIMIT 1) WHERE pos - count < ?2";
-        let id_at = |pos: u64| self.value::<i64>(sql, (&contact, pos.cast_signed()));
-        let Some(seam) = id_at(before)? else { return Ok(()) };
-        if id_at(last)?.is_none() {
-            // Its message follows in this commit.
-            self.put(from, Place::Theirs { pos: last }, State::Pending, revisions.take())?;
-        }
-        let above =
-            self.value::<i64>("SELECT id FROM message WHERE id < ? ORDER BY id DESC LIMIT 1", [seam])?;
-        let first = above.unwrap_or(0).max(seam - SEAM_ROOM - 1) + 1;
-        if first + (last - positions.start).cast_signed() >= seam {
-            return Ok(());
-        }
-        let sql = "UPDATE message SET id = ?2 + pos - ?3 WHERE contact = ?1 AND pos BETWEEN ?3 AND ?4";
-        self.run(sql, (&contact, first, positions.start.cast_signed(), last.cast_signed()))
+        self.cut_gap(from, pos, revisions)?;
+        // If the resident has cleared that line, these stay at the end.
+        let Some(below) = self.lines_at(from, pos..pos + 1)?.pop() else { return Ok(()) };
+        self.lines_at(from, positions)?.into_iter().try_for_each(|id| self.put_above(from, id, below))
+    }
+
+    fn lines_at(&self, from: &ResidentKey, positions: Range<u64>) -> rusqlite::Result<Vec<i64>> {
+        let sql = "SELECT id FROM message WHERE contact = ? AND pos >= ? AND pos < ? ORDER BY pos";
+        self.rows(
+            sql,
+            (hex::encode(from.0), positions.start.cast_signed(), positions.end.cast_signed()),
+            |row| row.get(0),
+        )
     }
 
     pub(super) fn open_gap(
@@ -80,18 +64,28 @@ impl Store {
         self.change_gap(from, positions, (State::Pending, state), revisions)
     }
 
-    /// A block may have taken only a part of a gap, and it may be known only after the gap was given up.
-    pub(super) fn discard_gap(
+    /// That its messages were blocked, or stand elsewhere, may be known only after a gap was given up.
+    pub(super) fn explain_gap(
         &self,
         from: &ResidentKey,
         positions: Range<u64>,
+        state: State,
+        revisions: &mut Revisions,
+    ) -> rusqlite::Result<()> {
+        [State::Pending, State::Missing, State::Elsewhere]
+            .into_iter()
+            .try_for_each(|old| self.change_gap(from, positions.clone(), (old, state), revisions))
+    }
+
+    /// What is said of these positions may be true of only a part of a long gap.
+    pub(super) fn cut_out_gap(
+        &self,
+        from: &ResidentKey,
+        positions: &Range<u64>,
         revisions: &mut Revisions,
     ) -> rusqlite::Result<()> {
         self.split_gap(from, positions.start, &[positions.start - 1], revisions)?;
-        self.split_gap(from, positions.end - 1, &[positions.end - 1], revisions)?;
-        [State::Pending, State::Missing, State::Elsewhere, State::Superseded]
-            .into_iter()
-            .try_for_each(|old| self.change_gap(from, positions.clone(), (old, State::Discarded), revisions))
+        self.split_gap(from, positions.end - 1, &[positions.end - 1], revisions)
     }
 
     pub(super) fn change_gap(
@@ -101,6 +95,7 @@ impl Store {
         (old, state): (State, State),
         revisions: &mut Revisions,
     ) -> rusqlite::Result<()> {
+        self.cut_out_gap(from, &positions, revisions)?;
         let sql = "SELECT id FROM message WHERE contact = ? AND pos >= ? AND pos < ? AND state = ?";
         let params =
             (hex::encode(from.0), positions.start.cast_signed(), positions.end.cast_signed(), Spelt(old));
@@ -131,11 +126,13 @@ impl Store {
         after: &[u64],
         revisions: &mut Revisions,
     ) -> rusqlite::Result<()> {
-        let sql = "SELECT id, pos, count FROM message WHERE contact = ? AND pos >= ? ORDER BY pos LIMIT 1";
+        let sql = "SELECT id, pos, count, place IS NOT NULL FROM message WHERE contact = ? AND pos >= ? ORDER BY pos LIMIT 1";
         let pos = pos.cast_signed();
-        let read = |row: &rusqlite::Row<'_>| <(i64, i64, i64)>::try_from(row);
+        let read = |row: &rusqlite::Row<'_>| <(i64, i64, i64, bool)>::try_from(row);
         let line = self.rows(sql, (hex::encode(from.0), pos), read)?.pop();
-        let Some((id, last, count)) = line.filter(|&(_, last, count)| count > 1 && last - count < pos) else {
+        let Some((id, last, count, is_lifted)) =
+            line.filter(|&(_, last, count, _)| count > 1 && last - count < pos)
+        else {
             return Ok(());
         };
         let sql = "INSERT INTO message (id, contact, pos, count, state, overdue, at_ms, written_at_ms, revision)
@@ -145,7 +142,10 @@ impl Store {
         let ends = after.iter().map(|end| end.cast_signed()).chain([last]);
         let parts = ends.map(|end| (end, end - std::mem::replace(&mut before, end)));
         let mut parts = parts.filter(|&(_, count)| count > 0);
-        parts.try_for_each(|(last, count)| self.run(sql, (id, last, count, revisions.take())))
+        parts.try_for_each(|(end, count)| {
+            self.run(sql, (id, end, count, revisions.take()))?;
+            if is_lifted && end < last { self.put_above(from, id - last + end, id) } else { Ok(()) }
+        })
     }
 }
 
@@ -192,21 +192,23 @@ mod tests {
             let body = Body::pack(Class::Normal, pos.to_string().as_bytes());
             Event::Shown { from, pos, body, age: Duration::ZERO }
         };
-        let earlier = |positions| Event::Earlier { from, positions, before: 1 };
+        let above = |positions, pos| Event::Above { from, positions, pos };
         let gap = |positions| Event::Pending { from, positions };
         for events in [
-            vec![Event::Seam { from }, gap(1..21), shown(21)],
-            vec![earlier(22..23), shown(22)],
-            vec![gap(23..53), earlier(23..54), shown(53)],
+            vec![gap(1..21), shown(21)],
+            vec![shown(22), above(22..23, 1)],
+            vec![gap(23..53), above(23..53, 1), shown(53), above(53..54, 1)],
             vec![shown(30), shown(1), shown(54)],
-            // There is no room for so many.
-            vec![gap(55..2055), earlier(55..2056), shown(2055)],
+            vec![gap(55..2055), above(55..2055, 40), shown(2055), above(2055..2056, 40)],
         ] {
             store.commit(Writes::new(), &events)?;
         }
         let lines = store.messages(&from, None, 100)?.into_iter();
         let lines = Vec::from_iter(lines.map(|line| line.text.unwrap_or(format!("{}?", line.count))));
-        assert_eq!(lines, ["22", "7?", "30", "22?", "53", "1", "19?", "21", "54", "2000?", "2055"]);
+        assert_eq!(
+            lines,
+            ["22", "7?", "30", "9?", "2000?", "2055", "1?", "12?", "53", "1", "19?", "21", "54"]
+        );
         Ok(())
     }
 
@@ -233,8 +235,8 @@ mod tests {
     -> Result<(), StorageError> {
         use State::{Elsewhere, Missing};
         let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
-        let [restored, silent, heard] = [1, 2, 3].map(|fill| ResidentKey([fill; 32]));
-        for key in [restored, silent, heard] {
+        let [silent, heard] = [1, 2].map(|fill| ResidentKey([fill; 32]));
+        for key in [silent, heard] {
             let card = Card { key, home: harbor_region::NodeId(0) };
             let contact = Contact { card, name: String::new(), trust: Trust::Accepted, is_walk_up: false };
             store.commit(
@@ -243,13 +245,9 @@ mod tests {
             )?;
         }
         let body = Body::pack(Class::Normal, b"text");
-        let events = [
-            Event::Superseded { from: restored, positions: 1..2 },
-            Event::Returned,
-            Event::Shown { from: heard, pos: 2, body, age: Duration::ZERO },
-        ];
+        let events = [Event::Returned, Event::Shown { from: heard, pos: 2, body, age: Duration::ZERO }];
         store.commit(Writes::new(), &events)?;
-        for (from, state) in [(restored, Missing), (silent, Missing), (heard, Elsewhere)] {
+        for (from, state) in [(silent, Missing), (heard, Elsewhere)] {
             store.commit(Writes::new(), &[Event::Missing { from, positions: 1..2 }])?;
             assert_eq!(store.messages(&from, None, 10)?[0].state, state);
         }

@@ -5,6 +5,7 @@ use harbor_bundle::ResidentKey;
 use harbor_region::NodeId;
 use rusqlite::{Params, Row};
 
+use super::order::PLACE;
 use super::queue::CALLERS;
 use super::{Spelt, Store};
 use crate::api::{Attention, Call, Folded, Label, Message, PAGE_ROWS, Stage, State};
@@ -21,23 +22,24 @@ pub struct Waits {
 }
 
 impl Store {
-    /// The last `count` lines before an id, oldest first.
+    /// The last `count` lines above the one with this id, from the top.
     pub fn messages(
         &self,
         key: &ResidentKey,
         before: Option<i64>,
         count: usize,
     ) -> rusqlite::Result<Vec<Message>> {
-        let clause = "contact = ? AND id < ? AND state != 'vacant' ORDER BY id DESC LIMIT ?";
-        let mut messages =
-            self.messages_where(clause, (hex::encode(key.0), before.unwrap_or(i64::MAX), count as i64))?;
+        let clause =
+            format!("contact = ? AND {PLACE} < ? AND state != 'vacant' ORDER BY {PLACE} DESC LIMIT ?");
+        let before = self.place_of(before.unwrap_or(i64::MAX))?;
+        let mut messages = self.messages_where(&clause, (hex::encode(key.0), before, count as i64))?;
         messages.reverse();
         Ok(messages)
     }
 
     pub fn messages_from(&self, key: &ResidentKey, first: i64) -> rusqlite::Result<Vec<Message>> {
-        let clause = "contact = ? AND id >= ? AND state != 'vacant' ORDER BY id LIMIT ?";
-        self.messages_where(clause, (hex::encode(key.0), first, PAGE_ROWS as i64))
+        let clause = format!("contact = ? AND {PLACE} >= ? AND state != 'vacant' ORDER BY {PLACE} LIMIT ?");
+        self.messages_where(&clause, (hex::encode(key.0), self.place_of(first)?, PAGE_ROWS as i64))
     }
 
     pub fn changes(&self, key: Option<ResidentKey>, after: i64) -> rusqlite::Result<Vec<Message>> {
@@ -101,7 +103,8 @@ impl Store {
                 (SELECT coalesce(given_name, name) FROM contact WHERE key = message.contact), ''),
                 state, at_ms, travelled_s, is_emergency, text, file, refusal, written_at_ms, is_open,
                 handled_at_ms, is_resent, count, is_demoted, is_agreement, call, author,
-                (SELECT home FROM contact WHERE key = message.contact), clock_ahead_ms, overdue, may_be_from_block
+                (SELECT home FROM contact WHERE key = message.contact), clock_ahead_ms, overdue, may_be_from_block,
+                {PLACE} AS shown_place, state = 'restored' AND pos IS NOT NULL AS is_divider
                 FROM message WHERE {clause}"
         );
         self.rows(&sql, params, |row| {
@@ -188,6 +191,8 @@ impl Store {
 fn cleared(id: i64) -> Message {
     Message {
         id,
+        place: String::new(),
+        is_divider: false,
         revision: 0,
         contact: String::new(),
         name: String::new(),
@@ -216,6 +221,8 @@ fn cleared(id: i64) -> Message {
 fn read_message(row: &Row<'_>) -> rusqlite::Result<Message> {
     Ok(Message {
         id: row.get(0)?,
+        place: row.get("shown_place")?,
+        is_divider: row.get("is_divider")?,
         revision: row.get(1)?,
         contact: row.get(2)?,
         name: row.get(3)?,

@@ -6,6 +6,7 @@ use harbor_bundle::ResidentKey;
 use rusqlite::Params;
 
 use super::Store;
+use super::order::PLACE;
 use crate::api::Mark;
 
 /// Nothing is erased that may still change, or that somebody must still deal with. Nor is a desk's log,
@@ -24,9 +25,10 @@ impl Store {
         [first, last]: [i64; 2],
         closes_emergencies: bool,
     ) -> rusqlite::Result<()> {
-        let sql = "UPDATE message INDEXED BY message_unread SET is_unread = 0, is_open = is_open AND NOT ?5
-            WHERE contact = ?1 AND is_unread AND revision <= ?2 AND id <= ?4 AND (id >= ?3 OR NOT is_emergency)";
-        self.amend(sql, (&hex::encode(key.0), revision, first, last, closes_emergencies))
+        let sql = format!("UPDATE message INDEXED BY message_unread SET is_unread = 0, is_open = is_open AND NOT ?5
+            WHERE contact = ?1 AND is_unread AND revision <= ?2 AND {PLACE} <= ?4 AND ({PLACE} >= ?3 OR NOT is_emergency)");
+        let (first, last) = (self.place_of(first)?, self.place_of(last)?);
+        self.amend(&sql, (&hex::encode(key.0), revision, &first, &last, closes_emergencies))
     }
 
     /// For an emergency that no other dispatcher sees.

@@ -9,6 +9,7 @@ mod gaps;
 mod history;
 mod marks;
 mod memos;
+mod order;
 mod overdue;
 mod profile;
 mod queue;

@@ -27,8 +27,9 @@ impl Store {
         lateness: Lateness,
         revisions: &mut Revisions,
     ) -> rusqlite::Result<()> {
+        self.cut_out_gap(from, &positions, revisions)?;
         let sql = "SELECT id FROM message WHERE contact = ? AND pos >= ? AND pos < ?
-            AND state IN ('pending', 'superseded', 'missing')";
+            AND state IN ('pending', 'missing')";
         let params = (hex::encode(from.0), positions.start.cast_signed(), positions.end.cast_signed());
         self.rows(sql, params, |row| row.get::<_, i64>(0))?.into_iter().try_for_each(|id| {
             let sql =

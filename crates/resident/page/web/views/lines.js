@@ -6,7 +6,7 @@ import { PAGE_ROWS } from "../types.js";
 /** @import {Message} from "../types.js" */
 
 export class Lines {
-  /** @type {Message[]} In the order of their ids. */
+  /** @type {Message[]} In the order of their places. */
   messages = [];
   /** They are as of this revision. */
   revision = -1;
@@ -25,13 +25,21 @@ export class Lines {
     return this.messages.some((message) => message.id === id);
   }
 
+  /**
+   * @param {Message} message
+   * @param {number | undefined} id Of a line that is held
+   */
+  isAbove(message, id) {
+    return message.place < (this.messages.find((line) => line.id === id)?.place ?? "");
+  }
+
   /** @param {number?} [around] Without it, the last page */
   async load(around) {
     const [{ contact }, { revision }] = [this, status()];
     let messages = await ask("messages", { contact, before: null });
     let hasLater = false;
     const hasEarlier = messages.length === PAGE_ROWS;
-    if (around && hasEarlier && around < messages[0].id) {
+    if (around && hasEarlier && !messages.some(({ id }) => id === around)) {
       const before = await ask("messages", { contact, before: around });
       messages = [...before, ...(await ask("messages_from", { contact, first: around }))];
       hasLater = true;
@@ -47,19 +55,19 @@ export class Lines {
   }
 
   async loadLater() {
-    const page = await ask("messages_from", { contact: this.contact, first: (this.messages.at(-1)?.id ?? 0) + 1 });
-    this.messages.push(...page);
+    const page = await ask("messages_from", { contact: this.contact, first: this.messages.at(-1)?.id ?? 0 });
+    this.messages.push(...page.filter(({ id }) => !this.has(id)));
     this.hasLater = page.length === PAGE_ROWS;
   }
 
   /** Handling an emergency is no change of revision, so those that are held are read again. */
   async rereadEmergencies() {
-    let reached = 0;
-    for (const { id, is_emergency } of [...this.messages]) {
-      if (!is_emergency || id <= reached) continue;
+    let reached = "";
+    for (const { id, place, is_emergency } of [...this.messages]) {
+      if (!is_emergency || place <= reached) continue;
       const page = await ask("messages_from", { contact: this.contact, first: id });
       page.filter((it) => it.is_emergency && this.has(it.id)).forEach((it) => this.#merge(it));
-      reached = page.at(-1)?.id ?? Infinity;
+      reached = page.at(-1)?.place ?? place;
     }
   }
 
@@ -94,7 +102,7 @@ export class Lines {
 
   /** @param {Message} change */
   #merge(change) {
-    const before = this.messages.findLastIndex(({ id }) => id <= change.id);
+    const before = this.messages.findLastIndex(({ place }) => place <= change.place);
     const isOutside = before < 0 ? this.hasEarlier : before === this.messages.length - 1 && this.hasLater;
     if (this.messages[before]?.id === change.id) this.messages[before] = change;
     else if (!isOutside) this.messages.splice(before + 1, 0, change);

@@ -32,7 +32,7 @@ const PHOTO_REM = 18;
  */
 export function noticeLine(message, count, unfold) {
   const kind = message.overdue ? "pending" : message.state;
-  const isRemark = ["restored", "elsewhere", "superseded", "discarded", "folded"].includes(kind);
+  const isRemark = ["restored", "elsewhere", "discarded", "folded"].includes(kind);
   const item = el(
     "li",
     { className: `notice ${kind}` },
@@ -132,7 +132,10 @@ function failure(message) {
   const limit = refusal?.largest_bytes
     ? ` ${t("Send up to {size}, or wait for a fast link.", { size: size(refusal.largest_bytes) })}`
     : "";
-  const why = refusal ? sentence(refusal.reason) + retry + limit : ownState(message)?.meaning;
+  const doubt = refusal?.may_have_gone
+    ? ` ${t("If this app was put back from a copy, it may have been sent before.")}`
+    : "";
+  const why = refusal ? sentence(refusal.reason) + retry + limit + doubt : ownState(message)?.meaning;
   const again = button(t("Send again"), () => ask("send_again", { message: id }), "inside");
   return el("div", { className: "failure" }, el("p", {}, why), again);
 }

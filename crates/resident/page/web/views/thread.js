@@ -97,7 +97,7 @@ export class Thread {
         announce(ownState(change)?.text ?? notice(change) ?? `${nameOf(conversation)}: ${summary(change)}`);
       }
       const top = this.#inSight()[0];
-      this.#late = changes.findLast(({ state, id }) => state === "received" && id < top) ?? this.#late;
+      this.#late = changes.findLast((it) => it.state === "received" && this.#lines.isAbove(it, top)) ?? this.#late;
       this.#settle();
     });
   }
@@ -240,7 +240,8 @@ export class Thread {
     jump.hidden = !goal && isAtEnd;
     jump.className = call ? "danger" : text ? "primary" : "tool";
     jump.ariaLabel = text || t("Go to the latest message");
-    if (jump.dataset.look !== text + goal?.id) fill(jump, icon(goal && goal.id < ids[0] ? "up" : "down"), text);
+    if (jump.dataset.look !== text + goal?.id)
+      fill(jump, icon(goal && this.#lines.isAbove(goal, ids[0]) ? "up" : "down"), text);
     jump.dataset.look = text + goal?.id;
     jump.onclick = () => {
       // The button is about to go, and would take the focus with it.

@@ -1,6 +1,6 @@
 // Above the list: what keeps the page from getting the resident's attention, and how to mend it.
 
-import { status } from "../backend.js";
+import { ask, status } from "../backend.js";
 import { button, byId, el, fill, icon, tool } from "../dom.js";
 import { language, t } from "../language.js";
 import { memo, setMemo } from "../memos.js";
@@ -12,6 +12,7 @@ import { toast } from "./toast.js";
 const UNSENT_FILES = "unsent files";
 
 let shown = "";
+let isUnopenedSeen = false;
 
 /** @param {string} name Its page was closed before the app had stored it. */
 export function tellOfUnsentFile(name) {
@@ -28,7 +29,9 @@ function unsentFiles() {
 export function showTips() {
   const isMute = Boolean(status().me?.is_desk) && isSilenced();
   const mayNotify = notificationState() === "default" && !memo("declined notifications");
-  const look = `${language} ${isMute} ${mayNotify} ${unsentFiles()}`;
+  isUnopenedSeen &&= status().has_unopened_mail;
+  const hasUnopened = status().has_unopened_mail && !isUnopenedSeen;
+  const look = `${language} ${isMute} ${mayNotify} ${hasUnopened} ${unsentFiles()}`;
   if (look === shown) return;
   shown = look;
   const decline = () => {
@@ -39,6 +42,14 @@ export function showTips() {
     setMemo(UNSENT_FILES, "");
     showTips();
   };
+  const markSeen = () => {
+    isUnopenedSeen = true;
+    showTips();
+    return ask("set_memo", { key: "unopened mail", text: "" });
+  };
+  const unopened = t(
+    "Some mail could not be opened since the restore. Its senders’ apps send it again when they are next open.",
+  );
   const allow = button(t("Turn on notifications"), () => Notification.requestPermission().then(showTips), "plain");
   fill(
     byId("tips"),
@@ -52,6 +63,8 @@ export function showTips() {
       ),
     isMute &&
       el("div", { className: "tip warning" }, icon("bell"), button(t("Turn on the alarm sound"), showTips, "plain")),
+    hasUnopened &&
+      el("div", { className: "tip" }, icon("info"), el("span", {}, unopened), tool("close", t("Close"), markSeen)),
     mayNotify && el("div", { className: "tip" }, icon("bell"), allow, tool("close", t("Not now"), decline)),
   );
 }

@@ -145,7 +145,7 @@ impl<S: Storage> Client<S> {
             self.calls.enrol_at = Some(now + REPEAT_AFTER);
             self.note_told()?;
             let desks = Vec::from_iter(self.desks().iter().map(Mailbox::of));
-            self.enrol_with(desks, Kind::Receipt, (self.first_series != 0).then_some(Errand::Forgot))?;
+            self.enrol_with(desks, Kind::Receipt, self.was_restored().then_some(Errand::Forgot))?;
         }
         Ok(())
     }
@@ -253,7 +253,7 @@ impl<S: Storage> Client<S> {
     fn note_grant(&mut self, registration: &mut Registration, grant: Option<([u8; 32], Grant)>) {
         if grant.is_some()
             && std::mem::replace(&mut registration.grant, grant) != grant
-            && self.first_series != 0
+            && self.was_restored()
         {
             // A restored app may have declined the replies to a call that it had made with this ticket.
             self.tell_node(ToNode::Reconsider);

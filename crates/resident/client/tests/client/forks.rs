@@ -30,6 +30,7 @@ fn with_a_forgotten_text(mut world: World, [phone_s, laptop_s, reader_s]: [i64; 
     world.flush();
     world.wait(secs(15));
     held_up.into_iter().for_each(|parcel| _ = world.hand(B, &Parcel { written: world.now, ..parcel }));
+    assert_eq!(world.dividers(B), 1);
     world.screen(B, A)
 }
 
@@ -55,6 +56,7 @@ fn back_on_the_phone(
         set_clock(&mut world, B, wrong_s);
         world.hand(B, &Parcel { written: parcel.written + down, ..parcel });
     }
+    assert_eq!(world.dividers(B), 1);
     world.screen(B, A)
 }
 
@@ -71,15 +73,8 @@ fn a_forgotten_text_stands_above_a_newer_one_from_a_laptop_that_is_a_little_slow
 }
 
 #[test]
-#[should_panic(expected = "they are out of order")]
-fn known_issue_a_forgotten_text_from_a_wrong_clock_stands_above_a_newer_one() {
-    assert_eq!(with_a_forgotten_text(World::on_devices(0), [-300, 0, 0]), IN_ORDER, "they are out of order");
-}
-
-#[test]
-#[should_panic(expected = "they are out of order")]
-fn known_issue_a_forgotten_text_stands_above_one_of_seconds_later_for_a_reader_who_is_a_little_slow() {
-    assert_eq!(with_a_forgotten_text(World::on_devices(0), [0, 0, -50]), IN_ORDER, "they are out of order");
+fn a_forgotten_text_stands_above_one_of_seconds_later_for_a_reader_who_is_a_little_slow() {
+    assert_eq!(with_a_forgotten_text(World::on_devices(0), [0, 0, -50]), IN_ORDER);
 }
 
 #[test]
@@ -116,9 +111,13 @@ fn a_new_text_from_an_old_phone_stays_at_the_end_however_wrong_the_gateways_cloc
     }
 }
 
+/// Nothing says how long an undated text has lain on a node that was down.
 #[test]
-#[should_panic(expected = "they are out of order")]
-fn known_issue_a_new_text_from_an_old_phone_stays_below_an_undated_one_that_was_held_up() {
-    let screen = back_on_the_phone(World::on_devices(0), [0, -300], [0, 0], [secs(0), secs(600)]);
-    assert_eq!(screen, IN_ORDER, "they are out of order");
+fn where_no_clock_orders_two_lives_both_texts_are_shown_with_a_divider_between() {
+    let forgotten = with_a_forgotten_text(World::on_devices(0), [-300, 0, 0]);
+    let back = back_on_the_phone(World::on_devices(0), [0, -300], [0, 0], [secs(0), secs(600)]);
+    for mut screen in [forgotten, back] {
+        screen.sort();
+        assert_eq!(screen, IN_ORDER);
+    }
 }

@@ -1,4 +1,4 @@
-//! Series, offers and copies, which must not rest on any clock or on how much has come since.
+//! Starts, offers and copies, which must not rest on any clock or on how much has come since.
 
 use std::collections::BTreeSet;
 
@@ -23,7 +23,7 @@ fn two_restores_at_one_reading_of_the_clock_make_two_messages_of_the_same_words(
 }
 
 #[test]
-fn a_series_that_begins_on_a_slow_clock_ends_up_the_latest() {
+fn a_life_that_begins_on_a_slow_clock_has_its_gaps() {
     let mut world = World::on_devices(0);
     let backup = world.backup(A);
     world.wait(secs(3600));
@@ -122,7 +122,7 @@ fn restore_often(world: &mut World, backup: &Phone, times: usize) {
 }
 
 #[test]
-fn a_series_is_kept_while_a_message_of_it_may_be_on_its_way() {
+fn a_ratchet_is_kept_while_a_message_of_it_may_be_on_its_way() {
     let mut world = World::friends();
     let backup = world.backup(A);
     world.send(A, B, "slow");
@@ -138,22 +138,53 @@ fn a_series_is_kept_while_a_message_of_it_may_be_on_its_way() {
 }
 
 #[test]
-fn past_the_most_series_a_new_one_waits_and_its_sender_is_told() {
+fn no_number_of_restores_keeps_a_new_message_waiting() {
     let mut world = World::friends();
-    world.outlook = Outlook::Fast;
     let backup = world.backup(A);
     world.send(A, B, "slow");
     let slow = world.take_one();
     restore_often(&mut world, &backup, 300);
-    let id = world.send(A, B, "one too many");
-    world.calm(3);
-    assert!(world.hand(B, &slow));
-    world.wait(Draft::DEFAULT_LIFETIME);
-    assert_eq!(world.fate(A, id), ["accepted 1", "expired"]);
-    world.wait(secs(48 * 86_400));
-    let id = world.send(A, B, "later");
-    world.calm(3);
-    assert!(world.is_delivered(A, id));
+    let id = world.send(A, B, "one more");
+    world.flush();
+    assert!(world.is_delivered(A, id) && world.hand(B, &slow));
+}
+
+/// Among so many lives, some draw the same mark.
+#[test]
+fn the_same_words_with_the_same_mark_in_two_lives_are_two_messages() {
+    let mut world = World::friends();
+    let (backup, mut headers, lives) = (world.backup(A), BTreeSet::new(), 600);
+    for _ in 0..lives {
+        world.restore(A, backup.clone(), false);
+        // The second leaves out its name, if the first one's receipt has confirmed that.
+        for is_first in [true, false] {
+            let id = world.send(A, B, "ok");
+            headers.extend(is_first.then(|| world.air[0].envelope.sealed.slice(..3)));
+            world.flush();
+            while !world.is_delivered(A, id) {
+                assert!(world.fate(A, id).len() < 2, "it has expired");
+                world.calm(2);
+            }
+        }
+    }
+    assert!(headers.len() < lives);
+    assert_eq!(world.screen(B, A), vec!["ok"; 2 * lives]);
+}
+
+#[test]
+fn a_start_is_named_until_a_receipt_confirms_it_and_states_only_an_unconfirmed_parent() {
+    let mut world = World::friends();
+    world.outlook = BUSY;
+    // Whether the app has just started, and whether the text arrives.
+    let texts = [(false, true), (true, false), (false, false), (true, true), (false, true)];
+    let overheads = texts.map(|(restarts, arrives)| {
+        restarts.then(|| world.restart(A));
+        world.send(A, B, "ok");
+        let overhead = world.air.last().unwrap().overhead("ok");
+        arrives.then(|| world.flush());
+        overhead
+    });
+    assert_eq!(overheads, [20, 23, 23, 25, 20]);
 }
 
 #[test]
@@ -242,8 +273,7 @@ fn a_text_from_before_a_restore_stands_above_those_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "she is told nothing")]
-fn known_issue_a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks() {
+fn a_restored_sender_is_told_of_the_restore_and_nothing_of_a_text_that_her_backup_lacks() {
     let mut world = World::friends();
     let backup = world.backup(A);
     let id = world.send(A, B, "lost");
@@ -251,7 +281,7 @@ fn known_issue_a_restored_sender_is_told_of_a_lost_text_that_her_backup_lacks() 
     world.restore(A, backup, true);
     world.flush();
     world.wait(Draft::DEFAULT_LIFETIME * 2);
-    assert!(!world.fate(A, id).is_empty(), "she is told nothing");
+    assert!(world.was_warned(A) && world.fate(A, id).is_empty());
 }
 
 #[test]

@@ -1,0 +1,355 @@
+//! One direction of a conversation as its recipient has it: what has come, the gaps, and the order of them all.
+//!
+//! A message names its number, its mark and its parent's mark. An app that has gone back in time uses numbers again, so
+//! its messages form a tree, which is shown as a list. Lines never move, and a new one goes in at one place.
+//! The log has no keys, storage or clock.
+
+mod line;
+mod placing;
+mod runs;
+#[cfg(test)]
+mod tests;
+mod when;
+
+use std::ops::{Range, RangeInclusive};
+
+use serde::{Deserialize, Serialize};
+
+pub use line::{Come, Line, Owed, What};
+pub use when::{Moment, When};
+
+use crate::Lateness;
+use crate::expiry::Expiry;
+use crate::wire::{Cancelled, Mark, Name};
+use placing::Spot;
+
+/// Far more than one resident writes to another in a lifetime. Of a longer gap, only the end is shown.
+const LONGEST_GAP: u32 = 65_536;
+/// So many of the latest lines stay apart, with their dates.
+const APART: usize = 32;
+/// Up to this many lines, so does the first message of each start, as that is where a fork can be.
+const STARTS_APART: usize = 256;
+/// Past this the oldest is forgotten, and a new gap waits while the oldest one is pending.
+const MOST_LINES: usize = 16_384;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Log {
+    /// From the top of the screen.
+    lines: Vec<Line>,
+    /// Positions are given out as lines become known, so they equal the numbers until there is a restore.
+    last_pos: u64,
+}
+
+/// An authentic message.
+#[derive(Clone, Copy)]
+pub struct Entry {
+    pub number: u32,
+    pub mark: Mark,
+    pub name: Option<Name>,
+    pub come: Come,
+    /// Its fingerprint is known.
+    pub is_copy: bool,
+    /// No gap is shown for the numbers up to this.
+    pub settled: u32,
+    /// Of the messages before it.
+    pub expiry: Option<Expiry>,
+}
+
+/// What an arrival changes on the screen.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    Shown(u64),
+    Gap(Range<u64>),
+    Divider(u64),
+    /// The line that was just added stands directly above this position, and not at the end.
+    Above(Range<u64>, u64),
+    /// The messages of this gap are elsewhere on the screen.
+    Vacant(Range<u64>),
+}
+
+impl Log {
+    pub fn of(lines: Vec<Line>, last_pos: u64) -> Self {
+        Self { lines, last_pos }
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.last_pos == 0
+    }
+
+    /// The highest number that has come.
+    pub fn top(&self) -> u32 {
+        self.lines.iter().map(|line| line.last).max().unwrap_or(0)
+    }
+
+    /// Whether a message with this number and mark may have come. Only its fingerprint can prove it.
+    pub fn has(&self, number: u32, mark: Mark) -> bool {
+        self.index_of(number, mark).is_some()
+    }
+
+    fn index_of(&self, number: u32, mark: Mark) -> Option<usize> {
+        let come = || self.lines.iter().enumerate().rev().filter(|(_, line)| line.come().is_some());
+        let sure = come().find(|(_, line)| line.mark_at(number) == Some(mark));
+        sure.or_else(|| come().find(|(_, line)| line.may_hold(number, Some(mark)))).map(|(index, _)| index)
+    }
+
+    /// Whether some message has come with each of these numbers.
+    pub fn has_all(&self, numbers: Range<u64>) -> bool {
+        let overlaps = |gap: &Line| u64::from(gap.first) < numbers.end && numbers.start <= gap.last.into();
+        numbers.end <= u64::from(self.top()) + 1 && !self.gaps().any(overlaps)
+    }
+
+    /// Whether a message has come from a life that was restored at this number.
+    pub fn knows_restore(&self, at: u32) -> bool {
+        self.lines.iter().any(|line| line.restored_at() == Some(at))
+    }
+
+    pub fn has_room_for(&self, number: u32) -> bool {
+        let touches =
+            |line: &Line| line.come().is_some() && (line.first - 1..=line.last + 1).contains(&number);
+        self.lines.len() + 2 < MOST_LINES
+            || !self.gaps().find(|gap| gap.pos.is_some()).is_some_and(Line::is_pending)
+            || self.lines.iter().any(touches)
+    }
+
+    fn gaps(&self) -> impl Iterator<Item = &Line> {
+        self.lines.iter().filter(|line| line.is_gap())
+    }
+
+    pub fn insert(&mut self, entry: &Entry) -> Vec<Change> {
+        let (&Entry { number, mark, .. }, mut changes) = (entry, Vec::new());
+        if let Some(index) = self.index_of(number, mark).filter(|_| entry.is_copy) {
+            self.lines[index].note_copy(&entry.come);
+            return changes;
+        }
+        let name = entry.name.or_else(|| self.name_at(mark.minus(number)));
+        let line = Line { name, ..Line::new(number..=number, Some(mark), What::Come(entry.come)) };
+        let top = self.top();
+        let mut spot = self.spot_for(&line, entry.is_copy);
+        if matches!(spot, Spot::Before(_)) && self.cut_gaps_around(number - 1) {
+            // It may stand between the part of a gap that has its ancestors and the part that is of another life.
+            spot = self.spot_for(&line, entry.is_copy);
+        }
+        match spot {
+            Spot::In(index) => self.fill(index, line, entry, &mut changes),
+            Spot::Before(index) => {
+                let index = index + self.await_parent(index, line, top, entry, &mut changes);
+                self.add(index, line, !entry.is_copy, &mut changes);
+            }
+        }
+        self.close_idle_gaps(&mut changes);
+        // It may have taken a place that was held for another's parent, or have a parent that the line above is not.
+        for index in (0..self.lines.len()).rev() {
+            let line = self.lines[index];
+            if line.come().is_some() && (number..=number + 1).contains(&line.first) {
+                self.await_parent(index, line, top, entry, &mut changes);
+            }
+        }
+        self.note_even_gaps();
+        self.divide(&mut changes);
+        self.fold();
+        changes
+    }
+
+    /// A bare message has the name that was confirmed for its offset.
+    fn name_at(&self, offset: Mark) -> Option<Name> {
+        if offset == Mark::default() {
+            return Some(Name::default());
+        }
+        let mut names =
+            self.lines.iter().filter(|line| line.offset() == Some(offset)).filter_map(|line| line.name);
+        names.next().filter(|&first| names.all(|name| name == first))
+    }
+
+    fn add(&mut self, index: usize, mut line: Line, is_shown: bool, changes: &mut Vec<Change>) {
+        line.pos = is_shown.then_some(self.last_pos + 1);
+        if let Some(positions) = line.positions() {
+            self.last_pos = positions.end - 1;
+            changes.push(match line.what {
+                What::Come(_) => Change::Shown(positions.start),
+                What::Gap(_) => Change::Gap(positions.clone()),
+                What::Divider => Change::Divider(positions.start),
+            });
+            let below = self.lines[index..].iter().find_map(|line| line.pos);
+            changes.extend(below.map(|pos| Change::Above(positions, pos)));
+        }
+        self.lines.insert(index, line);
+    }
+
+    /// Makes a line of its own of the part of a gap that has these numbers, and returns its index.
+    fn cut(&mut self, mut index: usize, numbers: RangeInclusive<u32>) -> usize {
+        if let Some(upper) = self.lines[index].split_above(*numbers.start()) {
+            self.lines.insert(index, upper);
+            index += 1;
+        }
+        if let Some(upper) = self.lines[index].split_above(numbers.end().saturating_add(1)) {
+            self.lines.insert(index, upper);
+        }
+        index
+    }
+
+    /// False if that changes nothing.
+    fn cut_gaps_around(&mut self, number: u32) -> bool {
+        let count = self.lines.len();
+        for index in (0..count).rev() {
+            if self.lines[index].is_gap() && self.lines[index].may_hold(number, None) {
+                self.cut(index, number..=number);
+            }
+        }
+        self.lines.len() > count
+    }
+
+    fn fill(&mut self, gap: usize, line: Line, entry: &Entry, changes: &mut Vec<Change>) {
+        let index = self.cut(gap, line.first..=line.last);
+        let is_rest =
+            |it: &&mut Line| it.is_gap() && it.last + 1 == line.first && (index > gap || it.mark.is_none());
+        if let Some(upper) = self.lines[..index].last_mut().filter(is_rest) {
+            (upper.mark, upper.name) = (entry.come.parent, line.name_of_parent());
+            upper.narrow(entry.expiry);
+        }
+        match self.lines.remove(index).pos {
+            Some(pos) if !entry.is_copy => {
+                self.lines.insert(index, Line { pos: Some(pos), ..line });
+                changes.push(Change::Shown(pos));
+            }
+            pos => {
+                changes.extend(pos.map(|pos| Change::Vacant(pos..pos + 1)));
+                self.add(index, line, !entry.is_copy, changes);
+            }
+        }
+    }
+
+    /// Opens a gap at this index, unless some line may be the child's parent. Returns how many lines that adds.
+    fn await_parent(
+        &mut self,
+        index: usize,
+        child: Line,
+        top: u32,
+        entry: &Entry,
+        changes: &mut Vec<Change>,
+    ) -> usize {
+        let last = child.first - 1;
+        if last == 0 || self.lines.iter().any(|line| line.may_hold(last, child.parent())) {
+            return 0;
+        }
+        let first = self.first_lacking_before(&child).unwrap_or(last).min(top + 1).clamp(1, last);
+        let gap = Line::new(first..=last, child.parent(), What::Gap(entry.expiry));
+        let mut gap = Line { name: child.name_of_parent(), ..gap };
+        let unawaited = entry.settled.max(last.saturating_sub(LONGEST_GAP));
+        let parts = Vec::from_iter(gap.split_above(unawaited.saturating_add(1)).into_iter().chain([gap]));
+        for (index, &part) in (index..).zip(&parts) {
+            let is_shown = part.last > unawaited;
+            self.add(
+                index,
+                Line { what: What::Gap(entry.expiry.filter(|_| is_shown)), ..part },
+                is_shown,
+                changes,
+            );
+        }
+        parts.len()
+    }
+
+    /// Removes each gap that no longer leads to a message which lacks its parent. Only a fork leaves such a one.
+    fn close_idle_gaps(&mut self, changes: &mut Vec<Change>) {
+        if self.lines.is_sorted_by(|above, below| above.last < below.first) || self.gaps().next().is_none() {
+            return;
+        }
+        let is_orphan = |index: usize, line: &Line| {
+            let is_parent = |it: &Line| it.come().is_some() && it.may_hold(line.first - 1, line.parent());
+            let mut nearest_first = self.lines[..index].iter().rev().chain(&self.lines[index..]);
+            line.come().is_some() && !nearest_first.any(is_parent)
+        };
+        let orphans = self.lines.iter().enumerate().filter(|&(index, line)| is_orphan(index, line));
+        let lacking = Vec::from_iter(orphans.map(|(_, line)| (line.first - 1, line.parent())));
+        for index in (0..self.lines.len()).rev() {
+            let gap = self.lines[index];
+            let goes_on =
+                self.lines.get(index + 1).is_some_and(|next| next.is_gap() && next.first == gap.last + 1);
+            if gap.is_gap() && !goes_on && !lacking.iter().any(|&(number, mark)| gap.may_hold(number, mark)) {
+                changes.extend(self.lines.remove(index).positions().map(Change::Vacant));
+            }
+        }
+    }
+
+    /// Where one start runs through a gap, all of its marks are known, and no other message can take a place in it.
+    fn note_even_gaps(&mut self) {
+        for index in 1..self.lines.len() {
+            let (above, gap) = (&self.lines[index - 1], &self.lines[index]);
+            let is_spanned = gap.is_gap() && gap.name.is_some() && above.runs_on_into(gap);
+            self.lines[index].is_even |= is_spanned;
+        }
+    }
+
+    /// Wherever the numbers go back, two lives of the sender's app meet.
+    fn divide(&mut self, changes: &mut Vec<Change>) {
+        for index in (1..self.lines.len()).rev() {
+            let (above, below) = (&self.lines[index - 1], &self.lines[index]);
+            // Version 4 also began its numbers again when only the recipient was restored.
+            let is_former =
+                |index| self.lines[index..].iter().find_map(Line::come).is_some_and(|it| it.is_former);
+            if below.first <= above.last
+                && !(above.is_divider() || below.is_divider())
+                && !(is_former(index - 1) && is_former(index))
+            {
+                self.add(index, Line::new(below.first..=below.first, None, What::Divider), true, changes);
+            }
+        }
+    }
+
+    /// Keeps the log short, as each message rewrites it.
+    fn fold(&mut self) {
+        let latest = self.lines.split_off(self.lines.len().saturating_sub(APART));
+        let mut excess = self.lines.len().saturating_sub(STARTS_APART);
+        self.lines.dedup_by(|below, above| {
+            let is_folded = (excess > 0 || above.runs_on_into(below)) && above.absorb(below);
+            excess = excess.saturating_sub(is_folded.into());
+            is_folded
+        });
+        self.lines.extend(latest);
+        if self.lines.len() > MOST_LINES {
+            let last = self.lines.drain(..=self.lines.len() - MOST_LINES).map(|line| line.last).max();
+            self.lines.insert(0, Line::new(1..=last.unwrap_or(1), None, What::Gap(None)));
+        }
+    }
+
+    /// The gaps of these messages expire by this time. `by` is the number and mark of the one that says so.
+    pub fn cancel(&mut self, Cancelled { first, last, mark }: Cancelled, by: (u32, Mark), expiry: Expiry) {
+        for index in (0..self.index_of(by.0, by.1).unwrap_or(0)).rev() {
+            let gap = &self.lines[index];
+            let is_among = gap.is_gap() && gap.first.max(first) <= gap.last.min(last);
+            if is_among && gap.mark_at(last).is_none_or(|held| held == mark) {
+                let index = self.cut(index, first..=last);
+                self.lines[index].narrow(Some(expiry));
+            }
+        }
+    }
+
+    /// The positions of the gaps that these messages may stand in. The mark is the last one's.
+    pub fn gaps_among(&self, numbers: RangeInclusive<u32>, mark: Mark) -> impl Iterator<Item = Range<u64>> {
+        self.gaps().filter_map(move |gap| {
+            let (first, last) = (gap.first.max(*numbers.start()), gap.last.min(*numbers.end()));
+            let pos = gap
+                .pos
+                .filter(|_| first <= last && gap.may_hold(last, Some(mark.minus(numbers.end() - last))))?;
+            Some(pos + u64::from(first - gap.first)..pos + u64::from(last - gap.first) + 1)
+        })
+    }
+
+    pub fn has_open_gaps(&self) -> bool {
+        self.expiries().next().is_some()
+    }
+
+    pub fn expiries(&self) -> impl Iterator<Item = Expiry> {
+        self.lines.iter().filter_map(Line::expiry)
+    }
+
+    /// Returns the gaps whose lateness has changed, with the old and the new.
+    pub fn relabel(&mut self, judge: impl Fn(&Expiry) -> Lateness) -> Vec<(Range<u64>, [Lateness; 2])> {
+        let relabel = |gap: &mut Line| {
+            let old = gap.expiry()?;
+            let new = judge(&old);
+            gap.what = What::Gap((new != Lateness::Ended).then(|| old.with_told(new)));
+            Some((gap.positions().filter(|_| new != old.told)?, [old.told, new]))
+        };
+        self.lines.iter_mut().filter_map(relabel).collect()
+    }
+}

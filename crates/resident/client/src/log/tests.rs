@@ -1,0 +1,284 @@
+//! Plays every short story of one sender that has a restore in it, and gives a log every order of every subset of
+//! what was sent.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use harbor_bundle::Instant;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+use crate::clock::Readings;
+use crate::expiry::TimeLeft;
+use crate::state::{Naming, Start};
+use crate::wire::Stamp;
+
+/// Write and send, write and wait, send the oldest draft, have it refused, restart, back up, restore unawares, and go
+/// back to the device that was left.
+const STEPS: &str = "TWFXSBRO";
+const MOST_STEPS: usize = 7;
+const MOST_ARRIVALS: usize = 5;
+
+/// A text is the step at which it was written.
+type Text = usize;
+
+#[derive(Clone, Default)]
+struct App {
+    start: Option<Start>,
+    /// With their dates, in steps.
+    drafts: VecDeque<(Naming, Text, i64)>,
+    sent: Vec<(Mark, Text)>,
+    clock_error: i64,
+}
+
+#[derive(Clone, PartialEq)]
+struct Sent {
+    number: u32,
+    stamp: Stamp,
+    text: Text,
+    date: i64,
+    ancestors: Vec<Text>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Dates {
+    None,
+    Right,
+    /// Each restore puts the clock back, and its gateway's with it.
+    Wrong,
+}
+
+/// `None` if a step is impossible. With `confirms`, each message has its receipt at once.
+fn play(story: &str, seed: u64, dates: Dates, confirms: bool) -> Option<Vec<Sent>> {
+    let (mut rng, mut all) = (ChaCha8Rng::seed_from_u64(seed), Vec::new());
+    let (mut app, mut backup, mut left) = (App::default(), None, None);
+    for (now, step) in story.chars().enumerate() {
+        if "TW".contains(step) {
+            let naming =
+                app.start.get_or_insert_with(|| Start::new(rng.random())).name_draft(app.sent.len() as u32);
+            app.drafts.push_back((naming, now, now as i64 + app.clock_error));
+        }
+        for _ in 0..if step == 'T' { app.drafts.len() } else { usize::from(step == 'F') } {
+            let ((naming, text, date), number) = (app.drafts.pop_front()?, app.sent.len() as u32 + 1);
+            let stamp = naming.stamp(number, app.sent.last().map(|&(mark, _)| mark), true);
+            let sent = Sent {
+                number,
+                stamp,
+                text,
+                date,
+                ancestors: app.sent.iter().map(|&(_, text)| text).collect(),
+            };
+            all.extend((!all.contains(&sent)).then_some(sent));
+            app.sent.push((stamp.mark, text));
+            app.start.iter_mut().filter(|_| confirms).for_each(|start| start.confirm(naming, number));
+        }
+        match step {
+            'X' => _ = app.drafts.pop_front()?,
+            'S' => app.start = None,
+            'B' => backup = Some(app.clone()),
+            'R' => {
+                let clock_error = app.clock_error - if dates == Dates::Wrong { 100 } else { 0 };
+                left = Some(std::mem::replace(&mut app, App { start: None, clock_error, ..backup.clone()? }));
+            }
+            'O' => std::mem::swap(&mut app, left.as_mut()?),
+            _ => {}
+        }
+    }
+    Some(all)
+}
+
+fn stories() -> Vec<String> {
+    let sent = |story: &String| play(story, 0, Dates::None, false).map(|sent| sent.len());
+    let (mut all, mut longest) = (Vec::new(), vec![String::new()]);
+    for _ in 0..MOST_STEPS {
+        longest = longest
+            .iter()
+            .flat_map(|story| STEPS.chars().map(move |step| format!("{story}{step}")))
+            .collect();
+        let is_idle = |story: &String| {
+            story == "S" || ["SS", "BB", "RS", "SR", "OO"].iter().any(|it| story.ends_with(it))
+        };
+        longest.retain(|story| !is_idle(story) && sent(story).is_some());
+        let is_whole = |story: &&String| story.contains('R') && story.ends_with(['T', 'F']);
+        all.extend(
+            longest.iter().filter(is_whole).filter(|story| matches!(sent(story), Some(2..=6))).cloned(),
+        );
+    }
+    all
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Row {
+    Text(Text),
+    Gap,
+    Divider,
+}
+
+/// A log, and a screen that is made from its changes alone.
+#[derive(Clone, Default)]
+struct Reader {
+    log: Log,
+    screen: Vec<(u64, Row)>,
+    fingerprints: Vec<crate::wire::Fingerprint>,
+    arrivals: Vec<usize>,
+}
+
+impl Reader {
+    fn receive(&mut self, sent: &Sent, dates: Dates) {
+        let &Sent { number, stamp, text, date, .. } = sent;
+        let fingerprint = stamp.fingerprint(number, &text.to_le_bytes());
+        let at = Instant::ZERO + Duration::from_secs((10_000 + 10 * date).cast_unsigned());
+        let moment = (dates != Dates::None).then(|| Moment::before(at, at, Duration::ZERO));
+        let written = When { likely: moment.unwrap_or_default(), is_dated: moment.is_some(), exact: moment };
+        let entry = Entry {
+            number,
+            mark: stamp.mark,
+            name: stamp.name(),
+            come: Come { parent: stamp.parent(), written, digest: fingerprint[0], ..Come::default() },
+            is_copy: self.fingerprints.contains(&fingerprint),
+            settled: 0,
+            expiry: Some(Expiry::new(&Readings::true_at(at), TimeLeft::exactly(Duration::from_secs(3600)))),
+        };
+        self.fingerprints.push(fingerprint);
+        for change in self.log.insert(&entry) {
+            let row_at = |screen: &[(u64, Row)], pos| screen.iter().position(|&(it, _)| it == pos);
+            match change {
+                Change::Shown(pos) => match row_at(&self.screen, pos) {
+                    Some(row) => {
+                        assert_eq!(std::mem::replace(&mut self.screen[row].1, Row::Text(text)), Row::Gap)
+                    }
+                    None => self.screen.push((pos, Row::Text(text))),
+                },
+                Change::Gap(positions) => self.screen.extend(positions.map(|pos| (pos, Row::Gap))),
+                Change::Divider(pos) => self.screen.push((pos, Row::Divider)),
+                Change::Above(positions, below) => {
+                    let row = row_at(&self.screen, below).unwrap();
+                    self.screen[row..].rotate_right(positions.count());
+                }
+                Change::Vacant(positions) => {
+                    assert!(
+                        self.screen
+                            .extract_if(.., |(pos, _)| positions.contains(pos))
+                            .all(|(_, it)| it == Row::Gap)
+                    );
+                }
+            }
+        }
+    }
+
+    fn faults(&self, all: &[Sent], dates: Dates) -> Vec<&'static str> {
+        let got = Vec::from_iter(self.arrivals.iter().map(|&index| &all[index]));
+        let text_of = |&(_, row): &(u64, Row)| if let Row::Text(text) = row { Some(text) } else { None };
+        let shown = Vec::from_iter(self.screen.iter().filter_map(text_of));
+        let has = |row| self.screen.iter().any(|&(_, it)| it == row);
+        let row_of = |text: &Text| shown.iter().position(|it| it == text);
+        let texts = BTreeSet::from_iter(got.iter().map(|sent| sent.text));
+        let lacks_any = got.iter().flat_map(|sent| &sent.ancestors).any(|text| !texts.contains(text));
+        let has_fork = all.iter().any(|a| all.iter().any(|b| a.number == b.number && a.text != b.text));
+        let (has_all, is_sorted) = (got.len() == all.len(), shown.is_sorted());
+        let had_come = |text: &Text, before: usize| got[..before].iter().any(|sent| sent.text == *text);
+        let is_uncrossed = (0..).zip(&got).all(|(at, sent)| sent.ancestors.iter().all(|it| had_come(it, at)));
+        let faults = [
+            (
+                "not shown exactly once",
+                shown.len() != texts.len() || texts.iter().any(|it| row_of(it).is_none()),
+            ),
+            (
+                "above its ancestor",
+                got.iter().any(|sent| sent.ancestors.iter().any(|it| row_of(it) > row_of(&sent.text))),
+            ),
+            ("out of order in silence", !is_sorted && !has(Row::Divider) && !has(Row::Gap)),
+            (
+                "out of order though all came in order",
+                !is_sorted
+                    && has_all
+                    && self.arrivals.is_sorted()
+                    && dates != Dates::Wrong
+                    && got.is_sorted_by_key(|sent| sent.text),
+            ),
+            (
+                "out of order though dated, and no life's texts crossed",
+                !is_sorted && is_uncrossed && dates == Dates::Right,
+            ),
+            ("no gap for an ancestor", lacks_any && !has(Row::Gap)),
+            ("a gap though all have come", has_all && has(Row::Gap)),
+            ("a divider with no fork", has(Row::Divider) && !has_fork),
+        ];
+        faults.into_iter().filter(|&(_, is_so)| is_so).map(|(fault, _)| fault).collect()
+    }
+
+    fn try_every_order(&self, all: &[Sent], dates: Dates, judge: &mut impl FnMut(&Self)) {
+        for index in
+            (0..all.len()).filter(|it| !self.arrivals.contains(it) && self.arrivals.len() < MOST_ARRIVALS)
+        {
+            let mut next = self.clone();
+            next.arrivals.push(index);
+            next.receive(&all[index], dates);
+            judge(&next);
+            next.try_every_order(all, dates, judge);
+        }
+    }
+}
+
+#[test]
+fn in_every_short_story_each_text_is_shown_once_and_below_its_ancestors() {
+    let (stories, mut cases, mut faults) = (stories(), 0, BTreeMap::new());
+    assert_eq!(stories.len(), 5051);
+    for (dates, confirms) in
+        [Dates::None, Dates::Right, Dates::Wrong].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        for (seed, story) in (0..).zip(&stories) {
+            let all = play(story, seed, dates, confirms).unwrap();
+            Reader::default().try_every_order(&all, dates, &mut |reader| {
+                cases += 1;
+                for fault in reader.faults(&all, dates) {
+                    let got =
+                        Vec::from_iter(reader.arrivals.iter().map(|&it| (all[it].number, all[it].text)));
+                    let example = || (0, format!("{story}: {got:?} gives {:?}", reader.screen));
+                    faults.entry(format!("{fault}, with dates {dates:?}")).or_insert_with(example).0 += 1;
+                }
+            });
+        }
+    }
+    assert!(faults.is_empty(), "in {cases} cases: {faults:#?}");
+}
+
+/// Long enough for lines to be folded. Every message comes in the end, some of them much later.
+fn read_a_long_story(seed: u64, steps: &[u8], dates: Dates) -> (Reader, Vec<Sent>) {
+    let (mut rng, mut story) = (ChaCha8Rng::seed_from_u64(seed), "B".to_owned());
+    for _ in 0..rng.random_range(20..900) {
+        let step = char::from(steps[rng.random_range(0..steps.len())]);
+        story.extend("FX".contains(step).then_some('W').into_iter().chain([step]));
+    }
+    let (mut reader, all) = (Reader::default(), play(&story, seed, dates, seed.is_multiple_of(2)).unwrap());
+    reader.arrivals = Vec::from_iter(0..all.len());
+    reader.arrivals.sort_by_cached_key(|&index| index + (500.0 * rng.random::<f64>().powi(8)) as usize);
+    for index in reader.arrivals.clone() {
+        let error = if dates == Dates::Wrong { rng.random_range(0..100_000) } else { 0 };
+        reader.receive(&Sent { date: all[index].date.abs() + error, ..all[index].clone() }, dates);
+    }
+    (reader, all)
+}
+
+#[test]
+fn with_no_restore_each_position_is_its_number_whatever_the_dates_say() {
+    for seed in 0..200 {
+        let (reader, all) = read_a_long_story(seed, b"TTWFXSS", Dates::Wrong);
+        assert_eq!(
+            reader.screen,
+            Vec::from_iter(all.iter().map(|sent| (sent.number.into(), Row::Text(sent.text))))
+        );
+    }
+}
+
+#[test]
+fn after_many_restores_each_text_is_shown_once_and_no_gap_is_left() {
+    for (seed, dates) in (0..300).zip([Dates::None, Dates::Right, Dates::Wrong].into_iter().cycle()) {
+        let (reader, all) = read_a_long_story(seed, b"TTTTTTTTTTWFXSSBR", dates);
+        let mut faults = reader.faults(&all, dates);
+        // A guess between two lives whose links have yet to come may be wrong, and the divider says so.
+        faults.retain(|&fault| fault != "above its ancestor");
+        assert_eq!(faults, [""; 0], "seed {seed}");
+    }
+}

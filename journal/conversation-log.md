@@ -1,0 +1,63 @@
+# Naming a message apart from its envelope
+
+## The problem
+
+Up to 0.4.0 a message was known by its envelope. A restore at either end changed the keys, so it began a new series and renumbered all that was unsettled. Series, places, seams, salts and a line for locked mail existed to undo that, and 14 known issues were in them or beside them.
+A model that wrote none of the product sketched marks, numbers and parents, and tried four rules of order in a Python model. It found that links find a fork but can't order it, and that a function of the set received is worse than insertion, as it forgets the order of arrival. We built its rule, and ported that model as the test of the real log.
+
+## Nothing is discarded on 15 bits
+
+In the sketch, the same words with the same mark in two lives were shown once, one time in 32,768.
+
+| option | bytes by radio | verdict |
+| --- | --- | --- |
+| A salt on every message | 7 always | Dearer than 0.4.0 |
+| The name only in the tag's input | 0 | A restored recipient has lost the name, and could open nothing |
+| The gateway vouches that a start is no copy | 0 | The other life may be across a partition |
+| A name until a receipt confirms it | 3, then 0 | Built |
+
+Two things were missing from that. Whether a draft is named has to be stored with it, or its two lives give it two fingerprints. And two confirmed starts can still meet at one offset, so the recipient refuses to confirm the second, by inverting the receipt's digest. That costs no byte.
+A discard now takes the same words and 37 equal random bits. A test plays 600 lives that all write "ok", among which some marks do collide.
+
+Two lives still share a key one time in 65,536 where they use one number under one ratchet. That envelope stays with the node, and needs its sender. Each further bit would cost the recipient 38 bytes for every message.
+
+The fingerprint covers the body, so a thief with a device can test a guess at an erased text. Without the body, an app that resumed from a snapshot of its memory would have other words discarded under the same mark. We chose the exposure over the loss.
+
+## What failed in the order
+
+The test has 868,812 cases. Each row is what it found before the next change.
+
+| rule | above an ancestor, with right dates | with wrong ones |
+| --- | --- | --- |
+| A gap is one block, and dates may override lower numbers and refuse a gap | 32 | 2,544 |
+| A gap is cut at the new line's parent | 0 | 2,512 |
+| Dates override a lower number only if it is of a told restore | 0 | 992 |
+| Dates refuse a gap only after a told restore | 0 | 0 |
+
+We had hoped that right dates would give the true order whenever all messages came. They don't: a line that has taken a place in another life's gap can't move. They do if no life's own messages cross, and the test asserts that.
+Closing a gap when its last message turned up elsewhere left phantom gaps in 1 of 500 random stories. Now a gap goes when it leads to no message that lacks its parent.
+
+The sketch kept marks of different starts 16 apart, so that nearness would be proof. Names make that needless. It also stated each start's first parent, which we leave out by radio once that parent is confirmed.
+
+## Receipts
+
+We first meant to settle forks in the handshake, by trimming runs. But a recipient that has linked two lives wrongly would then need a handshake for every receipt. So a message that is sealed again gets a receipt of its own, and its run begins anew there.
+Its envelope is an introduction under the lasting key, which any life can open, so none needs a third.
+
+A fault seed showed an older loss. A text under an alias's key never opened at a recipient who had forgotten the alias unawares, and its answer said that all was well. An offer now says that its oldest message is aliased.
+
+## Three restores
+
+[The first try](bugs/third_restore_steps_back.md) failed because a note that outbid another kept that one's time. It now has the later of the two times. A signed note of a higher era that is dated before ours, and is no take-over, is tested before it is believed.
+
+## Cost
+
+`storm` on `grid`, seed 301, with `--modem sx1262` in the simulator, one run each:
+
+| | session bytes a message | airtime, s | emergency p99, s | the simulator's memory, MB |
+| --- | --- | --- | --- | --- |
+| 0.4.0, apps never restarted | 1.06 | 14,129 | 2.99 | 989 |
+| The log, apps never restarted | 3.06 | 14,246 | 2.85 | 1,147 |
+| The log, apps restarted once | 5.23 | 14,502 | 2.97 | 1,216 |
+
+A restarted app of 0.4.0 paid 4 or 5 bytes on every message, and 7 to 9 more on a draft that had waited. In a storm most starts are unconfirmed, so the gain for real apps there is small. The memory is the 700 bytes of keys that each message leaves with its recipient. `three-days` was not measured.
