@@ -24,6 +24,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [app](app.md): One process for the page and the scripts
 - [app-safeguards](app-safeguards.md): Acting only on what was seen, and working on a full device
 - [app-link](app-link.md): Authenticating the link to a node, and letting emergencies pass
+- [calls-in-apps](calls-in-apps.md): A dispatcher's app as a table of calls
 - [desk](desk.md): A dispatcher's queue
 - [phones](phones.md): Running the same engine in a browser
 - [visitors](visitors.md): Calling for help at a gateway of another region or version

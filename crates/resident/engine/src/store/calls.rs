@@ -9,9 +9,13 @@ use harbor_client::{
 use harbor_region::NodeId;
 
 use super::events::Place as Line;
+use super::order::PLACE;
 use super::{Revisions, Spelt, Store};
 use crate::api::{Call, Label, Mark, Place, Stage, State};
 use crate::{party, places};
+
+/// Two words of one moment may be dated this far apart.
+const ROUNDING_MS: i64 = 2;
 
 impl Store {
     pub(super) fn record_call(&self, event: &CallEvent, revisions: &mut Revisions) -> rusqlite::Result<()> {
@@ -30,7 +34,8 @@ impl Store {
                 let id = self.put_own_call(&CallDraft { name, ..draft.clone() }, revisions)?;
                 let sql =
                     "UPDATE message SET at_ms = at_ms - ?2, written_at_ms = written_at_ms - ?2 WHERE id = ?1";
-                self.run(sql, (id, ms_of(*age)))
+                self.run(sql, (id, ms_of(*age)))?;
+                self.put_by_date(&party::DISPATCH, id)
             }
             CallEvent::Sealed { .. } => Ok(()),
             &CallEvent::Progress { id, state, desk } => self.advance_call(id, state, desk, revisions),
@@ -188,6 +193,7 @@ impl Store {
         self.fill(id, &shown.words, Some(shown.age))?;
         let sql = "UPDATE message SET call_id = ?, written_at_ms = at_ms - ? WHERE id = ?";
         self.run(sql, (shown.call.0.cast_signed(), ms_of(shown.age), id))?;
+        self.put_by_date(&caller, id)?;
         let (gateway, gateway_position) = self.gateway(shown.gateway).unzip();
         let call = Call {
             stage: Stage::Shown,
@@ -200,6 +206,16 @@ impl Store {
             ..Call::default()
         };
         self.edit_call(id, |blank| *blank = call)
+    }
+
+    /// Words may come in any order, so each new one goes above the first that was written after it.
+    fn put_by_date(&self, contact: &ResidentKey, id: i64) -> rusqlite::Result<()> {
+        let sql = format!(
+            "SELECT id FROM message WHERE contact = ?1 AND call IS NOT NULL AND at_ms - clock_ahead_ms <= ?3
+            AND written_at_ms - clock_ahead_ms > (SELECT written_at_ms + ?4 FROM message WHERE id = ?2) ORDER BY {PLACE} LIMIT 1"
+        );
+        let later = self.value(&sql, (hex::encode(contact.0), id, self.now_ms.get(), ROUNDING_MS))?;
+        later.map_or(Ok(()), |later| self.put_above(contact, id, later))
     }
 
     /// A mark is no change of the message's revision, or a script that pages someone for each would page twice.

@@ -280,3 +280,23 @@ fn a_restored_dispatcher_and_her_caller_get_back_every_reply_in_order() {
     assert_eq!(county.replies(ana), ["stay", "leave", "run"]);
     assert_eq!(county.own_lines(ana)[2].author.as_deref(), Some("Dev"));
 }
+
+#[test]
+fn a_restored_callers_calls_stand_in_the_order_of_writing_whichever_comes_back_first() {
+    let (mut county, [maria, _, ana]) = crate::handovers::two_desks();
+    let backup = county.back_up(ana);
+    for (words, mark) in [("tree", Mark::Closed), ("fire", Mark::Taken)] {
+        county.call(ana, words);
+        county.mark(maria, words, mark);
+    }
+    county.restore(ana, backup);
+    county.stop(maria);
+    county.start(ana);
+    county.run_s(5);
+    county.apps[ana].misses_next = true;
+    for (who, lines) in [(maria, &["fire"][..]), (ana, &["tree", "fire"])] {
+        county.start(who);
+        county.run_s(2);
+        assert_eq!(Vec::from_iter(county.own_lines(ana).into_iter().filter_map(|line| line.text)), lines);
+    }
+}

@@ -108,11 +108,13 @@ impl Night {
                 let Some(any) = words.iter().find(|words| county.shown(who, words).is_some()) else {
                     continue;
                 };
-                let mut hers =
+                let hers =
                     Vec::from_iter(county.thread(who, any).into_iter().filter(|it| words.contains(it)));
-                hers.sort();
-                assert_eq!(&hers, words, "{} has all of it, once", county.apps[who].name);
-                standings.push(Vec::from_iter(words.iter().map(|words| county.standing(who, words))));
+                assert_eq!(&hers, words, "{} has all of it, once and in order", county.apps[who].name);
+                // No plan names a revoked dispatcher for one who hears of her close later.
+                let holder = |(stage, by)| (stage, (stage != Stage::Closed).then_some(by));
+                standings
+                    .push(Vec::from_iter(words.iter().map(|words| county.standing(who, words).map(holder))));
             }
             assert!(standings.iter().all(|it| *it == standings[0]), "{words:?}: {standings:?}");
             for words in words {
@@ -126,7 +128,7 @@ impl Night {
 
 #[test]
 fn every_dispatcher_who_has_any_of_a_call_has_every_word_and_the_same_marks() {
-    for seed in seeds(&[]) {
+    for seed in seeds(&[283]) {
         let mut night = Night::new(seed);
         (0..STEPS).for_each(|number| night.step(number));
         night.check();

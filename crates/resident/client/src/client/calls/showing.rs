@@ -163,7 +163,11 @@ impl<S: Storage> Client<S> {
 
     /// Unix time as colleagues can agree on it, though one's own clock be wrong.
     fn reckoned(&self, now: Instant) -> Instant {
-        self.true_time(now).unwrap_or_else(|| self.gateways_wall(now))
+        // What the last gateway's clock read misses any time that the app has been closed since.
+        match self.link.is_attached() {
+            true => self.true_time(now).unwrap_or_else(|| self.gateways_wall(now)),
+            false => self.wall(now),
+        }
     }
 
     pub(super) fn reckoned_s(&self, now: Instant) -> u32 {
