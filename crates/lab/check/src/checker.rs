@@ -21,6 +21,8 @@ pub struct Options {
     pub full_stores: bool,
     /// These residents' apps aren't told of their restores, so they can't know which positions their waiting drafts have had.
     pub untold: Vec<ResidentId>,
+    /// These residents' devices have their clocks put back, so nothing may show a restored app how old its backup is.
+    pub put_back: Vec<ResidentId>,
     pub limits: Vec<Limit>,
 }
 
@@ -139,6 +141,7 @@ impl<'a> Checker<'a> {
     fn rules_for(&self, entry: &Entry) -> SenderRules {
         let restored = self.ledger.restored.get(&entry.from).map(|&(_, last)| last);
         SenderRules {
+            is_put_back: self.options.put_back.contains(&entry.from),
             stores_fill: self.options.full_stores,
             is_untold: self.options.untold.contains(&entry.from),
             restored,

@@ -18,6 +18,7 @@ pub(crate) enum Answer {
 }
 
 pub(crate) struct SenderRules {
+    pub is_put_back: bool,
     pub stores_fill: bool,
     pub is_untold: bool,
     /// When the sender's app was last restored from a backup.
@@ -55,7 +56,8 @@ impl SenderRules {
         report(entry, breaches, findings);
         entry.pos = pos.or(entry.pos);
         let memory = &mut entry.memory;
-        (memory.pos, memory.may_withhold) = (pos.or(memory.pos), false);
+        (memory.pos, memory.may_withhold) =
+            (pos.or(memory.pos), memory.may_withhold && matches!(answer, Answer::Overdue(_)));
         memory.is_settled |= !matches!(answer, Answer::Accepted { .. } | Answer::Overdue(_));
         match answer {
             Answer::Accepted { .. } => (memory.is_accepted, entry.accepted) = (true, entry.accepted.min(at)),
@@ -77,7 +79,8 @@ impl SenderRules {
 
     /// Applies the rules that need the whole history, once `shown` is known.
     pub fn conclude(&self, entry: &Entry, ended: Micros, findings: &mut Findings) {
-        let (outcome, due) = (entry.delivered.min(entry.expired), entry.expiry + REPORT_WITHIN);
+        let unseen = self.restored.filter(|_| self.is_put_back).map_or(0, |at| at.saturating_sub(entry.sent));
+        let (outcome, due) = (entry.delivered.min(entry.expired), entry.expiry + unseen + REPORT_WITHIN);
         // A restored app must say again how a message ended, unless the message is not in the backup.
         let is_owed_again = |restored: Micros| {
             entry.forgotten.min(entry.overdue) == NEVER

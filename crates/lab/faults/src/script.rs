@@ -136,6 +136,6 @@ impl Script {
             let (node, bundle) = (scenario.region.node(node).name.clone(), u32::from_be_bytes(bundle));
             return Err(Failure::NoCustodian { at, node, bundle });
         }
-        judge(&scenario, &outcome, &departed, &audit.into_trail(&dead), options.devices.untold)
+        judge(&scenario, &outcome, &departed, &audit.into_trail(&dead), options.devices)
     }
 }

@@ -75,7 +75,7 @@ pub(crate) fn judge(
     outcome: &Outcome,
     departed: &[ResidentId],
     trail: &Trail,
-    untold: Vec<ResidentId>,
+    harbor_sim::Devices { clock_steps, untold, .. }: harbor_sim::Devices,
 ) -> Result<Pass, Failure> {
     let prospects = Prospects::read(scenario)?;
     let abandoned = crate::calls::abandoned(scenario, &outcome.history, departed, trail)?;
@@ -83,7 +83,8 @@ pub(crate) fn judge(
     let nodes = &scenario.region.nodes;
     let full_stores =
         prospects.fills_disks || nodes.iter().any(|node| node.storage_bytes < AMPLE_STORE_BYTES);
-    let options = harbor_check::Options { full_stores, untold, limits: Vec::new() };
+    let put_back = clock_steps.iter().filter(|step| step.shift_s < 0).map(|step| step.resident).collect();
+    let options = harbor_check::Options { full_stores, untold, put_back, limits: Vec::new() };
     let report = harbor_check::check(scenario, history, &outcome.summary, options)?;
     let is_excused = |fault| fault == Fault::NothingAnswered && prospects.has_no_sender(departed);
     if let Some((fault, breach)) = report.broken.iter().find(|(fault, _)| !is_excused(**fault)) {

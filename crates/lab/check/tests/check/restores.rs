@@ -188,3 +188,22 @@ fn a_gap_excuses_the_order_only_of_two_lives() {
     play(150.0).with(212.0, shown(2, 2)).breaks(Fault::OutOfOrder);
     play(165.0).breaks(Fault::OutOfOrder);
 }
+
+#[test]
+fn overdue_is_a_report_in_time_unless_it_is_taken_back() {
+    let overdue = |is_so| What::Overdue { id: MessageId::Number(5), is_so };
+    with_draft().with(240.0, overdue(true)).holds();
+    with_draft().with(200.0, overdue(true)).with(200.0, withheld(5)).holds();
+    with_draft().with(210.0, overdue(true)).with(220.0, overdue(false)).breaks(Fault::SilentlyDropped);
+}
+
+#[test]
+fn a_restored_app_whose_clock_was_put_back_has_a_lifetime_from_the_restore() {
+    let play = |put_back, at_s| Play {
+        options: Options { put_back, ..Options::default() },
+        ..with_draft().with(at_s, expired(5))
+    };
+    play(vec![ANA], 350.0).holds();
+    play(vec![ANA], 370.0).breaks(Fault::SilentlyDropped);
+    play(vec![BEN], 350.0).breaks(Fault::SilentlyDropped);
+}

@@ -87,7 +87,12 @@ pub fn play_with(
 ) -> (Outcome, Report) {
     let (seed, outcome) = (options.seed, harbor_sim::play(scenario, options, tap).expect("a whole run"));
     let limits = limits.iter().map(|limit| limit.parse().expect("a limit")).collect();
-    let options = harbor_check::Options { full_stores, untold: options.devices.untold.clone(), limits };
+    let options = harbor_check::Options {
+        full_stores,
+        untold: options.devices.untold.clone(),
+        limits,
+        ..Default::default()
+    };
     let report =
         harbor_check::check(scenario, &outcome.history, &outcome.summary, options).expect("a sound timeline");
     assert!(report.holds(), "seed {seed}:\n{report}");

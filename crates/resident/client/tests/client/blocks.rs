@@ -388,3 +388,25 @@ fn a_sender_whose_clock_was_put_right_unseen_loses_no_text() {
     world.flush();
     assert_eq!(shown(&world), ["(after)"]);
 }
+
+/// In the sample, B has an unconfirmed text. Two of A's were written halfway through a block of 20 minutes, and the first
+/// came at once. B's app was closed for the rest of it, and lifted it with no gateway.
+#[test]
+fn a_block_and_a_text_that_version_4_recorded_go_on() {
+    type Sample = (Vec<(u64, Option<Vec<u8>>)>, [harbor_bundle::Envelope; 2]);
+    let (records, envelopes): Sample =
+        postcard::from_bytes(include_bytes!("block_of_version_4.bin")).unwrap();
+    let (mut world, mut phone) = (World::on_devices(0), Phone::default());
+    phone.commit(records.into_iter().collect(), &[]).unwrap();
+    let written = world.now + secs(600);
+    world.wait(secs(1260));
+    world.restore(B, phone, false);
+    for envelope in envelopes {
+        world.hand(B, &Parcel { envelope, written, seen_at: None, again: false, sender: None });
+    }
+    assert_eq!(shown(&world), ["(late)"]);
+    for (wait, kept) in [(Draft::DEFAULT_LIFETIME - secs(1300), 1), (secs(60), 0)] {
+        world.wait(wait);
+        assert_eq!(world.kept.len(), kept);
+    }
+}
