@@ -20,7 +20,6 @@ impl Store {
     }
 
     /// Those whose keys begin so.
-    #[cfg(feature = "cap")]
     pub fn memos_from(&self, prefix: &str) -> rusqlite::Result<Vec<(String, String)>> {
         let sql = "SELECT key, text FROM memo WHERE key >= ?1 AND key < ?1 || char(0x10FFFF)";
         self.rows(sql, [prefix], |row| Ok((row.get(0)?, row.get(1)?)))
