@@ -54,6 +54,10 @@ impl Alerts {
         changes.extend(revoked.iter().map(|(alert, _)| Change::Forget(alert.id)));
     }
 
+    pub fn lists(&self, alerter: &ResidentKey) -> bool {
+        self.keys.contains_key(alerter)
+    }
+
     pub fn open(&self, bytes: Bytes) -> Result<Signed, Rejection> {
         Signed::open(bytes, self.keys.keys().copied()).map_err(|_| Rejection::Forged)
     }

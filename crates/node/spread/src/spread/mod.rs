@@ -181,26 +181,25 @@ impl Spread {
         self.pass_on(now, taken, None)
     }
 
-    /// An alert from its signer's app. Returns how long the app must wait if its key is over its allowance.
+    /// An alert from its signer's app, or a revision from any alerter's. Returns how long the app must wait if the
+    /// alert's key is over its allowance.
     pub fn issue(
         &mut self,
         now: Instant,
-        signer: &ResidentKey,
+        sender: &ResidentKey,
         alert: Bytes,
         age: Duration,
     ) -> Result<Option<Duration>, Rejection> {
-        let signed = self
-            .shelf
-            .alerts
-            .open(alert)
-            .ok()
-            .filter(|it| it.thread.key == *signer)
-            .ok_or(Rejection::Forged)?;
+        let signed = self.shelf.alerts.open(alert)?;
+        let (signer, is_revision) = (signed.thread.key, signed.issued_s > signed.thread.begun_s);
+        if signer != *sender && !(is_revision && self.shelf.alerts.lists(sender)) {
+            return Err(Rejection::Forged);
+        }
         if !self.shelf.alerts.admits(&signed) {
             let is_known = self.shelf.alerts.has_thread_of(&signed);
             return Err(if is_known { Rejection::Stale } else { Rejection::CrowdedOut });
         }
-        let wait = self.shelf.alerts.wait(now, signer, age);
+        let wait = self.shelf.alerts.wait(now, &signer, age);
         if !wait.is_zero() {
             return Ok(Some(wait));
         }

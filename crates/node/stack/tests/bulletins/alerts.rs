@@ -103,6 +103,15 @@ fn only_an_alerters_own_app_can_issue_its_alerts() {
 }
 
 #[test]
+fn only_an_alerter_can_bring_a_colleagues_revision() {
+    let (mut net, update) = (Net::new(&chain(3)), alert(0, [1060, 60], Some("Stay indoors")));
+    issue(&mut net, 2, &update);
+    assert_holds(&mut net, 2, &[]);
+    issue(&mut net, 1, &update);
+    assert_holds(&mut net, 1, &[&update]);
+}
+
+#[test]
 fn a_stolen_key_gets_little_air_delays_no_other_key_and_can_be_revoked() {
     let (mut region, mut rng) = (chain(3), ChaCha8Rng::seed_from_u64(1));
     let mut net = Net::new(&region);

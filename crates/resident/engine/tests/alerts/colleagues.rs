@@ -1,5 +1,7 @@
 //! Any listed alerter updates or cancels any alert.
 
+use std::collections::BTreeSet;
+
 use super::cap_incidents::{COAST, NORTH, SOUTH, issue};
 use super::*;
 
@@ -123,6 +125,10 @@ fn an_update_puts_no_cancelled_alert_back_in_force() {
 #[test]
 fn two_alerts_that_began_in_one_second_stay_apart() {
     let mut apps = office();
+    let mut plan = apps[1].plan.clone();
+    plan.region.alerters.reverse();
+    plan.serial += 1;
+    apps[1].take(&plan);
     assert!(issue(&mut apps[0], ("Alert", 1), 0, &[("Leave", COAST)]));
     let thread = write(&mut apps[1], None, "Boil water").unwrap();
     spread(&mut apps);
@@ -149,5 +155,49 @@ fn a_file_acts_on_an_alert_that_comes_after_it_was_opened() {
         assert_eq!(apps[2].news(), [news], "{kind} {blocks:?}");
         let current = apps[0].engine.status().alerts.iter().filter(|it| it.state == AlertState::Current);
         assert_eq!(Vec::from_iter(current.map(|it| &*it.wordings[0].text)), in_force);
+    }
+}
+
+fn warnings(app: &App) -> BTreeSet<&str> {
+    let here = app.engine.status().alerts.iter().filter(|it| it.is_here && it.state == AlertState::Current);
+    here.map(|alert| alert.wordings[0].text.lines().next().unwrap()).collect()
+}
+
+/// As when each has a script on the office's feed.
+#[test]
+fn alerters_who_open_a_file_at_once_leave_only_its_words_in_force() {
+    for turns in 0..81 {
+        let mut apps = office();
+        let files = [
+            ("Alert", &[("Leave", COAST)][..], Some("Leave")),
+            ("Update", &[("Go inland", NORTH), ("Go uphill", SOUTH)], Some("Go uphill")),
+            ("Update", &[("Keep away", COAST)], Some("Keep away")),
+            ("Cancel", &[], None),
+        ];
+        for (number, (kind, blocks, words)) in (1..).zip(files) {
+            let openers = [&[0][..], &[1], &[0, 1]][turns / 3_usize.pow(number - 1) % 3];
+            let is_issued =
+                openers.iter().all(|&who| issue(&mut apps[who], (kind, number), number - 1, blocks));
+            spread(&mut apps);
+            assert_eq!((is_issued, warnings(&apps[2])), (true, BTreeSet::from_iter(words)), "{turns}");
+        }
+    }
+}
+
+#[test]
+fn a_node_that_has_lost_its_disk_is_given_what_a_colleague_has_made_of_an_alert() {
+    for words in [None, Some("Stay")] {
+        let mut apps = office();
+        let thread = write(&mut apps[0], None, "Leave").unwrap();
+        spread(&mut apps[..2]);
+        match words {
+            None => apps[1].ask(Command::CancelAlert { thread }).unwrap(),
+            Some(words) => _ = write(&mut apps[1], Some(thread), words).unwrap(),
+        }
+        spread(&mut apps[..2]);
+        let [maria, _, ana] = &mut apps;
+        maria.attach(WALL);
+        hear(ana, &maria.issued());
+        assert_eq!(warnings(ana), BTreeSet::from_iter(words));
     }
 }

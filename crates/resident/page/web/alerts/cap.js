@@ -66,7 +66,9 @@ function askTime(times, answer) {
     late,
   });
   const time = el("input", { type: "datetime-local", required: true });
-  const fields = [el("p", {}, why), field(t("The true date and time"), time)];
+  // A device whose clock is in doubt may be set to another zone than the alerter's watch.
+  const { timeZone } = new Intl.DateTimeFormat().resolvedOptions();
+  const fields = [el("p", {}, why), field(`${t("The true date and time")} (${timeZone})`, time)];
   return form(fields, t("Continue"), () => answer(new Date(time.value).getTime()));
 }
 

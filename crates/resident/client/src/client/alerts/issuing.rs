@@ -131,7 +131,8 @@ impl<S: Storage> Client<S> {
                 .iter()
                 .any(|(it, _)| it.thread.begun_s == at_s || (it.thread.key, it.issued_s) == (key, at_s))
         };
-        while issued_s < u32::MAX && is_taken(issued_s) {
+        let is_free = |at_s| !is_taken(at_s) && (begun_s.is_some() || self.may_begin_at(at_s));
+        while issued_s < u32::MAX && !is_free(issued_s) {
             issued_s += 1;
         }
         // This app may have forgotten a version that lasts longer, and its clock can't prove that any has ended.
@@ -195,18 +196,19 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    /// The node may have lost its disk, or be on an island that has never had them.
+    /// The node may have lost its disk, or be on an island that has never had them. Where a colleague has replaced this
+    /// app's version, theirs goes instead, as the old one alone would sound again.
     pub(in crate::client) fn offer_alerts(&mut self, now: Instant) {
         self.alerts.retry_at = None;
-        let offer = |(signed, note): &(Signed, Note)| {
+        let offer = |(own, _): &(Signed, Note)| {
+            let (signed, note) = self.head(own.line)?;
             let by_date = self.true_time(now).map_or(Duration::ZERO, |time| time - unix(signed.issued_s));
             let age = (now - note.heard).max(by_date);
-            let is_due = signed.thread.key == self.card().key
-                && self.is_alerter()
-                && (age < seconds(signed.kept_s) || note.is_unsaved);
+            let is_due = self.is_alerter() && (age < seconds(signed.kept_s) || note.is_unsaved);
             is_due.then(|| BulletinRequest::Issue { alert: signed.bytes().clone(), age })
         };
-        for request in Vec::from_iter(self.alerts.ledger.iter().filter_map(offer)) {
+        let own = self.alerts.ledger.iter().filter(|(signed, _)| signed.thread.key == self.card().key);
+        for request in Vec::from_iter(own.filter_map(offer)) {
             self.tell_node(ToNode::Bulletin(request));
         }
     }

@@ -23,7 +23,14 @@ impl<S: Storage> Client<S> {
         versions.max_by_key(|(signed, _)| self.is_listed(signed))
     }
 
-    /// The line that this app means by a number. Of two that began in one second, that is the one that it has signed in.
+    /// A line's number is the second in which it began, so the plan's alerters take the seconds in turn.
+    pub(super) fn may_begin_at(&self, at_s: u32) -> bool {
+        let turn = (at_s as usize).checked_rem(self.alerts.keys().count());
+        turn.is_none_or(|turn| self.alerts.keys().nth(turn) == Some(self.card().key))
+    }
+
+    /// The line that this app means by a number. Alerters with different plans may have begun two in one second, and
+    /// it is then the one that it has signed in.
     pub fn line_begun_at(&self, begun_s: u32) -> Option<Line> {
         let all = || self.alerts.ledger.iter().map(|(it, _)| it).filter(|it| it.line.begun_s == begun_s);
         let only = all().next().filter(|first| all().all(|it| it.line == first.line));
