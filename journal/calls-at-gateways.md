@@ -34,6 +34,8 @@ In the first build the dead gateway's mirror took over 103 calls that their disp
 
 I also dropped a first copy that waited at a dark desk once another desk had shown it. That caught only 4 to 27 copies in a run, and a dispatcher who came back no longer saw who had taken the call that had waited for her. It was taken out again.
 
+[The figures in the manual](../docs/performance.md#calls) are from whole scenarios with the fresh seeds 7101 to 7106, played once each. That build's lab did not yet restart its apps before a story.
+
 ## Scarce radios
 
 The first build passed the storm, and was far worse than 0.4.0 in the fault trials whose radios have 1% duty. In trial 31000321, eight calls cost 240 KB of notes on the air in 11 hours, where 0.4.0 spent 50 KB on all emergencies.
