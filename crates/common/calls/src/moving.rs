@@ -18,8 +18,8 @@ const NOTE_TIME: Duration = Duration::from_secs(10);
 /// What a gateway sees of one desk's dispatchers, but for those who have put the call back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Staffing {
-    /// No app here has shown calls since then.
-    Dark { since: Duration },
+    /// No app here has shown calls since then, and one last saw a person then.
+    Dark { since: Duration, attended: Duration },
     /// An app here shows calls, and last saw a person then.
     Running { attended: Duration },
     /// A call has gone on for want of a person, and nobody has been back.
@@ -37,13 +37,14 @@ impl Call {
             Staffing::Running { attended } => since.max(attended) + DESKS_TIME,
             Staffing::Deserted => since,
             Staffing::Dark { .. } if plan.region.desks.iter().any(has_put_back) => since,
-            Staffing::Dark { since: left } => {
+            Staffing::Dark { since: left, attended } => {
                 let stay = match (is_shown, self.is_unmarked()) {
                     (false, _) => Duration::ZERO,
                     (true, true) => DESKS_TIME,
                     (true, false) => NOTE_TIME,
                 };
-                (since + stay).max(left + APPS_TIME)
+                // An app that keeps coming and going is no more a person than one that stays.
+                (since + stay).max(left.min(since.max(attended) + DESKS_TIME) + APPS_TIME)
             }
         }
     }

@@ -290,7 +290,9 @@ impl<D: Disk> Node<D> {
     }
 
     pub fn stuck_emergency(&mut self, now: Instant) -> Option<Stuck> {
-        self.transit.stuck(context!(self, now))
+        let both = [self.transit.stuck(context!(self, now)), self.apps.stuck_call(context!(self, now))];
+        let count = both.iter().flatten().map(|stuck| stuck.count).sum();
+        both.into_iter().flatten().max_by_key(|stuck| stuck.age_s).map(|oldest| Stuck { count, ..oldest })
     }
 
     /// Whether a path of unmetered links to the node is up.

@@ -12,9 +12,6 @@ use super::Transit;
 use crate::context::Context;
 use crate::custody::{Entry, Place, Role, Stage};
 
-/// Nearly all emergencies cross the whole region in less, on any modem.
-const LATE: Duration = Duration::from_secs(30);
-
 /// The oldest of the emergencies that are late and have yet to leave.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stuck {
@@ -28,6 +25,9 @@ pub struct Stuck {
 }
 
 impl Stuck {
+    /// Nearly all emergencies cross the whole region in less, on any modem.
+    pub(crate) const LATE: Duration = Duration::from_secs(30);
+
     /// The words that follow "because", for a [`Hindrance`]'s number.
     pub fn explain(number: u8) -> &'static str {
         let words = [
@@ -48,7 +48,7 @@ impl Transit {
         }
         let second = cx.custody.clock.second(cx.now);
         let is_late = |entry: &Entry| {
-            entry.is_first_emergency() && entry.role != Role::Note && entry.age(second) >= LATE
+            entry.is_first_emergency() && entry.role != Role::Note && entry.age(second) >= Stuck::LATE
         };
         let keys = (0..cx.custody.index.end() as u32).map(Key);
         let (late, mut count) = (

@@ -1,6 +1,6 @@
 //! How a dispatcher's app stands with its gateway.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harbor_bundle::{Instant, Kind};
 use harbor_calls::Name;
@@ -18,6 +18,8 @@ pub struct Syncing {
     pub doubted: BTreeMap<Name, Doubted>,
     /// Calls that lack their first word, each with the time at which all desks are asked for it.
     pub headless: BTreeMap<Name, Instant>,
+    /// The calls whose callers have been asked for the rest.
+    pub asked_for: BTreeSet<Name>,
 }
 
 pub struct Doubted {

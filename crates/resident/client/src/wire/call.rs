@@ -136,6 +136,8 @@ pub enum ToCaller {
         reply: Reply,
         after: Vec<[u8; 4]>,
     },
+    /// This dispatcher has this word, and may lack others of its call.
+    ShownAlone,
 }
 
 /// What dispatchers keep with a call besides its marks.

@@ -567,6 +567,24 @@ fn a_reply_that_comes_with_its_call_to_a_colleague_is_shown_after_it() {
     assert!(matches!(order[..], [CallEvent::Shown(_), CallEvent::Replied { .. }]), "{order:?}");
 }
 
+#[test]
+fn a_desk_that_gets_a_word_which_was_taken_under_version_4_has_the_others_from_their_caller() {
+    let mut world = county(Outlook::Fast);
+    for draft in [draft(1, "help"), CallDraft { follows: Some(MessageId(1)), ..draft(2, "12 Elm St") }] {
+        let call = press(&mut world, draft);
+        world.hand(DAY, &call);
+        world.flush();
+    }
+    let (name, mut call) = world.desks.calls.pop_first().unwrap();
+    call.words.retain(|word, _| *word == name);
+    call.replies.insert(b"\xe0\x04her letter to herself"[..].into());
+    call.shown_at = [world.plan.as_ref().unwrap().region.desks.last().unwrap().home].into();
+    world.desks.calls.insert(name, call);
+    world.sync_desks();
+    world.flush();
+    assert_eq!(shown(&world, FAR).len(), 2);
+}
+
 /// Leaves a dispatcher's records as 0.3.0 would have: the call under the start of its tag, with no copy.
 fn as_shown_by_version_3(world: &mut World, who: usize, call: &Parcel) -> CallId {
     type Word = ([u8; 8], Option<(CallId, (Mailbox, Vec<u8>))>);

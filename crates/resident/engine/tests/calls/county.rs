@@ -241,6 +241,12 @@ impl County {
         running.into_iter().for_each(|who| self.start(who));
     }
 
+    /// How many emergencies can't leave a node, and where the oldest is bound.
+    pub fn stuck_at(&mut self, node: usize) -> Option<(u64, String)> {
+        let stuck = self.nodes[node].stack.as_mut().unwrap().stuck_emergency(self.now)?;
+        Some((stuck.count, stuck.target))
+    }
+
     pub fn copy_disk(&mut self, node: usize) -> MemoryDisk {
         self.nodes[node].stack.as_mut().unwrap().disk_mut().clone()
     }

@@ -11,6 +11,7 @@ mod restores;
 mod shifts;
 mod standby;
 mod storms;
+mod stranded;
 mod upgrades;
 mod whole;
 mod words;

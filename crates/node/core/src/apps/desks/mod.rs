@@ -2,13 +2,14 @@
 //!
 //! The `table` has this node's copies, and takes in what `earlier` releases stored. `staff` keeps dispatchers' apps in step
 //! with it, and `peers` the other gateways and the mirror. `moving` finds a person for each call that needs one, and
-//! `callers` has a call shown again if all its copies are lost.
+//! `callers` has a call shown again if all its copies are lost. `stuck` tells the operator of one that can't go on.
 
 mod callers;
 mod earlier;
 mod moving;
 mod peers;
 mod staff;
+mod stuck;
 mod table;
 
 use std::collections::BTreeSet;

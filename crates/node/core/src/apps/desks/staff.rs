@@ -94,8 +94,11 @@ impl Staff {
             Some(_) if self.deserted.contains(&desk) => Staffing::Deserted,
             Some(attended) => Staffing::Running { attended: attended - Instant::ZERO },
             None => {
-                let left = able.iter().filter_map(|who| self.left.get(who).copied());
-                Staffing::Dark { since: left.fold(self.started, Instant::max) - Instant::ZERO }
+                let [since, attended] = [&self.left, &self.attended].map(|times| {
+                    let theirs = able.iter().filter_map(|who| times.get(who).copied());
+                    theirs.fold(self.started, Instant::max) - Instant::ZERO
+                });
+                Staffing::Dark { since, attended }
             }
         }
     }

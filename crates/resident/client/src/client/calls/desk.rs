@@ -295,7 +295,7 @@ impl<S: Storage> Client<S> {
         self.send_letter(now, envelope, &about.secret, label)
     }
 
-    fn seal_to_caller(
+    pub(super) fn seal_to_caller(
         &mut self,
         call: CallId,
         (to, secret): (Mailbox, &Secret),

@@ -7,6 +7,8 @@
 
 mod caller;
 mod desk;
+#[cfg(test)]
+mod earlier_desk;
 mod enrolment;
 mod letters;
 mod marking;

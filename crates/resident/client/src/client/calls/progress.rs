@@ -197,6 +197,28 @@ impl<S: Storage> Client<S> {
         }
     }
 
+    /// Sends a desk the other words of this one's call, until each is answered.
+    fn send_rest(&mut self, now: Instant, word: CallId, desk: Mailbox) {
+        let first_of = |call: &OwnCall| call.draft.follows.unwrap_or(call.draft.id);
+        let Some(first) = self.calls.own.values().find(|it| it.is_known_as(word)).map(first_of) else {
+            return;
+        };
+        let is_rest = |call: &OwnCall| {
+            first_of(call) == first
+                && call.state.is_some()
+                && call.unanswered().is_none()
+                && !call.is_known_as(word)
+        };
+        self.edit_calls(is_rest, |client, call| {
+            call.sealed.iter_mut().for_each(|sealed| sealed.envelope.to = desk);
+            call.pursuit.is_asking = true;
+            if !client.wants_sealing(call) {
+                client.submit_call(now, call);
+            }
+        });
+        self.ask_desk_for_calls();
+    }
+
     fn open_from_desk(&self, arrived: Arrived<'_>) -> Result<Option<FromDesk>, Error> {
         let open = |secret: &Secret, context| {
             Key::derive(secret, TO_CALLER).open_loose(arrived.header, context, arrived.sealed)
@@ -271,6 +293,7 @@ impl<S: Storage> Client<S> {
         }
         match word {
             ToCaller::Shown => {}
+            ToCaller::ShownAlone => listed.into_iter().for_each(|desk| self.send_rest(now, id, desk)),
             ToCaller::ShownUnnamed => self.enrol_with(listed, Kind::UrgentReceipt, None)?,
             ToCaller::ShownAndGranted(grant) => {
                 sealing.into_iter().try_for_each(|(_, call_key)| self.take_grant(call_key, grant))?

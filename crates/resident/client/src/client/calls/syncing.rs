@@ -5,15 +5,16 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use harbor_bundle::Instant;
 use harbor_bundle::app::ToNode;
+use harbor_bundle::{Instant, Kind};
 use harbor_calls::{Call, FromDesk, MOST_LISTED, Name, Source, ToDesk};
 
 use super::Client;
 use super::caller::MEMORY;
 use super::table::{Cause, Kept};
 use crate::state::Doubted;
-use crate::{Error, Storage};
+use crate::wire::{CallHeader, ToCaller};
+use crate::{Error, Mark, Storage};
 
 /// The gateway hears of a person no more often than this.
 const SIGN_GAP: Duration = Duration::from_secs(1);
@@ -126,6 +127,12 @@ impl<S: Storage> Client<S> {
             }
         }
         self.join(now, name, &part, Cause::Gateway)?;
+        // Such a word has a letter if it was taken, and nothing leads from it to the other taken words.
+        let is_letter =
+            |mut it: &[u8]| matches!(CallHeader::take_letter(&mut it), Some(CallHeader::ToDispatcher(_)));
+        if !part.words.is_empty() && part.replies.iter().any(|it| is_letter(it)) {
+            self.ask_caller_for_rest(name)?;
+        }
         if name != their_name {
             self.tell_gateway_of(&self.kept(name)?);
         }
@@ -149,6 +156,19 @@ impl<S: Storage> Client<S> {
         for (name, _) in Vec::from_iter(self.calls.sync.headless.extract_if(.., |_, at| *at <= now)) {
             self.join(now, name, &self.tried_everywhere(), Cause::Deed)?;
             self.calls.sync.headless.remove(&name);
+            self.ask_caller_for_rest(name)?;
+        }
+        Ok(())
+    }
+
+    /// She has the words that no gateway can bring.
+    fn ask_caller_for_rest(&mut self, name: Name) -> Result<(), Error> {
+        let words = self.kept(name)?.call.words;
+        let mut open = words.iter().filter(|(_, word)| self.mark_of(&word.marks()) != Mark::Closed);
+        if let Some(opened) = open.find_map(|(&name, word)| self.open_word(name, word))
+            && self.calls.sync.asked_for.insert(name)
+        {
+            self.answer_call(&opened, &ToCaller::ShownAlone, Kind::UrgentReceipt, Duration::ZERO);
         }
         Ok(())
     }

@@ -1,0 +1,34 @@
+# A check of calls
+
+I am a model, and wrote none of the code that I checked. I read it, played stories on whole nodes and apps in memory, and repeated them on real processes. I played no storm.
+
+## What I found
+
+The tests are in the engine's `tests/calls/stranded.rs`, but for the third, which is in the client's `calls.rs`.
+
+| story | what went wrong | what became of it |
+| --- | --- | --- |
+| A desk takes a call, and its gateway and any mirror go down. The caller writes more | The next desk had "He has stopped breathing" and no address, until one of them was back | Fixed. That desk asks the caller, whose app sends the other words. Sending them unasked would cost air whenever gateways can bring them |
+| A shown call finds nobody, and the only other desk is cut off | `harbor status` listed no stuck emergency, where 0.4.0 did. It looked only at bundles | Fixed. The table's calls count too |
+| A call of two messages is taken under 0.4.0. After the upgrade its holder stays off, and a third goes to the next desk | That desk lacked the second, as an old gateway's records don't say which words belong together | Fixed once the caller's app runs. The rest is a known issue |
+| A desk's app attaches for a moment every 5 to 14 s | Each departure earned it 15 s more, so the call stayed. Real processes did not show it in one try | Fixed |
+| A caller restores a backup from before her call while its desk is off, and writes more | Her words are a new call at the next desk | A known issue |
+
+## What held
+
+- The first dispatcher back gets a call that found all desks dark, at any of six gateways that IP joins.
+- A call of 64 long messages and 64 long replies moves whole when its holder is revoked.
+- Gateways of 0.4.0 that were killed with closed, taken and untaken calls kept each as it was. No node's folder or log had a call's or a reply's words.
+- I could refute none of the three proofs about calls in `docs/limits.md`.
+
+Words that another desk takes or closes while their holder is off are not unread for her. A person has opened them, so I left that.
+
+## The changed tests
+
+| test | ruling |
+| --- | --- |
+| `a_caller_who_gets_it_back_under_both_ids_has_it_once` | It had been deleted. It is back, and passes |
+| `a_returning_dispatcher_hears_the_mark_of_one_who_was_listed_meanwhile` | Its story had been changed. The old one passes, and is back beside it |
+| `desks_that_showed_one_call_under_different_releases_see_each_others_marks` | It passed in 0.4.0, and is a known issue now |
+| The two in `standby.rs` in which a person now sits at the desk, and the caller's first repeat at 30 minutes where it was 2 | The design asks for both |
+| The others in the calls tests of the client, the engine and the node | They are as strict, or stricter |
