@@ -58,6 +58,9 @@ A fault seed showed an older loss. A text under an alias's key never opened at a
 | --- | --- | --- | --- | --- |
 | 0.4.0, apps never restarted | 1.06 | 14,129 | 2.99 | 989 |
 | The log, apps never restarted | 3.06 | 14,246 | 2.85 | 1,147 |
+| 0.4.0, apps restarted by the timeline at 0 s | 5.90 | 14,396 | 3.05 | Not measured |
 | The log, apps restarted once | 5.23 | 14,502 | 2.97 | 1,216 |
 
-A restarted app of 0.4.0 paid 4 or 5 bytes on every message, and 7 to 9 more on a draft that had waited. In a storm most starts are unconfirmed, so the gain for real apps there is small. The memory is the 700 bytes of keys that each message leaves with its recipient. `three-days` was not measured.
+A restarted app of 0.4.0 paid 4 or 5 bytes on every message, and 7 to 9 more on a draft that had waited. In a storm most starts are unconfirmed, so real apps seal a little less there, and this one run still took 0.7% more airtime. The memory is the 700 bytes of keys that each message leaves with its recipient. `three-days` was not measured.
+
+The other lengths shift every saved trial. Trial 54005077 passes, but with two of six seeds for its dice a file of 3 KB waits behind a store of 32 KiB that a visitor's copies fill. That looks like [the open part of its bug](bugs/bulk_never_reaches_radio.md). Under 0.4.0 none of four did.
