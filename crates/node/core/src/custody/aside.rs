@@ -8,9 +8,10 @@ use super::{Custody, Role};
 #[derive(Default)]
 pub struct Aside {
     sizes: FxHashMap<Key, u32>,
-    /// With the copies that are held for other nodes.
+    /// With the spare copies that are held for other nodes.
     pub bytes: u64,
     copy_bytes: u64,
+    spare_copy_bytes: u64,
     /// The store had no room for a bundle that was promised theirs.
     pub is_in_the_way: bool,
 }
@@ -49,10 +50,11 @@ impl<D: Disk> Custody<D> {
         self.aside.copy_bytes
     }
 
-    /// Says how much is held for other nodes.
-    pub fn set_copy_bytes(&mut self, bytes: u64) {
+    /// Says how much is held for other nodes, and how much of that would give way. The rest counts as mail does.
+    pub fn set_copy_bytes(&mut self, bytes: u64, spare_bytes: u64) {
         let before = std::mem::replace(&mut self.aside.copy_bytes, bytes);
-        self.aside.bytes = self.aside.bytes + bytes - before;
+        let spare_before = std::mem::replace(&mut self.aside.spare_copy_bytes, spare_bytes);
+        self.aside.bytes = self.aside.bytes + spare_bytes - spare_before;
         self.aside.is_in_the_way &= self.aside.bytes > 0;
         if bytes > before {
             self.timekeeper.note_bundle();

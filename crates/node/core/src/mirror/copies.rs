@@ -55,7 +55,7 @@ pub struct Copies {
     /// The run that each ward last wrote in.
     runs: BTreeMap<NodeId, Run>,
     count: usize,
-    bytes: u64,
+    bytes: BTreeMap<NodeId, u64>,
     /// Records that a crash has left beside later ones of the same name.
     superseded: Vec<Key>,
     /// Acknowledgements that wait for the disk.
@@ -90,12 +90,17 @@ impl Copies {
             .entry(ward)
             .or_default()
             .insert(name, Copy { key, bytes, run, is_owed: false, was_sent_back: false, is_emergency });
-        (self.count, self.bytes) = (self.count + 1, self.bytes + u64::from(bytes));
+        self.count += 1;
+        *self.bytes.entry(ward).or_default() += u64::from(bytes);
         true
     }
 
     pub fn bytes(&self) -> u64 {
-        self.bytes
+        self.bytes.values().sum()
+    }
+
+    pub fn bytes_of(&self, ward: NodeId) -> u64 {
+        self.bytes.get(&ward).copied().unwrap_or(0)
     }
 
     pub fn wards(&self) -> impl Iterator<Item = NodeId> {
@@ -138,7 +143,8 @@ impl Copies {
 
     fn forget(&mut self, ward: NodeId, name: Name) -> Option<Key> {
         let copy = self.held.get_mut(&ward)?.remove(&name)?;
-        (self.count, self.bytes) = (self.count - 1, self.bytes - u64::from(copy.bytes));
+        self.count -= 1;
+        *self.bytes.entry(ward).or_default() -= u64::from(copy.bytes);
         Some(copy.key)
     }
 
@@ -189,7 +195,7 @@ impl Copies {
                 (Some(_), Some(copy)) => (copy.run, copy.is_owed, copy.was_sent_back) = (run, false, false),
                 (Some(row), None) => {
                     let has_room = self.count < MOST_ITEMS
-                        && self.bytes + row.len() as u64 <= room_bytes[usize::from(item.is_file())]
+                        && self.bytes() + row.len() as u64 <= room_bytes[usize::from(item.is_file())]
                         && (!item.is_file() || shelf.has_spare_room());
                     if !(has_room && self.put(shelf, ward, run, name, &row)) {
                         refused.push(item);

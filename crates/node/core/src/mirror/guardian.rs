@@ -27,7 +27,7 @@ const SILENCES: [Duration; 3] =
 const MEET_EVERY: Duration = Duration::from_secs(300);
 /// For what has found no room, or could not be read.
 const TRY_AGAIN: Duration = Duration::from_secs(10);
-/// After the disk has failed. A file may have met a limit on its user, which shows only in that way.
+/// After a write has failed. A file may have met a limit on its user, which shows only in that way.
 const FILES_PAUSE: Duration = Duration::from_secs(3600);
 /// Pieces sent on in one turn.
 const SLICE: usize = 1024;
@@ -72,7 +72,8 @@ impl Guardian {
             self.wards.entry(node).or_insert_with(|| Ward::new(cx, node));
         }
         self.wards.iter_mut().for_each(|(&node, ward)| ward.review(cx, node, &self.copies));
-        if cx.custody.store_stats().failing {
+        let store = cx.custody.store_stats();
+        if store.failing && !store.hung {
             self.takes_files_from = now + FILES_PAUSE;
         }
         for (node, letter) in letters {
@@ -89,7 +90,9 @@ impl Guardian {
                 }
             }
         }
-        cx.custody.set_copy_bytes(self.copies.bytes());
+        let sound = self.wards.iter().filter(|(_, ward)| ward.is_sound());
+        let spare_bytes = sound.map(|(&node, _)| self.copies.bytes_of(node)).sum();
+        cx.custody.set_copy_bytes(self.copies.bytes(), spare_bytes);
     }
 
     /// Files go first. Only what a ward in reach still has may go, and the ward then finds it another holder.
@@ -97,7 +100,7 @@ impl Guardian {
         if self.copies.bytes() <= limit_bytes(cx, &self.copies) || cx.now < self.next_clearing {
             return;
         }
-        let wards = self.wards.iter().filter(|(_, ward)| ward.is_reached && ward.unanswered_since.is_none());
+        let wards = self.wards.iter().filter(|(_, ward)| ward.is_sound());
         let items = wards.flat_map(|(&node, _)| self.copies.spare_items(node).map(move |item| (item, node)));
         let mut items = Vec::from_iter(items);
         items.sort_by_key(|(item, _)| item.pieces());
@@ -132,6 +135,11 @@ impl Ward {
             next_action,
             sent,
         }
+    }
+
+    /// Otherwise its copies here may be the last.
+    fn is_sound(&self) -> bool {
+        self.is_reached && self.unanswered_since.is_none()
     }
 
     fn review<D>(&mut self, cx: &mut Context<D>, node: NodeId, copies: &Copies) {

@@ -12,6 +12,7 @@ use harbor_region::NodeId;
 use harbor_store::Disk;
 use harbor_sync::{Peer, Table};
 
+use super::returns::Returns;
 use super::rows::{self, Item, MOST_ITEMS, Name, PIECE_BYTES};
 use super::ties::Run;
 use crate::apps::{DepositId, Deposits};
@@ -74,6 +75,8 @@ pub struct Holder {
     /// For texts, and for files.
     full_until: [Instant; 2],
     pub slow_until: Instant,
+    /// Each has its own, as two may hand back one file at once.
+    pub returns: Returns,
 }
 
 impl Holder {
@@ -89,6 +92,7 @@ impl Holder {
             under_way,
             full_until,
             slow_until,
+            returns: Returns::default(),
         }
     }
 

@@ -12,7 +12,7 @@ use harbor_sync::Message;
 
 use super::holders::{Holder, Original, SHUNNING, View};
 use super::queued::{LINKS_WAIT, may_link};
-use super::returns::{self, Returns};
+use super::returns;
 use super::rows::{Item, MOST_ITEMS, Name, ToHolder, ToWard, new_peer};
 use crate::apps::{AppId, Deposits};
 use crate::context::Context;
@@ -39,7 +39,6 @@ pub struct Mirroring {
     next_meeting: Option<Instant>,
     /// What is on this disk, by when its app is told at the latest.
     unsaid: VecDeque<(Instant, AppId, BundleId)>,
-    returns: Returns,
     /// Acknowledgements of what has come back, which wait for the disk.
     acknowledgements: Vec<(Mark, NodeId, Message<Name>)>,
     file: Option<(Item, Bytes)>,
@@ -234,7 +233,7 @@ impl Mirroring {
                 (_, None) => holder.give_again(name),
                 (Item::Sent(tag), Some(_)) => returns::note_sent(cx, tag),
                 (_, Some(row)) => {
-                    is_stored &= self.returns.take(cx, deposits, name, row);
+                    is_stored &= holder.returns.take(cx, deposits, name, row);
                     is_stored &= !cx.custody.store_stats().failing;
                     mark = cx.custody.store_mut().mark();
                 }

@@ -9,7 +9,7 @@ use harbor_store::Disk;
 use super::rows::{self, Item, Name, PIECE_BYTES};
 use crate::apps::Deposits;
 use crate::context::Context;
-use crate::custody::{Place, Record, Tag, is_file};
+use crate::custody::{Course, Place, Record, Stage, Tag, is_file};
 
 /// Room for two of the largest files. They come one after another.
 const MOST_PIECES: usize = (24 << 20) / PIECE_BYTES;
@@ -67,6 +67,9 @@ fn restore<D: Disk>(cx: &mut Context<D>, Record { bundle, sender, has_returned, 
             if has_left {
                 return true;
             }
+            cx.custody.take_in_for_good(cx.now, bundle)
+        }
+        Some((_, held)) if sender.is_none() && Course::of(&held.bundle.route).stage == Stage::Copy => {
             cx.custody.take_in_for_good(cx.now, bundle)
         }
         Some((key, _)) => Some(key),

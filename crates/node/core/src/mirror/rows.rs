@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::ties::Run;
 use crate::apps::DepositId;
 use crate::context::Context;
-use crate::custody::{Fingerprint, Record, Tag};
+use crate::custody::{Course, Fingerprint, Record, Stage, Tag};
 
 /// Any text is one piece, and a piece of a file holds up the text behind it for 13 ms on usual Wi-Fi.
 pub const PIECE_BYTES: usize = 16 << 10;
@@ -72,7 +72,12 @@ pub fn share_bytes(quota_bytes: u64, is_file: bool) -> u64 {
 
 /// The message that these pieces make. `None` if they are damaged, or it has expired.
 pub fn assemble(tag: Tag, pieces: &[Bytes]) -> Option<Record> {
-    let record = Record::decode(&pieces.concat().into())?;
+    let mut record = Record::decode(&pieces.concat().into())?;
+    // A copy for one claimant is dropped when they leave. But since this row was written, it may have come to stand for the message itself.
+    if record.sender.is_none() && Course::of(&record.bundle.route).stage == Stage::Copy {
+        let route = record.bundle.route;
+        record.bundle.route = Course::to(route.target, Stage::Forwarded).onto(route);
+    }
     let envelope = &record.bundle.envelope;
     let is_sound = envelope.is_within_limits() && Fingerprint::of(envelope.id()) == tag.fingerprint();
     (is_sound && record.bundle.age < envelope.lifetime.duration()).then_some(record)

@@ -13,6 +13,7 @@ mod mailboxes;
 mod mirrors;
 mod moves;
 mod old_store;
+mod one_disk;
 mod paths;
 mod repeats;
 mod rig;

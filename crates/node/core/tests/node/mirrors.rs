@@ -1,7 +1,7 @@
 //! A saved message outlives the loss of one disk.
 
 use harbor_bundle::app::{ToApp, ToNode};
-use harbor_bundle::{Envelope, Kind};
+use harbor_bundle::{Class, Envelope, Kind};
 use harbor_store::MemoryDisk;
 
 use crate::rig::*;
@@ -153,4 +153,78 @@ fn a_first_copy_comes_back_although_its_sender_has_left_one_for_repair_since() {
     rig.restore(0);
     rig.run_s(8);
     assert_eq!((rig.status(0).in_mailboxes, rig.tally(0, "repairs_by_ip")), (1, 0));
+}
+
+#[test]
+fn two_holders_hand_back_one_file_at_once() {
+    let mut rig = triangle([64; 3]);
+    let mail = waiting_mail(&mut rig, 0);
+    let first = rig.kill(1);
+    rig.run_s(30);
+    let second = rig.kill(2);
+    rig.wipe(0);
+    rig.start(1, first);
+    rig.start(2, second);
+    rig.run_s(100);
+    assert_eq!([1, 2].map(|node| rig.tally(node, "sent_for_ward")), [0; 2], "one was left unanswered");
+    collects(&mut rig, &mail, 0);
+}
+
+#[test]
+#[should_panic(expected = "its owner never got it")]
+fn known_issue_a_text_outlives_its_origins_disk_and_an_hour_later_its_keepers() {
+    let mut rig = triangle([64; 3]);
+    let (ann, bob) = (rig.resident(0), rig.resident(1));
+    rig.detach(bob);
+    let text = rig.post(ann, bob, Kind::Normal);
+    for node in [0, 1] {
+        rig.run_s(3600);
+        rig.wipe(node);
+    }
+    rig.run_s(20);
+    rig.attach(bob, 1);
+    rig.run_s(3600);
+    assert!(rig.apps[bob].copies_of(&text) > 0, "its owner never got it");
+}
+
+#[test]
+fn copies_that_may_be_the_last_leave_room_for_an_emergency() {
+    let mut rig = Rig::line(&[64, 1]);
+    let flood = |rig: &mut Rig, node, (kind, bytes), senders, each| {
+        for _ in 0..senders {
+            let (from, to) = (rig.resident(node), rig.resident(node));
+            rig.detach(to);
+            for _ in 0..each {
+                let text = rig.seal(from, to, kind, bytes);
+                rig.submit(from, &text, None, false);
+                rig.run_ms(5);
+            }
+        }
+    };
+    flood(&mut rig, 0, (Kind::Normal, 1000), 10, 20);
+    rig.run_s(5);
+    rig.kill(0);
+    rig.run_s(20);
+    flood(&mut rig, 1, (Kind::Normal, 1000), 40, 20);
+    flood(&mut rig, 1, (Kind::Emergency, 200), 1, 1500);
+    rig.run_s(120);
+    let (ann, bob) = (rig.resident(1), rig.resident(1));
+    rig.detach(bob);
+    let call = rig.send(ann, bob, Class::Emergency, 200).unwrap();
+    rig.run_s(5);
+    assert!(rig.apps[ann].has_saved(&call));
+}
+
+#[test]
+fn a_mirror_whose_disk_only_hung_takes_files_again_at_once() {
+    let mut rig = Rig::line(&[64; 2]);
+    rig.stall_disk(1);
+    rig.resident(1);
+    rig.run_s(70);
+    rig.free_disk(1);
+    rig.run_s(70);
+    let mail = waiting_mail(&mut rig, 0);
+    rig.wipe(0);
+    rig.run_s(20);
+    collects(&mut rig, &mail, 0);
 }

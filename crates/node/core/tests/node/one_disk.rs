@@ -1,0 +1,155 @@
+//! Random stories in which nodes restart, hang and are cut off while people move, and one disk is lost. No sender stays.
+
+use std::collections::BTreeMap;
+
+use harbor_bundle::{Envelope, Kind};
+use harbor_store::MemoryDisk;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::rig::*;
+
+const RECIPIENTS: usize = 3;
+
+struct Story {
+    rig: Rig,
+    dice: ChaCha20Rng,
+    /// Those that have not been destroyed.
+    nodes: Vec<usize>,
+    off: BTreeMap<usize, MemoryDisk>,
+    mail: Vec<(usize, usize, Envelope)>,
+}
+
+impl Story {
+    /// A ring, so that the loss of a node parts no others.
+    fn new(seed: u64) -> Self {
+        let mut dice = ChaCha20Rng::seed_from_u64(seed);
+        let count = dice.random_range(2..=5);
+        let links = Vec::from_iter((usize::from(count == 2)..count).map(|n| (n, (n + 1) % count, WIFI)));
+        let mut rig = Rig::new(region(&vec![64; count], &links));
+        for _ in 0..RECIPIENTS {
+            let recipient = rig.resident(dice.random_range(0..count));
+            rig.detach(recipient);
+        }
+        Self { rig, dice, nodes: (0..count).collect(), off: BTreeMap::new(), mail: Vec::new() }
+    }
+
+    fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
+        choices[self.dice.random_range(0..choices.len())]
+    }
+
+    fn any_node(&mut self) -> usize {
+        self.pick(&self.nodes.clone())
+    }
+
+    fn links(&self) -> std::ops::Range<u16> {
+        0..self.rig.plan.region.links.len() as u16
+    }
+
+    fn step(&mut self) {
+        let (node, link) = (self.any_node(), self.dice.random_range(self.links()));
+        let (recipient, draw) = (self.dice.random_range(0..RECIPIENTS), self.dice.random_range(0..13));
+        println!("{:?}: draw {draw}, node {node}, link {link}, recipient {recipient}", self.rig.now);
+        match (self.off.remove(&node), draw) {
+            (Some(disk), _) => self.rig.start(node, disk),
+            (_, 0) => _ = self.off.insert(node, self.rig.kill(node)),
+            (_, 1) => self.rig.restart(node),
+            (_, 2) => self.rig.cut(link),
+            (_, 3) => self.rig.restore(link),
+            (_, 4) => {
+                self.rig.stall_disk(node);
+                self.wait();
+                self.rig.free_disk(node);
+            }
+            (_, 5 | 6) => {
+                self.rig.attach(recipient, node);
+                self.rig.detach(recipient);
+            }
+            (_, 7 | 8) if !self.mail.is_empty() => self.pass_by(node),
+            _ => self.write(node, recipient),
+        }
+        self.wait();
+    }
+
+    fn wait(&mut self) {
+        let millis = self.pick(&[3, 30, 300, 3000, 12_000, 70_000]);
+        self.rig.run_ms(millis);
+    }
+
+    fn write(&mut self, node: usize, recipient: usize) {
+        let (kind, bytes) = self.pick(&[
+            (Kind::Emergency, 100),
+            (Kind::Normal, 100),
+            (Kind::Normal, 8000),
+            (Kind::Bulk, 90_000),
+        ]);
+        let sender = self.rig.resident(node);
+        let envelope = self.rig.seal(sender, recipient, kind, bytes);
+        self.rig.submit(sender, &envelope, None, false);
+        self.rig.run_ms(300);
+        self.rig.detach(sender);
+        self.mail.push((sender, recipient, envelope));
+    }
+
+    /// A sender submits her message again, and may be gone before the answer.
+    fn pass_by(&mut self, node: usize) {
+        let (sender, _, envelope) = &self.mail[self.dice.random_range(0..self.mail.len())];
+        self.rig.attach(*sender, node);
+        self.rig.submit(*sender, envelope, None, true);
+        self.rig.run_ms(self.dice.random_range(1..30));
+        self.rig.detach(*sender);
+    }
+
+    fn heal(&mut self, seconds: u64) {
+        self.links().for_each(|link| self.rig.restore(link));
+        std::mem::take(&mut self.off).into_iter().for_each(|(node, disk)| self.rig.start(node, disk));
+        self.rig.run_s(seconds);
+    }
+
+    /// The places in the story of the saved messages that never came.
+    fn play(mut self) -> Vec<usize> {
+        let lost = self.any_node();
+        (0..5).for_each(|_| self.step());
+        self.heal(0);
+        let old = self.rig.node(lost).disk_mut().as_written();
+        (0..25).for_each(|_| self.step());
+        self.heal(20);
+        self.rig.kill(lost);
+        let fate = self.dice.random_range(0..3);
+        println!("{:?}: fate {fate} of node {lost}", self.rig.now);
+        match fate {
+            0 => self.nodes.retain(|&node| node != lost),
+            1 => _ = self.off.insert(lost, old),
+            _ => _ = self.off.insert(lost, MemoryDisk::default()),
+        }
+        (0..15).for_each(|_| self.step());
+        self.heal(40);
+        for recipient in 0..RECIPIENTS {
+            let node = self.any_node();
+            self.rig.attach(recipient, node);
+        }
+        // A file for a home that has gone may wait 4 h for its repair.
+        for _ in 0..600 {
+            if !self.unshown().is_empty() {
+                self.rig.run_s(30);
+            }
+        }
+        self.unshown()
+    }
+
+    fn unshown(&self) -> Vec<usize> {
+        let is_unshown = |&place: &usize| {
+            let (sender, recipient, envelope) = &self.mail[place];
+            self.rig.apps[*sender].has_saved(envelope) && self.rig.apps[*recipient].copies_of(envelope) == 0
+        };
+        (0..self.mail.len()).filter(is_unshown).collect()
+    }
+}
+
+#[test]
+fn saved_mail_outlives_any_one_disk() {
+    // In the last, a copy for a visitor comes to stand for its message after the mirror has it.
+    for seed in (0..40).chain([3524]) {
+        assert_eq!(Story::new(seed).play(), [0; 0], "seed {seed}");
+    }
+}
