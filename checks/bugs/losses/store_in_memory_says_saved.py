@@ -1,6 +1,6 @@
 """A gateway's data folder is in memory: first on a tmpfs, and then on an overlay whose changes are in RAM, as in a Raspberry Pi's read-only mode.
 Ana sends a text to Ben, who is away, and leaves. The gateway is rebooted.
-Right: the node does not say "saved", and says why in its status or as it refuses to start. What it does save is shown.
+Right: the node does not say "saved", and says why in its status or as it refuses to start. What it does save is shown. Once the folder is on a disk, it saves.
 (Control: the folder is an ordinary one, which outlasts the reboot.) Needs unshare, mount and ip. Where no overlay may be mounted, that half is left out."""
 
 import atexit
@@ -30,6 +30,9 @@ def unmount():
 
 def boot(kind):
     folder = "cove/nodes/hall"
+    if kind == "ordinary":
+        # It stands for a disk even if TMPDIR is in memory.
+        open("harbor-scratch", "w").close()
     if kind == "tmpfs":
         assert mount("tmpfs", folder + "/data", "-o", "mode=700")
     if kind == "overlay":
@@ -64,7 +67,10 @@ def play(kind):
     )
     hall.kill(), hall.wait(), unmount()
     if not is_saved:
-        return bool(why), f"not saved, with problems {why}"
+        hall = boot("ordinary")
+        is_mended = send("ana", ben, "The gateway has a disk", "saved", 30)
+        hall.kill(), hall.wait()
+        return bool(why) and is_mended, f"not saved, with problems {why}, and on a disk saved={is_mended}"
     boot(kind), page("ben", 0)
     is_shown = until(
         lambda: "The road is open" in [line.get("text") for line in lines("ben", "list", ana)], 20

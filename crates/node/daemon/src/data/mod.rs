@@ -409,7 +409,8 @@ fn survey(site: &Site) -> io::Result<Survey> {
     let Site { path, mount, unguarded, .. } = site;
     mount.check()?;
     let disk = FileDisk::open(path)?;
-    if !mount.update() {
+    // Memory is no disk that a later start should wait for.
+    if !memory::is_forgetful(path) && !mount.update() {
         unguarded.raise("a start without this disk would save mail where the disk then hides it; let the node write beside its key");
     }
     let mut survey = put_in_order(site, disk, harbor_store::inherited_name)?;

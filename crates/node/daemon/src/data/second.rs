@@ -16,12 +16,15 @@ use harbor_stack::{Input, SecondFolder};
 use harbor_store::{Disk, FileDisk, Strays};
 use rustix::fs::Access;
 
+use super::memory::is_forgetful;
 use super::outpost::{Outpost, resolve};
 use crate::event::{Event, Events};
 use crate::setup::Setup;
 
 /// Between tries of a folder that has failed. It doubles, and begins short as the node's last life may still hold the lock.
 const PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_secs(60)];
+/// Only a write would otherwise show that the folder has gone.
+const LOOK_EVERY: Duration = Duration::from_secs(5);
 /// Many times what the node has under way at once.
 const QUEUED_LETTERS: usize = 256;
 
@@ -74,7 +77,8 @@ impl Keeper {
 
     /// Ends well only when the node has.
     fn serve(&self) -> anyhow::Result<()> {
-        let mut folder = SecondFolder::open(self.open()?, self.quota_bytes, getrandom::u64()?)?;
+        let (path, disk) = self.open()?;
+        let mut folder = SecondFolder::open(disk, self.quota_bytes, getrandom::u64()?)?;
         let opened = std::time::Instant::now();
         let (now, now_ms) = (|| Instant::ZERO + opened.elapsed(), || opened.elapsed().as_millis() as u64);
         loop {
@@ -87,9 +91,13 @@ impl Keeper {
             for letter in folder.poll_letters(now()) {
                 let _ = self.events.blocking_send(Event::Input(Input::SecondFolder(letter)));
             }
-            let first = self.letters.recv_timeout(folder.deadline().map_or(Duration::MAX, |due| due - now()));
+            let wait = folder.deadline().map_or(LOOK_EVERY, |due| LOOK_EVERY.min(due - now()));
+            let first = self.letters.recv_timeout(wait);
             if first == Err(RecvTimeoutError::Disconnected) {
                 return Ok(());
+            }
+            if first.is_err() && wait == LOOK_EVERY && folder.store_mut().stats().live_bytes > 0 {
+                ensure!(!super::files_in(&path).is_empty(), "its files have gone");
             }
             for letter in first.into_iter().chain(self.letters.try_iter()) {
                 folder.handle_letter(now(), &letter);
@@ -97,14 +105,14 @@ impl Keeper {
         }
     }
 
-    fn open(&self) -> anyhow::Result<FileDisk> {
+    fn open(&self) -> anyhow::Result<(PathBuf, FileDisk)> {
         let place = choose(&self.data, &Outpost::of(&self.key))
-            .context("no place outside the data folder takes writes")?;
+            .context("no place on a disk takes writes, outside the data folder")?;
         if fs::create_dir(&place).is_ok() {
             harbor_lasting::sync_name(&place)?;
         }
-        let mut disk = FileDisk::open(place.join(&self.name))?;
-        ensure!(!super::memory::is_forgetful(&place), "{} is in memory", place.display());
+        let path = place.join(&self.name);
+        let mut disk = FileDisk::open(&path)?;
         // An earlier key's, and what a backup has brought of another log. The node sends again whatever it needs.
         for other in fs::read_dir(&place)?.flatten().filter(|entry| entry.file_name() != *self.name) {
             super::files_in(&other.path())
@@ -114,18 +122,19 @@ impl Keeper {
         }
         Strays::among(disk.list()?, &[])?.all().try_for_each(|stray| disk.remove(stray))?;
         disk.settle_after(None);
-        Ok(disk)
+        Ok((path, disk))
     }
 }
 
-/// Of the places that take writes: the one that is in use already, or else one on another disk than the data.
+/// Of the places on a disk that take writes: the one that is in use already, or else one on another disk than the data.
 fn choose(data: &Path, outpost: &Outpost) -> Option<PathBuf> {
     let device = |path: &Path| path.ancestors().find_map(|it| fs::metadata(it).ok()).map(|it| it.dev());
     let (stems, data) = (outpost.around(data), resolve(data));
     let places = stems.iter().map(|stem| (stem.with_added_extension("second"), outpost.is_needless(stem)));
     let is_fit = |(place, is_needless): &(PathBuf, bool)| {
         let folder = if place.exists() { Some(&**place) } else { place.parent().filter(|_| !is_needless) };
-        !place.starts_with(&data) && folder.is_some_and(|it| rustix::fs::access(it, Access::WRITE_OK).is_ok())
+        let keeps_writes = |it| rustix::fs::access(it, Access::WRITE_OK).is_ok() && !is_forgetful(it);
+        !place.starts_with(&data) && folder.is_some_and(keeps_writes)
     };
     places.filter(is_fit).map(|(place, _)| place).min_by_key(|it| (!it.exists(), device(it) == device(&data)))
 }
