@@ -2,7 +2,6 @@
 
 import base64
 import time
-from collections.abc import Callable
 
 from .network import LORA
 from .record import Sent
@@ -45,6 +44,7 @@ class Air:
         self.crashes_with_senders_gone()
         if self.town.size.plays_slow_acts:
             self.cancellations()
+            self.lost_origins()
             self.lost_disks()
         self.town.network.mend("ridge")
         mail = [it for it in self.town.record.of(Sent) if it.recipient and not it.is_cancelled]
@@ -64,7 +64,7 @@ class Air:
             time.sleep(self.town.dice.uniform(0, 1))
             self.nodes[name].kill()
             self.nodes[name].start()
-        self.town.expect("durable", "trains outlive their senders and every node", self.are_shown(mail))
+        self.town.expect("durable", "trains outlive their senders and every node", self.town.are_shown(mail))
         for sender in self.senders:
             sender.start()
 
@@ -80,7 +80,21 @@ class Air:
             sender.leave()
         self.people["fay"].start()
         kept = [it for it in mail if not it.is_cancelled]
-        self.town.expect("durable", "a cancelled text takes no other with it", self.are_shown(kept))
+        self.town.expect("durable", "a cancelled text takes no other with it", self.town.are_shown(kept))
+        for sender in self.senders:
+            sender.start()
+
+    def lost_origins(self) -> None:
+        """On each side of the cut, one origin is wiped as its trains form, with no sender there."""
+        before = self.trains_from("hall", "farm")
+        mail = self.write_behind_a_backlog()
+        for sender in self.senders:
+            sender.leave()
+        self.town.expect("overload", "a train forms", lambda: self.trains_from("hall", "farm") > before)
+        for name in ("hall", "farm"):
+            self.nodes[name].kill()
+            self.nodes[name].start("empty")
+        self.town.expect("durable", "trains outlive their senders and origins", self.town.are_shown(mail))
         for sender in self.senders:
             sender.start()
 
@@ -126,9 +140,6 @@ class Air:
     def trains_from(self, *names: str) -> float:
         return sum(self.nodes[name].metrics().get(TRAINS, 0) for name in names)
 
-    def are_shown(self, mail: list[Sent]) -> Callable[[], bool]:
-        return lambda: all(self.people[it.recipient or ""].shows(it) for it in mail)
-
     def deputies(self) -> None:
         """Each gateway in turn is frozen as an emergency comes for it, and its twin then crashes."""
         dee, mail = self.people["dee"], []
@@ -150,5 +161,5 @@ class Air:
         has_deputies = self.town.size.radio is LORA
         self.town.expect("running", "twins stand in", lambda: count_deputies_answers() or not has_deputies)
         dee.leave()
-        self.town.expect("durable", "emergencies outlive their addressees' twins", self.are_shown(mail))
+        self.town.expect("durable", "emergencies outlive their addressees' twins", self.town.are_shown(mail))
         dee.start()

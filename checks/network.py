@@ -85,6 +85,8 @@ class Node:
         if disk != "kept":
             self._record.fault(f"{self.name} returns with an {disk} disk")
             shutil.rmtree(self.folder / "data")
+        if disk == "empty":
+            shutil.rmtree(self.folder / "node.second", ignore_errors=True)
         if disk == "old":
             shutil.copytree(self.folder / "old", self.folder / "data")
         self._process = self._program.spawn(f"nodes/{self.name}", "node", str(self.folder / "node.toml"))

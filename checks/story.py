@@ -8,13 +8,14 @@ from dataclasses import replace
 
 from .air import Air
 from .judge import unfinished
-from .network import PLAN, REGION
+from .network import PLAN, REGION, Disk
 from .program import PATIENCE_S, CommandError, until
 from .record import Alerts, Json, Person, Record, Seen, Sent
 from .resident import Resident
 from .town import Town
 
 PROGRESS_S = 30
+SAVED_EARLY = 'bundles_total{event="saved_before_mirrored"}'
 
 
 class Story:
@@ -32,6 +33,7 @@ class Story:
             air.trains,
             air.deputies,
             self.custody_alone,
+            self.lost_gateway,
             self.burst,
             self.fiber_cut,
             self.two_dispatchers,
@@ -83,6 +85,40 @@ class Story:
         self.expect("durable", "mail outlives its sender and every node", lambda: all(map(gil.shows, mail)))
         gil.leave()
         ana.start()
+
+    def lost_gateway(self) -> None:
+        """Mail that has never left its home loses that disk, and its sender stays away."""
+        cai, gil, farm = self.people["cai"], self.people["gil"], self.nodes["farm"]
+        fates: list[Disk | None] = ["old", "empty", *([None] if self.town.size.plays_slow_acts else [])]
+        for disk in fates:
+            mail = self.leave_at_farm()
+            farm.kill()
+            if disk:
+                farm.start(disk)
+            else:
+                gil.move(self.nodes["clinic"])
+            gil.start()
+            claim = f"mail outlives its sender and a gateway that is {disk or 'destroyed'}"
+            self.expect("durable", claim, self.town.are_shown(mail))
+            cai.start()
+            if not disk:
+                farm.start("empty")
+                gil.move(farm)
+            self.expect("durable", "its sender hears of that", self.town.are_delivered(mail))
+            gil.leave()
+
+    def leave_at_farm(self) -> list[Sent]:
+        """It ends as soon as all is saved, unless the node counts a copy as late."""
+        cai, gil, farm = self.people["cai"], self.people["gil"], self.nodes["farm"]
+        self.expect("running", "a gateway has a mirror", lambda: farm.metrics().get("has_mirror"))
+        farm.copy_disk()
+        mail = [cai.send(gil, "text", self.town.words()) for _ in range(20)]
+        mail += [cai.send(gil, "emergency", self.town.words()), cai.send_file(gil, self.town.file(100_000))]
+        self.expect("durable", "mail is accepted", lambda: all(cai.state_of(it) == "saved" for it in mail))
+        cai.leave()
+        if farm.metrics().get(SAVED_EARLY):
+            time.sleep(10)
+        return mail
 
     def burst(self) -> None:
         def write(pair: tuple[Resident, Resident]) -> None:

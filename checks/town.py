@@ -114,6 +114,9 @@ class Town:
     def are_delivered(self, mail: list[Sent]) -> Callable[[], bool]:
         return lambda: all(self.people[it.sender].state_of(it) == "delivered" for it in mail)
 
+    def are_shown(self, mail: list[Sent]) -> Callable[[], bool]:
+        return lambda: all(self.people[it.recipient or ""].shows(it) for it in mail)
+
     def words(self) -> str:
         number = next(self._numbers)
         return f"{PHRASES[number % len(PHRASES)]} {MARKER} {number}"
