@@ -34,11 +34,10 @@ fn start_tnc(folder: &Path, name: &str) -> Result<(Running, String)> {
     // The pipe needs a reader before Direwolf can open it.
     let _held = File::options().read(true).write(true).open(&sound)?;
     let settings = "CHANNEL 0\nMYCALL N0CALL\nMODEM 1200\nTXDELAY 20\nTXTAIL 2\nKISSPORT 0\nAGWPORT 0";
-    fs::write(
-        &config,
-        format!("ADEVICE stdin file:{},raw\nARATE {SAMPLES_A_SECOND}\n{settings}\n", sound.display()),
-    )?;
+    // Direwolf cuts a device's name off at 29 bytes, so the path is relative.
+    fs::write(&config, format!("ADEVICE stdin file:{name}.raw,raw\nARATE {SAMPLES_A_SECOND}\n{settings}\n"))?;
     let mut command = Command::new("direwolf");
+    command.current_dir(folder);
     command.args(["-t", "0", "-p", "-c"]).arg(config).stdin(Stdio::piped()).stdout(Stdio::piped());
     let mut tnc = Running(command.spawn()?);
     let mut lines = BufReader::new(tnc.0.stdout.take().context("a pipe")?).split(b'\n').map_while(Result::ok);

@@ -16,16 +16,17 @@ fn a_close_follows_the_copy_that_a_colleague_saw_while_the_closers_gateway_was_d
     county.go(ana, HALL);
     county.run_s(30);
     county.call(ana, "help");
-    county.kill_node(HILL);
+    // The quay would be the hall's mirror, and send the close on.
+    [HILL, QUAY].into_iter().for_each(|node| county.kill_node(node));
     county.mark(maria, "help", Mark::Closed);
     county.stop(maria);
     county.kill_node(HALL);
     county.start_node(HILL);
     county.go(dev, HILL);
     county.run_s(6);
-    assert!(county.shown(dev, "help").is_some());
+    assert_eq!(county.stage(dev, "help"), Some(Stage::Shown));
     county.stop(dev);
-    county.start_node(HALL);
+    [HALL, QUAY].into_iter().for_each(|node| county.start_node(node));
     county.run_s(10);
     county.start(maria);
     county.run_s(12);
