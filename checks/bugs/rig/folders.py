@@ -66,7 +66,7 @@ def stop(running: list[subprocess.Popen[bytes]]) -> None:
         each.terminate(), each.wait()
 
 
-def restore_live_backup(is_killed: bool) -> None:
+def restore_live_backup(is_killed: bool, folder: str = DATA) -> None:
     """A text that was saved after a backup of the running gateway must be shown. In the control it is stopped for that."""
 
     def unshown() -> list[str]:
@@ -79,12 +79,12 @@ def restore_live_backup(is_killed: bool) -> None:
     time.sleep(3)
     if os.environ.get("CONTROL"):
         stop([quay])
-    copy(DATA, "backup")
+    copy(folder, "backup")
     if os.environ.get("CONTROL"):
         quay = node("quay")
     assert send("cai", zoe, "The bridge is out", "saved")
     quay.kill() if is_killed else quay.terminate(), quay.wait()
-    copy("backup", DATA)
+    copy("backup", folder)
     node("quay"), page("zoe", 1)
     finish(
         until(lambda: not unshown(), 45),
