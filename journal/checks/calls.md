@@ -17,6 +17,7 @@ The tests are in the engine's `tests/calls/stranded.rs`, but for the third, whic
 ## What held
 
 - The first dispatcher back gets a call that found all desks dark, at any of six gateways that IP joins.
+- Between real gateways with only a mock radio, an untaken call of two messages moved whole. With the first fix, a taken one was whole at the next desk 65 s after its gateway died and its caller wrote more.
 - A call of 64 long messages and 64 long replies moves whole when its holder is revoked.
 - Gateways of 0.4.0 that were killed with closed, taken and untaken calls kept each as it was. No node's folder or log had a call's or a reply's words.
 - I could refute none of the three proofs about calls in `docs/limits.md`.
