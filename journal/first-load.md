@@ -18,6 +18,8 @@ Before `wasm-opt`, the largest parts of the code were SQLite (782 kB), the clien
 | Then `-Oz`, with no inlining of large functions that have one caller | 1,266 |
 | `--low-memory-unused` and a second `-Oz`, in place of that limit on inlining, not kept | 1,266 |
 
+The new code for calls and for the log of a conversation then added 56 kB, which makes 1.51 MB on the wire.
+
 `gzip -9` would gain 4 kB more. The next large step is to load the QR decoder only when it is used: 64 kB of the data don't compress at all, and look like its table of products.
 
 "z" costs some speed. These are medians of three runs of the engine in Node, in ms of CPU, on a busy machine:
