@@ -21,6 +21,9 @@ Every act that lost a disk used to keep its senders, whose repairs would have hi
 | 4101 | The mirror as it landed, without the new acts | 5,874 | 134 | Every promise held |
 | 4102 | With the new acts | 5,938 | 159 | Every promise held. A destroyed gateway's mail came after 61 s, and a wiped one's after 3 s |
 | 4103 | With calls as one value | 5,942 | 158 | Every promise held |
+| 4104 | With the conversation's log too | 5,896 | 158 | One line turned "missing", which the judge forbade. All else held |
+
+That line was the place of a cancelled text, which is meant to turn missing. The judge now counts such lines with the pending ones, against that sender's cancelled texts that never came. The same record then passes.
 
 ## What else was tried
 
