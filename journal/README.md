@@ -101,6 +101,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [first-load](first-load.md): Keeping a walk-up phone's first load under 1.5 MB
 - [setting-up](setting-up.md): Absent desks, antennas, and how many storms a verdict needs
 - [checks/mirror](checks/mirror.md): What a model found when it tried to lose saved mail, and the record against each promise
+- [checks/log](checks/log.md): What a model found in restores and in upgraded conversations, and its rulings on the checkers
 - [checks/calls](checks/calls.md): How a model tore calls in two, and its rulings on the changed tests
 - [checks/operator](checks/operator.md): What a model found in the operator's tools, and how an old revocation is known
 - [beyond-repair](beyond-repair.md): The limits that no change can remove, and why

@@ -110,7 +110,7 @@ impl<S: Storage> Client<S> {
             }
             // Its sender went back in time unawares, and has used the number twice.
             entry = Entry::at(Place { series: !series, ..place });
-            (entry.come.parent, entry.come.restored_at, entry.come.is_former) = (None, None, false);
+            (entry.come.parent, entry.come.restored_at) = (None, None);
         }
         Ok(Message { entry, fingerprints, left: left.into_iter().map(Entry::left_at).collect() })
     }

@@ -57,6 +57,13 @@ pub enum Owed {
     Urgent,
 }
 
+impl Come {
+    /// Under version 4, its sender went back in time unawares. Any other first envelope of that version has a parent.
+    pub(super) fn repeats_former_number(&self) -> bool {
+        self.is_former && self.parent.is_none() && !self.is_resealed
+    }
+}
+
 impl Line {
     pub fn new(numbers: RangeInclusive<u32>, mark: Option<Mark>, what: What) -> Self {
         let (first, last) = numbers.into_inner();

@@ -218,6 +218,23 @@ impl Log {
         }
     }
 
+    /// Whether the line at `index` may have the parent of a child that stands at `place`. Folded starts have lost their
+    /// marks and so fit any, but a life that has forked from them has its parents after the fork.
+    fn may_hold_parent(&self, index: usize, child: &Line, place: usize) -> bool {
+        let (line, number) = (&self.lines[index], child.first - 1);
+        let is_guess = || line.come().and(child.parent()).is_some() && line.mark_at(number).is_none();
+        let is_past_fork = || match child.restored_at() {
+            Some(first) => first <= number && line.restored_at() != Some(first),
+            // Among many short lives, a late message's parent is often folded already.
+            None if line.last - number <= APART as u32 => false,
+            None => {
+                child.parent().map(|mark| mark.minus(number)) == child.offset()
+                    || self.lines[index..place.max(index)].iter().any(|it| it.last < number)
+            }
+        };
+        line.may_hold(number, child.parent()) && !(is_guess() && is_past_fork())
+    }
+
     /// Opens a gap at this index, unless some line may be the child's parent. Returns how many lines that adds.
     fn await_parent(
         &mut self,
@@ -228,7 +245,7 @@ impl Log {
         changes: &mut Vec<Change>,
     ) -> usize {
         let last = child.first - 1;
-        if last == 0 || self.lines.iter().any(|line| line.may_hold(last, child.parent())) {
+        if last == 0 || (0..self.lines.len()).any(|it| self.may_hold_parent(it, &child, index)) {
             return 0;
         }
         let first = self.first_lacking_before(&child).unwrap_or(last).min(top + 1).clamp(1, last);
@@ -254,8 +271,9 @@ impl Log {
             return;
         }
         let is_orphan = |index: usize, line: &Line| {
-            let is_parent = |it: &Line| it.come().is_some() && it.may_hold(line.first - 1, line.parent());
-            let mut nearest_first = self.lines[..index].iter().rev().chain(&self.lines[index..]);
+            let is_parent =
+                |it: usize| self.lines[it].come().is_some() && self.may_hold_parent(it, line, index);
+            let mut nearest_first = (0..index).rev().chain(index..self.lines.len());
             line.come().is_some() && !nearest_first.any(is_parent)
         };
         let orphans = self.lines.iter().enumerate().filter(|&(index, line)| is_orphan(index, line));
@@ -284,11 +302,13 @@ impl Log {
         for index in (1..self.lines.len()).rev() {
             let (above, below) = (&self.lines[index - 1], &self.lines[index]);
             // Version 4 also began its numbers again when only the recipient was restored.
-            let is_former =
-                |index| self.lines[index..].iter().find_map(Line::come).is_some_and(|it| it.is_former);
+            let come = |index| self.lines[index..].iter().find_map(Line::come);
+            let is_series_end = |(above, below): (&Come, &Come)| {
+                above.is_former && !above.repeats_former_number() && !below.repeats_former_number()
+            };
             if below.first <= above.last
                 && !(above.is_divider() || below.is_divider())
-                && !(is_former(index - 1) && is_former(index))
+                && !come(index - 1).zip(come(index)).is_some_and(is_series_end)
             {
                 self.add(index, Line::new(below.first..=below.first, None, What::Divider), true, changes);
             }

@@ -36,6 +36,11 @@ fn is_ancestor(a: &Line, b: &Line, is_forked: bool) -> bool {
         || b.parent().is_some_and(|parent| leads_to(parent, b.first - 1, 0, b.name_of_parent()))
 }
 
+/// Whether only `a` had its number before the upgrade from version 4. The numbers of two series say nothing of that.
+fn spans_upgrade(a: &Line, b: &Line) -> bool {
+    a.come().zip(b.come()).is_some_and(|(a, b)| a.is_former && !b.is_former)
+}
+
 /// What an app wrote before it knew of a restore is probably from before that.
 fn is_clearly_older(a: &Come, b: &Come) -> bool {
     a.written.is_surely_before(&b.written)
@@ -52,10 +57,14 @@ impl Log {
         let below = |index: usize| {
             index + usize::from(!(lines[index].is_gap() && lines[index].may_hold(number, new.mark)))
         };
-        let low = parent.map_or(0, below);
-        let high =
-            (low..lines.len()).find(|&it| is_ancestor(new, &lines[it], is_forked)).unwrap_or(lines.len());
-        let low = (low..high).rfind(|&it| is_ancestor(&lines[it], new, is_forked)).map_or(low, below);
+        let (mut low, mut high) = (parent.map_or(0, below), lines.len());
+        // Messages count first, as another life may have come between a gap and the message that it leads to.
+        for counts_gaps in [false, true] {
+            let counts = |it: &usize| counts_gaps || !lines[*it].is_gap();
+            let precedes = |a, b| is_ancestor(a, b, is_forked) || spans_upgrade(a, b);
+            high = (low..high).filter(counts).find(|&it| precedes(new, &lines[it])).unwrap_or(high);
+            low = (low..high).filter(counts).rfind(|&it| precedes(&lines[it], new)).map_or(low, below);
+        }
 
         let child_of = |gap: usize| lines[gap..].iter().find_map(Line::come);
         let older_child_of = |gap: usize| child_of(gap).filter(|child| is_clearly_older(child, &come));

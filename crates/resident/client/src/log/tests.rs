@@ -282,3 +282,12 @@ fn after_many_restores_each_text_is_shown_once_and_no_gap_is_left() {
         assert_eq!(faults, [""; 0], "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "above its ancestor")]
+fn known_issue_among_many_crossing_lives_each_text_stands_below_its_ancestors() {
+    for seed in 0..100 {
+        let (reader, all) = read_a_long_story(seed, b"TTTTTTTTTTWFXSSBR", Dates::Right);
+        assert_eq!(reader.faults(&all, Dates::Right), [""; 0], "seed {seed}");
+    }
+}

@@ -12,6 +12,7 @@ mod devices;
 mod forgery;
 mod forks;
 mod gap_times;
+mod lives;
 mod order;
 mod people;
 mod random;

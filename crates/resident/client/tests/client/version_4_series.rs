@@ -99,3 +99,25 @@ fn the_line_for_mail_that_did_not_open_goes_and_the_mail_comes() {
     world.flush();
     assert_eq!(world.screen(B, A), ["locked"]);
 }
+
+#[test]
+fn what_is_written_after_the_upgrade_stands_last_and_adds_no_divider() {
+    for (index, story) in stories().iter().enumerate() {
+        let play = |texts: &[&str]| {
+            let mut world = upgraded(story);
+            [A, B].into_iter().for_each(|who| world.move_to(who, Some(HOME)));
+            for text in texts {
+                world.send(A, B, text);
+            }
+            // The last overtakes all.
+            world.air.rotate_right(texts.len().min(1));
+            world.calm(20);
+            world
+        };
+        let (texts, silent) = (["one", "two", "three"], play(&[]));
+        let world = play(&texts);
+        let screen = world.screen(B, A);
+        assert_eq!(screen[silent.screen(B, A).len()..], texts, "story {index}: {screen:?}");
+        assert!(world.dividers(B) == 0 || silent.dividers(B) > 0, "story {index}");
+    }
+}
