@@ -68,3 +68,16 @@ fn calls_that_nobody_takes_hold_no_text_up_for_sixteen_hours() {
 fn a_forger_brings_no_brief_line_after_both_apps_are_restored() {
     play_open("54009887");
 }
+
+/// The caller's device and her second gateway are both a year fast, and her first is destroyed.
+#[test]
+#[should_panic(expected = "a call that no desk showed")]
+fn known_issue_a_call_goes_again_although_two_clocks_leap_a_year() {
+    play_open("61000522");
+}
+
+#[test]
+#[should_panic(expected = "never saw the alert")]
+fn known_issue_an_alert_sounds_although_a_device_and_its_gateway_are_days_fast() {
+    play_open("74000457");
+}

@@ -136,6 +136,17 @@ fn a_readers_fast_clock_ends_no_alert_but_its_age_does() {
 }
 
 #[test]
+fn a_gateway_that_is_far_ahead_of_a_fast_device_ends_no_alert() {
+    let alert = app(DESK, Default::default(), &[DESK]).issue_alert(START, None, warning("Leave")).unwrap();
+    for (gateway_days, standing) in [(6, Unsure), (4, Expired), (2, Expired)] {
+        let (mut ana, now) = device(2, Default::default(), START + 4 * DAY);
+        let (now, _) = attach(&mut ana, now, 0, START + gateway_days * DAY);
+        hand(&mut ana, now, &[&alert]);
+        assert_eq!([now, now + HOUR].map(|now| standings(&ana, now)), [[standing], [Expired]]);
+    }
+}
+
+#[test]
 fn an_issuers_slow_clock_is_made_good_by_the_gateways() {
     let (mut desk, now) = device(DESK, Default::default(), START);
     desk.issue_alert(now, None, warning("Before it attached")).unwrap();

@@ -288,6 +288,8 @@ impl<S: Storage> Client<S> {
             _ if !self.is_listed(signed) => AlertStanding::Withdrawn,
             _ if now >= note.heard + seconds(lifetime_s) => AlertStanding::Expired,
             _ if self.wall(now) < expires => AlertStanding::Current,
+            // A gateway that is behind has probably lost power. One that is this far ahead bears nothing out.
+            Some(time) if time - self.wall(now) > seconds(lifetime_s).max(TOLERANCE) => AlertStanding::Unsure,
             Some(time) if time >= expires + seconds(alert.extras.doubt_s) => AlertStanding::Expired,
             _ => AlertStanding::Unsure,
         }

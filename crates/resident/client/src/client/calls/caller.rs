@@ -13,6 +13,8 @@ use crate::{CallDraft, CallEvent, CallState, Draft, Error, Event, MessageId, Sto
 const NOBODY_YET_AFTER: Duration = Duration::from_secs(30);
 /// A dispatcher's word is heard for this long after the call.
 pub(super) const MEMORY: Duration = Duration::from_secs(14 * 86_400);
+/// However long a call has waited, nodes get half of its lifetime to carry it.
+const MOST_AGE: Duration = Duration::from_secs(Draft::DEFAULT_LIFETIME.as_secs() / 2);
 /// A forged answer costs a decryption for each. Past this the oldest that is answered is forgotten, and no other.
 const MOST_CALLS: usize = 1024;
 
@@ -134,6 +136,22 @@ impl<S: Storage> Client<S> {
         self.spare_letters(missed);
     }
 
+    /// Wall clocks alone say that this much time has just passed. That may age a saved call only as far as any that is
+    /// submitted, as its node may be gone. One that the desks may have closed and since forgotten must not go again.
+    pub(in crate::client) fn outlast_guess(&mut self, now: Instant, guessed: Duration) {
+        self.edit_calls(
+            |call| {
+                let is_saved = call.state.is_some() && call.on_its_way().is_some();
+                is_saved && !guessed.is_zero() && (MOST_AGE..MEMORY).contains(&(now - call.pressed))
+            },
+            |_, call| {
+                if let Some(sealed) = &mut call.sealed {
+                    sealed.at += guessed.min((now - sealed.at).saturating_sub(MOST_AGE));
+                }
+            },
+        );
+    }
+
     /// One that was waiting in a backup may have been sent, and even closed, since. So may one that was shown.
     pub(super) fn withhold_calls(&mut self) -> Result<(), Error> {
         self.note_withheld()?;
@@ -160,7 +178,7 @@ impl<S: Storage> Client<S> {
     /// With no time of writing, its age is all that says how long it has waited.
     pub(super) fn age_of_call(&self, now: Instant, call: &OwnCall, sealed: &SealedCall) -> Duration {
         let since = if self.true_time(now).is_some() { sealed.at } else { call.pressed };
-        (now - since).min(Draft::DEFAULT_LIFETIME / 2)
+        (now - since).min(MOST_AGE)
     }
 
     pub(super) fn submit_call(&mut self, now: Instant, call: &OwnCall) {
