@@ -30,6 +30,8 @@ A village of 510 sends about 6 emergencies by radio in a storm, so its p99 was t
 The planner now pools storms until Wald's sequential test tells 0.3% of late emergencies from 2.5%. The same seeds give 7 to 11.9 s from 5 to 8 storms, and all fail. The further storms are the same for every seed, so those 30 runs are not independent. Adding emergencies to one storm was ruled out untried, as they would contend with each other.
 
 The first version allowed 64 whole storms, and the planner's tests took 305 s on a busy machine. Networks that pass cost the most, as that takes 206 timely emergencies to show. Three limits followed, which were not measured apart: a few emergencies will do if all are far inside the test, a further storm ends once its texts are through, and the messages played are capped.
+
+The first of those was wrong, and is gone. A faster design for the same village passed on four of six seeds from one to three lucky storms, where over 20 storms rejected it. Without the short cut, eight seeds give one plan. The planner's tests took 141 s against 114 s, both on a busy machine.
 The sample county with `--spares 5` took 212 s of CPU in a debug build, against 78 s for the release build of 0.4.0. It simulated six designs in place of two.
 
 The seven counties of the manual now take 66 to 168 s on a busy machine, where the manual had 26 to 90 s. Three of them reach the cap with the verdict still open, and say so.

@@ -18,8 +18,8 @@ const JUST_WRITTEN_S: f64 = 60.0;
 /// than the other, as in Wald's sequential test.
 const LATE_SHARES: [f64; 2] = [0.003, 0.025];
 const SURE_ODDS: f64 = 100.0;
-/// So many will do if none of them took this share of the time that is allowed.
-const FEW_EMERGENCIES: [(usize, f64); 2] = [(12, 0.3), (30, 0.5)];
+/// Further storms that would bring fewer than this in all are not worth playing.
+const FEW_EMERGENCIES: usize = 12;
 /// So many storms show how many emergencies each brings.
 const STORMS_FOR_A_RATE: usize = 4;
 /// In a village, one storm's texts wait up to twice as long as the usual. That spread falls with the root of their number.
@@ -79,7 +79,7 @@ impl Sample {
     /// Whether the verdict is open, and `most` storms in all would bring enough emergencies to settle it.
     pub fn wants_more(&self, most: usize) -> bool {
         let expected = (self.sent(Class::Emergency, Way::Radio) + 1) * most / self.storms;
-        let has_hope = self.storms < STORMS_FOR_A_RATE || expected >= FEW_EMERGENCIES[0].0;
+        let has_hope = self.storms < STORMS_FOR_A_RATE || expected >= FEW_EMERGENCIES;
         let is_affordable = self.trips.len() * (self.storms + 1) / self.storms <= MOST_TEXTS;
         self.storms < most && is_affordable && has_hope && !self.waits().is_conclusive
     }
@@ -148,12 +148,6 @@ fn percentile(waits_s: &[f64], percent: usize) -> f64 {
 
 /// `None` while it may be chance.
 fn emergencies_pass(waits_s: &[f64]) -> Option<bool> {
-    if FEW_EMERGENCIES
-        .iter()
-        .any(|&(count, share)| waits_s.len() >= count && percentile(waits_s, 100) < share * EMERGENCY_P99_S)
-    {
-        return Some(true);
-    }
     let ([low, high], timely) = (LATE_SHARES, waits_s.partition_point(|&wait_s| wait_s <= EMERGENCY_P99_S));
     let log_odds = timely as f64 * ((1.0 - low) / (1.0 - high)).ln()
         + (waits_s.len() - timely) as f64 * (low / high).ln();
