@@ -1,5 +1,5 @@
 """Every clock is right. Ben's text is saved, his app is off for 11 days, and the gateway loses its disk. His app has not counted those days, so it sends the text again,
-with a date that comes round in 10.6 days. Right: if Ana gets it, she is told how old it is. Needs libfaketime. (CONTROL: 5 days.)"""
+with a date that comes round in 10.6 days. Right: Ana gets it, and is told how old it is. Needs libfaketime. (CONTROL: 5 days.)"""
 
 import os
 import shutil
@@ -31,6 +31,12 @@ shutil.rmtree("cove/nodes/quay/data")
 later = wrong_clock(f"+{DAYS}d")
 spawn("quay", "node", "cove/nodes/quay/node.toml", env=later)
 page("ana", 0, env=later), page("ben", 1, env=later)
-shown = until(lambda: [it for it in lines("ana", "list", "ben") if it["text"]], 60)
-ages = [(it["at_ms"] - it["written_at_ms"]) / 86_400_000 for it in shown]
-finish(all(age > DAYS - 1 for age in ages), f"a text that is {DAYS} days old", f"its age in days: {ages}")
+
+
+def ages() -> list[float]:
+    return [(it["at_ms"] - it["written_at_ms"]) / 86_400_000 for it in lines("ana", "list", "ben") if it["text"]]
+
+
+# The note of its date may come just after it.
+is_right = until(lambda: [round(age, 1) for age in ages()] == [DAYS], 60)
+finish(bool(is_right), f"a text that is {DAYS} days old", f"its age in days: {ages()}")

@@ -89,6 +89,11 @@ impl Expiry {
         self.end + (now.steady - now.counted)
     }
 
+    /// How much time wall clocks alone have told of since it was made or renewed.
+    pub fn guessed(&self, now: &Readings) -> Duration {
+        (now.steady - now.counted).saturating_sub(self.due.0.steady - self.due.0.counted)
+    }
+
     pub fn with_told(self, told: Lateness) -> Self {
         Self { told, ..self }
     }

@@ -10,6 +10,7 @@ use harbor_bundle::{Instant, Lifetime};
 use super::Client;
 use super::receive::{Incoming, Stop};
 use super::show::Message;
+use crate::clock::LEAST_LEAP;
 use crate::log::Entry;
 use crate::state::{Block, Blocked, Conversation, Table};
 use crate::wire::Written;
@@ -22,9 +23,22 @@ impl<S: Storage> Client<S> {
     /// Notes that a block begins or ends.
     pub(super) fn time_block(&mut self, now: Instant, handle: u32, ends: bool) -> Result<(), Error> {
         let (mut blocks, ended) = (self.blocks(handle)?, Now { wall: self.wall(now), steady: now });
-        // Version 0.2.0 kept no start of a block.
-        let began = if ends { Now { wall: Instant::ZERO, steady: Instant::ZERO } } else { ended };
-        let block = blocks.pop_if(|_| ends).unwrap_or(Block { began, ended, had_true_time: false });
+        let began = if ends {
+            // Version 0.2.0 kept no start of a block.
+            Now { wall: Instant::ZERO, steady: Instant::ZERO }
+        } else if self.link.is_attached() && self.true_time(now).is_none() {
+            // A fast clock may be put right before the block ends.
+            Now { wall: ended.wall.min(self.gateways_wall(now)), ..ended }
+        } else {
+            ended
+        };
+        let mut block = blocks.pop_if(|_| ends).unwrap_or(Block { began, ended, had_true_time: false });
+        let lasted = now - block.began.steady;
+        if block.began.wall + lasted > ended.wall + LEAST_LEAP {
+            // The wall clock has been put back since, so only a gateway's can time the start.
+            let unix = self.gateways_wall(now).min(ended.wall);
+            block.began.wall = Instant::ZERO + (unix - Instant::ZERO).saturating_sub(lasted);
+        }
         blocks.retain(|block| now - block.ended.steady < Lifetime::LONGEST.duration());
         blocks.push(Block {
             ended,

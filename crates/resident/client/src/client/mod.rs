@@ -5,6 +5,7 @@ mod alias;
 mod blocks;
 mod calls;
 mod contacts;
+mod dates;
 mod devices;
 mod former;
 mod handshake;

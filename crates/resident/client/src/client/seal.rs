@@ -192,7 +192,7 @@ impl<S: Storage> Client<S> {
     }
 
     /// More than the message's age, if it has waited while the app was closed.
-    fn since_writing(&self, now: Instant, message: &Outgoing) -> Duration {
+    pub(super) fn since_writing(&self, now: Instant, message: &Outgoing) -> Duration {
         let by_wall = self.true_time(now).zip(message.written).map(|(unix, written)| unix - written);
         by_wall.unwrap_or_default().max(now - message.sent)
     }

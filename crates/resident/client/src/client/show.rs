@@ -54,13 +54,14 @@ impl<S: Storage> Client<S> {
         entry.expiry = Some(self.expiry_of_gap(incoming, extras.gap_expiry, written));
         let (from, entry) = (conversation.contact.card.key, *entry);
         let age = date.age(self.true_time(incoming.now), incoming.delivery.age);
+        let shown_age = age.max(self.noted_age(incoming.now, conversation.handle, &entry)?);
         self.remember(conversation, &message.fingerprints)?;
         for change in self.enter(conversation, &message) {
             let Change::Shown(pos) = change else {
                 self.tell_of_line(conversation, incoming, &entry, change)?;
                 continue;
             };
-            self.events.push(Event::Shown { from, pos, body: body.clone(), age });
+            self.events.push(Event::Shown { from, pos, body: body.clone(), age: shown_age });
             if self.may_be_from_block(incoming, conversation.handle, &entry, date)? {
                 self.events.push(Event::MayBeFromBlock { from, pos });
             }

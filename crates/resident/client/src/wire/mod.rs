@@ -25,7 +25,7 @@ pub use call::{
 };
 pub use extras::{Extras, Run};
 pub use gap_expiry::{GapExpiry, Horizon};
-pub use handshake::{Answer, Handshake, MOST_RUNS, Offer, Oldest};
+pub use handshake::{Answer, Dating, Handshake, MOST_RUNS, Offer, Oldest};
 pub use header::{Form, Header, Sender};
 pub use place::{Place, long_salt, take_salt};
 pub use return_address::ReturnAddress;

@@ -34,6 +34,8 @@ pub enum Written {
 
 impl Written {
     pub const SLOT: Duration = Duration::from_secs(SLOT_S);
+    /// A date of any form is read right for this long.
+    pub const SURE_SPAN: Duration = Duration::from_secs(70 * 3600);
 
     pub fn slot(unix: Instant) -> Self {
         Self::Slot((seconds(unix) / SLOT_S % u64::from(SLOTS)) as u8)
@@ -114,7 +116,7 @@ mod tests {
         let mut span = |most_s: u64| Duration::from_secs(most_s).mul_f64(rng.random::<f64>().powi(3));
         type Form = fn(Instant) -> Written;
         let forms: [(Form, u64, u64); 3] = [
-            (Written::slot, 70 * 3600, SLOT_S),
+            (Written::slot, Written::SURE_SPAN.as_secs(), SLOT_S),
             (Written::second, 240 * 3600, 1),
             (Written::whole, 1 << 25, 1),
         ];

@@ -243,6 +243,37 @@ fn what_was_written_before_an_offline_unblock_is_labelled() {
     }
 }
 
+/// B's app counts none of the block, and lifts it with no gateway in reach.
+#[test]
+fn a_fast_clock_that_is_put_right_during_a_block_leaves_its_texts_labelled() {
+    for (fast_s, begins_at) in [(600, Some(HOME)), (2 * 86_400, Some(HOME)), (7200, None)] {
+        let mut world = World::on_devices(0);
+        (world.gateway_started, world.wrong_s[B]) = (Instant::ZERO + secs(1_000_000), fast_s);
+        let write = |world: &mut World, text, seconds_after| {
+            world.restart(A);
+            world.send(A, B, text);
+            pass_uncounted(world, seconds_after);
+        };
+        write(&mut world, "before", 10);
+        world.restart(B);
+        world.move_to(B, begins_at);
+        set_trust(&mut world, Trust::Blocked);
+        world.move_to(B, None);
+        pass_uncounted(&mut world, 5);
+        write(&mut world, "early", 3600);
+        write(&mut world, "late", 5);
+        world.wrong_s[B] -= fast_s;
+        world.restart(B);
+        set_trust(&mut world, Trust::Accepted);
+        pass_uncounted(&mut world, 5);
+        write(&mut world, "after", 5);
+        world.restart(B);
+        world.move_to(B, Some(HOME));
+        world.flush();
+        assert_eq!(shown(&world), ["before", "(early)", "(late)", "after"], "{fast_s}");
+    }
+}
+
 /// A writes halfway through a block of two hours, and the nodes count none of the time until it has ended.
 fn written_in_a_block(class: Class, waits_in_app: bool) -> World {
     let mut world = World::on_devices(0);
