@@ -34,7 +34,9 @@ page("ana", 0, env=later), page("ben", 1, env=later)
 
 
 def ages() -> list[float]:
-    return [(it["at_ms"] - it["written_at_ms"]) / 86_400_000 for it in lines("ana", "list", "ben") if it["text"]]
+    return [
+        (it["at_ms"] - it["written_at_ms"]) / 86_400_000 for it in lines("ana", "list", "ben") if it["text"]
+    ]
 
 
 # The note of its date may come just after it.

@@ -139,6 +139,19 @@ fn a_node_that_is_reinstated_from_a_backup_gets_a_new_key() -> Result<()> {
 }
 
 #[test]
+#[should_panic(expected = "its new key is void")]
+fn known_issue_an_old_file_voids_no_new_key_from_a_folder_that_is_older_still() {
+    let play = || -> Result<bool> {
+        let mut office = Office::new(ring(&[])?)?;
+        office.sign(false, without_clinic()?, &[])?;
+        office.sign(false, ring(&[])?, &[])?;
+        office.catch_up()?;
+        Ok(office.sign(true, without_clinic()?, &[]).is_ok_and(|plan| plan.key(CLINIC).is_none()))
+    };
+    assert!(!play().unwrap(), "its new key is void");
+}
+
+#[test]
 fn a_key_that_the_network_never_had_replaces_none() -> Result<()> {
     let mut office = Office::new(without_clinic()?)?;
     let running = office.sign(false, ring(&[])?, &[])?;
