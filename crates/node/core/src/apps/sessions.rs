@@ -1,6 +1,6 @@
 //! Attachment: an app proves that it holds a resident's whole key, and may then act for them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use harbor_bundle::app::{Attach, Challenge, ToApp};
@@ -16,7 +16,7 @@ use super::admission::Leaves;
 use super::delivery::Window;
 use crate::AppConnection;
 use crate::context::Context;
-use crate::custody::{Custody, Sender};
+use crate::custody::{Ack, Custody, Sender};
 use crate::whereabouts::{Directory, Whereabouts};
 
 /// More than a whole region's residents.
@@ -176,11 +176,10 @@ impl Apps {
         self.sessions.recalled = (cx.custody.damaged_records(), cx.now + RECALL_REST);
         let sessions = self.sessions.attached.iter();
         let senders = sessions.filter(|(_, session)| cx.custody.holds_any_of(session.resident));
-        senders
-            .map(|(&app, _)| app)
-            .collect::<Vec<_>>()
-            .into_iter()
-            .for_each(|app| self.dismiss(cx.directory, app));
+        let senders = BTreeSet::from_iter(senders.map(|(&app, _)| app));
+        // A `Saved` that still waits for a sync may be for that very record, and would come after they have attached.
+        cx.custody.retain_acks(|ack| !matches!(ack, Ack::ToApp(app, _) if senders.contains(app)));
+        senders.into_iter().for_each(|app| self.dismiss(cx.directory, app));
     }
 
     pub fn handle_closed(&mut self, directory: &mut Directory, connection: AppConnection) {

@@ -329,3 +329,26 @@ fn a_text_that_its_home_has_lost_is_repaired_soon_after_its_recipient_is_heard_o
         assert!(rig.apps[bob].copies_of(&text) > 0, "at node {place}");
     }
 }
+
+#[test]
+fn a_slow_sync_says_saved_of_no_record_that_has_since_proved_corrupt() {
+    let mut rig = Rig::line(&[64]);
+    let (ann, bob) = (rig.resident(0), rig.resident(0));
+    rig.detach(bob);
+    let file = rig.seal(ann, bob, Kind::Bulk, 200_000);
+    rig.submit(ann, &file, None, false);
+    rig.run_s(1);
+    rig.stall_disk(0);
+    rig.post(ann, bob, Kind::Normal);
+    rig.submit(ann, &file, None, true);
+    rig.run_s(1);
+    rig.node(0).disk_mut().corrupt(1);
+    rig.attach(bob, 0);
+    rig.run_s(1);
+    assert_eq!((rig.apps[bob].copies_of(&file), rig.apps[ann].heard.last()), (0, Some(&ToApp::Detached)));
+    rig.attach(ann, 0);
+    rig.apps[ann].heard.clear();
+    rig.free_disk(0);
+    rig.run_s(5);
+    assert!(!rig.apps[ann].has_saved(&file), "her app would not submit it again");
+}
