@@ -146,6 +146,32 @@ fn a_gateway_that_is_far_ahead_of_a_fast_device_ends_no_alert() {
     }
 }
 
+/// Its signer dates it again at a gateway that is two hours ahead. Each copy comes with the age that nodes counted.
+fn is_news_again(ages: [Duration; 2]) -> bool {
+    let (mut desk, now) = device(DESK, Default::default(), START);
+    let first = desk.issue_alert(now, None, warning("Leave")).expect("a sound alert");
+    let (again, _) = attach(&mut desk, now, 0, START + 2 * HOUR).1.remove(0);
+    assert_ne!(first.id, again.id);
+    let (mut ana, now) = (app(2, Default::default(), &[DESK]), START + HOUR / 4);
+    for (alert, age) in [&first, &again].into_iter().zip(ages) {
+        let bulletin = Bulletin::Alert { signed: alert.bytes().clone(), age };
+        ana.handle_packet(now, ToApp::Bulletin(bulletin)).expect("it is attached");
+        ana.mark_alert_read(first.id);
+    }
+    !news(&ana, now).is_empty()
+}
+
+#[test]
+fn an_alert_that_is_dated_again_sounds_once_although_its_first_copy_lay_on_a_dark_node() {
+    assert!(!is_news_again([Duration::ZERO, HOUR / 4]));
+}
+
+#[test]
+#[should_panic(expected = "it sounds twice")]
+fn known_issue_an_alert_that_is_dated_again_sounds_once_although_its_second_copy_lay_on_a_dark_node() {
+    assert!(!is_news_again([HOUR / 4, Duration::ZERO]), "it sounds twice");
+}
+
 #[test]
 fn an_issuers_slow_clock_is_made_good_by_the_gateways() {
     let (mut desk, now) = device(DESK, Default::default(), START);

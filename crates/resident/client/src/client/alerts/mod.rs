@@ -195,10 +195,11 @@ impl<S: Storage> Client<S> {
     }
 
     /// The note of a warning in force, if this is only its signer's new date for it. That keeps the words and the age.
+    /// The first may seem younger, as an age misses any time on a node that was off.
     fn first_signing(&self, now: Instant, signed: &Signed, heard: Instant) -> Option<&Note> {
         let (earlier, note) = self.alerts.ledger.get(signed.thread)?;
         let is_redated = seconds(signed.issued_s.saturating_sub(earlier.issued_s)) >= TOLERANCE
-            && (heard - note.heard).max(note.heard - heard) < TOLERANCE / 2
+            && heard - note.heard < TOLERANCE / 2
             && signed.alert().warning == earlier.alert().warning;
         (is_redated && self.standing(now, earlier, note).is_in_force()).then_some(note)
     }
