@@ -81,3 +81,10 @@ fn known_issue_a_call_goes_again_although_two_clocks_leap_a_year() {
 fn known_issue_an_alert_sounds_although_a_device_and_its_gateway_are_days_fast() {
     play_open("74000457");
 }
+
+/// Both apps are put back unnoticed, and the sender's clock is in doubt.
+#[test]
+#[should_panic(expected = "placed out of send order")]
+fn known_issue_an_undated_text_from_an_old_copy_stands_last_for_a_restored_reader() {
+    play_open("91003199");
+}

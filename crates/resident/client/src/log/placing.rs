@@ -68,9 +68,11 @@ impl Log {
 
         let child_of = |gap: usize| lines[gap..].iter().find_map(Line::come);
         let older_child_of = |gap: usize| child_of(gap).filter(|child| is_clearly_older(child, &come));
-        // Only a restored reader has a gap for a parent that is unsaid.
+        // Only a restored reader has a gap for a parent that is unsaid, or one that is not shown.
         let may_lead_to = |gap: usize| {
-            let is_restored = |child: &Come| child.parent.is_none() || come.restored_at.is_some();
+            let is_restored = |child: &Come| {
+                child.parent.is_none() || lines[gap].pos.is_none() || come.restored_at.is_some()
+            };
             // Below the gap, another life has lower numbers that it more likely follows.
             let is_likelier = |it: &Line| {
                 it.last < number && it.come().is_some_and(|it| it.written.is_likely_before(&come.written))
