@@ -14,6 +14,20 @@ The tests are in the engine's `tests/calls/stranded.rs`, but for the third, whic
 | A desk's app attaches for a moment every 5 to 14 s | Each departure earned it 15 s more, so the call stayed. Real processes did not show it in one try | Fixed |
 | A caller restores a backup from before her call while its desk is off, and writes more | Her words are a new call at the next desk | A known issue |
 
+## Clocks and lone gateways
+
+Another model played these in memory, in `leaps.rs` and `stranded.rs`. Each fixed story's test failed before.
+
+| story | what went wrong | what became of it |
+| --- | --- | --- |
+| A desk's clock and its gateway's leap a month | Its reply was reported expired, and forgotten | Fixed. Letters are dated in counted time. Moving their dates at each leap would make a full device write to attach |
+| A caller's clocks leap a year | Her app forgot the call, and ignored the desk's answer | Fixed |
+| They leap five days, and all gateways have lost her untaken call | Her app had stopped sending it | Fixed, for up to 14 days. After that no gateway would know that it was closed |
+| They leap while she awaits an overtaken reply | It is called missing for good | A known issue. Counted time alone left a lost reply pending after 73 true hours, so the label must be one that can be undone |
+| A gateway with no mirror is restored | A closed call was new at the next desk, and one made since the backup reached none | Fixed. The second folder keeps each call's record |
+
+A restored caller's split call stays open, as gateways would have to be asked for calls by caller. So do the two from earlier releases, whose records lack what would tie the parts together.
+
 ## What held
 
 - The first dispatcher back gets a call that found all desks dark, at any of six gateways that IP joins.

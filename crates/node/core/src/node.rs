@@ -233,7 +233,7 @@ impl<D: Disk> Node<D> {
                 }
             }
             self.custody.pass_acks(now, |carrier, arrival| carriers[carrier.index()].pass(arrival));
-            self.mirroring.drive(context!(self, now), &mut self.apps.deposits);
+            self.mirroring.drive(context!(self, now), &mut self.apps);
             for (app, id) in self.mirroring.take_saved(context!(self, now)) {
                 self.apps.tell(app, ToApp::Saved(id));
             }

@@ -42,7 +42,7 @@ use aside::Aside;
 use calls::Calls;
 use delivery::{Answer, Deliveries};
 pub use deposits::{DepositId, Deposits};
-pub use desks::Desks;
+pub use desks::{Desks, Edition};
 use postponed::Postponed;
 use previews::Previews;
 use requests::Requests;
@@ -75,7 +75,7 @@ pub struct Apps {
     calls: Calls,
     pub answers: Answers,
     pub deposits: Deposits,
-    desks: Desks,
+    pub desks: Desks,
     outputs: VecDeque<(AppConnection, Packet<ToApp>)>,
 }
 

@@ -15,7 +15,7 @@ use harbor_sync::{Peer, Table};
 use super::returns::Returns;
 use super::rows::{self, Item, MOST_ITEMS, Name, PIECE_BYTES};
 use super::ties::Run;
-use crate::apps::{DepositId, Deposits};
+use crate::apps::{Apps, DepositId, Edition};
 use crate::context::Context;
 use crate::custody::{Custody, Tag, record};
 
@@ -31,6 +31,7 @@ const LONGEST_CROSSING: Duration = Duration::from_secs(30);
 pub enum Original {
     Message(Tag),
     Roster(DepositId),
+    Call(Edition),
 }
 
 impl Original {
@@ -38,6 +39,7 @@ impl Original {
         match item {
             Item::Message { tag, .. } => Some(Self::Message(tag)),
             Item::Roster { id, .. } => Some(Self::Roster(id)),
+            Item::Call { edition, .. } => Some(Self::Call(edition)),
             Item::Sent(_) => None,
         }
     }
@@ -47,16 +49,18 @@ impl Original {
         match self {
             Self::Message(tag) => Item::Message { pieces, tag },
             Self::Roster(id) => Item::Roster { pieces, id },
+            Self::Call(edition) => Item::Call { pieces, edition },
         }
     }
 
     /// `None` if it needs a copy no more.
-    pub fn bytes<D: Disk>(self, custody: &Custody<D>, deposits: &Deposits) -> Option<u32> {
+    pub fn bytes<D: Disk>(self, custody: &Custody<D>, apps: &Apps) -> Option<u32> {
         match self {
             Self::Message(tag) => custody.exposed(tag).map(|entry| {
                 record::header_bytes(entry.is_own()) as u32 + custody.sealed_bytes(tag.key(), &entry)
             }),
-            Self::Roster(id) => deposits.record(id).map(|record| record.len() as u32),
+            Self::Roster(id) => apps.deposits.record(id).map(|record| record.len() as u32),
+            Self::Call(edition) => apps.desks.record(edition).map(|(_, bytes)| bytes),
         }
     }
 }
@@ -183,7 +187,7 @@ pub struct View<'a, D> {
     pub run: Run,
     pub given: &'a BTreeMap<Original, u32>,
     pub custody: &'a mut Custody<D>,
-    pub deposits: &'a Deposits,
+    pub apps: &'a Apps,
     /// The file that was read last, so that each piece doesn't read all of it.
     pub file: &'a mut Option<(Item, Bytes)>,
 }
@@ -197,7 +201,10 @@ impl<D: Disk> Table<Name> for View<'_, D> {
     fn value(&mut self, (item, piece): Name) -> Option<Bytes> {
         let record = match (Original::of(item).filter(|_| is_given(self.given, item))?, &self.file) {
             (_, Some((last, record))) if *last == item && piece > 0 => record.clone(),
-            (Original::Roster(id), _) => self.deposits.record(id)?.into(),
+            (Original::Roster(id), _) => self.apps.deposits.record(id)?.into(),
+            (Original::Call(edition), _) => {
+                self.custody.store_mut().get(self.apps.desks.record(edition)?.0).ok()?
+            }
             (Original::Message(tag), _) => {
                 self.custody.exposed(tag)?;
                 self.custody.record_now(self.now, tag.key())?.encode().into()

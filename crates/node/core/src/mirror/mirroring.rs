@@ -1,4 +1,5 @@
 //! The ward's side: each exposed message and each roster is given to a holder, and "saved" waits a moment for that.
+//! Calls are given to the second folder while there is no mirror.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use super::holders::{Holder, Original, SHUNNING, View};
 use super::queued::{LINKS_WAIT, may_link};
 use super::returns;
 use super::rows::{Item, MOST_ITEMS, Name, ToHolder, ToWard, new_peer};
-use crate::apps::{AppId, Deposits};
+use crate::apps::{AppId, Apps};
 use crate::context::Context;
 use crate::custody::{Entry, Fingerprint, Place, Tag, is_file};
 use crate::post::{self, Topic};
@@ -55,17 +56,18 @@ pub struct FolderPost {
 
 impl Mirroring {
     /// Call it after each turn of routing and delivery.
-    pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &mut Deposits) {
+    pub fn drive<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps) {
         self.review_holders(cx);
         if self.next_search.take_if(|due| *due <= cx.now).is_some() {
-            self.search(cx, deposits);
+            self.search(cx, apps);
         }
         let mut letters = post::take(cx, Topic::FromMirror);
+        letters.retain(|&(node, _)| node != cx.me);
         let from_folder = self.folder.iter_mut().flat_map(|folder| folder.incoming.drain(..));
         letters.extend(from_folder.filter_map(|letter| Some((cx.me, postcard::from_bytes(&letter).ok()?))));
-        letters.into_iter().for_each(|(node, letter)| self.hear(cx, deposits, node, letter));
-        self.take_changes(cx, deposits);
-        self.write(cx, deposits);
+        letters.into_iter().for_each(|(node, letter)| self.hear(cx, apps, node, letter));
+        self.take_changes(cx, apps);
+        self.write(cx, apps);
     }
 
     pub fn deadline(&self) -> Option<Instant> {
@@ -155,33 +157,36 @@ impl Mirroring {
     }
 
     /// Finds a holder for all that has none as safe as the best: a node of this island, any other, or the second folder.
-    fn search<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &Deposits) {
+    fn search<D: Disk>(&mut self, cx: &mut Context<D>, apps: &Apps) {
         let Some(&best) = self.sound.first() else { return };
         let safest = Vec::from_iter(self.sound.iter().filter(|&&node| risk(cx, node) == risk(cx, best)));
-        let all = cx.custody.all_exposed().map(Original::Message).chain(deposits.ids().map(Original::Roster));
+        let all =
+            cx.custody.all_exposed().map(Original::Message).chain(apps.deposits.ids().map(Original::Roster));
+        let all = all.chain(apps.desks.editions().map(Original::Call));
         let wanting = all.filter(|it| safest.iter().all(|node| !self.holders[node].given.contains_key(it)));
         for original in Vec::from_iter(wanting.take(MOST_ITEMS + 1)) {
-            self.place(cx, deposits, original);
+            self.place(cx, apps, original);
         }
     }
 
-    fn take_changes<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &mut Deposits) {
+    fn take_changes<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps) {
         for tag in cx.custody.take_exposure_changes() {
             match cx.custody.exposed(tag).filter(|entry| is_leaving(cx, tag, entry)) {
                 Some(entry) => self.put_off(cx, tag, &entry),
-                None => self.place(cx, deposits, Original::Message(tag)),
+                None => self.place(cx, apps, Original::Message(tag)),
             }
         }
         while let Some(&(_, tag)) = self.leaving.first().filter(|(due, _)| *due <= cx.now) {
             self.leaving.pop_first();
             if self.respited.contains(&tag) {
-                self.place(cx, deposits, Original::Message(tag));
+                self.place(cx, apps, Original::Message(tag));
             }
         }
         if self.respited.is_empty() {
             self.leaving.clear();
         }
-        deposits.take_changes().into_iter().for_each(|id| self.place(cx, deposits, Original::Roster(id)));
+        apps.deposits.take_changes().into_iter().for_each(|id| self.place(cx, apps, Original::Roster(id)));
+        apps.desks.take_changes().into_iter().for_each(|it| self.place(cx, apps, Original::Call(it)));
     }
 
     fn put_off<D: Disk>(&mut self, cx: &mut Context<D>, tag: Tag, entry: &Entry) {
@@ -191,14 +196,17 @@ impl Mirroring {
     }
 
     /// Gives it to the best holder with room, or takes it back from all if it needs a copy no more.
-    fn place<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &Deposits, original: Original) {
+    fn place<D: Disk>(&mut self, cx: &mut Context<D>, apps: &Apps, original: Original) {
         if let Original::Message(tag) = original {
             self.respited.remove(&tag);
         }
-        let Some(bytes) = original.bytes(cx.custody, deposits) else {
+        let Some(bytes) = original.bytes(cx.custody, apps) else {
             return self.holders.values_mut().for_each(|holder| holder.take_back(original));
         };
         let (now, me) = (cx.now, cx.me);
+        if matches!(original, Original::Call(_)) && self.sound != [me] {
+            return;
+        }
         let choices = self.sound.iter().map(|&node| (node, &self.holders[&node]));
         let choice = choices
             .filter(|&(node, it)| it.given.contains_key(&original) || it.has_room(cx, node, original, bytes))
@@ -219,11 +227,10 @@ impl Mirroring {
         }
     }
 
-    fn hear<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &mut Deposits, node: NodeId, letter: ToWard) {
+    fn hear<D: Disk>(&mut self, cx: &mut Context<D>, apps: &mut Apps, node: NodeId, letter: ToWard) {
         let (now, run) = (cx.now, cx.ties.run);
         let holder = self.holders.entry(node).or_insert_with(|| Holder::new(new_peer(cx, node, true)));
-        let view =
-            View { now, run, given: &holder.given, custody: cx.custody, deposits, file: &mut self.file };
+        let view = View { now, run, given: &holder.given, custody: cx.custody, apps, file: &mut self.file };
         let heard = holder.peer.handle(now, letter.message, &view);
         letter.refused.iter().for_each(|&item| holder.note_refusal(now, item));
 
@@ -232,8 +239,9 @@ impl Mirroring {
             match (name.0, row) {
                 (_, None) => holder.give_again(name),
                 (Item::Sent(tag), Some(_)) => returns::note_sent(cx, tag),
+                (Item::Call { .. }, _) if node != cx.me => {}
                 (_, Some(row)) => {
-                    is_stored &= holder.returns.take(cx, deposits, name, row);
+                    is_stored &= holder.returns.take(cx, apps, name, row);
                     is_stored &= !cx.custody.store_stats().failing;
                     mark = cx.custody.store_mut().mark();
                 }
@@ -254,14 +262,14 @@ impl Mirroring {
         }
     }
 
-    fn write<D: Disk>(&mut self, cx: &mut Context<D>, deposits: &Deposits) {
+    fn write<D: Disk>(&mut self, cx: &mut Context<D>, apps: &Apps) {
         let (now, run, durable) = (cx.now, cx.ties.run, cx.custody.store_mut().durable());
         let mut letters = Vec::new();
         for (&node, holder) in &mut self.holders {
             if holder.is_reached {
                 holder.feed_files();
                 let (given, file) = (&holder.given, &mut self.file);
-                let mut view = View { now, run, given, custody: cx.custody, deposits, file };
+                let mut view = View { now, run, given, custody: cx.custody, apps, file };
                 letters
                     .extend(std::iter::from_fn(|| Some((node, holder.peer.poll_message(now, &mut view)?))));
             }

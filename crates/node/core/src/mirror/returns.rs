@@ -7,7 +7,7 @@ use bytes::Bytes;
 use harbor_store::Disk;
 
 use super::rows::{self, Item, Name, PIECE_BYTES};
-use crate::apps::Deposits;
+use crate::apps::Apps;
 use crate::context::Context;
 use crate::custody::{Course, Place, Record, Stage, Tag, is_file};
 
@@ -26,7 +26,7 @@ impl Returns {
     pub fn take<D: Disk>(
         &mut self,
         cx: &mut Context<D>,
-        deposits: &mut Deposits,
+        apps: &mut Apps,
         (item, piece): Name,
         row: Bytes,
     ) -> bool {
@@ -43,8 +43,12 @@ impl Returns {
             Item::Message { tag, .. } => {
                 rows::assemble(tag, &pieces).is_none_or(|record| restore(cx, record))
             }
+            Item::Call { .. } => {
+                apps.desks.take_in(cx, &[pieces.concat()]);
+                true
+            }
             _ => {
-                deposits.take_in(cx.custody.store_mut(), &pieces.concat());
+                apps.deposits.take_in(cx.custody.store_mut(), &pieces.concat());
                 true
             }
         };

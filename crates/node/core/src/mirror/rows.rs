@@ -11,7 +11,7 @@ use harbor_sync::{Message, Pace, Peer};
 use serde::{Deserialize, Serialize};
 
 use super::ties::Run;
-use crate::apps::DepositId;
+use crate::apps::{DepositId, Edition};
 use crate::context::Context;
 use crate::custody::{Course, Fingerprint, Record, Stage, Tag};
 
@@ -33,6 +33,11 @@ pub enum Item {
         pieces: u16,
         id: DepositId,
     },
+    /// Only a second folder gets these. A mirror has calls in its own table, where it checks their marks.
+    Call {
+        pieces: u16,
+        edition: Edition,
+    },
 }
 
 /// An item, and which piece of it.
@@ -40,7 +45,10 @@ pub type Name = (Item, u16);
 
 impl Item {
     pub fn pieces(self) -> u16 {
-        if let Self::Message { pieces, .. } | Self::Roster { pieces, .. } = self { pieces } else { 1 }
+        match self {
+            Self::Message { pieces, .. } | Self::Roster { pieces, .. } | Self::Call { pieces, .. } => pieces,
+            Self::Sent(_) => 1,
+        }
     }
 
     pub fn is_file(self) -> bool {

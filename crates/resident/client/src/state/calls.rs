@@ -30,7 +30,7 @@ pub struct Calls {
     pub own: BTreeMap<u64, OwnCall>,
     /// When to think again about enrolling.
     pub enrol_at: Option<Instant>,
-    /// Each letter's expiry and row, and those that no node has saved on this attachment.
+    /// Each letter's expiry in counted time, its row, and those that no node has saved on this attachment.
     pub letters: BTreeSet<(Instant, u64)>,
     pub unsaved_letters: BTreeMap<BundleId, u64>,
     /// When the first gap among the desks' replies turns missing.
@@ -123,6 +123,7 @@ pub struct Registration {
 #[derive(Serialize, Deserialize)]
 pub struct Letter {
     pub envelope: Envelope,
+    /// In counted time.
     pub sent: Instant,
     pub proof: [u8; 16],
     pub label: Option<MessageId>,

@@ -13,7 +13,7 @@ use harbor_engine::api::{
 };
 use harbor_engine::{Database, Engine, Now, Order, Traffic};
 use harbor_region::{Desk, LinkId, NodeId, NodeKeys, OperatorKey, Plan, Position, Region};
-use harbor_stack::{AppConnection, Atlas, Config, Input, Output, Stack};
+use harbor_stack::{AppConnection, Atlas, Config, Input, Output, SecondFolder, Stack};
 use harbor_store::MemoryDisk;
 use harbor_stream::{self as stream, Connection};
 use serde::de::DeserializeOwned;
@@ -48,8 +48,9 @@ pub struct County {
     /// As the operator has it. [`County::publish`] signs it.
     pub plan: Plan,
     pub operator: OperatorKey,
-    /// How far the gateways' clocks are behind.
+    /// How far the gateways' clocks are behind, and ahead.
     pub gateways_behind: Duration,
+    pub gateways_ahead: Duration,
     signed: (Arc<Plan>, Vec<u8>),
     keys: Vec<NodeKeys>,
     nodes: Vec<Node>,
@@ -63,6 +64,7 @@ struct Node {
     stack: Option<Stack<MemoryDisk>>,
     disk: MemoryDisk,
     boot: u64,
+    second: Option<SecondFolder<MemoryDisk>>,
 }
 
 pub struct App {
@@ -87,7 +89,10 @@ impl County {
     pub fn new(region: &str) -> Self {
         let (mut plan, keys) = Plan::with_seeded_keys(Region::parse(region).unwrap(), 1);
         plan.region.origin = Some(ORIGIN);
-        let nodes = keys.iter().map(|_| Node { stack: None, disk: MemoryDisk::default(), boot: 0 }).collect();
+        let nodes = keys
+            .iter()
+            .map(|_| Node { stack: None, disk: MemoryDisk::default(), boot: 0, second: None })
+            .collect();
         let operator = OperatorKey::new([7; 32]);
         let signed = (Arc::new(plan.clone()), operator.sign(&plan));
         let (now, gateways_behind) = (Instant::ZERO, Duration::ZERO);
@@ -97,6 +102,7 @@ impl County {
             plan,
             operator,
             gateways_behind,
+            gateways_ahead: Duration::ZERO,
             signed,
             keys,
             nodes,
@@ -213,6 +219,28 @@ impl County {
             (Some(Stack::open(config, disk, self.now).unwrap()), boot);
         self.give(node, self.signed_plan());
         self.give(node, Input::PlanTime(self.now - Instant::ZERO));
+        if let Some(mut second) = self.nodes[node].second.take() {
+            self.open_second_folder(node, second.store_mut().disk_mut().clone());
+        }
+    }
+
+    pub fn open_second_folder(&mut self, node: usize, disk: MemoryDisk) {
+        let quota_bytes = self.plan.region.nodes[node].storage_bytes;
+        self.nodes[node].second = Some(SecondFolder::open(disk, quota_bytes, self.number()).unwrap());
+    }
+
+    fn serve_second_folder(&mut self, node: usize) {
+        let Node { stack: Some(stack), second: Some(second), .. } = &mut self.nodes[node] else { return };
+        while let Some(letter) = stack.poll_second_folder() {
+            second.handle_letter(self.now, &letter);
+        }
+        let (store, now_ms) = (second.store_mut(), self.now.as_micros() / 1000);
+        if store.drive(now_ms) {
+            store.disk_mut().begin_sync();
+            let ok = store.disk_mut().finish_sync();
+            store.handle_sync(now_ms, ok);
+        }
+        second.poll_letters(self.now).into_iter().for_each(|it| self.give(node, Input::SecondFolder(it)));
     }
 
     pub fn kill_node(&mut self, node: usize) {
@@ -290,7 +318,8 @@ impl County {
     pub fn connect(&mut self, who: usize, node: usize) {
         self.open(who);
         self.leave(who);
-        let (unix, run) = (self.now + (EPOCH - self.gateways_behind), self.nodes[node].boot);
+        let (unix, run) =
+            (self.now + (EPOCH + self.gateways_ahead - self.gateways_behind), self.nodes[node].boot);
         let clock = GatewayClock { unix, run, uptime: self.now };
         self.apps[who].link = Some((node, AppConnection(self.number())));
         let gateway = Gateway { node: NodeId(node as u16), plan_serial: self.plan.serial, clock };
@@ -414,7 +443,10 @@ impl County {
     pub fn run(&mut self, span: Duration) {
         let end = self.now + span;
         loop {
-            let nodes = self.nodes.iter().filter_map(|node| node.stack.as_ref()?.deadline());
+            let nodes = self.nodes.iter().filter_map(|node| {
+                let second = node.second.as_ref().and_then(SecondFolder::deadline);
+                node.stack.as_ref()?.deadline().into_iter().chain(second).min()
+            });
             let apps = self.apps.iter().filter(|app| app.engine.is_some()).map(|app| app.due);
             let next = nodes.chain(apps).chain(self.pending.front().map(|&(at, _)| at)).min();
             let Some(next) = next.filter(|&next| next <= end) else { break };
@@ -451,6 +483,7 @@ impl County {
             while let Some(output) = self.nodes[node].stack.as_mut().and_then(Stack::poll_output) {
                 self.carry_out(node, output);
             }
+            self.serve_second_folder(node);
         }
         for who in 0..self.apps.len() {
             if self.is_running(who) && self.apps[who].due <= now {

@@ -157,3 +157,47 @@ fn a_shown_call_counts_as_stuck_while_there_is_no_way_to_the_next_desk() {
     assert_eq!(county.queue(pat, Section::New), [["help"]]);
     assert_eq!([HALL, QUAY, HILL].map(|node| county.stuck_at(node)), [None, None, None]);
 }
+
+/// The hall reaches no other gateway. Its data is backed up before or after Ana's call, and put back once all have left.
+fn at_the_next_desk_after_a_lone_gateways_restore(
+    is_in_backup: bool,
+    mark: Option<Mark>,
+) -> Vec<Vec<String>> {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    county.open_second_folder(HALL, Default::default());
+    [QUAY, HILL].into_iter().for_each(|node| county.kill_node(node));
+    county.go(ana, HALL);
+    county.run_s(60);
+    let before = county.copy_disk(HALL);
+    county.call(ana, "help");
+    county.sit(maria, 5);
+    let backup = if is_in_backup { county.copy_disk(HALL) } else { before };
+    mark.into_iter().for_each(|mark| county.mark(maria, "help", mark));
+    [maria, ana].into_iter().for_each(|who| county.stop(who));
+    for _ in 0..2 {
+        county.restore_node(HALL, backup.clone());
+        county.run_s(30);
+    }
+    [QUAY, HILL].into_iter().for_each(|node| county.start_node(node));
+    county.start(pat);
+    county.run_s(300);
+    county.queue(pat, Section::New)
+}
+
+#[test]
+fn a_lone_gateways_restore_makes_no_closed_or_taken_call_new() {
+    for mark in [Mark::Closed, Mark::Taken] {
+        assert!(at_the_next_desk_after_a_lone_gateways_restore(true, Some(mark)).is_empty(), "{mark:?}");
+    }
+}
+
+#[test]
+fn a_lone_gateways_restore_loses_no_untaken_call() {
+    for is_in_backup in [true, false] {
+        assert_eq!(
+            at_the_next_desk_after_a_lone_gateways_restore(is_in_backup, None),
+            [["help"]],
+            "{is_in_backup}"
+        );
+    }
+}

@@ -27,6 +27,7 @@ use crate::context::Context;
 use callers::Callers;
 use peers::Peers;
 use staff::Staff;
+pub use table::Edition;
 use table::Table;
 
 const LOOK_GAP: Duration = Duration::from_secs(1);
@@ -62,8 +63,23 @@ impl Desks {
         self.table.replay(Some(key), bytes)
     }
 
-    /// Takes in the calls of another log.
-    pub(super) fn take_in<D: Disk>(&mut self, cx: &mut Context<D>, records: &[Vec<u8>]) {
+    /// Each call as it is on disk.
+    pub fn editions(&self) -> impl Iterator<Item = Edition> {
+        self.table.editions.keys().copied()
+    }
+
+    /// Its key and size, unless the call has changed or gone since.
+    pub fn record(&self, edition: Edition) -> Option<(Key, u32)> {
+        self.table.editions.get(&edition).copied()
+    }
+
+    /// The editions that have come or gone since the last time.
+    pub fn take_changes(&mut self) -> Vec<Edition> {
+        std::mem::take(&mut self.table.changed_editions)
+    }
+
+    /// Takes in the calls of another log, or of the second folder.
+    pub fn take_in<D: Disk>(&mut self, cx: &mut Context<D>, records: &[Vec<u8>]) {
         self.table.load(cx);
         records.iter().for_each(|record| _ = self.table.replay(None, record));
         self.table.load(cx);

@@ -38,7 +38,14 @@ pub struct Table {
     /// Records that others will stand for, and those that go once the store's mark has passed this one.
     replaced: Vec<Key>,
     spent: VecDeque<(Mark, Key)>,
+    /// The key and size of each call's record, for the second folder.
+    pub editions: BTreeMap<Edition, (Key, u32)>,
+    pub changed_editions: Vec<Edition>,
 }
+
+/// Names a call's record by the call and the record's hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edition(Name, [u8; 8]);
 
 pub struct Entry {
     pub replica: Replica,
@@ -97,7 +104,8 @@ impl Table {
 
     /// Joins the records that have been replayed. A crash, or a backup that was copied in, can leave several of one call.
     pub fn load<D: Disk>(&mut self, cx: &mut Context<D>) {
-        for (key, Record { name, call, mirrors, changed_s, is_owed }) in std::mem::take(&mut self.replayed) {
+        for (key, record) in std::mem::take(&mut self.replayed) {
+            let (bytes, Record { name, call, mirrors, changed_s, is_owed }) = (record.encode(), record);
             let is_alone = self.get(name).is_none();
             let name = self.take_up(cx, name, &call, &mirrors, is_owed);
             match self.entries.get_mut(&name).zip(key).filter(|(it, _)| is_alone && *it.call() == call) {
@@ -109,6 +117,7 @@ impl Table {
                     self.bytes += entry.bytes;
                     self.by_age.insert((entry.changed, name));
                     self.unsaved.remove(&name);
+                    self.set_edition(name, Some((key, &bytes)));
                 }
                 None => self.replaced.extend(key),
             }
@@ -266,11 +275,23 @@ impl Table {
             if entry.key.is_some() || self.bytes <= room {
                 let Ok(key) = store.put(&record) else { return self.rewrite(name) };
                 self.replaced.extend(entry.key.replace(key));
+                self.set_edition(name, Some((key, &record)));
             }
         }
         self.spent.extend(self.replaced.drain(..).map(|key| (store.mark(), key)));
         while let Some((_, key)) = self.spent.pop_front_if(|(mark, _)| *mark <= store.durable()) {
             store.remove(key);
+        }
+    }
+
+    fn set_edition(&mut self, name: Name, record: Option<(Key, &[u8])>) {
+        let earlier =
+            self.editions.extract_if(Edition(name, [0; 8])..=Edition(name, [u8::MAX; 8]), |_, _| true);
+        self.changed_editions.extend(earlier.map(|(edition, _)| edition));
+        if let Some((key, bytes)) = record {
+            let edition = Edition(name, harbor_sync::print(bytes).to_le_bytes());
+            self.editions.insert(edition, (key, bytes.len() as u32));
+            self.changed_editions.push(edition);
         }
     }
 
@@ -302,6 +323,7 @@ impl Table {
         self.by_age.remove(&(entry.changed, name));
         self.bytes -= entry.bytes;
         self.replaced.extend(entry.key);
+        self.set_edition(name, None);
         Some(entry)
     }
 }

@@ -18,14 +18,15 @@ const MOST_AGE: Duration = Duration::from_secs(Draft::DEFAULT_LIFETIME.as_secs()
 /// A forged answer costs a decryption for each. Past this the oldest that is answered is forgotten, and no other.
 const MOST_CALLS: usize = 1024;
 
-pub(super) fn deadline(call: &OwnCall) -> Option<Instant> {
+pub(super) fn deadline(call: &OwnCall, guessed: Duration) -> Option<Instant> {
     let sealed = call.sealed.as_ref()?;
     Some(match call.state {
         Some(CallState::Saved) => call.since + NOBODY_YET_AFTER,
         Some(CallState::NobodyYet) => sealed.at + Draft::DEFAULT_LIFETIME,
         // One that no node has saved is sent however long that takes.
         None => return None,
-        Some(_) => sealed.at + MEMORY,
+        // Any of the guessed time may be from since the call.
+        Some(_) => sealed.at + MEMORY + guessed,
     })
 }
 
@@ -240,7 +241,8 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn wake_calls(&mut self, now: Instant) -> Result<(), Error> {
-        let is_due = |call: &OwnCall| deadline(call).is_some_and(|at| at <= now);
+        let guessed = self.guessed_time();
+        let is_due = |call: &OwnCall| deadline(call, guessed).is_some_and(|at| at <= now);
         for (from, to) in
             [(CallState::Saved, CallState::NobodyYet), (CallState::NobodyYet, CallState::Expired)]
         {

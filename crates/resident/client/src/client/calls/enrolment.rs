@@ -69,10 +69,10 @@ impl<S: Storage> Client<S> {
         Some(Alias::between(&pair_secret(&self.identity, &desks)?, &self.card().key, &desks))
     }
 
-    /// What calls were sealed with under earlier keys for calls, each with the time until which replies are heard.
+    /// What calls were sealed with under earlier keys for calls, each with the counted time until which replies are heard.
     pub(super) fn former_secrets(&self, now: Instant) -> Result<Vec<(Instant, Secret)>, Error> {
         let former: Vec<(Instant, Secret)> = self.records.get_or_default(Table::Dispatch, FORMER_ROW)?;
-        Ok(former.into_iter().filter(|&(until, _)| until > now).collect())
+        Ok(former.into_iter().filter(|&(until, _)| until > self.readings(now).counted).collect())
     }
 
     /// Desks go on replying under the old key, also to a call that this app has erased, or lost in a restore.
@@ -89,7 +89,7 @@ impl<S: Storage> Client<S> {
         for secret in aliases.chain(ticket) {
             let print = |secret: &Secret| -> [u8; 16] { secret.tag(b"print", &[]) };
             if former.iter().all(|(_, it)| print(it) != print(&secret)) {
-                former.push((now + super::caller::MEMORY, secret));
+                former.push((self.readings(now).counted + super::caller::MEMORY, secret));
             }
         }
         former.drain(..former.len().saturating_sub(MOST_FORMER));

@@ -31,7 +31,10 @@ impl<S: Storage> Client<S> {
         label: Option<MessageId>,
     ) -> u64 {
         let proof = proof_of(secret, &envelope);
-        self.keep_letter(now, Letter { proof, envelope, sent: now, label, is_saved: false });
+        self.keep_letter(
+            now,
+            Letter { proof, envelope, sent: self.readings(now).counted, label, is_saved: false },
+        );
         row_of(proof)
     }
 
@@ -49,7 +52,7 @@ impl<S: Storage> Client<S> {
         self.tell_node(ToNode::Submit(Submit {
             request: None,
             envelope,
-            age: now - sent,
+            age: self.readings(now).counted - sent,
             again: is_saved,
             seen_at: None,
             train: None,
@@ -83,8 +86,12 @@ impl<S: Storage> Client<S> {
 
     /// A record that can't be read is reported when the letter is next submitted.
     pub(super) fn spare_letters(&mut self, missed: Duration) {
+        let Some(counted) = self.clock.as_ref().map(|clock| clock.readings(clock.now()).counted) else {
+            return;
+        };
         for (expiry, row) in self.calls.letters.clone() {
             if let Ok(letter @ Letter { is_saved: false, .. }) = self.records.get(Table::Letter, row) {
+                let missed = missed.min(counted - letter.sent);
                 self.calls.letters.remove(&(expiry, row));
                 self.calls.letters.insert((expiry + missed, row));
                 self.records.put(Table::Letter, row, &Letter { sent: letter.sent + missed, ..letter });
@@ -93,8 +100,8 @@ impl<S: Storage> Client<S> {
     }
 
     /// Nodes let go of an expired letter by themselves.
-    pub(super) fn expire_letters(&mut self, now: Instant) -> Result<(), Error> {
-        while let Some(&(_, row)) = self.calls.letters.first().filter(|(expiry, _)| *expiry <= now) {
+    pub(super) fn expire_letters(&mut self, counted: Instant) -> Result<(), Error> {
+        while let Some(&(_, row)) = self.calls.letters.first().filter(|(expiry, _)| *expiry <= counted) {
             self.calls.letters.pop_first();
             let letter: Letter = self.records.get(Table::Letter, row)?;
             letter.label.into_iter().for_each(|label| self.tell(CallEvent::ReplyExpired { label }));

@@ -126,6 +126,11 @@ impl<S: Storage> Client<S> {
         self.plan.as_ref()?.region.nodes.get(node.index())
     }
 
+    /// How much of the steady time only wall clocks bear out.
+    fn guessed_time(&self) -> Duration {
+        self.clock.as_ref().map_or(Duration::ZERO, |clock| clock.now() - self.readings(clock.now()).counted)
+    }
+
     fn tell(&mut self, event: CallEvent) {
         self.events.push(Event::Call(event));
     }
@@ -196,16 +201,17 @@ impl<S: Storage> Client<S> {
         }
         self.expire_reply_gaps(now)?;
         self.drive_syncing(now)?;
-        self.expire_letters(now)
+        self.expire_letters(self.readings(now).counted)
     }
 
     pub(super) fn calls_deadline(&self) -> Option<Instant> {
-        let letter = self.calls.letters.first().map(|&(expiry, _)| expiry);
+        let letter = self.calls.letters.first().map(|&(expiry, _)| expiry + self.guessed_time());
         let others = [letter, self.calls.sync.deadline(), self.calls.enrol_at, self.calls.gap_expiry]
             .into_iter()
             .flatten();
         let askings =
             self.calls.own.values().filter_map(|call| call.pursuit.ask_at).filter(|_| self.plan.is_some());
-        self.calls.own.values().filter_map(caller::deadline).chain(askings).chain(others).min()
+        let own = self.calls.own.values().filter_map(|call| caller::deadline(call, self.guessed_time()));
+        own.chain(askings).chain(others).min()
     }
 }

@@ -99,6 +99,8 @@ impl<S: Storage> Client<S> {
         let Some(end) = call.sealed.as_ref().map(|sealed| sealed.at + Draft::DEFAULT_LIFETIME) else {
             return;
         };
+        // Guessed time doesn't count against it, unless gateways may by then have forgotten a close.
+        let end = (end + self.guessed_time()).min(call.pressed + super::caller::MEMORY).max(end);
         if now >= end || call.pursuit.is_from_backup || !self.is_with_nobody(call) {
             call.pursuit.ask_at = None;
             self.stop_asking(call);

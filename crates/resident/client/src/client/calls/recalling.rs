@@ -30,7 +30,10 @@ impl<S: Storage> Client<S> {
         to: Mailbox,
         has_forgotten: bool,
     ) -> Result<(), Error> {
-        let words = Vec::from_iter(self.words_from(to)?.into_iter().filter(|word| now - word.sent < MEMORY));
+        // Wall clocks alone can't make an open call too old for its caller to hear of.
+        let counted = self.readings(now).counted;
+        let age = |word: &Shown| if word.told.mark == Mark::Closed { now } else { counted } - word.sent;
+        let words = Vec::from_iter(self.words_from(to)?.into_iter().filter(|word| age(word) < MEMORY));
         if !has_forgotten {
             words.iter().for_each(|word| self.send_marks_to_caller(now, word));
             return Ok(());
