@@ -23,8 +23,38 @@ Starred rows compare 0.4.0 with a mirror that copied only a node's own mail. The
 
 In `flapping-wifi` wards vouched 1,990 times, and mirrors sent 2 copies. "Saved" waits its whole 250 ms there whenever a link has been cut and nobody has noticed yet.
 
-**The target of 50 ms for "saved" was not met on real processes.** The first 160 s of `storm` on 250 processes gave 20 ms at p50 and 79 ms at p99, and a second run 35 and 119 ms. 0.4.0 gave 5 and 32 ms.
-The machine had 32 cores and one disk, and other work kept its load between 65 and 180. We had no idle machine. A mirrored text waits for a round trip and the mirror's sync, and 2% of round trips lose a packet.
+## On 750 real processes
+
+**On an idle machine "saved" takes 38 to 40 ms at p99, which meets the target of 50 ms.** 0.4.0 takes 4 ms. A mirrored text waits for a round trip and the mirror's sync, and 2% of round trips lose a packet.
+
+We played the reference `storm` on `grid`, seed 8417, with its timeline cut at second 190: later lines were dropped, and an `end` added. That keeps the whole burst and 40 s more, and the fiber never returns.
+
+    harbor run in --out out --modem sx1262
+
+Release builds of 0.4.0 (`2b729214`) and of the mirror (`ed97e987`) took turns, three runs each, with a fresh `out` and no warm-up. They ran on an idle 32-core machine (a virtual AMD EPYC, with 128 GiB and one ext4 disk), with no real-time priority.
+The reference checker found that every promise held in all six. Its waits are of the burst's 240,046 messages, and of the 708 emergencies among them that need a radio.
+
+| figure | 0.4.0, run 1 | 2 | 3 | mirror, run 1 | 2 | 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| "Saved", p50, ms | 2 | 2 | 2 | 15 | 14 | 15 |
+| p90 | 2 | 3 | 3 | 17 | 17 | 17 |
+| p99 | 4 | 4 | 4 | 40 | 38 | 40 |
+| The slowest | 17 | 14 | 16 | 258 | 258 | 257 |
+| Emergencies by radio, p50, s | 0.797 | 0.827 | 0.813 | 0.848 | 0.867 | 0.831 |
+| p90 | 1.679 | 1.688 | 1.828 | 1.848 | 1.808 | 1.813 |
+| p99 | 3.013 | 3.099 | 3.422 | 3.340 | 3.495 | 3.221 |
+| The slowest | 3.913 | 3.559 | 4.167 | 4.165 | 6.390 | 4.501 |
+| Messages that need no radio, until shown, p99, ms | 36 | 35 | 32 | 35 | 34 | 34 |
+| Refused, of 241,721 | 201 | 194 | 201 | 237 | 230 | 232 |
+| Airtime, s | 1,707 | 1,724 | 1,737 | 1,732 | 1,763 | 1,751 |
+| The largest node's memory, MB | 23.9 | 24.5 | 24.1 | 25.7 | 26.1 | 25.8 |
+| CPU time with the apps, emulator and checker, s | 1,269 | 1,318 | 1,297 | 1,489 | 1,518 | 1,577 |
+
+**Emergencies may be a little slower.** Their p50 rose by 35 ms in the median run, and all three runs lie above all three of 0.4.0. Their p99 went from a mean of 3.18 s to 3.35 s, but the ranges overlap, so three runs can't tell that from chance. The target is 3.5 s, and 5 s at worst.
+
+The builds differ in more than the mirror, so no difference here is the mirror's alone. We did not look into the further refusals. This disk syncs quickly, and a slow card would add to both nodes' waits.
+
+**On a busy machine the target was missed.** With other work keeping the load of 32 cores between 65 and 180, the first 160 s of `storm` on 250 processes gave 20 ms at p50 and 79 ms at p99, and a second run 35 and 119 ms. 0.4.0 gave 5 and 32 ms.
 
 ## Choices
 
