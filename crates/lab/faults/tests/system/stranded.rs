@@ -88,3 +88,10 @@ fn known_issue_an_alert_sounds_although_a_device_and_its_gateway_are_days_fast()
 fn known_issue_an_undated_text_from_an_old_copy_stands_last_for_a_restored_reader() {
     play_open("91003199");
 }
+
+/// The saved trial of this number, with other dice. The file is a tenth of the store that it must pass.
+#[test]
+#[should_panic(expected = "message 28 could have arrived")]
+fn known_issue_a_file_passes_a_small_store_that_a_visitors_copies_fill() {
+    play_open("54005077");
+}
