@@ -88,3 +88,16 @@ Renaming at a stop stays. A backup of a node's whole folder has the second folde
 
 A file's record doesn't say whether it has come back, so a ward that returns sends its files again. A mirror that was off while its ward finished and then died sends stale copies, which apps drop.
 A radio node with no link has only its own machine.
+
+## The whole storm
+
+These are single runs of the reference `storm` on `grid`, seed 8201, with the mirror, the conversation's log and restarted apps together. Every promise held in each.
+
+| | emergencies by radio, p99 | airtime | refused | unshown at 900 s |
+| --- | --- | --- | --- | --- |
+| 0.4.0, simulated | 2.8 s | 13,801 s | 218 | 0 |
+| 41064952, simulated | 3.0 s | 14,202 s | 251 | 1 |
+| A build shortly before that, on 750 real processes, at a load of about 80 on 32 cores | 4.2 s | | 252 | 1 file |
+
+The airtime is 2.9% more. On another seed, restarted apps and the log together added 2.6%, but the mirror's own share was measured only in `storm-third`. On that saturated machine "saved" took 1.7 s at p99.
+At 41064952 both `lost-gateways` stories again left nothing saved unshown, on `grid` seeds 9511 to 9513.

@@ -37,3 +37,12 @@ Each has a line in [the known issues](../../docs/known-issues.md) and a test tha
 3. **An alert that is dated again, if its second copy lies on a node that is off.** The reader can't tell it from a reminder in the same words. Its signer would have to mark it.
 4. **An undated text from an app that was put back, at a restored reader.** It can't be told from a late copy of an old text, and no divider says so.
 5. **A file behind a small, full store.**
+
+## After the fixes
+
+2,000 further seeds from 92,000,001 were played at 41064952, with `takers` besides. 1,998 passed, with 127,471 messages. Both failures are open, and 0.4.0 passes both saved trials.
+
+| seed | what a log of the disks showed |
+| --- | --- |
+| 92000390 | A file of 13 B is handed to `gateway-0` at 49 s, whose disk is corrupted at 82 s. The audit fails at 96 s, while the origin's disk is full. A copy reaches `gateway-0` again at 3,195 s. Whether the node or the audit is wrong is not known |
+| 92000610 | A file of 3,511 B is saved at `radio-12`, and no other disk ever takes custody of it. Its home has a store of 32 KiB. It resembles 54005077 |

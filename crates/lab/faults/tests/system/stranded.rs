@@ -95,3 +95,15 @@ fn known_issue_an_undated_text_from_an_old_copy_stands_last_for_a_restored_reade
 fn known_issue_a_file_passes_a_small_store_that_a_visitors_copies_fill() {
     play_open("54005077");
 }
+
+#[test]
+#[should_panic(expected = "no disk held bundle")]
+fn known_issue_a_bundle_keeps_a_custodian_when_a_disk_fills_after_two_were_corrupted() {
+    play_open("92000390");
+}
+
+#[test]
+#[should_panic(expected = "was never shown")]
+fn known_issue_a_message_that_its_sender_left_behind_is_shown_in_an_untraced_trial() {
+    play_open("92000610");
+}
