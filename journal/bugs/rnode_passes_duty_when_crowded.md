@@ -17,6 +17,8 @@ A bin's end can hide the rise, so a figure that outlasts all bursts that were se
 
 **Rejected.** Matching the figure against the sum of the frames' airtimes. The firmware's formula is not ours, and a wrong match restarts a sound modem. The firmware's own limit of airtime is checked only before a burst, and is lost at each restart.
 
-**Left.** A bin that ends under a burst hides when that began. Above 14 kbit/s an RNode sends one frame at a time, and the first then vouches for the rest of its turn. Either matters only if the channel next stays busy for a minute, and no frame follows.
+**Third fix.** A bin that ends under a burst hides when that began. Above 14 kbit/s an RNode sends one frame at a time, and the first then vouches for the rest of its turn. Either matters only if the channel next stays busy for a minute, and no frame follows.
+The figure is zero by then, so the next burst shows its whole length. What the last minute's frames don't explain of it is counted again, but never more than earlier reports fell short, so a firmware whose formula gives more than ours costs nothing.
+Doubting every frame that a bin's end could hide would have restarted sound modems, and keeping a whole turn in hand would have cost a fifth of a 1% allowance. The test is `every_frame_that_stays_in_an_rnode_is_doubted_or_counted_again_when_it_leaves`.
 
 A plain KISS modem reports nothing and can't be emptied. A busy channel and an empty one look the same to its host, so none can bound its wait: use ACKMODE there. `known_issue_a_plain_kiss_modem_on_a_busy_channel_holds_no_frame_that_is_taken_to_have_left` shows that.

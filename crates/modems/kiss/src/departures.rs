@@ -45,11 +45,13 @@ impl Departures {
         self.presumed.extend(unshown.map(|given| (given, now)));
     }
 
-    pub fn handle_airtime(&mut self, now: Instant, share: u16) {
+    /// Returns the least airtime that is new in the figure.
+    pub fn handle_airtime(&mut self, now: Instant, share: u16) -> Duration {
         let before = std::mem::replace(&mut self.share, share);
+        let rise = SPAN * u32::from(share.saturating_sub(before)) / WHOLE;
         if share > before {
             // It reads nothing during a burst, so what it was given meanwhile is not in it.
-            self.show(now, SPAN * u32::from(share - before) / WHOLE);
+            self.show(now, rise);
             self.lapses_at = now + SPAN;
         } else if share > 0 && now > self.lapses_at {
             // A bin ended under a burst, and took more out of the figure than that added.
@@ -57,6 +59,7 @@ impl Departures {
         } else if share < before {
             self.lapses_at = self.lapses_at.min(now + Window::BIN);
         }
+        rise
     }
 
     /// A burst began so long ago.
@@ -78,14 +81,17 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
+    use crate::stragglers::Stragglers;
 
     /// Plays bursts, each with the times at which it is given, begins and ends, in milliseconds. Returns whether the
-    /// modem is then taken to hold a frame. A burst at `NEVER` stays in it.
-    fn is_doubted(bursts: &[[u64; 3]]) -> bool {
+    /// modem is then taken to hold a frame, and the airtime that was counted again. A burst at `NEVER` stays in it.
+    fn play(bursts: &[[u64; 3]]) -> (bool, Duration) {
+        let (mut stragglers, mut late) = (Stragglers::new(harbor_modem::UNSEEN_WAIT), Duration::ZERO);
         let (mut departures, bin) = (Departures::default(), Window::BIN.as_millis() as u64);
-        for ms in (0..120_000).step_by(10) {
+        for ms in (0..150_000).step_by(10) {
             let now = Instant::from_micros(ms * 1000);
-            for _ in bursts.iter().filter(|burst| burst[0] == ms) {
+            for burst in bursts.iter().filter(|burst| burst[0] == ms) {
+                stragglers.handle_given(now, Duration::from_millis(burst[2] - burst[1]));
                 departures.handle_given(now);
                 departures.presume_left(now);
             }
@@ -93,17 +99,19 @@ mod tests {
             if ms % 1000 == 330 && !is_sending || bursts.iter().any(|burst| burst[2] == ms) {
                 let counted = bursts.iter().filter(|burst| burst[2] <= ms && burst[2] / bin + 1 >= ms / bin);
                 let airtime_ms: u64 = counted.map(|burst| burst[2] - burst[1]).sum();
-                departures.handle_airtime(now, (airtime_ms * u64::from(WHOLE) / (2 * bin)) as u16);
+                let sent = departures.handle_airtime(now, (airtime_ms * u64::from(WHOLE) / (2 * bin)) as u16);
+                late += stragglers.handle_sent(now, sent);
             }
         }
-        departures.presumed_since().is_some()
+        (departures.presumed_since().is_some(), late)
     }
 
     const NEVER: u64 = 1 << 40;
 
-    /// Of 2,000 frames that stay in the modem, how many are taken to have left. None that left is doubted.
-    fn missed() -> usize {
-        let (mut rng, mut missed) = (ChaCha8Rng::seed_from_u64(1), 0);
+    /// Of 2,000 runs whose last frame stays in the modem, those in which it is taken to have left. No frame that left is
+    /// doubted or counted again.
+    fn missed() -> Vec<Vec<[u64; 3]>> {
+        let (mut rng, mut missed) = (ChaCha8Rng::seed_from_u64(1), Vec::new());
         for _ in 0..2000 {
             let (mut bursts, mut ms) = (Vec::new(), 0);
             let mut draw = |most: u64| 10 * rng.random_range(0..most / 10);
@@ -113,23 +121,27 @@ mod tests {
                 ms = begins + 50 + draw(2000);
                 bursts.push([given, begins, ms]);
             }
-            assert!(!is_doubted(&bursts), "{bursts:?}");
+            assert_eq!(play(&bursts), (false, Duration::ZERO), "{bursts:?}");
             let last_began = bursts[bursts.len() - 1][1];
             bursts.push([last_began + 10 + draw(15_000), NEVER, NEVER]);
-            missed += usize::from(!is_doubted(&bursts));
+            missed.extend((!play(&bursts).0).then_some(bursts));
         }
         missed
     }
 
     #[test]
     fn no_frame_that_left_is_doubted_and_next_to_all_that_stayed_are() {
-        let missed = missed();
-        assert!(missed < 60, "{missed}");
+        let missed = missed().len();
+        assert!((1..60).contains(&missed), "{missed}");
     }
 
     #[test]
-    #[should_panic(expected = "some frames are taken to have left")]
-    fn known_issue_every_frame_that_stays_in_an_rnode_is_doubted() {
-        assert_eq!(missed(), 0, "some frames are taken to have left");
+    fn every_frame_that_stays_in_an_rnode_is_doubted_or_counted_again_when_it_leaves() {
+        for mut bursts in missed() {
+            let stayed = bursts.last_mut().unwrap();
+            (stayed[1], stayed[2]) = (stayed[0] + 61_000, stayed[0] + 61_600);
+            let late = play(&bursts).1;
+            assert!(late.abs_diff(Duration::from_millis(600)) <= SPAN / WHOLE, "{late:?} of {bursts:?}");
+        }
     }
 }

@@ -71,7 +71,7 @@ impl Host {
     pub fn new(now: Instant, channel: &Channel, seed: u64) -> Self {
         let (spec, mut out) = (Spec::of(channel), Outbox::default());
         let protocol: Box<dyn Protocol> = match (spec.kind, channel.lora()) {
-            (ModemKind::RNode, Some(tuning)) => Box::new(RNode::new(now, spec, tuning)),
+            (ModemKind::RNode, Some(tuning)) => Box::new(RNode::new(now, channel, tuning)),
             (ModemKind::MeshCore, Some(tuning)) => Box::new(MeshCore::new(now, spec, tuning, seed)),
             _ => Box::new(Tnc::new(now, spec, seed as u16, &mut out)),
         };

@@ -15,6 +15,7 @@ mod meshcore;
 pub mod padding;
 mod pulse;
 mod rnode;
+mod stragglers;
 mod tnc;
 
 pub use host::{Host, KissError};

@@ -10,13 +10,14 @@
 use std::time::Duration;
 
 use harbor_bundle::Instant;
-use harbor_modem::{Access, Estimate, ModemCommand, ModemEvent, Reception, Spec, UNSEEN_WAIT};
-use harbor_region::Tuning;
+use harbor_modem::{Access, Estimate, Ledger, ModemCommand, ModemEvent, Reception, Spec, UNSEEN_WAIT};
+use harbor_region::{Channel, Tuning};
 
 use crate::departures::Departures;
 use crate::framing::Frame;
 use crate::host::{KissError, Outbox, Protocol};
 use crate::pulse::{Pulse, Silent};
+use crate::stragglers::Stragglers;
 
 const DATA: u8 = 0x00;
 const FREQUENCY: u8 = 0x01;
@@ -56,6 +57,7 @@ enum Stage {
 }
 
 pub(crate) struct RNode {
+    spec: Spec,
     tuning: Tuning,
     stage: Stage,
     pulse: Pulse,
@@ -63,21 +65,25 @@ pub(crate) struct RNode {
     /// Since when it has had frames, and neither heard any nor shown any airtime.
     unproven_since: Option<Instant>,
     departures: Departures,
+    stragglers: Stragglers,
     rssi_dbm: f32,
 }
 
 impl RNode {
-    pub fn new(now: Instant, spec: Spec, tuning: Tuning) -> Self {
+    pub fn new(now: Instant, channel: &Channel, tuning: Tuning) -> Self {
+        let spec = Spec::of(channel);
         // The firmware reads nothing from its host during a burst.
         let longest_burst = spec.airtime(spec.most_bytes) * spec.frames_held() as u32;
         let (pulse, estimate) = (Pulse::new(now, longest_burst), Estimate::new(spec));
         Self {
+            spec,
             tuning,
             stage: Stage::Stopping,
             pulse,
             estimate,
             unproven_since: None,
             departures: Departures::default(),
+            stragglers: Stragglers::new(Ledger::grace(channel)),
             rssi_dbm: 0.0,
         }
     }
@@ -166,6 +172,7 @@ impl Protocol for RNode {
         self.estimate.handle_given(now, frame.len(), Access::DEFAULT);
         self.unproven_since.get_or_insert(now);
         self.departures.handle_given(now);
+        self.stragglers.handle_given(now, self.spec.airtime(frame.len()));
     }
 
     fn handle_frame(&mut self, now: Instant, frame: Frame, out: &mut Outbox) -> Result<(), KissError> {
@@ -194,7 +201,9 @@ impl Protocol for RNode {
             }
             (AIRTIME_STATISTICS, &[high, low, ..]) => {
                 self.unproven_since.take_if(|_| [high, low] != [0, 0]);
-                self.departures.handle_airtime(now, u16::from_be_bytes([high, low]));
+                let sent = self.departures.handle_airtime(now, u16::from_be_bytes([high, low]));
+                let late = self.stragglers.handle_sent(now, sent);
+                out.events.extend((!late.is_zero()).then_some(ModemEvent::SentLate(late)));
             }
             // In TNC mode it announces its own tuning.
             _ if self.stage == Stage::Stopping => {}

@@ -37,6 +37,8 @@ pub enum ModemEvent {
     Garbled,
     /// The oldest frame has been sent in full.
     Left,
+    /// Frames of this airtime, which were taken to have left long ago, have only now been sent. The gate counts them again.
+    SentLate(Duration),
     /// So many of the newest frames will never go. Each of the others still gets its `Left`.
     Withdrawn(usize),
     /// If false, the old frame goes or has gone, and the new one is discarded.

@@ -102,6 +102,10 @@ impl Gate {
             ModemEvent::Left => {
                 self.passed.pop_front().into_iter().for_each(|(_, airtime)| self.budget.spend(now, airtime))
             }
+            ModemEvent::SentLate(airtime) => {
+                self.budget.spend_again(now, *airtime);
+                return self.state_duty(now);
+            }
             ModemEvent::Withdrawn(count) => {
                 let Some(Question::Withdraw { held, before }) = self.questions.pop_front() else { return };
                 let end = self.passed.partition_point(|frame| frame.0 < before);

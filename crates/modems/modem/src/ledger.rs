@@ -48,15 +48,22 @@ pub struct Ledger {
 impl Ledger {
     /// Nothing is spent, and the allowance is all that the law gives.
     pub fn new(channel: &Channel) -> Self {
-        let unseen = UNSEEN_WAIT.min(channel.duty_window / UNSEEN_PART);
         Self {
             allowance: (channel.duty < 1.0).then(|| channel.allowance()),
-            window: channel.duty_window
-                + if Spec::of(channel).reports_end() { Duration::ZERO } else { unseen },
+            window: channel.duty_window + Self::grace(channel),
             lumps: VecDeque::new(),
             open_until: Instant::ZERO,
             sum: Duration::ZERO,
             whole_until: Instant::ZERO,
+        }
+    }
+
+    /// For so much longer than the channel's window, a frame counts.
+    pub fn grace(channel: &Channel) -> Duration {
+        if Spec::of(channel).reports_end() {
+            Duration::ZERO
+        } else {
+            UNSEEN_WAIT.min(channel.duty_window / UNSEEN_PART)
         }
     }
 

@@ -235,3 +235,15 @@ fn a_window_that_does_not_divide_the_hour_keeps_to_the_hours_limit() {
     let allowance = harbor_modem::Ledger::new(&channel).allowance();
     assert_eq!(allowance, Some(LAWFUL / 2), "an hour holds the starts of two windows");
 }
+
+#[test]
+fn frames_that_a_modem_sends_late_count_from_then_also_after_a_crash() {
+    let mut life = Life::new(Past::Recorded(Record::default()));
+    life.live(HOUR, false);
+    life.gate.handle_event(life.now, ModemEvent::SentLate(LAWFUL / 2));
+    life.sent.push((life.now, LAWFUL / 2));
+    life.live(Duration::from_secs(1), false);
+    life.restart();
+    assert!(life.live(HOUR / 2, true) > LAWFUL / 4);
+    assert!(life.peak() <= LAWFUL, "{:?}", life.peak());
+}
