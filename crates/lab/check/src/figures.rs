@@ -190,8 +190,11 @@ fn costs(summary: &Summary) -> impl Iterator<Item = (&'static str, f64)> {
     let most = |read: fn(&NodeSummary) -> Option<u64>| {
         summary.nodes.values().filter_map(read).max().map(|bytes| bytes as f64)
     };
+    let air_bytes = summary.air_bytes.values().sum::<u64>() as f64;
+    let repair_bytes = summary.air_bytes.get("repair").copied().unwrap_or(0) as f64;
     let costs = [
         ("airtime_s", Some((airtime_s * 10.0).round() / 10.0)),
+        ("repair_share", (air_bytes > 0.0).then(|| (repair_bytes / air_bytes * 1e4).round() / 1e4)),
         ("peak_dedup_bytes", most(|node| Some(node.peak_dedup_bytes))),
         ("peak_store_bytes", most(|node| Some(node.peak_store_bytes))),
         ("end_store_bytes", most(|node| Some(node.end_store_bytes))),
@@ -219,6 +222,7 @@ fn waits(
     is_local: impl Fn(&Entry) -> bool,
     is_abuse: impl Fn(&Entry) -> bool,
 ) -> BTreeMap<&'static str, Waits> {
+    let mut firsts = BTreeMap::<ResidentId, &Entry>::new();
     for entry in &ledger.entries {
         let mut note = |group, at| groups.entry(group).or_default().push(wait(entry, at));
         let since_cut = entry.sent.checked_sub(ledger.first_cut);
@@ -243,6 +247,17 @@ fn waits(
         if let Some(group) = receipt.filter(|_| in_burst) {
             note(group, entry.delivered);
         }
+        if in_burst && entry.class == Class::Normal && !is_local(entry) {
+            let first = firsts.entry(entry.from).or_insert(entry);
+            *first = std::cmp::min_by_key(*first, entry, |it| it.sent);
+        }
+        if let Some(from) = ledger.presence.in_reach_at(entry).filter(|_| entry.class != Class::Bulk) {
+            let group = if entry.class == Class::Emergency { "reach_emergency" } else { "reach_normal" };
+            groups.entry(group).or_default().push(since(from, entry.shown));
+        }
+    }
+    for first in firsts.into_values() {
+        groups.entry("first_text").or_default().push(wait(first, first.shown));
     }
     let sum_up =
         |waits: Vec<_>| Waits { count: waits.len(), percentiles_s: percentiles_s(waits, PERCENTILES) };
@@ -268,7 +283,11 @@ fn curves(
 }
 
 fn wait(entry: &Entry, until: Micros) -> Micros {
-    if until == NEVER { NEVER } else { until.saturating_sub(entry.sent) }
+    since(entry.sent, until)
+}
+
+fn since(from: Micros, until: Micros) -> Micros {
+    if until == NEVER { NEVER } else { until.saturating_sub(from) }
 }
 
 /// Nearest-rank percentiles of at least one wait, to the millisecond.

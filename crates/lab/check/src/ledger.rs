@@ -8,6 +8,7 @@ use harbor_scenario::{Action, Digest, FileError, Message, MessageId, Place, Resi
 use rustc_hash::FxHashMap;
 
 use crate::notices::Notices;
+use crate::presence::Presence;
 
 /// From the start of the run. An entry holds nine times, and there may be millions of entries.
 pub(crate) type Micros = u64;
@@ -124,6 +125,7 @@ pub(crate) struct Ledger {
     pub calls: Notices,
     pub alerts: Notices,
     pub plans: crate::plans::Plans,
+    pub presence: Presence,
     /// When each app that was restored from a backup first was, and last was.
     pub restored: FxHashMap<ResidentId, (Micros, Micros)>,
     pub first_cut: Micros,
@@ -140,6 +142,7 @@ impl Ledger {
             calls,
             alerts,
             plans: Default::default(),
+            presence: Presence::default(),
             restored,
             first_cut: NEVER,
             last_step: 0,
@@ -159,6 +162,7 @@ impl Ledger {
                 }
                 Action::Call(call) => ledger.calls.add(at, call),
                 Action::Alert(alert) => ledger.alerts.add(at, alert),
+                Action::Move { resident, node } => ledger.presence.note_move(at, resident, node.is_some()),
                 Action::Cut { .. } => ledger.first_cut = ledger.first_cut.min(at),
                 Action::BackupApp(resident) => backups.extend([(resident, ledger.entries.len())]),
                 Action::RestoreApp(resident) => {

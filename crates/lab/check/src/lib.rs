@@ -13,6 +13,7 @@ mod figures;
 mod ledger;
 mod notices;
 mod plans;
+mod presence;
 mod recipient;
 mod report;
 mod restored;

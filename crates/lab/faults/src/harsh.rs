@@ -24,6 +24,10 @@ pub enum Harsh {
     HungDisks,
     /// The dispatchers who are at their desks take calls, so marks travel too. Otherwise every call stays untaken.
     Takers,
+    /// Half of the phones are attached only for short looks, until hours after the faults.
+    Pockets,
+    /// More residents, who all come to one node.
+    Crowds,
 }
 
 impl std::str::FromStr for Harsh {
@@ -36,7 +40,9 @@ impl std::str::FromStr for Harsh {
             "callers" => Ok(Self::LostCallers),
             "disks" => Ok(Self::HungDisks),
             "takers" => Ok(Self::Takers),
-            _ => Err("expected clocks, restores, callers, disks or takers"),
+            "pockets" => Ok(Self::Pockets),
+            "crowds" => Ok(Self::Crowds),
+            _ => Err("expected clocks, restores, callers, disks, takers, pockets or crowds"),
         }
     }
 }

@@ -7,6 +7,7 @@
 //! | `traffic` | Draws the residents and their messages |
 //! | `mishaps` | Draws the faults |
 //! | `harsh` | Draws the faults that can be left out of a trial |
+//! | `roaming` | Draws the phones that come and go, and the crowds |
 //! | `bulletins` | Draws and judges the alerts and plans |
 //! | `forger` | Tampers with frames, link bytes and deliveries |
 //! | `audit` | Reads the disks as the trial plays, for a bundle that has no custodian |
@@ -22,6 +23,7 @@ mod dice;
 mod forger;
 mod harsh;
 mod mishaps;
+mod roaming;
 mod script;
 mod terrain;
 mod traffic;

@@ -3,20 +3,24 @@
 use std::time::Duration;
 
 use harbor_bundle::Class;
-use harbor_region::{Channel, NodeKind, Region};
+use harbor_region::{Channel, NodeId, NodeKind, Region};
 use harbor_scenario::{Action, Body, Message, MessageId, Resident, ResidentId, Step};
 
 use crate::dice::Dice;
 
 /// Shorter bodies of random bytes could repeat.
-const LEAST_BODY_BYTES: usize = 8;
+pub(crate) const LEAST_BODY_BYTES: usize = 8;
 /// Above the node's delivery window, and well above a stream's segment.
 const MOST_BULK_BYTES: usize = 100_000;
 /// A few messages follow the faults by up to this, and meet whatever state those left behind.
 const AFTERMATH: Duration = Duration::from_secs(900);
 
+pub(crate) fn homes(region: &Region) -> Vec<NodeId> {
+    region.node_ids().filter(|&id| region.node(id).kind != NodeKind::Relay).collect()
+}
+
 pub(crate) fn residents(dice: &mut Dice, region: &Region) -> Vec<Resident> {
-    let homes: Vec<_> = region.node_ids().filter(|&id| region.node(id).kind != NodeKind::Relay).collect();
+    let homes = homes(region);
     let resident = |(number, home)| Resident { name: format!("resident-{number}"), home };
     (0..dice.within(2..9)).map(|number| (number, dice.pick(&homes))).map(resident).collect()
 }
@@ -32,7 +36,7 @@ pub(crate) fn sends(dice: &mut Dice, region: &Region, residents: usize, storm: D
     let smallest_store = region.nodes.iter().map(|node| node.storage_bytes as usize).min().unwrap_or(0);
     // Custody is of whole bundles, so each must fit every store.
     let largest_bytes = smallest_store / 8;
-    let mut spare_bytes = region.channels.iter().map(bytes_an_hour).min().unwrap_or(usize::MAX);
+    let mut spare_bytes = bytes_an_hour(region);
     let (large_share, short_lived_share) = (dice.pick(&[0.0, 0.1, 0.6]), dice.pick(&[0.0, 0.0, 0.3]));
     let mut steps = Vec::new();
     for _ in 0..dice.within(2..30) {
@@ -61,8 +65,11 @@ pub(crate) fn sends(dice: &mut Dice, region: &Region, residents: usize, storm: D
     steps
 }
 
-/// What one modem can send in an hour, at no more than a tenth of the channel's time.
-fn bytes_an_hour(channel: &Channel) -> usize {
-    let frames = 3600.0 * channel.duty.min(0.1) / channel.airtime(channel.frame_bytes).as_secs_f64();
-    frames as usize * channel.frame_bytes
+/// What the slowest modem can send in an hour, at no more than a tenth of the channel's time.
+pub(crate) fn bytes_an_hour(region: &Region) -> usize {
+    let bytes = |channel: &Channel| {
+        let frames = 3600.0 * channel.duty.min(0.1) / channel.airtime(channel.frame_bytes).as_secs_f64();
+        frames as usize * channel.frame_bytes
+    };
+    region.channels.iter().map(bytes).min().unwrap_or(usize::MAX)
 }

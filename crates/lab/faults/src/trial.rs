@@ -10,7 +10,7 @@ use crate::dice::Dice;
 use crate::harsh::{self, Harsh};
 use crate::mishaps::{Episode, Fates, Scars};
 use crate::script::CALM;
-use crate::{Failure, Pass, Script, Settings, Target, terrain, traffic};
+use crate::{Failure, Pass, Script, Settings, Target, roaming, terrain, traffic};
 
 #[derive(Clone)]
 pub struct Trial {
@@ -103,10 +103,34 @@ impl Trial {
                         .extend((0..count).map(|_| harsh::hung_disk(dice, self.region.nodes.len(), storm)))
                 }
                 Harsh::Takers => self.dispatch.onlookers.clear(),
-                Harsh::UntoldRestores | Harsh::LostCallers => {}
+                Harsh::Pockets if dice.chance(0.4) => self.pocket(dice, &others),
+                Harsh::Crowds if dice.chance(0.25) => self.crowd(dice),
+                Harsh::UntoldRestores | Harsh::LostCallers | Harsh::Pockets | Harsh::Crowds => {}
             }
         }
         self
+    }
+
+    fn pocket(&mut self, dice: &mut Dice, owners: &[ResidentId]) {
+        let destroyed = Scars::of(&self.episodes).destroyed;
+        for &owner in owners {
+            let last = self.refuges[owner.index()].iter().find(|node| !destroyed.contains(node));
+            if let Some(&last) = last.filter(|_| dice.chance(0.5)) {
+                let places = [self.residents[owner.index()].home, last];
+                let steps = roaming::looks(dice, &self.region, owner, places, self.storm);
+                self.episodes.push(Episode { steps, ..Episode::default() });
+            }
+        }
+    }
+
+    fn crowd(&mut self, dice: &mut Dice) {
+        let hall = dice.pick(&traffic::homes(&self.region));
+        for evacuee in roaming::crowd(dice, &self.region) {
+            let steps = roaming::evacuation(dice, ResidentId(self.residents.len() as u32), hall, self.storm);
+            self.episodes.push(Episode { steps, ..Episode::default() });
+            self.refuges.push([evacuee.home].into_iter().chain(self.region.node_ids()).collect());
+            self.residents.push(evacuee);
+        }
     }
 
     pub fn script(&self) -> Script {
@@ -118,6 +142,11 @@ impl Trial {
             self.dispatch.newcomers.iter().map(arrives).map(|action| Step { at: Duration::ZERO, action }),
         );
         steps.extend(self.episodes.iter().flat_map(|episode| episode.steps.clone()));
+        let departed = Scars::of(&self.episodes).departed;
+        steps.retain(|step| match step.action {
+            Action::Move { resident, .. } => step.at <= self.storm || !departed.contains(&resident),
+            _ => true,
+        });
         steps.sort_by_key(|step| step.at);
         let calm = self.calm(&steps).into_iter().map(|action| Step { at: self.storm, action });
         steps.extend(calm.chain([Step { at: self.storm + CALM, action: Action::End }]));

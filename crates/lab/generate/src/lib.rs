@@ -17,10 +17,11 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 pub use stories::own::{BURST, TooFewResidents, storm_on};
-use stories::{alerts, calls, county, small, strains};
+use stories::{alerts, calls, county, real, small, strains};
 
 /// From two districts, up to five times the size that the network is designed for.
 const COUNTY_NODES: RangeInclusive<usize> = 2 * county::DISTRICT_NODES..=5000;
+const COUNTY_RESIDENTS: RangeInclusive<usize> = 100..=1_000_000;
 
 /// Three ways to lay out the same equipment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ValueEnum)]
@@ -86,14 +87,58 @@ pub enum Story {
     ThreeDays,
     /// A 12-hour cut on a branching coast with a single dispatch desk
     Coast,
+    /// After the burst, the phones at one gateway of each district die, and it is destroyed
+    LostGateways,
+    /// The same, but it is destroyed ten minutes later
+    LostGatewaysLater,
+    /// Those gateways are destroyed while their residents are away, and half of the other apps stay closed
+    LostHomes,
+    /// The busiest gateway is destroyed in the burst, and its people attach next door
+    BusyGateway,
+    /// A third of the radio nodes are destroyed in the burst
+    LostRadios,
+    /// On each of three nights, another third of the solar nodes goes dark
+    Nights,
+    /// 5,000 residents come to one gateway, and stay
+    Shelter,
+    /// The homes of 300 evacuees lose their disks, and then each evacuee is sent an emergency
+    WipedHomes,
+    /// Phones are on only to send, and for a minute in each 30 to 60
+    Pockets,
+    /// Phones in pockets, dark nights and destroyed gateways together
+    RealStorm,
+}
+
+/// How to tell a story. The default is on the grid, at the story's usual size.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Variant {
+    /// The same seed gives the same files
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// How the nodes are laid out
+    #[arg(long, value_enum, default_value_t)]
+    pub map: Map,
+    /// The size of a county, from 50 to 5000 nodes; residents and traffic grow with it
+    #[arg(long)]
+    pub nodes: Option<usize>,
+    /// A county's residents, in place of the story's number; traffic grows with it
+    #[arg(long)]
+    pub residents: Option<usize>,
+    /// Leave the fault out of a real storm's story, and send the same messages
+    #[arg(long = "control")]
+    pub is_control: bool,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SizeError {
+pub enum VariantError {
     #[error("the scenario {0} has a fixed size")]
     Fixed(Story),
     #[error("a county has from {} to {} nodes", COUNTY_NODES.start(), COUNTY_NODES.end())]
-    OutOfRange,
+    Nodes,
+    #[error("a county has from {} to {} residents", COUNTY_RESIDENTS.start(), COUNTY_RESIDENTS.end())]
+    Residents,
+    #[error("the scenario {0} has no control; only those of a real storm do")]
+    NoControl(Story),
 }
 
 impl Story {
@@ -104,16 +149,30 @@ impl Story {
 
     /// The story at its usual size.
     pub fn generate_on(self, map: Map, seed: u64) -> Scenario {
-        self.tell(map, seed, self.usual_nodes().unwrap_or_default())
+        self.tell(Variant { map, seed, ..Variant::default() })
     }
 
-    /// The story of a county with this many nodes, rounded up to whole districts.
-    pub fn generate_sized(self, map: Map, seed: u64, nodes: usize) -> Result<Scenario, SizeError> {
-        match self.usual_nodes() {
-            None => Err(SizeError::Fixed(self)),
-            Some(_) if COUNTY_NODES.contains(&nodes) => Ok(self.tell(map, seed, nodes)),
-            Some(_) => Err(SizeError::OutOfRange),
+    /// A county's nodes are rounded up to whole districts.
+    pub fn generate_as(self, variant: Variant) -> Result<Scenario, VariantError> {
+        let Variant { nodes, residents, is_control, .. } = variant;
+        if nodes.or(residents).is_some() && self.usual_nodes().is_none() {
+            Err(VariantError::Fixed(self))
+        } else if nodes.is_some_and(|nodes| !COUNTY_NODES.contains(&nodes)) {
+            Err(VariantError::Nodes)
+        } else if residents.is_some_and(|residents| !COUNTY_RESIDENTS.contains(&residents)) {
+            Err(VariantError::Residents)
+        } else if is_control && !self.has_control() {
+            Err(VariantError::NoControl(self))
+        } else {
+            Ok(self.tell(variant))
         }
+    }
+
+    fn has_control(self) -> bool {
+        use Story::*;
+        let loses_nodes =
+            matches!(self, LostGateways | LostGatewaysLater | LostHomes | BusyGateway | LostRadios);
+        loses_nodes || matches!(self, Nights | Shelter | WipedHomes | Pockets | RealStorm)
     }
 
     /// Whether the lie of the land is the story itself, so that it is the same on every map.
@@ -129,6 +188,9 @@ impl Story {
             Village | Blackouts | FullStores | HiddenTerminals | ShortLifetimes => None,
             OneHop | OneHopTexts | OneHopBulk => None,
             StormThird | Pests | Siege | Hotline | MuteGateways => Some(250),
+            LostGateways | LostGatewaysLater | LostHomes | BusyGateway | LostRadios => Some(250),
+            Nights | Shelter | Pockets => Some(250),
+            WipedHomes | RealStorm => Some(100),
             Coast => Some(300),
             Storm | StormCrashes | StormLong | Calls | CallsUntaken | Alerts | Evacuation | Ferry | Quiet
             | ThreeDays => Some(county::NODES),
@@ -136,9 +198,16 @@ impl Story {
         }
     }
 
-    fn tell(self, map: Map, seed: u64, nodes: usize) -> Scenario {
+    fn tell(self, Variant { seed, map, nodes, residents, is_control }: Variant) -> Scenario {
+        let nodes = nodes.or(self.usual_nodes()).unwrap_or_default();
+        let residents = residents.or((self == Self::Thousand).then_some(100 * nodes));
         let rng = || ChaCha8Rng::seed_from_u64(seed);
-        let (village, county) = (|| small::in_village(map, rng()), || county::on(map, nodes, None, rng()));
+        let village = || small::in_village(map, rng());
+        let county = || {
+            let mut script = county::on(map, nodes, residents, rng());
+            script.is_control = is_control;
+            script
+        };
         let mut scenario = match self {
             Self::Village => small::village(village()),
             Self::Blackouts => small::blackouts(village()),
@@ -151,7 +220,7 @@ impl Story {
             Self::Storm => county::storm(county(), 900.0),
             Self::StormCrashes => county::storm_crashes(county()),
             Self::StormLong | Self::StormThird => county::storm_long(county()),
-            Self::Thousand => county::storm(county::on(map, nodes, Some(100 * nodes), rng()), 1200.0),
+            Self::Thousand => county::storm(county(), 1200.0),
             Self::Pests => strains::pests(county()),
             Self::Siege => strains::siege(county()),
             Self::Hotline => strains::hotline(county()),
@@ -163,7 +232,17 @@ impl Story {
             Self::Ferry => county::ferry(county()),
             Self::Quiet => county::quiet(county()),
             Self::ThreeDays => county::three_days(county()),
-            Self::Coast => county::coast(nodes, rng()),
+            Self::Coast => county::coast(nodes, residents, rng()),
+            Self::LostGateways => real::lost_gateways(county(), 10.0),
+            Self::LostGatewaysLater => real::lost_gateways(county(), 600.0),
+            Self::LostHomes => real::lost_homes(county()),
+            Self::BusyGateway => real::busy_gateway(county()),
+            Self::LostRadios => real::lost_radios(county()),
+            Self::Nights => real::nights(county()),
+            Self::Shelter => real::shelter(county()),
+            Self::WipedHomes => real::wiped_homes(county()),
+            Self::Pockets => real::pockets(county()),
+            Self::RealStorm => real::real_storm(county()),
         };
         scenario.region.name = self.to_string();
         scenario

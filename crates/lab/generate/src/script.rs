@@ -29,6 +29,7 @@ pub struct Script {
     /// Each resident's phrasebook.
     languages: Vec<usize>,
     pub steps: Vec<Step>,
+    pub is_control: bool,
 }
 
 impl Script {
@@ -42,12 +43,19 @@ impl Script {
         let lots: Vec<_> =
             (0..).zip(&phrasebooks).flat_map(|(at, book)| vec![at; book.share as usize]).collect();
         let languages = people.residents.iter().map(|_| pick(&lots, &mut rng)).collect();
-        Self { land, people, rng, phrasebooks, languages, steps: Vec::new() }
+        Self { land, people, rng, phrasebooks, languages, steps: Vec::new(), is_control: false }
     }
 
     /// Times are kept to the millisecond.
     pub fn at(&mut self, t_s: f64, action: Action) {
         self.steps.push(Step { at: Duration::from_millis((t_s * 1e3).round() as u64), action });
+    }
+
+    /// What a control leaves out. No message may be drawn after it, so that both send the same.
+    pub fn fault(&mut self, happen: impl FnOnce(&mut Self)) {
+        if !self.is_control {
+            happen(self);
+        }
     }
 
     pub fn cut_fiber(&mut self, t_s: f64) {

@@ -4,12 +4,16 @@ use std::collections::BTreeSet;
 
 use clap::ValueEnum;
 use harbor_bundle::Class;
-use harbor_generate::{Map, SizeError, Story};
+use harbor_generate::{Map, Story, Variant, VariantError};
 use harbor_region::{Medium, NodeKind};
 use harbor_scenario::{Action, Message, Scenario, Step};
 
+fn sized(nodes: usize) -> Variant {
+    Variant { seed: 1, nodes: Some(nodes), ..Variant::default() }
+}
+
 fn smallest(story: Story, map: Map) -> Scenario {
-    story.generate_sized(map, 1, 50).unwrap_or_else(|_| story.generate_on(map, 1))
+    story.generate_as(Variant { map, ..sized(50) }).unwrap_or_else(|_| story.generate_on(map, 1))
 }
 
 fn sends(scenario: &Scenario) -> impl Iterator<Item = Message> + use<> {
@@ -61,12 +65,9 @@ fn the_storm_is_harbor_reach_at_two_thousand_a_second() {
 
 #[test]
 fn only_a_county_can_be_resized() {
-    assert_eq!(Story::Quiet.generate_sized(Map::Grid, 1, 990).unwrap().region.nodes.len(), 1000);
-    assert_eq!(Story::Quiet.generate_sized(Map::Grid, 1, 5001).err(), Some(SizeError::OutOfRange));
-    assert_eq!(
-        Story::Village.generate_sized(Map::Grid, 1, 100).err(),
-        Some(SizeError::Fixed(Story::Village))
-    );
+    assert_eq!(Story::Quiet.generate_as(sized(990)).unwrap().region.nodes.len(), 1000);
+    assert_eq!(Story::Quiet.generate_as(sized(5001)).err(), Some(VariantError::Nodes));
+    assert_eq!(Story::Village.generate_as(sized(100)).err(), Some(VariantError::Fixed(Story::Village)));
 }
 
 #[test]
@@ -111,4 +112,42 @@ fn the_hotline_is_one_desk_and_each_district_has_a_mute_gateway() {
     assert!(calls.len().abs_diff(3600) < 200 && calls.iter().all(|call| call.to == calls[0].to));
     let is_muting = |step: &&Step| matches!(step.action, Action::Cut { from: Some(_), .. });
     assert_eq!(steps(&Story::MuteGateways.generate(1)).iter().filter(is_muting).count(), 10);
+}
+
+#[test]
+fn a_control_sends_the_same_messages_without_the_fault() {
+    let small = Variant { nodes: Some(50), residents: Some(300), ..Variant::default() };
+    for &story in Story::value_variants() {
+        let Ok(control) = story.generate_as(Variant { is_control: true, ..small }) else { continue };
+        let whole = story.generate_as(small).unwrap();
+        assert!(sends(&control).eq(sends(&whole)) && steps(&control).len() < steps(&whole).len(), "{story}");
+        assert!(!steps(&control).iter().any(|step| matches!(step.action, Action::Kill(_))), "{story}");
+    }
+    let control = Story::Storm.generate_as(Variant { is_control: true, ..small });
+    assert_eq!(control.err(), Some(VariantError::NoControl(Story::Storm)));
+}
+
+#[test]
+fn a_phone_in_a_pocket_is_at_a_lit_node_whenever_it_sends_and_is_mostly_off() {
+    let storm = Story::RealStorm.generate_as(Variant { residents: Some(300), ..Variant::default() }).unwrap();
+    let mut places = Vec::from_iter(storm.residents.iter().map(|who| Some(who.home)));
+    let (mut dark, mut attached, mut sends) = (BTreeSet::new(), 0, 0);
+    for step in steps(&storm) {
+        match step.action {
+            Action::Move { resident, node } => places[resident.index()] = node,
+            Action::Kill(nodes) => dark.extend(nodes),
+            Action::Start { nodes, .. } => dark.retain(|node| !nodes.contains(node)),
+            Action::Send(message) => {
+                assert!(
+                    places[message.from.index()].is_some_and(|node| !dark.contains(&node)),
+                    "{message:?}"
+                );
+                if step.at.as_secs() > 600 {
+                    (attached, sends) = (attached + places.iter().flatten().count(), sends + 1);
+                }
+            }
+            _ => {}
+        }
+    }
+    assert!((5..40).contains(&(attached / sends)), "{attached} in {sends}");
 }

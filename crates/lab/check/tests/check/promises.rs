@@ -124,3 +124,19 @@ fn the_last_line_claims_no_more_than_is_true() {
     let broken_before = Play { ended_s: 104.0, ..honest().without(expired(2)).with(40.0, shown(1, 1)) };
     assert_eq!(ending(broken_before), (false, 1, "FAILED: a promise was broken.".into()));
 }
+
+#[test]
+fn a_first_text_is_counted_apart_and_reach_leaves_out_the_time_that_an_app_was_closed() {
+    let figures = honest().report().figures;
+    assert_eq!((figures.get("first_text_p100_s"), figures.get("reach_normal_count")), (Some(20.0), None));
+    let go = |node| Action::Move { resident: BEN, node };
+    let play = || {
+        let mut play = honest();
+        play.steps.insert(0, (0.0, go(None)));
+        play
+    };
+    assert_eq!(play().report().figures.get("reach_normal_count"), None);
+    let figures = play().after(5.5, go(Some(harbor_region::NodeId(1)))).report().figures;
+    assert_eq!(figures.get("reach_emergency_p100_s"), Some(0.5));
+    assert_eq!(figures.get("reach_normal_p50_s"), Some(15.5));
+}

@@ -14,6 +14,7 @@ mod mirrors;
 mod plaintext;
 mod probes;
 mod radios;
+mod real_storm;
 mod rosters;
 mod seeds;
 mod silent_cut;

@@ -98,6 +98,12 @@ impl Land {
         relay
     }
 
+    pub fn district_of(&self, home: NodeId) -> &District {
+        let has_it =
+            |district: &&District| district.gateways.contains(&home) || district.radios.contains(&home);
+        self.districts.iter().find(has_it).expect("every home is in a district")
+    }
+
     pub fn node(&mut self, name: String, kind: NodeKind, spot_km: [f64; 2]) -> NodeId {
         self.region.nodes.push(Node::new(name, kind, spot_km));
         NodeId(self.region.nodes.len() as u16 - 1)

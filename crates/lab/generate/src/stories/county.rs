@@ -45,13 +45,19 @@ pub fn scale(script: &Script) -> f64 {
     script.people.count() as f64 / RESIDENTS as f64
 }
 
-/// Calm, the cut, two minutes in which everyone writes, and the usual rate for up to an hour.
-pub fn weather(script: &mut Script, restore_s: f64) {
-    let (scale, lull_s) = (scale(script), CUT_S + BURST_S);
+/// Calm, the cut, and two minutes in which everyone writes.
+pub fn burst(script: &mut Script) {
+    let scale = scale(script);
     script.traffic(0.0..CUT_S, CALM_PER_S * scale, CALM_EMERGENCY_SHARE);
     script.cut_fiber(CUT_S);
-    script.traffic(CUT_S..lull_s, BURST_PER_S * scale, STORM_EMERGENCY_SHARE);
-    script.traffic(lull_s..restore_s.min(CUT_S + HOUR_S), CALM_PER_S * scale, STORM_EMERGENCY_SHARE);
+    script.traffic(CUT_S..CUT_S + BURST_S, BURST_PER_S * scale, STORM_EMERGENCY_SHARE);
+}
+
+/// The burst, and then the usual rate for up to an hour.
+pub fn weather(script: &mut Script, restore_s: f64) {
+    burst(script);
+    let after_s = CUT_S + BURST_S..restore_s.min(CUT_S + HOUR_S);
+    script.traffic(after_s, CALM_PER_S * scale(script), STORM_EMERGENCY_SHARE);
     script.restore_fiber(restore_s);
 }
 
@@ -154,9 +160,9 @@ pub fn three_days(mut script: Script) -> Scenario {
 
 /// All traffic between two parts of a coast crosses the same channels, so it has a third of the
 /// grid's people for each node.
-pub fn coast(nodes: usize, mut rng: ChaCha8Rng) -> Scenario {
+pub fn coast(nodes: usize, residents: Option<usize>, mut rng: ChaCha8Rng) -> Scenario {
     let land = Land::coast(nodes.div_ceil(DISTRICT_NODES), RADIOS_EACH, &mut rng);
-    let residents = residents_for(&land) / 3;
+    let residents = residents.unwrap_or(residents_for(&land) / 3);
     let mut script = Script::new(land, residents, 1, rng);
     weather(&mut script, 12.0 * HOUR_S);
     script.end(12.0 * HOUR_S + 600.0)

@@ -3,7 +3,9 @@
 pub mod alerts;
 pub mod calls;
 pub mod county;
+mod looks;
 pub mod own;
+pub mod real;
 pub mod small;
 pub mod strains;
 
