@@ -1,8 +1,8 @@
 //! The signed plan: the compact file that every node loads in place of `region.toml`.
 //!
-//! It is `HARBORPL`, a version byte, the region's founding key, the postcard encoding of the handovers since, the serial,
-//! the region, the nodes' keys, the retired keys, the key for calls and any bridges to those of earlier operators' keys, and
-//! then the operator's Ed25519 signature over all of that.
+//! It is `HARBORPL`, a version byte, the region's founding key, the postcard encoding of the handovers since, any
+//! revocations of nodes, the serial, the region, the nodes' keys, the retired keys, the key for calls and any bridges to those of
+//! earlier operators' keys, and then the operator's Ed25519 signature over all of that.
 
 use std::fs::File;
 use std::io::Read;
@@ -14,9 +14,10 @@ use crate::plan::{Dispatch, Past};
 use crate::{Channel, FileError, NodeId, NodeKeys, Plan, Region, Succession, old_versions};
 
 pub(crate) const MAGIC: &[u8; 8] = b"HARBORPL";
-/// Version 2 added each channel's [`crate::Radio`], version 3 handovers, alerters, the origin and calls, and version 4
-/// the [`Past`]. All are read.
-const VERSION: u8 = 4;
+/// Version 2 added each channel's [`crate::Radio`], version 3 handovers, alerters, the origin and calls, version 4
+/// the [`Past`], and version 5 its revocations. All are read.
+const VERSION: u8 = 5;
+const VERSION_WITHOUT_REVOCATIONS: u8 = 4;
 /// No plan is larger than the largest region file and a key for each node.
 const LARGEST_BYTES: u64 = 40 << 20;
 
@@ -87,13 +88,17 @@ impl OperatorKey {
 
     pub fn sign(&self, plan: &Plan) -> Vec<u8> {
         let Succession { founder, handovers } = &plan.succession;
-        let header = [&MAGIC[..], &[VERSION], &founder.unwrap_or(self.id()).0].concat();
+        let header = |version| [&MAGIC[..], &[version], &founder.unwrap_or(self.id()).0].concat();
+        let header = match plan.past.revocations.is_empty() {
+            true => postcard::to_extend(handovers, header(VERSION_WITHOUT_REVOCATIONS)),
+            false => postcard::to_extend(&(handovers, &plan.past.revocations), header(VERSION)),
+        };
         let dispatch = self.dispatch_for(plan);
-        let body = (handovers, plan.serial, &plan.region, &plan.keys, &plan.past, &dispatch);
-        let encoded = match dispatch.bridges.is_empty() {
+        let body = (plan.serial, &plan.region, &plan.keys, &plan.past, &dispatch);
+        let encoded = header.and_then(|header| match dispatch.bridges.is_empty() {
             true => postcard::to_extend(&body, header),
             false => postcard::to_extend(&(body, &dispatch.bridges), header),
-        };
+        });
         let mut bytes = encoded.expect("a plan holds only types that postcard encodes");
         bytes.extend(self.signing.sign(&bytes).to_bytes());
         bytes
@@ -124,6 +129,10 @@ impl Plan {
         };
         let succession = Succession::check(*founder, handovers)?;
         succession.operator().unwrap_or(*founder).verify(signed, &Signature::from_bytes(signature))?;
+        let (revocations, body) = match version {
+            ..=VERSION_WITHOUT_REVOCATIONS => (Default::default(), body),
+            _ => postcard::take_from_bytes(body).map_err(|_| PlanError::Malformed)?,
+        };
         let with_defaults = |old| (old, Past::default(), Dispatch::default());
         let ((serial, region, keys), past, dispatch) = match version {
             1 => old_versions::read::<old_versions::FirstChannel>(body).map(with_defaults),
@@ -141,6 +150,7 @@ impl Plan {
         }
         let mut plan = Self::new(region, keys);
         (plan.serial, plan.succession, plan.past, plan.dispatch) = (serial, succession, past, dispatch);
+        plan.past.revocations = revocations;
         Ok(plan)
     }
 

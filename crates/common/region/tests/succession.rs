@@ -88,6 +88,16 @@ fn a_version_4_plan_opens_with_the_keys_that_it_has_retired() {
     assert!(matches!(old.respects(&new), Err(PlanError::Retired(_))));
 }
 
+/// `version-5.plan` has three nodes, of which the last was revoked under the number 7, and then reinstated.
+#[test]
+fn a_version_5_plan_opens_with_the_revocations_that_were_carried_out() {
+    let signed = include_bytes!("version-5.plan");
+    let plan = Plan::open(signed, &OperatorId::claimed_by(signed).unwrap()).unwrap();
+    let asked = [(2, Some(7)), (2, None), (2, Some(8)), (1, None)];
+    let done = asked.map(|(node, number)| plan.has_carried_out(harbor_region::NodeId(node), number));
+    assert_eq!((signed[8], plan.trusted().count(), done), (5, 3, [true, true, false, false]));
+}
+
 /// `spare-3.key` is the key of `operator-1.key`, with the keys that `version-3.plan` trusts.
 #[test]
 fn a_spare_key_of_version_3_opens_with_its_roll_and_an_earlier_one_has_none() {

@@ -130,9 +130,7 @@ impl Deployment {
             self.check_copied_keys(&region)?;
             self.check_revocations(&region)?;
         }
-        let revocations = self.revocations_with(&region);
         let serial = self.sign_region(region, options)?;
-        self.note_revocations(revocations)?;
         harbor_lasting::remove(&self.folder.join(OWN_FILE))?;
         harbor_lasting::remove(&self.folder.join(ROLL_FILE))?;
         Ok(serial)
@@ -151,6 +149,7 @@ impl Deployment {
         plan.serial = (spent.unwrap_or(0) + 1).max(least_serial);
         self.revoked.iter().for_each(|(role, key)| plan.retire(*role, key));
         plan.follow(earlier());
+        self.note_revocations(&mut plan);
         if let Some((own, latest)) = self.signed_here.as_ref().zip(self.latest.as_ref()) {
             plan.follow_gap(own, latest);
         }

@@ -23,13 +23,23 @@ struct Office {
     vouched: Vec<String>,
     /// Whether the desks and alerters that a region lacks were revoked, or only left out.
     revokes: bool,
+    /// The number that the region file has for each node that it revokes.
+    revocation: Option<u32>,
 }
 
 impl Office {
     fn new(first: Region) -> Result<Self> {
         let both = tempfile::tempdir()?;
         let (newest, backup) = (both.path().join("newest"), both.path().join("backup"));
-        let mut office = Self { _both: both, newest, backup, now_s: 100, vouched: Vec::new(), revokes: true };
+        let mut office = Self {
+            _both: both,
+            newest,
+            backup,
+            now_s: 100,
+            vouched: Vec::new(),
+            revokes: true,
+            revocation: None,
+        };
         office.sign(false, first, &[])?;
         anyhow::ensure!(
             Command::new("cp").arg("-a").args([&office.newest, &office.backup]).status()?.success()
@@ -51,6 +61,7 @@ impl Office {
         let gone = before.iter().flat_map(|before| before.trusted_beyond(&next));
         deployment
             .revoke(gone.filter(|it| self.revokes && it.role != Role::Node).map(|it| (it.role, *it.key)));
+        deployment.number_revocations(vec![self.revocation; region.nodes.len()]);
         deployment.sign(region, options)?;
         plan_in(folder)
     }
@@ -139,16 +150,47 @@ fn a_node_that_is_reinstated_from_a_backup_gets_a_new_key() -> Result<()> {
 }
 
 #[test]
-#[should_panic(expected = "its new key is void")]
-fn known_issue_an_old_file_voids_no_new_key_from_a_folder_that_is_older_still() {
-    let play = || -> Result<bool> {
+fn an_old_file_voids_no_new_key_from_a_folder_that_is_older_still() -> Result<()> {
+    for (number, signs_blindly) in [(None, false), (None, true), (Some(7), false), (Some(7), true)] {
         let mut office = Office::new(ring(&[])?)?;
+        office.revocation = number;
         office.sign(false, without_clinic()?, &[])?;
-        office.sign(false, ring(&[])?, &[])?;
+        let running = office.sign(false, ring(&[])?, &[])?;
+        if signs_blindly {
+            assert_eq!(office.sign(true, without_clinic()?, &[])?.succeeds(&running), Err(PlanError::Behind));
+        }
         office.catch_up()?;
-        Ok(office.sign(true, without_clinic()?, &[]).is_ok_and(|plan| plan.key(CLINIC).is_none()))
-    };
-    assert!(!play().unwrap(), "its new key is void");
+        assert!(
+            office.sign(true, without_clinic()?, &[]).unwrap_err().to_string().contains("reinstated since")
+        );
+
+        office.revocation = Some(8);
+        let anew = office.sign(true, without_clinic()?, &[])?;
+        assert_eq!((anew.key(CLINIC), anew.succeeds(&running)), (None, Ok(())));
+    }
+    Ok(())
+}
+
+#[test]
+fn an_old_file_voids_no_key_that_a_folder_which_never_saw_it_has_made() -> Result<()> {
+    let mut office = Office::new(ring(&[])?)?;
+    office.revocation = Some(7);
+    office.sign(false, without_clinic()?, &[])?;
+    office.catch_up()?;
+    office.revocation = None;
+    office.sign(true, ring(&[])?, &[])?;
+    office.revocation = Some(7);
+    assert!(office.sign(true, without_clinic()?, &[]).unwrap_err().to_string().contains("reinstated since"));
+    Ok(())
+}
+
+#[test]
+fn nodes_follow_a_restored_folder_that_revokes_the_same_key_again() -> Result<()> {
+    let mut office = Office::new(ring(&[])?)?;
+    office.revocation = Some(7);
+    let running = office.sign(false, without_clinic()?, &[])?;
+    office.revocation = Some(8);
+    Ok(office.sign(true, without_clinic()?, &[])?.succeeds(&running)?)
 }
 
 #[test]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Plan;
 use crate::input::quoted;
-use crate::{PlanError, PublicKey};
+use crate::{NodeId, PlanError, PublicKey};
 
 /// A key in one role. A match only ever refuses, so eight bytes will do.
 type Print = [u8; 8];
@@ -23,6 +23,10 @@ pub(crate) struct Past {
     retired: BTreeSet<Print>,
     /// The latest plan in which a link, a channel or a member changed places, or zero.
     renumbered_at: u64,
+    /// Each revocation of a node that has been carried out, with its number if it had one. Only signing reads them, so
+    /// no plan is refused for lacking one.
+    #[serde(skip)]
+    pub revocations: BTreeSet<(NodeId, Option<u32>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,6 +96,17 @@ impl Plan {
         self.past.retired.insert(role.print(key));
     }
 
+    pub fn note_revocation(&mut self, node: NodeId, number: Option<u32>) {
+        if !self.has_carried_out(node, number) {
+            self.past.revocations.insert((node, number));
+        }
+    }
+
+    /// Whether this plan or an earlier one noted that revocation. One with no number may be any of its node's.
+    pub fn has_carried_out(&self, node: NodeId, number: Option<u32>) -> bool {
+        self.past.revocations.range((node, number)..=(node, number.or(Some(u32::MAX)))).next().is_some()
+    }
+
     /// Whether this plan, and so each later one, refuses the holder's key.
     pub fn voids(&self, holder: &Holder) -> bool {
         self.past.retired.contains(&holder.print())
@@ -113,6 +128,7 @@ impl Plan {
             let past = &mut self.past;
             past.since = past.since.max(earlier.past.since.or(Some(earlier.serial)));
             past.retired.extend(earlier.past.retired.iter().chain(&absences));
+            past.revocations.extend(&earlier.past.revocations);
             past.renumbered_at = past.renumbered_at.max(earlier.past.renumbered_at);
         }
     }

@@ -13,6 +13,7 @@ use crate::configure::KEY_FILE;
 
 /// Beside a key that no plan has yet: the public key that it is to replace, or nothing.
 const REPLACES_FILE: &str = "node.key.replaces";
+pub(super) const VOID_KEY_FILE: &str = "node.key.revoked";
 
 impl Deployment {
     /// Makes a key for each node that has none, and for those in `renew`. Returns how many it made.
@@ -127,7 +128,7 @@ fn bytes_of(key: &Option<PublicKey>) -> &[u8] {
 pub(super) fn settle(folder: &Path, planned: Option<&PublicKey>) -> anyhow::Result<()> {
     let path = folder.join(KEY_FILE);
     if path.exists() && KeyFile::load(&path).ok().is_none_or(|file| Some(&file.keys.public()) != planned) {
-        harbor_lasting::rename(&path, &path.with_extension("key.revoked"))?;
+        harbor_lasting::rename(&path, &folder.join(VOID_KEY_FILE))?;
     }
     Ok(harbor_lasting::remove(&folder.join(REPLACES_FILE))?)
 }

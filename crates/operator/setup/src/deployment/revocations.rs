@@ -1,19 +1,14 @@
-//! The revocations of nodes that this folder has carried out.
+//! Each revocation of a node counts only once.
 //!
-//! A region file revokes a node by name, and not by key. So an old copy of it would void the key that the node has got
-//! since, unless each revocation counts only once.
-
-use std::collections::BTreeSet;
-use std::fs;
+//! A region file revokes a node by name, and not by key, so an old copy of it would void the key that the node has got
+//! since. The plan lists the revocations that were carried out, as a restored folder gets nothing else from the network.
 
 use anyhow::ensure;
 use harbor_region::input::quoted;
 use harbor_region::{NodeId, Plan, Region};
 
-use super::{Deployment, write_private};
-
-/// A line for each: the node's place, and then the revocation's number unless it was typed by hand.
-const DONE_FILE: &str = "revocations.done";
+use super::Deployment;
+use super::node_keys::VOID_KEY_FILE;
 
 impl Deployment {
     /// Gives the `revocation` that the region file has for each node.
@@ -22,50 +17,55 @@ impl Deployment {
     }
 
     pub(super) fn check_revocations(&self, region: &Region) -> anyhow::Result<()> {
-        let done = self.revocations_done();
-        // A revocation that a restored folder has just signed is newer than the plan that is then copied in.
-        let newest = self.latest.iter().chain(&self.signed_here).max_by_key(|plan| plan.serial);
+        let unnoted = self.unnoted();
         let is_stale = |&node: &NodeId| {
-            newest.is_some_and(|plan| plan.region.nodes.get(node.index()).is_some_and(|it| !it.revoked))
-                && self.planned_key(node, region.node(node)).flatten().is_some()
-                && done.contains(&self.line_for(node))
+            let number = self.number_of(node);
+            let has_void_key = self.node_folder(&region.node(node).name).join(VOID_KEY_FILE).exists();
+            let may_be_unnoted = number.is_none() && (has_void_key || unnoted.contains(&node));
+            self.plans().any(|plan| {
+                trusts(plan, node)
+                    && self.planned_key(node, region.node(node)).flatten().is_some()
+                    && (plan.has_carried_out(node, number) || may_be_unnoted)
+            })
         };
         let stale =
             Vec::from_iter(revoked(region).filter(is_stale).map(|node| quoted(&region.node(node).name)));
         ensure!(
             stale.is_empty(),
-            "the region file revokes {}, which has been reinstated since, so this may be an old copy. Remove its \
-             \"revoked\", or void its new key too with `harbor region revoke`",
+            "the region file revokes {}, which seems to have been reinstated since, so this may be an old copy. Remove \
+             its \"revoked\", or void its new key too with `harbor region revoke`",
             stale.join(", ")
         );
         Ok(())
     }
 
-    /// What to [note](Self::note_revocations) once this region is signed.
-    pub(super) fn revocations_with(&self, region: &Region) -> BTreeSet<String> {
-        self.revocations_done().into_iter().chain(revoked(region).map(|node| self.line_for(node))).collect()
+    pub(super) fn note_revocations(&self, next: &mut Plan) {
+        for node in Vec::from_iter(revoked(&next.region)) {
+            next.note_revocation(node, self.number_of(node));
+        }
+        self.unnoted().into_iter().for_each(|node| next.note_revocation(node, None));
     }
 
-    pub(super) fn note_revocations(&self, done: BTreeSet<String>) -> anyhow::Result<()> {
-        let text = String::from_iter(done.into_iter().map(|line| line + "\n"));
-        if text.is_empty() { Ok(()) } else { write_private(&self.folder.join(DONE_FILE), text) }
+    /// Earlier releases neither numbered nor noted their revocations. These nodes may have had one: a plan at hand
+    /// revokes them, or a plan that was copied in has voided the key that they were given here.
+    fn unnoted(&self) -> Vec<NodeId> {
+        let changed = self.signed_here.iter().zip(&self.latest).flat_map(|(own, latest)| {
+            own.region.node_ids().filter(|&node| own.key(node).is_some_and(|key| latest.has_retired(key)))
+        });
+        self.plans().flat_map(|plan| revoked(&plan.region)).chain(changed).collect()
     }
 
-    /// Earlier releases neither numbered nor noted theirs, so the plans at hand count too.
-    fn revocations_done(&self) -> BTreeSet<String> {
-        let noted = fs::read_to_string(self.folder.join(DONE_FILE)).unwrap_or_default();
-        let plans = self.latest.iter().chain(&self.signed_here);
-        let in_force = plans.flat_map(|plan: &Plan| revoked(&plan.region)).map(|node| line(node, None));
-        noted.lines().map(String::from).chain(in_force).collect()
+    fn plans(&self) -> impl Iterator<Item = &Plan> {
+        self.latest.iter().chain(&self.signed_here)
     }
 
-    fn line_for(&self, node: NodeId) -> String {
-        line(node, self.revocations.get(node.index()).copied().flatten())
+    fn number_of(&self, node: NodeId) -> Option<u32> {
+        self.revocations.get(node.index()).copied().flatten()
     }
 }
 
-fn line(NodeId(place): NodeId, number: Option<u32>) -> String {
-    number.map_or(place.to_string(), |number| format!("{place} {number}"))
+fn trusts(plan: &Plan, node: NodeId) -> bool {
+    plan.region.nodes.get(node.index()).is_some_and(|it| !it.revoked)
 }
 
 fn revoked(region: &Region) -> impl Iterator<Item = NodeId> {
