@@ -58,11 +58,11 @@ fn fill_the_channel(from_s: u64) -> Steps {
 }
 
 fn play(steps: &[Steps]) -> (String, Summary) {
-    play_and_edit(steps, |_| {})
+    play_and_edit(REGION, steps, |_| {})
 }
 
 /// Ben is the desk.
-fn play_and_edit(steps: &[Steps], edit: impl Fn(&mut Summary)) -> (String, Summary) {
+fn play_and_edit(region: &str, steps: &[Steps], edit: impl Fn(&mut Summary)) -> (String, Summary) {
     let mut steps =
         [steps.concat(), vec![(1900, Action::RestartApp(ResidentId(CY))), (2000, Action::End)]].concat();
     steps.sort_by_key(|step| step.0);
@@ -70,7 +70,7 @@ fn play_and_edit(steps: &[Steps], edit: impl Fn(&mut Summary)) -> (String, Summa
     let residents = (0..)
         .zip(["ben", "ana", "cy", "dee"])
         .map(|(home, name)| Resident { name: name.into(), home: NodeId(home) });
-    let region = Region::parse(REGION).expect("a sound region");
+    let region = Region::parse(region).expect("a sound region");
     let mut scenario = Scenario::new(region, residents.collect(), Vec::new(), steps.collect());
     scenario.desks = vec![ResidentId(BEN)];
     let mut played = harbor_sim::play(&scenario, &Default::default(), &mut ()).expect("a sound scenario");
@@ -185,12 +185,37 @@ fn nothing_is_blamed_that_came_after_a_message_had_expired() {
 #[test]
 fn a_channel_is_not_blamed_for_the_quiet_between_its_bursts() {
     for (every, reason) in [(2, "channel bay was over half full at times"), (30, "for some, no fault")] {
-        let (page, _) = play_and_edit(&[fill_the_channel(100)], |summary| {
+        let (page, _) = play_and_edit(REGION, &[fill_the_channel(100)], |summary| {
             let percents = (0..20_000).map(|step| if step % every == 0 { 100 } else { 0 });
             (summary.air.step_s, summary.air.modems) = (0.1, Vec::new());
             summary.air.channels.insert("bay".into(), percents.collect());
         });
         let reasons = reasons(&page, "isle", "texts to it");
         assert!(reasons.len() == 1 && reasons[0].starts_with(reason), "{reasons:?}");
+    }
+}
+
+#[test]
+fn a_link_that_is_merely_slow_is_named_and_not_one_that_was_off_the_way() {
+    let texts =
+        |count: u64| Vec::from_iter((400..400 + count).map(|at_s| send(at_s, Class::Normal, ANA, BEN)));
+    let (at_s, Action::Send(text)) = send(400, Class::Normal, ANA, CY) else { unreachable!() };
+    let long = vec![(at_s, Action::Send(Message { to: ResidentId(BEN), ..text }))];
+    for (west, steps, reason) in [
+        ("rate_bps = 1000000, delay_ms = 10000", texts(1), "link west was slow to cross from 6:40"),
+        ("rate_bps = 300", long, "link west was slow to cross from 6:40"),
+        ("rate_bps = 600", texts(300), "link west was too slow for so much mail from "),
+    ] {
+        let slowed = |region: &str, end: &str, slow: &str| {
+            let ends = format!("b = \"{end}\", carrier = \"fiber\"");
+            region.replace(&format!("{ends}, rate_bps = 1000000"), &format!("{ends}, {slow}"))
+        };
+        let region = slowed(&slowed(REGION, "pump", west), "shed", "rate_bps = 300");
+        let (page, _) = play_and_edit(&region, &[steps], |_| {});
+        let reasons = reasons(&page, "saltby", "from it");
+        assert!(
+            reasons[0].starts_with(reason) && reasons.iter().all(|it| it.contains("west")),
+            "{reasons:?}"
+        );
     }
 }

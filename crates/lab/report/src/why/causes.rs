@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use harbor_bundle::Class;
 use harbor_check::Trip;
 use harbor_draw::words;
 use harbor_region::Districts;
 use harbor_scenario::{AirCourse, DiskState};
 
 use super::past::{Harm, Outage, Part, Past};
+use super::queues::Queues;
 use super::ways::{Hop, Means, Way, Ways};
 
 /// What held a message for less than this share of its wait is not named.
@@ -19,6 +21,8 @@ const QUEUED_SHARE: f64 = 0.3;
 const FULL_PERCENT: u8 = 50;
 /// What was full for less than this share of a span was so only at times.
 const UNBROKEN_SHARE: f64 = 0.8;
+/// No hop is called slow that takes no longer than this, as an ordinary one by radio does.
+const BRISK_S: f64 = 1.0;
 
 pub struct Cause {
     names: BTreeSet<String>,
@@ -36,12 +40,6 @@ impl Cause {
     }
 
     pub fn of(past: &Past, Outage { part, harm, span_s }: &Outage) -> Self {
-        let region = &past.scenario.region;
-        let name = match *part {
-            Part::Node(node) => region.node(node).name.clone(),
-            Part::Link(link) => format!("link {}", region.links[link.index()].name),
-            Part::Channel(channel) => format!("channel {}", region.channels[channel.index()].name),
-        };
         let fate = match harm {
             Harm::Down => "down",
             Harm::Frozen => "frozen",
@@ -54,7 +52,7 @@ impl Cause {
             Harm::Disk(_) => "on a failing disk",
             Harm::Wiped => "started on an empty or older disk",
         };
-        Self { recurs: false, ..Self::new(name, fate, span_s.clone()) }
+        Self { recurs: false, ..Self::new(name_of(past, *part), fate, span_s.clone()) }
     }
 
     /// Takes in another, if one sentence can tell of both.
@@ -93,6 +91,10 @@ pub struct Inquiry<'a> {
     pub ways: Ways<'a>,
     pub air: &'a AirCourse,
     pub districts: &'a Districts,
+    /// Of calls and emergencies, which pass all else.
+    pub urgent_queues: Queues<'a>,
+    /// Of those and texts.
+    pub queues: Queues<'a>,
 }
 
 impl Inquiry<'_> {
@@ -139,8 +141,36 @@ impl Inquiry<'_> {
             let least_s = NOTABLE_SHARE * length_s;
             let jams = real.hops.iter().flat_map(|hop| self.jams(hop, hop.wait_s.end..wait_s.end, least_s));
             causes.extend(jams.max_by_key(|jam| jam.0).map(|jam| jam.1));
+            causes.extend(real.hops.iter().flat_map(|hop| self.backlogs(trip, hop, wait_s.end, least_s)));
+        }
+        if causes.is_empty() || !was_queued {
+            causes.extend(self.crossings(&real, NOTABLE_SHARE * length_s, wait_s.end));
         }
         Some(causes)
+    }
+
+    /// The slowest hops, if those that are slow by their nature take `least_s` together.
+    fn crossings(&self, way: &Way, least_s: f64, until_s: f64) -> Vec<Cause> {
+        let slow = || way.hops.iter().filter(|hop| hop.takes_s > BRISK_S && hop.wait_s.end < until_s);
+        let (all_s, most_s) =
+            slow().fold((0.0, 0.0), |(all, most), hop| (all + hop.takes_s, hop.takes_s.max(most)));
+        let named = slow().filter(|hop| all_s >= least_s && 2.0 * hop.takes_s >= most_s);
+        let cause = |hop: &Hop| {
+            let Means::Path(part) = hop.means else { return None };
+            let span_s = hop.wait_s.end..until_s.min(hop.wait_s.end + hop.takes_s);
+            Some(Cause::new(name_of(self.past, part), "slow to cross", span_s))
+        };
+        named.filter_map(cause).collect()
+    }
+
+    /// The queue that a message met at a link, if that lasted for `least_s` of its wait.
+    fn backlogs(&self, trip: &Trip, hop: &Hop, until_s: f64, least_s: f64) -> Vec<Cause> {
+        let Means::Path(part @ Part::Link(link)) = hop.means else { return Vec::new() };
+        let queues = if trip.class == Class::Emergency { &self.urgent_queues } else { &self.queues };
+        let spans_s = queues.spans_s(&self.ways, (link, hop.ends[0]), least_s).iter();
+        let met_s = spans_s.map(|span_s| span_s.start.max(hop.wait_s.end)..span_s.end.min(until_s));
+        let cause = |span_s| Cause::new(name_of(self.past, part), "too slow for so much mail", span_s);
+        met_s.filter(|span_s| span_s.end - span_s.start >= least_s).map(cause).collect()
     }
 
     /// The wait for an app, or for a link's window.
@@ -186,6 +216,15 @@ impl Inquiry<'_> {
         by_duty
             .chain(by_time.and_then(|busy| jam(busy, format!("channel {}", channel.name), "over half full")))
             .collect()
+    }
+}
+
+fn name_of(past: &Past, part: Part) -> String {
+    let region = &past.scenario.region;
+    match part {
+        Part::Node(node) => region.node(node).name.clone(),
+        Part::Link(link) => format!("link {}", region.links[link.index()].name),
+        Part::Channel(channel) => format!("channel {}", region.channels[channel.index()].name),
     }
 }
 

@@ -1,9 +1,11 @@
 //! Why mail waited: what stood in the way of each district's slow messages, at the time that they waited.
 //!
-//! `past` replays the timeline, `ways` finds a message's quickest way through that, and `causes` names what held it.
+//! `past` replays the timeline, `ways` finds a message's quickest way through that, `queues` works out which links were
+//! overloaded, and `causes` names what held it.
 
 mod causes;
 mod past;
+mod queues;
 mod ways;
 
 use std::cmp::Reverse;
@@ -20,6 +22,7 @@ use maud::{Markup, html};
 use self::causes::{Cause, Inquiry};
 use self::past::Part;
 pub use self::past::Past;
+use self::queues::Queues;
 use self::ways::Ways;
 
 /// A few hops by radio take less on an idle network.
@@ -64,7 +67,11 @@ pub fn table(past: &Past, air: &AirCourse, figures: &Figures) -> Markup {
     groups.iter_mut().for_each(|(_, trips)| trips.sort_by_key(|trip| Reverse(trip.wait_s.to_bits())));
     groups.sort_by_key(|((mail, _), trips)| (*mail, Reverse(trips[0].wait_s.to_bits())));
     let rows = groups.chunk_by(|a, b| a.0.0 == b.0.0).flat_map(|kind| kind.iter().take(MOST_DISTRICTS));
-    let inquiry = Inquiry { past, ways: Ways::new(past), air, districts };
+    let [urgent_queues, queues] = [Class::Emergency, Class::Normal].map(|class| {
+        let trips = figures.calls.iter().chain(&figures.trips);
+        Queues::of(past, trips.filter(|trip| [Class::Emergency, class].contains(&trip.class)))
+    });
+    let inquiry = Inquiry { past, ways: Ways::new(past), air, districts, urgent_queues, queues };
     html! {
         div.scroll.tall tabindex="0" {
             table.compact.reasons {

@@ -9,6 +9,11 @@ use harbor_scenario::{Action, DiskState, Paths, ResidentId, Scenario, StartDisk}
 
 /// The end of what was never mended. It is finite, so that a way can be traced past it.
 const NEVER_S: f64 = 1e9;
+/// What a shorter body saves is little beside a bundle's headers.
+const USUAL_BODY_BYTES: usize = 100;
+
+/// What a [`Trip`] says of its message.
+type TripKey = (ResidentId, Option<ResidentId>, u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
@@ -42,8 +47,10 @@ pub struct Past<'a> {
     /// Each in the order of their starts.
     outages: BTreeMap<Part, Vec<Outage>>,
     moves: BTreeMap<ResidentId, Vec<(f64, Option<NodeId>)>>,
-    /// Of the messages whose lifetimes end within the run, by what a [`Trip`] says of each.
-    expiries_s: BTreeMap<(ResidentId, Option<ResidentId>, u32), f64>,
+    /// Of the messages whose lifetimes end within the run.
+    expiries_s: BTreeMap<TripKey, f64>,
+    /// Of the bodies that are longer than the usual.
+    lengths: BTreeMap<TripKey, usize>,
 }
 
 impl Outage {
@@ -65,6 +72,7 @@ impl<'a> Past<'a> {
             outages: BTreeMap::new(),
             moves: BTreeMap::new(),
             expiries_s: BTreeMap::new(),
+            lengths: BTreeMap::new(),
         }
     }
 
@@ -98,12 +106,11 @@ impl<'a> Past<'a> {
                 self.begin(&parts, Harm::Lossy, lasting);
             }
             Action::Move { resident, node } => self.moves.entry(*resident).or_default().push((at_s, *node)),
-            Action::Send(message) if at_s + message.lifetime.as_secs_f64() < self.ended_s => {
-                let sent_s = ((1e3 * at_s).round() / 1e3) as f32;
-                self.expiries_s.insert(
-                    (message.from, Some(message.to), sent_s.to_bits()),
-                    at_s + message.lifetime.as_secs_f64(),
-                );
+            Action::Send(message) => {
+                let key = (message.from, Some(message.to), (((1e3 * at_s).round() / 1e3) as f32).to_bits());
+                let (expiry_s, length) = (at_s + message.lifetime.as_secs_f64(), message.body_len());
+                self.expiries_s.extend((expiry_s < self.ended_s).then_some((key, expiry_s)));
+                self.lengths.extend((length > USUAL_BODY_BYTES).then_some((key, length)));
             }
             _ => {}
         }
@@ -112,8 +119,12 @@ impl<'a> Past<'a> {
     /// One that was never shown waited until it expired, or the run ended.
     pub fn wait_s(&self, trip: &Trip) -> Range<f64> {
         let (sent_s, wait_s) = (f64::from(trip.sent_s), f64::from(trip.wait_s));
-        let expiry_s = self.expiries_s.get(&(trip.sender, trip.recipient, trip.sent_s.to_bits()));
+        let expiry_s = self.expiries_s.get(&key_of(trip));
         sent_s..if wait_s.is_finite() { sent_s + wait_s } else { *expiry_s.unwrap_or(&self.ended_s) }
+    }
+
+    pub fn body_bytes(&self, trip: &Trip) -> usize {
+        *self.lengths.get(&key_of(trip)).unwrap_or(&USUAL_BODY_BYTES)
     }
 
     pub fn outages(&self, part: Part) -> &[Outage] {
@@ -147,6 +158,10 @@ impl<'a> Past<'a> {
             outages.filter(|it| is_mended(it.harm)).for_each(|it| it.span_s.end = it.span_s.end.min(at_s));
         }
     }
+}
+
+fn key_of(trip: &Trip) -> TripKey {
+    (trip.sender, trip.recipient, trip.sent_s.to_bits())
 }
 
 fn parts(paths: &Paths) -> Vec<Part> {

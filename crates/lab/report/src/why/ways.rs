@@ -5,14 +5,17 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 
 use harbor_check::Trip;
-use harbor_region::{ChannelId, LinkId, NodeId, Window};
+use harbor_region::{ChannelId, Link, LinkId, NodeId, Window};
 use harbor_scenario::ResidentId;
 
 use super::past::{Harm, Outage, Part, Past};
 
 /// About one frame, its answer, and the wait for a turn.
 const RADIO_HOP_S: f64 = 1.0;
+const RADIO_HOP_BYTES: usize = 100;
 const LINK_HOP_S: f64 = 0.005;
+/// Roughly the envelope, the bundle's blocks and the framing.
+const HEADER_BYTES: usize = 100;
 
 #[derive(Clone, Copy)]
 pub enum Means {
@@ -29,6 +32,8 @@ pub struct Hop {
     pub wait_s: Range<f64>,
     /// When the app was there, or the link's window open, outages aside.
     pub opens_s: f64,
+    /// How long it then takes, with no other mail about.
+    pub takes_s: f64,
 }
 
 pub struct Way {
@@ -38,7 +43,7 @@ pub struct Way {
 
 pub struct Ways<'a> {
     past: &'a Past<'a>,
-    /// For each node: its neighbours, with what joins them and the time that takes.
+    /// For each node: its neighbours, with what joins them and the least time that takes.
     edges: Vec<Vec<(NodeId, Part, f64)>>,
 }
 
@@ -52,10 +57,11 @@ impl<'a> Ways<'a> {
             }
         }
         for (id, channel) in (0..).map(ChannelId).zip(&region.channels) {
+            let takes_s = channel.airtime(RADIO_HOP_BYTES).as_secs_f64().max(RADIO_HOP_S);
             for &from in &channel.members {
                 let hearers =
                     channel.members.iter().filter(|&&to| to != from && region.in_range(channel, from, to));
-                edges[from.index()].extend(hearers.map(|&to| (to, Part::Channel(id), RADIO_HOP_S)));
+                edges[from.index()].extend(hearers.map(|&to| (to, Part::Channel(id), takes_s)));
             }
         }
         edges.iter_mut().for_each(|edges| edges.retain(|&(to, ..)| !region.node(to).revoked));
@@ -65,7 +71,7 @@ impl<'a> Ways<'a> {
     /// As if only the parts that `can_fail` had had their outages. A call may end at any desk.
     /// `None` if nothing joins the two ends, even when all is well.
     pub fn quickest(&self, trip: &Trip, can_fail: fn(Part) -> bool) -> Option<Way> {
-        let (past, mut queue) = (self.past, BinaryHeap::new());
+        let (past, bytes, mut queue) = (self.past, self.past.body_bytes(trip), BinaryHeap::new());
         let readers = if trip.recipient.is_some() { trip.recipient.as_slice() } else { &past.scenario.desks };
         let stays = |who| past.stays(who).into_iter().map(move |(node, stay_s)| (who, node, stay_s));
         let goals = Vec::from_iter(readers.iter().copied().flat_map(stays));
@@ -95,7 +101,11 @@ impl<'a> Ways<'a> {
                 reach(&mut queue, goal, hop.wait_s.end, hop);
             }
             for &(to, part, takes_s) in self.edges[place].iter().filter(|edge| !is_done[edge.0.index()]) {
-                let hop = self.hop([node, to], Means::Path(part), at_s..at_s, can_fail);
+                let takes_s = match part {
+                    Part::Link(link) => takes_s + sending_s(&past.scenario.region.links[link.index()], bytes),
+                    _ => takes_s,
+                };
+                let hop = Hop { takes_s, ..self.hop([node, to], Means::Path(part), at_s..at_s, can_fail) };
                 reach(&mut queue, to.index(), hop.wait_s.end + takes_s, hop);
             }
         }
@@ -120,7 +130,7 @@ impl<'a> Ways<'a> {
         };
         let open_from = |at_s| window.map_or(at_s, |window| next_opening_s(window, at_s));
         let opens_s = open_from(wait_s.end);
-        let mut hop = Hop { ends, means, wait_s: wait_s.start..opens_s, opens_s };
+        let mut hop = Hop { ends, means, wait_s: wait_s.start..opens_s, opens_s, takes_s: 0.0 };
         while let Some(outage) = self
             .outages(&hop)
             .find(|it| it.span_s.contains(&hop.wait_s.end) && can_fail(it.part) && it.parts(ends))
@@ -129,6 +139,10 @@ impl<'a> Ways<'a> {
         }
         hop
     }
+}
+
+pub fn sending_s(link: &Link, body_bytes: usize) -> f64 {
+    8.0 * (HEADER_BYTES + body_bytes) as f64 / link.rate_bps as f64
 }
 
 fn next_opening_s(Window { every, open, offset }: Window, at_s: f64) -> f64 {
