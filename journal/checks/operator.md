@@ -33,6 +33,15 @@ A mark in the signed plan would make nodes refuse a restored folder that revokes
 - The report has no words for a link that is merely slow. By reading, it then says that nothing accounts for the wait.
 - The sample county's plan took 125 s of CPU, against 52 s in 0.4.0, in one run each on a busy machine. The planner's 16 tests took 355 s of CPU, which is three minutes on two cores.
 
+## What was closed afterwards
+
+Another model closed the three faults that this check left. Each has a test that failed before.
+
+- **An old file and an older folder.** A restored folder gets only the plan from the network, so the plan now lists the revocations that were carried out, and the folder's own list is gone. Nodes don't compare those lists, which answers the objection above.
+  Marking only at a reinstatement would have needed no new format. It was ruled out, as the folder that reinstates may itself never have seen the revocation's number.
+- **A slow link.** No run records a link's queue, so the report replays it from the link's rate and a sample of 500 messages, and only where all of the run's mail could fill that link. It also names a hop that is slow by its delay or its rate alone.
+- **Mixed antennas.** Each channel of a design has the power that its own strongest antenna allows. Before, one antenna of 15 dBi at the end of a chain of 8 km hops cut off all three other sites.
+
 ## Rulings
 
 The proof about a desk that release 0.3.0 dropped had a hole. Dropping a desk starts a new generation of the key for calls, so its two stories had different plans. It holds once the second story drops someone else. No flaw was found in the proof about a plain KISS modem.

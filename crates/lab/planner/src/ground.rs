@@ -1,6 +1,6 @@
 //! What the planner is given: the sites, who lives there, and which of them could reach each other.
 
-use harbor_region::{NodeId, NodeKind, Region, Survey};
+use harbor_region::{Antenna, NodeId, NodeKind, Region, Survey};
 use harbor_setup::Spectrum;
 use petgraph::unionfind::UnionFind;
 
@@ -87,11 +87,18 @@ impl Ground {
         self.km(ends) / (gain * spectrum.range_km).max(f64::MIN_POSITIVE)
     }
 
+    /// The strongest at these sites. One that states none gets the usual.
+    pub fn antenna_of(&self, sites: &[NodeId]) -> Antenna {
+        Antenna::strongest(
+            sites.iter().map(|site| self.survey.premises[site.index()].antenna.or(Some(Antenna::USUAL))),
+        )
+    }
+
     pub fn can_have_radio(&self, ends: [NodeId; 2]) -> bool {
         let is_allowed = self.options.radio_km.is_none_or(|most| most > 0.0 && self.km(ends) <= most);
         is_allowed
             && match &self.spectrum {
-                Some(spectrum) => self.stretch(ends) <= spectrum.farthest_reach(),
+                Some(spectrum) => self.stretch(ends) <= spectrum.farthest_reach(self.antenna_of(&ends)),
                 None => {
                     let is_near = self.options.radio_km.is_some() || self.stretch(ends) <= 1.0;
                     is_near && !self.region().channels.is_empty()
@@ -101,7 +108,10 @@ impl Ground {
 
     /// Between two ordinary sites, at the slowest tuning.
     pub fn longest_radio_km(&self) -> f64 {
-        let tuned_km = self.spectrum.as_ref().map(|spectrum| spectrum.range_km * spectrum.farthest_reach());
+        let tuned_km = self
+            .spectrum
+            .as_ref()
+            .map(|spectrum| spectrum.range_km * spectrum.farthest_reach(Antenna::USUAL));
         tuned_km.into_iter().chain(self.options.radio_km).reduce(f64::min).unwrap_or(UNTUNED_HOP_KM)
     }
 

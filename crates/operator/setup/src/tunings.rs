@@ -1,6 +1,6 @@
 //! The lawful tunings of a band, and how far each carries beside the band's default.
 
-use harbor_region::{Antenna, Band, Channel, ChannelId, ModemKind, NodeId, Region, Survey, Tuning};
+use harbor_region::{Antenna, Band, Channel, ChannelId, ModemKind, NodeId, Region, SubBand, Survey, Tuning};
 
 use crate::spectrum::{in_earshot, overlap, to_ten_metres, tuning_of};
 
@@ -33,8 +33,6 @@ const ASSUMED_RANGE_KM: f64 = 6.0;
 pub struct Spectrum {
     /// A new channel has this one's kind of modem, frame size and losses.
     like: Channel,
-    /// The strongest of the region, so that any site may have any setting.
-    pub antenna: Antenna,
     /// The band's default tuning, and how far that carries between two ordinary sites.
     pub default: Tuning,
     pub range_km: f64,
@@ -44,10 +42,10 @@ pub struct Spectrum {
 
 #[derive(Clone, Debug)]
 pub struct Frequency {
-    /// The fastest first, each reaching farther than the one before. There is at least one.
+    /// With the usual antenna. The fastest first, each reaching farther than the one before. There is at least one.
     pub settings: Vec<Setting>,
-    /// The same for two sites alone. What a stronger antenna at one of them costs in power, it gains on their one hop.
-    for_pair: Vec<Setting>,
+    /// `None` where the rules are unknown.
+    rules: Option<&'static SubBand>,
     /// Frequencies with the same number share a limit on duty.
     pub sub_band: Option<usize>,
 }
@@ -56,7 +54,7 @@ pub struct Frequency {
 pub struct Setting {
     pub tuning: Tuning,
     pub duty: f64,
-    /// Its range, as a multiple of the default tuning's.
+    /// Its range from the channel's strongest antenna, as a multiple of the default tuning's.
     pub reach: f64,
     /// The airtime of a full frame.
     pub frame_s: f64,
@@ -117,26 +115,20 @@ impl Spectrum {
         let ranges_km =
             tuned().filter_map(|(channel, tuning)| Some(channel.range_km? / range_scale(&tuning, &default)));
         let range_km = ranges_km.reduce(f64::min).unwrap_or(ASSUMED_RANGE_KM);
-        let live = region.nodes.iter().zip(&survey.premises).filter(|(node, _)| !node.revoked);
-        let antenna = Antenna::strongest(live.map(|(_, site)| site.antenna.or(Some(Antenna::USUAL))));
-        let mut spectrum = Self { like: like.clone(), antenna, default, range_km, frequencies: Vec::new() };
+        let mut spectrum = Self { like: like.clone(), default, range_km, frequencies: Vec::new() };
 
         let usual = usual_frequencies_hz(band).filter(|_| listed_hz.is_empty());
         let in_use = || tuned().map(|(_, tuning)| tuning.frequency_hz).collect();
         let all_hz =
             usual.unwrap_or_else(|| if listed_hz.is_empty() { in_use() } else { listed_hz.to_vec() });
         for (index, &hz) in all_hz.iter().enumerate().filter(|&(index, hz)| !all_hz[..index].contains(hz)) {
-            let settings = spectrum.settings(band, hz, fills_band, antenna);
+            let settings = spectrum.settings(band, hz, fills_band);
             let Some(duty) = settings.first().map(|setting| setting.duty) else {
-                // A strong antenna rules out the usual frequencies that allow little power.
                 if listed_hz.is_empty() && index > 0 {
                     continue;
                 }
                 let band = harbor_region::word_for(&Band::WORDS, band);
-                return Err(format!(
-                    "{band} has no room for a channel at {} MHz, with an antenna of {antenna}",
-                    f64::from(hz) / 1e6
-                ));
+                return Err(format!("{band} has no room for a channel at {} MHz", f64::from(hz) / 1e6));
             };
             let is_beside = |&other: &u32| {
                 let span =
@@ -144,13 +136,13 @@ impl Spectrum {
                 band.most_duty(&span).is_some()
             };
             let sub_band = all_hz[..=index].iter().position(is_beside).filter(|_| duty < 1.0);
-            let for_pair = spectrum.settings(band, hz, fills_band, Antenna::USUAL);
-            spectrum.frequencies.push(Frequency { settings, for_pair, sub_band });
+            let rules = band.part_for(&settings[0].tuning);
+            spectrum.frequencies.push(Frequency { settings, rules, sub_band });
         }
         Ok(Some(spectrum))
     }
 
-    fn settings(&self, band: Band, frequency_hz: u32, fills_band: bool, antenna: Antenna) -> Vec<Setting> {
+    fn settings(&self, band: Band, frequency_hz: u32, fills_band: bool) -> Vec<Setting> {
         let widths_hz = match band {
             Band::Eu868 => vec![125_000, 250_000],
             Band::Us915 | Band::Other => vec![self.default.bandwidth_hz],
@@ -173,7 +165,7 @@ impl Spectrum {
             tuning.symbol().as_millis() < LONGEST_SYMBOL_MS || tuning.symbol() <= self.default.symbol()
         };
         let setting = |tuning| {
-            let (tuning, duty) = lawful(&self.like, tuning, antenna)?;
+            let (tuning, duty) = lawful(&self.like, tuning, Antenna::USUAL)?;
             let preamble = self.modem().preamble_symbols(&tuning);
             let frame_s = tuning.airtime(preamble, self.like.frame_bytes).as_secs_f64();
             Some(Setting { tuning, duty, reach: range_scale(&tuning, &self.default), frame_s })
@@ -192,12 +184,14 @@ impl Spectrum {
         &self.like
     }
 
-    /// The reach of the tuning that carries farthest.
-    pub fn farthest_reach(&self) -> f64 {
-        self.frequencies.iter().flat_map(|one| &one.settings).map(|one| one.reach).fold(0.0, f64::max)
+    /// The reach of the tuning that carries farthest between two sites, of which the stronger has this antenna.
+    pub fn farthest_reach(&self, antenna: Antenna) -> f64 {
+        let lawful = self.frequencies.iter().filter(|one| one.most_dbm(antenna).is_some());
+        lawful.filter_map(|one| one.settings.last()).map(|one| one.reach).fold(f64::NEG_INFINITY, f64::max)
     }
 
-    /// A channel's range is one circle for all of its members, so a high site's `longest_hop_km` stretches it.
+    /// A channel's range is one circle for all of its members, so `longest_hop_km` stretches it for a high site or a
+    /// strong antenna.
     pub fn channel(
         &self,
         name: String,
@@ -205,7 +199,8 @@ impl Spectrum {
         setting: &Setting,
         longest_hop_km: f64,
     ) -> Channel {
-        let range_km = Some(to_ten_metres(longest_hop_km.max(self.range_km * setting.reach)));
+        let ordinary_km = self.range_km * range_scale(&setting.tuning, &self.default);
+        let range_km = Some(to_ten_metres(longest_hop_km.max(ordinary_km)));
         let mut channel = Channel { name, members, duty: setting.duty, range_km, ..self.like.clone() };
         channel.radio.slot = None;
         channel.equip(self.modem(), Some(setting.tuning));
@@ -221,8 +216,7 @@ impl Spectrum {
             self.frequencies.iter().find(|one| one.settings[0].overlaps(tuning)).and_then(|one| one.sub_band)
         };
         self.frequencies.iter().find_map(|frequency| {
-            let usual = frequency.for_pair.iter().find(|setting| setting.reach >= reach)?;
-            let setting = &Setting { tuning: lawful(&self.like, usual.tuning, antenna)?.0, ..*usual };
+            let setting = &frequency.fastest(reach * frequency.kept_range(antenna), antenna)?;
             let km = region.distance_km(ends[0], ends[1]);
             let trunk = self.channel(region.unused_name(ends), ends.into(), setting, km);
             let clashes = |(other, tuning): &(&Channel, Tuning)| {
@@ -236,9 +230,25 @@ impl Spectrum {
 }
 
 impl Frequency {
-    /// The fastest setting that carries this multiple of the default tuning's range.
-    pub fn fastest(&self, reach: f64) -> Option<&Setting> {
-        self.settings.iter().find(|setting| setting.reach >= reach)
+    fn most_dbm(&self, antenna: Antenna) -> Option<u8> {
+        let usual = self.settings[0].tuning.power_dbm;
+        self.rules.map_or(Some(usual), |rules| Some(rules.most_dbm_into(antenna)?.min(usual)))
+    }
+
+    /// The share of their range that two ordinary sites keep, at the power that is lawful into this antenna. A hop from
+    /// that antenna's own site keeps all of it, as it gains what the power loses, and so counts as that much shorter.
+    pub fn kept_range(&self, antenna: Antenna) -> f64 {
+        let usual = self.settings[0].tuning;
+        let lowered = self.most_dbm(antenna).filter(|&dbm| dbm < usual.power_dbm);
+        lowered.map_or(1.0, |power_dbm| range_scale(&Tuning { power_dbm, ..usual }, &usual))
+    }
+
+    /// The fastest setting that is lawful into this antenna, and carries this multiple of the default tuning's range
+    /// between two ordinary sites.
+    pub fn fastest(&self, reach: f64, antenna: Antenna) -> Option<Setting> {
+        let (power_dbm, kept) = (self.most_dbm(antenna)?, self.kept_range(antenna));
+        let usual = self.settings.iter().find(|setting| setting.reach * kept >= reach)?;
+        Some(Setting { tuning: Tuning { power_dbm, ..usual.tuning }, ..*usual })
     }
 }
 

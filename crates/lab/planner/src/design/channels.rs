@@ -2,7 +2,7 @@
 
 use std::collections::BinaryHeap;
 
-use harbor_region::NodeId;
+use harbor_region::{Antenna, NodeId};
 use harbor_setup::{Setting, most_modems};
 
 use super::load::Net;
@@ -19,6 +19,8 @@ pub struct Channels<'a> {
     /// What one unit of [`Net::strain`]'s sum is worth in money.
     worth: f64,
     pub nets: Vec<Net>,
+    /// The joins for which there was no lawful channel.
+    pub unplaced: usize,
     /// By node.
     nets_at: Vec<Vec<usize>>,
 }
@@ -29,7 +31,7 @@ type Way = (usize, [NodeId; 2]);
 impl<'a> Channels<'a> {
     pub fn of(sites: &'a Sites, tree: &Tree, worth: f64) -> Self {
         let nets_at = vec![Vec::new(); tree.island_of.len()];
-        let mut channels = Self { sites, worth, nets: Vec::new(), nets_at };
+        let mut channels = Self { sites, worth, nets: Vec::new(), unplaced: 0, nets_at };
         let mut placed = Vec::new();
         for join in in_order(tree) {
             match channels.best_way(join, join.texts, &[]) {
@@ -37,19 +39,22 @@ impl<'a> Channels<'a> {
                     channels.put(way.0, net);
                     placed.push((join, way));
                 }
-                None => return channels.all_on_one(tree),
+                None => match channels.all_on_one(tree) {
+                    Some(net) => return Self { nets: vec![net], ..channels },
+                    None => channels.unplaced += 1,
+                },
             }
         }
         placed.into_iter().for_each(|(join, way)| channels.spread(join, way));
         channels
     }
 
-    pub fn setting(&self, net: &Net) -> Option<&'a Setting> {
-        self.sites.spectrum.frequencies[net.frequency].fastest(net.stretch)
+    pub fn setting(&self, net: &Net) -> Option<Setting> {
+        net.setting(self.sites.spectrum)
     }
 
     pub fn strain(&self, net: &Net) -> (f64, f64) {
-        let strain = |setting| net.strain(setting, self.sites.spectrum.like());
+        let strain = |setting| net.strain(&setting, self.sites.spectrum.like());
         self.setting(net).map_or((f64::INFINITY, f64::INFINITY), strain)
     }
 
@@ -111,7 +116,9 @@ impl<'a> Channels<'a> {
 
     fn with_hop(&self, mut net: Net, hop: &Hop, texts: f64) -> Net {
         net.carry(hop.ends, texts);
-        net.stretch = net.stretch.max(hop.stretch);
+        let kept = self.sites.spectrum.frequencies[net.frequency].kept_range(hop.antenna);
+        net.stretch = net.stretch.max(hop.stretch * kept);
+        net.antenna = Some(Antenna::strongest(net.antenna.into_iter().chain([hop.antenna]).map(Some)));
         net.longest_hop_km = net.longest_hop_km.max(self.sites.ground.km(hop.ends));
         net
     }
@@ -172,15 +179,13 @@ impl<'a> Channels<'a> {
         self.nets.iter().map(|net| self.cost(net)).sum()
     }
 
-    /// The last resort, which is always possible: one channel on the frequency that carries farthest.
-    fn all_on_one(mut self, tree: &Tree) -> Self {
-        let (spectrum, mut net) = (self.sites.spectrum, Net::default());
-        let farthest =
-            spectrum.frequencies.iter().position(|one| one.fastest(spectrum.farthest_reach()).is_some());
-        net.frequency = farthest.unwrap_or(0);
-        self.nets =
-            vec![tree.joins.iter().fold(net, |net, join| self.with_hop(net, &join.hops[0], join.texts))];
-        self
+    /// The last resort: one channel, on the best frequency that spans all the joins. Only mixed antennas can rule it out.
+    fn all_on_one(&self, tree: &Tree) -> Option<Net> {
+        let with_all =
+            |net| tree.joins.iter().fold(net, |net, join| self.with_hop(net, &join.hops[0], join.texts));
+        let nets =
+            (0..self.sites.spectrum.frequencies.len()).map(|frequency| Net { frequency, ..Net::default() });
+        nets.map(with_all).find(|net| self.setting(net).is_some())
     }
 }
 

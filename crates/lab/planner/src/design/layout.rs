@@ -21,7 +21,8 @@ pub struct Layout {
     nets: Vec<Net>,
     /// The pairs of sites that a radio joins.
     joined: Vec<[NodeId; 2]>,
-    parts: usize,
+    /// How many parts of the region can't reach each other.
+    pub parts: usize,
     /// Of the new links and all the modems.
     pub price: f64,
     /// The price, and what the waits are worth.
@@ -37,8 +38,12 @@ impl Layout {
     /// as long as that pays, if a unit of waiting costs `worth`.
     pub fn search(sites: &Sites, starts: &[Vec<[NodeId; 2]>], worth: f64) -> Self {
         let starts = starts.iter().map(|wifi| Self::of(sites, wifi.clone(), worth));
-        let (mut best, mut work) =
-            (starts.min_by(|a, b| a.cost.total_cmp(&b.cost)).expect("there is a start"), 0);
+        let (mut best, mut work) = (
+            starts
+                .min_by(|a, b| a.parts.cmp(&b.parts).then(a.cost.total_cmp(&b.cost)))
+                .expect("there is a start"),
+            0,
+        );
         while work < MOST_STEPS {
             let before = best.cost;
             for (dropped, added) in best.changes(sites) {
@@ -55,7 +60,7 @@ impl Layout {
                     work += sites.demand.len()
                         + sites.hops.len()
                         + STEPS_A_MODEM_PAIR * other.joined.len().pow(2);
-                    if other.parts <= best.parts && other.cost < best.cost {
+                    if (other.parts, other.cost) < (best.parts, best.cost) {
                         best = other;
                     }
                 }
@@ -76,7 +81,7 @@ impl Layout {
         Self {
             wifi,
             joined: tree.joins.iter().map(|join| join.hops[0].ends).collect(),
-            parts: tree.parts,
+            parts: tree.parts + channels.unplaced,
             price: links + prices.modem * modems as f64,
             cost: links + channels.total_cost(),
             strain: strains().map(|strain| strain.0).fold(0.0, f64::max),
@@ -113,8 +118,7 @@ impl Layout {
             let mut members = net.members.clone();
             members.sort_by(|a, b| b.1.total_cmp(&a.1));
             let members = Vec::from_iter(members.into_iter().map(|member| member.0));
-            let setting = sites.spectrum.frequencies[net.frequency].fastest(net.stretch);
-            let setting = setting.expect("a hop joins only a channel that can span it");
+            let setting = &net.setting(sites.spectrum).expect("a hop joins only a channel that can span it");
             let name = region.unused_name([members[0], members[1]]);
             region.channels.push(sites.spectrum.channel(name, members, setting, net.longest_hop_km));
         }

@@ -1,8 +1,8 @@
 //! A channel in the making, and a guess at how it would fare in the storm.
 
 use harbor_generate::BURST;
-use harbor_region::{Channel, NodeId};
-use harbor_setup::Setting;
+use harbor_region::{Antenna, Channel, NodeId};
+use harbor_setup::{Setting, Spectrum};
 
 use crate::goal::{EMERGENCY_P99_S, TEXT_MEDIAN_S, TEXT_P99_S};
 use crate::model::BYTES_A_TEXT;
@@ -25,12 +25,19 @@ pub struct Net {
     pub members: Vec<(NodeId, f64)>,
     /// Its place in the spectrum.
     pub frequency: usize,
-    /// Of its hardest hop, as a multiple of the default tuning's range there.
+    /// Of its hardest hop, as a multiple of the default tuning's range there, less what that hop's antennas gain.
     pub stretch: f64,
+    /// The strongest of its members', which limits the power of all.
+    pub antenna: Option<Antenna>,
     pub longest_hop_km: f64,
 }
 
 impl Net {
+    /// `None` if no lawful one spans its hops.
+    pub fn setting(&self, spectrum: &Spectrum) -> Option<Setting> {
+        spectrum.frequencies[self.frequency].fastest(self.stretch, self.antenna?)
+    }
+
     pub fn has(&self, site: NodeId) -> bool {
         self.members.iter().any(|member| member.0 == site)
     }

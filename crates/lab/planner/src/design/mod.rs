@@ -122,6 +122,8 @@ fn rungs(sites: &Sites) -> Vec<Layout> {
         search(&sites.graded_wifi())
     };
     rungs.extend(search(&Vec::from_iter(rungs.iter().map(|rung| rung.wifi.clone()))));
+    let fewest_parts = rungs.iter().map(|rung| rung.parts).min();
+    rungs.retain(|rung| Some(rung.parts) == fewest_parts);
     rungs.sort_by(|a, b| a.price.total_cmp(&b.price).then(a.waits.total_cmp(&b.waits)));
     rungs.dedup_by(|dearer, cheaper| dearer.waits >= cheaper.waits);
     rungs

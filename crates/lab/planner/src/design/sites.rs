@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use harbor_region::{Link, NodeId};
+use harbor_region::{Antenna, Link, NodeId};
 use harbor_setup::Spectrum;
 
 use crate::ground::{Ground, spanning_forest};
@@ -32,6 +32,8 @@ pub struct Hop {
     pub ends: [NodeId; 2],
     /// Its length, as a multiple of the default tuning's range there.
     pub stretch: f64,
+    /// The stronger of its ends'.
+    pub antenna: Antenna,
     /// The airtime of a full frame, at the fastest tuning that spans it.
     pub frame_s: f64,
     /// Whether only the band's best frequency reaches so far.
@@ -115,9 +117,14 @@ impl<'a> Sites<'a> {
 
 impl Hop {
     fn of(ground: &Ground, spectrum: &Spectrum, ends: [NodeId; 2]) -> Self {
-        let stretch = ground.stretch(ends);
-        let settings = || spectrum.frequencies.iter().filter_map(|frequency| frequency.fastest(stretch));
+        let (stretch, antenna) = (ground.stretch(ends), ground.antenna_of(&ends));
+        let settings = || {
+            spectrum
+                .frequencies
+                .iter()
+                .filter_map(|one| one.fastest(stretch * one.kept_range(antenna), antenna))
+        };
         let frame_s = settings().map(|setting| setting.frame_s).fold(f64::INFINITY, f64::min);
-        Self { ends, stretch, frame_s, needs_best: settings().count() < spectrum.frequencies.len() }
+        Self { ends, stretch, antenna, frame_s, needs_best: settings().count() < spectrum.frequencies.len() }
     }
 }

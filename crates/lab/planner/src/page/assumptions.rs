@@ -1,7 +1,7 @@
 //! The card that says what the figures rest on.
 
 use harbor_draw::parts;
-use harbor_region::Band;
+use harbor_region::{Antenna, Band};
 use maud::{Markup, html};
 
 use crate::Findings;
@@ -44,7 +44,7 @@ pub fn card(findings: &Findings) -> Markup {
                     "on a hilltop's channel are played as hearing each other better than they will. "
                 }
                 @if spectrum.like().radio.band != Some(Band::Other) {
-                    "A new channel's power is lawful with the antennas of its sites. The region's strongest has " (spectrum.antenna) ". "
+                    "A new channel's power is lawful with the antennas of its sites. One that states none is taken to have " (Antenna::USUAL) ". "
                     "For a stronger one, state antenna_dbi in the region file, and plan again. "
                 }
                 "The radio rules are from secondary sources, and are not legal advice."

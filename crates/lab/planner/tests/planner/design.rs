@@ -1,7 +1,7 @@
 //! Whole networks, designed from bare lists of sites.
 
 use harbor_planner::{Findings, Ground, Method, Options, Risk, page, plan, verdict};
-use harbor_region::{Band, Link, Medium, ModemKind, NodeId, Region, Survey};
+use harbor_region::{Band, Channel, Link, Medium, ModemKind, NodeId, Region, Survey};
 use harbor_setup::{ImportOptions, Spectrum, audit, import};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -204,5 +204,25 @@ fn a_strong_antenna_keeps_no_two_built_sites_from_being_joined_lawfully() {
         let planned = findings(survey, &[], Options { wifi_km: 0.0, steps: Some(1), ..options() }).survey();
         assert_eq!(planned.region.channels.get(1).and_then(|it| it.lora()).map(|it| it.power_dbm), Some(dbm));
         assert_eq!((audit(&planned).unreachable, harbor_setup::unlawful(&planned)), (None, Vec::new()));
+    }
+}
+
+#[test]
+fn a_strong_antenna_costs_a_new_design_no_range_and_only_its_own_channels_any_power() {
+    for (band, hop_km) in [(Band::Us915, 8.0), (Band::Us915, 5.9), (Band::Eu868, 5.0)] {
+        let channels = |gain_dbi| {
+            let mut survey = draft(band, &[0.0, 1.0, 2.0, 3.0].map(|hops| (hops * hop_km, 0.0, 10, "")));
+            survey.premises[0].antenna = Some(harbor_region::Antenna { gain_dbi, cable_loss_db: 1.0 });
+            let cut = std::time::Duration::from_secs(600);
+            let found = findings(survey, &[], Options { afresh: true, wifi_km: 0.0, cut, ..options() });
+            assert!(found.best().stranded.is_empty(), "{band:?}, {gain_dbi} dBi: {:?}", verdict(&found));
+            written(&found).region.channels
+        };
+        let slowest = |all: &[Channel]| all.iter().filter_map(|it| Some(it.lora()?.spreading_factor)).max();
+        let (usual, strong) = (channels(3.0), channels(15.0));
+        assert!(band == Band::Eu868 || slowest(&strong) == slowest(&usual));
+        for channel in strong.iter().filter(|channel| !channel.members.contains(&NodeId(0))) {
+            assert!(channel.lora().is_some_and(|tuning| [14, 22].contains(&tuning.power_dbm)), "{channel:?}");
+        }
     }
 }
