@@ -3,6 +3,7 @@
 //! A node runs without one that it can write, or even open. Its store is then failing, so it
 //! acknowledges nothing, and emergencies pass through memory.
 
+mod editions;
 mod memory;
 mod mount;
 mod old_links;

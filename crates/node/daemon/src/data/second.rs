@@ -13,9 +13,10 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use harbor_bundle::Instant;
 use harbor_stack::{Input, SecondFolder};
-use harbor_store::{Disk, FileDisk, Strays};
+use harbor_store::FileDisk;
 use rustix::fs::Access;
 
+use super::editions::Editions;
 use super::memory::is_forgetful;
 use super::outpost::{Outpost, resolve};
 use crate::event::{Event, Events};
@@ -77,7 +78,7 @@ impl Keeper {
 
     /// Ends well only when the node has.
     fn serve(&self) -> anyhow::Result<()> {
-        let (path, disk) = self.open()?;
+        let (mut editions, disk) = self.open()?;
         let mut folder = SecondFolder::open(disk, self.quota_bytes, getrandom::u64()?)?;
         let opened = std::time::Instant::now();
         let (now, now_ms) = (|| Instant::ZERO + opened.elapsed(), || opened.elapsed().as_millis() as u64);
@@ -85,6 +86,7 @@ impl Keeper {
             let store = folder.store_mut();
             if store.drive(now_ms()) {
                 store.disk_mut().begin_sync().run()?;
+                editions.renew(store.disk_mut())?;
                 store.handle_sync(now_ms(), true);
             }
             ensure!(!store.stats().failing, "a write has failed");
@@ -97,7 +99,7 @@ impl Keeper {
                 return Ok(());
             }
             if first.is_err() && wait == LOOK_EVERY && folder.store_mut().stats().live_bytes > 0 {
-                ensure!(!super::files_in(&path).is_empty(), "its files have gone");
+                ensure!(!super::files_in(&editions.path()).is_empty(), "its files have gone");
             }
             for letter in first.into_iter().chain(self.letters.try_iter()) {
                 folder.handle_letter(now(), &letter);
@@ -105,24 +107,10 @@ impl Keeper {
         }
     }
 
-    fn open(&self) -> anyhow::Result<(PathBuf, FileDisk)> {
+    fn open(&self) -> anyhow::Result<(Editions, FileDisk)> {
         let place = choose(&self.data, &Outpost::of(&self.key))
             .context("no place on a disk takes writes, outside the data folder")?;
-        if fs::create_dir(&place).is_ok() {
-            harbor_lasting::sync_name(&place)?;
-        }
-        let path = place.join(&self.name);
-        let mut disk = FileDisk::open(&path)?;
-        // An earlier key's, and what a backup has brought of another log. The node sends again whatever it needs.
-        for other in fs::read_dir(&place)?.flatten().filter(|entry| entry.file_name() != *self.name) {
-            super::files_in(&other.path())
-                .iter()
-                .for_each(|file| _ = fs::remove_file(other.path().join(file.to_string())));
-            let _ = fs::remove_dir(other.path());
-        }
-        Strays::among(disk.list()?, &[])?.all().try_for_each(|stray| disk.remove(stray))?;
-        disk.settle_after(None);
-        Ok((path, disk))
+        Editions::open(place, &self.name)
     }
 }
 

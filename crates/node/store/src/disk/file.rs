@@ -213,6 +213,14 @@ impl FileDisk {
         Ok(())
     }
 
+    /// Renames the whole folder. That is durable once the folder above it has been synced.
+    pub fn move_to(&mut self, path: PathBuf) -> io::Result<()> {
+        let handle = self.folder.handle.try_clone()?;
+        fs::rename(&self.folder.path, &path)?;
+        self.folder = Arc::new(Folder { path, handle });
+        Ok(())
+    }
+
     fn path_of(&self, file: FileId) -> PathBuf {
         self.folder.path.join(file.to_string())
     }
