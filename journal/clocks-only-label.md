@@ -34,3 +34,13 @@ Trial 57010783, in which a gap stays pending too long, was taken for a matter of
 ## What it costs
 
 A text from a block that 0.4.0 threw away is now on the device, folded. A sender whose clock is slow has a first text after an unblock folded, where 0.4.0 showed it after a round trip. An app that counts little time may repeat an unconfirmed text for weeks.
+
+## Calls
+
+Calls first kept rules of their own. Guessed time could use up half of a call's life, and all of it after 14 days, as gateways have by then forgotten a close. Trial 61000522 lost a call that way, and an awaited reply was missing for good.
+Both now have the same `Expiry` as a text. So does a call that a desk has shown and nobody has taken, which had the same limit.
+
+The price is a phone that comes out of a drawer and sends a call that was closed weeks ago. Dispatchers' apps never forget a call, so that sounds no alarm while one that knew it is attached. Otherwise a person sees it, with its true age, until such an app is back.
+The test of that found that an app which had stopped listing an old call never told its gateway of the close again.
+
+Guessed time is taken off a call's age only if the call has a date. For one without, the age is all that tells a desk that it is old. Before, a leap gave each call an age of 36 hours, so nodes dropped it while its app still awaited it.

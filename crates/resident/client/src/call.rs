@@ -8,7 +8,7 @@ use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::CallHeader;
-use crate::{Body, MessageId};
+use crate::{Body, Lateness, MessageId};
 
 /// With the longest words and a position, a call is then still within an emergency's size.
 pub const LONGEST_CALLER_NAME_BYTES: usize = 60;
@@ -53,7 +53,7 @@ pub enum CallState {
     Shown,
     Taken,
     Closed,
-    /// No desk answered within its lifetime.
+    /// No desk answered within its lifetime. If that is only presumed, [`CallEvent::Overdue`] follows.
     Expired,
 }
 
@@ -101,6 +101,11 @@ pub enum CallEvent {
         state: CallState,
         desk: Option<ResidentKey>,
     },
+    /// As [`Event::Overdue`](crate::Event::Overdue).
+    Overdue {
+        id: MessageId,
+        lateness: Lateness,
+    },
     /// It had been shown only by the caller's own app, or by a dispatcher who has gone.
     ShownElsewhere {
         id: MessageId,
@@ -121,8 +126,14 @@ pub enum CallEvent {
     ReplyPending {
         pos: u64,
     },
+    /// If that is only presumed, `ReplyOverdue` follows at once.
     ReplyMissing {
         pos: u64,
+    },
+    /// As [`Event::GapOverdue`](crate::Event::GapOverdue).
+    ReplyOverdue {
+        pos: u64,
+        lateness: Lateness,
     },
     /// Its dispatcher has cancelled it.
     ReplyVacant {

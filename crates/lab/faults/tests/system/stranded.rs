@@ -71,8 +71,7 @@ fn a_forger_brings_no_brief_line_after_both_apps_are_restored() {
 
 /// The caller's device and her second gateway are both a year fast, and her first is destroyed.
 #[test]
-#[should_panic(expected = "a call that no desk showed")]
-fn known_issue_a_call_goes_again_although_two_clocks_leap_a_year() {
+fn a_call_goes_again_although_two_clocks_leap_a_year() {
     play_open("61000522");
 }
 

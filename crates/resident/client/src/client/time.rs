@@ -50,7 +50,6 @@ impl<S: Storage> Client<S> {
     pub fn handle_gateway_clock(&mut self, now: Instant, gateway: GatewayClock) -> Instant {
         let Some(clock) = &mut self.clock else { return now };
         let signed_at = self.plan.as_ref().map_or(Duration::ZERO, |plan| plan.signed_at());
-        let counted = clock.readings(clock.now()).counted;
         let (missed, was_set) = clock.hear(gateway, Instant::ZERO + signed_at);
         let (now, readings) = (clock.now(), clock.readings(clock.now()));
         // Nobody can say whether these were written before that time or after it, and there is no other copy.
@@ -66,7 +65,6 @@ impl<S: Storage> Client<S> {
         if !missed.is_zero() {
             self.discount_guessed_time(now);
             self.spare_calls(missed);
-            self.outlast_guess(now, missed.saturating_sub(readings.counted - counted));
         }
         self.date_alerts(now, gateway, missed);
         now

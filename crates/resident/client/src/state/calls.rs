@@ -1,13 +1,16 @@
 //! What callers and dispatchers remember of calls.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use harbor_bundle::{BundleId, Envelope, Instant, ResidentKey};
 use harbor_calls::Marks;
 use harbor_region::Position;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{Records, Syncing, Table};
+use crate::clock::Readings;
+use crate::expiry::Expiry;
 use crate::seal::{Grant, Print, Role, Secret, Ticket};
 use crate::wire::Reply;
 use crate::{CallDraft, CallId, CallState, Error, MessageId, Storage};
@@ -33,8 +36,10 @@ pub struct Calls {
     /// Each letter's expiry in counted time, its row, and those that no node has saved on this attachment.
     pub letters: BTreeSet<(Instant, u64)>,
     pub unsaved_letters: BTreeMap<BundleId, u64>,
-    /// When the first gap among the desks' replies turns missing.
-    pub gap_expiry: Option<Instant>,
+    /// Those of the gaps among the desks' replies, once they have been read.
+    pub gap_expiries: Option<Vec<Expiry>>,
+    /// When the label of such a gap, or of an unanswered call, may next change.
+    pub next_label: Option<Instant>,
     /// The rows of [`Table::LiveCall`].
     pub live: BTreeSet<u64>,
     /// All of [`Table::Reply`].
@@ -67,6 +72,22 @@ pub struct OwnCall {
     pub mark_stamp: u64,
     pub replies: Vec<Print>,
     pub pursuit: Pursuit,
+    #[serde(deserialize_with = "timing_if_stored")]
+    pub timing: Timing,
+}
+
+/// What times a call.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Timing {
+    /// From when a node has saved it.
+    pub expiry: Option<Expiry>,
+    /// It says when it was written, so no desk needs its age for that.
+    pub is_dated: bool,
+}
+
+/// The record of an earlier release ends before it.
+fn timing_if_stored<'de, D: Deserializer<'de>>(rest: D) -> Result<Timing, D::Error> {
+    Ok(Timing::deserialize(rest).unwrap_or_default())
 }
 
 /// What a caller's app needs to see a call through to a person.
@@ -88,11 +109,13 @@ pub struct Pursuit {
 }
 
 /// A reply that a caller knows of, by its position.
-#[derive(PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub enum Heard {
     Shown(u64),
-    Pending(u64, Instant),
+    /// As an earlier release stored one that is pending, with the steady time of its end.
+    PendingUntil(u64, Instant),
     Missing(u64),
+    Pending(u64, Expiry),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -157,14 +180,17 @@ impl Calls {
         }
         calls.live = Table::LiveCall.rows(keys).collect();
         calls.has_earlier_records = Table::DeskCall.rows(keys).next().is_some();
-        let heard: Vec<Heard> = records.get_or_default(Table::Dispatch, HEARD_ROW)?;
-        calls.gap_expiry = heard.iter().filter_map(Heard::until).min();
         calls.desk_rows = Table::Word.rows(keys).chain(Table::Callers.rows(keys)).count();
         Ok(calls)
     }
 }
 
 impl OwnCall {
+    /// How much time wall clocks alone have told of since a node saved it.
+    pub fn guessed(&self, now: &Readings) -> Duration {
+        self.timing.expiry.map_or(Duration::ZERO, |expiry| expiry.guessed(now))
+    }
+
     /// It has set out, and still awaits its first answer.
     pub fn on_its_way(&self) -> Option<&SealedCall> {
         self.sealed
@@ -180,12 +206,13 @@ impl OwnCall {
 
 impl Heard {
     pub fn pos(&self) -> u64 {
-        let (Self::Shown(pos) | Self::Pending(pos, _) | Self::Missing(pos)) = self;
+        let (Self::Shown(pos) | Self::PendingUntil(pos, _) | Self::Pending(pos, _) | Self::Missing(pos)) =
+            self;
         *pos
     }
 
-    pub fn until(&self) -> Option<Instant> {
-        if let Self::Pending(_, until) = self { Some(*until) } else { None }
+    pub fn expiry(&self) -> Option<Expiry> {
+        if let Self::Pending(_, expiry) = self { Some(*expiry) } else { None }
     }
 }
 

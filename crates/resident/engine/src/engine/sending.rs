@@ -83,7 +83,7 @@ impl Engine {
             (None, text) if original.is_emergency => Content::Emergency(text),
             (None, text) => Content::Text(text),
         };
-        let copy = match (original.call, &content) {
+        let copy = match (original.call.clone(), &content) {
             (Some(call), Content::Emergency(_))
                 if party::of(&self.known(&original.contact)?.card.key) == Party::Dispatch =>
             {
@@ -96,7 +96,7 @@ impl Engine {
             }
             _ => self.send(&original.contact, label.of_copy(), &content)?,
         };
-        if original.overdue.is_some() {
+        if original.overdue.is_some() && original.call.is_none() {
             self.cancel(id)?;
         }
         self.store.mark_resent(id)?;

@@ -39,6 +39,7 @@ impl Store {
             }
             CallEvent::Sealed { .. } => Ok(()),
             &CallEvent::Progress { id, state, desk } => self.advance_call(id, state, desk, revisions),
+            &CallEvent::Overdue { id, lateness } => self.label_message(id, lateness, revisions),
             &CallEvent::Demoted { id } => self.record(&Event::Demoted { id }, revisions),
             &CallEvent::ShownElsewhere { id, desk } => {
                 self.advance_call(id, CallState::Shown, Some(desk), revisions)
@@ -52,6 +53,9 @@ impl Store {
             }
             &CallEvent::ReplyMissing { pos } => {
                 self.close_gap(&party::DISPATCH, pos..pos + 1, State::Missing, revisions)
+            }
+            &CallEvent::ReplyOverdue { pos, lateness } => {
+                self.label_gap(&party::DISPATCH, pos..pos + 1, lateness, revisions)
             }
             &CallEvent::ReplyVacant { pos } => {
                 [State::Pending, State::Missing, State::Elsewhere].into_iter().try_for_each(|old| {

@@ -74,12 +74,14 @@ impl Need {
             Event::Call(
                 CallEvent::Progress { .. }
                 | CallEvent::ShownElsewhere { .. }
+                | CallEvent::Overdue { .. }
                 | CallEvent::Demoted { .. }
                 | CallEvent::MayBeElsewhere { .. }
                 | CallEvent::ReplySaved { .. }
                 | CallEvent::ReplyDelivered { .. }
                 | CallEvent::ReplyExpired { .. }
-                | CallEvent::ReplyMissing { .. },
+                | CallEvent::ReplyMissing { .. }
+                | CallEvent::ReplyOverdue { .. },
             ) => Some(Self::Answer),
             Event::Call(_) | Event::Alert(_) => Some(Self::TheirEmergency),
             _ => None,

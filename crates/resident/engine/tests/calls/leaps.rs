@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use harbor_engine::api::{Command, Mark, Message, Section, Stage, State};
+use harbor_engine::api::{Command, Mark, Message, Overdue, Section, Stage, State};
 
 use crate::county::*;
 use crate::handovers::two_desks;
@@ -17,6 +17,10 @@ fn leap(county: &mut County, who: usize, days: u64) {
     county.start(who);
     county.gateways_ahead = Duration::ZERO;
     county.run_s(10);
+}
+
+fn labels(county: &mut County, who: usize) -> Vec<Overdue> {
+    county.own_lines(who).into_iter().filter_map(|line| line.overdue).collect()
 }
 
 #[test]
@@ -39,8 +43,7 @@ fn a_reply_outlasts_a_leap_and_is_reported_delivered() {
 }
 
 #[test]
-#[should_panic(expected = "it is still called missing")]
-fn known_issue_an_overtaken_reply_is_awaited_again_once_two_clocks_are_put_right() {
+fn an_overtaken_reply_is_awaited_again_once_two_clocks_are_put_right() {
     let (mut county, [maria, _, ana]) = two_desks();
     county.call(ana, "help");
     county.mark(maria, "help", Mark::Taken);
@@ -50,8 +53,14 @@ fn known_issue_an_overtaken_reply_is_awaited_again_once_two_clocks_are_put_right
     [maria, ana].into_iter().for_each(|who| county.stop(who));
     county.wipe_nodes();
     leap(&mut county, ana, 5);
+    assert_eq!(county.replies(ana), ["-", "second"]);
+    assert_eq!(labels(&mut county, ana), [Overdue::DeviceAndGateway]);
     leap(&mut county, ana, 0);
     assert_eq!(county.replies(ana), ["?", "second"], "it is still called missing");
+    assert_eq!(labels(&mut county, ana), []);
+    county.run_s(73 * 3600);
+    assert_eq!(county.replies(ana), ["-", "second"]);
+    assert_eq!(labels(&mut county, ana), []);
 }
 
 /// Ana's call is saved while both desks are off, and then her clocks leap.
@@ -73,11 +82,56 @@ fn a_caller_hears_of_her_call_after_a_leap_of_any_length() {
 
 #[test]
 fn an_untaken_call_that_every_gateway_has_lost_goes_again_after_a_leap() {
+    for days in [5, 400] {
+        let (mut county, [maria, pat, ana]) = two_desks();
+        county.call(ana, "help");
+        [maria, ana].into_iter().for_each(|who| county.stop(who));
+        county.wipe_nodes();
+        leap(&mut county, ana, days);
+        county.run_s(300);
+        assert_eq!(county.queue(pat, Section::New), [["help"]]);
+    }
+}
+
+/// Ana's call is saved while both desks are off. Every disk is lost, and her clocks leap. Returns Maria and Ana.
+fn lose_a_call_and_leap(days: u64) -> (County, [usize; 2]) {
     let (mut county, [maria, pat, ana]) = two_desks();
+    [maria, pat].into_iter().for_each(|who| county.stop(who));
     county.call(ana, "help");
-    [maria, ana].into_iter().for_each(|who| county.stop(who));
+    county.stop(ana);
     county.wipe_nodes();
-    leap(&mut county, ana, 5);
-    county.run_s(300);
-    assert_eq!(county.queue(pat, Section::New), [["help"]]);
+    leap(&mut county, ana, days);
+    assert_eq!(county.stage(ana, "help"), Some(Stage::Expired));
+    assert_eq!(labels(&mut county, ana), [Overdue::DeviceAndGateway]);
+    (county, [maria, ana])
+}
+
+#[test]
+fn an_overdue_call_has_its_whole_lifetime() {
+    for days in [5, 400] {
+        let (mut county, [maria, ana]) = lose_a_call_and_leap(days);
+        county.run_s(70 * 3600);
+        county.start(maria);
+        county.run_s(60);
+        assert_eq!((county.stage(ana, "help"), labels(&mut county, ana)), (Some(Stage::Shown), vec![]));
+    }
+}
+
+#[test]
+fn a_call_is_overdue_only_while_clocks_say_so_and_ends_once_its_lifetime_is_counted() {
+    let (mut county, [_, ana]) = lose_a_call_and_leap(400);
+    leap(&mut county, ana, 0);
+    assert_eq!((county.stage(ana, "help"), labels(&mut county, ana)), (Some(Stage::NobodyYet), vec![]));
+    county.run_s(73 * 3600);
+    assert_eq!((county.stage(ana, "help"), labels(&mut county, ana)), (Some(Stage::Expired), vec![]));
+}
+
+#[test]
+fn an_overdue_call_can_be_made_anew() {
+    let (mut county, [maria, ana]) = lose_a_call_and_leap(5);
+    let message = county.own_lines(ana)[0].id;
+    let copy: Message = county.ask(ana, Command::SendAgain { message }).unwrap();
+    county.start(maria);
+    county.run_s(60);
+    assert!(county.own_lines(ana).iter().any(|line| (line.id, line.state) == (copy.id, State::Delivered)));
 }

@@ -6,8 +6,10 @@ use harbor_bundle::app::{Submit, ToNode};
 use harbor_bundle::{BundleId, Class, Instant};
 
 use super::Client;
-use crate::state::{OwnCall, Pursuit, SealedCall, Table};
-use crate::{CallDraft, CallEvent, CallState, Draft, Error, Event, MessageId, Storage};
+use super::overdue::expiry_of;
+use crate::clock::Readings;
+use crate::state::{OwnCall, Pursuit, SealedCall, Table, Timing};
+use crate::{CallDraft, CallEvent, CallState, Draft, Error, Event, Lateness, MessageId, Storage};
 
 /// Longer than nearly every answer takes in a storm.
 const NOBODY_YET_AFTER: Duration = Duration::from_secs(30);
@@ -18,16 +20,13 @@ const MOST_AGE: Duration = Duration::from_secs(Draft::DEFAULT_LIFETIME.as_secs()
 /// A forged answer costs a decryption for each. Past this the oldest that is answered is forgotten, and no other.
 const MOST_CALLS: usize = 1024;
 
-pub(super) fn deadline(call: &OwnCall, guessed: Duration) -> Option<Instant> {
+pub(super) fn deadline(call: &OwnCall, now: &Readings) -> Option<Instant> {
     let sealed = call.sealed.as_ref()?;
-    Some(match call.state {
-        Some(CallState::Saved) => call.since + NOBODY_YET_AFTER,
-        Some(CallState::NobodyYet) => sealed.at + Draft::DEFAULT_LIFETIME,
-        // One that no node has saved is sent however long that takes.
-        None => return None,
-        // Any of the guessed time may be from since the call.
-        Some(_) => sealed.at + MEMORY + guessed,
-    })
+    match call.state? {
+        CallState::Saved => Some(call.since + NOBODY_YET_AFTER),
+        CallState::NobodyYet => None,
+        _ => Some(sealed.at + MEMORY + call.guessed(now)),
+    }
 }
 
 impl<S: Storage> Client<S> {
@@ -62,6 +61,7 @@ impl<S: Storage> Client<S> {
                 origin: self.origin(),
                 ..Pursuit::default()
             },
+            timing: Timing::default(),
         };
         self.add_call(call);
         self.tell(CallEvent::Queued { draft, at: now });
@@ -137,22 +137,6 @@ impl<S: Storage> Client<S> {
         self.spare_letters(missed);
     }
 
-    /// Wall clocks alone say that this much time has just passed. That may age a saved call only as far as any that is
-    /// submitted, as its node may be gone. One that the desks may have closed and since forgotten must not go again.
-    pub(in crate::client) fn outlast_guess(&mut self, now: Instant, guessed: Duration) {
-        self.edit_calls(
-            |call| {
-                let is_saved = call.state.is_some() && call.on_its_way().is_some();
-                is_saved && !guessed.is_zero() && (MOST_AGE..MEMORY).contains(&(now - call.pressed))
-            },
-            |_, call| {
-                if let Some(sealed) = &mut call.sealed {
-                    sealed.at += guessed.min((now - sealed.at).saturating_sub(MOST_AGE));
-                }
-            },
-        );
-    }
-
     /// One that was waiting in a backup may have been sent, and even closed, since. So may one that was shown.
     pub(super) fn withhold_calls(&mut self) -> Result<(), Error> {
         self.note_withheld()?;
@@ -176,10 +160,12 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    /// With no time of writing, its age is all that says how long it has waited.
+    /// With no time of writing, its age is all that says how long it has waited, so that has the guessed time too.
     pub(super) fn age_of_call(&self, now: Instant, call: &OwnCall, sealed: &SealedCall) -> Duration {
         let since = if self.true_time(now).is_some() { sealed.at } else { call.pressed };
-        (now - since).min(MOST_AGE)
+        (now - since)
+            .saturating_sub(call.guessed(&self.readings(now)) * call.timing.is_dated.into())
+            .min(MOST_AGE)
     }
 
     pub(super) fn submit_call(&mut self, now: Instant, call: &OwnCall) {
@@ -228,11 +214,14 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn advance(&mut self, now: Instant, call: &mut OwnCall, state: CallState) {
-        // It may have expired only by wall clocks, so nodes keep it until they have counted its lifetime.
+        // Nodes keep an expired one until they have counted its lifetime too.
         let is_unanswered =
             |call: &OwnCall| call.on_its_way().is_some() || call.state == Some(CallState::Expired);
         let was_unanswered = is_unanswered(call);
         (call.state, call.since) = (Some(state), now);
+        // Its new stage replaces any label, which then comes again if it still holds.
+        let expiry = call.timing.expiry.or_else(|| expiry_of(call, &self.readings(now)));
+        call.timing.expiry = expiry.map(|expiry| expiry.with_told(Lateness::InTime));
         Self::plan_reminder(now, call);
         if was_unanswered && !is_unanswered(call) {
             self.release_call(call);
@@ -241,16 +230,12 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn wake_calls(&mut self, now: Instant) -> Result<(), Error> {
-        let guessed = self.guessed_time();
-        let is_due = |call: &OwnCall| deadline(call, guessed).is_some_and(|at| at <= now);
-        for (from, to) in
-            [(CallState::Saved, CallState::NobodyYet), (CallState::NobodyYet, CallState::Expired)]
-        {
-            self.edit_calls(
-                |call| call.state == Some(from) && is_due(call),
-                |client, call| client.advance(now, call, to),
-            );
-        }
+        let readings = self.readings(now);
+        let is_due = |call: &OwnCall| deadline(call, &readings).is_some_and(|at| at <= now);
+        self.edit_calls(
+            |call| call.state == Some(CallState::Saved) && is_due(call),
+            |client, call| client.advance(now, call, CallState::NobodyYet),
+        );
         let old = Vec::from_iter(self.calls.own.iter().filter(|(_, call)| is_due(call)).map(|(&row, _)| row));
         old.into_iter().try_for_each(|row| self.erase_call(row))
     }

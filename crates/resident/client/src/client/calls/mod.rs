@@ -1,6 +1,6 @@
 //! Calls: emergencies that any dispatcher can open, with no conversation and no state about the caller.
 //!
-//! A resident's side is in `caller`, `sealing`, `progress` and `replies`, and what goes ahead of a call in `enrolment`.
+//! A resident's side is in `caller`, `sealing`, `progress`, `replies` and `overdue`, and what goes ahead of a call in `enrolment`.
 //! A dispatcher opens each *word* of a call in `desk`, with one of her `secrets`, and joins it to her `table`. That is kept the
 //! same as her gateway's in `syncing`, and `showing` turns it into events. She works a call in `marking` and `replying`, and
 //! `letters` carry that to the caller. `recalling` gives a restored caller her calls back.
@@ -12,6 +12,7 @@ mod earlier_desk;
 mod enrolment;
 mod letters;
 mod marking;
+mod overdue;
 mod progress;
 mod recalling;
 mod remarks;
@@ -193,25 +194,27 @@ impl<S: Storage> Client<S> {
     }
 
     pub(super) fn drive_calls(&mut self, now: Instant) -> Result<(), Error> {
+        self.load_expiries_of_calls(now)?;
         self.wake_calls(now)?;
+        self.label_calls(now)?;
         self.wake_enrolment(now);
         if self.plan.is_some() {
             self.pursue_calls(now);
             self.leave_untaken();
         }
-        self.expire_reply_gaps(now)?;
         self.drive_syncing(now)?;
         self.expire_letters(self.readings(now).counted)
     }
 
     pub(super) fn calls_deadline(&self) -> Option<Instant> {
         let letter = self.calls.letters.first().map(|&(expiry, _)| expiry + self.guessed_time());
-        let others = [letter, self.calls.sync.deadline(), self.calls.enrol_at, self.calls.gap_expiry]
+        let others = [letter, self.calls.sync.deadline(), self.calls.enrol_at, self.calls.next_label]
             .into_iter()
             .flatten();
         let askings =
             self.calls.own.values().filter_map(|call| call.pursuit.ask_at).filter(|_| self.plan.is_some());
-        let own = self.calls.own.values().filter_map(|call| caller::deadline(call, self.guessed_time()));
+        let now = || self.readings(self.clock.as_ref().map_or(Instant::ZERO, |clock| clock.now()));
+        let own = self.calls.own.values().filter_map(|call| caller::deadline(call, &now()));
         own.chain(askings).chain(others).min()
     }
 }

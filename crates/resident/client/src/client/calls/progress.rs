@@ -96,11 +96,7 @@ impl<S: Storage> Client<S> {
 
     /// Decides whether the call goes again, and when.
     fn review_pursuit(&mut self, now: Instant, call: &mut OwnCall) {
-        let Some(end) = call.sealed.as_ref().map(|sealed| sealed.at + Draft::DEFAULT_LIFETIME) else {
-            return;
-        };
-        // Guessed time doesn't count against it, unless gateways may by then have forgotten a close.
-        let end = (end + self.guessed_time()).min(call.pressed + super::caller::MEMORY).max(end);
+        let Some(end) = call.timing.expiry.map(|expiry| expiry.ends_at(&self.readings(now))) else { return };
         if now >= end || call.pursuit.is_from_backup || !self.is_with_nobody(call) {
             call.pursuit.ask_at = None;
             self.stop_asking(call);

@@ -15,7 +15,7 @@ use super::sealing::unseal;
 use super::table::{Shown, name_of};
 use super::{CALL, Client, Stop, earlier_by};
 use crate::seal::{Key, Secret};
-use crate::state::{ERASED_ROW, OwnCall, Pursuit, SealedCall, Table, WITHHELD_ROW};
+use crate::state::{ERASED_ROW, OwnCall, Pursuit, SealedCall, Table, Timing, WITHHELD_ROW};
 use crate::wire::{CallHeader, CallText, ReturnAddress, ToCaller};
 use crate::{CallDraft, CallEvent, CallId, Discard, Error, Mark, MessageId, Storage};
 
@@ -169,6 +169,7 @@ impl<S: Storage> Client<S> {
             replies: Vec::new(),
             // With no nonce it is never sealed anew, which would need the name that went ahead.
             pursuit: Pursuit::default(),
+            timing: Timing::default(),
         });
         self.tell(CallEvent::Recalled { draft, is_named, age });
         Ok(())

@@ -69,6 +69,7 @@ impl<S: Storage> Client<S> {
                 let of_draft = || nonce_from(client.tag_of(b"nonce", call.draft.id));
                 let nonce = *call.pursuit.nonce.get_or_insert_with(of_draft);
                 let text = client.text_of(now, call, nonce, &opening);
+                call.timing.is_dated = matches!(text.written, Written::Whole(_));
                 let plain = [&opening.address[..], &text.encode()].concat();
                 let sealed =
                     Key::derive(&opening.secret, CALL).seal_loose(&opening.header, text.form, &plain);
