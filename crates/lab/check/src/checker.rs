@@ -23,6 +23,8 @@ pub struct Options {
     pub untold: Vec<ResidentId>,
     /// These residents' devices have their clocks put back, so nothing may show a restored app how old its backup is.
     pub put_back: Vec<ResidentId>,
+    /// These residents' devices have their clocks set wrong, either way, so their apps may call a message overdue early.
+    pub wrong_clocks: Vec<ResidentId>,
     pub limits: Vec<Limit>,
 }
 
@@ -62,6 +64,11 @@ fn is_of(scenario: &Scenario, summary: &Summary) -> Result<bool, FileError> {
     let channels = FxHashSet::from_iter(scenario.region.channels.iter().map(|channel| &channel.name));
     Ok(summary.nodes.keys().all(|name| nodes.contains(name))
         && summary.channels.keys().all(|name| channels.contains(name)))
+}
+
+/// Until when every node's clock is right, and those of these residents' devices.
+fn clocks_right_until(options: &Options, first_step: Micros, devices: &[ResidentId]) -> Micros {
+    if devices.iter().any(|who| options.wrong_clocks.contains(who)) { 0 } else { first_step }
 }
 
 pub struct Checker<'a> {
@@ -134,7 +141,12 @@ impl<'a> Checker<'a> {
         let Some(&index) = self.ledger.by_id.get(id) else {
             return self.findings.add(Fault::Invented, || format!("message {}", quoted(&id.to_string())));
         };
-        let rules = self.rules_for(&self.ledger.entries[index]);
+        let entry = &self.ledger.entries[index];
+        let is_early = matches!(answer, Answer::Overdue(true)) && clearly_before(at, entry.expiry);
+        if is_early && at < clocks_right_until(&self.options, self.ledger.first_clock_step, &[entry.from]) {
+            self.findings.add(Fault::OverdueEarly, || entry.describe());
+        }
+        let rules = self.rules_for(entry);
         rules.record(&mut self.ledger.entries[index], at, answer, &mut self.findings);
     }
 
@@ -194,6 +206,16 @@ impl<'a> Checker<'a> {
             let count = entries.iter().take_while(|entry| entry_pair(entry) == pair).count();
             (sends, entries) = entries.split_at_mut(count);
             (screen, marks) = marks.split_at(marks.iter().take_while(|mark| mark_pair(mark) == pair).count());
+            let right_until =
+                clocks_right_until(&self.options, self.ledger.first_clock_step, &[pair.0, pair.1]);
+            let first_expiry = sends.iter().map(|send| send.expiry).min().unwrap_or(0);
+            let too_early = first_expiry.min(right_until);
+            for mark in screen
+                .iter()
+                .filter(|mark| matches!(mark.sight, Sight::Overdue) && clearly_before(mark.at, too_early))
+            {
+                self.findings.add(Fault::OverdueEarly, || describe_place(self.scenario, mark.place));
+            }
             let conversation =
                 Conversation { scenario: self.scenario, sends, marks: screen, findings: &mut self.findings };
             if [pair.0, pair.1].iter().any(|who| self.ledger.restored.contains_key(who)) {

@@ -129,6 +129,8 @@ pub(crate) struct Ledger {
     /// When each app that was restored from a backup first was, and last was.
     pub restored: FxHashMap<ResidentId, (Micros, Micros)>,
     pub first_cut: Micros,
+    /// When a node's clock was first set wrong.
+    pub first_clock_step: Micros,
     pub last_step: Micros,
     pub end: Micros,
 }
@@ -145,6 +147,7 @@ impl Ledger {
             presence: Presence::default(),
             restored,
             first_cut: NEVER,
+            first_clock_step: NEVER,
             last_step: 0,
             end: 0,
         };
@@ -163,6 +166,7 @@ impl Ledger {
                 Action::Call(call) => ledger.calls.add(at, call),
                 Action::Alert(alert) => ledger.alerts.add(at, alert),
                 Action::Move { resident, node } => ledger.presence.note_move(at, resident, node.is_some()),
+                Action::Clock { .. } => ledger.first_clock_step = ledger.first_clock_step.min(at),
                 Action::Cut { .. } => ledger.first_cut = ledger.first_cut.min(at),
                 Action::BackupApp(resident) => backups.extend([(resident, ledger.entries.len())]),
                 Action::RestoreApp(resident) => {

@@ -140,3 +140,15 @@ fn a_first_text_is_counted_apart_and_reach_leaves_out_the_time_that_an_app_was_c
     assert_eq!(figures.get("reach_emergency_p100_s"), Some(0.5));
     assert_eq!(figures.get("reach_normal_p50_s"), Some(15.5));
 }
+
+#[test]
+fn only_a_wrong_clock_excuses_an_early_overdue() {
+    let message = What::Overdue { id: harbor_scenario::MessageId::Number(2), is_so: true };
+    for label in [message, What::GapOverdue(place(2))] {
+        let early = || honest().with(50.0, label.clone());
+        early().breaks(Fault::OverdueEarly);
+        Play { options: Options { wrong_clocks: vec![ANA], ..Options::default() }, ..early() }.holds();
+        early().after(40.0, Action::Clock { nodes: vec![harbor_region::NodeId(0)], shift_s: 90.0 }).holds();
+        honest().with(102.0, label.clone()).holds();
+    }
+}

@@ -192,6 +192,8 @@ fn a_gap_excuses_the_order_only_of_two_lives() {
 #[test]
 fn overdue_is_a_report_in_time_unless_it_is_taken_back() {
     let overdue = |is_so| What::Overdue { id: MessageId::Number(5), is_so };
+    let with_draft =
+        || Play { options: Options { wrong_clocks: vec![ANA], ..Options::default() }, ..with_draft() };
     with_draft().with(240.0, overdue(true)).holds();
     with_draft().with(200.0, overdue(true)).with(200.0, withheld(5)).holds();
     with_draft().with(210.0, overdue(true)).with(220.0, overdue(false)).breaks(Fault::SilentlyDropped);
