@@ -21,7 +21,19 @@ A discard now takes the same words and 37 equal random bits. A test plays 600 li
 
 Two lives still share a key one time in 65,536 where they use one number under one ratchet. That envelope stays with the node, and needs its sender. Each further bit would cost the recipient 38 bytes for every message.
 
-The fingerprint covers the body, so a thief with a device can test a guess at an erased text. Without the body, an app that resumed from a snapshot of its memory would have other words discarded under the same mark. We chose the exposure over the loss.
+## Keeping no trace of the words
+
+The fingerprint first covered the body, so a thief with a device could test a guess at an erased text, which 0.4.0 didn't allow. The body was there for an app that resumes from a snapshot of its memory, and writes before it notices that its link is dead.
+
+| option | verdict |
+| --- | --- |
+| Leave the body out | That app's new words are discarded, and confirmed |
+| Name a draft at admission, which proves that the link is alive | A copy of the disk from between the draft and its admission shows it twice |
+| A random check on every message | 4 bytes more on each |
+| Hash the body under the message's own key, when the draft is written | Built. It costs no byte, and another key's envelope states the result |
+
+The last has two holes, as the recipient keeps a key that was never used. A draft that waits behind another may get another number, so it has a random check, for 6 or 7 bytes where 0.4.0 paid 7 to 9. A draft that a handshake overtakes names its old ratchet, and the recipient deletes that key too.
+With no ratchet there is no key to delete, and a guess can be tested as it could in 0.4.0.
 
 ## What failed in the order
 
@@ -38,6 +50,20 @@ We had hoped that right dates would give the true order whenever all messages ca
 Closing a gap when its last message turned up elsewhere left phantom gaps in 1 of 500 random stories. Now a gap goes when it leads to no message that lacks its parent.
 
 The sketch kept marks of different starts 16 apart, so that nearness would be proof. Names make that needless. It also stated each start's first parent, which we leave out by radio once that parent is confirmed.
+
+## Lines do move
+
+"Lines never move" left a text above its own ancestor in 115 of 300 long stories, as a guess had to be made before the links came. Now each arrival's proofs are checked, and a wrong pair is turned round with its kin.
+
+| rule | of 3,100 long stories, those with a text above an ancestor |
+| --- | --- |
+| A parent is any line with that mark within 16 numbers | About 80. Chance likenesses made cycles |
+| It must have the very number, or be the twin of a copy that has | 1, where a bare message had taken another start's name |
+| The same, whatever its name | 0 |
+
+Folding had to change too: a folded line has consecutive positions, so that it can move, and dividers no longer count toward the 256 starts. 14,400 random stories between two real clients, by radio too, then had none.
+
+A restored reader put an undated text from an old copy into a gap that it doesn't show, above newer texts. An app's first start has known marks from number 1, which decides the trial that found it. Otherwise the age decides, under a notice, as [nothing can](../docs/limits.md#backups-and-devices).
 
 ## Receipts
 

@@ -18,8 +18,8 @@ Cancellations, blocks and erasing were only read.
 | A divider said "two copies" where only the reader had been restored, under 0.4.0 | That began a series, so the numbers went back | A series' end has no divider. A gap there may still stand for more messages than it says |
 | After 400 starts, a sender who was restored from an early backup had no gap for a lost text | Folded lines have no marks, so they passed for any parent | A life that has forked from them looks for its parents after the fork. Within 32 numbers of the fold's end, that works only for a told restore, until its first receipt: without this margin, dozens of the 300 long stories kept a false gap |
 | A text stood above four of its ancestors that had come | Another life had parted a gap from its text, and the gap counted first | Messages count before gaps |
-| A text can still stand above an ancestor, in about one random story of 2,000 with a restored sender, and in 115 of the 300 long ones | A guess is made before the links come, and lines never move | Open. The long test had set this fault aside |
-| A stolen device confirms a guess at an erased text. 0.4.0 kept only a tag under a deleted key | The fingerprint hashes the body | Open. Without the body, two texts with one mark and name would be taken for one |
+| A text can still stand above an ancestor, in about one random story of 2,000 with a restored sender, and in 115 of the 300 long ones | A guess is made before the links come, and lines never move | The long test had set this fault aside. [Lines now move](../conversation-log.md#lines-do-move) on proof, and the checker sees it |
+| A stolen device confirms a guess at an erased text. 0.4.0 kept only a tag under a deleted key | The fingerprint hashes the body | The body is now [hashed under the deleted key](../conversation-log.md#keeping-no-trace-of-the-words) |
 
 Two lives share a number's key once in 65,536, where 0.4.0 had once in 32,768 at best. AES-SIV has no nonce, so a shared key shows only whether two plaintexts are equal.
 

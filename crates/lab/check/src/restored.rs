@@ -4,7 +4,7 @@
 //! recipient ends one life of their screen, and the next life goes on from what the backup held. No
 //! life may show a message twice.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use harbor_scenario::Digest;
 use rustc_hash::FxHashMap;
@@ -88,8 +88,10 @@ impl Conversation<'_> {
                     let is_new = slots
                         .get((place.pos as usize).wrapping_sub(1))
                         .is_some_and(|it| it.first_marked == at);
+                    // Only a guess that was announced may be put right.
+                    let may_move = is_new || last_notice.is_some();
                     match [below, place.pos].map(|pos| order.iter().position(|&it| it == pos)) {
-                        [Some(to), Some(from)] if is_new && to < from => order[to..=from].rotate_right(1),
+                        [Some(to), Some(from)] if may_move && to < from => order[to..=from].rotate_right(1),
                         _ => self.fault(Fault::OutOfOrder, place.pos),
                     }
                     continue;
@@ -123,6 +125,9 @@ impl Conversation<'_> {
             }
         }
         self.judge_order(order.iter().map(|&pos| (pos, &slots[pos as usize - 1])), bodies, last_notice);
+        if life.start == 0 {
+            self.judge_lives(order.iter().map(|&pos| (pos, &slots[pos as usize - 1])), bodies);
+        }
         self.judge_open_gaps(&slots, life);
     }
 
@@ -148,6 +153,27 @@ impl Conversation<'_> {
                 self.fault(Fault::OutOfOrder, pos);
             }
             latest = latest.max(index);
+        }
+    }
+
+    /// No divider excuses a message that stands above its own ancestor, once all between them have come.
+    fn judge_lives<'a>(&mut self, slots: impl Iterator<Item = (u64, &'a Slot)>, bodies: &Bodies) {
+        // A draft that one life dropped may have come from another.
+        let is_link = |send: &Entry| {
+            send.shown != NEVER && send.withheld.min(send.expired) == NEVER && !send.may_have_gone
+        };
+        let mut above = BTreeSet::new();
+        for (pos, slot) in slots {
+            let Sight::Shown(digest) = slot.sight else { continue };
+            let Some(&[index]) = bodies.get(&digest).map(Vec::as_slice) else { continue };
+            let descends = |&later: &usize| {
+                clearly_before(self.sends[later].sent, self.sends[index].forgotten)
+                    && self.sends[index..=later].iter().all(is_link)
+            };
+            if above.range(index..).next().is_some_and(descends) {
+                self.fault(Fault::OutOfOrder, pos);
+            }
+            above.insert(index);
         }
     }
 

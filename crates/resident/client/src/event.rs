@@ -154,7 +154,7 @@ pub enum Event {
         positions: Range<u64>,
     },
 
-    /// After a restore, this gap proved to be for messages that stand elsewhere. Remove it.
+    /// After a restore, this gap proved to be for messages that stand elsewhere, or this divider has moved. Remove it.
     Vacant {
         from: ResidentKey,
         positions: Range<u64>,
@@ -164,7 +164,7 @@ pub enum Event {
         from: ResidentKey,
         pos: u64,
     },
-    /// The new lines of the event before this one stand directly above `pos`, and not at the end. It takes a restore.
+    /// These lines now stand directly above `pos`. They are new, or have proved to be older than it. It takes a restore.
     Above {
         from: ResidentKey,
         positions: Range<u64>,

@@ -801,11 +801,11 @@ export default {
     "Non sa a se pou yon lòt kle kounye a. Konpare nimewo sekirite yo anvan ou fè nouvo a konfyans.",
     "这个名字现在属于另一个密钥。请先核对安全码，再信任新密钥。",
   ],
-  "An app was restored from a backup. It may lack what it sent or got after that, and can’t say whether that arrived.":
+  "An app was restored from a backup. It may lack what it sent or got after that, and can’t say whether that arrived. Messages near here may be out of order.":
     [
-      "Una aplicación se restauró desde una copia de seguridad. Puede faltarle lo que envió o recibió después, y no puede decir si llegó.",
-      "Yon aplikasyon retabli apati yon kopi sekou. Li ka pa gen sa l te voye oswa resevwa apre sa, e li pa ka di si yo te rive.",
-      "有一方从备份恢复了应用。它可能缺少备份之后收发的消息，也无法得知这些消息是否送达。",
+      "Una aplicación se restauró desde una copia de seguridad. Puede faltarle lo que envió o recibió después, y no puede decir si llegó. Los mensajes cercanos pueden estar desordenados.",
+      "Yon aplikasyon retabli apati yon kopi sekou. Li ka pa gen sa l te voye oswa resevwa apre sa, e li pa ka di si yo te rive. Mesaj ki toupre la yo ka pa nan bon lòd.",
+      "有一方从备份恢复了应用。它可能缺少备份之后收发的消息，也无法得知这些消息是否送达。此处附近的消息顺序可能有误。",
     ],
   "These messages were written on two copies of their app, so their order may be wrong.": [
     "Estos mensajes se escribieron en dos copias de su aplicación, así que el orden puede ser incorrecto.",

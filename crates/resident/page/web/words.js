@@ -67,7 +67,7 @@ const NOTICES = {
   key_changed: () => t("This name now belongs to another key. Compare safety numbers before you trust the new one."),
   restored: () =>
     t(
-      "An app was restored from a backup. It may lack what it sent or got after that, and can’t say whether that arrived.",
+      "An app was restored from a backup. It may lack what it sent or got after that, and can’t say whether that arrived. Messages near here may be out of order.",
     ),
 };
 

@@ -108,17 +108,22 @@ fn order_and_gaps_are_still_judged() {
 #[test]
 fn a_line_that_is_put_above_another_is_judged_where_it_stands() {
     let play = || {
-        let play = restored(ANA, 150.0).after(201.0, send(5, Class::Normal, 100));
-        play.with(201.0, accepted(5, 4)).with(202.0, shown(5, 4)).with(203.0, delivered(5))
+        let play = restored(ANA, 0.5).after(201.0, send(5, Class::Normal, 100));
+        play.with(201.0, accepted(5, 1)).with(202.0, shown(5, 4)).with(203.0, delivered(5))
     };
     let lifted = || play().with(202.0, What::Above(place(4), 1));
     play().holds();
     lifted().breaks(Fault::OutOfOrder);
     lifted().with(202.0, What::Forked(place(5))).holds();
-    play()
-        .with(202.0, What::Forked(place(5)))
-        .with(210.0, What::Above(place(4), 1))
-        .breaks(Fault::OutOfOrder);
+    play().with(210.0, What::Above(place(4), 1)).breaks(Fault::OutOfOrder);
+    let divided = || play().with(202.0, What::Forked(place(5)));
+    divided().with(210.0, What::Above(place(4), 1)).holds();
+    let with_child = || {
+        let play = divided().after(204.0, send(6, Class::Normal, 100)).with(204.0, accepted(6, 2));
+        play.with(205.0, shown(6, 6)).with(206.0, delivered(6))
+    };
+    with_child().holds();
+    with_child().with(205.0, What::Above(place(6), 4)).breaks(Fault::OutOfOrder);
     restored(BEN, 150.0).with(210.0, What::Forked(place(4))).breaks(Fault::FalseRestore);
 }
 

@@ -36,7 +36,12 @@ fn play_open(trial: &str) {
 #[test]
 #[should_panic(expected = "only late")]
 fn known_issue_a_trial_settles_only_after_more_than_a_day() {
-    play_open("21051351");
+    let mut script = Script::load(&folder().with_file_name("late").join("21051351")).unwrap();
+    // It takes 24 to 28 hours, as the dice fall.
+    for dice in 1..=6 {
+        script.settings.seed = dice;
+        script.play().unwrap_or_else(|failure| panic!("{failure}"));
+    }
 }
 
 #[test]
@@ -79,13 +84,6 @@ fn a_call_goes_again_although_two_clocks_leap_a_year() {
 #[should_panic(expected = "never saw the alert")]
 fn known_issue_an_alert_sounds_although_a_device_and_its_gateway_are_days_fast() {
     play_open("74000457");
-}
-
-/// Both apps are put back unnoticed, and the sender's clock is in doubt.
-#[test]
-#[should_panic(expected = "placed out of send order")]
-fn known_issue_an_undated_text_from_an_old_copy_stands_last_for_a_restored_reader() {
-    play_open("91003199");
 }
 
 /// The saved trial of this number, with other dice. The file is a tenth of the store that it must pass.

@@ -34,6 +34,7 @@ impl Entry {
     }
 }
 
+/// Only a salt is long enough to hide a body from a thief who tests guesses.
 fn fingerprint(name: &[u8], packed: &[u8]) -> Fingerprint {
     Print::pair(blake3::Hasher::new().update(name).update(packed).finalize())
 }
@@ -66,7 +67,7 @@ impl<S: Storage> Client<S> {
     ) -> Result<(), Error> {
         message.fingerprints.push(fingerprint(&salt, packed));
         if let Some([original, last]) = prints {
-            message.fingerprints[0] = fingerprint(&original.0, packed);
+            message.fingerprints[0] = fingerprint(&original.0, &[]);
             (message.entry.come.digest, message.entry.come.is_former) = (last, true);
             message.entry.is_copy = self.has_print(conversation, original)?;
         }
@@ -92,13 +93,13 @@ impl<S: Storage> Client<S> {
         let is_left = inbox.former_series.last() > Some(&series);
         let may_have_come = replaces.is_some() || is_left || inbox.log.has(number, entry.mark);
         entry.is_copy = may_have_come && self.has_print(conversation, original)?;
-        let mut fingerprints = vec![fingerprint(&original.0, rest)];
+        let mut fingerprints = vec![fingerprint(&original.0, &[])];
         fingerprints.extend(salt.flatten().map(|salt| fingerprint(&salt, rest)));
         if let Some([first, second, third]) = header.former_branch {
             let draft = ([first & !HAS_WAITED, second, third], rest.len() as u32);
             for stand in left.iter().chain([&place]).map(|it| (it.series, it.number)) {
                 entry.is_copy |= self.has_draft_come(conversation.handle, stand, draft)?;
-                fingerprints.push(fingerprint(&wire::encode(&(stand, draft)), rest));
+                fingerprints.push(fingerprint(&wire::encode(&(stand, draft)), &[]));
             }
         }
         entry.is_copy |= self.has_fingerprint(conversation, number, &fingerprints)?;

@@ -4,6 +4,7 @@ mod alerts;
 mod alias;
 mod blocks;
 mod calls;
+mod checks;
 mod contacts;
 mod dates;
 mod devices;

@@ -30,8 +30,8 @@ pub struct Opened {
 }
 
 pub enum OpenedWith {
-    /// The ratchet that has this id.
-    Ratchet(u64),
+    /// A key of the ratchet that has this id.
+    Ratchet(u64, Key),
     /// A key that serves every number: the lasting one of the two identities, or of an alias.
     Lasting(Key),
     /// The alias that the envelope begins with.
@@ -47,7 +47,11 @@ struct Reading<'a> {
 
 impl OpenedWith {
     pub fn ratchet(&self) -> Option<u64> {
-        if let Self::Ratchet(id) = self { Some(*id) } else { None }
+        self.ratcheted().map(|(id, _)| id)
+    }
+
+    pub fn ratcheted(&self) -> Option<(u64, &Key)> {
+        if let Self::Ratchet(id, key) = self { Some((*id, key)) } else { None }
     }
 }
 
@@ -179,8 +183,9 @@ impl<S: Storage> Client<S> {
             return Ok(Some(reading.opened(plain, OpenedWith::Header)));
         }
         let try_leaf = |client: &mut Self, (ratchet, leaf): (u64, Leaf)| {
-            let plain = client.try_key(&leaf.key(incoming.header.branch())?, incoming, expected)?;
-            Some(reading.opened(plain, OpenedWith::Ratchet(ratchet)))
+            let key = leaf.key(incoming.header.branch())?;
+            let plain = client.try_key(&key, incoming, expected)?;
+            Some(reading.opened(plain, OpenedWith::Ratchet(ratchet, key)))
         };
         let ratchets = conversation.inbox.ratchets.iter().rev();
         let mut leaves = ratchets.filter_map(|ratchet| Some((ratchet.id, ratchet.step(number)?.leaf())));

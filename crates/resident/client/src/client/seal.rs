@@ -11,7 +11,7 @@ use super::trains::Coupling;
 use crate::seal::{Binding, Key, Print, Recipe, TAG_BYTES, Veil};
 use crate::state::{Conversation, Outgoing, Sealed, Sealing, Table};
 use crate::wire::{
-    Aside, Car, Extras, Form, GapExpiry, Header, Parent, ReturnAddress, Sender, Stamp, Written,
+    Aside, Car, Check, Extras, Form, GapExpiry, Header, Parent, ReturnAddress, Sender, Stamp, Written,
 };
 use crate::{Body, Error, Purpose, Storage};
 
@@ -33,8 +33,18 @@ impl<S: Storage> Client<S> {
             (conversation.handle, message.sealed.map_or(conversation.sending.count + 1, |it| it.number));
         let form = self.form_for(conversation, number, &message);
         let since_writing = self.since_writing(now, &message);
-        let extras = self.extras_for(now, conversation, (number, &message), since_writing, &form);
-        let stamp = self.stamp_for(number, &message, &extras)?;
+        let mut extras = self.extras_for(now, conversation, (number, &message), since_writing, &form);
+        let (naming, stamp) = (self.naming_of(&message), self.stamp_for(number, &message, &extras)?);
+        let may_ratchet =
+            message.sealed.is_none() && !matches!(form, Form::Introduction { from: Sender::Aliased, .. });
+        let ratcheted = conversation.sending.ratchet.as_mut().filter(|_| may_ratchet).and_then(|ratchet| {
+            let key = ratchet.take(number)?.key(Some(stamp.branch()))?;
+            ratchet.split_off(|numbers| numbers.end <= number.into());
+            Some((key, ratchet.id))
+        });
+        let (key, ratchet) = ratcheted.unzip();
+        let implied = Check::implied(ratchet.zip(key.as_ref()), body.packed());
+        extras.aside.check = Some(naming.check).filter(|&check| check != implied);
         let (header, mut plain, alias_key) = match form {
             Form::Introduction { from: Sender::Aliased, series, .. } => {
                 let (mailbox, is_walk_up) = (self.card().mailbox(), self.identity.is_walk_up);
@@ -59,13 +69,6 @@ impl<S: Storage> Client<S> {
         plain.extend(extras.encode(&mut self.stats));
         plain.extend(body.packed());
 
-        let may_ratchet = alias_key.is_none() && message.sealed.is_none();
-        let ratcheted = conversation.sending.ratchet.as_mut().filter(|_| may_ratchet).and_then(|ratchet| {
-            let key = ratchet.take(number)?.key(Some(stamp.branch()))?;
-            ratchet.split_off(|numbers| numbers.end <= number.into());
-            Some((key, ratchet.id))
-        });
-        let (key, ratchet) = ratcheted.unzip();
         let key = alias_key.or(key).unwrap_or_else(|| match form {
             Form::Known { .. } => conversation.our_lasting_key(&self.card().key),
             _ => Key::lasting(&conversation.pair, &self.card().key),
@@ -102,7 +105,7 @@ impl<S: Storage> Client<S> {
                 handle,
                 number,
                 stamp.mark,
-                before ^ stamp.fingerprint(number, body.packed())[0],
+                before ^ stamp.fingerprint(number, naming.check)[0],
             )?;
             (sending.count, sending.last_pos) = (number, sending.last_pos + 1);
             Sealed { pos: sending.last_pos, number, bundle, ratchet, sealing, former_prints: None }
@@ -238,6 +241,7 @@ impl<S: Storage> Client<S> {
             settled: if sending.they_forgot { oldest().map_or(number, |(.., it)| it.number) - 1 } else { 0 },
             cancelled: sending.tell_of_cancelled(number),
             former: self.former_names(message),
+            check: None,
         };
         // A second envelope may prove to be a duplicate, whose news nobody reads.
         let mut extras =

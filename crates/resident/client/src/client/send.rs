@@ -8,8 +8,8 @@ use harbor_bundle::{Class, Instant, Lifetime, Mailbox};
 use super::Client;
 use crate::expiry::{Expiry, TimeLeft};
 use crate::seal::Recipe;
-use crate::state::{Conversation, Naming, Outgoing, Sealing, Start, Table};
-use crate::wire::{self, Cancelled};
+use crate::state::{Conversation, Outgoing, Sealing, Table};
+use crate::wire::Cancelled;
 use crate::{Body, Draft, Error, Event, Lateness, MessageId, Storage};
 
 /// An expired message is forgotten when another expires this many numbers later.
@@ -33,7 +33,7 @@ impl<S: Storage> Client<S> {
             sent: now,
             expiry: now + left,
             lifetime: Lifetime::at_least(draft.lifetime),
-            naming: Some(self.name_draft(now, handle, draft.id)?),
+            naming: Some(self.name_draft(now, handle, &draft)?),
             sealed: None,
             is_accepted: false,
             is_expired: false,
@@ -57,15 +57,6 @@ impl<S: Storage> Client<S> {
             self.events.push(Event::Refused { id: message.id, refusal });
         }
         Ok(())
-    }
-
-    fn name_draft(&mut self, now: Instant, handle: u32, id: MessageId) -> Result<Naming, Error> {
-        let count = self.book.read(&self.records, handle, |known| known.sending.count)?;
-        let (wall, is_first) = (self.wall(now), self.starts.are_first);
-        // Two lives that go on from one snapshot of memory draw the same secrets.
-        let mut random = || self.random.draw().tag(b"start", &wire::encode(&(now, wall, id)));
-        let start = || if is_first { Start::first() } else { Start::new(random()) };
-        Ok(self.starts.by_handle.entry(handle).or_insert_with(start).name_draft(count))
     }
 
     /// A node answers in order, so positions follow the order of sending.

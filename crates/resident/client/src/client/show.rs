@@ -11,7 +11,7 @@ use super::receive::{Incoming, Stop};
 use crate::expiry::{Expiry, TimeLeft};
 use crate::log::{Change, Come, Entry, Moment, When};
 use crate::state::Conversation;
-use crate::wire::{Aside, Extras, Fingerprint, Form, Written};
+use crate::wire::{Aside, Check, Extras, Fingerprint, Form, Written};
 use crate::{Body, Discard, Error, Event, Storage};
 
 /// What names an authentic message.
@@ -74,6 +74,11 @@ impl<S: Storage> Client<S> {
             self.looks.at_gaps(conversation.handle);
         }
         self.take_envelope(conversation, incoming, &opened, &entry, age)?;
+        // A handshake ended while it was a draft. The key that it was written for could confirm a guess at it.
+        if let Some(unused) = extras.aside.check.and_then(|it| it.ratchet).filter(|_| !entry.come.is_resealed)
+        {
+            self.spend_key(incoming.now, conversation, number, Some(unused), opened.header.branch())?;
+        }
         Ok(self.take_news(conversation, incoming, &extras)?)
     }
 
@@ -90,8 +95,9 @@ impl<S: Storage> Client<S> {
             return Ok((self.read_former(conversation, opened, number, rest)?, extras));
         };
         let extras = Extras::take(opened.header.extras, rest)?;
-        let Aside { is_resealed, restored_at, settled, former, .. } = extras.aside;
-        let fingerprint = stamp.fingerprint(number, rest);
+        let Aside { is_resealed, restored_at, settled, former, check, .. } = extras.aside;
+        let check = check.unwrap_or_else(|| Check::implied(opened.key.ratcheted(), rest));
+        let fingerprint = stamp.fingerprint(number, check);
         let come = Come {
             parent: stamp.parent(),
             digest: fingerprint[0],
@@ -147,7 +153,7 @@ impl<S: Storage> Client<S> {
         let log = &mut conversation.inbox.log;
         // A restored app says so in every conversation, which is no news to a new contact.
         let is_theirs = entry.come.restored_at.is_some_and(|at| !log.is_blank() && !log.knows_restore(at));
-        if is_theirs || entry.settled > log.top() && !entry.is_copy {
+        if is_theirs || (entry.settled > log.top() || log.doubts_place_of(entry)) && !entry.is_copy {
             self.events.push(Event::Restored { contact: conversation.contact.card.key });
         }
         let mut entries = [&[*entry], &left[..]].concat();

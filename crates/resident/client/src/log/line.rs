@@ -110,7 +110,6 @@ impl Line {
         self.name.filter(|_| self.parent().map(|mark| mark.minus(self.first - 1)) == self.offset())
     }
 
-    /// Of a gap, a divider or a single message.
     pub(super) fn positions(&self) -> Option<Range<u64>> {
         self.pos.map(|pos| pos..pos + u64::from(self.last - self.first) + 1)
     }
@@ -118,6 +117,10 @@ impl Line {
     pub(super) fn mark_at(&self, number: u32) -> Option<Mark> {
         let is_known = number == self.last || self.is_even && (self.first..self.last).contains(&number);
         self.mark.filter(|_| is_known).map(|mark| mark.minus(self.last - number))
+    }
+
+    pub(super) fn is_one_start(&self) -> bool {
+        self.mark_at(self.first).is_some()
     }
 
     /// It has the number, and is not known to have another mark there.
@@ -146,14 +149,13 @@ impl Line {
     pub(super) fn absorb(&mut self, next: &Self) -> bool {
         let traits = |it: &Come| (it.is_resealed, it.restored_at, it.is_former);
         let (Some(&ours), Some(theirs)) = (self.come(), next.come()) else { return false };
-        if !self.joins(next) || traits(&ours) != traits(theirs) {
+        let is_next_shown = self.positions().map(|it| it.end) == next.pos;
+        if !self.joins(next) || !is_next_shown || traits(&ours) != traits(theirs) {
             return false;
         }
-        let is_even =
-            self.runs_on_into(next) && [&*self, next].iter().all(|it| it.mark_at(it.first).is_some());
+        let is_even = self.runs_on_into(next) && self.is_one_start() && next.is_one_start();
         let come = Come { digest: ours.digest ^ theirs.digest, owed: ours.owed.max(theirs.owed), ..ours };
-        *self =
-            Self { first: self.first, is_even, pos: self.pos.or(next.pos), what: What::Come(come), ..*next };
+        *self = Self { first: self.first, is_even, pos: self.pos, what: What::Come(come), ..*next };
         true
     }
 

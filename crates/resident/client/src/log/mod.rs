@@ -1,10 +1,12 @@
 //! One direction of a conversation as its recipient has it: what has come, the gaps, and the order of them all.
 //!
 //! A message names its number, its mark and its parent's mark. An app that has gone back in time uses numbers again, so
-//! its messages form a tree, which is shown as a list. Lines never move, and a new one goes in at one place.
+//! its messages form a tree, which is shown as a list. A new line goes in at one place, and moves only if a
+//! later message proves that place wrong.
 //! The log has no keys, storage or clock.
 
 mod line;
+mod mending;
 mod placing;
 mod runs;
 #[cfg(test)]
@@ -27,7 +29,7 @@ use placing::Spot;
 const LONGEST_GAP: u32 = 65_536;
 /// So many of the latest lines stay apart, with their dates.
 const APART: usize = 32;
-/// Up to this many lines, so does the first message of each start, as that is where a fork can be.
+/// So does the first message of each of this many starts, as that is where a fork can be.
 const STARTS_APART: usize = 256;
 /// Past this the oldest is forgotten, and a new gap waits while the oldest one is pending.
 const MOST_LINES: usize = 16_384;
@@ -61,9 +63,9 @@ pub enum Change {
     Shown(u64),
     Gap(Range<u64>),
     Divider(u64),
-    /// The line that was just added stands directly above this position, and not at the end.
+    /// These now stand directly above this position.
     Above(Range<u64>, u64),
-    /// The messages of this gap are elsewhere on the screen.
+    /// The messages of this gap are elsewhere on the screen, or this divider parts nothing.
     Vacant(Range<u64>),
 }
 
@@ -119,11 +121,12 @@ impl Log {
         let (&Entry { number, mark, .. }, mut changes) = (entry, Vec::new());
         if let Some(index) = self.index_of(number, mark).filter(|_| entry.is_copy) {
             self.lines[index].note_copy(&entry.come);
+            self.straighten(entry, true, &mut changes);
             return changes;
         }
         let name = entry.name.or_else(|| self.name_at(mark.minus(number)));
         let line = Line { name, ..Line::new(number..=number, Some(mark), What::Come(entry.come)) };
-        let top = self.top();
+        let (top, is_sure) = (self.top(), !self.doubts_place_of(entry));
         let mut spot = self.spot_for(&line, entry.is_copy);
         if matches!(spot, Spot::Before(_)) && self.cut_gaps_around(number - 1) {
             // It may stand between the part of a gap that has its ancestors and the part that is of another life.
@@ -145,9 +148,22 @@ impl Log {
             }
         }
         self.note_even_gaps();
-        self.divide(&mut changes);
+        self.straighten(entry, is_sure, &mut changes);
         self.fold();
         changes
+    }
+
+    /// A divider is shown only if it `is_sure` that there was a fork.
+    fn straighten(&mut self, entry: &Entry, is_sure: bool, changes: &mut Vec<Change>) {
+        if self.mend(entry.number, entry.mark, changes) {
+            self.close_idle_dividers(changes);
+        }
+        self.divide(is_sure, changes);
+    }
+
+    /// No number stands below a higher one, or twice.
+    fn is_straight(&self) -> bool {
+        self.lines.is_sorted_by(|above, below| above.last < below.first)
     }
 
     /// A bare message has the name that was confirmed for its offset.
@@ -251,6 +267,8 @@ impl Log {
         let first = self.first_lacking_before(&child).unwrap_or(last).min(top + 1).clamp(1, last);
         let gap = Line::new(first..=last, child.parent(), What::Gap(entry.expiry));
         let mut gap = Line { name: child.name_of_parent(), ..gap };
+        // An app's first run begins at the first number, and has this offset only while it has dropped no draft.
+        gap.is_even = (gap.name, gap.offset()) == (Some(Name::default()), Some(Mark::default()));
         let unawaited = entry.settled.max(last.saturating_sub(LONGEST_GAP));
         let parts = Vec::from_iter(gap.split_above(unawaited.saturating_add(1)).into_iter().chain([gap]));
         for (index, &part) in (index..).zip(&parts) {
@@ -267,7 +285,7 @@ impl Log {
 
     /// Removes each gap that no longer leads to a message which lacks its parent. Only a fork leaves such a one.
     fn close_idle_gaps(&mut self, changes: &mut Vec<Change>) {
-        if self.lines.is_sorted_by(|above, below| above.last < below.first) || self.gaps().next().is_none() {
+        if self.is_straight() || self.gaps().next().is_none() {
             return;
         }
         let is_orphan = |index: usize, line: &Line| {
@@ -298,7 +316,7 @@ impl Log {
     }
 
     /// Wherever the numbers go back, two lives of the sender's app meet.
-    fn divide(&mut self, changes: &mut Vec<Change>) {
+    fn divide(&mut self, is_shown: bool, changes: &mut Vec<Change>) {
         for index in (1..self.lines.len()).rev() {
             let (above, below) = (&self.lines[index - 1], &self.lines[index]);
             // Version 4 also began its numbers again when only the recipient was restored.
@@ -310,7 +328,7 @@ impl Log {
                 && !(above.is_divider() || below.is_divider())
                 && !come(index - 1).zip(come(index)).is_some_and(is_series_end)
             {
-                self.add(index, Line::new(below.first..=below.first, None, What::Divider), true, changes);
+                self.add(index, Line::new(below.first..=below.first, None, What::Divider), is_shown, changes);
             }
         }
     }
@@ -318,7 +336,9 @@ impl Log {
     /// Keeps the log short, as each message rewrites it.
     fn fold(&mut self) {
         let latest = self.lines.split_off(self.lines.len().saturating_sub(APART));
-        let mut excess = self.lines.len().saturating_sub(STARTS_APART);
+        let begins_start =
+            |[above, below]: &&[Line; 2]| !above.runs_on_into(below) && { *above }.absorb(below);
+        let mut excess = self.lines.array_windows().filter(begins_start).count().saturating_sub(STARTS_APART);
         self.lines.dedup_by(|below, above| {
             let is_folded = (excess > 0 || above.runs_on_into(below)) && above.absorb(below);
             excess = excess.saturating_sub(is_folded.into());

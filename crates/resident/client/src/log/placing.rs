@@ -7,11 +7,11 @@
 //!
 //! Dates count only near a fork or a restore, so no clock can disturb a conversation that has had neither.
 
-use super::{Come, Line, Log};
+use super::{Come, Entry, Line, Log};
 use crate::wire::Mark;
 
 /// So many drafts may be dropped in one life and sent in another, and their marks still order the rest.
-const NEAR: i32 = 16;
+pub(super) const NEAR: i32 = 16;
 /// A fork or a restore puts in doubt the numbers that are this near to it.
 const REACH: u32 = 256;
 
@@ -77,7 +77,11 @@ impl Log {
             let is_likelier = |it: &Line| {
                 it.last < number && it.come().is_some_and(|it| it.written.is_likely_before(&come.written))
             };
-            !older_child_of(gap).is_some_and(is_restored)
+            // Nothing more is to be sent for a gap that is not shown, so an age is evidence enough there.
+            let is_outlived = lines[gap].pos.is_none()
+                && child_of(gap).is_some_and(|child| child.written.is_likely_before(&come.written));
+            !is_outlived
+                && !older_child_of(gap).is_some_and(is_restored)
                 && !lines[gap..high.max(gap)].iter().any(is_likelier)
         };
         let gaps = (low..lines.len().min(high + 1)).filter(|&it| lines[it].is_gap());
@@ -113,6 +117,31 @@ impl Log {
         let is_later = |it: &Come| come.written.is_likely_before(&it.written) || is_clearly_older(&come, it);
         let index = (low..high).find(|&it| lines[it].come().is_some_and(is_later)).unwrap_or(high);
         Spot::Before(self.above_lead_in(index, low, new))
+    }
+
+    /// Whether a restored reader can't tell if this is a message that its earlier life had, or a new one from an old copy
+    /// of its sender's app.
+    pub fn doubts_place_of(&self, &Entry { number, mark, come, .. }: &Entry) -> bool {
+        let is_doubtful = |(index, gap): (usize, &Line)| {
+            let is_undecided = |child: &Come| {
+                (gap.pos.is_none() || child.parent.is_none())
+                    && !is_clearly_older(child, &come)
+                    && !is_clearly_older(&come, child)
+            };
+            gap.is_gap()
+                && gap.may_hold(number, None)
+                && gap.mark_at(number).is_none()
+                && gap.offset() != Some(mark.minus(number))
+                && self.lines[index..].iter().find_map(Line::come).is_some_and(is_undecided)
+        };
+        let settles_it = |it: &Line| {
+            it.come().is_some()
+                && (it.may_hold(number, None)
+                    || come.parent.is_some() && it.mark_at(number - 1) == come.parent)
+        };
+        come.restored_at.is_none()
+            && self.lines.iter().enumerate().any(is_doubtful)
+            && !self.lines.iter().any(settles_it)
     }
 
     /// A line keeps the gap and the divider that stand over it, unless the new one continues them.

@@ -11,8 +11,9 @@ use rand_chacha::ChaCha8Rng;
 use super::*;
 use crate::clock::Readings;
 use crate::expiry::TimeLeft;
+use crate::seal::Print;
 use crate::state::{Naming, Start};
-use crate::wire::Stamp;
+use crate::wire::{Check, Stamp};
 
 /// Write and send, write and wait, send the oldest draft, have it refused, restart, back up, restore unawares, and go
 /// back to the device that was left.
@@ -127,7 +128,8 @@ struct Reader {
 impl Reader {
     fn receive(&mut self, sent: &Sent, dates: Dates) {
         let &Sent { number, stamp, text, date, .. } = sent;
-        let fingerprint = stamp.fingerprint(number, &text.to_le_bytes());
+        let fingerprint =
+            stamp.fingerprint(number, Check { print: Print::of(&text.to_le_bytes()), ratchet: None });
         let at = Instant::ZERO + Duration::from_secs((10_000 + 10 * date).cast_unsigned());
         let moment = (dates != Dates::None).then(|| Moment::before(at, at, Duration::ZERO));
         let written = When { likely: moment.unwrap_or_default(), is_dated: moment.is_some(), exact: moment };
@@ -154,13 +156,16 @@ impl Reader {
                 Change::Divider(pos) => self.screen.push((pos, Row::Divider)),
                 Change::Above(positions, below) => {
                     let row = row_at(&self.screen, below).unwrap();
-                    self.screen[row..].rotate_right(positions.count());
+                    let lifted =
+                        Vec::from_iter(self.screen.extract_if(row + 1.., |it| positions.contains(&it.0)));
+                    assert!(lifted.iter().map(|it| it.0).eq(positions));
+                    self.screen.splice(row..row, lifted);
                 }
                 Change::Vacant(positions) => {
                     assert!(
                         self.screen
                             .extract_if(.., |(pos, _)| positions.contains(pos))
-                            .all(|(_, it)| it == Row::Gap)
+                            .all(|(_, it)| !matches!(it, Row::Text(_)))
                     );
                 }
             }
@@ -273,21 +278,13 @@ fn with_no_restore_each_position_is_its_number_whatever_the_dates_say() {
 }
 
 #[test]
-fn after_many_restores_each_text_is_shown_once_and_no_gap_is_left() {
-    for (seed, dates) in (0..300).zip([Dates::None, Dates::Right, Dates::Wrong].into_iter().cycle()) {
-        let (reader, all) = read_a_long_story(seed, b"TTTTTTTTTTWFXSSBR", dates);
-        let mut faults = reader.faults(&all, dates);
-        // A guess between two lives whose links have yet to come may be wrong, and the divider says so.
-        faults.retain(|&fault| fault != "above its ancestor");
-        assert_eq!(faults, [""; 0], "seed {seed}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "above its ancestor")]
-fn known_issue_among_many_crossing_lives_each_text_stands_below_its_ancestors() {
-    for seed in 0..100 {
-        let (reader, all) = read_a_long_story(seed, b"TTTTTTTTTTWFXSSBR", Dates::Right);
-        assert_eq!(reader.faults(&all, Dates::Right), [""; 0], "seed {seed}");
-    }
+fn among_many_crossing_lives_each_text_is_shown_once_and_below_its_ancestors() {
+    let faults = (0..300)
+        .zip([Dates::None, Dates::Right, Dates::Wrong].into_iter().cycle())
+        .chain((0..100).map(|seed| (seed, Dates::Right)))
+        .flat_map(|(seed, dates)| {
+            let (reader, all) = read_a_long_story(seed, b"TTTTTTTTTTWFXSSBR", dates);
+            reader.faults(&all, dates).into_iter().map(move |fault| (seed, fault))
+        });
+    assert_eq!(Vec::from_iter(faults), []);
 }

@@ -86,6 +86,12 @@ impl Key {
         key
     }
 
+    /// Nobody who lacks the key can tell what it is of.
+    pub fn print_of(&self, bytes: &[u8]) -> Print {
+        let mut hasher = blake3::Hasher::new_derive_key("harbor message check 1");
+        Print::of(hasher.update(&self.0).update(bytes).finalize().as_bytes())
+    }
+
     /// The header, the tag and the ciphertext.
     pub fn seal(&self, binding: &Binding<'_>, plain: &[u8]) -> Bytes {
         let sealed = self.cipher().encrypt([&binding.fixed_part(), binding.header], plain);

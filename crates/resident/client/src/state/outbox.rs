@@ -69,6 +69,8 @@ pub enum Sealing {
 pub struct Outbox {
     messages: BTreeMap<u64, Box<Outgoing>>,
     by_number: BTreeMap<(u32, u32), u64>,
+    /// The handles and serials of those that have no number yet.
+    drafts: BTreeSet<(u32, u64)>,
     unaccepted: BTreeMap<BundleId, u64>,
     expiries: BTreeSet<(Instant, u64)>,
     next_serial: u64,
@@ -84,6 +86,10 @@ impl Outbox {
         self.messages.get(&serial).map(|message| **message)
     }
 
+    pub fn has_draft_for(&self, handle: u32) -> bool {
+        self.drafts.range((handle, 0)..=(handle, u64::MAX)).next().is_some()
+    }
+
     /// Lists a message that storage already has.
     pub fn index(&mut self, serial: u64, message: Outgoing) {
         self.unindex(serial);
@@ -97,6 +103,8 @@ impl Outbox {
             if !message.is_accepted && !message.is_expired {
                 self.unaccepted.insert(sealed.bundle, serial);
             }
+        } else {
+            self.drafts.insert((message.handle, serial));
         }
         self.messages.insert(serial, Box::new(message));
     }
@@ -104,6 +112,7 @@ impl Outbox {
     fn unindex(&mut self, serial: u64) {
         let Some(message) = self.messages.remove(&serial) else { return };
         self.expiries.remove(&(message.expiry, serial));
+        self.drafts.remove(&(message.handle, serial));
         if let Some(sealed) = message.sealed {
             self.by_number.remove(&(message.handle, sealed.number));
             self.unaccepted.remove(&sealed.bundle);

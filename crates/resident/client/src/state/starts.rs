@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::wire::{Mark, Name, Parent, Stamp};
+use crate::wire::{Check, Mark, Name, Parent, Stamp};
 
 /// What is stored with a draft, and is therefore the same in every life that sends it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -16,6 +16,7 @@ pub struct Naming {
     pub name: Name,
     /// Under this number it needs no name. No draft was waiting before it, so it can get no other.
     pub bare_at: Option<u32>,
+    pub check: Check,
 }
 
 /// For one contact. It is never stored.
@@ -62,7 +63,7 @@ impl Start {
         let (mark, number) = (self.next, count + 1);
         self.next = mark.plus(1);
         let bare_at = (self.confirmed_offset == Some(mark.minus(number))).then_some(number);
-        Naming { mark, name: self.name, bare_at }
+        Naming { mark, name: self.name, bare_at, check: Check::default() }
     }
 
     /// A receipt that ends with this message has confirmed its name.

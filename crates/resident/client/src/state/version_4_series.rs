@@ -182,7 +182,7 @@ fn sealed<S: Storage>(
     put_sent(records, handle, (series, number), after)?;
     let ((mark, name), former_prints) = (Place::naming(series, number), Some([original, before ^ after]));
     let sealed = Sealed { pos, number, bundle, ratchet, sealing: Sealing::Known, former_prints };
-    Ok((Naming { mark, name, bare_at: None }, sealed))
+    Ok((Naming { mark, name, bare_at: None, check: Default::default() }, sealed))
 }
 
 fn put_sent<S: Storage>(

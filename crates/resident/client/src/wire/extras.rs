@@ -67,7 +67,7 @@ impl Extras {
             field(Purpose::Move, &|bytes| put(bytes, &at));
         }
         if self.aside != Aside::default() {
-            field(Purpose::Session, &|bytes| put(bytes, &self.aside));
+            field(Purpose::Session, &|bytes| self.aside.put(bytes));
         }
         bytes
     }

@@ -29,7 +29,7 @@ pub use handshake::{Answer, Dating, Handshake, MOST_RUNS, Offer, Oldest};
 pub use header::{Form, Header, Sender};
 pub use place::{Place, long_salt, take_salt};
 pub use return_address::ReturnAddress;
-pub use stamp::{Fingerprint, Mark, Name, Parent, Stamp};
+pub use stamp::{Check, Fingerprint, Mark, Name, Parent, Stamp};
 pub use train::{Car, MOST_CARS};
 pub use written::Written;
 

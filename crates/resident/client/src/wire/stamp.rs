@@ -36,6 +36,14 @@ pub struct Stamp {
     pub start: Option<(Name, Parent)>,
 }
 
+/// Stands for a draft's words in its fingerprint.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Check {
+    pub print: Print,
+    /// The ratchet whose key made the print, if any did.
+    pub ratchet: Option<u64>,
+}
+
 /// Two envelopes with the same one hold the same message.
 pub type Fingerprint = [Print; 2];
 
@@ -90,11 +98,11 @@ impl Stamp {
     }
 
     /// A named draft may get another number in each life of its app. A bare one can't.
-    pub fn fingerprint(self, number: u32, packed: &[u8]) -> Fingerprint {
+    pub fn fingerprint(self, number: u32, check: Check) -> Fingerprint {
         let mut hasher = blake3::Hasher::new_derive_key("harbor message fingerprint 1");
-        let hash =
-            hasher.update(&super::encode(&(self.mark, self.name().ok_or(number)))).update(packed).finalize();
-        Print::pair(hash)
+        Print::pair(
+            hasher.update(&super::encode(&(self.mark, self.name().ok_or(number), check.print))).finalize(),
+        )
     }
 
     pub fn encode(&self) -> Vec<u8> {

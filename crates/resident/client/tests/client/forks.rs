@@ -121,3 +121,39 @@ fn where_no_clock_orders_two_lives_both_texts_are_shown_with_a_divider_between()
         assert_eq!(screen, IN_ORDER);
     }
 }
+
+/// Both stories give the reader the same bytes at the same times.
+#[test]
+fn a_restored_reader_is_told_that_an_undated_text_may_be_out_of_order_and_of_no_fork() {
+    for is_new in [false, true] {
+        let mut world = World::on_devices(0);
+        set_clock(&mut world, A, -4 * DAY_S);
+        let [sender, reader] = [A, B].map(|who| world.backup(who));
+        world.send(A, B, "read before");
+        let copy = world.air[0].clone();
+        world.flush();
+        world.restore(B, reader, true);
+        world.flush();
+        for text in ["expired", "second"] {
+            world.restart(A);
+            world.send_as(A, B, Class::Normal, text, secs(60));
+            if text == "expired" {
+                world.wait(secs(120));
+                world.take_air();
+            }
+        }
+        world.flush();
+        world.wait(secs(60));
+        let told = world.history(B).len();
+        if is_new {
+            world.restore(A, sender, false);
+            world.send(A, B, "read before");
+            world.flush();
+        } else {
+            world.hand(B, &Parcel { written: world.now, ..copy });
+        }
+        assert_eq!(world.screen(B, A), ["second", "read before"]);
+        assert!(matches!(world.history(B)[told], harbor_client::Event::Restored { .. }));
+        assert_eq!(world.dividers(B), 0);
+    }
+}

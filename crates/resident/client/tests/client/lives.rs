@@ -26,8 +26,7 @@ fn hand_any(world: &mut World, random: &mut ChaCha8Rng) {
     world.hand(world.recipient(&parcel), &parcel);
 }
 
-/// Returns whether each life's texts are in order, which a guess between two lives may spoil.
-fn play(seed: u64, restored: &[usize]) -> bool {
+fn play(seed: u64, restored: &[usize]) {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut world = if random.random() { World::friends() } else { World::strangers(2) };
     if random.random() {
@@ -86,9 +85,7 @@ fn play(seed: u64, restored: &[usize]) -> bool {
     }
     let is_forked = lives.iter().any(|a| lives.iter().any(|b| a.iter().zip(b).any(|(a, b)| a != b)));
     check(is_forked || world.dividers(B) == 0, "a false divider");
-    let is_in_order = lives.iter().all(|life| life.iter().filter_map(row).is_sorted());
-    check(is_in_order || world.dividers(B) > 0, "a wrong order with no divider");
-    is_in_order
+    check(lives.iter().all(|life| life.iter().filter_map(row).is_sorted()), "a text above its ancestor");
 }
 
 #[test]
@@ -102,7 +99,7 @@ fn once_all_has_come_each_text_is_shown_once_and_no_gap_or_divider_is_false() {
 
 #[test]
 fn a_gap_that_another_life_has_parted_from_its_text_takes_nothing_above_an_ancestor() {
-    assert!(play(301_317, &[A; 3]));
+    play(301_317, &[A; 3]);
 }
 
 /// A has written in so many starts that B's log keeps no mark of the first ones, and goes back to one of those.

@@ -22,6 +22,7 @@ mod restore;
 mod roster;
 mod sending;
 mod starts;
+mod thieves;
 mod trains;
 mod unread;
 mod untold;

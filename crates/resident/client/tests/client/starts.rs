@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use harbor_bundle::app::Outlook;
-use harbor_client::{Draft, Storage};
+use harbor_client::Draft;
 use rand::{RngExt, SeedableRng};
 
 use crate::world::*;
@@ -316,22 +316,5 @@ fn every_text_that_any_life_of_an_app_calls_delivered_is_shown_though_all_have_t
             delivered.len(),
             sent.len()
         );
-    }
-}
-
-/// The history may be erased and the key is gone, but the fingerprint stays.
-#[test]
-#[should_panic(expected = "the records confirm a guess")]
-fn known_issue_a_stolen_device_confirms_no_guess_at_an_erased_text() {
-    let mut world = World::friends();
-    world.send(A, B, "We are safe");
-    world.flush();
-    let guess = harbor_client::Body::pack(harbor_bundle::Class::Normal, b"We are safe");
-    let first_stamp = postcard::to_allocvec(&(1_u16, Err::<u32, u32>(1))).unwrap();
-    let hash = blake3::derive_key("harbor message fingerprint 1", &[&first_stamp, guess.packed()].concat());
-    let phone = world.backup(B);
-    for key in phone.keys().unwrap() {
-        let record = phone.get(key).unwrap().unwrap();
-        assert!(!record.windows(8).any(|it| it == &hash[..8]), "the records confirm a guess");
     }
 }

@@ -21,6 +21,8 @@ pub const C: usize = 2;
 pub const HOME: NodeId = NodeId(300);
 pub const BUSY: Outlook = Outlook::Slow { wait: secs(1000), is_last_mile: false };
 
+const DIVIDER: &str = "----";
+
 pub const fn secs(count: u64) -> Duration {
     Duration::from_secs(count)
 }
@@ -101,12 +103,17 @@ pub fn identity(who: usize) -> Identity {
 impl World {
     /// Apps that have never heard of each other, all attached at home.
     pub fn strangers(count: usize) -> Self {
-        Self::build(count, |_, _| {})
+        Self::build(count, 0, |_, _| {})
     }
 
     /// A and B know each other, and have ratchets. C is a stranger.
     pub fn friends() -> Self {
-        Self::build(3, |apps, now| {
+        Self::friends_with_keys(0)
+    }
+
+    /// The same identities have other ratchets for each number.
+    pub fn friends_with_keys(keys: u64) -> Self {
+        Self::build(3, keys << 32, |apps, now| {
             let [a, b, _] = apps else { unreachable!() };
             harbor_client::acquaint(a, b, now).expect("memory doesn't fail");
         })
@@ -131,7 +138,7 @@ impl World {
         self.apps[who].read_clocks(reading)
     }
 
-    fn build(count: usize, prepare: impl FnOnce(&mut [Client<Phone>], Instant)) -> Self {
+    fn build(count: usize, boots: u64, prepare: impl FnOnce(&mut [Client<Phone>], Instant)) -> Self {
         let mut world = Self {
             now: Instant::ZERO + secs(1_800_000_000),
             wrong_s: Vec::new(),
@@ -153,7 +160,7 @@ impl World {
             desks: Default::default(),
             last_answer: None,
             last_id: 0,
-            boots: 0,
+            boots,
         };
         world.apps = (0..count).map(|who| world.boot(who, Phone::default())).collect();
         prepare(&mut world.apps, world.now);
@@ -424,7 +431,10 @@ impl World {
                         .iter()
                         .position(|&index| index + 1 == *pos as usize)
                         .expect("that line is there");
-                    order[row..].rotate_right(positions.clone().count());
+                    let is_lifted = |index: &mut usize| positions.contains(&(*index as u64 + 1));
+                    let lifted = Vec::from_iter(order.extract_if(row + 1.., is_lifted));
+                    assert_eq!(lifted.len(), positions.clone().count());
+                    order.splice(row..row, lifted);
                     continue;
                 }
                 Event::Shown { from, pos, body, .. } if is_theirs(from) => (
@@ -446,7 +456,7 @@ impl World {
                     continue;
                 }
                 Event::Vacant { from, positions } if is_theirs(from) => (positions.clone(), None),
-                Event::Forked { from, pos } if is_theirs(from) => (*pos..pos + 1, None),
+                Event::Forked { from, pos } if is_theirs(from) => (*pos..pos + 1, Some(DIVIDER.into())),
                 _ => continue,
             };
             for index in positions.map(|pos| pos as usize - 1) {
@@ -455,14 +465,15 @@ impl World {
                     order.push(index);
                 } else {
                     assert!(
-                        matches!(screen[index].as_deref(), Some("?" | "-")),
+                        matches!(screen[index].as_deref(), Some("?" | "-"))
+                            || text.is_none() && screen[index].as_deref() == Some(DIVIDER),
                         "{event:?} is over a shown message"
                     );
                     screen[index].clone_from(&text);
                 }
             }
         }
-        order.into_iter().filter_map(|index| screen[index].take()).collect()
+        order.into_iter().filter_map(|index| screen[index].take()).filter(|it| it != DIVIDER).collect()
     }
 
     /// What the sender was told of a message, in order.

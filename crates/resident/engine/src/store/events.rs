@@ -93,6 +93,7 @@ impl Store {
                 self.explain_gap(from, positions.clone(), State::Discarded, revisions)
             }
             Event::Vacant { from, positions } => {
+                self.change_gap(from, positions.clone(), (State::Restored, State::Vacant), revisions)?;
                 self.explain_gap(from, positions.clone(), State::Vacant, revisions)
             }
             Event::Forked { from, pos } => put(from, Place::Theirs { pos: *pos }, State::Restored).map(drop),

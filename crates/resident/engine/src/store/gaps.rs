@@ -14,7 +14,7 @@ use crate::api::State;
 const SHORT_GAP: u64 = 16;
 
 impl Store {
-    /// Puts the lines that were just added at these positions directly above the one at `pos`.
+    /// Puts the lines at these positions directly above the one at `pos`.
     pub(super) fn lift(
         &self,
         from: &ResidentKey,
@@ -23,9 +23,13 @@ impl Store {
         revisions: &mut Revisions,
     ) -> rusqlite::Result<()> {
         self.cut_gap(from, pos, revisions)?;
-        // If the resident has cleared that line, these stay at the end.
+        self.cut_out_gap(from, &positions, revisions)?;
+        // If the resident has cleared that line, these stay where they are.
         let Some(below) = self.lines_at(from, pos..pos + 1)?.pop() else { return Ok(()) };
-        self.lines_at(from, positions)?.into_iter().try_for_each(|id| self.put_above(from, id, below))
+        self.lines_at(from, positions)?.into_iter().try_for_each(|id| {
+            self.run("UPDATE message SET revision = ? WHERE id = ?", (revisions.take(), id))?;
+            self.put_above(from, id, below)
+        })
     }
 
     fn lines_at(&self, from: &ResidentKey, positions: Range<u64>) -> rusqlite::Result<Vec<i64>> {
@@ -209,6 +213,30 @@ mod tests {
             lines,
             ["22", "7?", "30", "9?", "2000?", "2055", "1?", "12?", "53", "1", "19?", "21", "54"]
         );
+        Ok(())
+    }
+
+    #[test]
+    fn lines_that_prove_to_be_older_move_up_and_count_as_changed() -> Result<(), StorageError> {
+        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
+        let from = ResidentKey([1; 32]);
+        let shown = |pos: u64| {
+            let body = Body::pack(Class::Normal, pos.to_string().as_bytes());
+            Event::Shown { from, pos, body, age: Duration::ZERO }
+        };
+        let gap = Event::Pending { from, positions: 4..44 };
+        store.commit(
+            Writes::new(),
+            &[shown(1), shown(2), Event::Forked { from, pos: 3 }, gap, shown(44), shown(45)],
+        )?;
+        let seen = store.changes(None, 0)?.last().map_or(0, |line| line.revision);
+        let moves =
+            [Event::Above { from, positions: 24..46, pos: 2 }, Event::Vacant { from, positions: 3..4 }];
+        store.commit(Writes::new(), &moves)?;
+        let lines = store.messages(&from, None, 100)?.into_iter().filter(|line| line.state != State::Vacant);
+        let lines = Vec::from_iter(lines.map(|line| line.text.unwrap_or(format!("{}?", line.count))));
+        assert_eq!(lines, ["1", "20?", "44", "45", "2", "20?"]);
+        assert!(store.changes(None, seen)?.into_iter().filter_map(|line| line.text).eq(["44", "45"]));
         Ok(())
     }
 

@@ -1,6 +1,6 @@
 //! The order of a conversation's lines. It is that of their ids, but for a line that was put in above another.
 //!
-//! A *place* is a fraction in hexadecimal digits, so there is always one between two others, and no line has to move.
+//! A *place* is a fraction in hexadecimal digits, so there is always one between two others, and no other line has to move.
 
 use harbor_bundle::ResidentKey;
 
@@ -31,7 +31,7 @@ impl Store {
         Ok(stored.flatten().unwrap_or_else(|| format!("{:012x}", id.clamp(0, (1 << 48) - 1))))
     }
 
-    /// Puts a line that nobody has seen yet directly above another of its conversation.
+    /// Puts a line directly above another of its conversation.
     pub(super) fn put_above(&self, contact: &ResidentKey, id: i64, below: i64) -> rusqlite::Result<()> {
         let high = self.place_of(below)?;
         let sql = format!(

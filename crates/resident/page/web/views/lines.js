@@ -102,6 +102,7 @@ export class Lines {
 
   /** @param {Message} change */
   #merge(change) {
+    this.messages = this.messages.filter(({ id, place }) => id !== change.id || place === change.place);
     const before = this.messages.findLastIndex(({ place }) => place <= change.place);
     const isOutside = before < 0 ? this.hasEarlier : before === this.messages.length - 1 && this.hasLater;
     if (this.messages[before]?.id === change.id) this.messages[before] = change;
