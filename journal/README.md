@@ -14,6 +14,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [restores](restores.md): What a restore from a backup may excuse
 - [app-clock](app-clock.md): Keeping time when a device's clock is wrong
 - [clocks-only-label](clocks-only-label.md): Overdue messages, and texts from a block
+- [whole-ages](whole-ages.md): Alerts that two wrong clocks would end, and alerts that are dated again
 - [alerts-of-colleagues](alerts-of-colleagues.md): Revising another alerter's alert, and asking for the time
 - [text-compression](text-compression.md): Compressing one short text with a fixed model
 - [calls](calls.md): Tickets, the dispatchers' key, and moving on from a dark desk

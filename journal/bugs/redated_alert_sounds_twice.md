@@ -12,4 +12,4 @@ Found by [the fault simulator](../fault-simulator.md), which a model ran with wr
 
 **Tests.** `an_alert_that_is_only_dated_anew_sounds_no_second_time` in the client's `alert_threads.rs`, and the trials 44001148 and 44001197 of `the_trials_that_once_stranded_mail_pass`.
 
-**Limit.** An age falls short by the time for which a node on its way was off. If the two signings so differ by 30 s or more, the reader is told twice, which is the safer mistake.
+**Limit.** An age falls short by the time for which a node on its way was off. If the two signings so differ by 30 s or more, the reader is told twice, which is the safer mistake. [The signer now says so itself](../whole-ages.md), which ended that.

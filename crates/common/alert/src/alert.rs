@@ -43,6 +43,9 @@ pub struct Extras {
     /// The start of the key that began its [line](crate::Line), unless that is its signer's.
     #[serde(skip)]
     pub origin: Option<[u8; 8]>,
+    /// The date that it first had, if this is only its signer's new date for it.
+    #[serde(skip)]
+    pub first_dated_s: Option<u32>,
 }
 
 /// The CAP message that a thread carries. An alerter reads this who has never had the file, or has forgotten it in a restore.
@@ -125,11 +128,16 @@ impl<T> Alert<T> {
         self.issued_s.saturating_sub(self.extras.lead_s)
     }
 
+    /// Within a thread, this is the same for all signings of one version.
+    pub fn first_dated_s(&self) -> u32 {
+        self.extras.first_dated_s.unwrap_or(self.issued_s)
+    }
+
     pub fn has_extras(&self) -> bool {
         self.extras != Extras::default()
     }
 
-    /// Appends it in postcard, then its extras if it has any, and then its origin if it has one.
+    /// Appends it in postcard, then its extras if it has any, and then whichever it has of an origin and a first date.
     pub fn encode(&self, bytes: Vec<u8>) -> Vec<u8>
     where
         T: Serialize,
@@ -140,6 +148,7 @@ impl<T> Alert<T> {
         };
         let mut bytes = encoded.expect("a vector always has room");
         bytes.extend(self.extras.origin.iter().flatten());
+        bytes.extend(self.extras.first_dated_s.into_iter().flat_map(u32::to_be_bytes));
         bytes
     }
 
@@ -152,8 +161,10 @@ impl<T> Alert<T> {
             return Some(alert);
         }
         let (extras, rest) = postcard::take_from_bytes::<Extras>(rest).ok()?;
-        let origin = if rest.is_empty() { None } else { Some(rest.try_into().ok()?) };
-        Some(Self { extras: Extras { origin, ..extras }, ..alert })
+        let (origin, rest) = rest.split_first_chunk().map_or((None, rest), |(it, rest)| (Some(*it), rest));
+        let first_dated_s =
+            if rest.is_empty() { None } else { Some(u32::from_be_bytes(rest.try_into().ok()?)) };
+        Some(Self { extras: Extras { origin, first_dated_s, ..extras }, ..alert })
     }
 }
 

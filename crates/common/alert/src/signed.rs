@@ -7,7 +7,7 @@ use harbor_bundle::app::BulletinId;
 
 use crate::{Alert, AlertError, LONGEST_LIFETIME, Line, Thread, Warning};
 
-/// An alert has the first unless it has [`crate::Extras`], and the last if those name an origin.
+/// An alert has the first unless it has [`crate::Extras`], and the last if those name an origin or a first date.
 const VERSIONS: [u8; 3] = [1, 2, 3];
 const CONTEXT: &[u8] = b"harbor alert";
 /// Room for the 1,800 characters of a broadcast alert in four languages, and it is still one packet to an app.
@@ -88,7 +88,8 @@ impl Signed {
 }
 
 fn body(alert: &Alert) -> Vec<u8> {
-    alert.encode(vec![VERSIONS[usize::from(alert.has_extras()) + usize::from(alert.extras.origin.is_some())]])
+    let has_more = alert.extras.origin.is_some() || alert.extras.first_dated_s.is_some();
+    alert.encode(vec![VERSIONS[usize::from(alert.has_extras()) + usize::from(has_more)]])
 }
 
 fn split(bytes: &[u8]) -> Option<(Alert, &[u8; SIGNATURE_LENGTH])> {

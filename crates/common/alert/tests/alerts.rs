@@ -92,7 +92,13 @@ fn an_alert_of_each_version_opens_and_only_one_with_extras_has_the_second() {
         (&include_bytes!("version-1.alert")[..], Extras::default()),
         (
             include_bytes!("version-2.alert"),
-            Extras { doubt_s: 7200, lead_s: 111, sequels: vec![sequel], source: Some(source), origin: None },
+            Extras {
+                doubt_s: 7200,
+                lead_s: 111,
+                sequels: vec![sequel],
+                source: Some(source),
+                ..Extras::default()
+            },
         ),
     ];
     for (version, (sample, extras)) in (1..).zip(samples) {
@@ -102,5 +108,15 @@ fn an_alert_of_each_version_opens_and_only_one_with_extras_has_the_second() {
             (Signed::open(sample.into(), [ResidentKey::of(&key(1))]), sample[0]),
             (Ok(signed), version)
         );
+    }
+}
+
+#[test]
+fn an_origin_and_a_first_date_are_read_back_alone_and_together() {
+    for (origin, first_dated_s) in [(Some([5; 8]), None), (None, Some(1000)), (Some([5; 8]), Some(1000))] {
+        let extras = Extras { origin, first_dated_s, ..Extras::default() };
+        let whole = Alert { extras: extras.clone(), ..alert(1011, 11, &[("en", "Leave now")]) };
+        let signed = Signed::new(&key(1), whole).unwrap();
+        assert_eq!((signed.bytes()[0], signed.alert().extras), (3, extras));
     }
 }

@@ -18,8 +18,8 @@ impl BulletinId {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BulletinRequest {
-    /// An alert that this app has signed.
-    Issue { alert: Bytes, age: Duration },
+    /// An alert that this app has signed. Its age is whole if none of the app's clocks says that it is older.
+    Issue { alert: Bytes, age: Duration, is_age_whole: bool },
     /// Asks for the live alerts again. An app is sent them unasked as it attaches.
     Alerts,
     /// Asks for the next plan after this serial.
@@ -30,8 +30,9 @@ pub enum BulletinRequest {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Bulletin {
-    /// The app checks its signature. Its age errs low.
-    Alert { signed: Bytes, age: Duration },
+    /// The app checks its signature. Its age errs low, and `oldest` is the most that it can be, if the node has
+    /// anything but its own wall clock to tell that by.
+    Alert { signed: Bytes, age: Duration, oldest: Option<Duration> },
     /// The plan that the app published, or its own alert or a later one, is on the node's disk.
     Saved(BulletinId),
     /// The key is over its allowance. With no `retry_after`, the node's plan doesn't name it, or it won't take the plan.

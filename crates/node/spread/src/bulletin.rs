@@ -18,6 +18,8 @@ pub struct Bulletin {
     pub packed: Bytes,
     /// Its age at some time on this node's clock. No node's wall clock is trusted to expire anything.
     dated: (Instant, Duration),
+    /// Running nodes have counted all of its age since its signer gave it to one.
+    pub is_age_whole: bool,
 }
 
 pub enum Content {
@@ -33,7 +35,11 @@ pub fn is_large(length: usize) -> bool {
 
 impl Bulletin {
     pub fn new(now: Instant, id: BulletinId, packed: Bytes, age: Duration) -> Self {
-        Self { id, packed, dated: (now, age) }
+        Self { id, packed, dated: (now, age), is_age_whole: false }
+    }
+
+    pub fn with_whole_age(self, is_age_whole: bool) -> Self {
+        Self { is_age_whole, ..self }
     }
 
     pub fn of_alert(now: Instant, signed: &Signed, age: Duration) -> Self {

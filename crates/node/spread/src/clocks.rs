@@ -1,7 +1,8 @@
 //! What the wall clocks of this node and its neighbours read.
 //!
 //! An alert that a slow clock has dated looks like the replay of an old one, and only its signer can say that it is not.
-//! So a node tells its apps of a neighbour's clock that is ahead. Nothing at a node depends on a reading.
+//! So a node tells its apps of a neighbour's clock that is ahead. A new alert looks just as old by a clock that is fast,
+//! so it also tells them what earlier clocks make of each alert's age. Nothing at a node depends on a reading.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +25,11 @@ fn steady_s(now: Instant) -> i64 {
 
 fn read(now: Instant, lead_s: i64) -> u32 {
     (steady_s(now) + lead_s).clamp(0, u32::MAX.into()) as u32
+}
+
+/// A lead of one clock over another, unless they agree or it is behind.
+pub fn excess_s(lead_s: i64) -> Option<u32> {
+    (lead_s > TOLERANCE_S).then(|| lead_s.try_into().unwrap_or(u32::MAX))
 }
 
 impl Clocks {
@@ -50,6 +56,17 @@ impl Clocks {
         self.own
             .zip(self.neighbours.get(&neighbour))
             .is_some_and(|(own, other)| (own - other).abs() <= TOLERANCE_S)
+    }
+
+    pub fn is_ahead(&self, neighbour: NodeId) -> bool {
+        self.own.zip(self.neighbours.get(&neighbour)).is_some_and(|(own, &other)| other > own + TOLERANCE_S)
+    }
+
+    /// How far this node's is ahead of half of the neighbours' or more. A few that are behind have probably lost power.
+    pub fn lead_s(&self) -> Option<u32> {
+        let mut all = Vec::from_iter(self.neighbours.values().copied());
+        let middle = all.len().checked_sub(1)? / 2;
+        excess_s(self.own? - *all.select_nth_unstable(middle).1)
     }
 
     pub fn retain(&mut self, is_trusted: impl Fn(NodeId) -> bool) {

@@ -69,7 +69,8 @@ impl Fountain {
             }
         };
         let age_s = self.bulletin.age(now).as_secs() as u32;
-        Symbol { id: self.bulletin.id, age_s, length: packed.len() as u32, index, bytes: bytes.into() }
+        let Bulletin { id, is_age_whole, .. } = self.bulletin;
+        Symbol { id, age_s, is_age_whole, length: packed.len() as u32, index, bytes: bytes.into() }
     }
 }
 
@@ -91,6 +92,7 @@ impl Assemblies {
     pub fn add(&mut self, now: Instant, symbol: Symbol) -> Progress {
         let shape = |symbol: &Symbol| (symbol.id, symbol.length as usize, symbol.bytes.len());
         let ((id, length, size), age) = (shape(&symbol), Duration::from_secs(symbol.age_s.into()));
+        let is_age_whole = symbol.is_age_whole;
         let is_sound = (1..=length.min(u16::MAX.into())).contains(&size)
             && length <= LARGEST_SPREAD_PLAN_BYTES.min(size * MOST_SYMBOLS);
         if !is_sound {
@@ -108,7 +110,9 @@ impl Assemblies {
             let mut decoder = SourceBlockDecoder::new(0, &layout(count, size), (count * size) as u64);
             if let Some(mut packed) = decoder.decode(symbols.iter().map(packet)) {
                 packed.truncate(length);
-                return Progress::Whole(Bulletin::new(now, id, packed.into(), age));
+                return Progress::Whole(
+                    Bulletin::new(now, id, packed.into(), age).with_whole_age(is_age_whole),
+                );
             }
         }
         if symbols.len() >= count + MOST_SPARE {

@@ -24,6 +24,6 @@ mod spread;
 mod wire;
 
 pub use link::lifetime;
-pub use shelf::{Change, Record, Rejection};
+pub use shelf::{Ages, Change, Record, Rejection};
 pub use spread::{Spread, Stats};
 pub use wire::TOPIC;

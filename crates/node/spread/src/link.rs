@@ -66,9 +66,13 @@ impl Link {
         }
     }
 
-    /// Not across another make of node, where a reading may wait for days.
+    /// In another make of node, a clock's reading or an age may wait for days.
+    pub fn is_foreign(&self) -> bool {
+        self.repeats_at.is_some()
+    }
+
     pub fn tell_clock(&mut self) {
-        self.owes_clock = self.repeats_at.is_none();
+        self.owes_clock = !self.is_foreign();
     }
 
     pub fn offer(&mut self, bulletin: &Bulletin) {
@@ -105,7 +109,7 @@ impl Link {
 
     pub fn message(&mut self, now: Instant, shelf: &Shelf) -> Option<Bytes> {
         if let Some(unix_s) = shelf.clocks.own_s(now).filter(|_| std::mem::take(&mut self.owes_clock)) {
-            return Some(Message::Clock { unix_s }.encode());
+            return Some(Message::Clock { unix_s, is_answer: false }.encode());
         }
         if self.next_page.is_some() || std::mem::take(&mut self.owes_summary) {
             let mut ids = Vec::from_iter(shelf.alerts.live(now).map(|held| held.bulletin.id));

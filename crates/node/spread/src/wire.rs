@@ -6,7 +6,7 @@ use harbor_region::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// The router's and health's messages start with other bytes.
-pub const TOPIC: u8 = 0x42;
+pub const TOPIC: u8 = 0x43;
 /// The most that a message adds to its symbol.
 pub const SYMBOL_HEADER_BYTES: usize = 20;
 /// The most that a summary takes with no ids: its serial, both bounds and a count.
@@ -22,9 +22,10 @@ pub enum Message {
         wanted: Wanted,
         symbols: u16,
     },
-    /// What the sender's own wall clock reads.
+    /// What the sender's own wall clock reads. It asks for any earlier clocks unless it answers another.
     Clock {
         unix_s: u32,
+        is_answer: bool,
     },
 }
 
@@ -32,6 +33,7 @@ pub enum Message {
 pub struct Symbol {
     pub id: BulletinId,
     pub age_s: u32,
+    pub is_age_whole: bool,
     /// Of the whole bulletin.
     pub length: u32,
     pub index: u16,

@@ -9,7 +9,7 @@ use harbor_bundle::app::{Bulletin, BulletinId, BulletinRequest, Packet, ToApp, T
 use harbor_bundle::{Instant, ResidentKey};
 use harbor_node::{AppConnection, BULLETIN_RECORD, Node};
 use harbor_region::Plan;
-use harbor_spread::{Change, Record, Rejection, Spread, Stats};
+use harbor_spread::{Ages, Change, Record, Rejection, Spread, Stats};
 use harbor_store::{Disk, Key, Mark, Store};
 
 /// A record that the store has refused is tried again this often.
@@ -41,6 +41,10 @@ pub(crate) struct Bulletins {
     /// Connections that have offered a forged plan, and whose others are not worth checking.
     plans_refused: BTreeSet<AppConnection>,
     outputs: VecDeque<(App, Bulletin)>,
+}
+
+fn for_apps(signed: &Bytes, ages: Ages) -> Bulletin {
+    Bulletin::Alert { signed: signed.clone(), age: ages.least, oldest: ages.most }
 }
 
 impl Bulletins {
@@ -78,7 +82,7 @@ impl Bulletins {
     pub fn take_in(&mut self, now: Instant, records: &[Vec<u8>]) {
         let decode = |bytes: &Vec<u8>| postcard::from_bytes(bytes.strip_prefix(&[BULLETIN_RECORD])?).ok();
         let mut records: Vec<Record> = records.iter().filter_map(decode).collect();
-        records.sort_by_key(|record| matches!(record, Record::Alert { .. }));
+        records.sort_by_key(|record| !matches!(record, Record::Plan { .. }));
         records.into_iter().for_each(|record| self.spread.get_mut().take_in(now, record));
     }
 
@@ -137,17 +141,16 @@ impl Bulletins {
 
     fn send_alerts(&mut self, now: Instant, app: App) {
         let alerts = self.spread.get_mut().alerts(now);
-        self.outputs
-            .extend(alerts.map(|(alert, age)| (app, Bulletin::Alert { signed: alert.bytes().clone(), age })));
+        self.outputs.extend(alerts.map(|(alert, ages)| (app, for_apps(alert.bytes(), ages))));
     }
 
     fn answer(&mut self, now: Instant, app: App, key: &ResidentKey, request: &BulletinRequest) {
         let spread = self.spread.get_mut();
         match request {
             BulletinRequest::Alerts => self.send_alerts(now, app),
-            BulletinRequest::Issue { alert, age } => {
+            BulletinRequest::Issue { alert, age, is_age_whole } => {
                 let id = BulletinId::of(alert);
-                match spread.issue(now, key, alert.clone(), *age) {
+                match spread.issue(now, key, alert.clone(), *age, *is_age_whole) {
                     Ok(None) | Err(Rejection::Stale) => _ = self.unconfirmed.insert((id, app)),
                     Ok(retry_after) => self.outputs.push_back((app, Bulletin::Declined { id, retry_after })),
                     Err(_) => self.outputs.push_back((app, Bulletin::Declined { id, retry_after: None })),
@@ -205,7 +208,7 @@ impl Bulletins {
                     self.unwritten.remove(&id);
                     self.outdated.extend(self.stored.remove(&id));
                 }
-                Change::Alert(alert, age) => tell_all(Bulletin::Alert { signed: alert.bytes().clone(), age }),
+                Change::Alert(alert, ages) => tell_all(for_apps(alert.bytes(), ages)),
                 Change::Clock => tell_all(Bulletin::LaterClock(self.spread.get_mut().later_clock(now))),
                 Change::Plan(signed, plan) => {
                     tell_all(Bulletin::PlanSerial(plan.serial));

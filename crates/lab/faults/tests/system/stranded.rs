@@ -81,8 +81,7 @@ fn a_call_goes_again_although_two_clocks_leap_a_year() {
 }
 
 #[test]
-#[should_panic(expected = "never saw the alert")]
-fn known_issue_an_alert_sounds_although_a_device_and_its_gateway_are_days_fast() {
+fn an_alert_sounds_although_a_device_and_its_gateway_are_days_fast() {
     play_open("74000457");
 }
 

@@ -81,6 +81,8 @@ pub struct Air {
     rescues_at: Instant,
     /// When to say what this node's clock reads.
     clock_at: Option<Instant>,
+    /// That is due to a start or a step, and to no neighbour's reading.
+    is_clock_new: bool,
 }
 
 impl Context<'_> {
@@ -146,6 +148,7 @@ impl Air {
             rested_at: now,
             rescues_at: now,
             clock_at: None,
+            is_clock_new: false,
         }
     }
 
@@ -165,13 +168,18 @@ impl Air {
     }
 
     pub fn tell_clock(&mut self, cx: &mut Context) {
+        self.is_clock_new = true;
+        self.owe_clock(cx);
+    }
+
+    fn owe_clock(&mut self, cx: &mut Context) {
         self.clock_at.get_or_insert(cx.now + (self.frame + 2 * self.scatter).mul_f64(cx.rng.random()));
     }
 
-    /// A clock that is behind this node's is answered, unless a neighbour has already said as much to all who would hear it.
-    pub fn hear_clock(&mut self, cx: &mut Context, from: NodeId, is_behind: bool) {
-        if is_behind {
-            self.tell_clock(cx);
+    /// An answer is left out if a neighbour has already said as much to all who would hear it.
+    pub fn hear_clock(&mut self, cx: &mut Context, from: NodeId, needs_answer: bool) {
+        if needs_answer {
+            self.owe_clock(cx);
         } else if cx.speaks_for_me(from) && cx.shelf.clocks.agrees_with(from) {
             self.clock_at = None;
         }
@@ -262,8 +270,8 @@ impl Air {
         if let Some(unix_s) =
             cx.shelf.clocks.own_s(cx.now).filter(|_| self.clock_at.is_some_and(|at| at <= cx.now))
         {
-            let bytes = fits(Message::Clock { unix_s })?;
-            self.clock_at = None;
+            let bytes = fits(Message::Clock { unix_s, is_answer: !self.is_clock_new })?;
+            (self.clock_at, self.is_clock_new) = (None, false);
             return Some((bytes, false));
         }
         self.symbol(cx.now, offer?, most_bytes)

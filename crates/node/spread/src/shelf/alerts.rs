@@ -11,6 +11,7 @@ use harbor_region::Plan;
 
 use super::{Change, Record, Rejection};
 use crate::bulletin::Bulletin;
+use crate::clocks::{Clocks, excess_s};
 
 /// A key may put this much on the air in a period, and as much again at once after a quiet one. That is 30 alerts of
 /// 360 characters, and about 1% of a channel of 3 kbit/s.
@@ -30,6 +31,38 @@ pub struct Held {
     pub expires_at: Instant,
     /// When its key's allowance lets it on the air.
     pub airs_at: Instant,
+    /// How far this node's wall clock was ahead of the alert's date and age, when that age was last whole.
+    lead_s: Option<u32>,
+}
+
+/// The least that an alert's age can be, and the most if there is any telling.
+#[derive(Clone, Copy, Debug)]
+pub struct Ages {
+    pub least: Duration,
+    pub most: Option<Duration>,
+}
+
+impl Held {
+    fn ages(&self, now: Instant, alert: &Signed, clocks: &Clocks) -> Ages {
+        let least = self.bulletin.age(now);
+        // A time that falls short of the counted age is surely wrong.
+        let by_clock = |lead_s: u32| {
+            let age_s = i64::from(clocks.own_s(now)?) - i64::from(lead_s) - i64::from(alert.issued_s);
+            let is_possible = excess_s(least.as_secs().cast_signed() - age_s).is_none();
+            is_possible.then(|| least.max(Duration::from_secs(age_s.max(0).cast_unsigned())))
+        };
+        let by_clocks = || self.lead_s.into_iter().chain(clocks.lead_s()).filter_map(by_clock).min();
+        Ages { least, most: self.bulletin.is_age_whole.then_some(least).or_else(by_clocks) }
+    }
+}
+
+fn keep(now: Instant, alert: &Signed, held: &Held) -> Change {
+    let (signed, age_s) = (alert.bytes().clone(), held.bulletin.age(now).as_secs() as u32);
+    let record = match held.lead_s {
+        Some(lead_s) => Record::AlertAndLead { signed, age_s, lead_s },
+        None => Record::Alert { signed, age_s },
+    };
+    Change::Keep(alert.id, record)
 }
 
 pub struct Alerts {
@@ -83,10 +116,28 @@ impl Alerts {
     }
 
     /// With their ages. Those that another key has replaced come last, so that they sound in no app.
-    pub fn live_signed(&self, now: Instant) -> impl Iterator<Item = (&Signed, Duration)> {
+    pub fn live_signed(&self, now: Instant, clocks: &Clocks) -> impl Iterator<Item = (&Signed, Ages)> {
         let mut live = Vec::from_iter(self.ledger.iter().filter(|(_, held)| now < held.expires_at));
         live.sort_by_cached_key(|(alert, _)| self.ledger.iter().any(|(other, _)| other.replaces(alert)));
-        live.into_iter().map(move |(alert, held)| (alert, held.bulletin.age(now)))
+        live.into_iter().map(move |(alert, held)| (alert, held.ages(now, alert, clocks)))
+    }
+
+    pub fn ages(&self, now: Instant, alert: &Signed, clocks: &Clocks) -> Option<Ages> {
+        self.get(alert.id).filter(|held| now < held.expires_at).map(|held| held.ages(now, alert, clocks))
+    }
+
+    /// A restart breaks every age, so what the whole ones show of this node's clock is written down.
+    pub fn measure_clock(&mut self, now: Instant, clocks: &Clocks, changes: &mut VecDeque<Change>) {
+        let Some(own_s) = clocks.own_s(now) else { return };
+        for (alert, held) in self.ledger.iter_mut() {
+            let age_s = held.bulletin.age(now).as_secs().cast_signed();
+            let lead_s = excess_s(i64::from(own_s) - i64::from(alert.issued_s) - age_s);
+            let step_s = lead_s.unwrap_or(0).abs_diff(held.lead_s.unwrap_or(0));
+            if held.bulletin.is_age_whole && now < held.expires_at && excess_s(step_s.into()).is_some() {
+                held.lead_s = lead_s;
+                changes.push_back(keep(now, alert, held));
+            }
+        }
     }
 
     pub fn insert(
@@ -94,6 +145,7 @@ impl Alerts {
         now: Instant,
         alert: Signed,
         bulletin: Bulletin,
+        lead_s: Option<u32>,
         changes: &mut VecDeque<Change>,
     ) -> Result<(), Rejection> {
         self.admits(&alert).then_some(()).ok_or(Rejection::Stale)?;
@@ -101,7 +153,7 @@ impl Alerts {
             self.saved_at = now;
         }
         let expires_at = bulletin.reaches(Duration::from_secs(alert.kept_s.into()));
-        let displaced = self.ledger.insert(alert, Held { bulletin, expires_at, airs_at: now });
+        let displaced = self.ledger.insert(alert, Held { bulletin, expires_at, airs_at: now, lead_s });
         changes.extend(displaced.map(|(alert, _)| Change::Forget(alert.id)));
         Ok(())
     }
@@ -127,10 +179,8 @@ impl Alerts {
     }
 
     pub fn save(&self, now: Instant, id: BulletinId, changes: &mut VecDeque<Change>) {
-        changes.extend(self.ledger.iter().filter(|(alert, _)| alert.id == id).map(|(alert, held)| {
-            let age_s = held.bulletin.age(now).as_secs() as u32;
-            Change::Keep(id, Record::Alert { signed: alert.bytes().clone(), age_s })
-        }));
+        let found = self.ledger.iter().find(|(alert, _)| alert.id == id);
+        changes.extend(found.map(|(alert, held)| keep(now, alert, held)));
     }
 
     pub fn deadline(&self) -> Option<Instant> {

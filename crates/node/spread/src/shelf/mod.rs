@@ -14,6 +14,7 @@ use harbor_region::Plan;
 use harbor_region::delta::{self, Base};
 use serde::{Deserialize, Serialize};
 
+pub use self::alerts::Ages;
 use self::alerts::Alerts;
 use self::plans::Plans;
 use crate::bulletin::{Bulletin, Content};
@@ -25,8 +26,19 @@ const MOST_DECLINED: usize = 256;
 /// What must outlast a restart. A plan's record is a step, or the whole of the newest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
-    Alert { signed: Bytes, age_s: u32 },
-    Plan { delta: Bytes },
+    Alert {
+        signed: Bytes,
+        age_s: u32,
+    },
+    Plan {
+        delta: Bytes,
+    },
+    /// This node's wall clock was so far ahead of the alert's date and age.
+    AlertAndLead {
+        signed: Bytes,
+        age_s: u32,
+        lead_s: u32,
+    },
 }
 
 #[derive(Debug)]
@@ -34,8 +46,8 @@ pub enum Change {
     /// In place of any record with that id.
     Keep(BulletinId, Record),
     Forget(BulletinId),
-    /// A live alert of this age is new here.
-    Alert(Signed, Duration),
+    /// A live alert is new here, or more is known of its age.
+    Alert(Signed, Ages),
     /// A neighbour's clock has come to be ahead of this node's, or has ceased to be.
     Clock,
     /// A plan outranks all that this node had.
@@ -125,13 +137,12 @@ impl Shelf {
         signed: Signed,
         bulletin: Bulletin,
     ) -> Result<Bulletin, Rejection> {
-        self.alerts.insert(now, signed.clone(), bulletin.clone(), &mut self.changes)?;
+        self.alerts.insert(now, signed.clone(), bulletin.clone(), None, &mut self.changes)?;
         self.alerts.charge(now, &signed, bulletin.age(now));
         self.alerts.save(now, signed.id, &mut self.changes);
-        if self.airable(now, signed.id).is_none() {
-            return Err(Rejection::Stale);
-        }
-        self.changes.push_back(Change::Alert(signed, bulletin.age(now)));
+        self.alerts.measure_clock(now, &self.clocks, &mut self.changes);
+        let ages = self.alerts.ages(now, &signed, &self.clocks).ok_or(Rejection::Stale)?;
+        self.changes.push_back(Change::Alert(signed, ages));
         Ok(bulletin)
     }
 
@@ -157,20 +168,22 @@ impl Shelf {
     }
 
     fn take_record(&mut self, now: Instant, record: &Record) -> bool {
-        match record {
-            Record::Alert { signed, age_s } => self.alerts.open(signed.clone()).is_ok_and(|signed| {
-                let bulletin = Bulletin::of_alert(now, &signed, Duration::from_secs((*age_s).into()));
-                self.alerts.insert(now, signed, bulletin, &mut self.changes).is_ok()
-            }),
-            Record::Plan { delta } => self.plans.keep(delta, &mut self.changes),
-        }
+        let (signed, age_s, lead_s) = match record {
+            Record::Alert { signed, age_s } => (signed, *age_s, None),
+            Record::AlertAndLead { signed, age_s, lead_s } => (signed, *age_s, Some(*lead_s)),
+            Record::Plan { delta } => return self.plans.keep(delta, &mut self.changes),
+        };
+        self.alerts.open(signed.clone()).is_ok_and(|signed| {
+            let bulletin = Bulletin::of_alert(now, &signed, Duration::from_secs(age_s.into()));
+            self.alerts.insert(now, signed, bulletin, lead_s, &mut self.changes).is_ok()
+        })
     }
 
     /// The newest plan, or before [`Self::begin`] those in the records, which nothing has checked yet.
     pub fn held_plans(&self) -> Vec<Bytes> {
         let recorded = self.undecided.iter().filter_map(|record| match record {
             Record::Plan { delta } => delta::apply(Base { serial: 0, signed: &[] }, delta),
-            Record::Alert { .. } => None,
+            Record::Alert { .. } | Record::AlertAndLead { .. } => None,
         });
         recorded.map(Bytes::from).chain(self.plans.signed()).collect()
     }
@@ -195,7 +208,9 @@ impl Shelf {
 
 impl Record {
     pub fn id(&self) -> BulletinId {
-        let (Self::Alert { signed: bytes, .. } | Self::Plan { delta: bytes }) = self;
+        let (Self::Alert { signed: bytes, .. }
+        | Self::AlertAndLead { signed: bytes, .. }
+        | Self::Plan { delta: bytes }) = self;
         BulletinId::of(bytes)
     }
 }

@@ -20,7 +20,7 @@ use crate::bulletin::Bulletin;
 use crate::clocks::Clocks;
 use crate::fountain::Assemblies;
 use crate::link::Link;
-use crate::shelf::{Change, Record, Rejection, Shelf};
+use crate::shelf::{Ages, Change, Record, Rejection, Shelf};
 
 /// A channel whose frames hold less news than this carries no bulletins.
 const LEAST_ROOM_BYTES: usize = Urgency::LEAST_FLASH_ROOM_BYTES;
@@ -166,8 +166,10 @@ impl Spread {
     pub fn take_in(&mut self, now: Instant, record: Record) {
         let bulletin = match record {
             Record::Plan { delta } => Ok(Bulletin::of_plan(&delta)),
-            Record::Alert { signed, age_s } => (self.shelf.alerts.open(signed))
-                .map(|signed| Bulletin::of_alert(now, &signed, Duration::from_secs(age_s.into()))),
+            Record::Alert { signed, age_s } | Record::AlertAndLead { signed, age_s, .. } => {
+                (self.shelf.alerts.open(signed))
+                    .map(|signed| Bulletin::of_alert(now, &signed, Duration::from_secs(age_s.into())))
+            }
         };
         if let Ok(bulletin) = bulletin {
             let taken = self.shelf.take(now, bulletin);
@@ -189,6 +191,7 @@ impl Spread {
         sender: &ResidentKey,
         alert: Bytes,
         age: Duration,
+        is_age_whole: bool,
     ) -> Result<Option<Duration>, Rejection> {
         let signed = self.shelf.alerts.open(alert)?;
         let (signer, is_revision) = (signed.thread.key, signed.issued_s > signed.thread.begun_s);
@@ -203,14 +206,14 @@ impl Spread {
         if !wait.is_zero() {
             return Ok(Some(wait));
         }
-        let bulletin = Bulletin::of_alert(now, &signed, age);
+        let bulletin = Bulletin::of_alert(now, &signed, age).with_whole_age(is_age_whole);
         let taken = self.shelf.take_alert(now, signed, bulletin);
         self.pass_on(now, taken, None).map(|()| None)
     }
 
     /// The live ones, with their ages.
-    pub fn alerts(&self, now: Instant) -> impl Iterator<Item = (&Signed, Duration)> {
-        self.shelf.alerts.live_signed(now)
+    pub fn alerts(&self, now: Instant) -> impl Iterator<Item = (&Signed, Ages)> {
+        self.shelf.alerts.live_signed(now, &self.shelf.clocks)
     }
 
     pub fn held_plans(&self) -> Vec<Bytes> {
@@ -254,7 +257,15 @@ impl Spread {
 
     fn change_clocks<T>(&mut self, now: Instant, change: impl FnOnce(&mut Clocks) -> T) -> T {
         let before = self.later_clock(now);
-        let outcome = change(&mut self.shelf.clocks);
+        let Shelf { alerts, clocks, changes, .. } = &mut self.shelf;
+        let unbounded = alerts.live_signed(now, clocks).filter(|(_, ages)| ages.most.is_none());
+        let unbounded = Vec::from_iter(unbounded.map(|(alert, _)| alert.clone()));
+        let outcome = change(clocks);
+        alerts.measure_clock(now, clocks, changes);
+        for alert in unbounded {
+            let ages = alerts.ages(now, &alert, clocks).filter(|ages| ages.most.is_some());
+            changes.extend(ages.map(|ages| Change::Alert(alert, ages)));
+        }
         self.shelf.changes.extend((self.later_clock(now) != before).then_some(Change::Clock));
         self.deadline = Some(now);
         outcome

@@ -64,7 +64,9 @@ impl Rider for Spread {
         self.deadline = Some(now);
         match (Message::decode(bytes), self.airs.get_mut(&way), self.links.get_mut(&way)) {
             (None, ..) => return false,
-            (Some(Message::Clock { unix_s }), ..) => self.hear_clock(now, way, from, unix_s),
+            (Some(Message::Clock { unix_s, is_answer }), ..) => {
+                self.hear_clock(now, way, from, unix_s, is_answer)
+            }
             (Some(Message::Symbol(symbol)), ..) => return self.hear_symbol(now, way, from, symbol),
             (Some(Message::Summary(summary)), Some((port, air)), _) => {
                 air.hear_summary(context!(self, now, *port), from, &summary);
@@ -140,14 +142,17 @@ impl Rider for Spread {
 }
 
 impl Spread {
-    fn hear_clock(&mut self, now: Instant, way: Way, from: NodeId, unix_s: u32) {
+    /// Only the later clock answers an answer, so two can't go on for ever.
+    fn hear_clock(&mut self, now: Instant, way: Way, from: NodeId, unix_s: u32, is_answer: bool) {
         let is_behind = self.change_clocks(now, |clocks| clocks.hear(now, from, unix_s));
+        let is_asked = !is_answer && self.shelf.clocks.is_ahead(from);
         if let Some((port, air)) = self.airs.get_mut(&way) {
-            air.hear_clock(context!(self, now, *port), from, is_behind);
+            air.hear_clock(context!(self, now, *port), from, is_behind || is_asked);
         }
     }
 
-    fn hear_symbol(&mut self, now: Instant, way: Way, from: NodeId, symbol: Symbol) -> bool {
+    fn hear_symbol(&mut self, now: Instant, way: Way, from: NodeId, mut symbol: Symbol) -> bool {
+        symbol.is_age_whole &= !self.links.get(&way).is_some_and(Link::is_foreign);
         let (id, length) = (symbol.id, symbol.length as usize);
         if let Some((port, air)) = self.airs.get_mut(&way) {
             air.hear_symbol(context!(self, now, *port), from, id);

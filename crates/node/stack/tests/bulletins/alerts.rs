@@ -28,7 +28,10 @@ pub fn alert(signer: usize, [issued_s, revises_s]: [u32; 2], text: Option<&str>)
 }
 
 pub fn issue(net: &mut Net, node: usize, alert: &Signed) {
-    net.ask(node, BulletinRequest::Issue { alert: alert.bytes().clone(), age: Duration::ZERO });
+    net.ask(
+        node,
+        BulletinRequest::Issue { alert: alert.bytes().clone(), age: Duration::ZERO, is_age_whole: true },
+    );
 }
 
 /// What an app that attaches there now is given.
@@ -290,4 +293,47 @@ fn an_app_is_told_of_a_neighbours_clock_for_as_long_as_that_is_ahead() {
     assert_eq!(net.sites[1].told, []);
     set_clock(&mut net, 0, 10 * day);
     assert_eq!(net.sites[0].told[1..], [Bulletin::LaterClock(None)]);
+}
+
+#[test]
+fn a_fast_node_bounds_an_age_by_its_count_then_by_what_that_showed_and_else_by_its_neighbours() {
+    let mut region = chain(3);
+    region.nodes[2].kind = harbor_region::NodeKind::Gateway;
+    let mut net = Net::new(&region);
+    let set_clock = |net: &mut Net, node, lead_h: u64| {
+        net.give(node, Input::WallClock(net.now + Duration::from_secs(lead_h * HOUR_S) - Instant::ZERO));
+    };
+    let oldest_h = |net: &Net, node: usize| {
+        let oldest =
+            |told: &Bulletin| if let Bulletin::Alert { oldest, .. } = told { Some(*oldest) } else { None };
+        net.sites[node]
+            .told
+            .iter()
+            .rev()
+            .find_map(oldest)
+            .expect("an alert")
+            .map(|age| age.as_secs() / HOUR_S)
+    };
+    let restart = |net: &mut Net, node, lead_h| {
+        net.kill(node);
+        net.run(HOUR_S);
+        net.start(node);
+        set_clock(net, node, lead_h);
+    };
+    set_clock(&mut net, 1, 96);
+    issue(&mut net, 0, &alert(0, [120, 0], Some("Leave the lower town")));
+    net.run(HOUR_S + 60);
+    (1..3).for_each(|node| net.attach(node));
+    assert_eq!([1, 2].map(|node| oldest_h(&net, node)), [Some(1); 2]);
+    restart(&mut net, 1, 96);
+    assert_eq!(oldest_h(&net, 1), Some(2));
+
+    // Nothing tells this from four days with the power off, until a neighbour's clock is right.
+    restart(&mut net, 2, 96);
+    net.run(60);
+    assert_eq!(oldest_h(&net, 2), None);
+    set_clock(&mut net, 1, 0);
+    restart(&mut net, 2, 96);
+    net.run(60);
+    assert_eq!(oldest_h(&net, 2), Some(4));
 }

@@ -45,7 +45,7 @@ fn attach(client: &mut Client, now: Instant, node: u16, unix: Instant) -> (Insta
     client.drive(now).expect("a sound store");
     let key = client.card().key;
     let offer = |packet| match packet {
-        ToNode::Bulletin(BulletinRequest::Issue { alert, age }) => {
+        ToNode::Bulletin(BulletinRequest::Issue { alert, age, .. }) => {
             Some((Signed::open(alert, [key]).ok()?, age))
         }
         _ => None,
@@ -129,8 +129,11 @@ fn a_readers_fast_clock_ends_no_alert_but_its_age_does() {
     for (age, later) in [(Duration::ZERO, Unsure), (HOUR * 3 / 4, Expired)] {
         let (mut ana, now) = device(2, Default::default(), START + HOUR * 9 / 10);
         let (now, _) = attach(&mut ana, now, 0, START);
-        ana.handle_packet(now, ToApp::Bulletin(Bulletin::Alert { signed: alert.bytes().clone(), age }))
-            .unwrap();
+        ana.handle_packet(
+            now,
+            ToApp::Bulletin(Bulletin::Alert { signed: alert.bytes().clone(), age, oldest: None }),
+        )
+        .unwrap();
         assert_eq!([now, now + HOUR / 2].map(|now| standings(&ana, now)), [[Current], [later]]);
     }
 }
@@ -154,7 +157,7 @@ fn is_news_again(ages: [Duration; 2]) -> bool {
     assert_ne!(first.id, again.id);
     let (mut ana, now) = (app(2, Default::default(), &[DESK]), START + HOUR / 4);
     for (alert, age) in [&first, &again].into_iter().zip(ages) {
-        let bulletin = Bulletin::Alert { signed: alert.bytes().clone(), age };
+        let bulletin = Bulletin::Alert { signed: alert.bytes().clone(), age, oldest: None };
         ana.handle_packet(now, ToApp::Bulletin(bulletin)).expect("it is attached");
         ana.mark_alert_read(first.id);
     }
@@ -167,8 +170,7 @@ fn an_alert_that_is_dated_again_sounds_once_although_its_first_copy_lay_on_a_dar
 }
 
 #[test]
-#[should_panic(expected = "it sounds twice")]
-fn known_issue_an_alert_that_is_dated_again_sounds_once_although_its_second_copy_lay_on_a_dark_node() {
+fn an_alert_that_is_dated_again_sounds_once_although_its_second_copy_lay_on_a_dark_node() {
     assert!(!is_news_again([HOUR / 4, Duration::ZERO]), "it sounds twice");
 }
 
@@ -323,4 +325,78 @@ fn a_neighbours_clock_keeps_in_force_an_alert_that_two_slow_ones_have_dated_but_
 #[test]
 fn an_alert_from_where_every_clock_is_slow_is_listed_as_its_replay_would_be() {
     assert_eq!(standings_if_both_are_slow(None), [[Expired], [Expired]]);
+}
+
+/// How often it sounds, from a node that has counted its whole age.
+fn hand_aged(client: &mut Client, now: Instant, alert: &Signed, age: Duration) -> usize {
+    let bulletin = Bulletin::Alert { signed: alert.bytes().clone(), age, oldest: Some(age) };
+    client.handle_packet(now, ToApp::Bulletin(bulletin)).expect("it is attached");
+    hand(client, now, &[])
+}
+
+#[test]
+fn a_whole_age_keeps_an_alert_in_force_for_its_lifetime_where_a_device_and_its_gateway_are_days_fast() {
+    let alert = app(DESK, Default::default(), &[DESK]).issue_alert(START, None, warning("Leave")).unwrap();
+    let (mut ana, now) = device(2, Default::default(), START + 4 * DAY);
+    let (now, _) = attach(&mut ana, now, 0, START + 4 * DAY);
+    assert_eq!(hand(&mut ana, now, &[&alert]), 0);
+    ana.mark_alert_read(alert.id);
+    assert_eq!([(); 2].map(|()| hand_aged(&mut ana, now, &alert, HOUR / 2)), [1, 0]);
+
+    let (ana, now) = device(2, ana.into_parts().1, START + 4 * DAY + HOUR / 4);
+    assert_eq!(news(&ana, now), [(Unsure, "Leave".into())]);
+    let (mut ana, now) = device(2, ana.into_parts().1, START + 4 * DAY + HOUR);
+    assert_eq!(standings(&ana, now), [Expired]);
+    let (now, _) = attach(&mut ana, now, 0, START + 4 * DAY + HOUR);
+    assert_eq!((hand_aged(&mut ana, now, &alert, Duration::ZERO), standings(&ana, now)), (0, vec![Expired]));
+}
+
+#[test]
+fn two_clocks_that_leap_while_the_app_is_closed_end_no_alert_whose_age_is_whole() {
+    let alert = app(DESK, Default::default(), &[DESK]).issue_alert(START, None, warning("Leave")).unwrap();
+    let (mut ana, now) = device(2, Default::default(), START);
+    let (now, _) = attach(&mut ana, now, 0, START);
+    assert_eq!(hand_aged(&mut ana, now, &alert, Duration::ZERO), 1);
+    let (mut ana, now) = device(2, ana.into_parts().1, START + 4 * DAY);
+    let now =
+        ana.handle_gateway_clock(now, GatewayClock { unix: START + 4 * DAY, uptime: Instant::ZERO, run: 1 });
+    let (now, _) = attach(&mut ana, now, 0, START + 4 * DAY);
+    assert_eq!(hand_aged(&mut ana, now, &alert, HOUR / 4), 0);
+    assert_eq!([now, now + HOUR * 3 / 4].map(|now| standings(&ana, now)), [[Unsure], [Expired]]);
+}
+
+#[test]
+fn an_alert_that_two_fast_clocks_ended_sounds_at_a_gateway_that_is_right() {
+    let alert = app(DESK, Default::default(), &[DESK]).issue_alert(START, None, warning("Leave")).unwrap();
+    let (mut ana, now) = device(2, Default::default(), START + 4 * DAY);
+    let sounds = [START + 4 * DAY, START, START].map(|gateways| {
+        let (now, _) = attach(&mut ana, now, 0, gateways);
+        hand(&mut ana, now, &[&alert])
+    });
+    assert_eq!(sounds, [0, 1, 0]);
+}
+
+#[test]
+fn a_reminder_sounds_although_the_first_alert_lay_on_a_dark_node_until_then() {
+    let (mut desk, mut ana) = (app(DESK, Default::default(), &[DESK]), app(2, Default::default(), &[DESK]));
+    let first = desk.issue_alert(START, None, warning("Leave")).unwrap();
+    let reminder = desk.issue_alert(START + HOUR / 2, Some(first.issued_s), warning("Leave")).unwrap();
+    assert_eq!(hand(&mut ana, START + HOUR / 2, &[&first, &reminder]), 2);
+}
+
+#[test]
+fn a_cancellation_that_is_dated_anew_twice_is_news_once() {
+    let (mut desk, now) = device(DESK, Default::default(), START);
+    let first = desk.issue_alert(now, None, warning("Leave")).unwrap();
+    let end = desk.issue_alert(now, Some(first.issued_s), None).unwrap();
+    let mut ana = reader_of(&first);
+    hand(&mut ana, START, &[&end]);
+    ana.mark_alert_read(end.id);
+    let (now, _) = attach(&mut desk, now, 0, START + HOUR);
+    let (_, offers) = attach(&mut desk, now, 0, START + DAY);
+    hand(&mut ana, START, &[&offers[0].0]);
+    assert_eq!(
+        Vec::from_iter(ana.alerts(START).map(|it| (it.signed.id, it.is_news))),
+        [(offers[0].0.id, false)]
+    );
 }

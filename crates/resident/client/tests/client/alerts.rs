@@ -38,7 +38,11 @@ pub fn hand(client: &mut Client, now: Instant, alerts: &[&Signed]) -> usize {
         client
             .handle_packet(
                 now,
-                ToApp::Bulletin(Bulletin::Alert { signed: alert.bytes().clone(), age: Duration::ZERO }),
+                ToApp::Bulletin(Bulletin::Alert {
+                    signed: alert.bytes().clone(),
+                    age: Duration::ZERO,
+                    oldest: None,
+                }),
             )
             .unwrap();
     }

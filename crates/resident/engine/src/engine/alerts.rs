@@ -115,8 +115,9 @@ impl Engine {
             let Warning { lifetime_s, is_test, area, wordings } = last_warning?;
             let expires_s = signed.alert().start_s().saturating_add(lifetime_s);
             let is_own = signed.thread.key == me.key;
-            // The command that has just issued it looks for it here.
-            let is_recent = wall_s < u64::from(expires_s) + LISTED_S || is_own && age.as_secs() < REPEAT_S;
+            // No clock hides one that is young by its age, and the command that has just issued it looks for it here.
+            let is_recent =
+                wall_s < u64::from(expires_s) + LISTED_S || age.as_secs() < REPEAT_S.max(lifetime_s.into());
             (is_recent || standing.is_in_force()).then_some(())?;
             let signer =
                 region.plan.region.alerters.iter().find(|alerter| alerter.key == signed.thread.key.0);

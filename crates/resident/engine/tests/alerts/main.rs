@@ -83,8 +83,12 @@ impl App {
 
     fn issued(&mut self) -> Vec<Traffic> {
         let alert = |order| match order {
-            Order::Send(ToNode::Bulletin(BulletinRequest::Issue { alert, age })) => {
-                Some(Traffic::Packet(ToApp::Bulletin(Bulletin::Alert { signed: alert, age })))
+            Order::Send(ToNode::Bulletin(BulletinRequest::Issue { alert, age, is_age_whole })) => {
+                Some(Traffic::Packet(ToApp::Bulletin(Bulletin::Alert {
+                    signed: alert,
+                    age,
+                    oldest: is_age_whole.then_some(age),
+                })))
             }
             _ => None,
         };

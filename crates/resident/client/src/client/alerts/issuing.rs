@@ -10,11 +10,15 @@ use harbor_bundle::app::{BulletinRequest, GatewayClock, ToNode};
 
 use super::{Note, Term, last_warning, seconds, sequels, unix};
 use crate::client::Client;
-use crate::clock::TOLERANCE;
+use crate::clock::{LEAST_LEAP, TOLERANCE};
 use crate::{Error, Storage};
 
 fn unix_s(time: Instant) -> u32 {
     (time - Instant::ZERO).as_secs() as u32
+}
+
+fn redating(signed: &Signed) -> Extras {
+    Extras { first_dated_s: Some(signed.alert().first_dated_s()), ..Extras::default() }
 }
 
 impl<S: Storage> Client<S> {
@@ -73,9 +77,17 @@ impl<S: Storage> Client<S> {
         let moved_s = signed.issued_s - unix_s(date);
         self.keep_alert(now, signed.clone(), Note { term, moved_s, ..Note::own(now) });
         self.put_alerts();
-        let alert = signed.bytes().clone();
-        self.tell_node(ToNode::Bulletin(BulletinRequest::Issue { alert, age: Duration::ZERO }));
+        self.tell_node(ToNode::Bulletin(self.offer_of(now, &signed, Duration::ZERO)));
         Ok(signed)
+    }
+
+    /// A whole age overrules the readers' clocks, so no clock here may say that it is later. A CAP file has a fixed end,
+    /// and for that a neighbour's word counts too.
+    fn offer_of(&self, now: Instant, signed: &Signed, age: Duration) -> BulletinRequest {
+        let neighbours = self.neighbours_time(now).filter(|_| signed.alert().extras.source.is_some());
+        let latest = Some(self.wall(now)).max(self.gateway_time(now)).max(neighbours);
+        let is_age_whole = latest <= Some(unix(signed.issued_s) + age + TOLERANCE + LEAST_LEAP);
+        BulletinRequest::Issue { alert: signed.bytes().clone(), age, is_age_whole }
     }
 
     fn own_alerts_in_force(&self, now: Instant) -> impl Iterator<Item = Thread> {
@@ -150,7 +162,7 @@ impl<S: Storage> Client<S> {
         let alert = Alert { signer: [0; 2], issued_s, revises_s, kept_s, warning, extras: Extras::default() };
         let sign = |extras| Signed::new(&self.identity.signing, Alert { extras, ..alert.clone() });
         let bare = Extras { origin: extras.origin, ..Extras::default() };
-        let least = Extras { lead_s: extras.lead_s, ..bare.clone() };
+        let least = Extras { lead_s: extras.lead_s, first_dated_s: extras.first_dated_s, ..bare.clone() };
         let signed = match sign(extras) {
             // Its words come first, and then its end.
             Err(AlertError::TooLarge) => sign(least).or_else(|_| sign(bare))?,
@@ -174,7 +186,7 @@ impl<S: Storage> Client<S> {
             } else if shift_s > 0 && issued <= self.wall(now) + TOLERANCE {
                 let Alert { warning, extras: Extras { mut sequels, .. }, .. } = signed.alert();
                 sequels.iter_mut().for_each(|it| it.expires_s = it.expires_s.saturating_add(shift_s));
-                let extras = Extras { doubt_s: self.doubt_s(now), sequels, ..Extras::default() };
+                let extras = Extras { doubt_s: self.doubt_s(now), sequels, ..redating(&signed) };
                 if let Ok(again) =
                     self.sign_alert(issued + lag, None, Some(signed.thread.begun_s), warning, extras)
                 {
@@ -191,7 +203,7 @@ impl<S: Storage> Client<S> {
         let Some((term, lifetime_s)) = term.advanced(clock_s) else { return };
         let warning = signed.alert().warning.map(|warning| Warning { lifetime_s, ..warning });
         let (date, begun_s) = (unix(term.date_s), Some(signed.thread.begun_s));
-        if let Ok(again) = self.sign_alert(date, Some(term.date_s), begun_s, warning, Extras::default()) {
+        if let Ok(again) = self.sign_alert(date, Some(term.date_s), begun_s, warning, redating(signed)) {
             self.keep_alert(now, again, Note { term: Some(term), ..Note::own(heard) });
         }
     }
@@ -205,7 +217,7 @@ impl<S: Storage> Client<S> {
             let by_date = self.true_time(now).map_or(Duration::ZERO, |time| time - unix(signed.issued_s));
             let age = (now - note.heard).max(by_date);
             let is_due = self.is_alerter() && (age < seconds(signed.kept_s) || note.is_unsaved);
-            is_due.then(|| BulletinRequest::Issue { alert: signed.bytes().clone(), age })
+            is_due.then(|| self.offer_of(now, signed, age))
         };
         let own = self.alerts.ledger.iter().filter(|(signed, _)| signed.thread.key == self.card().key);
         for request in Vec::from_iter(own.filter_map(offer)) {

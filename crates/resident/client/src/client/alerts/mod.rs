@@ -1,5 +1,6 @@
 //! Alerts: checking and keeping those that come, and what each means for this resident.
 
+mod ages;
 mod issuing;
 mod lines;
 mod saving;
@@ -10,12 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use harbor_alert::{Area, Ledger, Signed, Warning};
+use harbor_alert::{Alert, Area, Ledger, Signed, Warning};
 use harbor_bundle::app::{Bulletin, BulletinId, BulletinRequest, ToNode};
 use harbor_bundle::{Instant, ResidentKey};
 use harbor_region::Plan;
 use serde::{Deserialize, Serialize};
 
+use self::ages::Hearing;
 use self::saving::Unwritten;
 pub use self::term::Term;
 use super::Client;
@@ -51,14 +53,16 @@ struct Note {
     #[serde(skip)]
     term: Option<Term>,
     /// It is this app's own, and was dated this much later than its clock read, so as to follow an earlier version.
-    /// This and `term` end the record, if either says anything.
+    /// This, `term` and `hearing` end the record, unless an earlier release wrote it.
     #[serde(skip)]
     moved_s: u32,
+    #[serde(skip)]
+    hearing: Hearing,
 }
 
 impl Note {
     fn own(heard: Instant) -> Self {
-        Self { heard, is_read: true, is_unsaved: true, ended: None, term: None, moved_s: 0 }
+        Self { heard, is_read: true, is_unsaved: true, ..Self::default() }
     }
 }
 
@@ -82,7 +86,8 @@ pub struct KnownAlert {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AlertStanding {
     Current,
-    /// It has expired by this device's clock, which no gateway's bears out, or by a date that its signer doubted.
+    /// It has expired by this device's clock, which no gateway's bears out, or by a date that its signer
+    /// doubted, or by clocks that its age shows to be ahead of its signer's.
     Unsure,
     Expired,
     /// Also for a resident whom an update has left out of its area.
@@ -166,7 +171,7 @@ impl<S: Storage> Client<S> {
 
     pub(super) fn handle_bulletin(&mut self, now: Instant, bulletin: Bulletin) {
         match bulletin {
-            Bulletin::Alert { signed, age } => self.hear_alert(now, signed, age),
+            Bulletin::Alert { signed, age, oldest } => self.hear_alert(now, signed, age, oldest),
             Bulletin::Saved(id) => self.edit_alert(id, |note| note.is_unsaved = false),
             Bulletin::Declined { retry_after, .. } => {
                 self.alerts.retry_at = Some(now + retry_after.unwrap_or(DECLINED_PAUSE))
@@ -177,31 +182,58 @@ impl<S: Storage> Client<S> {
         }
     }
 
-    fn hear_alert(&mut self, now: Instant, bytes: Bytes, age: Duration) {
-        if self.alerts.ledger.iter().any(|(signed, _)| *signed.bytes() == bytes) {
+    fn hear_alert(&mut self, now: Instant, bytes: Bytes, age: Duration, oldest: Option<Duration>) {
+        let known = self.alerts.ledger.iter().find(|(signed, _)| *signed.bytes() == bytes);
+        if let Some((signed, note)) = known {
+            if let Some(better) = oldest.and_then(|oldest| self.no_older_than(now, signed, note, oldest)) {
+                self.edit_alert(signed.id, |note| *note = better);
+            }
             return;
         }
         let opened = Signed::open(bytes, self.alerts.keys()).ok();
         let Some(signed) = opened.filter(|signed| self.alerts.ledger.admits(signed)) else { return };
+        let note = self.note_at_age(now, age);
         let mut note =
-            Note { heard: Instant::ZERO + (now - Instant::ZERO).saturating_sub(age), ..Note::default() };
-        if let Some(first) = self.first_signing(now, &signed, note.heard) {
-            note.is_read = first.is_read;
-        } else if self.standing(now, &signed, &note).is_in_force() && !self.is_replaced(&signed) {
-            self.alerts.unwritten.events.push(Event::Alert(signed.clone()));
+            oldest.and_then(|oldest| self.no_older_than(now, &signed, &note, oldest)).unwrap_or(note);
+        if let Some(first) = self.first_signing(&signed).filter(|first| !first.hearing.is_untold) {
+            (note.is_read, note.hearing.is_untold) = (first.is_read, false);
         }
+        note.hearing.is_untold &= signed.alert().warning.is_some();
+        let id = signed.id;
         self.keep_alert(now, signed, note);
+        self.tell_of_alerts(now, |signed| signed.id == id);
         self.hand_warnings_on();
     }
 
-    /// The note of a warning in force, if this is only its signer's new date for it. That keeps the words and the age.
-    /// The first may seem younger, as an age misses any time on a node that was off.
-    fn first_signing(&self, now: Instant, signed: &Signed, heard: Instant) -> Option<&Note> {
+    /// The note of the version that holds, if this is only its signer's new date for it.
+    fn first_signing(&self, signed: &Signed) -> Option<&Note> {
         let (earlier, note) = self.alerts.ledger.get(signed.thread)?;
-        let is_redated = seconds(signed.issued_s.saturating_sub(earlier.issued_s)) >= TOLERANCE
-            && heard - note.heard < TOLERANCE / 2
-            && signed.alert().warning == earlier.alert().warning;
-        (is_redated && self.standing(now, earlier, note).is_in_force()).then_some(note)
+        let gist = |it: Alert| (it.first_dated_s(), it.warning.map(|it| Warning { lifetime_s: 0, ..it }));
+        let is_redated =
+            signed.alert().extras.first_dated_s.is_some() && gist(signed.alert()) == gist(earlier.alert());
+        (is_redated && !self.is_replaced(earlier)).then_some(note)
+    }
+
+    /// Tells of those among these alerts that are in force for the first time.
+    fn tell_of_alerts(&mut self, now: Instant, which: impl Fn(&Signed) -> bool) -> Vec<BulletinId> {
+        let due = self.alerts.ledger.iter().filter(|(signed, note)| {
+            note.hearing.is_untold
+                && which(signed)
+                && now < note.heard + seconds(signed.kept_s)
+                && self.standing(now, signed, note).is_in_force()
+                && !self.is_replaced(signed)
+        });
+        let (ids, events): (Vec<_>, Vec<_>) = due.map(|(it, _)| (it.id, Event::Alert(it.clone()))).unzip();
+        self.alerts.unwritten.events.extend(events);
+        ids.iter().for_each(|&id| self.edit_alert(id, |note| note.hearing.is_untold = false));
+        ids
+    }
+
+    /// One that seemed to have expired as it came is news once the clocks allow it, even if it has been read in the list.
+    fn tell_of_revived_alerts(&mut self, now: Instant) {
+        for id in self.tell_of_alerts(now, |_| true) {
+            self.edit_alert(id, |note| note.is_read = false);
+        }
     }
 
     fn keep_alert(&mut self, now: Instant, signed: Signed, mut note: Note) {
@@ -291,7 +323,9 @@ impl<S: Storage> Client<S> {
             _ if self.wall(now) < expires => AlertStanding::Current,
             // A gateway that is behind has probably lost power. One that is this far ahead bears nothing out.
             Some(time) if time - self.wall(now) > seconds(lifetime_s).max(TOLERANCE) => AlertStanding::Unsure,
-            Some(time) if time >= expires + seconds(alert.extras.doubt_s) => AlertStanding::Expired,
+            Some(time) if time >= expires + seconds(alert.extras.doubt_s.max(note.hearing.lead_s)) => {
+                AlertStanding::Expired
+            }
             _ => AlertStanding::Unsure,
         }
     }

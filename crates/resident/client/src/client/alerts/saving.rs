@@ -43,10 +43,11 @@ impl Alerts {
         let mut alerts = Self::default();
         for row in Table::Alert.rows(keys) {
             let (key, bytes, mut note): (ResidentKey, Bytes, Note) = records.get(Table::Alert, row)?;
-            if note.is_unsaved {
-                let longer = records.get::<(ResidentKey, Bytes, Note, Option<Term>, u32)>(Table::Alert, row);
-                (note.term, note.moved_s) =
-                    longer.map(|(.., term, moved_s)| (term, moved_s)).unwrap_or_default();
+            type Start = (ResidentKey, Bytes, Note, Option<Term>, u32);
+            if let Ok((.., term, moved_s)) = records.get::<Start>(Table::Alert, row) {
+                (note.term, note.moved_s) = (term, moved_s);
+                note.hearing =
+                    records.get::<(Start, _)>(Table::Alert, row).map(|it| it.1).unwrap_or_default();
             }
             // A damaged one is no reason to keep a resident from their messages, and their node has another copy.
             if let Some(signed) =
@@ -68,11 +69,9 @@ impl<S: Storage> Client<S> {
     pub(super) fn put_alerts(&mut self) {
         for id in std::mem::take(&mut self.alerts.unwritten.ids) {
             match self.alerts.ledger.iter().find(|(signed, _)| signed.id == id) {
-                Some((signed, note @ Note { term, moved_s, .. })) if term.is_some() || *moved_s > 0 => self
-                    .records
-                    .put(Table::Alert, row(id), &(signed.thread.key, signed.bytes(), note, term, moved_s)),
-                Some((signed, note)) => {
-                    self.records.put(Table::Alert, row(id), &(signed.thread.key, signed.bytes(), note))
+                Some((signed, note @ Note { term, moved_s, hearing, .. })) => {
+                    let record = (signed.thread.key, signed.bytes(), note, term, moved_s, hearing);
+                    self.records.put(Table::Alert, row(id), &record)
                 }
                 None => self.records.remove(Table::Alert, row(id)),
             }
@@ -81,6 +80,7 @@ impl<S: Storage> Client<S> {
 
     /// Call it once all else is committed, as this commit may fail.
     pub(in crate::client) fn commit_alerts(&mut self, now: Instant) {
+        self.tell_of_revived_alerts(now);
         let unwritten = &mut self.alerts.unwritten;
         if unwritten.retry_at.is_some_and(|at| now < at) {
             return;
