@@ -68,6 +68,9 @@ Earlier trials had promoted on suspicion: treating all that came from a dead nod
 
 **One helper for sync.** `common/sync` sends each row as it stands, so loss, repeats and overtaking need no log. Its random test found that a late message from a replica's earlier run could leave two tables apart, so a change of run now brings a new comparison.
 
+**Third copies.** A text that waited at its home was lost if its origin's disk went, and the home's an hour later. We weighed two cures. A wiped origin could tell every home, but one that is rolled back doesn't know, and a destroyed one says nothing.
+So a node now mirrors every message that has to wait there. These copies have a share of their own. With one share, days of mail for absent people would have left no room for a text that has no other copy. A holder reads the rank from the record's own flags, so no format changed.
+
 ## What failed
 
 - **Copying only a node's own mail.** That gave 0 on `grid`, but on `shore` it lost 2 texts in `lost-gateways` (seed 9204) and 45 in `lost-gateways-later` (9205). All were from destroyed gateways, and we took them to be waiting for a trunk at another.

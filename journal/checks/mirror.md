@@ -48,7 +48,7 @@ A cancelled text was not shown after a restart of its gateway. A mirror that had
 | A node whose key is in memory kept no second folder, though its data's disk had room | Fixed |
 | A second folder that was deleted was not missed until the next write | Fixed |
 | The Direwolf test hung if `TMPDIR` was longer than `/tmp` | Fixed |
-| Mail that has made a hop gets no new second copy when its origin's disk is lost | Open. Its keeper can't tell, so it would have to mirror all waiting mail, behind what has no other copy |
+| Mail that has made a hop gets no new second copy when its origin's disk is lost | Fixed later. Its keeper can't tell, so it mirrors all waiting mail, behind what has no other copy |
 | A live backup of a lone node's whole folder, copied back after a kill, cuts both logs short | Open |
 
 A mirror that is being revoked keeps its copies until its ward takes the plan up. A ward that was wiped in those seconds lost its mail, as both disks were then gone.
@@ -58,7 +58,7 @@ A file for a destroyed home waited up to 2.6 hours for its repair, though IP rea
 
 | proof or test | ruling |
 | --- | --- |
-| Every disk with a copy is lost | It holds for disks that are lost together. It left out an origin and a keeper that are lost hours apart, which a program could survive, so that is a known issue |
+| Every disk with a copy is lost | It holds for disks that are lost together. It left out an origin and a keeper that are lost hours apart, which a program could survive, and now does |
 | An app lies about mail for a resident of whom no disk has heard | Not refuted. A node could keep some delivered mail, but the liar can push it out. Nobody is told "Delivered" |
 | No carrier reaches a restored app's roster | Not refuted, by reading |
 | The lying twin's test restarts the origin, where it destroyed it | It is weaker, and stands only on that proof |

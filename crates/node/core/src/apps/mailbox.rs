@@ -33,6 +33,7 @@ impl Apps {
         let is_staying = claimants.iter().any(|claimant| claimant.at == cx.me);
         if keeper == cx.me && (is_for_keeper || is_staying && claimants.len() == 1) {
             cx.custody.set_place(key, Place::Mailbox);
+            cx.custody.note_wait(key, entry);
             return self.forward(cx, key, entry, &claimants);
         }
         // These steps can't repeat: a hint is used once, and nodes on an IP path agree.
@@ -54,6 +55,7 @@ impl Apps {
         }
         let until = term_end(cx.custody.clock.second(cx.now), entry, is_staying);
         cx.custody.set_place(key, Place::Visiting(until));
+        cx.custody.note_wait(key, entry);
         cx.custody.review_at(until);
         claimants.iter().filter_map(|claimant| claimant.app).for_each(|app| self.offer(app, key, entry.lane));
     }

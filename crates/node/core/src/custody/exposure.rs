@@ -1,12 +1,15 @@
 //! The bundles that are *exposed*: no other node's disk is known to have them, so they want a mirror.
 //!
 //! A resident's message is exposed until it is kept only for repair. So is whatever stands for it on this same disk: a
-//! train, or a copy that has come back. Other bundles in transit are not, unless they wait here for the radio, or their origins have been lost.
+//! train, or a copy that has come back. Another node's message is exposed once it has to wait here, as its origin may lose its
+//! disk meanwhile, and can't say so. That copy is probably a third, so it has a lower [`Rank`].
 
+use harbor_bundle::Lane;
 use harbor_store::{Disk, Key};
 use serde::{Deserialize, Serialize};
 
-use super::{Custody, Entry, Fingerprint, Role};
+use super::{Custody, Entry, Fingerprint, Record, Role};
+use crate::apps::is_spare;
 
 /// Names one record of a bundle, also after a restart. A key alone may pass to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -29,36 +32,84 @@ impl Tag {
     }
 }
 
+/// Which copy of a message its mirror's is. Each rank has its own room there, so third copies crowd out no second ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Rank {
+    Second,
+    Third,
+}
+
+impl Record {
+    pub fn rank(&self) -> Rank {
+        if self.sender.is_some() || self.stands_alone { Rank::Second } else { Rank::Third }
+    }
+}
+
 #[derive(Default)]
 pub struct Exposure {
-    /// A bit for each key.
-    words: Vec<u64>,
+    exposed: Bits,
+    thirds: Bits,
     /// Those that have become exposed, or have ceased to be, since the mirror last looked.
     changes: Vec<Tag>,
 }
 
 impl Exposure {
-    pub fn has(&self, Key(key): Key) -> bool {
-        self.words.get(key as usize / 64).is_some_and(|word| word >> (key % 64) & 1 == 1)
+    pub fn has(&self, key: Key) -> bool {
+        self.exposed.has(key)
     }
 
     pub fn set(&mut self, key: Key, is_exposed: bool) {
-        if self.has(key) != is_exposed {
+        self.exposed.set(key, is_exposed);
+    }
+}
+
+/// One for each key.
+#[derive(Default)]
+struct Bits(Vec<u64>);
+
+impl Bits {
+    fn has(&self, Key(key): Key) -> bool {
+        self.0.get(key as usize / 64).is_some_and(|word| word >> (key % 64) & 1 == 1)
+    }
+
+    fn set(&mut self, key: Key, is_set: bool) {
+        if self.has(key) != is_set {
             let word = key.0 as usize / 64;
-            self.words.resize(self.words.len().max(word + 1), 0);
-            self.words[word] ^= 1 << (key.0 % 64);
+            self.0.resize(self.0.len().max(word + 1), 0);
+            self.0[word] ^= 1 << (key.0 % 64);
         }
     }
 }
 
 impl<D: Disk> Custody<D> {
     pub fn set_exposed(&mut self, key: Key, is_exposed: bool) {
+        self.exposure.thirds.set(key, false);
         if self.exposure.has(key) != is_exposed
             && let Some(entry) = self.index.get(key)
         {
             self.exposure.set(key, is_exposed);
             self.exposure.changes.push(Tag::of(key, &entry));
         }
+    }
+
+    /// It never lowers a rank.
+    pub fn expose(&mut self, key: Key, rank: Rank) {
+        if rank == Rank::Second || !self.exposure.has(key) {
+            self.set_exposed(key, true);
+            self.exposure.thirds.set(key, rank == Rank::Third);
+        }
+    }
+
+    /// For a bundle that may stay here for long. A receipt or a note that is lost is made again.
+    pub fn note_wait(&mut self, key: Key, entry: &Entry) {
+        let is_receipt = matches!(entry.first_lane(), Lane::Receipt | Lane::UrgentReceipt);
+        if entry.role == Role::Transit && !is_receipt && !is_spare(entry) {
+            self.expose(key, Rank::Third);
+        }
+    }
+
+    pub fn rank(&self, key: Key) -> Rank {
+        if self.exposure.thirds.has(key) { Rank::Third } else { Rank::Second }
     }
 
     pub fn is_exposed(&self, key: Key) -> bool {

@@ -45,7 +45,12 @@ impl<D: Disk> Custody<D> {
     /// For a bundle whose bringer waits for the store's mark, and not for an acknowledgement. It can't be given up,
     /// so a file is taken only if the disk has room now.
     pub fn take_in_for_good(&mut self, now: Instant, bundle: Bundle) -> Option<Key> {
-        self.for_good(bundle.envelope.sealed.len() as u64, |custody| custody.take_in_alone(now, bundle, true))
+        self.take_over(now, bundle, super::Rank::Second)
+    }
+
+    /// The same for a mirror's copy.
+    pub fn take_over(&mut self, now: Instant, bundle: Bundle, rank: super::Rank) -> Option<Key> {
+        self.for_good(bundle.envelope.sealed.len() as u64, |it| it.take_in_exposed(now, bundle, rank, true))
     }
 
     /// The same for a record that this node once had, whose sender's share has been paid.

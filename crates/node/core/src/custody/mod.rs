@@ -35,7 +35,7 @@ use aside::Aside;
 pub use clock::{Clock, Second};
 pub use entry::{Course, Entry, Fingerprint, Marks, Place, Role, Serial, Stage};
 use exposure::Exposure;
-pub use exposure::Tag;
+pub use exposure::{Rank, Tag};
 pub use index::Index;
 use misfits::Misfits;
 use offers::Offers;

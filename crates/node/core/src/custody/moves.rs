@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbor_bundle::{Bundle, Instant, Kind, Route, Standing};
 use harbor_store::{Disk, Key};
 
-use super::{Ack, Claim, Course, Custody, Entry, Place, Record, Role, Stage, is_file};
+use super::{Ack, Claim, Course, Custody, Entry, Place, Rank, Record, Role, Stage, is_file};
 
 /// When the sweep first looks at a copy that is kept for repair.
 const FIRST_URGENT_REVIEW: Duration = Duration::from_secs(3);
@@ -20,7 +20,18 @@ impl<D: Disk> Custody<D> {
 
     /// The same for one that no other node keeps for repair, so that it wants a mirror.
     pub fn take_in_alone(&mut self, now: Instant, bundle: Bundle, can_leave: bool) -> Option<Key> {
-        self.take_in_as(now, bundle, true, || can_leave).inspect(|&key| self.set_exposed(key, true))
+        self.take_in_exposed(now, bundle, Rank::Second, can_leave)
+    }
+
+    pub(super) fn take_in_exposed(
+        &mut self,
+        now: Instant,
+        bundle: Bundle,
+        rank: Rank,
+        can_leave: bool,
+    ) -> Option<Key> {
+        self.take_in_as(now, bundle, rank == Rank::Second, || can_leave)
+            .inspect(|&key| self.expose(key, rank))
     }
 
     fn take_in_as(

@@ -13,10 +13,10 @@ use harbor_store::{Disk, Error, Key, Mark, RECORD_OVERHEAD_BYTES, Store};
 use harbor_sync::{Peer, Table};
 use serde::{Deserialize, Serialize};
 
-use super::rows::{Item, MOST_ITEMS, Name, ToHolder, ToWard};
+use super::rows::{self, Item, Name, ToHolder, ToWard};
 use super::ties::Run;
-use crate::custody::Record;
 use crate::custody::record::COPY_V1;
+use crate::custody::{Rank, Record};
 
 /// More than all wards have under way, unless the disk has hung. They send again what gets no answer.
 const MOST_ANSWERS: usize = 1024;
@@ -38,6 +38,11 @@ fn decode(record: &[u8]) -> Option<(Header, &[u8])> {
     postcard::take_from_bytes(record.strip_prefix(&[COPY_V1])?).ok()
 }
 
+/// The header in a message's first piece.
+fn start_of(name: Name, row: &[u8]) -> Option<Record> {
+    matches!(name, (Item::Message { .. }, 0)).then(|| Some(Record::decode_header(row)?.0))?
+}
+
 #[derive(Clone, Copy)]
 pub struct Copy {
     key: Key,
@@ -47,6 +52,17 @@ pub struct Copy {
     is_owed: bool,
     was_sent_back: bool,
     pub is_emergency: bool,
+    rank: Rank,
+}
+
+/// What a holder can spare.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// Each rank's share is a part of this.
+    pub quota_bytes: u64,
+    /// For all copies together.
+    pub limit_bytes: u64,
+    pub takes_files: bool,
 }
 
 #[derive(Default)]
@@ -56,6 +72,7 @@ pub struct Copies {
     runs: BTreeMap<NodeId, Run>,
     count: usize,
     bytes: BTreeMap<NodeId, u64>,
+    bytes_by_rank: [u64; 2],
     /// Records that a crash has left beside later ones of the same name.
     superseded: Vec<Key>,
     /// Acknowledgements that wait for the disk.
@@ -81,22 +98,43 @@ impl Copies {
     /// Takes up a record at the start. False if it is no copy.
     pub fn replay(&mut self, key: Key, record: &[u8]) -> bool {
         let Some((Header { ward, run, name, .. }, row)) = decode(record) else { return false };
-        let is_emergency = matches!(name, (Item::Message { .. }, 0))
-            && Record::decode_header(row).is_some_and(|(it, _)| it.bundle.envelope.kind == Kind::Emergency);
+        let is_emergency = start_of(name, row).is_some_and(|it| it.bundle.envelope.kind == Kind::Emergency);
+        let rank = self.rank_of(ward, name, row);
         let bytes = (record.len() + RECORD_OVERHEAD_BYTES) as u32;
         let earlier = self.forget(ward, name);
         self.superseded.extend(earlier);
         self.held
             .entry(ward)
             .or_default()
-            .insert(name, Copy { key, bytes, run, is_owed: false, was_sent_back: false, is_emergency });
+            .insert(name, Copy { key, bytes, run, is_owed: false, was_sent_back: false, is_emergency, rank });
         self.count += 1;
         *self.bytes.entry(ward).or_default() += u64::from(bytes);
+        self.bytes_by_rank[rank as usize] += u64::from(bytes);
         true
     }
 
+    /// Only a message's first piece says. One that comes before that is given the benefit of the doubt.
+    fn rank_of(&self, ward: NodeId, name: Name, row: &[u8]) -> Rank {
+        let of_first = || Some(self.held.get(&ward)?.get(&(name.0, 0))?.rank);
+        start_of(name, row).map(|record| record.rank()).or_else(of_first).unwrap_or(Rank::Second)
+    }
+
+    /// Third copies leave the second ones their whole share.
+    fn fits(&self, room: Room, item: Item, rank: Rank, bytes: u64) -> bool {
+        let kept_bytes = match rank {
+            Rank::Second => 0,
+            Rank::Third => rows::share_bytes(room.quota_bytes, false).min(room.limit_bytes),
+        };
+        let share_bytes =
+            rows::share_bytes(room.quota_bytes, item.is_file()).min(room.limit_bytes - kept_bytes);
+        self.count < rows::most_items(rank)
+            && (room.takes_files || !item.is_file())
+            && self.bytes() + bytes <= room.limit_bytes
+            && self.bytes_by_rank[rank as usize] + bytes <= share_bytes
+    }
+
     pub fn bytes(&self) -> u64 {
-        self.bytes.values().sum()
+        self.bytes_by_rank.iter().sum()
     }
 
     pub fn bytes_of(&self, ward: NodeId) -> u64 {
@@ -114,9 +152,9 @@ impl Copies {
     }
 
     /// Those that the ward is known to have too.
-    pub fn spare_items(&self, ward: NodeId) -> impl Iterator<Item = Item> {
+    pub fn spare_items(&self, ward: NodeId) -> impl Iterator<Item = (Item, Rank)> {
         let run = self.runs.get(&ward).copied();
-        self.items(ward).filter(move |(_, copy)| Some(copy.run) == run).map(|(item, _)| item)
+        self.items(ward).filter(move |(_, copy)| Some(copy.run) == run).map(|(item, copy)| (item, copy.rank))
     }
 
     /// False if the store has no room.
@@ -145,6 +183,7 @@ impl Copies {
         let copy = self.held.get_mut(&ward)?.remove(&name)?;
         self.count -= 1;
         *self.bytes.entry(ward).or_default() -= u64::from(copy.bytes);
+        self.bytes_by_rank[copy.rank as usize] -= u64::from(copy.bytes);
         Some(copy.key)
     }
 
@@ -164,14 +203,13 @@ impl Copies {
         Ok(start.encode().into())
     }
 
-    /// `room_bytes` is the most that all copies may take with one more text, and with one more piece of a file.
     pub fn hear<D: Disk>(
         &mut self,
         now: Instant,
         shelf: &mut Shelf<D>,
         (ward, peer): (NodeId, &mut Peer<Name>),
         ToHolder { run, message }: ToHolder,
-        room_bytes: [u64; 2],
+        room: Room,
     ) {
         let heard = peer.handle(now, message, &View { copies: self, shelf, ward });
         // A ward that has restarted has forgotten the pieces that it had acknowledged.
@@ -194,8 +232,7 @@ impl Copies {
                 // Its record keeps the earlier run, which after a restart here costs only its being sent again.
                 (Some(_), Some(copy)) => (copy.run, copy.is_owed, copy.was_sent_back) = (run, false, false),
                 (Some(row), None) => {
-                    let has_room = self.count < MOST_ITEMS
-                        && self.bytes() + row.len() as u64 <= room_bytes[usize::from(item.is_file())]
+                    let has_room = self.fits(room, item, self.rank_of(ward, name, &row), row.len() as u64)
                         && (!item.is_file() || shelf.has_spare_room());
                     if !(has_room && self.put(shelf, ward, run, name, &row)) {
                         refused.push(item);

@@ -8,7 +8,7 @@ use harbor_region::NodeId;
 use harbor_store::{Config, Disk, Error, Store};
 use harbor_sync::{Pace, Peer};
 
-use super::copies::{Copies, Shelf};
+use super::copies::{Copies, Room, Shelf};
 use super::rows::{self, Name};
 use crate::post;
 
@@ -20,18 +20,18 @@ pub struct SecondFolder<D> {
     store: Store<D>,
     copies: Copies,
     peer: Peer<Name>,
-    room_bytes: [u64; 2],
+    room: Room,
 }
 
 impl<D: Disk> SecondFolder<D> {
     /// `quota_bytes` is the node's, of which its files take at most a quarter as much again.
     pub fn open(disk: D, quota_bytes: u64, seed: u64) -> Result<Self, Error> {
         let (mut copies, mut peer) = (Copies::default(), Peer::new(seed, Pace::LINK));
-        let room_bytes = [false, true].map(|is_file| rows::share_bytes(quota_bytes, is_file));
-        let config = Config { quota_bytes: 2 * room_bytes[0], seed };
+        let config = Config { quota_bytes: 2 * rows::share_bytes(quota_bytes, false), seed };
+        let room = Room { quota_bytes, limit_bytes: config.quota_bytes / 4 * 3, takes_files: true };
         let store = Store::open(disk, config, |key, record| _ = copies.replay(key, record))?;
         peer.meet();
-        Ok(Self { store, copies, peer, room_bytes })
+        Ok(Self { store, copies, peer, room })
     }
 
     /// `now` counts from the opening.
@@ -40,9 +40,9 @@ impl<D: Disk> SecondFolder<D> {
         let mut shelf = Shelf { store: &mut self.store, uptime: uptime(now) };
         // The disk may be the store's own, which needs its last room more.
         let has_room = shelf.has_spare_room();
-        let room_bytes = if has_room { self.room_bytes } else { [0; 2] };
-        self.copies.hear(now, &mut shelf, (WARD, &mut self.peer), letter, room_bytes);
-        for item in Vec::from_iter(self.copies.spare_items(WARD).take_while(|_| !has_room)) {
+        let room = if has_room { self.room } else { Room { limit_bytes: 0, ..self.room } };
+        self.copies.hear(now, &mut shelf, (WARD, &mut self.peer), letter, room);
+        for (item, _) in Vec::from_iter(self.copies.spare_items(WARD).take_while(|_| !has_room)) {
             self.copies.remove(shelf.store, WARD, item);
             item.names().for_each(|name| self.peer.note_change(name));
         }

@@ -11,12 +11,12 @@ use harbor_region::NodeId;
 use harbor_store::{Disk, Error, Mark};
 use harbor_sync::{Pace, Peer};
 
-use super::copies::{Copies, Copy, Shelf};
+use super::copies::{Copies, Copy, Room, Shelf};
 use super::rows::{self, Item, Name, ToHolder};
 use super::ties::Run;
 use crate::apps::Deposits;
 use crate::context::Context;
-use crate::custody::Claim;
+use crate::custody::{Claim, Rank};
 use crate::post::{self, Topic};
 
 /// The silence after which emergencies go on, and then all else. By the last, no ward needs word of that any more.
@@ -78,8 +78,8 @@ impl Guardian {
         }
         for (node, letter) in letters {
             let Some(ward) = self.wards.get_mut(&node) else { continue };
-            let room_bytes = room_bytes(cx, &self.copies, self.takes_files_from <= now);
-            self.copies.hear(now, &mut shelf(cx), (node, &mut ward.peer), letter, room_bytes);
+            let room = room(cx, &self.copies, self.takes_files_from <= now);
+            self.copies.hear(now, &mut shelf(cx), (node, &mut ward.peer), letter, room);
         }
         self.give_way(cx);
         for (&node, ward) in &mut self.wards {
@@ -95,17 +95,17 @@ impl Guardian {
         cx.custody.set_copy_bytes(self.copies.bytes(), spare_bytes);
     }
 
-    /// Files go first. Only what a ward in reach still has may go, and the ward then finds it another holder.
+    /// Third copies go first, and in each rank files. Only what a ward in reach still has may go, and the ward then finds it another holder.
     fn give_way<D: Disk>(&mut self, cx: &mut Context<D>) {
         if self.copies.bytes() <= limit_bytes(cx, &self.copies) || cx.now < self.next_clearing {
             return;
         }
         let wards = self.wards.iter().filter(|(_, ward)| ward.is_sound());
-        let items = wards.flat_map(|(&node, _)| self.copies.spare_items(node).map(move |item| (item, node)));
+        let items = wards.flat_map(|(&node, _)| self.copies.spare_items(node).map(move |it| (it, node)));
         let mut items = Vec::from_iter(items);
-        items.sort_by_key(|(item, _)| item.pieces());
+        items.sort_by_key(|((item, rank), _)| (*rank == Rank::Third, item.pieces()));
         // A tenth more, so that a store which goes on filling doesn't do this for each bundle.
-        while let Some((item, node)) =
+        while let Some(((item, _), node)) =
             items.pop_if(|_| self.copies.bytes() > limit_bytes(cx, &self.copies) / 10 * 9)
         {
             cx.tally.drop("copy_gave_way");
@@ -240,8 +240,13 @@ fn send_on<D: Disk>(
             deposits.take_in(cx.custody.store_mut(), &pieces.concat());
         }
         (Item::Message { tag, .. }, Ok(pieces)) if let Some(record) = rows::assemble(tag, &pieces) => {
-            if cx.custody.take_in_for_good(cx.now, record.bundle).is_none() {
+            let (rank, had_arrived) = (record.rank(), record.bundle.route.target == ward);
+            let Some(key) = cx.custody.take_over(cx.now, record.bundle, rank) else {
                 return Outcome::NotYet;
+            };
+            if had_arrived && rank == Rank::Third {
+                // It has made its journey once, so the operator is not told that it is stuck.
+                cx.custody.index.update(key, |entry| entry.tries = entry.tries.max(1));
             }
             cx.tally.count("sent_for_ward");
             return Outcome::InCustody;
@@ -262,10 +267,8 @@ fn limit_bytes<D: Disk>(cx: &Context<D>, copies: &Copies) -> u64 {
     if cx.custody.needs_room_of_aside() { 0 } else { left_bytes }
 }
 
-fn room_bytes<D: Disk>(cx: &Context<D>, copies: &Copies, takes_files: bool) -> [u64; 2] {
+fn room<D: Disk>(cx: &Context<D>, copies: &Copies, takes_files: bool) -> Room {
     let takes_any = cx.custody.disk_allows(Claim::Bulk);
     let limit_bytes = if takes_any { limit_bytes(cx, copies) / 10 * 9 } else { 0 };
-    let [texts, files] =
-        [false, true].map(|is_file| rows::share_bytes(cx.custody.quota_bytes(), is_file).min(limit_bytes));
-    [texts, if takes_files { files } else { 0 }]
+    Room { quota_bytes: cx.custody.quota_bytes(), limit_bytes, takes_files }
 }

@@ -3,7 +3,7 @@
 //! A copy stays where it is for as long as that holder is sound. So one that is full or slow only stops getting new ones.
 //! A copy leaves one that is not sound only once another has it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,11 +13,11 @@ use harbor_store::Disk;
 use harbor_sync::{Peer, Table};
 
 use super::returns::Returns;
-use super::rows::{self, Item, MOST_ITEMS, Name, PIECE_BYTES};
+use super::rows::{self, Item, Name, PIECE_BYTES};
 use super::ties::Run;
 use crate::apps::{Apps, DepositId, Edition};
 use crate::context::Context;
-use crate::custody::{Custody, Tag, record};
+use crate::custody::{Custody, Rank, Record, Tag, record};
 
 /// A holder that was full or slow is passed over for this long.
 pub const SHUNNING: Duration = Duration::from_secs(60);
@@ -53,6 +53,10 @@ impl Original {
         }
     }
 
+    pub fn rank<D: Disk>(self, custody: &Custody<D>) -> Rank {
+        if let Self::Message(tag) = self { custody.rank(tag.key()) } else { Rank::Second }
+    }
+
     /// `None` if it needs a copy no more.
     pub fn bytes<D: Disk>(self, custody: &Custody<D>, apps: &Apps) -> Option<u32> {
         match self {
@@ -69,15 +73,18 @@ pub struct Holder {
     pub peer: Peer<Name>,
     /// What it has, or is about to get, with its size.
     pub given: BTreeMap<Original, u32>,
-    bytes: u64,
+    /// Those of them that were given as third copies.
+    thirds: BTreeSet<Original>,
+    /// By rank.
+    bytes: [u64; 2],
     pub is_reached: bool,
     /// It has been given some, or has yet to hear that the last is finished.
     pub may_hold_messages: bool,
     /// The pieces of files that wait, and those that the peer has been given.
     waiting: VecDeque<Name>,
     under_way: Vec<Name>,
-    /// For texts, and for files.
-    full_until: [Instant; 2],
+    /// By rank, for texts and for files.
+    full_until: [[Instant; 2]; 2],
     pub slow_until: Instant,
     /// Each has its own, as two may hand back one file at once.
     pub returns: Returns,
@@ -89,6 +96,7 @@ impl Holder {
         Self {
             peer,
             given,
+            thirds: BTreeSet::new(),
             bytes,
             is_reached: true,
             may_hold_messages: false,
@@ -100,18 +108,26 @@ impl Holder {
         }
     }
 
-    pub fn has_room<D>(&self, cx: &mut Context<D>, node: NodeId, original: Original, bytes: u32) -> bool {
+    pub fn has_room<D: Disk>(
+        &self,
+        cx: &mut Context<D>,
+        node: NodeId,
+        original: Original,
+        bytes: u32,
+    ) -> bool {
         let (quota_bytes, is_file) =
             (cx.routes.graph().plan().region.node(node).storage_bytes, original.item(bytes).is_file());
-        self.full_until[usize::from(is_file)] <= cx.now
-            && self.given.len() < MOST_ITEMS
-            && self.bytes + u64::from(bytes) <= rows::share_bytes(quota_bytes, is_file)
+        let rank = original.rank(cx.custody);
+        self.full_until[rank as usize][usize::from(is_file)] <= cx.now
+            && self.given.len() < rows::most_items(rank)
+            && self.bytes[rank as usize] + u64::from(bytes) <= rows::share_bytes(quota_bytes, is_file)
             && (!is_file || rows::crossing(cx, node, bytes as usize) <= LONGEST_CROSSING)
     }
 
-    pub fn give(&mut self, original: Original, bytes: u32) {
+    pub fn give(&mut self, original: Original, rank: Rank, bytes: u32) {
         if self.given.insert(original, bytes).is_none() {
-            self.bytes += u64::from(bytes);
+            self.thirds.extend((rank == Rank::Third).then_some(original));
+            self.bytes[rank as usize] += u64::from(bytes);
         }
         original.item(bytes).names().for_each(|name| self.send(name));
     }
@@ -130,22 +146,29 @@ impl Holder {
     pub fn take_back(&mut self, original: Original) {
         let Some(bytes) = self.given.remove(&original) else { return };
         let item = original.item(bytes);
-        self.bytes -= u64::from(bytes);
+        self.bytes[self.rank(original) as usize] -= u64::from(bytes);
+        self.thirds.remove(&original);
         item.names().for_each(|name| self.peer.note_change(name));
         if item.is_file() {
             self.waiting.retain(|name| name.0 != item);
         }
     }
 
-    /// Takes back what it has refused, and whatever of that size it would refuse next.
+    fn rank(&self, original: Original) -> Rank {
+        if self.thirds.contains(&original) { Rank::Third } else { Rank::Second }
+    }
+
+    /// Takes back what it has refused, and whatever of that size and rank it would refuse next.
     pub fn note_refusal(&mut self, now: Instant, item: Item) {
-        let Some(original) = Original::of(item) else { return };
+        let Some(original) = Original::of(item).filter(|it| self.given.contains_key(it)) else { return };
+        let rank = self.rank(original);
         self.take_back(original);
-        let full_until = &mut self.full_until[usize::from(item.is_file())..];
+        let full_until = &mut self.full_until[rank as usize][usize::from(item.is_file())..];
         if full_until[0] <= now {
             full_until.fill(now + SHUNNING);
             let is_next = |(&it, &bytes): (&Original, &u32)| {
-                (it.item(bytes).is_file() >= item.is_file() && self.owes(it)).then_some(it)
+                (it.item(bytes).is_file() >= item.is_file() && self.rank(it) == rank && self.owes(it))
+                    .then_some(it)
             };
             Vec::from_iter(self.given.iter().filter_map(is_next))
                 .into_iter()
@@ -207,7 +230,9 @@ impl<D: Disk> Table<Name> for View<'_, D> {
             }
             (Original::Message(tag), _) => {
                 self.custody.exposed(tag)?;
-                self.custody.record_now(self.now, tag.key())?.encode().into()
+                let record = self.custody.record_now(self.now, tag.key())?;
+                let stands_alone = record.sender.is_none() && self.custody.rank(tag.key()) == Rank::Second;
+                Record { stands_alone, ..record }.encode().into()
             }
         };
         if item.is_file() {

@@ -17,13 +17,14 @@ use super::returns;
 use super::rows::{Item, MOST_ITEMS, Name, ToHolder, ToWard, new_peer};
 use crate::apps::{AppId, Apps};
 use crate::context::Context;
-use crate::custody::{Entry, Fingerprint, Place, Tag, is_file};
+use crate::custody::{Entry, Fingerprint, Place, Rank, Tag, is_file};
 use crate::post::{self, Topic};
 use crate::transit::journey;
 
 /// The longest that "saved" waits for a second disk.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// A text and a file that are leaving by IP, or being delivered, get no copy if that is over by then.
+/// A text and a file that are leaving by IP, or being delivered, get no copy if that is over by then. No "saved" waits for a
+/// third copy, so that has as long as a file.
 const RESPITES: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(2)];
 
 #[derive(Default)]
@@ -164,7 +165,12 @@ impl Mirroring {
             cx.custody.all_exposed().map(Original::Message).chain(apps.deposits.ids().map(Original::Roster));
         let all = all.chain(apps.desks.editions().map(Original::Call));
         let wanting = all.filter(|it| safest.iter().all(|node| !self.holders[node].given.contains_key(it)));
-        for original in Vec::from_iter(wanting.take(MOST_ITEMS + 1)) {
+        let mut by_rank = [Vec::new(), Vec::new()];
+        for original in wanting {
+            let alike = &mut by_rank[original.rank(cx.custody) as usize];
+            alike.extend((alike.len() <= MOST_ITEMS).then_some(original));
+        }
+        for original in by_rank.into_iter().flatten() {
             self.place(cx, apps, original);
         }
     }
@@ -191,7 +197,8 @@ impl Mirroring {
 
     fn put_off<D: Disk>(&mut self, cx: &mut Context<D>, tag: Tag, entry: &Entry) {
         let is_file = is_file(cx.custody.sealed_bytes(tag.key(), entry).into());
-        self.leaving.insert((cx.now + RESPITES[usize::from(is_file)], tag));
+        let is_third = cx.custody.rank(tag.key()) == Rank::Third;
+        self.leaving.insert((cx.now + RESPITES[usize::from(is_file || is_third)], tag));
         self.respited.insert(tag);
     }
 
@@ -219,7 +226,7 @@ impl Mirroring {
             {
                 self.put_off(cx, tag, &entry)
             }
-            (Some((node, _)), _) => self.holder(cx, node).give(original, bytes),
+            (Some((node, _)), _) => self.holder(cx, node).give(original, original.rank(cx.custody), bytes),
         }
         // A better holder may have room by then.
         if self.sound.first().is_some_and(|best| !self.holders[best].given.contains_key(&original)) {

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use harbor_bundle::{Lane, Standing};
+use harbor_bundle::Standing;
 use harbor_routing::Step;
 use harbor_store::{Disk, Key};
 
 use crate::context::Context;
-use crate::custody::{Entry, Role};
+use crate::custody::Entry;
 
 /// After a start or a cut, links have this long to come up.
 pub const LINKS_WAIT: Duration = Duration::from_secs(3);
@@ -26,17 +26,17 @@ pub fn before_queue<D: Disk>(
     entry: &Entry,
     step: Step,
 ) -> Result<(), Duration> {
-    if step.metered_hops == 0 || !may_link(cx) {
+    if step.metered_hops == 0 && !step.has_window || !may_link(cx) {
         return Ok(());
     }
-    // Another's message may wait hours for this radio, and a storm that takes this node may take its origin too.
-    let is_first_copy =
-        entry.standing() != Standing::Repair && !matches!(entry.lane, Lane::Receipt | Lane::UrgentReceipt);
-    if entry.role == Role::Transit && is_first_copy && cx.routes.graph().is_metered(step.hop.from) {
-        cx.custody.set_exposed(key, true);
+    if entry.standing() != Standing::Repair
+        && (step.has_window || cx.routes.graph().is_metered(step.hop.from))
+    {
+        cx.custody.note_wait(key, entry);
     }
     // A mirror may have sent the backlog while this node was off, and a radio takes minutes of it at once.
     let uptime = cx.now - cx.custody.clock.boot;
-    let waits = uptime < LINKS_WAIT && !entry.lane.is_urgent() && cx.custody.is_exposed(key);
+    let waits =
+        uptime < LINKS_WAIT && step.metered_hops > 0 && !entry.lane.is_urgent() && cx.custody.is_exposed(key);
     if waits { Err(LINKS_WAIT - uptime) } else { Ok(()) }
 }

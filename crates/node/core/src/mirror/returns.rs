@@ -60,7 +60,8 @@ impl Returns {
 }
 
 /// False if there is no room.
-fn restore<D: Disk>(cx: &mut Context<D>, Record { bundle, sender, has_returned, .. }: Record) -> bool {
+fn restore<D: Disk>(cx: &mut Context<D>, record: Record) -> bool {
+    let (rank, Record { bundle, sender, has_returned, stands_alone, .. }) = (record.rank(), record);
     let id = bundle.envelope.id();
     let key = match cx.custody.find(id, |held| held.is_own() == sender.is_some()) {
         Some((key, kept)) if cx.custody.store_mut().is_flagged(key) => {
@@ -71,23 +72,19 @@ fn restore<D: Disk>(cx: &mut Context<D>, Record { bundle, sender, has_returned, 
             if has_left {
                 return true;
             }
-            cx.custody.take_in_for_good(cx.now, bundle)
+            cx.custody.take_over(cx.now, bundle, rank)
         }
         Some((_, held)) if sender.is_none() && Course::of(&held.bundle.route).stage == Stage::Copy => {
-            cx.custody.take_in_for_good(cx.now, bundle)
+            cx.custody.take_over(cx.now, bundle, rank)
         }
         Some((key, _)) => Some(key),
         None => {
-            let record = Record {
-                sender,
-                has_returned,
-                stands_alone: sender.is_none(),
-                ..cx.custody.record_of(cx.now, id, bundle)
-            };
+            let record =
+                Record { sender, has_returned, stands_alone, ..cx.custody.record_of(cx.now, id, bundle) };
             cx.custody.take_back(&record).inspect(|_| cx.tally.count("back_from_mirror"))
         }
     };
-    key.inspect(|&key| cx.custody.set_exposed(key, true)).is_some()
+    key.inspect(|&key| cx.custody.expose(key, rank)).is_some()
 }
 
 /// Another node has custody of it now, unless that very copy has come here since. A file's record doesn't say.

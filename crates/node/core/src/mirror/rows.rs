@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::ties::Run;
 use crate::apps::{DepositId, Edition};
 use crate::context::Context;
-use crate::custody::{Course, Fingerprint, Record, Stage, Tag};
+use crate::custody::{Course, Fingerprint, Rank, Record, Stage, Tag};
 
 /// Any text is one piece, and a piece of a file holds up the text behind it for 13 ms on usual Wi-Fi.
 pub const PIECE_BYTES: usize = 16 << 10;
@@ -73,9 +73,14 @@ pub struct ToWard {
     pub refused: Vec<Item>,
 }
 
-/// The most that copies may take of a store with this quota, with one more text or file.
+/// The most that copies of one rank may take of a store with this quota, with one more text or file.
 pub fn share_bytes(quota_bytes: u64, is_file: bool) -> u64 {
     quota_bytes / if is_file { 16 } else { 8 }
+}
+
+/// Past this many items, a holder takes no more of a rank.
+pub fn most_items(rank: Rank) -> usize {
+    if rank == Rank::Third { MOST_ITEMS / 4 * 3 } else { MOST_ITEMS }
 }
 
 /// The message that these pieces make. `None` if they are damaged, or it has expired.

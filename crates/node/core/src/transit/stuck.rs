@@ -96,7 +96,7 @@ fn awaited_node<D: Disk>(cx: &mut Context<D>, key: Key, entry: &Entry) -> Option
         Place::Parked(_) | Place::Leaving(_) => Some(entry.course.target),
         // A node that is cut off becomes the heir of every home beyond the cut, and keeps their mail as its own.
         Place::Mailbox | Place::Visiting(_) if entry.to.home != cx.me => {
-            let is_repair = entry.standing() == Standing::Repair && (entry.tries > 0 || !entry.is_own());
+            let is_repair = entry.tries > 0 || entry.standing() == Standing::Repair && !entry.is_own();
             (entry.course.stage == Stage::Open && !is_repair).then_some(entry.to.home)
         }
         // A copy has gone on to another desk.

@@ -131,11 +131,13 @@ fn the_senders_node_repairs_a_wiped_mailbox_and_a_lost_receipt() {
     rig.detach(ann);
     rig.wipe(1);
     rig.attach(bob, 1);
-    rig.run_s(20);
-    assert_eq!(rig.apps[bob].copies_of(&text), 1);
+    rig.run_s(5);
+    assert_eq!(rig.apps[bob].copies_of(&text), 1, "its mirror hands it back");
+    rig.run_s(15);
+    assert_eq!((rig.apps[bob].copies_of(&text), rig.tally(0, "repairs_by_ip")), (2, 1));
     rig.run_s(600);
     assert!(
-        (3..8).contains(&rig.apps[bob].copies_of(&text)),
+        (4..9).contains(&rig.apps[bob].copies_of(&text)),
         "with no receipt it comes again, ever less often"
     );
 }

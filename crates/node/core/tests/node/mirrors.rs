@@ -6,10 +6,14 @@ use harbor_store::MemoryDisk;
 
 use crate::rig::*;
 
-/// Ann leaves an emergency, a text and a photo at node 0 for Bob, who lives at `home` and was last at node 0 too.
 fn waiting_mail(rig: &mut Rig, home: usize) -> (usize, [Envelope; 3]) {
+    mail_waiting_at(rig, 0, home)
+}
+
+/// Ann leaves an emergency, a text and a photo at node 0 for Bob, who lives at `home` and was last at `node`.
+fn mail_waiting_at(rig: &mut Rig, node: usize, home: usize) -> (usize, [Envelope; 3]) {
     let (ann, bob) = (rig.resident(0), rig.resident(home));
-    rig.attach(bob, 0);
+    rig.attach(bob, node);
     rig.detach(bob);
     let mail = [(Kind::Emergency, 100), (Kind::Normal, 8000), (Kind::Bulk, 900_000)].map(|(kind, bytes)| {
         let envelope = rig.seal(ann, bob, kind, bytes);
@@ -171,20 +175,67 @@ fn two_holders_hand_back_one_file_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "its owner never got it")]
-fn known_issue_a_text_outlives_its_origins_disk_and_an_hour_later_its_keepers() {
-    let mut rig = triangle([64; 3]);
-    let (ann, bob) = (rig.resident(0), rig.resident(1));
-    rig.detach(bob);
-    let text = rig.post(ann, bob, Kind::Normal);
-    for node in [0, 1] {
+fn mail_outlives_its_origins_disk_and_an_hour_later_that_of_the_node_where_it_waits() {
+    for (home, is_destroyed) in [(1, false), (1, true), (2, false), (2, true)] {
+        let mut rig = triangle([64; 3]);
+        let mail = mail_waiting_at(&mut rig, 1, home);
         rig.run_s(3600);
-        rig.wipe(node);
+        rig.wipe(0);
+        rig.restart(1);
+        rig.run_s(3600);
+        if is_destroyed {
+            drop(rig.kill(1))
+        } else {
+            rig.wipe(1)
+        }
+        rig.run_s(80);
+        collects(&mut rig, &mail, 2);
     }
+}
+
+#[test]
+fn mail_that_a_full_home_refuses_outlives_its_origins_disk_and_then_its_relays() {
+    let mut rig = Rig::line(&[64, 64, 1]);
+    let (ann, bob) = (rig.resident(0), rig.resident(2));
+    rig.detach(bob);
+    let mail = Vec::from_iter((0..100).map(|_| rig.seal(ann, bob, Kind::Normal, 8000)));
+    mail.iter().for_each(|text| rig.submit(ann, text, None, false));
+    rig.run_s(60);
+    assert!(mail.iter().all(|text| rig.apps[ann].has_saved(text)) && rig.held(1) > 0);
+    rig.detach(ann);
+    for node in [0, 1] {
+        rig.wipe(node);
+        rig.run_s(600);
+    }
+    rig.attach(bob, 2);
+    rig.run_s(600);
+    assert!(mail.iter().all(|text| rig.apps[bob].copies_of(text) > 0));
+}
+
+#[test]
+fn third_copies_leave_room_for_mail_that_has_no_second() {
+    let mut rig = Rig::line(&[64, 1]);
+    for _ in 0..4 {
+        let (from, to) = (rig.resident(1), rig.resident(0));
+        rig.detach(to);
+        for _ in 0..60 {
+            let text = rig.seal(from, to, Kind::Normal, 1000);
+            rig.submit(from, &text, None, false);
+        }
+    }
+    rig.run_s(30);
+    assert!(rig.status(1).mirrored_bytes > 100_000);
+    let (ann, bob) = (rig.resident(0), rig.resident(0));
+    rig.detach(bob);
+    let text = rig.seal(ann, bob, Kind::Normal, 8000);
+    rig.submit(ann, &text, None, false);
+    rig.run_s(1);
+    rig.detach(ann);
+    rig.wipe(0);
     rig.run_s(20);
-    rig.attach(bob, 1);
-    rig.run_s(3600);
-    assert!(rig.apps[bob].copies_of(&text) > 0, "its owner never got it");
+    rig.attach(bob, 0);
+    rig.run_s(5);
+    assert!(rig.apps[bob].copies_of(&text) > 0);
 }
 
 #[test]
