@@ -106,6 +106,8 @@ pub struct Attach {
     pub note: Option<Whereabouts>,
     /// The node where the app was attached before it came to this one.
     pub previous: Option<NodeId>,
+    /// This is its first attachment since. A node that has lost its disk couldn't tell.
+    pub has_moved: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

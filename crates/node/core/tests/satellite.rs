@@ -191,7 +191,7 @@ impl Sky {
                 ToApp::Challenge(challenge) => {
                     let (key, home) = (ResidentKey::of(&signing(index)), NodeId(index as u16));
                     let proof = challenge.prove(&signing(index), home);
-                    let attach = Attach { key, home, proof, note: None, previous: None };
+                    let attach = Attach { key, home, proof, note: None, previous: None, has_moved: false };
                     self.say(index, ToNode::Attach(Box::new(attach)));
                 }
                 ToApp::Deliver(delivery) => self.say(index, ToNode::Taken(delivery.number)),

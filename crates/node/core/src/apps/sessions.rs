@@ -106,7 +106,7 @@ impl Apps {
         if known.map(|note| (note.at, note.stamp_ms)) != own {
             self.tell_of_note(cx.directory, app, resident);
         }
-        let has_just_moved = whereabouts.welcome(cx, app, attach);
+        let has_just_moved = whereabouts.welcome(cx, app, attach) && attach.has_moved;
         let session = Session {
             resident,
             mailbox: attach.key.mailbox(attach.home),

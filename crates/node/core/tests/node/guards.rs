@@ -17,7 +17,8 @@ fn attach_with(rig: &mut Rig, app: usize, node: usize, alter: impl FnOnce(&mut A
     let it = &rig.apps[app];
     let Some(ToApp::Challenge(challenge)) = it.heard.last() else { panic!("no challenge") };
     let proof = challenge.prove(&it.signing, it.home);
-    let mut attach = Attach { key: it.key(), home: it.home, proof, note: None, previous: None };
+    let mut attach =
+        Attach { key: it.key(), home: it.home, proof, note: None, previous: None, has_moved: false };
     alter(&mut attach);
     rig.say(app, ToNode::Attach(Box::new(attach)));
     rig.run_ms(100);
@@ -80,7 +81,7 @@ fn a_proof_that_comes_late_on_an_abandoned_link_displaces_nobody() {
     let it = &rig.apps[stalled];
     let Some(ToApp::Challenge(challenge)) = it.heard.last() else { panic!("no challenge") };
     let proof = challenge.prove(&it.signing, it.home);
-    let late = Attach { key: it.key(), home: it.home, proof, note: None, previous: None };
+    let late = Attach { key: it.key(), home: it.home, proof, note: None, previous: None, has_moved: false };
     rig.attach(again, 0);
     rig.say(stalled, ToNode::Attach(Box::new(late)));
     rig.post(ann, again, Kind::Emergency);

@@ -279,3 +279,19 @@ fn a_mirror_whose_disk_only_hung_takes_files_again_at_once() {
     rig.run_s(20);
     collects(&mut rig, &mail, 0);
 }
+
+#[test]
+fn a_wiped_gateway_does_not_count_on_the_node_that_a_visitor_left_long_ago() {
+    let mut rig = Rig::line(&[64; 2]);
+    let (ann, bob) = (rig.resident(1), rig.resident(0));
+    rig.detach(bob);
+    rig.attach(ann, 0);
+    rig.cut(0);
+    let text = rig.post(ann, bob, Kind::Normal);
+    rig.run_s(1);
+    rig.wipe(0);
+    rig.attach(ann, 0);
+    rig.submit(ann, &text, None, true);
+    rig.run_ms(50);
+    assert_eq!(rig.status(0).in_mailboxes, 1);
+}

@@ -340,6 +340,7 @@ impl Rig {
                     home: app.home,
                     proof,
                     note: app.note,
+                    has_moved: previous.is_some(),
                     previous,
                 })))
             }

@@ -204,8 +204,14 @@ impl Net {
                 ToApp::Challenge(challenge) => {
                     let (key, home) = (app_key(node), NodeId(node as u16));
                     let proof = challenge.prove(&key, home);
-                    let attach =
-                        Attach { key: ResidentKey::of(&key), home, proof, note: None, previous: None };
+                    let attach = Attach {
+                        key: ResidentKey::of(&key),
+                        home,
+                        proof,
+                        note: None,
+                        previous: None,
+                        has_moved: false,
+                    };
                     self.give(node, Input::App(APP, ToNode::Attach(attach.into()).into()));
                 }
                 ToApp::Bulletin(bulletin) => site.told.push(bulletin),

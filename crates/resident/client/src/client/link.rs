@@ -181,6 +181,7 @@ impl<S: Storage> Client<S> {
             proof: challenge.prove(&self.identity.signing, card.home),
             note: self.profile.note.as_deref().copied(),
             previous: self.profile.previous,
+            has_moved: challenge.node != last,
         })));
     }
 
