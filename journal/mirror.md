@@ -71,6 +71,9 @@ Earlier trials had promoted on suspicion: treating all that came from a dead nod
 **Third copies.** A text that waited at its home was lost if its origin's disk went, and the home's an hour later. We weighed two cures. A wiped origin could tell every home, but one that is rolled back doesn't know, and a destroyed one says nothing.
 So a node now mirrors every message that has to wait there. These copies have a share of their own. With one share, days of mail for absent people would have left no room for a text that has no other copy. A holder reads the rank from the record's own flags, so no format changed.
 
+That change shifted trial 51007570 to 17.0 hours, where its test allows 16. Its late text was lost with a rolled-back gateway, and its app's copy travelled as a repair. Our first guess was that the gateway took the sender for a newcomer, and counted on her last node. The app now says whether it has moved, which gave 16.3 hours.
+A trace then showed the copy beginning a yield of 12 hours afresh at each hop. An old repair now waits only for the receipts that were there before it, which gave 15.2. Three other dice went from 13.4, 16.0 and 21.6 hours to 14.3, 14.4 and 18.3, so the trial is still near its limit.
+
 ## What failed
 
 - **Copying only a node's own mail.** That gave 0 on `grid`, but on `shore` it lost 2 texts in `lost-gateways` (seed 9204) and 45 in `lost-gateways-later` (9205). All were from destroyed gateways, and we took them to be waiting for a trunk at another.
