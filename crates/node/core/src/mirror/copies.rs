@@ -51,6 +51,8 @@ pub struct Copy {
     pub run: Run,
     is_owed: bool,
     was_sent_back: bool,
+    /// It goes once its ward has shown that it can still read its own.
+    is_yielding: bool,
     pub is_emergency: bool,
     rank: Rank,
 }
@@ -103,10 +105,19 @@ impl Copies {
         let bytes = (record.len() + RECORD_OVERHEAD_BYTES) as u32;
         let earlier = self.forget(ward, name);
         self.superseded.extend(earlier);
-        self.held
-            .entry(ward)
-            .or_default()
-            .insert(name, Copy { key, bytes, run, is_owed: false, was_sent_back: false, is_emergency, rank });
+        self.held.entry(ward).or_default().insert(
+            name,
+            Copy {
+                key,
+                bytes,
+                run,
+                is_owed: false,
+                was_sent_back: false,
+                is_yielding: false,
+                is_emergency,
+                rank,
+            },
+        );
         self.count += 1;
         *self.bytes.entry(ward).or_default() += u64::from(bytes);
         self.bytes_by_rank[rank as usize] += u64::from(bytes);
@@ -155,6 +166,16 @@ impl Copies {
     pub fn spare_items(&self, ward: NodeId) -> impl Iterator<Item = (Item, Rank)> {
         let run = self.runs.get(&ward).copied();
         self.items(ward).filter(move |(_, copy)| Some(copy.run) == run).map(|(item, copy)| (item, copy.rank))
+    }
+
+    /// Returns about how much room that will make.
+    pub fn begin_yielding(&mut self, ward: NodeId, item: Item) -> u64 {
+        let bytes = item.names().filter_map(|name| {
+            let copy = self.get_mut(ward, name)?;
+            copy.is_yielding = true;
+            Some(u64::from(copy.bytes))
+        });
+        bytes.sum()
     }
 
     /// False if the store has no room.
@@ -229,6 +250,10 @@ impl Copies {
         for (name @ (item, piece), row) in heard.rows {
             match (row, self.get_mut(ward, name)) {
                 _ if matches!(item, Item::Sent(_)) || piece >= item.pieces() => {}
+                (Some(_), Some(Copy { is_yielding: true, .. })) => {
+                    self.remove(shelf.store, ward, item);
+                    refused.push(item);
+                }
                 // Its record keeps the earlier run, which after a restart here costs only its being sent again.
                 (Some(_), Some(copy)) => (copy.run, copy.is_owed, copy.was_sent_back) = (run, false, false),
                 (Some(row), None) => {

@@ -95,7 +95,8 @@ impl Guardian {
         cx.custody.set_copy_bytes(self.copies.bytes(), spare_bytes);
     }
 
-    /// Third copies go first, and in each rank files. Only what a ward in reach still has may go, and the ward then finds it another holder.
+    /// Third copies go first, and in each rank files. Only what a ward in reach still has may go, and the ward then finds it another holder. Its record
+    /// may be corrupt unnoticed, so it is first asked for the row again, which makes it read that.
     fn give_way<D: Disk>(&mut self, cx: &mut Context<D>) {
         if self.copies.bytes() <= limit_bytes(cx, &self.copies) || cx.now < self.next_clearing {
             return;
@@ -105,14 +106,14 @@ impl Guardian {
         let mut items = Vec::from_iter(items);
         items.sort_by_key(|((item, rank), _)| (*rank == Rank::Third, item.pieces()));
         // A tenth more, so that a store which goes on filling doesn't do this for each bundle.
-        while let Some(((item, _), node)) =
-            items.pop_if(|_| self.copies.bytes() > limit_bytes(cx, &self.copies) / 10 * 9)
-        {
+        let mut excess_bytes = self.copies.bytes() - limit_bytes(cx, &self.copies) / 10 * 9;
+        while let Some(((item, _), node)) = items.pop_if(|_| excess_bytes > 0) {
             cx.tally.drop("copy_gave_way");
-            self.copies.remove(cx.custody.store_mut(), node, item);
-            self.wards
-                .entry(node)
-                .and_modify(|ward| item.names().for_each(|name| ward.peer.note_change(name)));
+            excess_bytes = excess_bytes.saturating_sub(self.copies.begin_yielding(node, item));
+            if matches!(item, Item::Sent(_)) {
+                self.copies.remove(cx.custody.store_mut(), node, item);
+            }
+            self.wards.entry(node).and_modify(|ward| ward.peer.note_change((item, 0)));
         }
         if self.copies.bytes() > limit_bytes(cx, &self.copies) {
             self.next_clearing = cx.now + TRY_AGAIN / 10;

@@ -247,3 +247,27 @@ fn a_photo_that_is_over_a_users_quota_seldom_holds_texts_up_and_is_saved_once_th
         assert!(rig.apps[ann].has_saved(&photo) && rig.apps[cyd].copies_of(&photo) > 0);
     }
 }
+
+/// Node 1 mirrors a text whose record at node 0 has been corrupted unnoticed. Its disk is then full for a moment.
+#[test]
+fn a_mirror_that_is_short_of_room_keeps_what_its_ward_can_no_longer_read() {
+    for (kind, bytes) in [(Kind::Normal, 8000), (Kind::Bulk, 100_000)] {
+        let mut rig = Rig::line(&[64; 2]);
+        let (ann, bob) = (rig.resident(0), rig.resident(0));
+        rig.detach(bob);
+        let message = rig.seal(ann, bob, kind, bytes);
+        rig.submit(ann, &message, None, false);
+        rig.run_s(5);
+        rig.detach(ann);
+        rig.node(0).disk_mut().corrupt(1);
+        rig.node(1).disk_mut().set_capacity(Some(0));
+        rig.resident(1);
+        rig.run_s(2);
+        rig.node(1).disk_mut().set_capacity(None);
+        rig.run_s(30);
+        assert_eq!(rig.tally(0, "store_corrupt_record"), 1);
+        rig.attach(bob, 0);
+        rig.run_s(30);
+        assert!(rig.apps[bob].copies_of(&message) > 0, "{kind:?}");
+    }
+}
