@@ -19,7 +19,7 @@ The run was made before every fix on this page, and was not repeated. Only the s
 | 91002873 | An alert sounded twice | No disk had saved it, so its signer dated it again at a fast gateway. A restored reader's first copy had lain on a node that was off, so the two ages differed | It passes. The first copy may now seem younger |
 | 91003199 | A text stood above two older ones, with no divider | Both apps were put back unnoticed. The sender used a number again that lay in a gap which the reader doesn't show | Fixed where dates tell. The seed still fails, as it has a clock in doubt and only 1.2 s between the texts |
 | 74000395, 74001052 | An expiry was reported late | A restored app, on a device whose clock was put back, can't see how old its backup is | Both pass since the checker allows for [that limit](../../docs/limits.md#clocks), which was an earlier change |
-| 54005077, with other dice | A file of 3 KB was never shown | It must pass a store of 32 KiB that stays 70% full, which is [the open part of an old bug](../bugs/bulk_never_reaches_radio.md) | Open. It fails with 4 of the dice 1 to 22, and under 0.4.0 with none of 7 to 22. Why it is now more common was not traced |
+| 54005077, with other dice | A file of 3 KB was never shown | It must pass a store of 32 KiB that stays 70% full, which is [the open part of an old bug](../bugs/bulk_never_reaches_radio.md) | Fixed since. It failed with 4 of the dice 1 to 22, and under 0.4.0 with none of 7 to 22. Why it is now more common was not traced |
 
 Seed 73001284 no longer drew its failure, and only a trial that had been saved from an earlier build showed it. So a seed that passes again proves little.
 
@@ -36,13 +36,12 @@ Each has a line in [the known issues](../../docs/known-issues.md) and a test tha
 2. **An alert, if the device is as fast as its gateway, or faster.** The whole of seed 61000522 now fails on an alert, with a device that is a year fast and a gateway 5.8 days. To doubt every gateway that is behind would sound stale alerts after each power loss, which is far more common. The gateway's neighbours could tell the two apart.
 3. **An alert that is dated again, if its second copy lies on a node that is off.** The reader can't tell it from a reminder in the same words. Its signer would have to mark it.
 4. **An undated text from an app that was put back, at a restored reader.** It can't be told from a late copy of an old text, and no divider says so.
-5. **A file behind a small, full store.**
 
 ## After the fixes
 
-2,000 further seeds from 92,000,001 were played at 41064952, with `takers` besides. 1,998 passed, with 127,471 messages. Both failures are open, and 0.4.0 passes both saved trials.
+2,000 further seeds from 92,000,001 were played at 41064952, with `takers` besides. 1,998 passed, with 127,471 messages. 0.4.0 passes both saved trials. Another model traced the two, with a log of each disk's holdings and of each refusal, and fixed them.
 
-| seed | what a log of the disks showed |
-| --- | --- |
-| 92000390 | A file of 13 B is handed to `gateway-0` at 49 s, whose disk is corrupted at 82 s. The audit fails at 96 s, while the origin's disk is full. A copy reaches `gateway-0` again at 3,195 s. Whether the node or the audit is wrong is not known |
-| 92000610 | A file of 3,511 B is saved at `radio-12`, and no other disk ever takes custody of it. Its home has a store of 32 KiB. It resembles 54005077 |
+| seed | cause | fix |
+| --- | --- | --- |
+| 92000390 | A record at `gateway-0` was corrupt, and nothing had read it yet. Its mirror's disk was then full for a second, and the mirror dropped its copy, as the ward was in reach and "had" it. The audit was right. Had the ward been the origin, the message would have been lost | A mirror that needs room first asks for the row again, which makes the ward read it, and drops its copy only when that comes. `a_mirror_that_is_short_of_room_keeps_what_its_ward_can_no_longer_read` lost its text before |
+| 92000610 | The file's home was down when it was sent, so it was bound for an heir. That heir's 32 KiB were 65% full of a visitor's copies, and it refused the file 123 times. The home was back after six minutes, but a bundle's target changed only when it had no route | Mail that is refused goes to whoever is the keeper now. `mail_that_a_full_heir_refuses_goes_to_its_home_once_that_is_back` failed before. The heir could also have passed the file on, [as in 54005077](../bugs/bulk_never_reaches_radio.md), and now does |

@@ -32,7 +32,7 @@ impl<D: Disk> Context<'_, D> {
             if self.can_leave(to, journey) {
                 return self.custody.take_in(self.now, bundle, || true);
             }
-            if self.may_bulk_wait_for_air(to, journey) {
+            if self.may_bulk_wait_for_air(&bundle, journey) {
                 return self.custody.take_in_bulk_to_wait(self.now, bundle);
             }
             self.may_wait_for_air(to, journey).then(|| self.custody.take_in_to_wait(self.now, bundle))?
@@ -48,9 +48,9 @@ impl<D: Disk> Context<'_, D> {
     }
 
     /// The same for bulk, also if this node is the keeper that sends it on.
-    fn may_bulk_wait_for_air(&mut self, to: Mailbox, journey: Journey) -> bool {
-        journey.lane == Lane::Bulk && self.custody.has_room_for_bulk_to_wait(journey.sealed_bytes.into()) && {
-            let target = match Vec::from_iter(self.directory.claimants(to))[..] {
+    fn may_bulk_wait_for_air(&mut self, bulk: &Bundle, journey: Journey) -> bool {
+        journey.lane == Lane::Bulk && self.custody.has_room_for_bulk_to_wait(bulk) && {
+            let target = match Vec::from_iter(self.directory.claimants(bulk.envelope.to))[..] {
                 [Claimant { at, .. }] if journey.target == self.me => at,
                 _ => journey.target,
             };

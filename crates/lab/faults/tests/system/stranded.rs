@@ -87,19 +87,16 @@ fn an_alert_sounds_although_a_device_and_its_gateway_are_days_fast() {
 
 /// The saved trial of this number, with other dice. The file is a tenth of the store that it must pass.
 #[test]
-#[should_panic(expected = "message 28 could have arrived")]
-fn known_issue_a_file_passes_a_small_store_that_a_visitors_copies_fill() {
+fn a_file_passes_a_small_store_that_a_visitors_copies_fill() {
     play_open("54005077");
 }
 
 #[test]
-#[should_panic(expected = "no disk held bundle")]
-fn known_issue_a_bundle_keeps_a_custodian_when_a_disk_fills_after_two_were_corrupted() {
+fn a_bundle_keeps_a_custodian_when_a_disk_fills_after_two_were_corrupted() {
     play_open("92000390");
 }
 
 #[test]
-#[should_panic(expected = "was never shown")]
-fn known_issue_a_message_that_its_sender_left_behind_is_shown_in_an_untraced_trial() {
+fn a_file_that_its_sender_left_behind_does_not_wait_for_a_full_heir() {
     play_open("92000610");
 }

@@ -65,8 +65,6 @@ pub struct Custody<D> {
     /// The size of each sender's own records.
     held_bytes: FxHashMap<Sender, u64>,
     destinations: Destinations,
-    /// The last bulk that was let in past its part of the store, to wait for the radio.
-    bulk_for_air: Option<Fingerprint>,
     aside: Aside,
     exposure: Exposure,
     misfits: Misfits,
@@ -128,7 +126,6 @@ impl<D: Disk> Custody<D> {
             quota_bytes,
             held_bytes,
             destinations,
-            bulk_for_air: None,
             aside: Aside::default(),
             exposure,
             misfits: Misfits::default(),

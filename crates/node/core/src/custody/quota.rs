@@ -5,6 +5,7 @@ use harbor_region::NodeId;
 use harbor_store::{Disk, Key, RECORD_OVERHEAD_BYTES};
 use rustc_hash::FxHashMap;
 
+use super::bulk_for_air::BulkForAir;
 use super::{Custody, Entry, Fingerprint, Place, Role, Sender, record};
 
 /// Memory grows with the count of bundles, so a store is also full at this many: about 200 MiB.
@@ -77,6 +78,7 @@ pub struct Destinations {
     pub(super) passing_file: Option<Fingerprint>,
     /// The texts that were let in to wait for the radio beyond their part of the store. Some may have left.
     extra_texts: Vec<(Key, Fingerprint)>,
+    pub(super) bulk_for_air: BulkForAir,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -419,6 +421,7 @@ impl<D: Disk> Custody<D> {
     }
 
     fn percent_full_without(&self, ignored_bytes: u64, sealed_bytes: u64) -> u64 {
+        let ignored_bytes = ignored_bytes.max(self.bulk_for_air_bytes());
         let bytes = self.store.stats().live_bytes.saturating_sub(self.aside.bytes + ignored_bytes)
             + sealed_bytes
             + OVERHEAD_BYTES;

@@ -4,6 +4,8 @@
 //! where the mail waits sends a spare to each resident who may own it, and reads the notes that wait there too. The mail may
 //! wait at another window, so the nodes at those are sent the notes as well.
 
+use std::time::Duration;
+
 use harbor_bundle::{Bundle, Call, Lane, Route, Standing};
 use harbor_region::NodeId;
 use harbor_routing::{Hindrance, Journey};
@@ -18,6 +20,8 @@ use crate::transit::journey;
 
 /// Each costs a journey by radio.
 const MOST_WINDOWS: usize = 4;
+/// Mail of this age that is refused where its sender last saw the recipient goes to their keeper, who may know better.
+const STALE_HINT: Duration = Duration::from_secs(3600);
 
 impl Whereabouts {
     /// Looks for a detour, once, if this bundle's next hop is a window that is closed, or a failing disk bars its way.
@@ -43,15 +47,17 @@ impl Whereabouts {
 }
 
 /// The course of a bundle that has been refused for a while. Its keeper takes it back from a shelter that all its
-/// claimants have left.
+/// claimants have left. One that was sent to an heir, or on a hint, goes to whoever is the keeper now.
 pub fn take_back<D>(cx: &mut Context<D>, entry: &Entry, course: Course) -> Course {
+    let Some(keeper) = cx.routes.keeper_for(cx.now, entry.to.home, entry.needs_disk()) else { return course };
     let has_left = cx.directory.claimants(entry.to).next().is_some()
         && cx.directory.claimants(entry.to).all(|claimant| claimant.at != course.target);
-    let is_taken_back = has_left
-        && course.stage != Stage::Open
-        && !is_spare(entry)
-        && cx.routes.keeper_for(cx.now, entry.to.home, entry.needs_disk()) == Some(cx.me);
-    if is_taken_back { Course::to(cx.me, Stage::Open) } else { course }
+    let is_for_keeper = match course.stage {
+        Stage::Open => true,
+        Stage::Hinted if keeper != cx.me => entry.age(cx.custody.clock.second(cx.now)) >= STALE_HINT,
+        _ => has_left && !is_spare(entry) && keeper == cx.me,
+    };
+    if is_for_keeper { Course::to(keeper, Stage::Open) } else { course }
 }
 
 /// Sends a spare of such a bundle, once, to each claimant whom IP reaches elsewhere than at its target. One who is attached
