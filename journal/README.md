@@ -28,6 +28,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [calls-in-apps](calls-in-apps.md): A dispatcher's app as a table of calls
 - [desk](desk.md): A dispatcher's queue
 - [phones](phones.md): Running the same engine in a browser
+- [calls-under-two-names](calls-under-two-names.md): Bringing together the parts of a call that a restore or an upgrade has named apart
 - [visitors](visitors.md): Calling for help at a gateway of another region or version
 - [shelter](shelter.md): Serving a crowd of phones from one gateway
 

@@ -26,7 +26,7 @@ Another model played these in memory, in `leaps.rs` and `stranded.rs`. Each fixe
 | They leap while she awaits an overtaken reply | It is called missing for good | A known issue. Counted time alone left a lost reply pending after 73 true hours, so the label must be one that can be undone |
 | A gateway with no mirror is restored | A closed call was new at the next desk, and one made since the backup reached none | Fixed. The second folder keeps each call's record |
 
-A restored caller's split call stays open, as gateways would have to be asked for calls by caller. So do the two from earlier releases, whose records lack what would tie the parts together.
+A restored caller's split call stays open, as gateways would have to be asked for calls by caller. So do the two from earlier releases, whose records lack what would tie the parts together. All three were [closed later](../calls-under-two-names.md).
 
 ## What held
 

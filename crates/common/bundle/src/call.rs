@@ -3,9 +3,11 @@
 //! A call is an emergency that any desk can open. Its tag doesn't cover its address, so a node can send it on to
 //! another desk without reading it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use harbor_calls::{Name, SIGN_BYTES, name_of};
 
 use crate::{Envelope, Kind, Mailbox};
 
@@ -65,6 +67,28 @@ impl Call {
         };
         let is_call = kind == Kind::Emergency && matches!(*sealed.first()?, Self::TICKETED | Self::KEYED);
         (is_call && tried.len() <= MOST_DISPATCHERS / 8).then_some((tried, sealed))
+    }
+
+    /// The ticket or key of a call as it was sealed, and the start of its tag.
+    fn in_clear(sealed: &[u8]) -> Option<(&[u8], [u8; 8])> {
+        let (&form, rest) = sealed.split_first()?;
+        let (caller, rest) = rest.split_at_checked(if form == Self::KEYED { 32 } else { 6 })?;
+        Some((caller, *rest.first_chunk()?))
+    }
+
+    /// What a desk that showed this word under 0.3.0 knows it by.
+    pub fn name_by_tag(sealed: &[u8]) -> Option<Name> {
+        Self::in_clear(sealed).map(|(_, tag)| name_of(u64::from_be_bytes(tag) >> 8))
+    }
+
+    /// Two calls that share any of these are *kin*. They may have one word under two names, or be open and have one caller.
+    pub fn clues(call: &harbor_calls::Call, is_open: bool) -> BTreeSet<u64> {
+        let sealings = || call.words.values().flat_map(|word| &word.sealed);
+        let names = call.words.keys().copied().chain(sealings().filter_map(|it| Self::name_by_tag(it)));
+        // Earlier releases stored no signs. A word that a desk has sealed in its caller's place has a ticket of zeros.
+        let tickets = sealings().filter_map(|it| Self::in_clear(it)?.0.first_chunk().copied());
+        let signs = call.signs().chain(tickets).filter(|&sign| is_open && sign != [0; SIGN_BYTES]);
+        names.map(u64::from_be_bytes).chain(signs.map(|sign| u32::from_be_bytes(sign).into())).collect()
     }
 
     pub fn has_tried(&self, desk: usize) -> bool {

@@ -11,7 +11,7 @@ use crate::{Initials, Mark, Marks, Source, Statement};
 /// A caller's further words begin a new call.
 pub const MOST_WORDS: usize = 64;
 /// Further replies reach the caller, and not the other dispatchers.
-pub const MOST_REPLIES: usize = 128;
+pub const MOST_REPLIES: usize = 144;
 /// Of one word or reply.
 pub const LARGEST_SEALED_BYTES: usize = 800;
 /// More new keys than a word lives to see.
@@ -20,8 +20,16 @@ const MOST_STATEMENTS: usize = 32;
 /// Twice the dispatchers that nodes choose among.
 const MOST_STOPS: usize = 512;
 
+/// No seal is as short.
+pub const SIGN_BYTES: usize = 4;
+
 /// A hash of a word's id, which only those who can read the word know. A call has the name of its first word.
 pub type Name = [u8; 8];
+
+pub fn name_of(id: u64) -> Name {
+    let hash = blake3::derive_key("harbor call name 1", &id.to_be_bytes());
+    std::array::from_fn(|place| hash[place])
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Digest(pub [u8; 4]);
@@ -30,7 +38,7 @@ pub struct Digest(pub [u8; 4]);
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Call {
     pub words: BTreeMap<Name, Word>,
-    /// Sealed for dispatchers: their replies, and whatever else they keep with the call.
+    /// Sealed for dispatchers: their replies, and whatever else they keep with the call. Its [`Call::signs`] are here too.
     pub replies: BTreeSet<Bytes>,
     /// The desks that have shown it, each by its dispatchers' home.
     pub shown_at: BTreeSet<NodeId>,
@@ -209,6 +217,15 @@ impl Call {
     /// Whether it has any word, mark or reply.
     pub fn has_content(&self) -> bool {
         !self.words.is_empty() || !self.replies.is_empty()
+    }
+
+    /// Desks give all of one caller's calls the same *sign*, which says nothing of who she is.
+    pub fn signs(&self) -> impl Iterator<Item = [u8; SIGN_BYTES]> {
+        self.replies.iter().filter_map(|it| it[..].try_into().ok())
+    }
+
+    pub fn add_sign(&mut self, sign: [u8; SIGN_BYTES]) {
+        self.replies.extend((self.replies.len() < MOST_REPLIES).then(|| Bytes::copy_from_slice(&sign)));
     }
 
     fn marks_of_words(&self, plan: &Plan) -> impl Iterator<Item = Mark> {

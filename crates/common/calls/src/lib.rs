@@ -11,7 +11,9 @@ mod moving;
 mod replica;
 mod statement;
 
-pub use call::{Call, Digest, LARGEST_SEALED_BYTES, MOST_REPLIES, MOST_WORDS, Name, Stop, Word};
+pub use call::{
+    Call, Digest, LARGEST_SEALED_BYTES, MOST_REPLIES, MOST_WORDS, Name, SIGN_BYTES, Stop, Word, name_of,
+};
 pub use link::{FromDesk, MOST_LISTED, ToDesk};
 pub use marks::{Initials, Mark, Marks, initials};
 pub use moving::{DESKS_TIME, Staffing};

@@ -28,4 +28,6 @@ pub enum ToDesk {
     Wants(Vec<Name>),
     /// The gateway has a new plan, and may now believe what it did not. The app says `Has` again.
     Compare,
+    /// The whole of a call that the app lacks, and that may belong with one that it shows. The app answers only if it does.
+    Kin { of: Name, name: Name, call: Box<Call> },
 }

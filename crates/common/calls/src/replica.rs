@@ -155,8 +155,9 @@ impl Replica {
     pub fn note_loss(&mut self, peer: NodeId) {
         if self.informants.remove(&peer) && self.own_stop().is_some() {
             // Of a call that is only its first word, they can have missed only where it has been.
-            let is_bare =
-                self.call.words.len() == 1 && self.call.is_unmarked() && self.call.replies.is_empty();
+            let is_bare = self.call.words.len() == 1
+                && self.call.is_unmarked()
+                && self.call.replies.len() == self.call.signs().count();
             let stops = self.call.stops.keys().filter(|_| is_bare).map(|&stop| (stop, 0)).collect();
             let part = Call { stops, ..Call::default() };
             self.peers().into_iter().for_each(|peer| self.owe(peer, Owed::Change, &part));

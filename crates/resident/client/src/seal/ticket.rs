@@ -90,6 +90,11 @@ impl Role {
         }
     }
 
+    /// What gateways know a mailbox's calls by.
+    pub fn sign_of(&self, Mailbox { home, hint }: Mailbox) -> [u8; harbor_calls::SIGN_BYTES] {
+        self.secret.tag(b"sign", [home.0, hint].map(u16::to_be_bytes).as_flattened())
+    }
+
     /// Where a dispatcher keeps what they know of a mailbox's callers.
     pub fn row_of(&self, Mailbox { home, hint }: Mailbox) -> u64 {
         u64::from_be_bytes(self.secret.tag(b"row", [home.0, hint].map(u16::to_be_bytes).as_flattened())) >> 8

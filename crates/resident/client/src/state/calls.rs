@@ -25,6 +25,8 @@ pub const FORMER_ROW: u64 = 4;
 pub const ERASED_ROW: u64 = 5;
 /// The ids and labels of the calls that restores have kept back.
 pub const WITHHELD_ROW: u64 = 7;
+/// Only a restored app has it: the counted time of its first call since, if it has made one.
+pub const RESTORED_ROW: u64 = 9;
 
 /// The part that is in memory. A dispatcher's calls and callers are read when they are used.
 #[derive(Default)]

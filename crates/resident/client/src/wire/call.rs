@@ -312,8 +312,12 @@ impl CallHeader {
 }
 
 impl CallText {
-    /// This release's, and that of 0.4.0, whose positions are on the grid and whose nonces say nothing of the time.
-    pub const FORMS: [u64; 2] = [1, 0];
+    pub const USUAL: u64 = 1;
+    /// That of 0.4.0, whose positions are on the grid and whose nonces say nothing of the time.
+    pub const EARLIER: u64 = 0;
+    /// A first word from an app that may have forgotten an open call.
+    pub const RESTORED: u64 = 2;
+    pub const FORMS: [u64; 3] = [Self::USUAL, Self::EARLIER, Self::RESTORED];
 
     pub fn encode(&self) -> Vec<u8> {
         let flags = [

@@ -567,8 +567,9 @@ fn a_reply_that_comes_with_its_call_to_a_colleague_is_shown_after_it() {
     assert!(matches!(order[..], [CallEvent::Shown(_), CallEvent::Replied { .. }]), "{order:?}");
 }
 
-/// A gateway of 0.4.0 kept each taken word apart, and so hands on only one of two.
-fn words_shown_after_one_that_was_taken_under_version_4(is_caller_off: bool) -> usize {
+/// A gateway of 0.4.0 kept each taken word apart, and this one has lost the second.
+#[test]
+fn a_desk_that_gets_a_word_which_was_taken_under_version_4_has_the_others_from_their_caller() {
     let mut world = county(Outlook::Fast);
     for draft in [draft(1, "help"), CallDraft { follows: Some(MessageId(1)), ..draft(2, "12 Elm St") }] {
         let call = press(&mut world, draft);
@@ -581,20 +582,8 @@ fn words_shown_after_one_that_was_taken_under_version_4(is_caller_off: bool) -> 
     call.shown_at = [world.plan.as_ref().unwrap().region.desks.last().unwrap().home].into();
     world.desks.calls.insert(name, call);
     world.sync_desks();
-    (!is_caller_off).then(|| world.flush());
-    shown(&world, FAR).len()
-}
-
-#[test]
-fn a_desk_that_gets_a_word_which_was_taken_under_version_4_has_the_others_from_their_caller() {
-    assert_eq!(words_shown_after_one_that_was_taken_under_version_4(false), 2);
-}
-
-#[test]
-#[should_panic(expected = "the next desk has 1 of 2")]
-fn known_issue_a_call_that_was_taken_under_version_4_moves_whole_while_its_caller_is_off() {
-    let count = words_shown_after_one_that_was_taken_under_version_4(true);
-    assert_eq!(count, 2, "the next desk has {count} of 2");
+    world.flush();
+    assert_eq!(shown(&world, FAR).len(), 2);
 }
 
 /// Leaves a dispatcher's records as 0.3.0 would have: the call under the start of its tag, with no copy.
@@ -628,8 +617,7 @@ fn a_desk_that_showed_a_call_under_version_3_shows_it_once_and_its_caller_hears_
 }
 
 #[test]
-#[should_panic(expected = "the other desk lacks the take")]
-fn known_issue_desks_that_showed_one_call_under_different_releases_see_each_others_marks() {
+fn desks_that_showed_one_call_under_different_releases_see_each_others_marks() {
     for (is_put_back_first, is_taken_first) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut world = county(Outlook::Fast);
         let call = press(&mut world, draft(1, "help"));

@@ -1,6 +1,6 @@
-//! The stand-in node's table of calls. It tells each desk of its own calls at once, and moves none.
+//! The stand-in node's table of calls. It tells each desk of its own calls and their kin at once, and moves none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use harbor_bundle::app::ToApp;
 use harbor_calls::{Call, Digest, FromDesk, Name, Source, ToDesk};
@@ -12,6 +12,7 @@ pub struct Desks {
     pub calls: BTreeMap<Name, Call>,
     /// What each app that has listed its calls is known to have.
     known: BTreeMap<usize, BTreeMap<Name, Digest>>,
+    offered: BTreeSet<(usize, Name)>,
     /// The apps that have said that a person is there.
     pub attended: Vec<usize>,
 }
@@ -50,6 +51,18 @@ impl World {
                 let (known, digest) = (self.desks.known.entry(who).or_default(), call.digest());
                 if call.shown_at.contains(&desk.home) && known.insert(name, digest) != Some(digest) {
                     self.tell(who, ToApp::Calls(ToDesk::Join(name, call)));
+                    self.pump(who);
+                }
+            }
+            let calls = self.desks.calls.clone();
+            let clues = |call: &Call| harbor_bundle::Call::clues(call, call.is_open(&plan));
+            let (ours, others): (Vec<_>, Vec<_>) =
+                calls.iter().partition(|(_, call)| call.shown_at.contains(&desk.home));
+            for (&name, call) in others {
+                if let Some(&(&of, _)) = ours.iter().find(|(_, it)| !clues(it).is_disjoint(&clues(call)))
+                    && self.desks.offered.insert((who, name))
+                {
+                    self.tell(who, ToApp::Calls(ToDesk::Kin { of, name, call: call.clone().into() }));
                     self.pump(who);
                 }
             }

@@ -346,17 +346,26 @@ impl County {
 
     /// Restarts a desk's app with the records that 0.3.0 would have, which lack its calls' sealed copies.
     pub fn forget_what_is_new(&mut self, who: usize) {
-        self.downgrade(who, 0);
+        self.downgrade(who, false);
     }
 
-    /// Gives each of a desk's calls an id that its caller's nonce doesn't lead to, as 0.3.0 did.
+    /// Gives each of a desk's calls the start of its tag as its id, as 0.3.0 did.
     pub fn forget_what_is_new_and_the_ids(&mut self, who: usize) {
-        self.downgrade(who, 1);
+        self.downgrade(who, true);
     }
 
-    fn downgrade(&mut self, who: usize, shift: i64) {
+    /// A dispatcher's copies of calls.
+    pub fn table_of(&self, who: usize) -> Vec<harbor_calls::Call> {
+        let database = &self.apps[who].database.1;
+        let mut query = database.prepare("SELECT value FROM record WHERE key >> 56 = 20").unwrap();
+        let rows = query.query_map([], |row| row.get::<_, Vec<u8>>(0)).unwrap();
+        rows.map(|row| postcard::from_bytes::<([u8; 8], _)>(&row.unwrap()).unwrap().1).collect()
+    }
+
+    fn downgrade(&mut self, who: usize, is_by_tag: bool) {
         type Word = ([u8; 8], Option<(u64, (Mailbox, Vec<u8>), Marks)>);
         self.stop(who);
+        let words = BTreeMap::from_iter(self.table_of(who).into_iter().flat_map(|call| call.words));
         let database = &self.apps[who].database.1;
         let mut query = database.prepare("SELECT value FROM record WHERE key >> 56 = 21").unwrap();
         for word in Vec::from_iter(query.query_map([], |row| row.get::<_, Vec<u8>>(0)).unwrap()) {
@@ -365,15 +374,17 @@ impl County {
             };
             let record =
                 postcard::to_allocvec(&(Some(caller), false, None::<()>, marks, Vec::<()>::new())).unwrap();
-            database
-                .execute("INSERT INTO record VALUES ((10 << 56) + ?, ?)", (id.cast_signed() + shift, record))
-                .unwrap();
+            let sealed = words[&harbor_calls::name_of(id)].sealed.first().unwrap();
+            let tag = &sealed[if sealed[0] == harbor_bundle::Call::KEYED { 33 } else { 7 }..];
+            let old = if is_by_tag { u64::from_be_bytes(*tag.first_chunk().unwrap()) >> 8 } else { id };
+            let [id, old] = [id, old].map(u64::cast_signed);
+            database.execute("INSERT INTO record VALUES ((10 << 56) + ?, ?)", (old, record)).unwrap();
+            database.execute("UPDATE message SET call_id = ? WHERE call_id = ?", [old, id]).unwrap();
         }
         drop(query);
         database
             .execute("DELETE FROM record WHERE key >> 56 BETWEEN 20 AND 31 OR key = (12 << 56) + 3", [])
             .unwrap();
-        database.execute("UPDATE message SET call_id = call_id + ?", [shift]).unwrap();
         self.open(who);
     }
 

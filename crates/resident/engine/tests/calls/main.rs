@@ -5,6 +5,7 @@ mod closes;
 mod county;
 mod desk_texts;
 mod handovers;
+mod kin;
 mod leaps;
 mod plans;
 mod random;

@@ -5,10 +5,10 @@ use harbor_engine::api::{Mark, Section, Stage};
 use crate::county::*;
 use crate::handovers::two_desks;
 
-const WORDS: [&str; 3] = ["He fell", "At 12 Elm St", "He has stopped breathing"];
+pub const WORDS: [&str; 3] = ["He fell", "At 12 Elm St", "He has stopped breathing"];
 
 /// Six gateways a kilometre apart, each joined to every other. The first three have desks, and Ana lives at the last.
-fn long_county() -> (County, [usize; 4]) {
+pub fn long_county() -> (County, [usize; 4]) {
     let node = |at| format!("[[node]]\nname = 'n{at}'\nkind = 'gateway'\nx_km = {at}\nstorage_mib = 64\n");
     let link = |(a, b)| {
         format!(
@@ -75,31 +75,6 @@ fn an_app_that_keeps_starting_and_stopping_holds_no_call() {
         }
         assert_eq!(county.queue(pat, Section::New), [["help"]], "{gap_s}");
     }
-}
-
-/// Maria has taken Ana's call. Ana restores a backup from before it, and writes more while Maria is off.
-fn at_the_next_desk_after_a_callers_restore(is_desk_off: bool) -> Vec<String> {
-    let (mut county, [maria, pat, ana]) = two_desks();
-    let backup = county.back_up(ana);
-    for words in &WORDS[..2] {
-        county.call(ana, words);
-        county.mark(maria, words, Mark::Taken);
-    }
-    is_desk_off.then(|| county.stop(maria));
-    county.restore(ana, backup);
-    county.start(ana);
-    county.run_s(30);
-    county.stop(maria);
-    county.call(ana, WORDS[2]);
-    county.sit(pat, 90);
-    county.thread(pat, WORDS[2])
-}
-
-#[test]
-#[should_panic(expected = "the call is in two")]
-fn known_issue_a_restored_callers_next_words_join_her_call_while_its_desk_is_off() {
-    assert_eq!(at_the_next_desk_after_a_callers_restore(false), WORDS);
-    assert_eq!(at_the_next_desk_after_a_callers_restore(true), WORDS, "the call is in two");
 }
 
 #[test]

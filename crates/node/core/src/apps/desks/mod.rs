@@ -3,9 +3,11 @@
 //! The `table` has this node's copies, and takes in what `earlier` releases stored. `staff` keeps dispatchers' apps in step
 //! with it, and `peers` the other gateways and the mirror. `moving` finds a person for each call that needs one, and
 //! `callers` has a call shown again if all its copies are lost. `stuck` tells the operator of one that can't go on.
+//! `kin` brings together those that may be parts of one.
 
 mod callers;
 mod earlier;
+mod kin;
 mod moving;
 mod peers;
 mod staff;
@@ -127,6 +129,7 @@ impl Desks {
         while let Some(name) = self.table.poll_touched() {
             self.follow_dispatchers(cx, name);
             self.staff.offer(cx, &mut self.table, name);
+            self.gather_kin(cx, name);
             self.peers.spread(cx, &mut self.table, name);
         }
         self.table.save(cx);

@@ -67,8 +67,8 @@ pub struct Peers {
     mirror: Option<NodeId>,
     /// The mirrors that have calls which need a person here.
     entrusted: BTreeSet<NodeId>,
-    /// The router's, when the ways were last reviewed.
-    epoch: Option<u64>,
+    /// The router's epoch and the mirror for mail, when the ways were last reviewed. Either can change without the other.
+    epoch: Option<(u64, Option<NodeId>)>,
     /// Each goes once the store's mark has passed this one.
     acknowledgements: VecDeque<(Mark, NodeId, Way, Message<Name>)>,
 }
@@ -193,7 +193,8 @@ impl Peers {
 
     fn review<D>(&mut self, cx: &mut Context<D>, table: &mut Table) {
         let is_any_back = self.gone.extract_if(.., |_, (_, until)| *until <= cx.now).count() > 0;
-        if self.epoch.replace(cx.routes.epoch()) == Some(cx.routes.epoch()) && !is_any_back {
+        let epoch = (cx.routes.epoch(), cx.ties.mirror());
+        if self.epoch.replace(epoch) == Some(epoch) && !is_any_back {
             return;
         }
         if std::mem::replace(&mut self.mirror, choose_mirror(cx)) != self.mirror {

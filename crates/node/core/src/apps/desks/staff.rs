@@ -30,6 +30,8 @@ struct Attachment {
     shows: bool,
     /// What the app is known to have, once it has said.
     has: Option<BTreeMap<Name, Digest>>,
+    /// Each call that it has been offered as another's kin, and that other.
+    offered: BTreeSet<(Name, Name)>,
 }
 
 impl Attachment {
@@ -69,7 +71,7 @@ impl Staff {
 
     /// Gives a call to each app that has less of it, or lacks it and should have it.
     pub fn offer<D>(&mut self, cx: &Context<D>, table: &mut Table, name: Name) {
-        for Attachment { app, stop, shows, has } in self.attached.values_mut() {
+        for Attachment { app, stop, shows, has, .. } in self.attached.values_mut() {
             let Some((has, entry)) = has.as_mut().zip(table.exactly(name)) else { continue };
             let is_for_it = entry.call().is_for(cx.routes.graph().plan(), *stop)
                 && (*shows || entry.call().shown_at.contains(&stop.desk));
@@ -81,6 +83,21 @@ impl Staff {
                 table.exactly(name).filter(|it| has.insert(name, it.digest) != Some(it.digest))
             {
                 self.outputs.push_back((*app, ToDesk::Join(name, entry.call().clone())));
+            }
+        }
+    }
+
+    /// Lets each app that has one call, and lacks its kin, see whether they belong together.
+    pub fn offer_kin(&mut self, table: &Table, of: Name, name: Name) {
+        for Attachment { app, has, offered, .. } in self.attached.values_mut().filter(|it| it.shows) {
+            if offered.len() >= MOST_LISTED {
+                offered.clear();
+            }
+            if has.as_ref().is_some_and(|has| has.contains_key(&of) && !has.contains_key(&name))
+                && let Some(entry) = table.exactly(name)
+                && offered.insert((name, of))
+            {
+                self.outputs.push_back((*app, ToDesk::Kin { of, name, call: entry.call().clone().into() }));
             }
         }
     }
@@ -124,8 +141,13 @@ impl Apps {
         };
         table.load(cx);
         staff.review(cx);
-        let attachment =
-            staff.attached.entry(sender).or_insert(Attachment { app, stop, shows: true, has: None });
+        let attachment = staff.attached.entry(sender).or_insert(Attachment {
+            app,
+            stop,
+            shows: true,
+            has: None,
+            offered: BTreeSet::new(),
+        });
         match word {
             FromDesk::Has(listed) => {
                 let has = BTreeMap::from_iter(listed.into_iter().take(MOST_LISTED));
@@ -136,6 +158,7 @@ impl Apps {
                 let came_from = self.sessions.get_mut(app).and_then(|session| session.came_from);
                 let left = came_from.filter(|_| attachment.shows).map(|gateway| Stop { gateway, ..stop });
                 attachment.has = Some(has);
+                attachment.offered.clear();
                 for name in Vec::from_iter(table.iter().map(|(name, _)| name)) {
                     if table
                         .exactly(name)
@@ -145,6 +168,7 @@ impl Apps {
                         table.edit(cx, name, |replica| replica.move_to(stop));
                     }
                     staff.offer(cx, table, name);
+                    table.kin.of(name).into_iter().for_each(|kin| staff.offer_kin(table, name, kin));
                 }
                 staff.outputs.push_back((app, ToDesk::Wants(wanted)));
             }

@@ -10,6 +10,7 @@ use harbor_store::{Disk, Key, Mark};
 use serde::{Deserialize, Serialize};
 
 use super::earlier::Earlier;
+use super::kin::Kin;
 use crate::context::Context;
 use crate::custody::record::CALL_V1;
 
@@ -27,6 +28,7 @@ pub struct Table {
     /// The call of each word, by the word's name and by the print of its sealed bytes.
     by_word: BTreeMap<Name, Name>,
     by_print: BTreeMap<u64, Name>,
+    pub kin: Kin,
     needy: BTreeSet<Name>,
     by_age: BTreeSet<(Duration, Name)>,
     touched: BTreeSet<Name>,
@@ -182,7 +184,7 @@ impl Table {
     }
 
     /// Makes sure of an entry that `call` can join, and returns its name. Earlier releases kept each later word as a call
-    /// of its own, which now becomes part of the first's.
+    /// of its own, so any other whose words are all in `call` now becomes part of it.
     pub fn open<D>(&mut self, cx: &Context<D>, name: Name, call: &Call) -> Name {
         let name = self.by_word.get(&name).copied().unwrap_or(name);
         self.entries.entry(name).or_insert_with(|| {
@@ -192,7 +194,8 @@ impl Table {
             Entry { replica, digest, is_open: false, need: None, rests_until, changed, key: None, bytes: 0 }
         });
         for &word in call.words.keys().filter(|&&word| word != name) {
-            if self.entries.get(&word).is_some_and(|apart| apart.call().words.len() <= 1)
+            let is_within = |apart: &Entry| apart.call().words.keys().all(|it| call.words.contains_key(it));
+            if self.entries.get(&word).is_some_and(is_within)
                 && let Some(apart) = self.remove(word)
             {
                 self.edit(cx, name, |replica| {
@@ -230,6 +233,7 @@ impl Table {
         let (Some(entry), plan) = (self.entries.get_mut(&name), cx.routes.graph().plan()) else { return };
         let keeper = entry.call().keeper().filter(|_| entry.call().needs_person(plan));
         entry.is_open = entry.call().is_open(plan);
+        self.kin.set(name, harbor_bundle::Call::clues(entry.call(), entry.is_open));
         if keeper != entry.need.map(|(keeper, _)| keeper) {
             entry.need = keeper.map(|keeper| (keeper, cx.now));
         }
@@ -319,6 +323,7 @@ impl Table {
             self.by_word.remove(word);
             sealed.iter().for_each(|sealed| _ = self.by_print.remove(&harbor_sync::print(sealed)));
         }
+        self.kin.remove(name);
         self.needy.remove(&name);
         self.by_age.remove(&(entry.changed, name));
         self.bytes -= entry.bytes;

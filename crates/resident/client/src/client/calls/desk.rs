@@ -21,6 +21,8 @@ const MOST_ROWS: usize = 1 << 21;
 const MOST_TICKETS: usize = 4;
 /// Of each mailbox, for a caller who was restored.
 const MOST_RECALLED: usize = 16;
+/// Above a mailbox's row.
+const FORGETFUL: u64 = 1 << 32;
 /// Above a ticket's number.
 const NAMELESS: u64 = 1 << 48;
 /// A bundle's age may be low by this much.
@@ -44,6 +46,12 @@ pub(super) struct Opened {
     /// Its caller's number, if a dispatcher has sealed it in their place. Its ticket then means nothing.
     pub retold_caller: Option<u64>,
     pub text: CallText,
+}
+
+impl Opened {
+    pub fn is_nameless(&self) -> bool {
+        self.text.name.as_ref().map_or(self.keyed.is_some(), String::is_empty)
+    }
 }
 
 fn row_of(Mailbox { home, hint }: Mailbox) -> u64 {
@@ -114,7 +122,14 @@ impl<S: Storage> Client<S> {
         if is_late && !has_been_elsewhere && self.desks().iter().any(|desk| desk.home != here) {
             part.replies.extend(self.seal_remark(&Remark::Late));
         }
-        let is_from_afar = has_been_elsewhere && (age >= Call::UNANSWERED || opened.text.follows.is_some());
+        // No gateway has noted where a copy went under an earlier release, or knows where a restored caller's call is.
+        let is_sought =
+            opened.text.form == CallText::RESTORED || is_late && opened.text.form == CallText::EARLIER;
+        if is_sought {
+            part.join(&self.tried_everywhere());
+        }
+        let is_from_afar = has_been_elsewhere && (age >= Call::UNANSWERED || opened.text.follows.is_some())
+            || is_sought && opened.text.form == CallText::EARLIER;
         if is_from_afar || !self.calls.sync.is_even {
             let doubted =
                 Doubted { sent: earlier_by(now, age), answer, until: now + DOUBT_TIME, is_from_afar };
@@ -241,6 +256,25 @@ impl<S: Storage> Client<S> {
         Ok(())
     }
 
+    pub(super) fn note_forgetful(
+        &mut self,
+        mailbox: Mailbox,
+        at: Instant,
+        stamp_ms: u64,
+    ) -> Result<(), Error> {
+        let earlier = self.forgetting_of(mailbox)?;
+        if earlier.is_some() || self.take_desk_row() {
+            let at = earlier.map_or(at, |(earlier, _)| at.max(earlier));
+            self.records.put(Table::CallsOf, FORGETFUL | row_of(mailbox), &(at, stamp_ms as u16));
+        }
+        Ok(())
+    }
+
+    /// When an app of this mailbox last said that it may have forgotten its calls, and the end of its stamp.
+    pub(super) fn forgetting_of(&self, mailbox: Mailbox) -> Result<Option<(Instant, u16)>, Error> {
+        self.records.find(Table::CallsOf, FORGETFUL | row_of(mailbox))
+    }
+
     fn take_desk_row(&mut self) -> bool {
         let has_room = self.calls.desk_rows < MOST_ROWS;
         self.calls.desk_rows += usize::from(has_room);
@@ -302,7 +336,13 @@ impl<S: Storage> Client<S> {
         kind: Kind,
         word: &ToCaller,
     ) -> Envelope {
-        let plain = wire::encode(&(self.card().mailbox().hint.to_be_bytes(), word));
+        let mut plain = wire::encode(&(self.card().mailbox().hint.to_be_bytes(), word));
+        // An app that was restored again needs what nodes have already carried to the one before.
+        if let (ToCaller::Yours { .. } | ToCaller::SaidBefore { .. }, Ok(Some((_, stamp)))) =
+            (word, self.forgetting_of(to))
+        {
+            plain.extend(stamp.to_be_bytes());
+        }
         let context = if word.call().is_some() { 0 } else { call.0 };
         let sealed =
             Key::derive(secret, TO_CALLER).seal_loose(&CallHeader::ToCaller.encode(), context, &plain);

@@ -48,6 +48,7 @@ impl<S: Storage> Client<S> {
         let registration = self.registration()?;
         let stamp_ms = self.fresh_stamp_ms(now, registration.stamp_ms);
         self.put_registration(&Registration { stamp_ms, told: None, is_confirmed: false, ..registration });
+        self.note_forgetting();
         self.review_enrolment(now)
     }
 
@@ -193,7 +194,12 @@ impl<S: Storage> Client<S> {
         let to = ReturnAddress::take(&mut rest)?.mailbox;
         let enrolment: Enrolment = wire::decode(rest)?;
         let errand = rest.get(wire::encode(&enrolment).len()..).and_then(|it| wire::decode(it).ok());
-        let enrolled = self.note_enrolment(role, &secret, to, enrolment)?;
+        // Nodes take an answer that they have carried before for a repeat, so it has the stamp, which a restore changes.
+        let stamp_ms = enrolment.stamp_ms;
+        let enrolled = (self.note_enrolment(role, &secret, to, enrolment)?, stamp_ms as u16);
+        if errand == Some(Errand::Forgot) {
+            self.note_forgetful(to, super::earlier_by(arrived.now, arrived.delivery.age), stamp_ms)?;
+        }
         self.repeat_marks(arrived.now, to, errand == Some(Errand::Forgot))?;
         let sealed = Key::derive(&secret, TO_CALLER).seal_loose(
             &CallHeader::Enrolled.encode(),

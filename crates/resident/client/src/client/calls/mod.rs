@@ -2,7 +2,7 @@
 //!
 //! A resident's side is in `caller`, `sealing`, `progress`, `replies` and `overdue`, and what goes ahead of a call in `enrolment`.
 //! A dispatcher opens each *word* of a call in `desk`, with one of her `secrets`, and joins it to her `table`. That is kept the
-//! same as her gateway's in `syncing`, and `showing` turns it into events. She works a call in `marking` and `replying`, and
+//! same as her gateway's in `syncing` and `kin`, and `showing` turns it into events. She works a call in `marking` and `replying`, and
 //! `letters` carry that to the caller. `recalling` gives a restored caller her calls back.
 
 mod caller;
@@ -10,6 +10,7 @@ mod desk;
 #[cfg(test)]
 mod earlier_desk;
 mod enrolment;
+mod kin;
 mod letters;
 mod marking;
 mod overdue;

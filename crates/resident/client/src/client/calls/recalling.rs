@@ -15,7 +15,7 @@ use super::sealing::unseal;
 use super::table::{Shown, name_of};
 use super::{CALL, Client, Stop, earlier_by};
 use crate::seal::{Key, Secret};
-use crate::state::{ERASED_ROW, OwnCall, Pursuit, SealedCall, Table, Timing, WITHHELD_ROW};
+use crate::state::{ERASED_ROW, OwnCall, Pursuit, RESTORED_ROW, SealedCall, Table, Timing, WITHHELD_ROW};
 use crate::wire::{CallHeader, CallText, ReturnAddress, ToCaller};
 use crate::{CallDraft, CallEvent, CallId, Discard, Error, Mark, MessageId, Storage};
 
@@ -73,6 +73,20 @@ impl<S: Storage> Client<S> {
         let is_it =
             |sealed: &Bytes| self.open_call(sealed).is_ok_and(|it| print(&it.secret) == print(&shown.secret));
         Ok(word.sealed.into_iter().find(is_it))
+    }
+
+    pub(super) fn note_forgetting(&mut self) {
+        self.records.put(Table::Dispatch, RESTORED_ROW, &None::<Instant>);
+    }
+
+    /// A restored app's clock may be anywhere, so the time for which a call stays open counts from its first call since.
+    pub(super) fn may_have_forgotten_calls(&mut self, now: Instant) -> Result<bool, Error> {
+        let counted = self.readings(now).counted;
+        let since: Option<Option<Instant>> = self.records.find(Table::Dispatch, RESTORED_ROW)?;
+        if since == Some(None) {
+            self.records.put(Table::Dispatch, RESTORED_ROW, &Some(counted));
+        }
+        Ok(since.is_some_and(|since| counted - since.unwrap_or(counted) < Lifetime::DEFAULT.duration()))
     }
 
     /// A call that is waiting in a backup may have gone since, and then comes back as the line that it has.

@@ -8,6 +8,7 @@ use harbor_bundle::Instant;
 use harbor_calls::{Call, DESKS_TIME, MOST_REPLIES};
 
 use super::Client;
+use super::retelling::Twins;
 use super::table::{Kept, name_of};
 use crate::wire::{self, Remark, Reply};
 use crate::{CallEvent, CallId, Error, Storage};
@@ -49,11 +50,22 @@ impl<S: Storage> Client<S> {
     }
 
     /// One that is about a word waits until that is shown.
-    pub(super) fn read_remarks(&mut self, now: Instant, kept: &mut Kept) -> Result<(), Error> {
+    pub(super) fn read_remarks(
+        &mut self,
+        now: Instant,
+        kept: &mut Kept,
+        twins: &[Twins],
+    ) -> Result<(), Error> {
         let unread = kept.call.replies.iter().filter(|sealed| !kept.read.contains(&print_of(sealed)));
         let mut remarks = Vec::from_iter(unread.filter_map(|it| Some((self.open_remark(it)?, print_of(it)))));
         remarks.sort();
-        for (remark, print) in remarks {
+        for (mut remark, print) in remarks {
+            if let Remark::Said(Reply { word, .. }) | Remark::Holds { word, .. } = &mut remark
+                && let Some(twin) = twins.iter().find_map(|twins| twins.other_than(*word))
+                && self.shown_word(name_of(*word))?.is_none()
+            {
+                *word = twin;
+            }
             match remark {
                 Remark::Said(Reply { word, .. }) | Remark::Holds { word, .. }
                     if self.shown_word(name_of(word))?.is_none() =>

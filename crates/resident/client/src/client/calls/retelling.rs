@@ -1,9 +1,11 @@
 //! Calls that 0.3.0 showed. It kept no sealed copy, so this dispatcher seals one from what she was shown.
 //!
 //! For nodes that is a call like any other. It has the id and the secret of the first, which only a dispatcher may choose.
+//! That release knew a word by its tag, so a desk that gets the caller's own copy knows it by another id. The two are *twins*.
 
 use bytes::Bytes;
 use harbor_bundle::Instant;
+use harbor_calls::{Call, Marks};
 
 use super::desk::Opened;
 use super::table::{Cause, Shown, name_of};
@@ -17,7 +19,19 @@ const TICKET: Ticket = Ticket([0; 6]);
 /// The history has not kept the true one.
 pub(super) const RETOLD_NONCE: u32 = 0;
 /// The history has its position on the grid.
-pub(super) const RETOLD_FORM: u64 = 0;
+pub(super) const RETOLD_FORM: u64 = CallText::EARLIER;
+
+/// One word's two ids.
+pub(super) struct Twins {
+    pub by_nonce: CallId,
+    pub by_tag: CallId,
+}
+
+impl Twins {
+    pub fn other_than(&self, id: CallId) -> Option<CallId> {
+        (id == self.by_tag).then_some(self.by_nonce).or((id == self.by_nonce).then_some(self.by_tag))
+    }
+}
 
 fn unseal(role: &Role, whole: &[u8]) -> Option<Vec<u8>> {
     let header = CallHeader::Ticketed(TICKET).encode();
@@ -56,6 +70,33 @@ impl<S: Storage> Client<S> {
         self.put_word(name_of(call), whole, Some(Shown { caller, sent: earlier(now), ..word }));
         self.join(now, whole, &self.part_with(now, call, sealed, Some(age)), Cause::Deed)?;
         self.note_call_of(mailbox, call)
+    }
+
+    /// The words that the first of these has by their nonces and the second by their tags.
+    pub(super) fn twins(&self, later: &Call, earlier: &Call) -> Vec<Twins> {
+        let sealings =
+            later.words.iter().flat_map(|(&name, word)| word.sealed.iter().map(move |it| (name, it)));
+        let twins = sealings.filter_map(|(name, whole)| {
+            harbor_bundle::Call::name_by_tag(whole)
+                .filter(|it| *it != name && earlier.words.contains_key(it))?;
+            // A gateway could give any bytes the tag of a word that is closed.
+            let (opened, mut tag) = (self.open_call(whole).ok()?, &whole[..]);
+            CallHeader::take_call(&mut tag).ok()?;
+            let by_nonce = CallId::of(opened.mailbox, &opened.text, tag);
+            (name_of(by_nonce) == name).then(|| Twins { by_nonce, by_tag: CallId::starting(tag) })
+        });
+        twins.collect()
+    }
+
+    /// Signs for each twin the marks that the other has.
+    pub(super) fn even_out_twins(&self, call: &mut Call) {
+        for Twins { by_nonce, by_tag } in self.twins(call, call) {
+            let (names, mut marks) = ([by_nonce, by_tag].map(name_of), Marks::default());
+            names.iter().for_each(|name| marks.merge(&call.words[name].marks()));
+            for name in names {
+                (call.words[&name].marks() != marks).then(|| call.join(&self.signed(name, marks.clone())));
+            }
+        }
     }
 
     /// What such a copy says, for its caller. `None` for a call that she sealed herself.

@@ -57,6 +57,7 @@ impl<S: Storage> Client<S> {
         let waiting = Vec::from_iter(waiting.map(|call| call.draft.id));
         let Some(call_key) = self.call_key().filter(|_| !waiting.is_empty()) else { return Ok(()) };
         let Some(opening) = self.opening(call_key)? else { return Ok(()) };
+        let may_have_forgotten = self.may_have_forgotten_calls(now)?;
         self.edit_calls(
             |call| waiting.contains(&call.draft.id),
             |client, call| {
@@ -68,7 +69,10 @@ impl<S: Storage> Client<S> {
                 // An earlier release gave it none, and each copy of that app's folder must make the same call of it.
                 let of_draft = || nonce_from(client.tag_of(b"nonce", call.draft.id));
                 let nonce = *call.pursuit.nonce.get_or_insert_with(of_draft);
-                let text = client.text_of(now, call, nonce, &opening);
+                let mut text = client.text_of(now, call, nonce, &opening);
+                if may_have_forgotten && text.follows.is_none() {
+                    text.form = CallText::RESTORED;
+                }
                 call.timing.is_dated = matches!(text.written, Written::Whole(_));
                 let plain = [&opening.address[..], &text.encode()].concat();
                 let sealed =
@@ -138,7 +142,7 @@ impl<S: Storage> Client<S> {
     fn text_of(&self, now: Instant, call: &OwnCall, nonce: u32, opening: &Opening) -> CallText {
         let (draft, gateway) = (&call.draft, self.away_at());
         CallText {
-            form: CallText::FORMS[0],
+            form: CallText::USUAL,
             nonce,
             is_walk_up: self.identity.is_walk_up,
             written: self.date_call(now, call),
@@ -166,7 +170,7 @@ impl CallText {
     /// How long ago it was written, finely enough to order a caller's words. It is zero for a date that is yet to come.
     pub(super) fn age(&self, unix: Option<Instant>, counted: Duration) -> Duration {
         match (self.written, unix) {
-            (Written::Whole(second), Some(unix)) if self.form == Self::FORMS[0] => {
+            (Written::Whole(second), Some(unix)) if self.form != Self::EARLIER => {
                 let within = Duration::from_secs(1) * (self.nonce / NONCES.start) / TICKS_A_SECOND;
                 (unix - Instant::ZERO).saturating_sub(Duration::from_secs(second).saturating_add(within))
             }

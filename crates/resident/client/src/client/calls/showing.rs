@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use harbor_bundle::{Instant, Kind, ResidentKey};
+use harbor_bundle::{Instant, Kind, Mailbox, ResidentKey};
 use harbor_calls::{Call, Marks, Name, Word};
 use harbor_region::NodeId;
 
@@ -17,14 +17,22 @@ use crate::{CallEvent, Error, Mark, ShownCall, Storage};
 const OVERTAKING_TIME: Duration = Duration::from_secs(30);
 
 impl<S: Storage> Client<S> {
-    pub(super) fn show(&mut self, now: Instant, kept: &mut Kept, cause: Cause) -> Result<(), Error> {
+    /// Returns its caller, if she had asked for her forgotten calls before a word of those came here.
+    pub(super) fn show(
+        &mut self,
+        now: Instant,
+        kept: &mut Kept,
+        cause: Cause,
+    ) -> Result<Option<Mailbox>, Error> {
         self.read_earlier_letters(kept);
         let (mut shown, mut unshown) = (Vec::new(), Vec::new());
+        let twins = self.twins(&kept.call, &kept.call);
         for (&name, word) in &kept.call.words {
             if let Some(word) = self.shown_word(name)? {
                 shown.push((name, word));
             } else if !self.calls.sync.is_hidden
                 && !self.calls.sync.doubted.contains_key(&name)
+                && twins.iter().all(|twins| name_of(twins.by_tag) != name)
                 && let Some(opened) = self.open_word(name, word)
             {
                 unshown.push((self.age_of_word(now, name, word, &opened, cause), name, opened));
@@ -38,9 +46,10 @@ impl<S: Storage> Client<S> {
         for (age, name, opened) in unshown {
             // All of a call's words are one caller's, under whichever key each came.
             let caller = shown.iter().find(|(_, it)| it.mailbox == opened.mailbox).map(|(_, it)| it.caller);
+            self.sign_call(&mut kept.call, &opened);
             shown.push((name, self.show_word(now, &kept.call, &opened, (age, cause), caller)?));
         }
-        let me = self.card().key;
+        let (me, mut forgetful) = (self.card().key, None);
         let is_mine = kept
             .call
             .words
@@ -57,6 +66,9 @@ impl<S: Storage> Client<S> {
             if is_new && is_mine && word.told.mark == Mark::New {
                 self.add_remark(kept, &Remark::Holds { word: word.id, unix_s: self.reckoned_s(now) });
             }
+            if is_new && self.forgetting_of(word.mailbox)?.is_some_and(|(at, _)| word.sent < at) {
+                forgetful = Some(word.mailbox);
+            }
             if is_new || word.told != before {
                 self.put_word(name, kept.name, Some(word));
             }
@@ -68,7 +80,7 @@ impl<S: Storage> Client<S> {
         } else {
             self.calls.sync.headless.remove(&kept.name);
         }
-        self.read_remarks(now, kept)
+        self.read_remarks(now, kept, &twins).map(|()| forgetful)
     }
 
     fn show_word(
@@ -174,7 +186,14 @@ impl<S: Storage> Client<S> {
         (self.reckoned(now) - Instant::ZERO).as_secs().try_into().unwrap_or(u32::MAX)
     }
 
-    fn age_of_word(&self, now: Instant, name: Name, word: &Word, opened: &Opened, cause: Cause) -> Duration {
+    pub(super) fn age_of_word(
+        &self,
+        now: Instant,
+        name: Name,
+        word: &Word,
+        opened: &Opened,
+        cause: Cause,
+    ) -> Duration {
         let (counted, clocks) = match cause {
             Cause::Delivery(delivered, sent, _) if delivered == name => {
                 (now - sent, [self.true_time(now), None])

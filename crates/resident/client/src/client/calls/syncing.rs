@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use harbor_bundle::app::ToNode;
 use harbor_bundle::{Instant, Kind};
-use harbor_calls::{Call, FromDesk, MOST_LISTED, Name, Source, ToDesk};
+use harbor_calls::{Call, FromDesk, MOST_LISTED, Name, ToDesk};
 
 use super::Client;
 use super::caller::MEMORY;
 use super::table::{Cause, Kept};
 use crate::state::Doubted;
-use crate::wire::{CallHeader, ToCaller};
+use crate::wire::ToCaller;
 use crate::{Error, Mark, Storage};
 
 /// The gateway hears of a person no more often than this.
@@ -89,7 +89,8 @@ impl<S: Storage> Client<S> {
     pub(in crate::client) fn handle_to_desk(&mut self, now: Instant, word: ToDesk) -> Result<(), Error> {
         match word {
             _ if !self.is_dispatcher() => {}
-            ToDesk::Join(name, theirs) => self.hear_of_call(now, name, theirs)?,
+            ToDesk::Join(name, theirs) => self.hear_of_call(now, name, theirs, None)?,
+            ToDesk::Kin { of, name, call } => self.hear_of_kin(now, of, name, *call)?,
             ToDesk::Wants(names) => {
                 for name in BTreeSet::from_iter(names) {
                     let kept = self.kept(name)?;
@@ -104,37 +105,6 @@ impl<S: Storage> Client<S> {
                     .for_each(|it| it.until = now);
             }
             ToDesk::Compare => self.compare_with_gateway(now)?,
-        }
-        Ok(())
-    }
-
-    /// A gateway that was upgraded has each word as a call of its own, until an app tells it which belong together.
-    fn hear_of_call(&mut self, now: Instant, their_name: Name, theirs: Call) -> Result<(), Error> {
-        let Some(plan) = self.plan.clone() else { return Ok(()) };
-        let mut name = their_name;
-        if theirs.words.keys().all(|&word| word == name) {
-            let is_new = self.kept_word(name)?.is_none();
-            let opened = theirs.words.get(&name).filter(|_| is_new).and_then(|it| self.open_word(name, it));
-            name = self.call_for(name, opened.and_then(|opened| opened.text.follows))?;
-        }
-        let mut part = self.kept(name)?.call.screen(theirs, &plan, Source::OwnGateway);
-        for word in Vec::from_iter(part.words.keys().copied()) {
-            if let Some(apart) = self.kept_word(word)?.filter(|kept| kept.call != name) {
-                let (mut apart, mut kept) = (self.take_kept(apart.call)?, self.kept(name)?);
-                kept.read.append(&mut apart.read);
-                self.put_kept(&kept);
-                part.join(&apart.call);
-            }
-        }
-        self.join(now, name, &part, Cause::Gateway)?;
-        // Such a word has a letter if it was taken, and nothing leads from it to the other taken words.
-        let is_letter =
-            |mut it: &[u8]| matches!(CallHeader::take_letter(&mut it), Some(CallHeader::ToDispatcher(_)));
-        if !part.words.is_empty() && part.replies.iter().any(|it| is_letter(it)) {
-            self.ask_caller_for_rest(name)?;
-        }
-        if name != their_name {
-            self.tell_gateway_of(&self.kept(name)?);
         }
         Ok(())
     }
@@ -162,7 +132,7 @@ impl<S: Storage> Client<S> {
     }
 
     /// She has the words that no gateway can bring.
-    fn ask_caller_for_rest(&mut self, name: Name) -> Result<(), Error> {
+    pub(super) fn ask_caller_for_rest(&mut self, name: Name) -> Result<(), Error> {
         let words = self.kept(name)?.call.words;
         let mut open = words.iter().filter(|(_, word)| self.mark_of(&word.marks()) != Mark::Closed);
         if let Some(opened) = open.find_map(|(&name, word)| self.open_word(name, word))

@@ -67,8 +67,7 @@ pub(super) enum Cause {
 
 /// A word's id is a secret of those who can read it.
 pub(super) fn name_of(word: CallId) -> Name {
-    let hash = blake3::derive_key("harbor call name 1", &word.0.to_be_bytes());
-    std::array::from_fn(|place| hash[place])
+    harbor_calls::name_of(word.0)
 }
 
 pub(super) fn row_of(name: Name) -> u64 {
@@ -79,6 +78,8 @@ impl<S: Storage> Client<S> {
     /// The only way in which the table changes. The gateway is told of whatever it doesn't have.
     pub(super) fn join(&mut self, now: Instant, name: Name, part: &Call, cause: Cause) -> Result<(), Error> {
         let before = self.kept(name)?;
+        // Gateways have forgotten a call that this app has retired, and its caller may send it again.
+        let is_back = !before.call.is_empty() && !self.calls.live.contains(&row_of(name));
         let mut kept = before.clone();
         kept.call.join(part);
         for &word in kept.call.words.keys().filter(|&word| !before.call.words.contains_key(word)) {
@@ -87,15 +88,16 @@ impl<S: Storage> Client<S> {
             self.put_word(word, name, known.and_then(|known| known.shown));
         }
         let gateways = if cause == Cause::Gateway { kept.call.clone() } else { before.call.clone() };
-        self.show(now, &mut kept, cause)?;
+        self.even_out_twins(&mut kept.call);
+        let forgetful = self.show(now, &mut kept, cause)?;
         self.vouch_for_revoked(&mut kept.call);
-        if kept.call != gateways {
+        if is_back || kept.call != gateways {
             self.tell_gateway_of(&kept);
         }
-        if kept != before {
+        if is_back || kept != before {
             self.put_kept(&Kept { changed: now, ..kept });
         }
-        Ok(())
+        forgetful.map_or(Ok(()), |caller| self.repeat_marks(now, caller, true))
     }
 
     pub(super) fn put_kept(&mut self, kept: &Kept) {

@@ -82,6 +82,9 @@ impl<S: Storage> Client<S> {
         if is_spread && mark != Mark::Closed && caller.is_some() {
             kept.call.join(&self.tried_everywhere());
         }
+        if let Some((mailbox, _)) = caller.as_ref().filter(|_| mark != Mark::Closed) {
+            kept.call.add_sign(self.calls.roles[0].sign_of(*mailbox));
+        }
         let shown = caller.map(|(mailbox, secret)| {
             let (caller, may_be_elsewhere, unplaced) =
                 copy.map_or((id.0, false, None), |it| (it.caller, it.may_be_elsewhere, it.unplaced));

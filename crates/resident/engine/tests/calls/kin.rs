@@ -1,0 +1,154 @@
+//! Parts of one call that have different names, because of a caller's restore or an upgrade.
+
+use harbor_engine::api::{Mark, Section, Stage};
+use harbor_store::{Config, MemoryDisk, Store};
+
+use crate::county::*;
+use crate::handovers::two_desks;
+use crate::stranded::{WORDS, long_county};
+
+/// Maria has taken Ana's call. Ana restores a backup from before it, and writes more while Maria is off.
+#[test]
+fn a_restored_callers_next_words_join_her_call_while_its_desk_is_off() {
+    for is_desk_off in [false, true] {
+        let (mut county, [maria, pat, ana]) = two_desks();
+        let backup = county.back_up(ana);
+        take_two_words(&mut county, ana, maria);
+        is_desk_off.then(|| county.stop(maria));
+        county.restore(ana, backup);
+        county.start(ana);
+        county.run_s(30);
+        county.stop(maria);
+        county.call(ana, WORDS[2]);
+        county.sit(pat, 90);
+        assert_eq!(county.thread(pat, WORDS[2]), WORDS);
+        county.start(maria);
+        assert_eq!(county.thread(maria, WORDS[0]), WORDS);
+    }
+}
+
+fn take_two_words(county: &mut County, caller: usize, dispatcher: usize) {
+    for words in &WORDS[..2] {
+        county.call(caller, words);
+        county.mark(dispatcher, words, Mark::Taken);
+    }
+}
+
+#[test]
+fn they_join_it_from_beside_another_desk_and_under_a_new_key() {
+    for has_new_key in [false, true] {
+        let (mut county, [near, middle, far, ana]) = long_county();
+        let backup = county.back_up(ana);
+        take_two_words(&mut county, ana, near);
+        county.stop(near);
+        has_new_key.then(|| county.revoke(middle));
+        county.restore(ana, backup);
+        county.go(ana, 0);
+        county.call(ana, WORDS[2]);
+        county.stop(ana);
+        assert_eq!(county.standing(far, WORDS[1]), by(Stage::Taken, "Pat"));
+        assert!(has_new_key || county.queue(far, Section::New) == [WORDS]);
+        assert_eq!((county.log(far).len(), county.log(middle).len()), (3, 0));
+    }
+}
+
+#[test]
+fn they_join_it_if_her_folder_was_put_back_unnoticed_and_both_move_on_together() {
+    let (mut county, [near, middle, far, ana]) = long_county();
+    take_two_words(&mut county, ana, near);
+    county.stop(near);
+    county.forget_own_calls(ana);
+    county.start(ana);
+    county.call(ana, WORDS[2]);
+    county.stop(ana);
+    county.run_s(150);
+    assert_eq!([middle, far].map(|who| county.queue(who, Section::New)), [[WORDS]; 2]);
+}
+
+#[test]
+fn they_bring_no_call_that_is_closed_or_days_old_or_had_no_name() {
+    for (mark, days, with_name) in [(Mark::Closed, 0, true), (Mark::Taken, 4, true), (Mark::Taken, 0, false)]
+    {
+        let (mut county, [maria, pat, ana]) = two_desks();
+        let backup = county.back_up(ana);
+        county.call_as(ana, "Smoke", with_name);
+        county.mark(maria, "Smoke", mark);
+        [maria, pat, ana].into_iter().for_each(|who| county.stop(who));
+        county.gateways_ahead = std::time::Duration::from_secs(days * 86_400);
+        county.apps.iter_mut().for_each(|app| app.wall_ahead = county.gateways_ahead);
+        county.restore(ana, backup);
+        [pat, ana].into_iter().for_each(|who| county.start(who));
+        county.call(ana, "help");
+        county.sit(pat, 30);
+        assert_eq!(county.log(pat).len(), 1, "{mark:?}, {days}, {with_name}");
+    }
+}
+
+/// Leaves the hall with only what 0.4.0 kept of these taken words: a record of each by itself.
+fn as_kept_by_version_4(county: &mut County, holder: usize) {
+    let dispatcher: [u8; 8] = *county.plan.region.desks[0].key.first_chunk().unwrap();
+    let (config, calls) = (Config { quota_bytes: 1 << 20, seed: 1 }, county.table_of(holder));
+    let mut store = Store::open(MemoryDisk::default(), config, |_, _| {}).unwrap();
+    for (name, word) in calls.iter().flat_map(|call| &call.words) {
+        let letter = [b"\xe0\x04", &name[..]].concat();
+        let times = [std::time::Duration::ZERO; 2];
+        let record = (9u8, name, dispatcher, word.sealed.first().unwrap(), Some(letter), times, 1u32);
+        store.put(&postcard::to_allocvec(&record).unwrap()).unwrap();
+    }
+    assert!(store.drive(1000));
+    store.disk_mut().begin_sync();
+    assert!(store.disk_mut().finish_sync());
+    county.wipe_nodes();
+    county.restore_node(HALL, store.into_disk());
+    county.run_s(10);
+}
+
+#[test]
+fn a_call_that_was_taken_under_version_4_moves_whole_while_its_caller_is_off() {
+    let (mut county, [maria, pat, ana]) = two_desks();
+    take_two_words(&mut county, ana, maria);
+    [maria, pat, ana].into_iter().for_each(|who| county.stop(who));
+    as_kept_by_version_4(&mut county, maria);
+    county.start(ana);
+    county.call(ana, WORDS[2]);
+    county.stop(ana);
+    county.start(pat);
+    county.sit(pat, 5);
+    assert_eq!(county.queue(pat, Section::New), [WORDS]);
+}
+
+/// Maria showed Ana's call under 0.3.0, and a copy has waited at Pat's gateway since.
+#[test]
+fn a_call_that_two_desks_showed_under_different_releases_is_one_call() {
+    for mark in [None, Some(Mark::New), Some(Mark::Taken), Some(Mark::Closed)] {
+        let (mut county, [maria, pat, ana]) = two_desks();
+        [maria, pat].into_iter().for_each(|who| county.stop(who));
+        county.go(ana, HILL);
+        county.call(ana, "help");
+        county.stop(ana);
+        let waiting = county.copy_disk(HILL);
+        county.start(maria);
+        county.run_s(30);
+        mark.into_iter().for_each(|mark| county.mark(maria, "help", mark));
+        county.forget_what_is_new_and_the_ids(maria);
+        county.wipe_nodes();
+        county.start(maria);
+        county.stop(maria);
+        county.restore_node(HILL, waiting);
+        county.run_s(30);
+        county.start(pat);
+        county.sit(pat, 5);
+        assert_eq!(county.stage(pat, "help"), Some(mark.map_or(Stage::Shown, Stage::from)), "{mark:?}");
+        county.try_mark(pat, "help", Mark::Taken, true).unwrap();
+        county.reply(pat, "help", "We are coming");
+        county.start(maria);
+        county.sit(maria, 5);
+        for who in [maria, pat] {
+            assert_eq!(county.standing(who, "help"), by(Stage::Taken, "Pat"), "{mark:?}");
+            assert_eq!(county.thread(who, "help"), ["help", "We are coming"], "{mark:?}");
+            assert_eq!(county.log(who).len(), 1, "{mark:?}");
+        }
+        county.try_mark(maria, "help", Mark::Closed, true).unwrap();
+        assert_eq!(county.standing(pat, "help"), by(Stage::Closed, "Maria"), "{mark:?}");
+    }
+}
