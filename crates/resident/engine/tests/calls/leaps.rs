@@ -135,3 +135,35 @@ fn an_overdue_call_can_be_made_anew() {
     county.run_s(60);
     assert!(county.own_lines(ana).iter().any(|line| (line.id, line.state) == (copy.id, State::Delivered)));
 }
+
+/// Her phone died before the answer came, and every gateway has since forgotten the close.
+#[test]
+fn a_phone_out_of_a_drawer_hears_that_its_call_was_closed_and_alarms_no_desk_that_knows_it() {
+    for is_maria_there in [true, false] {
+        let (mut county, [maria, pat, ana]) = two_desks();
+        [maria, pat].into_iter().for_each(|who| county.stop(who));
+        county.call(ana, "help");
+        county.stop(ana);
+        county.start(maria);
+        county.run_s(5);
+        county.mark(maria, "help", Mark::Closed);
+        county.stop(maria);
+        (HALL..=HILL).for_each(|node| county.kill_node(node));
+        county.now += Duration::from_secs(15 * 86_400);
+        (HALL..=HILL).for_each(|node| county.start_node(node));
+        county.wipe_nodes();
+        county.start(pat);
+        is_maria_there.then(|| county.start(maria));
+        county.start(ana);
+        county.run_s(300);
+        if !is_maria_there {
+            let call = county.shown(pat, "help").unwrap();
+            assert_eq!((call.at_ms - call.written_at_ms) / 86_400_000, 15);
+            county.start(maria);
+            county.run_s(30);
+        }
+        assert!([maria, pat].into_iter().all(|who| county.queue(who, Section::New).is_empty()));
+        county.run_s(if is_maria_there { 0 } else { 1800 });
+        assert_eq!(county.stage(ana, "help"), Some(Stage::Closed));
+    }
+}
