@@ -42,6 +42,21 @@ places a call within its slot, and a desk sorts its queue by that time. The limi
 The 2 B cost nothing that six seeds can show. With `harbor sim --modem sx1262` on `grid`, stopped at 200 s, the mean `radio_emergency_p99_s` of `storm` (seeds 51 to 56) went from 3.75 to 3.70,
 and the mean `radio_call_p99_s` of `calls` (seeds 71 to 76) from 2.90 to 2.61. Both changes are within the spread of the seeds.
 
+### A date that comes round
+
+A text that lay on a dark node for 80 hours, or 10.6 days, was shown as new. Solar nodes are dark for that long in a hurricane.
+
+| option | bytes | verdict |
+| --- | --- | --- |
+| The sender's app sends a note of the whole date | A bundle for six texts | It was built, and is deleted. The app knows only of its own time off, and not of a node's |
+| The node that was off says for how long | 0 for other texts | It needs a clock that a Pi lacks, and a field in every format |
+| The tag also covers the date's round, modulo 128, and the reader tries each | 0 | Ruled out, as above: it is the tag cut by 7 bits |
+| A date counts from that of the last confirmed text | 2 after three silent days | A restored reader has another anchor, and would show a fresh text as days old |
+| One more byte, which counts rounds | 1, and 0 for a further text in a train | Chosen |
+
+Slots now span 2.3 years and seconds 7.4. The last 370 days of each are read as a clock that is ahead, which leaves 480 days and six years of true age. That also ended a wrong guess: a sender who was days fast used to look days slow.
+A desk's reply has a whole date, for 3 B more, as calls do.
+
 ### Blocks
 
 What was written during a block is discarded by its age, and a slot can straddle the block's end. A text that had been discarded could then come again with a lower age, and be shown.

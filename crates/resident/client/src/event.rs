@@ -116,12 +116,6 @@ pub enum Event {
         body: Body,
         age: Duration,
     },
-    /// Its sender's app says that a message which was shown is at least this old.
-    Older {
-        from: ResidentKey,
-        pos: u64,
-        age: Duration,
-    },
     /// Follows `Shown`, if some clock says that the message was written while its sender was blocked.
     MayBeFromBlock {
         from: ResidentKey,

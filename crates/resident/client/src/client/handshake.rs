@@ -121,7 +121,6 @@ impl<S: Storage> Client<S> {
                 conversation.sending.offer_stamp = stamp;
                 self.offer_as(incoming.delivery.envelope.kind, now, conversation, true);
             }
-            Handshake::Dates(datings) => self.receive_dates(now, conversation, datings)?,
             // These have no stamp that counts, so a replay of one must change nothing.
             Handshake::Identity
             | Handshake::FormerOffer

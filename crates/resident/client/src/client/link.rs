@@ -191,7 +191,6 @@ impl<S: Storage> Client<S> {
         self.events.push(Event::Attached { node });
         self.offer_alerts(now);
         self.repeat_releases(node)?;
-        self.post_dates(now)?;
         let unexpired = self.outbox.unexpired(now);
         let accepted = unexpired.iter().filter(|(_, message)| message.is_accepted);
         self.link.repeated = accepted.filter_map(|(_, message)| Some(message.sealed?.bundle)).collect();

@@ -6,7 +6,6 @@ mod blocks;
 mod calls;
 mod checks;
 mod contacts;
-mod dates;
 mod devices;
 mod former;
 mod handshake;

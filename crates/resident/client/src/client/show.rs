@@ -32,7 +32,8 @@ impl<S: Storage> Client<S> {
     ) -> Result<(), Stop> {
         let opened = self.open_message(conversation, incoming, number)?;
         let mut packed = &opened.plain[..];
-        let written = opened.expected.is_dated.then(|| Written::take(&mut packed)).transpose()?;
+        let take_date = if opened.header.stamp.is_some() { Written::take_with_round } else { Written::take };
+        let written = opened.expected.is_dated.then(|| take_date(&mut packed)).transpose()?;
         let (mut message, extras) = self.read(conversation, &opened, number, &mut packed)?;
         let body = Body { class, packed: Some(opened.plain.slice_ref(packed)) };
         self.check_blocks(conversation, &message)?;
@@ -54,14 +55,13 @@ impl<S: Storage> Client<S> {
         entry.expiry = Some(self.expiry_of_gap(incoming, extras.gap_expiry, written));
         let (from, entry) = (conversation.contact.card.key, *entry);
         let age = date.age(self.true_time(incoming.now), incoming.delivery.age);
-        let shown_age = age.max(self.noted_age(incoming.now, conversation.handle, &entry)?);
         self.remember(conversation, &message.fingerprints)?;
         for change in self.enter(conversation, &message) {
             let Change::Shown(pos) = change else {
                 self.tell_of_line(conversation, incoming, &entry, change)?;
                 continue;
             };
-            self.events.push(Event::Shown { from, pos, body: body.clone(), age: shown_age });
+            self.events.push(Event::Shown { from, pos, body: body.clone(), age });
             if self.may_be_from_block(incoming, conversation.handle, &entry, date)? {
                 self.events.push(Event::MayBeFromBlock { from, pos });
             }
@@ -137,7 +137,7 @@ impl<S: Storage> Client<S> {
         // The nodes never count more time than has passed.
         let moment = |unix, wall| Moment::before(now, wall, date.age(unix, delivery.age).max(delivery.age));
         let (unix, gateways) = (self.true_time_at_least(now), self.gateways_wall(now));
-        let is_exact = matches!(date, Written::Second(_)) && date.most_age(gateways).is_some();
+        let is_exact = matches!(date, Written::Second(..)) && date.most_age(gateways).is_some();
         When {
             likely: moment(unix, self.wall(now)),
             is_dated: unix.and_then(|unix| date.most_age(unix)).is_some(),

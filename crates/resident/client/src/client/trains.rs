@@ -117,7 +117,12 @@ impl<S: Storage> Client<S> {
             }
             opened => opened?,
         };
-        let cars = Car::split((last - first) as usize + 1, incoming.header.extras, &opened.plain)?;
+        let cars = Car::split(
+            (last - first) as usize + 1,
+            incoming.header.extras,
+            opened.header.stamp.is_some(),
+            &opened.plain,
+        )?;
         let mut envelopes = Vec::new();
         for (number, car) in (first..).zip(cars) {
             // Under version 4, each text's branch followed its plaintext.

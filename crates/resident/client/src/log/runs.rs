@@ -40,12 +40,6 @@ impl Links {
 }
 
 impl Log {
-    /// Where a message was shown, until it is folded into a run.
-    pub fn pos_of(&self, number: u32, mark: Mark) -> Option<u64> {
-        let line = &self.lines[self.index_of(number, mark)?];
-        line.pos.filter(|_| line.first == line.last && line.mark == Some(mark))
-    }
-
     /// The run that has this message is owed a receipt.
     pub fn owe(&mut self, number: u32, mark: Mark, owed: Owed) {
         if let Some(come) = self.index_of(number, mark).and_then(|index| self.lines[index].come_mut()) {

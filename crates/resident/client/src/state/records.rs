@@ -75,8 +75,6 @@ pub enum Table {
     LostPrints,
     /// By handle and number, the marks and digests of our messages.
     Sent,
-    /// By handle, the whole dates that have come before their messages.
-    Dates,
     /// In order of writing, the envelopes whose release a node has yet to hear.
     Release = 56,
 }

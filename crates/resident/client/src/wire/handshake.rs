@@ -26,21 +26,6 @@ pub enum Handshake {
         offer: Print,
         stamp: u64,
     },
-    /// Goes beside messages whose own dates may have come round. It changes no key.
-    Dates(Vec<Dating>),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Dating {
-    pub number: u32,
-    pub mark: Mark,
-    /// The Unix time by which it had been written.
-    pub second: u64,
-}
-
-impl Dating {
-    /// As many as always fit the size limit of a receipt.
-    pub const MOST: usize = 6;
 }
 
 /// From the side that will send with the new ratchet.

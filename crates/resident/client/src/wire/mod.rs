@@ -25,7 +25,7 @@ pub use call::{
 };
 pub use extras::{Extras, Run};
 pub use gap_expiry::{GapExpiry, Horizon};
-pub use handshake::{Answer, Dating, Handshake, MOST_RUNS, Offer, Oldest};
+pub use handshake::{Answer, Handshake, MOST_RUNS, Offer, Oldest};
 pub use header::{Form, Header, Sender};
 pub use place::{Place, long_salt, take_salt};
 pub use return_address::ReturnAddress;
@@ -66,7 +66,7 @@ pub fn check_parsers(bytes: &[u8]) {
         check(bytes, |bytes| Extras::take(flags, bytes), |extras| extras.encode(&mut Stats::default()));
     }
     for count in 1..5 {
-        check(bytes, |bytes| Car::split(count, 0, bytes), |cars| Car::join(cars));
+        check(bytes, |bytes| Car::split(count, 0, true, bytes), |cars| Car::join(cars));
     }
     check(bytes, take::<Handshake>, Handshake::encode);
     check(bytes, CallHeader::take_call, CallHeader::encode);

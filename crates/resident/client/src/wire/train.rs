@@ -1,10 +1,10 @@
 //! The plaintext of a train: consecutive texts of one conversation, under one tag.
 //!
 //! A table comes first. For each text but the last it has twice that text's length, plus one if the next text's
-//! flags of extras follow. If they don't, it has no extras, and leaves out its first byte, which is as in the one before.
-//! That is usual, as the byte is the time of writing. Then come the texts.
+//! flags of extras follow. If they don't, it has no extras, and leaves out its first bytes, which are as in the one before.
+//! That is usual, as they are the time of writing. Then come the texts.
 
-use super::{Extras, put, take};
+use super::{Extras, Written, put, take};
 use crate::Discard;
 
 /// A longer train would save little more, and costs its reader an encryption for each text.
@@ -27,16 +27,23 @@ impl Car {
             let text = &car.plain[repeated..];
             texts.extend(text);
             let Some(next) = cars.get(place + 1) else { break };
-            let is_alike =
-                next.extras == 0 && car.plain.first().is_some_and(|&it| next.plain.starts_with(&[it]));
+            let is_alike = next.extras == 0
+                && car.plain.get(..Written::SLOT_BYTES).is_some_and(|it| next.plain.starts_with(it));
             put(&mut table, &(2 * text.len() as u32 + u32::from(!is_alike)));
             table.extend((!is_alike).then_some(next.extras));
-            repeated = usize::from(is_alike);
+            repeated = usize::from(is_alike) * Written::SLOT_BYTES;
         }
         [table, texts].concat()
     }
 
-    pub fn split(count: usize, first_extras: u8, mut bytes: &[u8]) -> Result<Vec<Self>, Discard> {
+    /// Up to version 4, which had no stamps, only one byte was left out.
+    pub fn split(
+        count: usize,
+        first_extras: u8,
+        is_stamped: bool,
+        mut bytes: &[u8],
+    ) -> Result<Vec<Self>, Discard> {
+        let repeated = if is_stamped { Written::SLOT_BYTES } else { 1 };
         if count > MOST_CARS {
             return Err(Discard::Malformed);
         }
@@ -52,7 +59,9 @@ impl Car {
             let following = match extras {
                 Some(extras @ ..Extras::FLAGS_END) => Self { extras, plain: Vec::new() },
                 Some(_) => return Err(Discard::Malformed),
-                None => Self { extras: 0, plain: next.plain.get(..1).ok_or(Discard::Malformed)?.to_vec() },
+                None => {
+                    Self { extras: 0, plain: next.plain.get(..repeated).ok_or(Discard::Malformed)?.to_vec() }
+                }
             };
             cars.push(std::mem::replace(&mut next, following));
         }

@@ -1,5 +1,5 @@
 //! When a message was written. A bundle's age says so roughly, but misses any time on a node that was
-//! down. So the first bytes of the plaintext give the time of day, to be taken as late as the age allows.
+//! down. So the first bytes of the plaintext give a date, to be taken as late as the age allows.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -9,23 +9,30 @@ use harbor_bundle::Instant;
 use super::{put, take};
 use crate::Discard;
 
-/// First bytes below this are a slot's number, modulo this. The slots span 80 hours.
+/// First bytes below this are a slot's number, modulo this. So a *round* of slots is 80 hours.
 const SLOTS: u8 = 240;
 const SLOT_S: u64 = 20 * 60;
 const WHOLE: u8 = 254;
 const UNKNOWN: u8 = 255;
-/// The first bytes between those, and two more, count seconds over 10.6 days.
+/// The first bytes between those, and two more, count seconds over a round of 10.6 days.
 const SECONDS: u64 = ((WHOLE - SLOTS) as u64) << 16;
+/// One more byte counts rounds, over 2.3 or 7.4 years.
+const ROUNDS: u64 = 256;
 /// Allows for the two clocks' errors.
 const LEEWAY_S: u64 = 10 * 60;
-/// A date that would be this near to a whole period old is more likely ahead of us, by a clock that is hours fast.
+/// A date that would be this near to a whole period old is more likely ahead of us, by a clock that has the wrong year.
+const AHEAD_S: u64 = 370 * 86_400;
+/// The same with no round, for a clock that is hours fast.
 const SLOTS_AHEAD_S: u64 = 9 * 3600;
 const SECONDS_AHEAD_S: u64 = 14 * 3600;
 
+/// Up to version 4, a date had none.
+type Round = Option<u8>;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Written {
-    Slot(u8),
-    Second(u32),
+    Slot(u8, Round),
+    Second(u32, Round),
     /// Unix seconds, for a message that is much older than its age.
     Whole(u64),
     /// The sender's clock is in doubt.
@@ -34,15 +41,15 @@ pub enum Written {
 
 impl Written {
     pub const SLOT: Duration = Duration::from_secs(SLOT_S);
-    /// A date of any form is read right for this long.
-    pub const SURE_SPAN: Duration = Duration::from_secs(70 * 3600);
+    pub const SLOT_BYTES: usize = 2;
 
     pub fn slot(unix: Instant) -> Self {
-        Self::Slot((seconds(unix) / SLOT_S % u64::from(SLOTS)) as u8)
+        let (slot, slots) = (seconds(unix) / SLOT_S, u64::from(SLOTS));
+        Self::Slot((slot % slots) as u8, Some((slot / slots) as u8))
     }
 
     pub fn second(unix: Instant) -> Self {
-        Self::Second((seconds(unix) % SECONDS) as u32)
+        Self::Second((seconds(unix) % SECONDS) as u32, Some((seconds(unix) / SECONDS) as u8))
     }
 
     pub fn whole(unix: Instant) -> Self {
@@ -52,9 +59,10 @@ impl Written {
     pub fn encode(self) -> Vec<u8> {
         let mut bytes = Vec::new();
         match self {
-            Self::Slot(slot) => bytes.push(slot),
-            Self::Second(second) => {
-                bytes.extend([SLOTS + (second >> 16) as u8, (second >> 8) as u8, second as u8])
+            Self::Slot(slot, round) => bytes.extend([slot].into_iter().chain(round)),
+            Self::Second(second, round) => {
+                let [_, high, middle, low] = second.to_be_bytes();
+                bytes.extend([SLOTS + high, middle, low].into_iter().chain(round))
             }
             Self::Whole(second) => put(&mut bytes, &(WHOLE, second)),
             Self::Unknown => bytes.push(UNKNOWN),
@@ -62,12 +70,24 @@ impl Written {
         bytes
     }
 
+    /// A message's, since version 5.
+    pub fn take_with_round(bytes: &mut &[u8]) -> Result<Self, Discard> {
+        let mut written = Self::take(bytes)?;
+        if let Self::Slot(_, round) | Self::Second(_, round) = &mut written {
+            *round = Some(take(bytes)?);
+        }
+        Ok(written)
+    }
+
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
         Ok(match take(bytes)? {
-            slot @ ..SLOTS => Self::Slot(slot),
+            slot @ ..SLOTS => Self::Slot(slot, None),
             WHOLE => Self::Whole(take(bytes)?),
             UNKNOWN => Self::Unknown,
-            high => Self::Second(u32::from(high - SLOTS) << 16 | u32::from(u16::from_be_bytes(take(bytes)?))),
+            high => Self::Second(
+                u32::from(high - SLOTS) << 16 | u32::from(u16::from_be_bytes(take(bytes)?)),
+                None,
+            ),
         })
     }
 
@@ -87,11 +107,15 @@ impl Written {
 
     fn span_s(self, unix: Instant, counted: Duration) -> Option<Range<u64>> {
         let latest = (seconds(unix) + LEEWAY_S).saturating_sub(counted.as_secs());
-        let (code, unit_s, period, ahead_s) = match self {
-            Self::Slot(slot) => (slot.into(), SLOT_S, SLOTS.into(), SLOTS_AHEAD_S),
-            Self::Second(second) => (u64::from(second), 1, SECONDS, SECONDS_AHEAD_S),
+        let (code, round, unit_s, period, ahead_s) = match self {
+            Self::Slot(slot, round) => (slot.into(), round, SLOT_S, SLOTS.into(), SLOTS_AHEAD_S),
+            Self::Second(second, round) => (u64::from(second), round, 1, SECONDS, SECONDS_AHEAD_S),
             Self::Whole(second) => return Some(second..second.checked_add(1)?),
             Self::Unknown => return None,
+        };
+        let (code, period, ahead_s) = match round {
+            Some(round) => (u64::from(round) * period + code, ROUNDS * period, AHEAD_S),
+            None => (code, period, ahead_s),
         };
         let last = latest / unit_s;
         let back = Some((last + period - code) % period).filter(|back| (period - back) * unit_s > ahead_s)?;
@@ -115,16 +139,19 @@ mod tests {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         let mut span = |most_s: u64| Duration::from_secs(most_s).mul_f64(rng.random::<f64>().powi(3));
         type Form = fn(Instant) -> Written;
-        let forms: [(Form, u64, u64); 3] = [
-            (Written::slot, Written::SURE_SPAN.as_secs(), SLOT_S),
-            (Written::second, 240 * 3600, 1),
+        let forms: [(Form, u64, u64); 5] = [
+            (Written::slot, 480 * 86_400, SLOT_S),
+            (Written::second, 6 * 365 * 86_400, 1),
+            (|unix| Written::take(&mut &Written::slot(unix).encode()[..1]).unwrap(), 70 * 3600, SLOT_S),
+            (|unix| Written::take(&mut &Written::second(unix).encode()[..3]).unwrap(), 240 * 3600, 1),
             (Written::whole, 1 << 25, 1),
         ];
         for (form, most_missed_s, error_s) in forms.into_iter().cycle().take(90_000) {
             let written = Instant::ZERO + Duration::from_secs(1_800_000_000) + span(1 << 22);
             let counted = span(72 * 3600);
             let truth = counted + span(most_missed_s);
-            let stamp = Written::take(&mut &form(written).encode()[..]).unwrap();
+            let bytes = form(written).encode();
+            let stamp = Written::take_with_round(&mut &bytes[..]).or(Written::take(&mut &bytes[..])).unwrap();
             let age = stamp.age(Some(written + truth), counted);
             assert!(
                 age <= truth + Duration::from_micros(1)

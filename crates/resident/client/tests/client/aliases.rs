@@ -36,11 +36,11 @@ fn identified(world: &World, who: usize) -> Vec<ResidentKey> {
 }
 
 #[test]
-fn it_costs_57_bytes_and_holds_no_part_of_the_senders_key() {
+fn it_costs_58_bytes_and_holds_no_part_of_the_senders_key() {
     let mut world = busy_strangers();
     let (_, first, _) = call_out(&mut world, A, "help");
     let (_, second, identity) = call_out(&mut world, A, "still here");
-    assert_eq!((first.overhead("help"), second.overhead("still here"), identity.len()), (57, 61, 0));
+    assert_eq!((first.overhead("help"), second.overhead("still here"), identity.len()), (58, 62, 0));
     let key = world.card(A).key.0;
     assert!(!first.envelope.sealed.windows(4).any(|bytes| key.windows(4).any(|part| part == bytes)));
     world.send_as(A, C, Class::Emergency, "help", Draft::DEFAULT_LIFETIME);
@@ -58,7 +58,7 @@ fn the_two_can_talk_before_the_identity_comes_and_go_on_after_it() {
     world.flush();
     assert!(world.is_delivered(A, id) && world.is_delivered(B, asked));
     let (_, roof, _) = call_out(&mut world, A, "the roof");
-    assert_eq!(roof.overhead("the roof"), 22);
+    assert_eq!(roof.overhead("the roof"), 23);
     assert!(identified(&world, B).is_empty());
 
     let coming = write_to(&mut world, B, stand_in, "coming");

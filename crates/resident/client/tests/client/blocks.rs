@@ -361,7 +361,7 @@ fn a_sender_who_is_days_fast_with_their_gateway_loses_no_text_to_a_long_block() 
     world.restart(A);
     world.send(A, B, "after");
     world.flush();
-    assert_eq!(shown(&world), ["(after)"]);
+    assert_eq!(shown(&world), ["after"]);
 }
 
 #[test]

@@ -69,14 +69,16 @@ fn a_date_makes_a_gap_overdue_and_only_the_apps_own_count_ends_it() {
 
 #[test]
 fn a_date_that_is_over_a_lifetime_off_only_labels_a_gap() {
-    for wrong_s in [-5 * 86_400, 5 * 86_400] {
+    for (wrong_s, label) in
+        [(-5 * 86_400, Lateness::Overdue(OverdueBy::Date)), (5 * 86_400, Lateness::InTime)]
+    {
         let mut world = World::on_devices(0);
         (world.wrong_s[A], world.gateway_wrong_s) = (wrong_s, wrong_s);
         world.restart(A);
         let next = after_a_loss(&mut world);
         assert!(world.hand(B, &next));
         world.wait(71 * HOUR);
-        assert_eq!(world.lateness(B), Lateness::Overdue(OverdueBy::Date));
+        assert_eq!(world.lateness(B), label);
         assert_eq!(world.screen(B, A), ["?", "next"]);
         world.wait(2 * HOUR);
         assert_eq!(world.screen(B, A), ["-", "next"]);

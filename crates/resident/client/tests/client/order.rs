@@ -108,7 +108,7 @@ fn both_sides_may_make_first_contact_at_once() {
     world.flush();
     world.send(A, B, "a2");
     world.send(B, A, "b2");
-    assert!(world.air.iter().all(|parcel| parcel.envelope.sealed.len() <= 25));
+    assert!(world.air.iter().all(|parcel| parcel.envelope.sealed.len() <= 26));
     world.flush();
     assert_eq!([world.screen(B, A), world.screen(A, B)], [["a1", "a2"], ["b1", "b2"]]);
     assert!(world.is_delivered(A, ids[0]) && world.is_delivered(B, ids[1]) && !world.was_warned(A));

@@ -167,9 +167,9 @@ fn each_move_is_signed_once_with_a_later_stamp() {
 #[test]
 fn a_contact_is_told_of_each_move_once() {
     let mut world = World::friends();
-    for (node, hint, first) in [(NodeId(700), Some(NodeId(700)), 28), (HOME, None, 30)] {
+    for (node, hint, first) in [(NodeId(700), Some(NodeId(700)), 29), (HOME, None, 31)] {
         world.move_to(A, Some(node));
-        for overhead in [first, 22] {
+        for overhead in [first, 23] {
             world.send(A, B, "here");
             let text = world.take_one();
             assert_eq!(text.overhead("here"), overhead);
@@ -199,7 +199,7 @@ fn a_desk_opens_each_of_thousands_of_conversations_at_the_first_try() {
         for caller in 1..=CALLERS {
             let id = world.send_as(caller, A, Class::Emergency, text, Draft::DEFAULT_LIFETIME);
             let call = world.take_air().pop().unwrap();
-            assert!(call.overhead(text) <= if text == "help" { 57 } else { 25 });
+            assert!(call.overhead(text) <= if text == "help" { 58 } else { 26 });
             world.hand(A, &call);
             let receipt = world.take_one();
             world.hand(caller, &receipt);

@@ -56,7 +56,7 @@ fn a_receipt_rides_on_a_reply() {
     let (mut world, id) = arrive_slowly(Class::Normal, 259_200);
     world.send(B, A, "yes");
     let reply = world.take_one();
-    assert_eq!(reply.overhead("yes"), 20 + 7);
+    assert_eq!(reply.overhead("yes"), 21 + 7);
     world.hand(A, &reply);
     assert!(world.is_delivered(A, id));
     world.wait(secs(3600));

@@ -7,10 +7,10 @@ use crate::version_4_series::friend_of_version_4;
 use crate::world::*;
 
 #[test]
-fn a_first_contact_needs_only_a_card_and_89_bytes() {
+fn a_first_contact_needs_only_a_card_and_90_bytes() {
     let mut world = World::strangers(2);
     let id = world.send_as(A, B, Class::Emergency, "water at the door", Draft::DEFAULT_LIFETIME);
-    assert_eq!(world.air[0].overhead("water at the door"), 89);
+    assert_eq!(world.air[0].overhead("water at the door"), 90);
     world.flush();
     assert_eq!(world.screen(B, A), ["water at the door"]);
     assert_eq!(world.fate(A, id), ["accepted 1", "delivered"]);
@@ -18,14 +18,14 @@ fn a_first_contact_needs_only_a_card_and_89_bytes() {
 }
 
 #[test]
-fn an_established_text_costs_20_bytes_on_the_radios_even_behind_others() {
+fn an_established_text_costs_21_bytes_on_the_radios_even_behind_others() {
     let mut world = World::friends();
     world.outlook = BUSY;
     for _ in 0..16 {
         world.send(A, B, "on my way");
         world.wait(secs(3));
     }
-    assert!(world.air.iter().all(|parcel| parcel.overhead("on my way") == 20));
+    assert!(world.air.iter().all(|parcel| parcel.overhead("on my way") == 21));
 }
 
 #[test]

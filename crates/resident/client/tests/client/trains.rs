@@ -20,7 +20,7 @@ fn a_train_saves_each_later_texts_tag_and_its_receipt_settles_them_all() {
     let mut world = World::friends();
     let (texts, train) = three_texts(&mut world);
     let apart: usize = texts.iter().map(|text| text.envelope.sealed.len()).sum();
-    assert_eq!(apart - train.envelope.sealed.len(), 2 * 19 - 2);
+    assert_eq!(apart - train.envelope.sealed.len(), 2 * 20 - 2);
     world.outlook = Outlook::Fast;
     assert!(world.hand(B, &train));
     assert_eq!(world.screen(B, A), TEXTS);

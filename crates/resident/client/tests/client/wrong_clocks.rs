@@ -271,48 +271,45 @@ fn a_draft_that_has_lain_in_a_closed_app_is_overdue_and_still_goes() {
     assert_eq!(world.fate(A, id), ["accepted 1", "delivered"]);
 }
 
-/// The greatest age that B has been told for each position, in hours.
+/// The age with which B has been shown each text, in hours.
 fn hours_told(world: &World) -> Vec<u64> {
-    let mut told = std::collections::BTreeMap::<u64, u64>::new();
-    for event in world.history(B) {
-        if let Event::Shown { pos, age, .. } | Event::Older { pos, age, .. } = event {
-            let hours = told.entry(*pos).or_default();
-            *hours = (*hours).max((age.as_secs() + 1800) / 3600);
-        }
-    }
-    told.into_values().collect()
+    let age = |event: &Event| if let Event::Shown { age, .. } = event { Some(age.as_secs()) } else { None };
+    world.history(B).iter().filter_map(age).map(|age_s| (age_s + 1800) / 3600).collect()
+}
+
+fn outages() -> impl Iterator<Item = (harbor_bundle::app::Outlook, i64)> {
+    let outlooks = [BUSY, harbor_bundle::app::Outlook::Fast].into_iter();
+    outlooks.flat_map(|outlook| [2, 3, 4, 10, 11, 400].map(|days| (outlook, days)))
 }
 
 #[test]
-fn a_text_whose_date_has_come_round_has_its_true_age_and_its_first_envelope() {
-    let fast = harbor_bundle::app::Outlook::Fast;
-    for (outlook, days) in [(BUSY, 2), (BUSY, 3), (BUSY, 4), (fast, 11), (fast, 400)] {
-        for note_is_first in [true, false] {
+fn a_text_whose_app_was_off_for_days_has_its_true_age_and_its_first_envelope() {
+    for (outlook, days) in outages() {
+        let mut world = World::on_devices(0);
+        world.outlook = outlook;
+        (0..8).for_each(|_| _ = world.send(A, B, "the road is open"));
+        let envelopes = std::mem::take(&mut world.kept);
+        world.take_air();
+        switch_off(&mut world, days);
+        [A, B].into_iter().for_each(|who| world.restart(who));
+        assert!(world.kept.keys().eq(envelopes.keys()));
+        world.flush();
+        assert_eq!(hours_told(&world), [days as u64 * 24; 8], "{outlook:?}");
+    }
+}
+
+#[test]
+fn a_text_that_lay_for_days_on_a_node_that_was_off_has_its_true_age() {
+    for (outlook, days) in outages() {
+        for class in [Class::Normal, Class::Emergency] {
             let mut world = World::on_devices(0);
             world.outlook = outlook;
-            (0..8).for_each(|_| _ = world.send(A, B, "the road is open"));
-            let envelopes = std::mem::take(&mut world.kept);
-            world.take_air();
+            world.send_as(A, B, class, "the road is open", Draft::DEFAULT_LIFETIME);
+            let parcel = world.take_one();
             switch_off(&mut world, days);
-            [A, B].into_iter().for_each(|who| world.restart(who));
-            assert!(world.kept.keys().eq(envelopes.keys()));
-            world.air.sort_by_key(|parcel| parcel.is_message() == note_is_first);
-            world.flush();
-            assert_eq!(hours_told(&world), [days as u64 * 24; 8], "{days} {note_is_first}");
-            let is_corrected = world.history(B).iter().any(|event| matches!(event, Event::Older { .. }));
-            assert_eq!(is_corrected, days > 2 && !note_is_first, "{days} {note_is_first}");
+            world.restart(B);
+            world.hand(B, &Parcel { written: world.now, ..parcel });
+            assert_eq!(hours_told(&world), [days as u64 * 24], "{outlook:?} {class:?}");
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "it is shown as new")]
-fn known_issue_a_text_that_lay_for_eleven_days_on_a_node_that_was_off_has_its_true_age() {
-    let mut world = World::on_devices(0);
-    world.send(A, B, "the road is open");
-    let parcel = world.take_one();
-    switch_off(&mut world, 11);
-    world.restart(B);
-    world.hand(B, &Parcel { written: world.now, ..parcel });
-    assert!(last_age(&world, B) > secs(10 * DAY as u64), "it is shown as new");
 }

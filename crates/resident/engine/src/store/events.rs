@@ -59,14 +59,6 @@ impl Store {
                 let id = self.put_theirs(from, *pos, State::Received, revisions)?;
                 self.fill(id, body, Some(*age))
             }
-            Event::Older { from, pos, age } => {
-                let sql =
-                    "UPDATE message SET written_at_ms = ?3, travelled_s = (at_ms - ?3) / 1000, revision = ?4
-                    WHERE contact = ?1 AND pos = ?2 AND written_at_ms > ?3";
-                let age_s = u32::try_from(age.as_secs()).unwrap_or(u32::MAX);
-                let written_at_ms = (self.now_ms.get() - 1000 * i64::from(age_s)).max(0);
-                self.run(sql, (hex::encode(from.0), pos.cast_signed(), written_at_ms, revisions.take()))
-            }
             Event::MayBeFromBlock { from, pos } => {
                 let sql = "UPDATE message SET may_be_from_block = 1,
                     state = iif(state = 'received' AND NOT (is_emergency OR is_agreement), 'folded', state)
@@ -312,21 +304,6 @@ mod tests {
         assert_eq!(store.waits(Some(to.key))?.text_s, 600);
         store.commit(Writes::new(), &[Event::Delivered { id: MessageId(2) }])?;
         assert_eq!(store.waits(Some(to.key))?.text_s, 0);
-        Ok(())
-    }
-
-    #[test]
-    fn a_note_of_its_date_makes_a_text_older_and_never_newer() -> Result<(), StorageError> {
-        let mut store = Store::open(rusqlite::Connection::open_in_memory()?)?;
-        let (from, pos, body) = (ResidentKey([1; 32]), 1, Body::pack(Class::Normal, b"text"));
-        store.set_clock(Instant::ZERO + Duration::from_secs(9000));
-        store.commit(Writes::new(), &[Event::Shown { from, pos, body, age: Duration::from_secs(60) }])?;
-        store.set_clock(Instant::ZERO + Duration::from_secs(9100));
-        for age in [5100, 200].map(Duration::from_secs) {
-            store.commit(Writes::new(), &[Event::Older { from, pos, age }])?;
-            let line = store.messages(&from, None, 1)?.remove(0);
-            assert_eq!((line.written_at_ms, line.travelled_s), (4_000_000, 5000));
-        }
         Ok(())
     }
 

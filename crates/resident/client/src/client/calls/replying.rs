@@ -40,7 +40,7 @@ impl<S: Storage> Client<S> {
             call,
             nonce,
             after: earlier[earlier.len().saturating_sub(MOST_LISTED)..].iter().map(|it| it.nonce).collect(),
-            written: self.true_time(now).map_or(Written::Unknown, Written::second).encode().into(),
+            written: self.true_time(now).map_or(Written::Unknown, Written::whole).encode().into(),
             words: packed.clone(),
         };
         let letter = self.write_to_caller(now, &shown, Kind::Emergency, &said, Some(label));
