@@ -74,22 +74,36 @@ impl Standing {
 
 /// How much later than it was sent a bundle falls due. Every queue serves a lane in order of due time, so
 /// this is how the origin node holds a sender to their fair share, as in virtual-clock scheduling.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deferral(pub u8);
 
 impl Deferral {
     pub const NONE: Self = Self(0);
-    /// About six days. Larger codes mean the same.
+    /// About six days.
     pub const LONGEST: Self = Self(39);
+    /// The codes after that are multiples of this, up to nearly four hours.
+    const FINE_STEP: Duration = Duration::from_secs(64);
 
     /// Rounds down, by at most a third.
     pub fn of(span: Duration) -> Self {
         (1..=Self::LONGEST.0).map(Self).take_while(|code| code.duration() <= span).last().unwrap_or_default()
     }
 
-    /// Zero, and then from a second up, two steps to each doubling.
+    /// Rounds up.
+    pub fn at_least(span: Duration) -> Self {
+        let steps = u8::try_from(span.as_millis().div_ceil(Self::FINE_STEP.as_millis())).ok();
+        // Codes that lie close together are short on the air, so a span that has a good fine code takes no other.
+        let fine = steps.filter(|&steps| steps > 2).and_then(|steps| steps.checked_add(Self::LONGEST.0));
+        let mut codes = fine.into_iter().chain(0..Self::LONGEST.0).map(Self);
+        codes.find(|code| code.duration() >= span).unwrap_or(Self::LONGEST)
+    }
+
+    /// Zero, and then from a second up, two steps to each doubling. The fine steps follow those.
     pub fn duration(self) -> Duration {
-        let Some(step) = self.min(Self::LONGEST).0.checked_sub(1) else { return Duration::ZERO };
+        if self.0 > Self::LONGEST.0 {
+            return Self::FINE_STEP * u32::from(self.0 - Self::LONGEST.0);
+        }
+        let Some(step) = self.0.checked_sub(1) else { return Duration::ZERO };
         Duration::from_millis((1000 + 500 * u64::from(step % 2)) << (step / 2))
     }
 }
@@ -129,5 +143,19 @@ impl Route {
 impl Bundle {
     pub fn lane(&self) -> Lane {
         self.route.standing.lane(self.envelope.kind)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deferral_of_up_to_three_hours_rounds_up_by_about_a_minute_at_most() {
+        for span in (0..3 * 3600).step_by(7).map(Duration::from_secs) {
+            assert!((span..span + Deferral::FINE_STEP).contains(&Deferral::at_least(span).duration()));
+        }
+        assert_eq!(Deferral::at_least(Duration::from_secs(20_000)).duration().as_secs(), 24_576);
+        assert_eq!(Deferral::at_least(Duration::MAX), Deferral::LONGEST);
     }
 }
