@@ -1,5 +1,6 @@
 //! Cards, strangers, blocking, changed keys, moves, and a desk that everyone writes to.
 
+use harbor_bundle::app::Attach;
 use harbor_bundle::{Class, ResidentKey};
 use harbor_client::{Card, CardError, Client, Draft, Error, Event, PrintedCard, Trust, safety_number};
 use harbor_region::{NodeId, OperatorId, Region};
@@ -155,7 +156,8 @@ fn each_move_is_signed_once_with_a_later_stamp() {
     let [at_home, moved, restarted, returned, restored] = &world.attaches[..] else {
         panic!("five attachments")
     };
-    assert_eq!((at_home.note, moved), (None, restarted));
+    assert_eq!((at_home.note, moved.has_moved), (None, true));
+    assert_eq!(*restarted, Attach { has_moved: false, ..moved.clone() });
     assert_eq!([moved.previous, returned.previous], [Some(HOME), Some(NodeId(7))]);
     let notes = [moved, returned, restored].map(|attach| attach.note.unwrap());
     assert_eq!(notes.map(|note| note.at), [NodeId(7), HOME, HOME]);
