@@ -40,6 +40,7 @@ pub use index::Index;
 use misfits::Misfits;
 use offers::Offers;
 pub use orphans::Orphans;
+pub use pages::Pages;
 use quota::Destinations;
 pub use quota::{Claim, is_file};
 pub use record::{Record, Sender};
@@ -82,7 +83,7 @@ impl<D: Disk> Custody<D> {
         now: Instant,
         mut other: impl FnMut(Key, &[u8]),
     ) -> Result<Self, Error> {
-        let mut entries = pages::Pages::new();
+        let mut entries = Pages::new();
         let mut held_bytes = FxHashMap::default();
         let mut destinations = Destinations::default();
         let mut watched = Watched::default();

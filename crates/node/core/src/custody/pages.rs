@@ -18,6 +18,7 @@ struct Page<T> {
     slots: [T; PAGE_KEYS],
 }
 
+#[inline]
 fn split(key: Key) -> (usize, usize) {
     (key.index() / PAGE_KEYS, key.index() % PAGE_KEYS)
 }
@@ -38,6 +39,7 @@ impl<T: Copy> Pages<T> {
             + self.pages.iter().flatten().count() * size_of::<Page<T>>()
     }
 
+    #[inline]
     pub fn get(&self, key: Key) -> Option<T> {
         let (number, slot) = split(key);
         let page = self.pages.get(number)?.as_ref()?;

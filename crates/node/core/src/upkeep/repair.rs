@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use crate::apps::Apps;
 use crate::context::Context;
-use crate::custody::{Course, Entry, Place, Second, Stage};
+use crate::custody::{Course, Entry, Fingerprint, Pages, Place, Second, Stage};
 use crate::whereabouts::addressing;
 
 /// The first waits for a receipt, of an urgent message, a text and bulk, which double with each try. Each is a few
@@ -48,6 +48,16 @@ const SIZES_BYTES: [u32; 2] = [512, Kind::Normal.largest_sealed_bytes() as u32];
 /// How often a repair that waits for a backlog or for its share is looked at again.
 const LOOK_AGAIN: Duration = Duration::from_secs(30);
 
+/// The copies with later keys are reviewed in every round, which spares a full store's memory.
+const MOST_RESTS: usize = 1 << 16;
+
+/// A copy that needs no review until then, unless there is news. Its key may pass to another.
+#[derive(Clone, Copy)]
+struct Rest {
+    of: (Fingerprint, Second),
+    until: Second,
+}
+
 /// What is known against a copy that left by air.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Suspicion {
@@ -70,6 +80,7 @@ pub struct Repair {
     /// which is not kept, so all are then suspect.
     first_origins: BTreeSet<NodeId>,
     has_lost_origin: bool,
+    rests: Pages<Rest>,
 }
 
 impl Repair {
@@ -81,6 +92,7 @@ impl Repair {
             losses: FxHashMap::default(),
             first_origins: BTreeSet::new(),
             has_lost_origin: false,
+            rests: Pages::new(),
         }
     }
 
@@ -111,6 +123,18 @@ impl Repair {
         }
     }
 
+    /// Whether its last review still holds.
+    pub fn rests<D: Disk>(&self, cx: &mut Context<D>, key: Key, entry: &Entry, since: Second) -> bool {
+        let holds = |rest: &Rest| {
+            rest.of == (entry.fingerprint, since) && cx.custody.clock.second(cx.now) < rest.until
+        };
+        self.rests.get(key).filter(holds).inspect(|rest| cx.custody.review_at(rest.until)).is_some()
+    }
+
+    pub fn forget(&mut self, key: Key) {
+        self.rests.remove(key);
+    }
+
     pub fn review<D: Disk>(
         &mut self,
         cx: &mut Context<D>,
@@ -126,6 +150,12 @@ impl Repair {
         // The routes of a node with no links may never change. Its files keep the longer waits, as they are dear to repeat.
         let is_reached = is_reached || target == cx.me && entry.lane != Lane::Bulk;
         let class = class_of(entry);
+        let rest = |repair: &mut Self, cx: &mut Context<D>, until| {
+            if key.index() < MOST_RESTS {
+                repair.rests.insert(key, Rest { of: (entry.fingerprint, since), until });
+            }
+            cx.custody.review_at(until)
+        };
         let due = if is_reached {
             // A path that has just returned first carries the backlog, which holds most first copies.
             let transfer = cx.routes.route(cx.now, journey).map_or(Duration::ZERO, |step| 2 * step.wait);
@@ -141,14 +171,14 @@ impl Repair {
             self.due_by_air(cx, entry, journey, since)
         };
         if second < due {
-            return cx.custody.review_at(due);
+            return rest(self, cx, due);
         }
         let is_probe = !is_reached && self.suspicion(cx, entry, target, since) == Suspicion::None;
         if is_probe && second < since + LONGEST_BY_AIR && apps.seems_settled(cx, key) {
-            return cx.custody.review_at(second + LOOK_AGAIN.max((second - since) / 8));
+            return rest(self, cx, next_look(second, since));
         }
         if !self.charge(cx, entry, course, journey) {
-            return cx.custody.review_at(second + LOOK_AGAIN);
+            return rest(self, cx, next_look(second, second));
         }
         cx.tally.count(if is_reached { "repairs_by_ip" } else { "repairs_by_radio" });
         // At the top of its range, the count keeps alternating between odd and even.
@@ -240,7 +270,7 @@ impl Repair {
         let (now, clock) = (cx.now, cx.custody.clock);
         let second = clock.second(now);
         // What is known of backlogs changes with no change of routes.
-        let next_look = second + LOOK_AGAIN.max((second - since) / 8);
+        let next_look = next_look(second, since);
         let has_route = cx.routes.has_route(now, journey.target);
         // The first copy may have come back to this node, as its home's heir. A repair is then of use only to give
         // another turn to an app that has declined it.
@@ -280,6 +310,12 @@ impl Repair {
 /// Whether a message's waits have grown, though another copy would cost little.
 pub fn is_slack<D>(cx: &Context<D>, entry: &Entry) -> bool {
     entry.tries > 1 && entry.lane != Lane::Bulk && addressing::far_end(cx, entry.to, entry.to.home).is_none()
+}
+
+/// It is at a round time, so that one round serves many.
+fn next_look(now: Second, since: Second) -> Second {
+    let look_s = (now + LOOK_AGAIN.max((now - since) / 8)).uptime().as_secs();
+    Second::default() + Duration::from_secs(look_s - look_s % LOOK_AGAIN.as_secs())
 }
 
 fn class_of(entry: &Entry) -> usize {

@@ -1,5 +1,6 @@
 //! One walk over the index stands in for a timer and a queue for each waiting bundle, which a million
-//! of them could not afford. A round starts when something is due or has changed, and goes in slices.
+//! of them could not afford. A round starts when something is due or has changed, and goes in slices. One that has only
+//! news of some mailboxes, as after each attachment, visits only their mail.
 
 use std::time::Duration;
 
@@ -64,6 +65,7 @@ pub struct Sweep {
 
 /// What had happened since the round before.
 struct Round {
+    is_whole: bool,
     has_new_routes: bool,
     has_new_router: bool,
     mailboxes: FxHashSet<Mailbox>,
@@ -100,8 +102,12 @@ impl Sweep {
         let mut round = self.round.take().unwrap_or_else(|| self.start_round(cx));
         let end = cx.custody.index.end();
         for key in (round.next..end).take(SLICE).map(|place| Key(place as u32)) {
-            if let Some(entry) = cx.custody.index.get(key) {
-                self.visit(cx, apps, whereabouts, &round, key, &entry);
+            match cx.custody.index.get(key) {
+                Some(entry) if round.is_whole || round.mailboxes.contains(&entry.to) => {
+                    self.visit(cx, apps, whereabouts, &round, key, &entry)
+                }
+                None if round.is_whole => self.repair.forget(key),
+                _ => {}
             }
         }
         round.next += SLICE;
@@ -113,12 +119,16 @@ impl Sweep {
     }
 
     fn start_round<D: Disk>(&mut self, cx: &mut Context<D>) -> Round {
-        cx.custody.clear_reviews();
         let last = self.epoch.replace(cx.routes.epoch());
-        self.repair.start_round(cx, last != self.epoch);
+        let is_whole = last != self.epoch || cx.custody.next_review() <= cx.custody.clock.second(cx.now);
+        if is_whole {
+            cx.custody.clear_reviews();
+            self.repair.start_round(cx, last != self.epoch);
+        }
         let mailboxes = std::mem::take(&mut cx.changes.mailboxes);
         let arrivals = std::mem::take(&mut cx.changes.arrivals);
         Round {
+            is_whole,
             has_new_routes: last != self.epoch,
             has_new_router: last.is_none(),
             mailboxes,
@@ -175,6 +185,11 @@ impl Sweep {
                 if has_news && round.arrivals.contains(&entry.to) && repair::is_slack(cx, entry) =>
             {
                 return self.repair.begin_again(cx, apps, key, entry);
+            }
+            Place::Kept(since)
+                if !has_news && !round.has_new_routes && self.repair.rests(cx, key, entry, since) =>
+            {
+                false
             }
             Place::Kept(since) => return self.repair.review(cx, apps, key, entry, since),
         };
