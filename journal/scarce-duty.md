@@ -86,3 +86,20 @@ The third was a side effect of the second: the flag came to be set long before t
   did, and with the stale poll dropped 5, each jammed for a while by a hidden sender.
 - **The receipts in seed 101010 were receipts.** Nine tenths of their bytes were handshakes, which silence had prompted and
   which then lengthened it.
+
+## Reserves that nobody needed
+
+Fault trial 51007570 has a channel with 6 s of air in ten minutes, and its test allows 16 hours. It had swung between 15 and 18 with every change of the protocol, and one more byte on a text took it over.
+A trace showed its modems spending about 2.5 s of the 6 while mail waited. Urgent receipts counted as a flood of emergencies, so their backlog throttled itself.
+And second copies left a quarter of the allowance idle for texts that might come, which is worth an hour's wait where the window is an hour, but here saves ten minutes at most.
+
+| hours until all had settled, on eight seeds of the simulator | mean | the test's seed | worst |
+| --- | --- | --- | --- |
+| 0.4.0 | 24.6 | 21.5 | 31.2 |
+| Before | 17.6 | 17.2 | 19.7 |
+| Only emergencies are a sign of a flood | 16.8 | 16.8 | 18.6 |
+| That, and the idle part shrinks with a window under an hour (chosen) | 15.0 | 14.6 | 17.2 |
+| The first, and an old second copy yields to nothing | 15.6 | 16.2 | 17.9 |
+| All three | 14.9 | 14.6 | 16.8 |
+
+The last rule adds nothing to the other two, and would let needless copies compete with texts.
