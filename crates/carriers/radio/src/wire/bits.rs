@@ -8,11 +8,6 @@ pub struct Writer(BitWriter<Vec<u8>, BigEndian>);
 
 pub struct Reader<'a>(BitReader<&'a [u8], BigEndian>);
 
-/// The length of a number in the exponential-Golomb code of this order.
-pub fn number_bits(order: u32, value: u32) -> u32 {
-    2 * (u64::from(value) + (1 << order)).ilog2() + 1 - order
-}
-
 impl Writer {
     pub fn new() -> Self {
         Self(BitWriter::new(Vec::new()))

@@ -4,15 +4,18 @@
 pub mod batch;
 mod bits;
 mod brief;
+mod coder;
+mod covers;
 pub mod frame;
 pub mod hello;
 pub mod keys;
 pub mod proof;
+mod table;
 
 /// Stated in every hello, and part of every other key, so that other versions' frames never verify.
-pub const VERSION: u8 = 5;
-/// Its frames differ only in their keys. But its nodes serve apps that would misread today's envelopes.
-pub const LAST_VERSION: u8 = 4;
+pub const VERSION: u8 = 6;
+/// A neighbour that speaks one of these is known by its news, under that version's key.
+pub const EARLIER_VERSIONS: [u8; 2] = [5, 4];
 
 /// A place in the channel's list of members.
 pub type Member = u16;

@@ -127,9 +127,9 @@ fn an_answer_to_an_earlier_handover_releases_no_restored_file() {
 }
 
 #[test]
-fn remnants_of_version_1_are_read_unless_they_are_damaged() {
+fn remnants_of_version_2_are_read_unless_they_are_damaged() {
     let samples: [&[u8]; 2] =
-        [include_bytes!("../remnants-1-sent"), include_bytes!("../remnants-1-received")];
+        [include_bytes!("../remnants-2-sent"), include_bytes!("../remnants-2-received")];
     for (node, sample) in samples.into_iter().enumerate() {
         let mut rig = Rig::pair(1, |_| {});
         let now = rig.now;
@@ -139,5 +139,19 @@ fn remnants_of_version_1_are_read_unless_they_are_damaged() {
         assert_eq!(rig.radio(node).remnants(now), none);
         rig.radio(node).restore_remnants(now, sample);
         assert_eq!(rig.radio(node).remnants(now), sample);
+    }
+}
+
+/// Their batches have a table that no neighbour could read now, so those files start again.
+#[test]
+fn remnants_of_version_1_are_ignored() {
+    let samples: [&[u8]; 2] =
+        [include_bytes!("../remnants-1-sent"), include_bytes!("../remnants-1-received")];
+    for (node, sample) in samples.into_iter().enumerate() {
+        let mut rig = Rig::pair(1, |_| {});
+        let now = rig.now;
+        let none = rig.radio(node).remnants(now);
+        rig.radio(node).restore_remnants(now, sample);
+        assert_eq!(rig.radio(node).remnants(now), none);
     }
 }

@@ -206,6 +206,8 @@ impl Rig {
     pub fn bundle(&mut self, to: usize, kind: Kind, sealed_bytes: usize) -> Bundle {
         let mut sealed = vec![0; sealed_bytes];
         self.rng.fill(&mut sealed[..]);
+        // Random bytes must not pass for a cover.
+        sealed.iter_mut().take(1).for_each(|first| *first |= 0xF8);
         let mailbox = Mailbox { home: id(to), hint: self.rng.random() };
         let envelope = Envelope { to: mailbox, kind, lifetime: Lifetime::DEFAULT, sealed: sealed.into() };
         Bundle { envelope, route: Route::to(id(to)), age: Duration::ZERO }

@@ -47,8 +47,13 @@ fn they_take_less_air_and_come_within_a_turn_of_when_they_would_have() {
 
 #[test]
 fn a_train_that_is_longer_than_its_texts_is_not_sent() {
-    let mut padder = Offers(|train| train.iter_mut().for_each(|train| train.sealed = vec![0; 1500].into()));
-    assert!(cost(&mut padder).0 < cost(&mut Offers(|train| *train = None)).0 + 200);
+    let mut padder = Offers(|train| train.iter_mut().for_each(|train| train.sealed = vec![0; 2000].into()));
+    let trains = |tap: &mut dyn Tap| {
+        let outcome = chat_behind_a_backlog().play_through(tap, HOUR_S, &["unshown=0", "unsettled=0"]);
+        outcome.summary.counts.get("trains").copied().unwrap_or(0)
+    };
+    assert_eq!(trains(&mut padder), 0);
+    assert!(trains(&mut ()) > 0);
 }
 
 #[test]

@@ -1,15 +1,16 @@
-//! What names a message, whatever seals it. It follows the header, in the clear, as it chooses the key.
+//! What names a message, whatever seals it. It stands in the clear, as it chooses the key.
 
+use harbor_bundle::cover;
 use serde::{Deserialize, Serialize};
 
 use super::take;
 use crate::Discard;
 use crate::seal::{Branch, Print};
 
-const MARK_BITS: u32 = 15;
+const MARK_BITS: u32 = cover::Stamp::MARK_BITS;
 const IS_NAMED: u16 = 1 << MARK_BITS;
 /// The two bits above these say what there is of the parent.
-const NAME_BITS: u32 = 22;
+const NAME_BITS: u32 = cover::Stamp::NAME_BITS;
 
 /// A draft gets one when it is written. The first of a start is random, and later ones count up and wrap round.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -94,7 +95,7 @@ impl Stamp {
     }
 
     pub fn branch(self) -> Branch {
-        Branch(self.mark.0 ^ self.name().map_or(0, |name| name.0 as u16))
+        Branch(self.mark.0 ^ self.name().map_or(0, |name| (name.0 << (u16::BITS - NAME_BITS)) as u16))
     }
 
     /// A named draft may get another number in each life of its app. A bare one can't.
@@ -113,7 +114,7 @@ impl Stamp {
             Parent::Stated(Mark(mark)) => (2, Some(mark.to_be_bytes())),
         };
         let (mark, name) = ((IS_NAMED | self.mark.0).to_be_bytes(), (code << NAME_BITS | name).to_be_bytes());
-        [&mark, &name[1..], stated.as_slice().as_flattened()].concat()
+        [&mark, &name[2..], stated.as_slice().as_flattened()].concat()
     }
 
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Discard> {
@@ -122,8 +123,7 @@ impl Stamp {
         if word & IS_NAMED == 0 {
             return Ok(Self { mark, start: None });
         }
-        let [high, middle, low] = take(bytes)?;
-        let bits = u32::from_be_bytes([0, high, middle, low]);
+        let bits = u32::from(u16::from_be_bytes(take(bytes)?));
         let parent = match bits >> NAME_BITS {
             0 => Parent::Implied,
             1 => Parent::Unsaid,

@@ -102,3 +102,24 @@ fn a_train_begins_after_whatever_has_left_or_is_no_text() {
     world.send(A, B, "Seven");
     assert!(world.trains.is_empty());
 }
+
+#[test]
+fn radios_find_the_cover_of_each_usual_envelope() {
+    let mut world = World::friends();
+    world.restart(A);
+    let (texts, train) = three_texts(&mut world);
+    world.send(A, C, TEXTS[0]);
+    let first_contact = world.take_one();
+    world.hand(B, &train);
+    let words = TEXTS.map(|text| harbor_client::Body::pack(Class::Normal, text.as_bytes()).packed().len());
+    let rests = [
+        (&texts[1], words[1]),
+        (&train, 2 + words.iter().sum::<usize>()),
+        (&first_contact, words[0]),
+        (&world.take_one(), 0),
+    ];
+    for (parcel, hidden) in rests {
+        let (_, rest) = harbor_bundle::cover::Cover::of(&parcel.envelope).unwrap();
+        assert_eq!(rest.len(), 16 + hidden);
+    }
+}
