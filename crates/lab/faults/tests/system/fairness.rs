@@ -5,7 +5,7 @@ use std::time::Duration;
 use harbor_bundle::Class;
 use harbor_bundle::app::ToNode;
 use harbor_region::NodeId;
-use harbor_scenario::{Action, MessageId, Reason, ResidentId, StartDisk, What};
+use harbor_scenario::{Action, Event, MessageId, Reason, ResidentId, StartDisk, What};
 use harbor_sim::{Outcome, Tap};
 
 use crate::story::{ANN, BOB, CAI, HOUR_S, Story, WIFI};
@@ -76,6 +76,47 @@ fn a_claimed_age_earns_no_earlier_turn() {
         _ => None,
     });
     assert_eq!(shown.collect::<Vec<_>>(), [vec![true; 100], vec![false; 8]].concat());
+}
+
+/// Each text's sender and its position in their conversation, in the order in which they are shown.
+fn arrivals(story: Story) -> Vec<(ResidentId, u64)> {
+    let history = story.play(6 * HOUR_S, &["unshown=0"]).history;
+    let shown = history.iter().filter_map(|event| match event.what {
+        What::Shown { place, .. } => Some((place.from, place.pos)),
+        _ => None,
+    });
+    shown.collect()
+}
+
+#[test]
+fn first_texts_pass_a_backlog_of_later_ones() {
+    let mut story = one_hop(20);
+    (0..20).for_each(|_| _ = story.send(10, [ANN, BOB], 1200));
+    (3..23).for_each(|sender| _ = story.send(12, [ResidentId(sender), CAI], 60));
+    assert!(arrivals(story)[30..].iter().all(|&(sender, _)| sender == ANN));
+}
+
+#[test]
+fn cheap_texts_pass_dear_ones_but_not_within_a_conversation() {
+    let mut story = one_hop(4);
+    (0..12).for_each(|n| _ = story.send(10, [ResidentId(4 + n % 3), CAI], 4000));
+    [20, 3000, 20].into_iter().for_each(|bytes| _ = story.send(12, [HOG, CAI], bytes));
+    (0..3).for_each(|_| _ = story.send(13, [ANN, BOB], 20));
+    let shown = arrivals(story);
+    assert!(shown[shown.len() - 3..].iter().all(|&(sender, _)| sender != ANN), "{shown:?}");
+    assert!(shown.iter().filter(|&&(sender, _)| sender == HOG).is_sorted(), "{shown:?}");
+}
+
+/// Short texts keep the air full for two hours.
+#[test]
+fn a_dear_text_does_not_starve_behind_cheap_ones() {
+    let mut story = one_hop(200);
+    (0..7200).for_each(|at_s| _ = story.send(10 + u64::from(at_s), [ResidentId(3 + at_s % 200), CAI], 20));
+    let [_, dear] = [20, 8000].map(|bytes| story.send(600, [ANN, BOB], bytes));
+    let history = story.play(2 * HOUR_S + 10, &[]).history;
+    let is_shown =
+        |it: &&Event| matches!(it.what, What::Shown { place, .. } if (place.from, place.pos) == (ANN, 2));
+    assert!(history.iter().find(is_shown).is_some_and(|event| event.at.as_secs() < 1500), "{dear:?}");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! What a node does for the apps attached to it.
 //!
 //! An app proves its key (`sessions`), asks leave to send (`requests`, `admission`), and hands its message over
-//! (`submission`, within its `shares`), which is `postponed` if there is no room. Texts for a busy radio wait in `trains`. At the far end, `mailbox` works out whose a bundle may be,
+//! (`submission`, within its `shares`), which is `postponed` if there is no room. Texts for a busy radio wait in `trains`, and get their place from `order`. At the far end, `mailbox` works out whose a bundle may be,
 //! `search` seeks an emergency's recipient, and `delivery` hands it to their apps, also as `previews` of what has no room.
 //! `calls` finds a desk for a call, and another if that fails.
 //! `answers` hastens the word back to the caller, and `desks` sees to the call from then on.
@@ -14,6 +14,7 @@ mod delivery;
 mod deposits;
 mod desks;
 mod mailbox;
+mod order;
 mod postponed;
 mod previews;
 mod requests;
@@ -43,6 +44,7 @@ use calls::Calls;
 use delivery::{Answer, Deliveries};
 pub use deposits::{DepositId, Deposits};
 pub use desks::{Desks, Edition};
+use order::Order;
 use postponed::Postponed;
 use previews::Previews;
 use requests::Requests;
@@ -67,6 +69,7 @@ pub struct Apps {
     postponed: Postponed,
     shares: Shares,
     trains: Trains,
+    order: Order,
     next_excess: Instant,
     deliveries: Deliveries,
     previews: Previews,
@@ -89,6 +92,7 @@ impl Apps {
             postponed: Postponed::default(),
             shares: Shares::default(),
             trains: Trains::default(),
+            order: Order::default(),
             next_excess: Instant::ZERO,
             deliveries: Deliveries::default(),
             previews: Previews::default(),

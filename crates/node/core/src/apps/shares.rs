@@ -30,6 +30,18 @@ const LIGHT: Meter = Meter { burst: 262_144.0, per_s: 60.0, limit_s: 3600.0 };
 const HEAVY: Meter = Meter { burst: 65_536.0, per_s: 16.0, limit_s: 3600.0 };
 const LIGHT_BYTES: f64 = 2048.0;
 
+/// The bytes of first texts. One that the pool has no room for is like any other text.
+const FIRST_TEXTS: Meter = Meter { burst: 65_536.0, per_s: 12.0, limit_s: 0.0 };
+/// A longer text is never a first one. This has room for an introduction and a few sentences.
+const FIRST_TEXT_BYTES: f64 = 320.0;
+/// A text is a first one if its sender has sent none by air for this long.
+const TEXT_MEMORY: Duration = Duration::from_secs(3600);
+
+/// The pools of first texts and of light senders are sized for so many people. They grow with the apps that are
+/// attached, but only so many times, as those may all be one person's.
+const USUAL_CROWD: f64 = 600.0;
+const MOST_GROWTH: f64 = 3.0;
+
 /// The bytes of further calls that were demoted to texts.
 const DEMOTED: Meter = Meter { burst: 8192.0, per_s: 4.0, limit_s: 1800.0 };
 
@@ -78,14 +90,16 @@ pub struct Shares {
 struct Account {
     /// Texts, receipts and bulk.
     bytes: [Instant; 3],
+    /// In whole seconds, which keeps the table small.
+    has_texted_until_s: u32,
     calls: Instant,
     /// Of emergencies that were written long before they came here.
     old_calls: Instant,
     /// When its calls are forgotten, at `FIRST_CALL_BYTES` in each `CALL_MEMORY`.
     has_called_until: Instant,
     /// Each emergency that a resident is handed earns one reply and one urgent receipt.
-    replies: u32,
-    receipts: u32,
+    replies: u16,
+    receipts: u16,
     earned_until: Instant,
 }
 
@@ -93,6 +107,7 @@ struct Account {
 struct Pools {
     /// For each class, the light and the heavy.
     bytes: [[Instant; 2]; 3],
+    first_texts: Instant,
     first_calls: Instant,
     further_calls: Instant,
     repeats: Instant,
@@ -114,11 +129,24 @@ pub struct Ledger {
     is_new_caller: bool,
     /// What is being charged was written long ago, so it is not part of any present burst.
     pub is_old: bool,
+    /// The apps that are attached.
+    pub crowd: usize,
     account: Account,
     pools: Pools,
 }
 
+impl Account {
+    fn has_texted_until(&self) -> Instant {
+        Instant::ZERO + Duration::from_secs(self.has_texted_until_s.into())
+    }
+}
+
 impl Meter {
+    fn for_crowd(self, apps: usize) -> Self {
+        let growth = (apps as f64 / USUAL_CROWD).clamp(1.0, MOST_GROWTH);
+        Self { burst: self.burst * growth, per_s: self.per_s * growth, ..self }
+    }
+
     /// Moves a clock on, and says by how much it has then run ahead. `None` if that is past the limit.
     fn charge(self, now: Instant, clock: &mut Instant, cost: f64) -> Option<Duration> {
         let paid = now.max(*clock) + Duration::from_micros((cost / self.per_s * 1e6) as u64);
@@ -190,6 +218,17 @@ impl Ledger {
         wait.map_or((Standing::Excess, Duration::MAX), |wait| (Standing::Demoted, wait))
     }
 
+    /// Whether a text for the air, which has been charged, goes as its sender's first.
+    pub fn take_first_turn(&mut self, sealed_bytes: u64) -> bool {
+        let cost = sealed_bytes as f64 + OVERHEAD_BYTES;
+        let until = self.account.has_texted_until();
+        self.account.has_texted_until_s = (self.now + TEXT_MEMORY - Instant::ZERO).as_secs() as u32;
+        until <= self.now
+            && !self.is_untracked
+            && cost <= FIRST_TEXT_BYTES
+            && FIRST_TEXTS.for_crowd(self.crowd).charge(self.now, &mut self.pools.first_texts, cost).is_some()
+    }
+
     /// The claim on room of the bundle that has been charged.
     pub fn claim(&self, kind: Kind, standing: Standing) -> Claim {
         match kind {
@@ -204,7 +243,7 @@ impl Ledger {
     fn charge_receipt(&mut self, cost: f64) -> bool {
         let is_earned = self.account.receipts > 0;
         // A call from a desk's own node earns nothing, and its answer must not use up a distant caller's.
-        self.account.receipts -= u32::from(is_earned && (self.needs_air || !self.is_desk));
+        self.account.receipts -= u16::from(is_earned && (self.needs_air || !self.is_desk));
         !self.needs_air
             || is_earned
                 && (self.is_desk
@@ -255,7 +294,7 @@ impl Ledger {
             let (meter, pool) = match (is_further_call, is_heavy) {
                 (true, _) => (DEMOTED, &mut self.pools.demoted),
                 (false, true) => (HEAVY, heavy),
-                (false, false) => (LIGHT, light),
+                (false, false) => (LIGHT.for_crowd(self.crowd), light),
             };
             deferral = meter.charge(self.now, pool, cost)?;
         }
@@ -281,6 +320,7 @@ impl Shares {
             is_untracked: account.is_none() && !is_desk && self.accounts.len() >= MAX_ACCOUNTS,
             is_new_caller: account.is_none_or(|account| account.has_called_until <= now),
             is_old: false,
+            crowd: 0,
             account: account.unwrap_or_default(),
             pools: self.pools[usize::from(is_long_known)][usize::from(needs_air)],
         }
@@ -295,7 +335,12 @@ impl Shares {
         if self.next_pruning <= ledger.now {
             self.next_pruning = ledger.now + PRUNE_EVERY;
             let clocks = |it: &Account| {
-                it.bytes.into_iter().chain([it.old_calls, it.has_called_until, it.earned_until])
+                it.bytes.into_iter().chain([
+                    it.has_texted_until(),
+                    it.old_calls,
+                    it.has_called_until,
+                    it.earned_until,
+                ])
             };
             self.accounts.retain(|_, account| clocks(account).any(|clock| clock > ledger.now));
             self.accounts.shrink_to(2 * self.accounts.len());
@@ -306,7 +351,7 @@ impl Shares {
     pub fn credit(&mut self, now: Instant, resident: Sender) {
         let mut ledger = self.ledger(now, resident, false, false);
         let Account { replies, receipts, earned_until, .. } = &mut ledger.account;
-        let kept = u32::from(now < std::mem::replace(earned_until, now + CALL_MEMORY));
+        let kept = u16::from(now < std::mem::replace(earned_until, now + CALL_MEMORY));
         [replies, receipts].into_iter().for_each(|earned| *earned = (*earned * kept).saturating_add(1));
         self.commit(&ledger);
     }
@@ -352,6 +397,41 @@ mod tests {
         assert_eq!(taken.count(), 15);
         assert_eq!(send(&mut shares, 0, 5000, Kind::Normal, 70), UNSTAMPED);
         assert_eq!(send(&mut shares, 0, u32::MAX, Kind::Normal, 8192), UNSTAMPED);
+    }
+
+    /// Of an hour's texts from so many attached keys, the bytes that go as first ones, and as texts at all.
+    fn hour_of_crowd(keys: u64) -> [u64; 2] {
+        let (mut shares, mut bytes) = (Shares::default(), [0; 2]);
+        for text in 0..72_000 {
+            let (now, sender) =
+                (START + Duration::from_millis(50 * text), Sender((text % keys).to_be_bytes()));
+            let mut ledger = Ledger { crowd: keys as usize, ..shares.ledger(now, sender, false, true) };
+            if ledger.charge(Kind::Normal, 88).0 == Standing::Fresh {
+                bytes = [bytes[0] + 100 * u64::from(ledger.take_first_turn(88)), bytes[1] + 100];
+            }
+            shares.commit(&ledger);
+        }
+        bytes
+    }
+
+    #[test]
+    fn a_share_grows_with_the_crowd_but_thousands_of_keys_gain_no_more() {
+        let [usual, shelter, flood] = [600, 2400, 13_000].map(hour_of_crowd);
+        assert!(shelter[0] > 2 * usual[0] && shelter[1] > 2 * usual[1], "{shelter:?} {usual:?}");
+        assert!(flood[0] < 450_000 && flood[1] < 4 * usual[1], "{flood:?} {usual:?}");
+    }
+
+    #[test]
+    fn a_flood_of_first_texts_leaves_the_long_known_theirs() {
+        let mut shares = Shares::default();
+        let mut is_first = |key: u64, is_long_known| {
+            let mut ledger = shares.ledger(START, Sender(key.to_be_bytes()), is_long_known, true);
+            let is_first = ledger.take_first_turn(88);
+            shares.commit(&ledger);
+            is_first
+        };
+        assert_eq!((0..5000).filter(|&key| is_first(key, false)).count(), 655);
+        assert_eq!([(); 2].map(|()| is_first(5000, true)), [true, false]);
     }
 
     #[test]
