@@ -11,10 +11,14 @@ use crate::story::{ANN, BOB, CAI, HOUR_S, Story};
 
 /// A neighbour fills the air for a minute or two, and then Ann writes Bob 40 short texts.
 fn chat_behind_a_backlog() -> Story {
+    chat_in_texts_of(20)
+}
+
+fn chat_in_texts_of(bytes: usize) -> Story {
     let mut story = Story::new([0, 1], &[], &[&[0, 1]]);
     story.crowd = vec![0; 2];
     (0..8).for_each(|n| _ = story.send(10, [ResidentId(3 + n % 2), CAI], 5000));
-    (0..40).for_each(|n| _ = story.send(15 + n / 2, [ANN, BOB], 20));
+    (0..40).for_each(|n| _ = story.send(15 + n / 2, [ANN, BOB], bytes));
     story
 }
 
@@ -47,9 +51,9 @@ fn they_take_less_air_and_come_within_a_turn_of_when_they_would_have() {
 
 #[test]
 fn a_train_that_is_longer_than_its_texts_is_not_sent() {
-    let mut padder = Offers(|train| train.iter_mut().for_each(|train| train.sealed = vec![0; 2000].into()));
+    let mut padder = Offers(|train| train.iter_mut().for_each(|train| train.sealed = vec![0; 1500].into()));
     let trains = |tap: &mut dyn Tap| {
-        let outcome = chat_behind_a_backlog().play_through(tap, HOUR_S, &["unshown=0", "unsettled=0"]);
+        let outcome = chat_in_texts_of(5).play_through(tap, HOUR_S, &["unshown=0", "unsettled=0"]);
         outcome.summary.counts.get("trains").copied().unwrap_or(0)
     };
     assert_eq!(trains(&mut padder), 0);
