@@ -9,6 +9,7 @@ Each file records one design decision: the problem, the options that were tried 
 - [time-of-writing](time-of-writing.md): Saying when a message was written, and hiding who wrote first
 - [receipts](receipts.md): Sending fewer receipts by radio
 - [trains](trains.md): One tag for several texts to the same person
+- [bytes-on-the-air](bytes-on-the-air.md): What a text costs on each radio hop, and its floor
 - [dedup](dedup.md): Why apps, and not nodes, remove duplicates
 - [conversation-log](conversation-log.md): Naming a message apart from its envelope, so that a restore renumbers nothing
 - [restores](restores.md): What a restore from a backup may excuse

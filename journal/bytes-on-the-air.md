@@ -1,0 +1,63 @@
+# The bytes of a text on each hop
+
+## The problem
+
+The grid's busiest channels are bound by time, and about two thirds of that is the bytes of texts. The log of a conversation and a longer date had just added to them.
+We logged each batch that a radio received in `storm-long` on `grid`, seed 501, with `--modem sx1262`, until 216,394 bundles of texts had made a hop. They held 1.74 texts each, and most were in batches of 30 or more.
+
+| bytes for each bundle | before | now | floor |
+| --- | --- | --- | --- |
+| Words, at 19 for a text | 33.2 | 33.2 | 33.2 |
+| Tag | 16 | 16 | 16 |
+| Veils, on one bundle in 19 | 3.5 | 3.4 | 3.4 |
+| Lengths in a train, and riding receipts | 0.9 | 0.9 | 0.6 |
+| Mark and name | 5 | 3.6 | 3.6 |
+| Date | 2.4 | 0.5 | 0.1 |
+| Address, handle, numbers, length, age and budget | 5.8 | 4.7 | 4.0 |
+| In all | 66.8 | 62.3 | 60.8 |
+| For each text | 38.3 | 35.7 | 34.9 |
+
+The totals are measured, the second by packing the logged batches again. The rows are worked out from the logged headers, and the floor from each field's entropy. It keeps the whole tag, the hidden sender and this text model.
+
+We first guessed that a stamp was two bytes, as it is for a confirmed start. In a storm 99.5% have a name too, as no receipt comes back in time.
+
+## What each change gains
+
+| change | bytes for each bundle |
+| --- | --- |
+| The date's slot stands in the clear, so a batch says it once. A bundle's age already told nodes more | 1.9 |
+| A name has 14 bits in place of 22 | 1.0 |
+| The table is one adaptive range code, which takes in the envelope's clear start, and sorts hints | 1.6 |
+
+A receipt is 1.2 B shorter too, and an emergency 1.5. In `storm-third` on `grid`, seed 501, one run each, the texts' median went from 954 to 915 s, their p90 from 1,545 to 1,429 and their p99 from 1,881 to 1,779. The emergencies' p99 was 2.2 and 2.3 s.
+
+Two lives' texts are now taken for one if they have the same words and 29 equal random bits. A receipt's digest already had only 32, for any words.
+
+The table keeps nothing from one batch to the next, so no loss or restart can put two ends out of step. The range coder is our own, as its last byte is chosen to suit the bytes that follow it, and a library's ending would cost a lone emergency more than it gains.
+
+## Built and not kept
+
+**An alias for an ordinary first contact** ([patch](../experiments/envelope/aliased-texts.patch)) saved 2.2% of the texts' bytes, and sends 86 B later for each 30 that it saves. The same run was no faster: a median of 935 s, a p90 of 1,467 and a p99 that its 2,000 s did not reach. The stranger also stays nameless until the receipts drain.
+
+**More data for the text model** ([patch](../experiments/text/more-data.patch)). The model was built without a fifth of our English texts, and weighed on that fifth and on the held-out English. A language model wrote all of them. No real text was used.
+
+| trained on | model, MB | bits for the fifth | bits for the held-out |
+| --- | --- | --- | --- |
+| An eighth of the rest | 5.9 | 13,531 | 3,451 |
+| A quarter | 5.9 | 13,249 | 3,376 |
+| A half | 5.9 | 13,054 | 3,325 |
+| All of it | 5.9 | 12,912 | 3,256 |
+| That, and every general n-gram | 20.7 | 12,614 | 3,218 |
+
+Each doubling gains 1 to 2% on texts by the same writer. So four times the texts would save at most 4% of the words, which is 2% of a bundle. Every phone would need both models for good, and we did not build it. Real, consented texts are what the model lacks.
+
+## Reasoned, and not built
+
+| option | would save | why not |
+| --- | --- | --- |
+| No name, and the slot in a draft's check | 1.6 B | The same words in two lives within 20 minutes would be discarded on 16 bits |
+| The mark or the date's round only in the tag's input | 2 B | The reader must try many, and each try is one more chance for a forger |
+| One name for all the apps at a gateway | 1.5 B | It would tell every listener where a text came from |
+| Half of the hint | 1 B | Only the home could complete it, and redirects and heirs need it whole |
+| One signature for many tags | 13 B | Only a node could check it, and not each reader |
+| No second on a start's first text | 0.4 B | It orders two lives while the radios are idle, as they seem to be when a burst begins |
