@@ -36,9 +36,11 @@ async function assertZoomsAndFinds(page) {
   await page.getByLabel("4×").check();
   assert.equal(Math.round((await width()) / whole), 4);
 
-  const link = page.getByRole("region", { name: "Table of nodes" }).getByRole("link").last();
-  const ring = page.locator(`${await link.getAttribute("href")} .found`);
-  await link.click();
+  const table = page.getByRole("region", { name: "Table of nodes" });
+  const href = await table.getByRole("link").last().getAttribute("href");
+  const ring = page.locator(`${href} .found`);
+  // A live table may have been sorted again meanwhile.
+  await table.locator(`a[href="${href}"]`).click();
   await ring.waitFor({ state: "visible" });
   const [box, window] = [await ring.boundingBox(), page.viewportSize()];
   assert(box && window && box.x > 0 && box.y > 0 && box.x < window.width && box.y < window.height, JSON.stringify(box));
