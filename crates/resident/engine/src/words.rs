@@ -44,14 +44,25 @@ impl Query {
 /// Whether a reader would take one name for the other: spaces, accents, letter case, invisible characters and
 /// look-alike letters aside.
 pub fn looks_like(a: &str, b: &str) -> bool {
-    let (a, b) = (letters(a), letters(b));
+    likeness_to(b)(a)
+}
+
+/// The same, for comparing many names with one.
+pub fn likeness_to(name: &str) -> impl Fn(&str) -> bool + use<> {
+    let (own, folded) = (letters(name), fold(&letters(name)));
     let is_alike = |(a, b): (char, char)| {
         a.eq_ignore_ascii_case(&b) || SAME_SHAPES.iter().any(|shape| shape.contains(a) && shape.contains(b))
     };
-    fold(&a) == fold(&b) || a.len() == b.len() && a.chars().zip(b.chars()).all(is_alike)
+    move |other| {
+        let other = letters(other);
+        fold(&other) == folded || other.len() == own.len() && other.chars().zip(own.chars()).all(is_alike)
+    }
 }
 
 fn letters(name: &str) -> String {
+    if name.is_ascii() {
+        return name.replace(char::is_whitespace, "");
+    }
     let latin =
         |c| LOOK_ALIKES[0].chars().zip(LOOK_ALIKES[1].chars()).find(|pair| pair.0 == c).map_or(c, |it| it.1);
     let is_letter = |&c: &char| !c.is_whitespace() && !is_invisible(c) && canonical_combining_class(c) == 0;

@@ -9,7 +9,7 @@ use rusqlite::{Params, Row};
 use super::order::PLACE;
 use super::{Spelt, Store};
 use crate::api::Trust;
-use crate::words::looks_like;
+use crate::words::likeness_to;
 
 pub struct Known {
     pub card: Card,
@@ -64,8 +64,14 @@ impl Store {
 
     /// Those whose names look like this one, the most alike first.
     pub fn contacts_named(&self, name: &str) -> rusqlite::Result<Vec<Known>> {
-        let mut contacts = self.contacts_where("name != ''", [])?;
-        contacts.retain(|known| looks_like(&known.name, name));
+        let is_alike = likeness_to(name);
+        let keys = self.rows("SELECT key, name FROM contact WHERE name != ''", [], |row| {
+            is_alike(row.get_ref(1)?.as_str()?).then(|| row.get::<_, String>(0)).transpose()
+        })?;
+        let mut contacts = Vec::new();
+        for key in keys.into_iter().flatten() {
+            contacts.extend(self.contacts_where("key = ?", [key])?);
+        }
         contacts.sort_by_key(|known| (known.name != name, known.name.to_lowercase() != name.to_lowercase()));
         Ok(contacts)
     }
