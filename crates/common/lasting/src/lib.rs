@@ -30,6 +30,14 @@ pub fn replace(path: &Path, mode: u32, contents: &[u8]) -> io::Result<()> {
     sync_name(path)
 }
 
+/// Replaces `path` with a further name for a file that is on disk already.
+pub fn link(original: &Path, path: &Path) -> io::Result<()> {
+    tempfile::Builder::new()
+        .make_in(folder_of(path), |draft| fs::hard_link(original, draft))?
+        .persist(path)?;
+    sync_name(path)
+}
+
 /// Within one folder.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     fs::rename(from, to).and_then(|()| sync_name(to))

@@ -1,5 +1,6 @@
 //! The operator's private folder: the signing key, the latest plan, and a folder for each node.
 
+mod node_folders;
 mod node_keys;
 mod overruling;
 mod replacement;
@@ -11,11 +12,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use harbor_region::input::quoted;
-use harbor_region::{NodeId, OperatorId, OperatorKey, Plan, Region, Role};
+use harbor_region::{OperatorId, OperatorKey, Plan, Region, Role};
 
 pub use self::overruling::Overruled;
 pub use self::replacement::{Replaced, Replacement};
-use crate::configure::{PLAN_FILE, configure, data_folder};
+use crate::configure::PLAN_FILE;
 
 const OPERATOR_FILE: &str = "operator.key";
 /// The plan that this folder signed last, which differs from its latest once a newer one has been copied in.
@@ -26,9 +27,6 @@ const OWN_FILE: &str = "own.plan";
 const ROLL_FILE: &str = "own.keys";
 /// One that it signed under handovers that the network never had, until a later plan continues those too.
 const BRANCH_FILE: &str = "branch.plan";
-const CONFIG_FILE: &str = "node.toml";
-const UNIT_FILE: &str = "harbor-node.service";
-const CONFIG_HEADER: &str = "# `harbor region sign` writes this file anew each time, and keeps only `data`. Make other changes in the region file.\n";
 
 const NEVER_AGAIN: &str =
     "Such a key is never trusted again: take it off the list, or list the card of a new identity";
@@ -181,7 +179,7 @@ impl Deployment {
         // The serial is spent before any node's folder holds it, so no two plans ever share one.
         write_private(&self.folder.join(PLAN_FILE), &signed)?;
         write_private(&self.folder.join(SIGNED_HERE_FILE), &signed)?;
-        plan.region.node_ids().try_for_each(|id| self.write_node(&plan, id, &signed))?;
+        self.write_nodes(&plan, &signed)?;
         if branch(&self.folder, &plan).is_none() {
             harbor_lasting::remove(&self.folder.join(BRANCH_FILE))?;
         }
@@ -194,19 +192,6 @@ impl Deployment {
             Some((signed, _)) => write_private(&self.folder.join(BRANCH_FILE), signed),
             None => Ok(()),
         }
-    }
-
-    fn write_node(&self, plan: &Plan, id: NodeId, signed: &[u8]) -> anyhow::Result<()> {
-        let folder = self.node_folder(&plan.region.node(id).name);
-        node_keys::settle(&folder, plan.key(id))?;
-        if plan.region.node(id).revoked {
-            return Ok(());
-        }
-        write_private(&folder.join(PLAN_FILE), signed)?;
-        let (path, mut config) = (folder.join(CONFIG_FILE), configure(plan, id));
-        config.data = data_folder(&path).unwrap_or(config.data);
-        write_private(&path, CONFIG_HEADER.to_owned() + &config.to_toml()?)?;
-        write_private(&folder.join(UNIT_FILE), include_str!("../harbor-node.service"))
     }
 }
 

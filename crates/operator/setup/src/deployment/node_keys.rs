@@ -8,6 +8,7 @@ use anyhow::ensure;
 use harbor_region::input::{Names, quoted};
 use harbor_region::{KeyFile, Node, NodeId, Plan, PublicKey, Region};
 
+use super::node_folders::for_each_at_once;
 use super::{Deployment, ROLL_FILE, fresh_secret, own_plan, write_private};
 use crate::configure::KEY_FILE;
 
@@ -20,20 +21,23 @@ impl Deployment {
     pub fn make_keys(&self, region: &Region, renew: &[String]) -> anyhow::Result<usize> {
         let names = Names::of("node", region.nodes.iter().map(|node| &*node.name));
         let renew: Result<Vec<_>, _> = renew.iter().map(|name| names.find(name)).collect();
-        let (renew, mut made) = (renew.map_err(anyhow::Error::msg)?, 0);
+        let (renew, mut wanting) = (renew.map_err(anyhow::Error::msg)?, Vec::new());
         for (id, node) in region.node_ids().zip(&region.nodes).filter(|(_, node)| !node.revoked) {
             if renew.contains(&id.index()) || self.public_key(id, node)?.is_none() {
-                let (keys, folder) = (self.operator.node_keys(fresh_secret()?), self.node_folder(&node.name));
-                let file = KeyFile { node: node.name.clone(), keys, operator: self.founder() };
-                // In this order, so that a crash can't vouch for the file that was there before.
-                write_private(&folder.join(KEY_FILE), file.to_toml())?;
-                if let Some(planned) = self.planned_key(id, node) {
-                    write_private(&folder.join(REPLACES_FILE), bytes_of(&planned))?;
-                }
-                made += 1;
+                wanting.push(id);
             }
         }
-        Ok(made)
+        for_each_at_once(&wanting, |id| {
+            let node = region.node(id);
+            let (keys, folder) = (self.operator.node_keys(fresh_secret()?), self.node_folder(&node.name));
+            let file = KeyFile { node: node.name.clone(), keys, operator: self.founder() };
+            // In this order, so that a crash can't vouch for the file that was there before.
+            write_private(&folder.join(KEY_FILE), file.to_toml())?;
+            self.planned_key(id, node)
+                .iter()
+                .try_for_each(|old| write_private(&folder.join(REPLACES_FILE), bytes_of(old)))
+        })?;
+        Ok(wanting.len())
     }
 
     /// The operator says that they themselves gave these nodes the keys that the latest plan has.

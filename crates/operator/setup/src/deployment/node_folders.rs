@@ -1,0 +1,67 @@
+//! Writes what each node runs from. A large region has thousands of such folders.
+
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+
+use harbor_region::{NodeId, Plan};
+
+use super::{Deployment, node_keys, write_private};
+use crate::configure::{PLAN_FILE, configure, data_folder};
+
+const CONFIG_FILE: &str = "node.toml";
+const UNIT_FILE: &str = "harbor-node.service";
+const UNIT: &str = include_str!("../../harbor-node.service");
+const CONFIG_HEADER: &str = "# `harbor region sign` writes this file anew each time, and keeps only `data`. Make other changes in the region file.\n";
+/// Each file waits for the disk twice, and a disk serves many such waits with one flush.
+const WRITERS: usize = 64;
+/// A few folders are not worth a thread.
+const LEAST_NODES_A_WRITER: usize = 8;
+/// If the nodes' copies of the plan would take more, they are hard links to one. Copies are safer, as whoever copies a
+/// plan over one link changes them all.
+const MOST_COPIED_BYTES: usize = 256 << 20;
+
+impl Deployment {
+    pub(super) fn write_nodes(&self, plan: &Plan, signed: &[u8]) -> anyhow::Result<()> {
+        let (nodes, first) = (Vec::from_iter(plan.region.node_ids()), OnceLock::<PathBuf>::new());
+        let is_shared = nodes.len() * signed.len() > MOST_COPIED_BYTES;
+        for_each_at_once(&nodes, |id| {
+            let folder = self.node_folder(&plan.region.node(id).name);
+            node_keys::settle(&folder, plan.key(id))?;
+            if plan.region.node(id).revoked {
+                return Ok(());
+            }
+            let path = folder.join(PLAN_FILE);
+            // Not every file system has links.
+            if first.get().filter(|_| is_shared).is_none_or(|it| harbor_lasting::link(it, &path).is_err()) {
+                write_private(&path, signed)?;
+                first.get_or_init(|| path);
+            }
+            write_settings(&folder, plan, id)
+        })
+    }
+}
+
+fn write_settings(folder: &Path, plan: &Plan, id: NodeId) -> anyhow::Result<()> {
+    let (path, unit, mut config) = (folder.join(CONFIG_FILE), folder.join(UNIT_FILE), configure(plan, id));
+    config.data = data_folder(&path).unwrap_or(config.data);
+    write_private(&path, CONFIG_HEADER.to_owned() + &config.to_toml()?)?;
+    if std::fs::read_to_string(&unit).is_ok_and(|old| old == UNIT) {
+        Ok(())
+    } else {
+        write_private(&unit, UNIT)
+    }
+}
+
+pub(super) fn for_each_at_once(
+    nodes: &[NodeId],
+    write: impl Fn(NodeId) -> anyhow::Result<()> + Sync,
+) -> anyhow::Result<()> {
+    std::thread::scope(|scope| {
+        let shares = nodes.chunks(nodes.len().div_ceil(WRITERS).max(LEAST_NODES_A_WRITER));
+        let writers =
+            Vec::from_iter(shares.map(|share| scope.spawn(|| share.iter().copied().try_for_each(&write))));
+        writers
+            .into_iter()
+            .try_for_each(|writer| writer.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+    })
+}
