@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use harbor_planner::{Ground, Options, Prices, Progress};
-use harbor_region::{ModemKind, NodeKind, Region, Survey};
-use harbor_setup::{Spectrum, unlawful};
+use harbor_region::{Band, ModemKind, NodeKind, Region, Survey};
+use harbor_setup::{Spectrum, tune, unlawful};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::files;
@@ -17,7 +17,7 @@ use crate::output::{complain, say, warn};
 use crate::region::{kilometres, write_new};
 
 /// Twice the population that the network is designed for.
-const MOST_RESIDENTS: u64 = 200_000;
+const MOST_RESIDENTS: u64 = 1_000_000;
 /// Harbor Reach's means, for a region that doesn't say.
 const GUESSED_AT_A_GATEWAY: u32 = 300;
 const GUESSED_AT_A_RADIO: u32 = 5;
@@ -56,6 +56,17 @@ pub struct Args {
     // journal/network-design.md, "Construct, and then simulate a few".
     #[arg(long, conflicts_with = "steps")]
     afresh: bool,
+    /// Split and speed up the busy channels of a built network, even if it passes the test
+    // A network that fails gets this anyway. It is off for one that passes, as every modem on a changed channel must be
+    // retuned. Turn it on for shorter waits than the test asks for. See journal/retuning.md for what it gains.
+    #[arg(long, conflicts_with_all = ["afresh", "keep_channels"])]
+    retune: bool,
+    /// Leave every channel as it is tuned, and only add to the network
+    #[arg(long, conflicts_with = "afresh")]
+    keep_channels: bool,
+    /// Tune each channel that states no tuning in this band
+    #[arg(long, value_parser = one_of(&Band::WORDS))]
+    band: Option<Band>,
     /// The longest Wi-Fi link to plan; 0 plans none
     #[arg(long, value_name = "KM", default_value_t = 15.0, value_parser = kilometres)]
     wifi_km: f64,
@@ -85,7 +96,7 @@ pub struct Args {
     jobs: Option<NonZero<usize>>,
     /// Plan nothing, but write the storm into this folder with a short cut, for `harbor run`
     #[arg(long, value_name = "FOLDER", conflicts_with_all = [
-        "write", "to", "hours", "steps", "spares", "afresh", "wifi_km", "radio_km", "frequencies", "fill_band", "budget", "shorten", "jobs"
+        "write", "to", "hours", "steps", "spares", "afresh", "retune", "keep_channels", "wifi_km", "radio_km", "frequencies", "fill_band", "budget", "shorten", "jobs"
     ])]
     drill: Option<PathBuf>,
     #[command(flatten)]
@@ -129,6 +140,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (began, mut survey) = (Instant::now(), Survey::load(&args.region)?);
     let residents = residents(&survey, &args.region)?;
     survey.region.infer_modems();
+    if let Some(band) = args.band {
+        tune(&mut survey, band, args.modem.unwrap_or(ModemKind::Sx1262)).map_err(anyhow::Error::msg)?;
+    }
     let is_tuned = survey.region.channels.iter().any(|channel| channel.lora().is_some());
     args.modem.into_iter().for_each(|kind| change_modems(&mut survey.region, kind));
     if let Some(folder) = &args.drill {
@@ -146,8 +160,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
 
     ensure!(
-        args.spares == 0 || args.steps != Some(0),
-        "--steps 0 only judges the region, so it can't add --spares"
+        args.spares == 0 && !args.retune || args.steps != Some(0),
+        "--steps 0 only judges the region, so it can't add --spares, or --retune"
     );
     // A mistake in the path should not come to light after ten minutes.
     let path = args.to.unwrap_or_else(|| args.region.with_file_name("plan.html"));
@@ -186,6 +200,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         steps: args.steps.map(usize::from),
         spares: args.spares.into(),
         afresh: args.afresh,
+        retune: (args.retune || args.keep_channels).then_some(args.retune),
         wifi_km: args.wifi_km,
         radio_km: args.radio_km,
         prices: Prices { node: node_price, modem: modem_price, wifi: wifi_price, wifi_km: wifi_km_price },

@@ -77,6 +77,9 @@ impl TestArgs {
         let (frequency_hz, bandwidth_hz, spreading_factor) = match self.band {
             Band::Eu868 => (Some(Tuning::LAB.frequency_hz), 125_000, 8),
             Band::Us915 => (Some(915_000_000), 500_000, 10),
+            Band::Eu866 => {
+                anyhow::bail!("eu866 needs a power that adapts, so test its frequencies under eu868")
+            }
             Band::Other => (None, 125_000, 8),
         };
         Ok(Tuning {

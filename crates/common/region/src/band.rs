@@ -16,6 +16,19 @@ pub enum Band {
     Us915,
     /// A licence, or rules that this program doesn't know. Nothing is checked.
     Other,
+    /// Europe's four channels for data networks, which allow more than [`Self::Eu868`] to a site with a [`Permit`].
+    Eu866,
+}
+
+/// What the operator has declared of a site. Each allows all that the one before does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Permit {
+    #[default]
+    Plain,
+    /// Its modems lower their power by themselves, down to 5 mW.
+    AdaptivePower,
+    /// The regulator also counts it as a network access point.
+    AccessPoint,
 }
 
 /// A setting that a band doesn't allow.
@@ -35,6 +48,7 @@ pub struct SubBand {
     /// What no modem may be set to exceed, whatever its antenna.
     most_dbm: u8,
     power: Power,
+    /// With the highest permit.
     pub most_duty: f64,
 }
 
@@ -47,6 +61,20 @@ enum Power {
 }
 
 impl SubBand {
+    /// `None` if a site with this permit may not send here.
+    pub fn most_duty_with(&self, permit: Permit) -> Option<f64> {
+        match permit {
+            Permit::Plain if EU866.contains(self) => None,
+            Permit::AdaptivePower if EU866.contains(self) => Some(EU866_ORDINARY_DUTY),
+            _ => Some(self.most_duty),
+        }
+    }
+
+    /// The part over which a site's duty is summed.
+    pub fn whole(&self) -> &Self {
+        EU868.iter().find(|part| part.low_hz <= self.low_hz && self.high_hz <= part.high_hz).unwrap_or(self)
+    }
+
     /// The highest `power_dbm` that is lawful into this antenna. `None` if even 0 is not.
     pub fn most_dbm_into(&self, antenna: Antenna) -> Option<u8> {
         let dbm = match self.power {
@@ -83,6 +111,13 @@ const EU868: [SubBand; 6] = [
     european(869_400, 869_650, 27, 0.1),
     european(869_700, 870_000, 14, 0.01),
 ];
+const EU866: [SubBand; 4] = [
+    european(865_600, 865_800, 27, 0.1),
+    european(866_200, 866_400, 27, 0.1),
+    european(866_800, 867_000, 27, 0.1),
+    european(867_400, 867_600, 27, 0.1),
+];
+const EU866_ORDINARY_DUTY: f64 = 0.025;
 /// A narrower channel must hop, which no driver does.
 const US915: [SubBand; 1] = [SubBand {
     low_hz: 902_000_000,
@@ -96,8 +131,8 @@ const US915: [SubBand; 1] = [SubBand {
 const HOUR: Duration = Duration::from_secs(3600);
 
 impl Band {
-    pub const WORDS: [(&str, Self); 3] =
-        [("eu868", Self::Eu868), ("us915", Self::Us915), ("other", Self::Other)];
+    pub const WORDS: [(&str, Self); 4] =
+        [("eu868", Self::Eu868), ("eu866", Self::Eu866), ("us915", Self::Us915), ("other", Self::Other)];
 
     /// The band that a frequency lies in, if it is one that this program knows.
     pub fn around(frequency_hz: u32) -> Option<Self> {
@@ -147,6 +182,7 @@ impl Band {
     fn parts(self) -> &'static [SubBand] {
         match self {
             Self::Eu868 => &EU868,
+            Self::Eu866 => &EU866,
             Self::Us915 => &US915,
             Self::Other => &[],
         }
@@ -164,10 +200,8 @@ impl Channel {
     /// end cuts short too, so where the law counts by the hour, an odd window has less than its `duty`.
     pub fn allowance(&self) -> Duration {
         let planned = self.duty_window.mul_f64(self.duty);
-        if self.radio.band != Some(Band::Eu868) {
-            return planned;
-        }
-        let most_duty = self.radio.tuning.and_then(|tuning| Band::Eu868.most_duty(&tuning));
+        let Some(band @ (Band::Eu868 | Band::Eu866)) = self.radio.band else { return planned };
+        let most_duty = self.radio.tuning.and_then(|tuning| band.most_duty(&tuning));
         let windows = HOUR.div_duration_f64(self.duty_window).ceil();
         planned.min(HOUR.mul_f64(most_duty.unwrap_or(self.duty) / windows))
     }

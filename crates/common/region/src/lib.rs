@@ -31,7 +31,7 @@ mod wiring;
 mod write;
 
 pub use antenna::Antenna;
-pub use band::{Band, Breach, SubBand};
+pub use band::{Band, Breach, Permit, SubBand};
 pub use districts::Districts;
 pub use input::FileError;
 pub use key_file::{KeyFile, Roll, SpareFile};

@@ -38,6 +38,8 @@ impl Region {
             "walk_up_chat",
             "antenna_dbi",
             "cable_loss_db",
+            "adaptive_power",
+            "access_point",
             "revoked_desks",
             "revoked_alerters",
         ])?;
@@ -118,6 +120,8 @@ fn node(
         "antenna_dbi",
         "cable_loss_db",
         "range_km",
+        "adaptive_power",
+        "access_point",
         "storage_mib",
         "revoked",
         "revocation",

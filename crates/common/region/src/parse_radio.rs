@@ -6,8 +6,6 @@ use crate::input::{Fields, FileError, Names, Value, quoted};
 use crate::parse::{FARTHEST_KM, host_and_port, name, node_id, share};
 use crate::{Band, Channel, ChannelId, Dialect, Modem, ModemKind, Port, Radio, Tuning, Wiring};
 
-/// Far above what one frequency can serve.
-const MOST_MEMBERS: usize = 4096;
 /// A frame must hold its header and tag with room to spare.
 const FRAME_BYTES: std::ops::RangeInclusive<u64> = 32..=2048;
 /// Long enough to spread the preamble, and short enough that an emergency soon gets its turn.
@@ -17,6 +15,11 @@ const DEFAULT_BAUD: u64 = 115_200;
 /// The hour over which European rules measure duty.
 const DEFAULT_DUTY_WINDOW: Duration = Duration::from_secs(3600);
 const TUNING: [&str; 5] = ["frequency_hz", "bandwidth_hz", "spreading_factor", "coding_rate", "power_dbm"];
+
+impl Channel {
+    /// Far above what one frequency can serve.
+    pub const MOST_MEMBERS: usize = 4096;
+}
 
 /// `band` is the region's, which holds unless the channel names its own.
 pub(crate) fn channel(table: &Value, nodes: &Names, band: Option<Band>) -> Result<Channel, FileError> {
@@ -42,8 +45,8 @@ pub(crate) fn channel(table: &Value, nodes: &Names, band: Option<Band>) -> Resul
         if members.contains(&member) {
             return Err(item.error(format!("{} is listed twice", quoted(item.text()?))));
         }
-        if members.len() == MOST_MEMBERS {
-            return Err(item.error(format!("over the limit of {MOST_MEMBERS} members on a channel")));
+        if members.len() == Channel::MOST_MEMBERS {
+            return Err(item.error(format!("over the limit of {} members on a channel", members.len())));
         }
         members.push(member);
     }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use crate::input::{Fields, FileError, Value, same_word};
-use crate::{Antenna, NodeId, Survey};
+use crate::{Antenna, NodeId, Permit, Survey};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Premises {
@@ -15,6 +15,7 @@ pub struct Premises {
     pub range_km: Option<f64>,
     /// Of several, the one with the most gain.
     pub antenna: Option<Antenna>,
+    pub permit: Permit,
     /// Tells one revocation of its node from another, so that an old copy of the file repeats none.
     pub revocation: Option<u32>,
 }
@@ -29,7 +30,15 @@ impl Premises {
         if is_dispatch && same_word(fields.require("kind")?.text()?, "relay") {
             return Err(fields.require("dispatch")?.error("a relay only forwards, so no desk can be there"));
         }
+        let declares = |key| fields.get(key).or(file.get(key)).map_or(Ok(false), Value::flag);
+        let permit = match (declares("adaptive_power")?, declares("access_point")?) {
+            (false, false) => Permit::Plain,
+            (false, true) => return Err(fields.error("\"access_point\" counts only with \"adaptive_power\"")),
+            (true, false) => Permit::AdaptivePower,
+            (true, true) => Permit::AccessPoint,
+        };
         Ok(Self {
+            permit,
             is_dispatch,
             antenna: Antenna::read(fields, file)?,
             revocation: fields

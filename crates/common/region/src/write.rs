@@ -5,7 +5,7 @@ use std::time::Duration;
 use toml::Value;
 
 use crate::survey::REVOKED_LISTS;
-use crate::{Antenna, Position, Premises, Survey};
+use crate::{Antenna, Permit, Position, Premises, Survey};
 use crate::{Band, Channel, Dialect, Link, Medium, Modem, Node, NodeId, NodeKind, Port, Region, Tuning};
 
 /// The word for a meaning, in a table of words that has one for each.
@@ -116,6 +116,13 @@ impl<'a> Writer<'a> {
         premises.height_m.into_iter().for_each(|metres| self.number("height_m", metres));
         premises.range_km.into_iter().for_each(|km| self.number("range_km", km));
         self.antenna(premises.antenna);
+        for (key, permit) in
+            [("adaptive_power", Permit::AdaptivePower), ("access_point", Permit::AccessPoint)]
+        {
+            if premises.permit >= permit {
+                self.put(key, true);
+            }
+        }
         self.number("storage_mib", node.storage_bytes as f64 / f64::from(1 << 20));
         if node.revoked {
             self.put("revoked", true);

@@ -54,7 +54,13 @@ impl Addition {
                 ends.iter().all(has_room).then_some(())?;
                 let stronger = Antenna::strongest(ends.map(antenna));
                 grown.channels.push(match &ground.spectrum {
-                    Some(spectrum) => spectrum.trunk(region, ends, ground.stretch(ends), stronger)?,
+                    Some(spectrum) => spectrum.trunk(
+                        region,
+                        ends,
+                        ground.stretch(ends),
+                        stronger,
+                        ground.permit_of(&ends),
+                    )?,
                     None => trunk_like_its_neighbour(region, ends, stronger)?,
                 });
             }
@@ -63,7 +69,8 @@ impl Addition {
                 (has_room(&node) && !members.contains(&node)).then(|| members.push(node))?;
             }
         }
-        let count = |region, site| excesses(region, site, antenna(site)).len();
+        let count =
+            |region, site: NodeId| excesses(region, site, &ground.survey.premises[site.index()]).len();
         ends.iter().all(|&end| count(&grown, end) <= count(region, end)).then_some(grown)
     }
 

@@ -8,11 +8,13 @@ use harbor_region::{Antenna, Channel, NodeId, NodeKind, Region, Survey};
 use harbor_setup::{Isolation, add_addresses, add_modems, fill_in, groups_without_fiber};
 
 use crate::design::{Ladder, design};
+use crate::floor::Floor;
+use crate::goal::{TEXT_MEDIAN_S, TEXT_P99_S};
 use crate::ground::Bridge;
 use crate::growth::{Growth, grow};
 use crate::limits::{self, Limit};
 use crate::losses::{self, Loss};
-use crate::model::Demand;
+use crate::model::{Demand, Flow};
 use crate::spares::{self, Spare};
 use crate::storm::Storm;
 use crate::trial::{Bench, PROGRESS_STEPS, Trial, Variant, join};
@@ -24,6 +26,9 @@ const RESIDENTS_A_TRIAL: f64 = 30_000.0;
 /// Beyond these, the nodes' fixed timers and the size of a frame would decide the result.
 const MOST_SHORTENING: f64 = 12.0;
 const FEWEST_FRAMES_A_WINDOW: f64 = 10.0;
+/// The flow model's waits are up to twice the simulator's, so a draft with this mean is sure to fail.
+const HOPELESS_WAIT_S: f64 = 2.0 * TEXT_MEDIAN_S;
+const HOPELESS_SHORTENING: u32 = 4;
 const SPARES_SHOWN: usize = 5;
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
@@ -42,13 +47,15 @@ pub struct Findings {
     pub shortening: u32,
 }
 
-/// One network in the whole storm, but for a large draft that a design replaces.
+/// One network in the whole storm, but for a large or overloaded draft that a design replaces.
 pub struct Assessment {
     pub region: Region,
     /// The nodes that can't reach a desk once the fiber is cut.
     pub stranded: Vec<NodeId>,
     pub trial: Trial,
     pub limits: Vec<Limit>,
+    /// `None` unless it is over the test's hour.
+    pub floor: Option<Floor>,
 }
 
 pub struct Planned {
@@ -117,10 +124,11 @@ impl Findings {
 }
 
 impl Assessment {
-    fn of(ground: &Ground, region: Region, mut trial: Trial) -> Self {
+    fn of(ground: &Ground, demand: &Demand, region: Region, mut trial: Trial) -> Self {
         limits::forget_unlimited_duty(&region, &mut trial.summary);
         let stranded = Isolation::of(&region, &ground.survey.dispatch_sites()).always;
-        Self { stranded, limits: limits::find(&region, &trial), region, trial }
+        let floor = if trial.waits.text_p99_s > TEXT_P99_S { Floor::of(&region, demand) } else { None };
+        Self { stranded, floor, limits: limits::find(&region, &trial), region, trial }
     }
 
     pub fn waits(&self) -> Waits {
@@ -139,9 +147,9 @@ pub fn plan(ground: Ground, watcher: &Watcher) -> anyhow::Result<Findings> {
         judge_and_propose(&whole, &short, &demand)?;
     let gaps = ground.bridges(&groups_without_fiber(&region));
     let more_spares = spares::best(&region, &ground, SPARES_SHOWN).0;
-    let today = Assessment::of(&ground, ground.region().clone(), today);
+    let today = Assessment::of(&ground, &demand, ground.region().clone(), today);
     let planned = method.map(|method| {
-        let network = Assessment::of(&ground, region, trial.unwrap_or_else(|| today.trial.clone()));
+        let network = Assessment::of(&ground, &demand, region, trial.unwrap_or_else(|| today.trial.clone()));
         Planned { network, method, spares }
     });
     Ok(Findings { ground, today, planned, gaps, losses, spares: more_spares, shortening })
@@ -155,7 +163,11 @@ fn judge_and_propose(whole: &Bench, short: &Bench, demand: &Demand) -> anyhow::R
     let is_joined = !ground.bridges(&groups_without_fiber(region)).iter().any(|bridge| bridge.is_in_reach);
     let is_wanted = |today: &Trial| {
         options.steps != Some(0)
-            && (options.afresh || options.spares > 0 || !is_joined || !today.waits.passes())
+            && (options.afresh
+                || options.retune == Some(true)
+                || options.spares > 0
+                || !is_joined
+                || !today.waits.passes())
     };
     let spectrum = ground.spectrum.as_ref().filter(|_| options.afresh || is_draft(ground));
     let propose = |bench: &Bench, today: Option<Waits>| {
@@ -186,8 +198,14 @@ fn judge_and_propose(whole: &Bench, short: &Bench, demand: &Demand) -> anyhow::R
     let mut played = None;
     // Where both take long, the proposal doesn't wait to hear whether it is wanted.
     if options.steps != Some(0) && (spectrum.is_some() || short.storm.shortening > 1) {
-        // A large draft is full for the whole cut, which is slow to play, and it is about to be replaced.
-        let bench = if spectrum.is_some() { short } else { whole };
+        // A large or overloaded draft is full for the whole cut, which is slow to play, and it is about to be replaced.
+        let is_hopeless =
+            || options.shortening.is_none() && Flow::solve(region, demand).mean_wait_s() > HOPELESS_WAIT_S;
+        let times = HOPELESS_SHORTENING.min(most_shortening(ground)).max(short.storm.shortening);
+        let brief =
+            spectrum.filter(|_| is_draft(ground) && is_hopeless()).map(|_| whole.storm.shortened(times));
+        let usual = if spectrum.is_some() { short } else { whole };
+        let bench = &Bench { storm: brief.as_ref().unwrap_or(usual.storm), ..*usual };
         let (today, outcome) = beside(bench, region, short, TODAY, |bench| propose(bench, None))?;
         if is_wanted(&today) {
             return Ok((today, outcome));
@@ -238,7 +256,7 @@ fn is_draft(ground: &Ground) -> bool {
     let [only] = &region.channels[..] else { return false };
     // With shorter hops than the draft's, a design could connect fewer sites than it does.
     let may_match = ground.options.radio_km.is_none_or(|km| only.range_km.is_some_and(|range| km >= range));
-    may_match && homes.all(|site| only.members.contains(&site))
+    ground.options.retune.is_none() && may_match && homes.all(|site| only.members.contains(&site))
 }
 
 /// Plays the storm of `whole` on `region` on one core, while `work` has the bench `short` with the others.
@@ -252,7 +270,10 @@ fn beside<T>(
     let (steps_done, variant, jobs) = (AtomicU64::new(0), Variant::of(region.clone()), (whole.jobs)());
     std::thread::scope(|scope| {
         let report = |steps| _ = steps_done.fetch_add(steps, Ordering::Relaxed);
-        let playing = scope.spawn(move || whole.play(&variant, &report));
+        let playing = scope.spawn(move || {
+            let mut trial = whole.play(&variant, &report)?;
+            whole.settle(region, &mut trial).map(|()| trial)
+        });
         let wait = || {
             if !playing.is_finished() {
                 (whole.watcher)(Progress::Stage(format!("Playing the storm on {what}")));
@@ -274,11 +295,15 @@ fn beside<T>(
 fn fitting_shortening(ground: &Ground) -> u32 {
     let node_hours = ground.region().nodes.len() as f64 * ground.options.cut.as_secs_f64() / 3600.0;
     let wanted = (node_hours / NODE_HOURS_A_TRIAL).max(ground.population() as f64 / RESIDENTS_A_TRIAL).ceil();
+    (wanted as u32).clamp(1, most_shortening(ground))
+}
+
+fn most_shortening(ground: &Ground) -> u32 {
     let frames = |channel: &Channel| {
         channel.duty * channel.duty_window.div_duration_f64(channel.airtime(channel.frame_bytes))
     };
     let channels = ground.region().channels.iter();
     let most =
         channels.map(|channel| frames(channel) / FEWEST_FRAMES_A_WINDOW).fold(MOST_SHORTENING, f64::min);
-    (wanted.min(most) as u32).max(1)
+    (most as u32).max(1)
 }

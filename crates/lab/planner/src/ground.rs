@@ -1,6 +1,6 @@
 //! What the planner is given: the sites, who lives there, and which of them could reach each other.
 
-use harbor_region::{Antenna, NodeId, NodeKind, Region, Survey};
+use harbor_region::{Antenna, NodeId, NodeKind, Permit, Region, Survey};
 use harbor_setup::Spectrum;
 use petgraph::unionfind::UnionFind;
 
@@ -8,6 +8,8 @@ use crate::Options;
 
 /// The antenna of an ordinary site, which the stated range is for.
 pub const ORDINARY_HEIGHT_M: f64 = 10.0;
+/// A signal spoils frames beyond the range at which it can be read. This is 6 dB more.
+pub const INTERFERENCE_REACH: f64 = 1.5;
 /// However high a site stands, its signal still fades.
 const MOST_GAIN_BY_HEIGHT: f64 = 3.0;
 /// The radio horizon is this many kilometres times the root of the height in metres.
@@ -74,6 +76,12 @@ impl Ground {
     /// The hop's length, as a multiple of the default tuning's range between these two sites.
     pub fn stretch(&self, ends: [NodeId; 2]) -> f64 {
         let Some(spectrum) = &self.spectrum else { return self.km(ends) / UNTUNED_HOP_KM };
+        self.km(ends) / (self.advantage(ends) * spectrum.range_km).max(f64::MIN_POSITIVE)
+    }
+
+    /// How many times farther these two sites hear each other than two ordinary ones do.
+    pub fn advantage(&self, ends: [NodeId; 2]) -> f64 {
+        let Some(spectrum) = &self.spectrum else { return 1.0 };
         // Each end brings half of the range, and a higher antenna sees farther by the root of its height.
         let [a, b] = ends.map(|end| {
             let premises = &self.survey.premises[end.index()];
@@ -83,8 +91,7 @@ impl Ground {
                 .or(premises.height_m.map(|height| by_height(height).min(MOST_GAIN_BY_HEIGHT)))
                 .unwrap_or(1.0)
         });
-        let gain = if a.min(b) < 1.0 { a.min(b) } else { a + b - 1.0 };
-        self.km(ends) / (gain * spectrum.range_km).max(f64::MIN_POSITIVE)
+        if a.min(b) < 1.0 { a.min(b).max(f64::MIN_POSITIVE) } else { a + b - 1.0 }
     }
 
     /// The strongest at these sites. One that states none gets the usual.
@@ -94,11 +101,19 @@ impl Ground {
         )
     }
 
+    /// The highest that all of these sites have.
+    pub fn permit_of(&self, sites: &[NodeId]) -> Permit {
+        sites.iter().map(|site| self.survey.premises[site.index()].permit).min().unwrap_or_default()
+    }
+
     pub fn can_have_radio(&self, ends: [NodeId; 2]) -> bool {
         let is_allowed = self.options.radio_km.is_none_or(|most| most > 0.0 && self.km(ends) <= most);
         is_allowed
             && match &self.spectrum {
-                Some(spectrum) => self.stretch(ends) <= spectrum.farthest_reach(self.antenna_of(&ends)),
+                Some(spectrum) => {
+                    self.stretch(ends)
+                        <= spectrum.farthest_reach(self.antenna_of(&ends), self.permit_of(&ends))
+                }
                 None => {
                     let is_near = self.options.radio_km.is_some() || self.stretch(ends) <= 1.0;
                     is_near && !self.region().channels.is_empty()
@@ -111,7 +126,7 @@ impl Ground {
         let tuned_km = self
             .spectrum
             .as_ref()
-            .map(|spectrum| spectrum.range_km * spectrum.farthest_reach(Antenna::USUAL));
+            .map(|spectrum| spectrum.range_km * spectrum.farthest_reach(Antenna::USUAL, Permit::AccessPoint));
         tuned_km.into_iter().chain(self.options.radio_km).reduce(f64::min).unwrap_or(UNTUNED_HOP_KM)
     }
 

@@ -1,4 +1,4 @@
-//! Adds to a network that is built: first what connects it, then in rounds what speeds it most.
+//! Retunes a network that is built, and adds to it: first what connects it, then in rounds what speeds it most.
 //! Last, it takes out again whatever the test can do without.
 
 use harbor_draw::words::counted;
@@ -6,6 +6,7 @@ use harbor_region::Region;
 use harbor_setup::groups_without_fiber;
 
 use crate::model::Demand;
+use crate::retune::{Retuned, Retuning, retune};
 use crate::trial::{Bench, Trial, Variant};
 use crate::waits::Waits;
 use crate::{Addition, Ground, Progress, candidates};
@@ -21,6 +22,7 @@ const LEAST_GAIN_S: f64 = 0.5;
 const MOST_STEPS: [usize; 2] = [12, 3];
 
 pub struct Growth {
+    pub retuning: Option<Retuning>,
     /// Those that connect come first.
     pub steps: Vec<Step>,
     pub end: End,
@@ -57,8 +59,10 @@ pub fn grow(
     today: Option<Waits>,
 ) -> anyhow::Result<(Growth, Region, Option<Trial>)> {
     let (ground, options) = (bench.ground, &bench.ground.options);
-    let mut grown = connect(ground);
-    let mut waits = today.filter(|_| grown.steps.is_empty());
+    let Retuned { retuning, region: base, trial } = retune(bench, demand, today)?;
+    let mut grown = connect(ground, &base);
+    let mut waits = trial.as_ref().map(|trial| trial.waits).or(today).filter(|_| grown.steps.is_empty());
+    grown.trial = trial.filter(|_| grown.steps.is_empty());
     let most_steps = options.steps.unwrap_or(MOST_STEPS[usize::from(bench.storm.shortening > 1)]);
     let (mut runners_up, mut rejected, mut rounds) = (Vec::new(), Vec::new(), 1..);
     let end = loop {
@@ -83,8 +87,11 @@ pub fn grow(
         // The network that they are compared with is played beside the first of them, which saves a round's time.
         variants.extend(waits.is_none().then(|| Variant::of(grown.region.clone())));
         let mut trials = bench.play_all(&variants)?;
-        let before =
-            *waits.get_or_insert_with(|| grown.trial.insert(trials.pop().expect("it was played")).waits);
+        if let Some(mut trial) = trials.pop_if(|_| waits.is_none()) {
+            bench.settle(&grown.region, &mut trial)?;
+            waits = Some(grown.trial.insert(trial).waits);
+        }
+        let before = waits.expect("it was played");
         if before.passes() {
             break End::Passes;
         }
@@ -100,7 +107,7 @@ pub fn grow(
         let value = |(trial, addition): &(Trial, Addition)| gain_s(trial) / price(addition);
         tried.sort_by(|a, b| value(&b.0).total_cmp(&value(&a.0)));
         let mut tried = tried.into_iter();
-        let Some(((trial, addition), best)) = tried.next() else {
+        let Some(((mut trial, addition), best)) = tried.next() else {
             // Chance can hide a round's gains, so the search gives up only at the second such round.
             if rejected.is_empty() && additions.len() == TRIALS_A_ROUND {
                 rejected = additions;
@@ -108,6 +115,7 @@ pub fn grow(
             }
             break if wanted.iter().all(is_affordable) { End::NoGain } else { End::Budget };
         };
+        bench.settle(&best.region, &mut trial)?;
         runners_up.extend(tried.map(|((_, addition), _)| addition));
         grown
             .steps
@@ -115,15 +123,15 @@ pub fn grow(
         (waits, grown.region, grown.trial) = (Some(trial.waits), best.region, Some(trial));
     };
     if end == End::Passes {
-        while prune(bench, &mut grown)? {}
+        while prune(bench, &base, &mut grown)? {}
     }
-    Ok((Growth { steps: grown.steps, end }, grown.region, grown.trial))
+    Ok((Growth { retuning, steps: grown.steps, end }, grown.region, grown.trial))
 }
 
 /// Spans each gap that is within reach, by the cheaper means that can.
-fn connect(ground: &Ground) -> Grown {
-    let mut grown = Grown { steps: Vec::new(), region: ground.region().clone(), trial: None };
-    for bridge in ground.bridges(&groups_without_fiber(ground.region())) {
+fn connect(ground: &Ground, base: &Region) -> Grown {
+    let mut grown = Grown { steps: Vec::new(), region: base.clone(), trial: None };
+    for bridge in ground.bridges(&groups_without_fiber(base)) {
         let wifi = ground.can_have_wifi(bridge.ends).then_some(Addition::Wifi(bridge.ends));
         let trunk = ground.can_have_radio(bridge.ends).then_some(Addition::Trunk(bridge.ends));
         let means =
@@ -139,15 +147,15 @@ fn connect(ground: &Ground) -> Grown {
 
 /// Takes out the dearest step without which the test still passes, and says whether there was one.
 /// The last step is what made it pass, and those that connect always stay.
-fn prune(bench: &Bench, grown: &mut Grown) -> anyhow::Result<bool> {
+fn prune(bench: &Bench, base: &Region, grown: &mut Grown) -> anyhow::Result<bool> {
     let (ground, steps) = (bench.ground, &grown.steps);
     let mut doubtful =
         Vec::from_iter((0..steps.len().saturating_sub(1)).filter(|&index| steps[index].gain.is_some()));
     doubtful.sort_by(|&a, &b| steps[b].addition.price(ground).total_cmp(&steps[a].addition.price(ground)));
     let without = |left_out: usize| {
         let mut others = steps.iter().enumerate().filter(|&(index, _)| index != left_out);
-        let region = others
-            .try_fold(ground.region().clone(), |region, (_, step)| step.addition.added_to(&region, ground));
+        let region =
+            others.try_fold(base.clone(), |region, (_, step)| step.addition.added_to(&region, ground));
         Some((left_out, Variant::of(region?)))
     };
     let (left_out, variants): (Vec<_>, Vec<_>) = doubtful.into_iter().filter_map(without).unzip();
@@ -158,11 +166,9 @@ fn prune(bench: &Bench, grown: &mut Grown) -> anyhow::Result<bool> {
         "Trying without each of {}",
         counted(variants.len() as u64, "addition")
     )));
-    let mut tried = bench.play_all(&variants)?.into_iter().zip(left_out).zip(variants);
-    let Some(((trial, index), variant)) = tried.find(|((trial, _), _)| trial.waits.passes()) else {
-        return Ok(false);
-    };
-    grown.steps.remove(index);
-    (grown.region, grown.trial) = (variant.region, Some(trial));
+    let mut trials = bench.play_all(&variants)?;
+    let Some(found) = bench.first_that(Waits::passes, &variants, &mut trials)? else { return Ok(false) };
+    grown.steps.remove(left_out[found]);
+    (grown.region, grown.trial) = (variants[found].region.clone(), Some(trials.swap_remove(found)));
     Ok(true)
 }

@@ -10,9 +10,11 @@
 //! | `ground`, `prices`, `goal` | The sites and their reach, what equipment costs, and the test |
 //! | `storm`, `trial`, `waits` | The people and messages, and the waits that a simulation of them gives |
 //! | `design` | A whole network, from the places and the demand |
+//! | `retune` | More frequencies and faster tunings for the modems of a built network |
 //! | `growth` | Additions to a built network, one at a time |
 //! | `addition`, `candidates`, [`model`] | What could be added, and the flow model that ranks it |
 //! | `limits` | The channels and modems that were full |
+//! | `floor` | The wait that no protocol could get under |
 //! | `losses`, `spares` | What the loss of each site does, and the links that would make up for it |
 //! | `page` | The page |
 
@@ -20,6 +22,7 @@ mod addition;
 mod candidates;
 mod design;
 mod findings;
+mod floor;
 mod goal;
 mod ground;
 mod growth;
@@ -28,6 +31,7 @@ mod losses;
 pub mod model;
 mod page;
 mod prices;
+mod retune;
 mod spares;
 mod storm;
 mod trial;
@@ -38,6 +42,7 @@ use std::time::Duration;
 
 pub use addition::Addition;
 pub use findings::{Assessment, Findings, Method, Planned, plan};
+pub use floor::Floor;
 pub use ground::Ground;
 pub use limits::Limit;
 pub use losses::{Loss, Outage};
@@ -57,6 +62,8 @@ pub struct Options {
     pub spares: usize,
     /// Lay out the channels anew, even if the region has several.
     pub afresh: bool,
+    /// Whether to split and speed up the busy channels of a built network. `None` does if it fails the test.
+    pub retune: Option<bool>,
     /// The longest new Wi-Fi link and the longest new radio hop. Zero allows none.
     pub wifi_km: f64,
     pub radio_km: Option<f64>,

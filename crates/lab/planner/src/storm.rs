@@ -74,6 +74,19 @@ impl Storm {
         }
     }
 
+    /// When the last was written before `limit`, or else the time of the cut.
+    pub fn last_radio_emergency(&self, region: &Region, limit: Duration) -> Duration {
+        let way = self.way(region, None);
+        let is_one =
+            |step: &&Step| step.at < limit && emergency_in(step).is_some_and(|it| way(it) == Way::Radio);
+        self.steps.iter().rfind(is_one).map_or(BURST.start, |step| step.at)
+    }
+
+    pub fn without_emergencies_after(mut self, last: Duration) -> Self {
+        self.steps.retain(|step| step.at <= last || emergency_in(step).is_none());
+        self
+    }
+
     fn homes(&self, message: &Message) -> [NodeId; 2] {
         [message.from, message.to].map(|who| self.whole.residents[who.index()].home)
     }
@@ -110,11 +123,14 @@ impl Storm {
     }
 
     /// The storm on this region, with only the messages that need a radio and the acquaintances who
-    /// write those. The rest cost the radios nothing, and the simulator most of its time.
+    /// write those. The rest cost the radios nothing, and the simulator most of its time. Nothing is told of the photos in
+    /// an outage, and they would keep the run going for hours after the last text.
     pub fn scenario(&self, region: &Region, outage: Option<Outage>) -> Scenario {
         let way = self.way(region, outage);
-        let is_kept =
-            |step: &&Step| !matches!(&step.action, Action::Send(message) if way(message) != Way::Radio);
+        let is_idle = |message: &Message| {
+            way(message) != Way::Radio || outage.is_some() && message.class == Class::Bulk
+        };
+        let is_kept = |step: &&Step| !matches!(&step.action, Action::Send(message) if is_idle(message));
         let mut steps: Vec<_> = self.steps.iter().filter(is_kept).cloned().collect();
         let writing: FxHashSet<_> =
             sends(&steps).map(|sent| (sent.from.min(sent.to), sent.from.max(sent.to))).collect();
@@ -131,6 +147,10 @@ impl Storm {
         region.channels.iter_mut().for_each(|channel| channel.duty_window /= self.shortening);
         Scenario::new(region, self.whole.residents.clone(), contacts, steps)
     }
+}
+
+fn emergency_in(step: &Step) -> Option<&Message> {
+    sends(std::slice::from_ref(step)).find(|message| message.class == Class::Emergency)
 }
 
 fn sends(steps: &[Step]) -> impl Iterator<Item = &Message> {

@@ -6,7 +6,8 @@ use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
 use anyhow::Context;
-use harbor_check::Figures;
+use harbor_bundle::Class;
+use harbor_check::{Figures, Trip};
 use harbor_generate::BURST;
 use harbor_region::Region;
 use harbor_scenario::Summary;
@@ -14,7 +15,7 @@ use harbor_sim::Tap;
 
 use crate::losses::Outage;
 use crate::storm::{Storm, WRITING, Way};
-use crate::waits::{Sample, Waits};
+use crate::waits::{Sample, Sent, Waits};
 use crate::{Ground, Progress, Watcher};
 
 pub const PROGRESS_STEPS: f64 = 1000.0;
@@ -24,6 +25,8 @@ const FIRST_FURTHER_SEED: u64 = 1 << 63;
 const MOST_STORMS: u64 = 32;
 const MOST_RESIDENTS_PLAYED: u64 = 100_000;
 const DRAINING: Duration = Duration::from_mins(10);
+/// In a storm that is played only for its emergencies, the last is awaited for this long, which is far past the test.
+const EMERGENCY_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Variant {
     pub region: Region,
@@ -35,6 +38,7 @@ pub struct Trial {
     pub summary: Summary,
     pub figures: Figures,
     pub waits: Waits,
+    sample: Sample,
 }
 
 #[derive(Clone, Copy)]
@@ -46,6 +50,13 @@ pub struct Bench<'a> {
     pub jobs: &'a (dyn Fn() -> usize + Sync),
 }
 
+impl Trial {
+    /// How many times shorter than the real one its storm was.
+    pub fn shortening(&self) -> u32 {
+        self.sample.times
+    }
+}
+
 impl Variant {
     pub fn of(region: Region) -> Self {
         Self { region, outage: None }
@@ -53,55 +64,113 @@ impl Variant {
 }
 
 impl Bench<'_> {
-    /// The simulator has a pool of its own, which a trial waits for. So these are plain threads, as
-    /// a pool's worker would start another trial meanwhile.
+    /// One storm each, which is enough to compare them. To judge one, [`Self::settle`] it.
     pub fn play_all(&self, variants: &[Variant]) -> anyhow::Result<Vec<Trial>> {
-        let (queue, done) = (Mutex::new(variants.iter().enumerate()), AtomicU64::new(0));
+        let done = AtomicU64::new(0);
         let report = |steps| {
             let done = done.fetch_add(steps, Ordering::Relaxed) + steps;
             (self.watcher)(Progress::Share(done as f64 / PROGRESS_STEPS / variants.len() as f64));
         };
-        let next = || queue.lock().unwrap_or_else(PoisonError::into_inner).next();
-        let work = || {
-            Vec::from_iter(
-                std::iter::from_fn(next).map(|(index, variant)| (index, self.play(variant, &report))),
-            )
-        };
-        let mut trials: Vec<_> = std::thread::scope(|scope| {
-            let workers =
-                Vec::from_iter((0..(self.jobs)().max(1).min(variants.len())).map(|_| scope.spawn(work)));
-            workers.into_iter().flat_map(join).collect()
-        });
-        trials.sort_by_key(|trial| trial.0);
-        trials.into_iter().map(|trial| trial.1).collect()
+        self.side_by_side(variants, |variant| self.play(variant, &report))
     }
 
-    /// `report` is told of progress, in steps of a thousandth. Where few messages go by radio, one storm can't tell
-    /// whether 99 in 100 are in time, so the waits are those of as many storms as that takes.
+    /// `report` is told of progress, in steps of a thousandth.
     pub(crate) fn play(&self, variant: &Variant, report: &dyn Fn(u64)) -> anyhow::Result<Trial> {
         let mut sample = Sample::new(self.ground.options.cut, self.storm.shortening);
-        let (summary, figures) = self.play_once(variant, None, &mut sample, report)?;
-        let is_judged = self.storm.shortening == 1 && variant.outage.is_none();
-        let most =
-            if is_judged { MOST_STORMS.min(MOST_RESIDENTS_PLAYED / self.ground.population()) } else { 1 };
-        while sample.wants_more(most as usize) {
+        let (summary, figures, sent) = self.play_once(variant, None, report)?;
+        sample.add(&figures.trips, sent);
+        Ok(Trial { summary, figures, waits: sample.waits(), sample })
+    }
+
+    /// Where few messages go by radio, one storm can't tell whether 99 in 100 are in time. This plays as many more as
+    /// that takes. The score stays that of the first, which all variants have played.
+    pub fn settle(&self, region: &Region, trial: &mut Trial) -> anyhow::Result<()> {
+        let most = MOST_STORMS.min(MOST_RESIDENTS_PLAYED / self.ground.population()) as usize;
+        let (variant, sample) = (Variant::of(region.clone()), &mut trial.sample);
+        while self.storm.shortening == 1 && sample.wants_more(most) {
             let Waits { storms, text_p99_s, .. } = sample.waits();
-            let storm = &Storm::on(self.ground, FIRST_FURTHER_SEED + storms as u64)?;
-            // Once the texts are through, only the nodes' chatter and the photos are left.
-            let until =
-                (2.0 * text_p99_s < DRAINING.as_secs_f64()).then_some(BURST.start + WRITING + DRAINING);
-            Bench { storm, ..*self }.play_once(variant, until, &mut sample, &|_| {})?;
+            let rush = Duration::try_from_secs_f64(text_p99_s).ok().filter(|_| sample.has_judged_texts());
+            let numbers = Vec::from_iter(storms..storms + sample.storms_lacking(most));
+            let play = |&number: &usize| {
+                let storm = Storm::on(self.ground, FIRST_FURTHER_SEED + number as u64)?;
+                if let Some(rush) = rush {
+                    return self.emergencies_in(&variant, storm, BURST.end + rush);
+                }
+                // Once the texts are through, only the nodes' chatter and the photos are left.
+                let until =
+                    (2.0 * text_p99_s < DRAINING.as_secs_f64()).then_some(BURST.start + WRITING + DRAINING);
+                let (_, figures, sent) =
+                    Bench { storm: &storm, ..*self }.play_once(&variant, until, &|_| {})?;
+                Ok((figures.trips, sent))
+            };
+            for (trips, sent) in self.side_by_side(&numbers, play)? {
+                sample.add(&trips, sent);
+            }
         }
-        Ok(Trial { summary, figures, waits: sample.waits() })
+        trial.waits =
+            Waits { score_s: trial.waits.score_s, radio_share: trial.waits.radio_share, ..sample.waits() };
+        Ok(())
+    }
+
+    /// Settles the trials in order, until one meets the test.
+    pub fn first_that(
+        &self,
+        test: fn(&Waits) -> bool,
+        variants: &[Variant],
+        trials: &mut [Trial],
+    ) -> anyhow::Result<Option<usize>> {
+        for (index, (variant, trial)) in variants.iter().zip(trials).enumerate() {
+            self.settle(&variant.region, trial)?;
+            if test(&trial.waits) {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The emergencies that are written before the burst's texts are through at `calm`. The fifth or so that come later
+    /// find the air nearly free, so leaving them out errs on the safe side.
+    fn emergencies_in(
+        &self,
+        variant: &Variant,
+        storm: Storm,
+        calm: Duration,
+    ) -> anyhow::Result<(Vec<Trip>, Sent)> {
+        let last = storm.last_radio_emergency(&variant.region, calm);
+        let (until, storm) = (last + EMERGENCY_PATIENCE, &storm.without_emergencies_after(last));
+        let (_, Figures { mut trips, .. }, mut sent) =
+            Bench { storm, ..*self }.play_once(variant, Some(until), &|_| {})?;
+        sent.retain(|&(class, _), _| class == Class::Emergency);
+        trips.retain(|trip| trip.class == Class::Emergency);
+        trips.iter_mut().for_each(|trip| trip.wait_s = trip.wait_s.min(until.as_secs_f32() - trip.sent_s));
+        Ok((trips, sent))
+    }
+
+    /// The simulator has a pool of its own, which a trial waits for. So these are plain threads, as
+    /// a pool's worker would start another trial meanwhile.
+    fn side_by_side<T: Sync, U: Send>(
+        &self,
+        items: &[T],
+        work: impl Fn(&T) -> anyhow::Result<U> + Sync,
+    ) -> anyhow::Result<Vec<U>> {
+        let queue = Mutex::new(items.iter().enumerate());
+        let next = || queue.lock().unwrap_or_else(PoisonError::into_inner).next();
+        let work = || Vec::from_iter(std::iter::from_fn(next).map(|(index, item)| (index, work(item))));
+        let mut done: Vec<_> = std::thread::scope(|scope| {
+            let workers =
+                Vec::from_iter((0..(self.jobs)().max(1).min(items.len())).map(|_| scope.spawn(work)));
+            workers.into_iter().flat_map(join).collect()
+        });
+        done.sort_by_key(|one| one.0);
+        done.into_iter().map(|one| one.1).collect()
     }
 
     fn play_once(
         &self,
         variant: &Variant,
         until: Option<Duration>,
-        sample: &mut Sample,
         report: &dyn Fn(u64),
-    ) -> anyhow::Result<(Summary, Figures)> {
+    ) -> anyhow::Result<(Summary, Figures, Sent)> {
         let scenario = self.storm.scenario(&variant.region, variant.outage);
         let end_s = self.ground.options.cut.as_secs_f64() / f64::from(self.storm.shortening);
         let mut meter = Meter { end_s, steps: 0, report };
@@ -116,9 +185,7 @@ impl Bench<'_> {
         meter.reach(1.0);
         let figures =
             harbor_check::check(&scenario, &played.history, &played.summary, Default::default())?.figures;
-
-        sample.add(&figures.trips, sent);
-        Ok((played.summary, figures))
+        Ok((played.summary, figures, sent))
     }
 }
 

@@ -22,6 +22,8 @@ const SURE_ODDS: f64 = 100.0;
 const FEW_EMERGENCIES: usize = 12;
 /// So many storms show how many emergencies each brings.
 const STORMS_FOR_A_RATE: usize = 4;
+/// A network that fails mostly shows it within so many further storms, so more at once would be wasted.
+const MOST_AT_ONCE: usize = 6;
 /// In a village, one storm's texts wait up to twice as long as the usual. That spread falls with the root of their number.
 const TEXTS_FOR_DOUBLING: f64 = 1000.0;
 /// It takes a minute or two to play so many texts by radio. They come with about 250 emergencies.
@@ -48,15 +50,19 @@ pub struct Waits {
     pub is_conclusive: bool,
 }
 
-#[derive(Default)]
+/// How many messages there were of each kind.
+pub type Sent = BTreeMap<(Class, Way), usize>;
+
+#[derive(Clone, Default)]
 pub struct Sample {
     cut_s: f64,
     /// How many times shorter than the real one each storm is.
-    times: u32,
+    pub times: u32,
     storms: usize,
     trips: Vec<Trip>,
-    sent: BTreeMap<(Class, Way), usize>,
+    sent: Sent,
     /// In the first storm.
+    by_radio: usize,
     unshown_texts: usize,
     unshown_photos: usize,
 }
@@ -66,11 +72,12 @@ impl Sample {
         Self { cut_s: cut.as_secs_f64(), times, ..Self::default() }
     }
 
-    pub fn add(&mut self, trips: &[Trip], sent: BTreeMap<(Class, Way), usize>) {
+    pub fn add(&mut self, trips: &[Trip], sent: Sent) {
         self.storms += 1;
         self.trips.extend(trips);
         sent.into_iter().for_each(|(kind, count)| *self.sent.entry(kind).or_default() += count);
         if self.storms == 1 {
+            self.by_radio = trips.len();
             self.unshown_texts = self.unshown(Class::Emergency) + self.unshown(Class::Normal);
             self.unshown_photos = self.unshown(Class::Bulk);
         }
@@ -80,8 +87,24 @@ impl Sample {
     pub fn wants_more(&self, most: usize) -> bool {
         let expected = (self.sent(Class::Emergency, Way::Radio) + 1) * most / self.storms;
         let has_hope = self.storms < STORMS_FOR_A_RATE || expected >= FEW_EMERGENCIES;
-        let is_affordable = self.trips.len() * (self.storms + 1) / self.storms <= MOST_TEXTS;
-        self.storms < most && is_affordable && has_hope && !self.waits().is_conclusive
+        self.storms < self.affordable(most) && has_hope && !self.waits().is_conclusive
+    }
+
+    /// How many more it would take to pass, if no more emergencies were late. Those can be played at once.
+    pub fn storms_lacking(&self, most: usize) -> usize {
+        let waits_s = self.waits_s(Class::Emergency);
+        let each = log_odds(&[0.0]) * (waits_s.len() + 1) as f64 / self.storms as f64;
+        let lacking = ((SURE_ODDS.ln() - log_odds(&waits_s)) / each).ceil() as usize;
+        lacking.min(MOST_AT_ONCE).min(self.affordable(most) - self.storms).max(1)
+    }
+
+    /// Whether only the emergencies are still in doubt.
+    pub fn has_judged_texts(&self) -> bool {
+        texts_pass(self.waits().text_strain(), self.sent(Class::Normal, Way::Radio)).is_some()
+    }
+
+    fn affordable(&self, most: usize) -> usize {
+        most.min(MOST_TEXTS / self.by_radio.max(1))
     }
 
     pub fn waits(&self) -> Waits {
@@ -148,10 +171,13 @@ fn percentile(waits_s: &[f64], percent: usize) -> f64 {
 
 /// `None` while it may be chance.
 fn emergencies_pass(waits_s: &[f64]) -> Option<bool> {
+    Some(log_odds(waits_s)).filter(|odds| odds.abs() >= SURE_ODDS.ln()).map(|odds| odds > 0.0)
+}
+
+/// Of the lower share of late emergencies against the higher. The waits are sorted.
+fn log_odds(waits_s: &[f64]) -> f64 {
     let ([low, high], timely) = (LATE_SHARES, waits_s.partition_point(|&wait_s| wait_s <= EMERGENCY_P99_S));
-    let log_odds = timely as f64 * ((1.0 - low) / (1.0 - high)).ln()
-        + (waits_s.len() - timely) as f64 * (low / high).ln();
-    (log_odds.abs() >= SURE_ODDS.ln()).then_some(log_odds > 0.0)
+    timely as f64 * ((1.0 - low) / (1.0 - high)).ln() + (waits_s.len() - timely) as f64 * (low / high).ln()
 }
 
 fn texts_pass(strain: f64, count: usize) -> Option<bool> {

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use harbor_region::input::quoted;
-use harbor_region::{Antenna, Band, Channel, ChannelId, Dialect, NodeId, Region, SubBand, Tuning};
+use harbor_region::{
+    Antenna, Band, Channel, ChannelId, Dialect, NodeId, Permit, Premises, Region, SubBand, Tuning,
+};
 
 const HOUR: Duration = Duration::from_hours(1);
 
@@ -37,29 +39,28 @@ pub(crate) fn transmitters(region: &Region, site: NodeId) -> Vec<Transmitter<'_>
 }
 
 /// The limits that a site passes.
-pub fn excesses(region: &Region, site: NodeId, antenna: Option<Antenna>) -> Vec<Excess> {
+pub fn excesses(region: &Region, site: NodeId, premises: &Premises) -> Vec<Excess> {
     let modems = transmitters(region, site);
-    let mut found = Vec::from_iter(modems.iter().filter_map(|modem| modem.excess_power(antenna)));
+    let mut found = Vec::from_iter(modems.iter().filter_map(|modem| modem.excess_power(premises.antenna)));
+    found.extend(modems.iter().filter_map(|modem| modem.missing_permit(premises.permit)));
     let mut seen = Vec::new();
-    for &Transmitter { sub_band, .. } in &modems {
-        if !seen.contains(&sub_band) {
-            seen.push(sub_band);
-            found.extend(excess_duty(
-                sub_band,
-                &Vec::from_iter(modems.iter().filter(|it| it.sub_band == sub_band)),
-            ));
+    for whole in modems.iter().map(|modem| modem.sub_band.whole()) {
+        if !seen.contains(&whole) {
+            seen.push(whole);
+            let within = Vec::from_iter(modems.iter().filter(|it| it.sub_band.whole() == whole));
+            found.extend(excess_duty(whole, &within, premises.permit));
         }
     }
     found
 }
 
-fn excess_duty(sub_band: &SubBand, modems: &[&Transmitter]) -> Option<Excess> {
+fn excess_duty(sub_band: &SubBand, modems: &[&Transmitter], permit: Permit) -> Option<Excess> {
     // A window that the hour's end cuts short may be spent whole.
     let hourly = |channel: &Channel| {
         channel.allowance().div_duration_f64(HOUR) * HOUR.div_duration_f64(channel.duty_window).ceil()
     };
     let sum = (1e6 * modems.iter().map(|modem| hourly(modem.channel)).sum::<f64>()).round() / 1e6;
-    let most = sub_band.most_duty;
+    let most = modems.iter().filter_map(|modem| modem.sub_band.most_duty_with(permit)).fold(1.0, f64::min);
     (modems.len() > 1 && most < 1.0 && sum > most).then(|| Excess {
         complaint: format!(
             "one site may have a \"duty\" of {most} in all of {sub_band}, but the channels {} add up to {sum} at",
@@ -70,6 +71,20 @@ fn excess_duty(sub_band: &SubBand, modems: &[&Transmitter]) -> Option<Excess> {
 }
 
 impl Transmitter<'_> {
+    fn missing_permit(&self, permit: Permit) -> Option<Excess> {
+        let rule = match self.sub_band.most_duty_with(permit) {
+            None => "the power must adapt, but \"adaptive_power\" is not declared".into(),
+            Some(most) if most < self.channel.duty.min(self.sub_band.most_duty) => {
+                format!("\"duty\" must be at most {most}, as \"access_point\" is not declared")
+            }
+            Some(_) => return None,
+        };
+        Some(Excess {
+            complaint: format!("on channel {}, {rule} at", quoted(&self.channel.name)),
+            is_certain: true,
+        })
+    }
+
     pub fn excess_power(&self, antenna: Option<Antenna>) -> Option<Excess> {
         let rule = match self.sub_band.most_dbm_into(antenna.unwrap_or(Antenna::DIPOLE)) {
             Some(most) if self.tuning.power_dbm <= most => return None,
@@ -92,10 +107,11 @@ impl Transmitter<'_> {
 pub(crate) fn share_duty(region: &mut Region) {
     let share = |channel: &Channel| {
         let sub_band = channel.radio.band?.part_for(&channel.lora()?).filter(|it| it.most_duty < 1.0)?;
-        let count =
-            |&site: &NodeId| transmitters(region, site).iter().filter(|it| it.sub_band == sub_band).count();
+        let count = |&site: &NodeId| {
+            transmitters(region, site).iter().filter(|it| it.sub_band.whole() == sub_band.whole()).count()
+        };
         let most = channel.members.iter().map(count).max().filter(|&most| most > 1)?;
-        Some((1e4 * sub_band.most_duty / most as f64).floor() / 1e4)
+        Some((1e4 * sub_band.most_duty_with(Permit::AdaptivePower)? / most as f64).floor() / 1e4)
     };
     let duties = Vec::from_iter(region.channels.iter().map(|channel| share(channel).unwrap_or(channel.duty)));
     region.channels.iter_mut().zip(duties).for_each(|(channel, duty)| channel.duty = duty);

@@ -26,5 +26,5 @@ pub use graph::{Isolation, groups_without_fiber};
 pub use import::{Encoding, ImportOptions, Imported, import};
 pub use law::{Excess, excesses};
 pub use loopback::on_loopback;
-pub use spectrum::on_free_frequency;
-pub use tunings::{Frequency, Setting, Spectrum};
+pub use spectrum::{on_free_frequency, reach_km};
+pub use tunings::{Frequency, Setting, Spectrum, range_scale, tune};

@@ -31,19 +31,20 @@ pub(crate) fn overlap(a: &Tuning, b: &Tuning) -> bool {
 
 /// A member of each channel, if any two are near enough to hear each other.
 pub(crate) fn in_earshot(region: &Region, channels: [&Channel; 2]) -> Option<[NodeId; 2]> {
-    let pairs = |a: &Channel, b: &Channel| {
-        let live = |channel: &Channel| {
-            Vec::from_iter(channel.members.iter().copied().filter(|&node| !region.node(node).revoked))
-        };
-        let others = live(b);
-        live(a).into_iter().flat_map(move |a| others.clone().into_iter().map(move |b| [a, b]))
-    };
-    let km = |[a, b]: [NodeId; 2]| region.distance_km(a, b);
-    // With no range stated, a channel carries at least as far as its members are apart.
-    let reach_km =
-        |one: &Channel| one.range_km.unwrap_or_else(|| pairs(one, one).map(km).fold(0.0, f64::max));
-    let reach_km = reach_km(channels[0]).max(reach_km(channels[1]));
-    pairs(channels[0], channels[1]).find(|&pair| km(pair) <= reach_km)
+    let reach_km = reach_km(region, channels[0]).max(reach_km(region, channels[1]));
+    pairs(region, channels).find(|&[a, b]| region.distance_km(a, b) <= reach_km)
+}
+
+/// With no range stated, a channel carries at least as far as its members are apart.
+pub fn reach_km(region: &Region, channel: &Channel) -> f64 {
+    let widest_km = || pairs(region, [channel; 2]).map(|[a, b]| region.distance_km(a, b)).fold(0.0, f64::max);
+    channel.range_km.unwrap_or_else(widest_km)
+}
+
+fn pairs<'a>(region: &'a Region, [a, b]: [&'a Channel; 2]) -> impl Iterator<Item = [NodeId; 2]> {
+    let live =
+        |channel: &'a Channel| channel.members.iter().copied().filter(|&node| !region.node(node).revoked);
+    live(a).flat_map(move |a| live(b).map(move |b| [a, b]))
 }
 
 /// Moves a channel that is not yet in the region to the best frequency of its band that no channel
@@ -60,12 +61,12 @@ pub fn on_free_frequency(region: &Region, mut channel: Channel, antenna: Antenna
         (0..OTHER_CHANNELS).map(|step| like.frequency_hz + step * OTHER_SPACING * like.bandwidth_hz).collect()
     });
     let in_use = channel.members.iter().flat_map(|&member| transmitters(region, member));
-    let in_use = Vec::from_iter(in_use.map(|modem| modem.sub_band));
+    let in_use = Vec::from_iter(in_use.map(|modem| modem.sub_band.whole()));
     let (tuning, duty) = frequencies_hz
         .into_iter()
         .filter_map(|frequency_hz| lawful(&channel, Tuning { frequency_hz, ..like }, antenna))
         .filter(|(tuning, _)| !taken.iter().any(|other| overlap(tuning, other)))
-        .min_by_key(|(tuning, _)| band.part_for(tuning).is_some_and(|it| in_use.contains(&it)))?;
+        .min_by_key(|(tuning, _)| band.part_for(tuning).is_some_and(|it| in_use.contains(&it.whole())))?;
     channel.range_km = channel.range_km.map(|km| to_ten_metres(km * range_scale(&tuning, &like)));
     (channel.radio.tuning, channel.duty) = (Some(tuning), duty);
     Some(channel)

@@ -1,8 +1,11 @@
 //! The lawful tunings of a band, and how far each carries beside the band's default.
 
-use harbor_region::{Antenna, Band, Channel, ChannelId, ModemKind, NodeId, Region, SubBand, Survey, Tuning};
+use harbor_region::input::quoted;
+use harbor_region::{
+    Antenna, Band, Channel, ChannelId, ModemKind, NodeId, Permit, Region, SubBand, Survey, Tuning,
+};
 
-use crate::spectrum::{in_earshot, overlap, to_ten_metres, tuning_of};
+use crate::spectrum::{in_earshot, on_free_frequency, overlap, to_ten_metres, tuning_of};
 
 /// Europe's one place with 10% duty, and then those with 1%: one in each sub-band, those between
 /// the four channels of high-power RFID readers, and last those four. In kHz.
@@ -10,8 +13,9 @@ const EU868_KHZ: [u32; 12] = [
     869_525, 868_300, 867_800, 869_850, 867_200, 866_600, 866_000, 865_300, 867_500, 866_900, 866_300,
     865_700,
 ];
+const EU866_KHZ: [u32; 4] = [867_500, 866_900, 866_300, 865_700];
 /// One in each MHz from 903 to 927. A site's two modems mostly get neighbours in this list, and
-/// these steps keep them far apart.
+/// these steps keep them far apart. Those halfway between them come last, as they leave no gap.
 const US915_STEP_MHZ: u32 = 11;
 const US915_CHANNELS: u32 = 25;
 /// The most that an SX1262 gives.
@@ -46,6 +50,8 @@ pub struct Frequency {
     pub settings: Vec<Setting>,
     /// `None` where the rules are unknown.
     rules: Option<&'static SubBand>,
+    /// What each site on it must have.
+    pub permit: Permit,
     /// Frequencies with the same number share a limit on duty.
     pub sub_band: Option<usize>,
 }
@@ -53,6 +59,7 @@ pub struct Frequency {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Setting {
     pub tuning: Tuning,
+    band: Band,
     pub duty: f64,
     /// Its range from the channel's strongest antenna, as a multiple of the default tuning's.
     pub reach: f64,
@@ -65,6 +72,7 @@ pub(crate) fn default_tuning(band: Band) -> Option<Tuning> {
     let strong = Tuning { power_dbm: MOST_DBM, ..Tuning::LAB };
     match band {
         Band::Eu868 => Some(strong),
+        Band::Eu866 => Some(Tuning { frequency_hz: 1000 * EU866_KHZ[0], ..strong }),
         Band::Us915 => {
             Some(Tuning { frequency_hz: 903_000_000, bandwidth_hz: 500_000, spreading_factor: 10, ..strong })
         }
@@ -73,10 +81,12 @@ pub(crate) fn default_tuning(band: Band) -> Option<Tuning> {
 }
 
 pub(crate) fn usual_frequencies_hz(band: Band) -> Option<Vec<u32>> {
-    let american = |step| 1_000_000 * (903 + step * US915_STEP_MHZ % US915_CHANNELS);
+    let american =
+        |step| 1_000_000 * (903 + step * US915_STEP_MHZ % US915_CHANNELS) + 500_000 * (step / US915_CHANNELS);
     match band {
         Band::Eu868 => Some(EU868_KHZ.map(|khz| 1000 * khz).into()),
-        Band::Us915 => Some((0..US915_CHANNELS).map(american).collect()),
+        Band::Eu866 => Some(EU866_KHZ.map(|khz| 1000 * khz).into()),
+        Band::Us915 => Some((0..2 * US915_CHANNELS).map(american).collect()),
         Band::Other => None,
     }
 }
@@ -88,13 +98,33 @@ pub(crate) fn lawful(channel: &Channel, tuning: Tuning, antenna: Antenna) -> Opt
     };
     let sub_band = band.part_for(&tuning)?;
     let tuning = Tuning { power_dbm: sub_band.most_dbm_into(antenna)?.min(MOST_DBM), ..tuning };
-    band.check(&tuning, sub_band.most_duty, channel.duty_window)
-        .is_ok()
-        .then_some((tuning, sub_band.most_duty))
+    let duty = sub_band.most_duty_with(Permit::AdaptivePower)?;
+    band.check(&tuning, sub_band.most_duty, channel.duty_window).is_ok().then_some((tuning, duty))
+}
+
+/// Gives each channel that states no tuning the band's default, on a frequency that is free there.
+pub fn tune(survey: &mut Survey, band: Band, kind: ModemKind) -> Result<(), String> {
+    let tuning =
+        default_tuning(band).filter(|_| kind.is_lora()).ok_or("that band or modem has no default tuning")?;
+    let region = &mut survey.region;
+    for id in (0..).map(ChannelId).take(region.channels.len()) {
+        let mut channel = region.channels[id.index()].clone();
+        if channel.lora().is_some() {
+            continue;
+        }
+        channel.radio.band = Some(band);
+        channel.equip(kind, Some(tuning));
+        let antenna =
+            Antenna::strongest(channel.members.iter().map(|site| survey.premises[site.index()].antenna));
+        let lack = format!("the band has no frequency left for the channel {}", quoted(&channel.name));
+        region.channels[id.index()] = on_free_frequency(region, channel, antenna).ok_or(lack)?;
+        region.nodes.iter_mut().for_each(|node| node.site.modems.retain(|modem| modem.channel != id));
+    }
+    Ok(())
 }
 
 /// The range of `tuning` as a multiple of that of `other`, from their link budgets.
-pub(crate) fn range_scale(tuning: &Tuning, other: &Tuning) -> f64 {
+pub fn range_scale(tuning: &Tuning, other: &Tuning) -> f64 {
     let budget_db = |tuning: &Tuning| {
         f64::from(tuning.power_dbm) + DB_A_FACTOR * f64::from(tuning.spreading_factor)
             - 10.0 * f64::from(tuning.bandwidth_hz).log10()
@@ -109,7 +139,7 @@ impl Spectrum {
         let region = &survey.region;
         let tuned = || region.channels.iter().filter_map(|channel| Some((channel, channel.lora()?)));
         let Some((like, first)) = tuned().next() else { return Ok(None) };
-        let band = like.radio.band.unwrap_or(Band::Other);
+        let band = like.radio.band.map_or(Band::Other, |it| if it == Band::Eu866 { Band::Eu868 } else { it });
         let default = default_tuning(band).unwrap_or(first);
         // A high site stretches its channel's range, so the least is that between ordinary sites.
         let ranges_km =
@@ -136,39 +166,61 @@ impl Spectrum {
                 band.most_duty(&span).is_some()
             };
             let sub_band = all_hz[..=index].iter().position(is_beside).filter(|_| duty < 1.0);
+            if band == Band::Eu868 {
+                spectrum.add_for_permits(survey, hz, sub_band);
+            }
             let rules = band.part_for(&settings[0].tuning);
-            spectrum.frequencies.push(Frequency { settings, rules, sub_band });
+            spectrum.frequencies.push(Frequency { settings, rules, permit: Permit::Plain, sub_band });
+        }
+        if listed_hz.is_empty() {
+            spectrum.frequencies.sort_by(|a, b| b.settings[0].duty.total_cmp(&a.settings[0].duty));
         }
         Ok(Some(spectrum))
     }
 
+    /// What [`Band::Eu866`] allows on this frequency, for each permit that some site has.
+    fn add_for_permits(&mut self, survey: &Survey, hz: u32, sub_band: Option<usize>) {
+        for permit in [Permit::AccessPoint, Permit::AdaptivePower] {
+            let mut settings = self.settings(Band::Eu866, hz, false);
+            let rules = settings.first().and_then(|setting| Band::Eu866.part_for(&setting.tuning));
+            let duty = rules.and_then(|rules| rules.most_duty_with(permit));
+            if let Some(duty) = duty.filter(|_| survey.premises.iter().any(|site| site.permit >= permit)) {
+                settings.iter_mut().for_each(|setting| setting.duty = duty);
+                self.frequencies.push(Frequency { settings, rules, permit, sub_band });
+            }
+        }
+    }
+
+    /// Most RNodes have an SX127x, whose two fastest rates don't work with an explicit header.
+    pub fn fastest_factor(&self) -> u8 {
+        if self.modem() == ModemKind::RNode { 7 } else { 5 }
+    }
+
     fn settings(&self, band: Band, frequency_hz: u32, fills_band: bool) -> Vec<Setting> {
         let widths_hz = match band {
-            Band::Eu868 => vec![125_000, 250_000],
+            Band::Eu868 | Band::Eu866 => vec![125_000, 250_000],
             Band::Us915 | Band::Other => vec![self.default.bandwidth_hz],
         };
-        // Most RNodes have an SX127x, whose two fastest rates don't work with an explicit header.
-        let fastest = if self.modem() == ModemKind::RNode { 7 } else { 5 };
+        let mut like = self.like.clone();
+        like.radio.band = Some(band);
         let tunings = widths_hz.into_iter().flat_map(|bandwidth_hz| {
-            (fastest..=12).map(move |spreading_factor| Tuning {
+            (self.fastest_factor()..=12).map(move |spreading_factor| Tuning {
                 frequency_hz,
                 bandwidth_hz,
                 spreading_factor,
                 ..self.default
             })
         });
-        let is_guarded = |tuning: &Tuning| {
-            let bandwidth_hz = (GUARDED_WIDTH * f64::from(tuning.bandwidth_hz)) as u32;
-            fills_band || band == Band::Other || band.most_duty(&Tuning { bandwidth_hz, ..*tuning }).is_some()
-        };
+        let is_guarded =
+            |tuning: &Tuning| fills_band || band == Band::Other || band.most_duty(&guarded(tuning)).is_some();
         let is_brisk = |tuning: &Tuning| {
             tuning.symbol().as_millis() < LONGEST_SYMBOL_MS || tuning.symbol() <= self.default.symbol()
         };
         let setting = |tuning| {
-            let (tuning, duty) = lawful(&self.like, tuning, Antenna::USUAL)?;
+            let (tuning, duty) = lawful(&like, tuning, Antenna::USUAL)?;
             let preamble = self.modem().preamble_symbols(&tuning);
             let frame_s = tuning.airtime(preamble, self.like.frame_bytes).as_secs_f64();
-            Some(Setting { tuning, duty, reach: range_scale(&tuning, &self.default), frame_s })
+            Some(Setting { tuning, band, duty, reach: range_scale(&tuning, &self.default), frame_s })
         };
         let mut settings: Vec<_> = tunings.filter(is_guarded).filter(is_brisk).filter_map(setting).collect();
         settings.sort_by(|a, b| a.frame_s.total_cmp(&b.frame_s));
@@ -185,8 +237,9 @@ impl Spectrum {
     }
 
     /// The reach of the tuning that carries farthest between two sites, of which the stronger has this antenna.
-    pub fn farthest_reach(&self, antenna: Antenna) -> f64 {
-        let lawful = self.frequencies.iter().filter(|one| one.most_dbm(antenna).is_some());
+    pub fn farthest_reach(&self, antenna: Antenna, permit: Permit) -> f64 {
+        let lawful =
+            self.frequencies.iter().filter(|one| one.permit <= permit && one.most_dbm(antenna).is_some());
         lawful.filter_map(|one| one.settings.last()).map(|one| one.reach).fold(f64::NEG_INFINITY, f64::max)
     }
 
@@ -201,32 +254,55 @@ impl Spectrum {
     ) -> Channel {
         let ordinary_km = self.range_km * range_scale(&setting.tuning, &self.default);
         let range_km = Some(to_ten_metres(longest_hop_km.max(ordinary_km)));
-        let mut channel = Channel { name, members, duty: setting.duty, range_km, ..self.like.clone() };
-        channel.radio.slot = None;
-        channel.equip(self.modem(), Some(setting.tuning));
-        channel
+        setting.applied_to(Channel { name, members, range_km, ..self.like.clone() })
     }
 
     /// A new channel for two sites, on the best frequency that is free there and has this reach. `antenna` is the
-    /// stronger of theirs.
-    pub fn trunk(&self, region: &Region, ends: [NodeId; 2], reach: f64, antenna: Antenna) -> Option<Channel> {
+    /// stronger of theirs, and `permit` the lower.
+    pub fn trunk(
+        &self,
+        region: &Region,
+        ends: [NodeId; 2],
+        reach: f64,
+        antenna: Antenna,
+        permit: Permit,
+    ) -> Option<Channel> {
+        let (name, km) = (region.unused_name(ends), region.distance_km(ends[0], ends[1]));
+        self.first_free(region, permit, |frequency| {
+            let setting = frequency.fastest(reach * frequency.kept_range(antenna), antenna)?;
+            Some(self.channel(name.clone(), ends.into(), &setting, km))
+        })
+    }
+
+    /// The channel that `on` makes for the best frequency on which it jams none of the region's, and gives no site a
+    /// second modem under one limit on duty, or right beside the frequency of its first.
+    pub fn first_free(
+        &self,
+        region: &Region,
+        permit: Permit,
+        on: impl Fn(&Frequency) -> Option<Channel>,
+    ) -> Option<Channel> {
         let others = (0..).map(ChannelId).zip(&region.channels);
         let others = Vec::from_iter(others.filter_map(|(id, other)| Some((other, tuning_of(region, id)?))));
         let sub_band = |tuning: &Tuning| {
             self.frequencies.iter().find(|one| one.settings[0].overlaps(tuning)).and_then(|one| one.sub_band)
         };
-        self.frequencies.iter().find_map(|frequency| {
-            let setting = &frequency.fastest(reach * frequency.kept_range(antenna), antenna)?;
-            let km = region.distance_km(ends[0], ends[1]);
-            let trunk = self.channel(region.unused_name(ends), ends.into(), setting, km);
+        self.frequencies.iter().filter(|one| one.permit <= permit).find_map(|frequency| {
+            let channel = on(frequency)?;
+            let own = channel.lora()?;
             let clashes = |(other, tuning): &(&Channel, Tuning)| {
                 let shares_duty = frequency.sub_band.is_some() && frequency.sub_band == sub_band(tuning);
-                setting.overlaps(tuning) && in_earshot(region, [&trunk, other]).is_some()
-                    || shares_duty && ends.iter().any(|end| other.members.contains(end))
+                overlap(&own, tuning) && in_earshot(region, [&channel, other]).is_some()
+                    || (shares_duty || overlap(&guarded(&own), tuning))
+                        && channel.members.iter().any(|site| other.members.contains(site))
             };
-            (!others.iter().any(clashes)).then_some(trunk)
+            (!others.iter().any(clashes)).then_some(channel)
         })
     }
+}
+
+fn guarded(tuning: &Tuning) -> Tuning {
+    Tuning { bandwidth_hz: (GUARDED_WIDTH * f64::from(tuning.bandwidth_hz)) as u32, ..*tuning }
 }
 
 impl Frequency {
@@ -253,6 +329,12 @@ impl Frequency {
 }
 
 impl Setting {
+    pub fn applied_to(&self, mut channel: Channel) -> Channel {
+        (channel.duty, channel.radio.band, channel.radio.slot) = (self.duty, Some(self.band), None);
+        channel.equip(channel.radio.kind(), Some(self.tuning));
+        channel
+    }
+
     pub fn overlaps(&self, tuning: &Tuning) -> bool {
         overlap(&self.tuning, tuning)
     }

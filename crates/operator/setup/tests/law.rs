@@ -53,3 +53,14 @@ fn a_sites_channels_in_one_sub_band_share_its_duty() {
     assert_eq!(errors("eu868", &[(869_442, 9, 0.07), (869_608, 9, 0.03), (868_300, 9, 0.01)]), "");
     assert_eq!(errors("us915", &[(903_000, 9, 1.0), (914_000, 9, 1.0)]), "");
 }
+
+#[test]
+fn europes_further_channels_need_adaptive_power_and_their_full_duty_an_access_point() {
+    let errors = |top, channels: &[_]| audited("eu866", top, "", channels).errors.concat();
+    let (adapts, serves) = ("adaptive_power = true", "adaptive_power = true\naccess_point = true");
+    assert!(errors("", &[(865_700, 22, 0.01)]).contains("adaptive_power"));
+    assert_eq!(errors(adapts, &[(865_700, 27, 0.025)]) + &errors(serves, &[(867_500, 22, 0.1)]), "");
+    assert!(errors(adapts, &[(866_300, 22, 0.03)]).contains("at most 0.025"));
+    assert!(errors(adapts, &[(866_300, 22, 0.02), (866_900, 22, 0.02)]).contains("add up to 0.04"));
+    assert!(errors(serves, &[(866_300, 22, 0.1), (866_900, 22, 0.1)]).contains("865 to 868"));
+}

@@ -8,9 +8,8 @@ use harbor_setup::{Setting, most_modems};
 use super::load::Net;
 use super::sites::{Hop, Sites};
 use super::tree::{Join, Tree};
+use crate::ground::INTERFERENCE_REACH;
 
-/// A signal spoils frames beyond the range at which it can be read. This is 6 dB more.
-const INTERFERENCE_REACH: f64 = 1.5;
 /// The most hops that one join is spread over.
 const MOST_WAYS: usize = 4;
 
@@ -100,7 +99,7 @@ impl<'a> Channels<'a> {
             for (frequency, one) in self.sites.spectrum.frequencies.iter().enumerate() {
                 let (net, duty) = (Net { frequency, ..Net::default() }, Some(one.settings[0].duty));
                 if duty == last_duty {
-                    break;
+                    continue;
                 } else if self.is_clear(self.nets.len(), &self.with_hop(net.clone(), hop, texts)) {
                     consider(self.nets.len(), &net, hop);
                     last_duty = duty;
@@ -119,6 +118,7 @@ impl<'a> Channels<'a> {
         let kept = self.sites.spectrum.frequencies[net.frequency].kept_range(hop.antenna);
         net.stretch = net.stretch.max(hop.stretch * kept);
         net.antenna = Some(Antenna::strongest(net.antenna.into_iter().chain([hop.antenna]).map(Some)));
+        net.permit = net.permit.into_iter().chain([self.sites.ground.permit_of(&hop.ends)]).min();
         net.longest_hop_km = net.longest_hop_km.max(self.sites.ground.km(hop.ends));
         net
     }

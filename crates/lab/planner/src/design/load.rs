@@ -1,14 +1,12 @@
 //! A channel in the making, and a guess at how it would fare in the storm.
 
 use harbor_generate::BURST;
-use harbor_region::{Antenna, Channel, NodeId};
+use harbor_region::{Antenna, Channel, NodeId, Permit};
 use harbor_setup::{Setting, Spectrum};
 
 use crate::goal::{EMERGENCY_P99_S, TEXT_MEDIAN_S, TEXT_P99_S};
-use crate::model::BYTES_A_TEXT;
+use crate::model::{BURST_SHARE, BYTES_A_TEXT};
 
-/// Of a resident's eight texts, six are in the burst.
-const BURST_SHARE: f64 = 0.75;
 /// Slots, key-up and the modem's cable take this for each text, however fast the tuning.
 const TURNAROUND_S: f64 = 0.004;
 /// A node keeps the rest of its duty for emergencies and for later.
@@ -29,13 +27,16 @@ pub struct Net {
     pub stretch: f64,
     /// The strongest of its members', which limits the power of all.
     pub antenna: Option<Antenna>,
+    /// The lowest of its members'.
+    pub permit: Option<Permit>,
     pub longest_hop_km: f64,
 }
 
 impl Net {
     /// `None` if no lawful one spans its hops.
     pub fn setting(&self, spectrum: &Spectrum) -> Option<Setting> {
-        spectrum.frequencies[self.frequency].fastest(self.stretch, self.antenna?)
+        let frequency = &spectrum.frequencies[self.frequency];
+        frequency.fastest(self.stretch, self.antenna?).filter(|_| self.permit >= Some(frequency.permit))
     }
 
     pub fn has(&self, site: NodeId) -> bool {

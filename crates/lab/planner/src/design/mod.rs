@@ -38,6 +38,9 @@ const MOST_SITES_FROM_EXTREMES: usize = 100;
 /// The first round plays the lowest rungs that are guessed to be within these multiples of the test.
 /// The guess runs about twice too high.
 const FIRST_STRAINS: [f64; 3] = [3.0, 1.5, 0.75];
+/// Once a design has passed, no cheaper one is played that is guessed to be this far out, and twice as far as that one.
+/// An overloaded design is the slowest kind to simulate.
+const HOPELESS_STRAIN: f64 = 3.0;
 /// It is the same on any machine, so the findings are too.
 const TRIALS_A_ROUND: usize = FIRST_STRAINS.len();
 /// Where no design passes, a dearer one must be this many times faster to be worth it.
@@ -82,10 +85,14 @@ pub fn design(bench: &Bench, spectrum: &Spectrum, demand: &Demand) -> anyhow::Re
         let count = picks.len();
         let variants = Vec::from_iter(picks.iter().map(|&pick| Variant::of(rungs[pick].region(&sites))));
         (bench.watcher)(Progress::Stage(format!("Simulating {}", counted(count as u64, "design"))));
-        let trials = bench.play_all(&variants)?;
-        let passed = trials.iter().position(|trial| trial.waits.passes_with_margin());
+        let mut trials = bench.play_all(&variants)?;
+        let passed = bench.first_that(Waits::passes_with_margin, &variants, &mut trials)?;
         let failed = picks[..passed.unwrap_or(count)].last();
         open = failed.map_or(open.start, |pick| pick + 1)..passed.map_or(open.end, |index| picks[index]);
+        if let Some(passed) = passed {
+            let hopeless = HOPELESS_STRAIN.max(2.0 * rungs[picks[passed]].strain);
+            open.start += rungs[open.clone()].iter().take_while(|rung| rung.strain > hopeless).count();
+        }
         tried.extend(
             picks.into_iter().zip(variants).zip(trials).map(|((pick, one), trial)| (pick, one, trial)),
         );

@@ -118,13 +118,10 @@ impl<'a> Sites<'a> {
 impl Hop {
     fn of(ground: &Ground, spectrum: &Spectrum, ends: [NodeId; 2]) -> Self {
         let (stretch, antenna) = (ground.stretch(ends), ground.antenna_of(&ends));
-        let settings = || {
-            spectrum
-                .frequencies
-                .iter()
-                .filter_map(|one| one.fastest(stretch * one.kept_range(antenna), antenna))
-        };
+        let permit = ground.permit_of(&ends);
+        let allowed = || spectrum.frequencies.iter().filter(|one| one.permit <= permit);
+        let settings = || allowed().filter_map(|one| one.fastest(stretch * one.kept_range(antenna), antenna));
         let frame_s = settings().map(|setting| setting.frame_s).fold(f64::INFINITY, f64::min);
-        Self { ends, stretch, antenna, frame_s, needs_best: settings().count() < spectrum.frequencies.len() }
+        Self { ends, stretch, antenna, frame_s, needs_best: settings().count() < allowed().count() }
     }
 }

@@ -1,10 +1,12 @@
 //! The region without its fiber: islands, and the hops between them.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use harbor_region::{Channel, ChannelId, Medium, NodeId, Plan, Region};
 use rustc_hash::FxHashMap;
+
+use super::Demand;
 
 /// A text's bytes on the air at each hop, with its share of headers, answers and resent frames.
 pub const BYTES_A_TEXT: f64 = 60.0;
@@ -72,6 +74,31 @@ impl Graph {
 
     pub fn islands(&self) -> usize {
         self.hops_from.len()
+    }
+
+    /// By island of origin: each other island, and the texts for it.
+    pub fn between_islands(&self, demand: &Demand) -> Vec<Vec<(usize, f64)>> {
+        let mut wanted = vec![BTreeMap::new(); self.islands()];
+        for &(ends, texts) in demand {
+            let [from, to] = ends.map(|node| self.island_of[node.index()]);
+            if from != to {
+                *wanted[from].entry(to).or_default() += texts;
+            }
+        }
+        wanted.into_iter().map(Vec::from_iter).collect()
+    }
+
+    /// What these texts for each island put on each hop of the tree.
+    pub fn loads(&self, tree: &Tree, wanted: impl Iterator<Item = (usize, f64)>) -> Vec<(usize, f64)> {
+        let (mut beyond, mut loads) = (vec![0.0; self.islands()], Vec::new());
+        wanted.for_each(|(to, texts)| beyond[to] = texts);
+        for &(island, hop) in tree.reached.iter().rev() {
+            if beyond[island] > 0.0 {
+                loads.push((hop, beyond[island]));
+                beyond[self.hops[hop].island] += beyond[island];
+            }
+        }
+        loads
     }
 
     fn add_channel(&mut self, region: &Region, id: ChannelId, channel: &Channel) {

@@ -5,16 +5,15 @@
 
 mod graph;
 
-use std::collections::BTreeMap;
-
 use harbor_region::{NodeId, Region};
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
-pub(crate) use self::graph::BYTES_A_TEXT;
-use self::graph::Graph;
+pub(crate) use self::graph::{BYTES_A_TEXT, Graph};
 
+/// Of a resident's eight texts, six are in the burst.
+pub(crate) const BURST_SHARE: f64 = 0.75;
 /// No slice is more than this share of the storm, so the flow can split finely over parallel ways.
 const SLICE_SHARE: f64 = 0.002;
 /// In the first pass the early slices see an empty network. The second corrects them.
@@ -40,15 +39,8 @@ pub struct Flow {
 impl Flow {
     pub fn solve(region: &Region, demand: &Demand) -> Self {
         let graph = Graph::of(region);
-        let mut wanted = vec![BTreeMap::new(); graph.islands()];
-        for &(ends, texts) in demand {
-            let [from, to] = ends.map(|node| graph.island_of[node.index()]);
-            if from != to {
-                *wanted[from].entry(to).or_default() += texts;
-            }
-        }
         let mut flow = Self {
-            wanted: wanted.into_iter().map(Vec::from_iter).collect(),
+            wanted: graph.between_islands(demand),
             all_texts: demand.iter().map(|pair| pair.1).sum(),
             routeless: 0.0,
             texts: vec![0.0; graph.hops.len()],
@@ -80,16 +72,8 @@ impl Flow {
 
     /// The texts that a share of one island's texts puts on each hop.
     fn route(&self, origin: usize, share: f64) -> Vec<(usize, f64)> {
-        let mut beyond = vec![0.0; self.graph.islands()];
-        self.wanted[origin].iter().for_each(|&(to, texts)| beyond[to] = share * texts);
-        let mut loads = Vec::new();
-        for &(island, hop) in self.graph.tree(origin, |hop| self.price(hop)).reached.iter().rev() {
-            if beyond[island] > 0.0 {
-                loads.push((hop, beyond[island]));
-                beyond[self.graph.hops[hop].island] += beyond[island];
-            }
-        }
-        loads
+        let wanted = self.wanted[origin].iter().map(|&(to, texts)| (to, share * texts));
+        self.graph.loads(&self.graph.tree(origin, |hop| self.price(hop)), wanted)
     }
 
     fn load(&mut self, index: usize, texts: f64) {

@@ -12,7 +12,7 @@ use crate::{Addition, Findings, Method, Waits, prices};
 
 const DESIGNED: &str = "The region's links are kept, and its radio channels are laid out anew. These designs were \
     simulated. The plan is the cheapest that passes the test with room for chance, or else the nearest to passing.";
-const GROWN: &str = "Everything that the region has is kept. Each addition gained the most, or with a budget the most for its price, on top of \
+const GROWN: &str = "All of the region's equipment is kept. Each addition gained the most, or with a budget the most for its price, on top of \
     those before it. The gain is in the mean wait, where an emergency counts as twenty texts.";
 
 pub fn card(findings: &Findings) -> Markup {
@@ -97,6 +97,12 @@ fn additions(findings: &Findings, growth: &Growth) -> Markup {
             td { "spare" }
         }
     });
-    let rows = Vec::from_iter(rows.chain(spares));
-    html! { @if !rows.is_empty() { (table(&["Addition", "Price", "Gain"], rows)) } }
+    let retuning = growth.retuning.iter().map(|it| {
+        html! { (row_heading(it.describe().trim_end_matches(','))) td { (money(0.0)) } td { (words::percent(it.gain)) } }
+    });
+    let rows = Vec::from_iter(retuning.chain(rows).chain(spares));
+    html! {
+        @if !rows.is_empty() { (table(&["Addition", "Price", "Gain"], rows)) }
+        @if let Some(retuning) = &growth.retuning { p.warning { (retuning.caveats()) } }
+    }
 }

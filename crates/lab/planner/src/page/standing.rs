@@ -4,7 +4,7 @@ use harbor_draw::{parts, words};
 use maud::{Markup, html};
 
 use super::equipment::new_price;
-use super::verdict::{certainty, gap, help, notes_on_today, standing, test, today, why_not};
+use super::verdict::{certainty, floors, gap, help, notes_on_today, standing, test, today, why_not};
 use super::{money, row_heading, span, table};
 use crate::goal::{EMERGENCY_P99_S, TEXT_MEDIAN_S, TEXT_P99_S};
 use crate::{Assessment, Findings, Waits};
@@ -12,7 +12,7 @@ use crate::{Assessment, Findings, Waits};
 /// More would push the plan off the screen.
 const MOST_NAMES: usize = 30;
 
-fn networks(findings: &Findings) -> Vec<(&'static str, &Assessment)> {
+pub fn networks(findings: &Findings) -> Vec<(&'static str, &Assessment)> {
     let planned = findings.planned.as_ref().map(|planned| ("With the plan", &planned.network));
     [(today(findings), &findings.today)].into_iter().chain(planned).collect()
 }
@@ -125,6 +125,7 @@ pub fn card(findings: &Findings) -> Markup {
             @let mut homes = network.stranded.iter().filter(|site| ground.residents[site.index()] > 0);
             p { strong.bad { (when) ", these are cut off: " } (names(&mut homes)) "." }
         }
+        @for floor in floors(findings) { br; p.warning { (floor) } }
         @for bridge in &findings.gaps { br; p.warning { (gap(findings, bridge)) } }
         @let reasons = why_not(findings);
         @if !reasons.is_empty() { br; p { strong { "Why it misses the test. " } (reasons.join(" ")) } }

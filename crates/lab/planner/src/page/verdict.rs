@@ -1,14 +1,14 @@
 //! The findings in sentences, which the page and the terminal share.
 
 use harbor_draw::words::{self, counted};
-use harbor_region::{Channel, Link, NodeId, Region};
+use harbor_region::{Band, Channel, Link, NodeId, Permit, Region};
 
 use super::equipment::new_equipment;
 use super::{kilobits, span};
 use crate::goal::{EMERGENCY_P99_S, TEXT_MEDIAN_S, TEXT_P99_S};
 use crate::ground::{Bridge, spanning_forest};
 use crate::growth::End;
-use crate::{Assessment, Findings, Method};
+use crate::{Assessment, Findings, Floor, Method};
 
 /// The findings in a few lines, for a terminal.
 pub fn verdict(findings: &Findings) -> Vec<String> {
@@ -30,6 +30,14 @@ pub fn verdict(findings: &Findings) -> Vec<String> {
         lines.push(line("With the plan", &planned.network));
         lines.push(new_equipment(findings));
         if let Method::Grown(growth) = &planned.method {
+            lines.extend(growth.retuning.iter().map(|it| {
+                format!(
+                    "  {} cuts the mean wait by {}. {}",
+                    it.describe(),
+                    words::percent(it.gain),
+                    it.caveats()
+                )
+            }));
             let steps = growth.steps.iter().map(|step| {
                 let gain =
                     step.gain.map(|gain| format!(" cuts the mean wait by {}", words::percent(gain.max(0.0))));
@@ -39,6 +47,7 @@ pub fn verdict(findings: &Findings) -> Vec<String> {
         }
     }
     lines.extend(certainty(findings));
+    lines.extend(floors(findings));
     lines.extend(findings.gaps.iter().map(|bridge| gap(findings, bridge)));
     lines.extend(why_not(findings));
     lines.extend(super::spares::summary(findings));
@@ -59,7 +68,8 @@ pub fn today(findings: &Findings) -> &'static str {
 }
 
 pub fn notes_on_today(findings: &Findings) -> impl Iterator<Item = String> {
-    let (times, modems) = (findings.shortening, crate::prices::modems(findings.ground.region()) as u64);
+    let (times, modems) =
+        (findings.today.trial.shortening(), crate::prices::modems(findings.ground.region()) as u64);
     let assumed = (modems > 0).then(|| {
         format!(
             "\"{}\" counts the region file's {} as built. An import only assumes them.",
@@ -67,7 +77,7 @@ pub fn notes_on_today(findings: &Findings) -> impl Iterator<Item = String> {
             counted(modems, "modem")
         )
     });
-    let rough = (times > 1 && findings.is_designed()).then(|| {
+    let rough = (times > 1).then(|| {
         format!(
             "The waits without the plan are rough, as they are scaled up from a storm {times} times shorter."
         )
@@ -87,6 +97,19 @@ pub fn certainty(findings: &Findings) -> Option<String> {
             "After {storms}, chance could still turn this verdict: the waits are near the test's, or few emergencies go by radio."
         )),
     }
+}
+
+/// A warning for each network that has too little air for the test, whatever its nodes do.
+pub fn floors(findings: &Findings) -> impl Iterator<Item = String> {
+    super::standing::networks(findings).into_iter().filter_map(|(when, network)| {
+        let Floor { text_p99_s, channel } = network.floor?;
+        Some(format!(
+            "{when}, there is too little air. Even with perfect routes and no contention, 1 text in 100 would wait {} or \
+            more. The narrowest place is the channel {}.",
+            words::span(text_p99_s),
+            network.region.channels[channel.index()].name
+        ))
+    })
 }
 
 /// What a resident must reach to call for help.
@@ -191,6 +214,15 @@ pub fn why_not(findings: &Findings) -> Vec<String> {
     if let Some(km) = findings.ground.wifi_km_for_towns().filter(|&km| km > options.wifi_km) {
         farther +=
             &format!(" Links of up to {} km could join every site that has 1% of the residents.", km.ceil());
+    }
+    let is_european = region.channels.iter().any(|channel| channel.radio.band == Some(Band::Eu868));
+    let has_permit = findings.ground.survey.premises.iter().any(|site| site.permit > Permit::Plain);
+    if is_european && !has_permit && network.limits.first().is_some_and(|limit| limit.modem.is_some()) {
+        reasons.push(
+            "Europe has four more channels, with more power and duty, for sites whose modems adapt their power. The plan \
+            uses those only where the region file declares adaptive_power."
+                .into(),
+        );
     }
     reasons.extend(findings.planned.as_ref().and_then(|planned| match &planned.method {
         Method::Designed(ladder) if ladder.is_held_by_budget => {

@@ -12,7 +12,7 @@ use super::options;
 type Site = (f64, f64, u32, &'static str);
 
 /// The first site has the desk. Radios carry 6 km.
-fn draft(band: Band, sites: &[Site]) -> Survey {
+pub fn draft(band: Band, sites: &[Site]) -> Survey {
     let mut list = String::from("name,lat,lon,residents,height,dispatch\n");
     for (index, (x_km, y_km, residents, height)) in sites.iter().enumerate() {
         let (latitude, longitude) = (y_km / 110.57, x_km / 111.32 - 50.0);
@@ -33,14 +33,14 @@ fn draft(band: Band, sites: &[Site]) -> Survey {
     import(&path, &options).expect("a sound list").survey
 }
 
-fn findings(survey: Survey, listed_hz: &[u32], options: Options) -> Findings {
+pub fn findings(survey: Survey, listed_hz: &[u32], options: Options) -> Findings {
     let residents = survey.residents.iter().map(|count| count.unwrap_or(0)).collect();
     let spectrum = Spectrum::of(&survey, listed_hz, false).expect("lawful frequencies");
     plan(Ground { survey, residents, spectrum, options }, &|_| {}).expect("a plan")
 }
 
 /// As it would be written and read back. The parser checks each tuning against its band.
-fn written(found: &Findings) -> Survey {
+pub fn written(found: &Findings) -> Survey {
     let survey = Survey::parse(&found.survey().to_toml());
     let survey = survey.expect("a sound region");
     let report = audit(&survey);

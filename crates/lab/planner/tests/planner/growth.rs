@@ -7,7 +7,7 @@ use harbor_planner::{Addition, Findings, Ground, Method, Options, Prices, page, 
 use harbor_region::{NodeId, Region, Survey};
 
 /// Gateways on a line, at these kilometres. Each channel lists its members' places.
-fn region(kilometres: &[f64], channels: &[(f64, &[usize])], more: &str) -> Region {
+pub fn region(kilometres: &[f64], channels: &[(f64, &[usize])], more: &str) -> Region {
     let node = |(index, km)| {
         format!("[[node]]\nname = '<n{index}>'\nkind = 'gateway'\nstorage_mib = 64\nx_km = {km}\n")
     };
@@ -21,7 +21,7 @@ fn region(kilometres: &[f64], channels: &[(f64, &[usize])], more: &str) -> Regio
     Region::parse(&(String::from_iter(tables) + more)).expect("a sound region")
 }
 
-fn wifi(a: usize, b: usize) -> String {
+pub fn wifi(a: usize, b: usize) -> String {
     format!(
         "[[link]]\nname = 'w{a}{b}'\na = '<n{a}>'\nb = '<n{b}>'\ncarrier = 'wifi'\nrate_bps = 10_000_000\n"
     )

@@ -2,6 +2,7 @@
 
 mod design;
 mod growth;
+mod spectrum;
 
 use std::num::NonZero;
 use std::time::Duration;
@@ -15,6 +16,7 @@ fn options() -> Options {
         steps: None,
         spares: 0,
         afresh: false,
+        retune: None,
         wifi_km: 15.0,
         radio_km: None,
         prices: Prices { node: 100.0, modem: 150.0, wifi: 150.0, wifi_km: 50.0 },

@@ -15,7 +15,7 @@ impl Auditor<'_> {
         let (region, antenna) = (self.region, |site: NodeId| premises[site.index()].antenna);
         let mut alike = BTreeMap::<_, Vec<_>>::new();
         for site in self.live(region.node_ids()) {
-            for excess in excesses(region, site, antenna(site)) {
+            for excess in excesses(region, site, &premises[site.index()]) {
                 alike.entry((excess.is_certain, excess.complaint)).or_default().push(site);
             }
         }

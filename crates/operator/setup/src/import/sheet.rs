@@ -12,7 +12,7 @@ use super::{features, workbook};
 
 const WORKBOOKS: [&str; 5] = ["xlsx", "xlsm", "xlsb", "xls", "ods"];
 /// Five times the size that the network is designed for.
-pub const MOST_SITES: usize = 5000;
+pub const MOST_SITES: usize = 20_000;
 /// Far more than any list of sites has. GeoJSON's features may each bring their own.
 pub const MOST_COLUMNS: usize = 1000;
 /// Room for a heading or a remark beside each site.

@@ -160,6 +160,7 @@ fn site<'a>(header: &Header, origin: Origin, row: &'a [String], usual: Antenna) 
     let dispatch = cell(Column::Dispatch);
     let decibels = |column, range| cells::decibels(cell(column), header.heading(column), range);
     let premises = Premises {
+        permit: Default::default(),
         antenna: Some(Antenna {
             gain_dbi: decibels(Column::Gain, Antenna::GAINS_DBI)?.unwrap_or(usual.gain_dbi),
             cable_loss_db: decibels(Column::CableLoss, Antenna::LOSSES_DB)?.unwrap_or(usual.cable_loss_db),

@@ -95,6 +95,12 @@ pub fn add_channels(region: &mut Region, sites: &[Site], options: &ImportOptions
             }
         }
     }
+    if !is_stated && channels.first().is_some_and(|only| only.members.len() > Channel::MOST_MEMBERS) {
+        return Err(format!(
+            "one channel can have only {} sites, so add a column \"channels\" that names each site's",
+            Channel::MOST_MEMBERS
+        ));
+    }
     channels.sort_by_key(|channel| std::cmp::Reverse(channel.members.len()));
     for mut channel in channels {
         // Whoever names a channel for just two sites has a path between them in mind.
