@@ -53,9 +53,11 @@ pub fn retune(bench: &Bench, demand: &Demand, today: Option<Waits>) -> anyhow::R
     if variants.is_empty() {
         return Ok(best);
     }
+    let counts =
+        Vec::from_iter(variants.iter().map(|it| counted(it.region.channels.len() as u64, "channel")));
     (bench.watcher)(Progress::Stage(format!(
-        "Simulating {} of the channels",
-        counted(variants.len() as u64, "retuning")
+        "Simulating the modems retuned on {}",
+        counts.join(", and on ")
     )));
     variants.extend(today.is_none().then(|| Variant::of(given.clone())));
     let mut trials = bench.play_all(&variants)?;
@@ -107,9 +109,16 @@ fn shortlist(ground: &Ground, spectrum: &Spectrum, demand: &Demand) -> Vec<Regio
     let all: Vec<_> = recipes.into_par_iter().filter_map(follow).collect();
     let distinct =
         all.par_iter().enumerate().filter(|(index, one)| all[..*index].iter().all(|other| other.1 != one.1));
-    let mut ranked: Vec<_> = distinct.map(|(_, one)| (Flow::solve(&one.1, demand).score_s(), one)).collect();
+    let judge = |(_, one): (usize, &(u8, Region))| {
+        let flow = Flow::solve(&one.1, demand);
+        let slowest_s = (0..flow.texts.len()).map(|hop| flow.drain_s(hop)).fold(0.0, f64::max);
+        (slowest_s, (flow.score_s(), one.clone()))
+    };
+    let mut judged: Vec<_> = distinct.map(judge).collect();
+    // By the mean alone, the first channels would take all the frequencies, and leave the last to set the p99.
+    judged.sort_by(|a, b| (a.0 + a.1.0).total_cmp(&(b.0 + b.1.0)));
+    let mut ranked = Vec::from_iter(judged.into_iter().map(|(_, one)| one));
     ranked.retain(|(score_s, _)| *score_s < (1.0 - LEAST_GAIN_SHARE) * flow.score_s());
-    ranked.sort_by(|a, b| a.0.total_cmp(&b.0));
     // No range is given up for a gain that nobody would notice.
     let enough =
         ranked.iter().filter(|(score_s, _)| *score_s <= BURST_S).min_by_key(|(_, (factors, _))| *factors);
