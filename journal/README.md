@@ -79,6 +79,7 @@ Each file records one design decision: the problem, the options that were tried 
 
 - [planner](planner.md): Choosing additions to a built network
 - [network-design](network-design.md): Designing a network from a list of sites
+- [retuning](retuning.md): Retuning a built network, its floor, and the speed of the tools
 - [watching](watching.md): What the pages count as waiting, whom they blame, and output that never waits
 - [signed-plan](signed-plan.md): Why nodes load a binary plan
 - [typed-files](typed-files.md): Whether serde can read the files that people type
